@@ -1,0 +1,29 @@
+# Sourced by bin/puffin in a checkout. Rebuilds $lib if a source file is newer than it.
+
+is_build_stale() {
+  [[ ! -f $lib/.timestamp ]] || [[ -n $(find "$home/pom.xml" "$home"/puffin-* \
+    \( -name target -o -path '*/src/test' \) -prune -o \
+    \( -name pom.xml -o -path '*/src/main/*' \) -newer "$lib/.timestamp" -print -quit) ]]
+}
+
+# The jars are copies, so a later Maven build never rewrites a jar that a running node has open.
+build_jars() {
+  local staging=$lib.staging jars
+  echo "Building Puffin WAL..." >&2
+  rm -rf "$staging"
+  mkdir "$staging"
+  touch "$staging/.timestamp"
+  (cd "$home" && mvn --batch-mode --quiet -Dquick -Dmaven.test.skip -pl puffin-cli -am package) >&2 </dev/null
+  IFS=: read -ra jars <<<"$(<"$home/puffin-cli/target/classpath.txt")"
+  cp "${jars[@]}" "$home"/puffin-cli/target/puffin-cli-*.jar "$staging"
+  rm -rf "$lib"
+  mv "$staging" "$lib"
+}
+
+if is_build_stale; then
+  mkdir -p "$home/build"
+  (
+    flock 9
+    if is_build_stale; then build_jars; fi
+  ) 9>"$home/build/lock"
+fi

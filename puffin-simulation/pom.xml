@@ -1,0 +1,22 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.puffinwal</groupId>
+    <artifactId>puffin-parent</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>puffin-simulation</artifactId>
+  <description>The deterministic simulator.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.puffinwal</groupId>
+      <artifactId>puffin-server</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>info.picocli</groupId>
+      <artifactId>picocli</artifactId>
+    </dependency>
+  </dependencies>
+</project>

@@ -1,0 +1,23 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.puffinwal</groupId>
+    <artifactId>puffin-parent</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>puffin-storage</artifactId>
+  <description>Journal, index, cache and compaction.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.puffinwal</groupId>
+      <artifactId>puffin-protocol</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>com.code-intelligence</groupId>
+      <artifactId>jazzer-api</artifactId>
+      <scope>test</scope>
+    </dependency>
+  </dependencies>
+</project>
