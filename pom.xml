@@ -14,6 +14,7 @@
     <module>puffin-storage</module>
     <module>puffin-server</module>
     <module>puffin-simulation</module>
+    <module>puffin-console</module>
     <module>puffin-bench</module>
     <module>puffin-cli</module>
   </modules>
@@ -73,6 +74,11 @@
       <dependency>
         <groupId>io.puffinwal</groupId>
         <artifactId>puffin-simulation</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.puffinwal</groupId>
+        <artifactId>puffin-console</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -12,7 +12,7 @@
   <dependencies>
     <dependency>
       <groupId>io.puffinwal</groupId>
-      <artifactId>puffin-client</artifactId>
+      <artifactId>puffin-console</artifactId>
     </dependency>
     <dependency>
       <groupId>info.picocli</groupId>
