@@ -1,0 +1,42 @@
+package io.puffinwal.cli.fault;
+
+import java.time.Duration;
+
+/** The state of the traffic from one zone to another, in one direction. Thread-safe. */
+public final class ZoneLink {
+  private final long baseDelayNanos;
+  private volatile long extraDelayNanos;
+  private volatile boolean blocked;
+
+  ZoneLink(Duration baseDelay) {
+    this.baseDelayNanos = baseDelay.toNanos();
+  }
+
+  /**
+   * Blocks or unblocks the link. A blocked link is silent: connections stay open, and their bytes
+   * are delivered late, when the link is unblocked, as TCP does after a partition.
+   */
+  public synchronized void setBlocked(boolean blocked) {
+    this.blocked = blocked;
+    notifyAll();
+  }
+
+  /** Sets a delay that is added to the link's base delay. */
+  public void setExtraDelay(Duration extraDelay) {
+    extraDelayNanos = extraDelay.toNanos();
+  }
+
+  long getDelayNanos() {
+    return baseDelayNanos + extraDelayNanos;
+  }
+
+  void waitUntilUnblocked() throws InterruptedException {
+    if (blocked) {
+      synchronized (this) {
+        while (blocked) {
+          wait();
+        }
+      }
+    }
+  }
+}

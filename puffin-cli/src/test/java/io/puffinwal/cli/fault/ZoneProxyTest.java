@@ -1,0 +1,96 @@
+package io.puffinwal.cli.fault;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.net.SocketTimeoutException;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(60)
+class ZoneProxyTest {
+  private static final Duration ROUND_TRIP = Duration.ofMillis(100);
+  private static final int SERVER_ZONE = 1;
+
+  private ServerSocket listener;
+  private ZoneProxy proxy;
+
+  @BeforeEach
+  void startProxy() throws IOException {
+    int freePort;
+    try (var probe = new ServerSocket(0)) {
+      freePort = probe.getLocalPort();
+    }
+    listener = new ServerSocket();
+    listener.bind(new InetSocketAddress(ZoneProxy.SERVER_HOST, freePort));
+    proxy = ZoneProxy.start(List.of(new ZoneProxy.Route(freePort, SERVER_ZONE)), 3, ROUND_TRIP);
+  }
+
+  @AfterEach
+  void stopProxy() throws IOException {
+    proxy.close();
+    listener.close();
+  }
+
+  @Test
+  void delaysTrafficBetweenZones() throws IOException {
+    try (Socket client = connectFromZone(0);
+        Socket server = listener.accept()) {
+      long startNanos = System.nanoTime();
+      assertDelivered(client, server);
+      assertDelivered(server, client);
+
+      assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
+          .isGreaterThanOrEqualTo(ROUND_TRIP);
+    }
+  }
+
+  @Test
+  void blocksOneDirectionOfOneZonePairAndDeliversLate() throws IOException {
+    try (Socket client = connectFromZone(2);
+        Socket server = listener.accept();
+        Socket otherClient = connectFromZone(0);
+        Socket otherServer = listener.accept()) {
+      proxy.getLink(2, SERVER_ZONE).setBlocked(true);
+      client.getOutputStream().write(7);
+
+      assertDelivered(server, client);
+      assertDelivered(otherClient, otherServer);
+      server.setSoTimeout(300);
+      assertThatThrownBy(server.getInputStream()::read).isInstanceOf(SocketTimeoutException.class);
+
+      proxy.getLink(2, SERVER_ZONE).setBlocked(false);
+      server.setSoTimeout(0);
+      assertThat(server.getInputStream().read()).isEqualTo(7);
+    }
+  }
+
+  @Test
+  void forwardsAllBytesBeforeTheEndOfTheStream() throws IOException {
+    byte[] expectedBytes = new byte[1_000_000];
+    expectedBytes[expectedBytes.length - 1] = 1;
+    try (Socket client = connectFromZone(0)) {
+      client.getOutputStream().write(expectedBytes);
+    }
+    try (Socket server = listener.accept()) {
+      assertThat(server.getInputStream().readAllBytes()).isEqualTo(expectedBytes);
+    }
+  }
+
+  private Socket connectFromZone(int zoneIndex) throws IOException {
+    return new Socket(ZoneProxy.getZoneAddress(zoneIndex), listener.getLocalPort());
+  }
+
+  private static void assertDelivered(Socket sender, Socket receiver) throws IOException {
+    sender.getOutputStream().write(42);
+    assertThat(receiver.getInputStream().read()).isEqualTo(42);
+  }
+}
