@@ -1,0 +1,27 @@
+package io.puffinwal.protocol;
+
+/** Fixed limits of wire and disk format 1. */
+public final class Limits {
+  /** Maximum payload of one record. */
+  public static final int MAX_RECORD_BYTES = 2 << 20;
+
+  /** Maximum length of a log name in UTF-8. */
+  public static final int MAX_NAME_BYTES = 255;
+
+  /**
+   * Maximum encoded size of one log's sent but uncommitted records. An uncommitted tail therefore
+   * fits in one frame, and recovery transfers it atomically.
+   */
+  public static final int MAX_TAIL_BYTES = 4 << 20;
+
+  /** Maximum size of one frame, header included. */
+  public static final int MAX_FRAME_BYTES = 8 << 20;
+
+  /** Maximum number of partitions; keeps the cluster state within one ZooKeeper request. */
+  public static final int MAX_PARTITION_COUNT = 4096;
+
+  /** Maximum number of zones. */
+  public static final int MAX_ZONE_COUNT = 7;
+
+  private Limits() {}
+}

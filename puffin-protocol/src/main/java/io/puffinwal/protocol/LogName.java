@@ -1,0 +1,84 @@
+package io.puffinwal.protocol;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** An immutable log name: 1 to 255 bytes of UTF-8 without control characters. */
+public final class LogName implements Comparable<LogName> {
+  private final byte[] bytes;
+  private final long hash;
+
+  private LogName(byte[] bytes) {
+    if (bytes.length == 0 || bytes.length > Limits.MAX_NAME_BYTES) {
+      throw new IllegalArgumentException(
+          "Log name must have 1 to %d bytes of UTF-8: length=%d"
+              .formatted(Limits.MAX_NAME_BYTES, bytes.length));
+    }
+    long state = 0;
+    int highBits = 0;
+    for (byte next : bytes) {
+      if ((next & 0xff) < 0x20 || next == 0x7f) {
+        throw new IllegalArgumentException(
+            "Log name must not contain control characters: code=0x%02x".formatted(next));
+      }
+      highBits |= next;
+      state = (state ^ (next & 0xff)) * 0x100000001b3L;
+    }
+    if (highBits < 0
+        && !ByteBufUtil.isText(Unpooled.wrappedBuffer(bytes), StandardCharsets.UTF_8)) {
+      throw new IllegalArgumentException("Log name must be valid UTF-8");
+    }
+    this.bytes = bytes;
+    this.hash = Wire.mixBits(state);
+  }
+
+  /**
+   * Validates {@code name}.
+   *
+   * @throws IllegalArgumentException if it is empty, too long or not printable Unicode
+   */
+  public static LogName of(String name) {
+    if (!StandardCharsets.UTF_8.newEncoder().canEncode(name)) {
+      throw new IllegalArgumentException("Log name must not contain unpaired surrogates");
+    }
+    return new LogName(name.getBytes(StandardCharsets.UTF_8));
+  }
+
+  public static LogName decode(ByteBuf in) {
+    return new LogName(Wire.readBytes(in));
+  }
+
+  public void encode(ByteBuf out) {
+    Wire.writeBytes(out, bytes);
+  }
+
+  /** Returns a hash that is part of the format: it selects the directory's partition. */
+  public long getStableHash() {
+    return hash;
+  }
+
+  /** Orders names by their UTF-8 bytes. */
+  @Override
+  public int compareTo(LogName other) {
+    return Arrays.compareUnsigned(bytes, other.bytes);
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof LogName name && hash == name.hash && Arrays.equals(bytes, name.bytes);
+  }
+
+  @Override
+  public int hashCode() {
+    return (int) hash;
+  }
+
+  @Override
+  public String toString() {
+    return new String(bytes, StandardCharsets.UTF_8);
+  }
+}

@@ -1,0 +1,69 @@
+package io.puffinwal.protocol;
+
+import io.netty.buffer.ByteBuf;
+import java.util.Comparator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Identifies a quorum log: a log's directory (epoch 0) or one of its segments.
+ *
+ * @param epoch the epoch that created the segment, and the only one that adds records to it
+ * @param ordinal distinguishes the segments of one epoch
+ */
+public record QuorumLogId(LogName name, int partition, long epoch, int ordinal)
+    implements Comparable<QuorumLogId> {
+  private static final Comparator<QuorumLogId> ORDER =
+      Comparator.comparing(QuorumLogId::name)
+          .thenComparingLong(QuorumLogId::epoch)
+          .thenComparingInt(QuorumLogId::ordinal)
+          .thenComparingInt(QuorumLogId::partition);
+
+  public static QuorumLogId ofDirectory(LogName name, int partitionCount) {
+    return new QuorumLogId(name, Math.floorMod(name.getStableHash(), partitionCount), 0, 0);
+  }
+
+  public static QuorumLogId decode(ByteBuf in) {
+    return new QuorumLogId(
+        LogName.decode(in), Wire.readVarInt(in), Wire.readVarLong(in), Wire.readVarInt(in));
+  }
+
+  public void encode(ByteBuf out) {
+    name.encode(out);
+    Wire.writeVarLong(out, partition);
+    Wire.writeVarLong(out, epoch);
+    Wire.writeVarLong(out, ordinal);
+  }
+
+  public boolean isDirectory() {
+    return epoch == 0;
+  }
+
+  /** Returns a hash that is part of the format: record checksums include it. */
+  public long getStableHash() {
+    return name.getStableHash() + Wire.mixBits(epoch + ((long) ordinal << 40));
+  }
+
+  @Override
+  public int compareTo(QuorumLogId other) {
+    return ORDER.compare(this, other);
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof QuorumLogId id
+        && epoch == id.epoch
+        && ordinal == id.ordinal
+        && partition == id.partition
+        && name.equals(id.name);
+  }
+
+  @Override
+  public int hashCode() {
+    return (int) (getStableHash() >>> 32);
+  }
+
+  @Override
+  public String toString() {
+    return name + (isDirectory() ? "/directory" : "/" + epoch + "." + ordinal) + "@" + partition;
+  }
+}

@@ -1,0 +1,162 @@
+package io.puffinwal.protocol;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.zip.CRC32C;
+
+/**
+ * Consecutive records of one quorum log, in the encoding that the wire and the disk share.
+ *
+ * <pre>
+ * record = payloadLength:u32  checksum:u32  payload
+ * </pre>
+ *
+ * <p>The checksum is the payload's CRC32C combined with the quorum log id and the record's index,
+ * so a misdirected record fails verification. A batch does not own {@code data} and never moves its
+ * indexes: a batch passed to a callback is valid only during that call. Keep a {@link #copy}.
+ *
+ * @param data its readable bytes are exactly {@code count} records
+ */
+public record RecordBatch(long firstIndex, int count, ByteBuf data) {
+  public static final int RECORD_HEADER_BYTES = 8;
+
+  public static RecordBatch createEmpty(long firstIndex) {
+    return new RecordBatch(firstIndex, 0, Unpooled.EMPTY_BUFFER);
+  }
+
+  /** Encodes {@code payloads} into a new heap buffer that needs no release. */
+  public static RecordBatch create(QuorumLogId id, long firstIndex, List<byte[]> payloads) {
+    int size = 0;
+    for (byte[] payload : payloads) {
+      size += RECORD_HEADER_BYTES + payload.length;
+    }
+    ByteBuf data = Unpooled.wrappedBuffer(new byte[size]).clear();
+    long index = firstIndex;
+    for (byte[] payload : payloads) {
+      writeRecord(data, id, index++, payload);
+    }
+    return new RecordBatch(firstIndex, payloads.size(), data);
+  }
+
+  /** Appends one encoded record to {@code out}. */
+  public static void writeRecord(ByteBuf out, QuorumLogId id, long index, byte[] payload) {
+    CRC32C crc = new CRC32C();
+    crc.update(payload);
+    out.writeInt(payload.length);
+    out.writeInt((int) crc.getValue() ^ hashIdentity(id, index));
+    out.writeBytes(payload);
+  }
+
+  /** Returns true if the record at {@code offset} has the checksum for {@code id} and index. */
+  public static boolean isRecordIntact(ByteBuf data, int offset, QuorumLogId id, long index) {
+    int length = data.getInt(offset);
+    int payloadOffset = offset + RECORD_HEADER_BYTES;
+    return length >= 0
+        && length <= data.writerIndex() - payloadOffset
+        && data.getInt(offset + 4)
+            == (Wire.computeCrc32c(data, payloadOffset, length) ^ hashIdentity(id, index));
+  }
+
+  private static int hashIdentity(QuorumLogId id, long index) {
+    return (int) Wire.mixBits(id.getStableHash() + index);
+  }
+
+  /** Reads a batch that shares the memory of {@code in}. Checks lengths, but not checksums. */
+  public static RecordBatch decode(ByteBuf in) {
+    long firstIndex = Wire.readVarLong(in);
+    int count = Wire.readLength(in);
+    if (firstIndex > Long.MAX_VALUE / 2) {
+      throw new MalformedDataException("Record index is too large: firstIndex=" + firstIndex);
+    }
+    if (count == 0) {
+      return createEmpty(firstIndex);
+    }
+    int startOffset = in.readerIndex();
+    for (int index = 0; index < count; index++) {
+      int length = in.readInt();
+      if (length < 0 || length > Limits.MAX_RECORD_BYTES) {
+        throw new MalformedDataException(
+            "Record length is out of range: length=%d limit=%d"
+                .formatted(length, Limits.MAX_RECORD_BYTES));
+      }
+      in.skipBytes(4 + length);
+    }
+    return new RecordBatch(
+        firstIndex, count, in.slice(startOffset, in.readerIndex() - startOffset));
+  }
+
+  public void encode(ByteBuf out) {
+    Wire.writeVarLong(out, firstIndex);
+    Wire.writeVarLong(out, count);
+    out.writeBytes(data, data.readerIndex(), data.readableBytes());
+  }
+
+  /** Returns the index after the last record. */
+  public long getEndIndex() {
+    return firstIndex + count;
+  }
+
+  public int getSizeBytes() {
+    return data.readableBytes();
+  }
+
+  /** Returns true if every record has the checksum that it must have in {@code id}. */
+  public boolean isIntact(QuorumLogId id) {
+    int offset = data.readerIndex();
+    for (int index = 0; index < count; index++) {
+      if (!isRecordIntact(data, offset, id, firstIndex + index)) {
+        return false;
+      }
+      offset = skipRecords(offset, 1);
+    }
+    return true;
+  }
+
+  /** Returns a view of the records whose indexes are in [startInclusive, endExclusive). */
+  public RecordBatch slice(long startInclusive, long endExclusive) {
+    long start = Math.max(startInclusive, firstIndex);
+    long end = Math.min(endExclusive, getEndIndex());
+    if (end - start == count) {
+      return this;
+    }
+    if (end <= start) {
+      return createEmpty(start);
+    }
+    int startOffset = skipRecords(data.readerIndex(), start - firstIndex);
+    int endOffset = skipRecords(startOffset, end - start);
+    return new RecordBatch(
+        start, (int) (end - start), data.slice(startOffset, endOffset - startOffset));
+  }
+
+  /** Returns a heap copy that needs no release. */
+  public RecordBatch copy() {
+    return new RecordBatch(firstIndex, count, Unpooled.wrappedBuffer(ByteBufUtil.getBytes(data)));
+  }
+
+  /** Returns a copy of each payload. */
+  public List<byte[]> copyPayloads() {
+    List<byte[]> payloads = new ArrayList<>(count);
+    int offset = data.readerIndex();
+    for (int index = 0; index < count; index++) {
+      payloads.add(ByteBufUtil.getBytes(data, offset + RECORD_HEADER_BYTES, data.getInt(offset)));
+      offset = skipRecords(offset, 1);
+    }
+    return payloads;
+  }
+
+  private int skipRecords(int startOffset, long recordCount) {
+    int offset = startOffset;
+    for (long index = 0; index < recordCount; index++) {
+      offset += RECORD_HEADER_BYTES + data.getInt(offset);
+    }
+    return offset;
+  }
+
+  @Override
+  public String toString() {
+    return "records[" + firstIndex + "," + getEndIndex() + ")";
+  }
+}

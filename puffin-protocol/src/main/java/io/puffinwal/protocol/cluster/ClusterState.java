@@ -1,0 +1,80 @@
+package io.puffinwal.protocol.cluster;
+
+import io.puffinwal.protocol.LogName;
+import io.puffinwal.protocol.QuorumLogId;
+import java.util.Collections;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.UUID;
+
+/**
+ * Everything that the metadata store holds about the cluster, as one immutable value that changes
+ * by compare-and-set. Every node that a partition names is in {@code nodes}.
+ *
+ * @param version raised by every change
+ * @param era a logical clock that bounds the lifetime of tombstones; see {@link Eras}
+ * @param controllerNodeId the node that decides placement, or empty
+ */
+public record ClusterState(
+    UUID clusterId,
+    long version,
+    long era,
+    String controllerNodeId,
+    List<String> zones,
+    SortedMap<String, NodeInfo> nodes,
+    List<Membership> partitions) {
+  public ClusterState {
+    zones = List.copyOf(zones);
+    nodes = Collections.unmodifiableSortedMap(new TreeMap<>(nodes));
+    partitions = List.copyOf(partitions);
+  }
+
+  /** Returns the node, which must be registered. */
+  public NodeInfo getNode(String nodeId) {
+    NodeInfo node = nodes.get(nodeId);
+    if (node == null) {
+      throw new IllegalArgumentException("Node is not registered: nodeId=" + nodeId);
+    }
+    return node;
+  }
+
+  public int getZoneIndex(String nodeId) {
+    return zones.indexOf(getNode(nodeId).zone());
+  }
+
+  public Membership getMembership(int partition) {
+    return partitions.get(partition);
+  }
+
+  public QuorumLogId getDirectoryId(LogName name) {
+    return QuorumLogId.ofDirectory(name, partitions.size());
+  }
+
+  public ClusterState withVersion(long newVersion) {
+    return new ClusterState(clusterId, newVersion, era, controllerNodeId, zones, nodes, partitions);
+  }
+
+  public ClusterState withEra(long newEra) {
+    return new ClusterState(clusterId, version, newEra, controllerNodeId, zones, nodes, partitions);
+  }
+
+  public ClusterState withController(String nodeId) {
+    return new ClusterState(clusterId, version, era, nodeId, zones, nodes, partitions);
+  }
+
+  /** Adds or replaces {@code node}. */
+  public ClusterState withNode(NodeInfo node) {
+    SortedMap<String, NodeInfo> newNodes = new TreeMap<>(nodes);
+    newNodes.put(node.id(), node);
+    return withNodes(newNodes);
+  }
+
+  public ClusterState withNodes(SortedMap<String, NodeInfo> newNodes) {
+    return new ClusterState(clusterId, version, era, controllerNodeId, zones, newNodes, partitions);
+  }
+
+  public ClusterState withPartitions(List<Membership> newPartitions) {
+    return new ClusterState(clusterId, version, era, controllerNodeId, zones, nodes, newPartitions);
+  }
+}

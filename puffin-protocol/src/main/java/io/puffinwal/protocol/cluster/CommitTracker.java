@@ -1,0 +1,78 @@
+package io.puffinwal.protocol.cluster;
+
+import io.puffinwal.protocol.Position;
+
+/**
+ * R5 and R17: derives the commit position of one quorum log from its replicas' acknowledged
+ * positions. Not thread-safe.
+ */
+public final class CommitTracker {
+  private static final int MEMBER_ID = 0;
+  private static final int GENERATION = 1;
+  private static final int EPOCH = 2;
+  private static final int END = 3;
+  private static final int FIELD_COUNT = 4;
+
+  /** One row of fields per zone, in one array because every acknowledgement reads all of them. */
+  private final long[] fields;
+
+  public CommitTracker(int zoneCount) {
+    fields = new long[zoneCount * FIELD_COUNT];
+  }
+
+  /** Records a response. One from an earlier member of the zone, or a reordered one, is ignored. */
+  public void recordAcknowledgement(
+      int zoneIndex, long memberId, long generation, Position acknowledged) {
+    int row = zoneIndex * FIELD_COUNT;
+    if (memberId < fields[row + MEMBER_ID]
+        || (memberId == fields[row + MEMBER_ID]
+            && !acknowledged.isAfter(getAcknowledged(zoneIndex)))) {
+      return;
+    }
+    fields[row + MEMBER_ID] = memberId;
+    fields[row + GENERATION] = generation;
+    fields[row + EPOCH] = acknowledged.epoch();
+    fields[row + END] = acknowledged.end();
+  }
+
+  /** Returns the position that the zone's voter in {@code membership} is known to acknowledge. */
+  public Position getVoterAcknowledged(Membership membership, int zoneIndex) {
+    return isVote(membership, zoneIndex) ? getAcknowledged(zoneIndex) : Position.ZERO;
+  }
+
+  /** Returns the greatest position that a quorum acknowledges in that position's epoch. */
+  public Position computeCommit(Membership membership) {
+    int zoneCount = fields.length / FIELD_COUNT;
+    int voteMask = 0;
+    for (int zoneIndex = 0; zoneIndex < zoneCount; zoneIndex++) {
+      voteMask |= isVote(membership, zoneIndex) ? 1 << zoneIndex : 0;
+    }
+    Position commit = Position.ZERO;
+    for (int candidateZone = 0; candidateZone < zoneCount; candidateZone++) {
+      Position candidate = getAcknowledged(candidateZone);
+      int voteCount = 0;
+      for (int zoneIndex = 0; zoneIndex < zoneCount; zoneIndex++) {
+        int row = zoneIndex * FIELD_COUNT;
+        if ((voteMask & (1 << zoneIndex)) != 0
+            && fields[row + EPOCH] == candidate.epoch()
+            && fields[row + END] >= candidate.end()) {
+          voteCount++;
+        }
+      }
+      if (voteCount >= membership.getQuorumSize()) {
+        commit = Position.max(commit, candidate);
+      }
+    }
+    return commit;
+  }
+
+  private boolean isVote(Membership membership, int zoneIndex) {
+    int row = zoneIndex * FIELD_COUNT;
+    return membership.isVote(zoneIndex, fields[row + MEMBER_ID], fields[row + GENERATION]);
+  }
+
+  private Position getAcknowledged(int zoneIndex) {
+    int row = zoneIndex * FIELD_COUNT;
+    return new Position(fields[row + EPOCH], fields[row + END]);
+  }
+}

@@ -1,0 +1,36 @@
+package io.puffinwal.protocol.message;
+
+import io.netty.buffer.ByteBuf;
+import io.puffinwal.protocol.Position;
+import io.puffinwal.protocol.Wire;
+
+/**
+ * A replica's durable state after an {@link Append}. {@code acknowledged} (R5) is valid with every
+ * result; it is zero if the node did not look at the replica.
+ */
+public record AppendResponse(
+    Result result, long memberId, long generation, long promisedEpoch, Position acknowledged)
+    implements Message {
+  static AppendResponse decode(ByteBuf in) {
+    return new AppendResponse(
+        Result.decode(in),
+        Wire.readVarLong(in),
+        Wire.readVarLong(in),
+        Wire.readVarLong(in),
+        Position.decode(in));
+  }
+
+  @Override
+  public MessageType getType() {
+    return MessageType.APPEND_RESPONSE;
+  }
+
+  @Override
+  public void encode(ByteBuf out) {
+    Wire.writeEnum(out, result);
+    Wire.writeVarLong(out, memberId);
+    Wire.writeVarLong(out, generation);
+    Wire.writeVarLong(out, promisedEpoch);
+    acknowledged.encode(out);
+  }
+}

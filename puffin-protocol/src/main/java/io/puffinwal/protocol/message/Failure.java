@@ -1,0 +1,37 @@
+package io.puffinwal.protocol.message;
+
+import io.netty.buffer.ByteBuf;
+import io.puffinwal.protocol.Wire;
+
+/** Refuses a request, or with request id 0 the connection, which the node then closes. */
+public record Failure(Code code, String description) implements Message {
+  /** The cause of a failure. */
+  public enum Code {
+    INVALID_REQUEST,
+    UNSUPPORTED_VERSION,
+    /** The connection reached another cluster or node than the intended one. */
+    WRONG_IDENTITY,
+    PERMISSION_DENIED,
+    /** Temporary; a request that was sent may or may not have been executed. */
+    UNAVAILABLE
+  }
+
+  public static Failure ofUnavailable(String description) {
+    return new Failure(Code.UNAVAILABLE, description);
+  }
+
+  static Failure decode(ByteBuf in) {
+    return new Failure(Wire.readEnum(in, Code.values()), Wire.readString(in));
+  }
+
+  @Override
+  public MessageType getType() {
+    return MessageType.FAILURE;
+  }
+
+  @Override
+  public void encode(ByteBuf out) {
+    Wire.writeEnum(out, code);
+    Wire.writeString(out, description);
+  }
+}

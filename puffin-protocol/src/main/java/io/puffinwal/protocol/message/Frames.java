@@ -1,0 +1,83 @@
+package io.puffinwal.protocol.message;
+
+import io.netty.buffer.ByteBuf;
+import io.puffinwal.protocol.Limits;
+import io.puffinwal.protocol.MalformedDataException;
+import io.puffinwal.protocol.Wire;
+
+/**
+ * Framing of the wire protocol. One socket write carries many frames.
+ *
+ * <pre>
+ * frame = bodyLength:u32  crc32c(body):u32  body
+ * body  = requestId:varint  type:u8  fields
+ * </pre>
+ *
+ * <p>A response repeats its request's id. Id 0 means that no response is expected.
+ */
+public final class Frames {
+  public static final int HEADER_BYTES = 8;
+
+  /** The only wire protocol version so far. */
+  public static final int PROTOCOL_VERSION = 1;
+
+  /** Receives decoded frames. */
+  public interface Handler {
+    void handleMessage(long requestId, Message message);
+  }
+
+  private Frames() {}
+
+  public static void writeFrame(ByteBuf out, long requestId, Message message) {
+    int headerOffset = out.writerIndex();
+    out.writeLong(0);
+    Wire.writeVarLong(out, requestId);
+    out.writeByte(message.getType().getCode());
+    message.encode(out);
+    int bodyOffset = headerOffset + HEADER_BYTES;
+    int bodyLength = out.writerIndex() - bodyOffset;
+    out.setInt(headerOffset, bodyLength);
+    out.setInt(headerOffset + 4, Wire.computeCrc32c(out, bodyOffset, bodyLength));
+  }
+
+  /**
+   * Consumes one frame and passes it to {@code handler}, or returns false if it is incomplete.
+   *
+   * @throws MalformedDataException if the frame is invalid; the connection must then be closed
+   */
+  public static boolean readFrame(ByteBuf in, Handler handler) {
+    if (in.readableBytes() < HEADER_BYTES) {
+      return false;
+    }
+    int headerOffset = in.readerIndex();
+    int bodyLength = in.getInt(headerOffset);
+    if (bodyLength < 2 || bodyLength > Limits.MAX_FRAME_BYTES - HEADER_BYTES) {
+      throw new MalformedDataException(
+          "Frame length is out of range: length=%d limit=%d. Check that both ends are Puffin WAL and agree on TLS."
+              .formatted(Integer.toUnsignedLong(bodyLength), Limits.MAX_FRAME_BYTES));
+    }
+    if (in.readableBytes() < HEADER_BYTES + bodyLength) {
+      return false;
+    }
+    int bodyOffset = headerOffset + HEADER_BYTES;
+    if (in.getInt(headerOffset + 4) != Wire.computeCrc32c(in, bodyOffset, bodyLength)) {
+      throw new MalformedDataException("Frame checksum mismatch: length=" + bodyLength);
+    }
+    int inputEnd = in.writerIndex();
+    int frameEnd = bodyOffset + bodyLength;
+    long requestId;
+    Message message;
+    // Narrowing the buffer to the body avoids a slice and its indirection on every field.
+    in.setIndex(bodyOffset, frameEnd);
+    try {
+      requestId = Wire.readVarLong(in);
+      message = Wire.decode(in, MessageType::decodeMessage);
+    } catch (IndexOutOfBoundsException e) {
+      throw new MalformedDataException("Truncated request id: length=" + bodyLength, e);
+    } finally {
+      in.setIndex(frameEnd, inputEnd);
+    }
+    handler.handleMessage(requestId, message);
+    return true;
+  }
+}

@@ -1,0 +1,14 @@
+package io.puffinwal.protocol.message;
+
+import io.netty.buffer.ByteBuf;
+
+/** Asks for a {@link ClusterStateResponse}. */
+public record GetClusterState() implements Message {
+  @Override
+  public MessageType getType() {
+    return MessageType.GET_CLUSTER_STATE;
+  }
+
+  @Override
+  public void encode(ByteBuf out) {}
+}

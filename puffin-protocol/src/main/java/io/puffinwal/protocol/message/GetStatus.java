@@ -1,0 +1,29 @@
+package io.puffinwal.protocol.message;
+
+import io.netty.buffer.ByteBuf;
+import io.puffinwal.protocol.QuorumLogId;
+import io.puffinwal.protocol.Wire;
+import io.puffinwal.protocol.cluster.Eras;
+
+/**
+ * Asks for a {@link StatusResponse} and changes nothing.
+ *
+ * @param confirmedEra see {@link Eras}; ignored for a directory. Long.MAX_VALUE skips the check,
+ *     for callers that derive no tail from the response.
+ */
+public record GetStatus(QuorumLogId id, long confirmedEra) implements QuorumLogRequest {
+  static GetStatus decode(ByteBuf in) {
+    return new GetStatus(QuorumLogId.decode(in), Wire.readVarLong(in));
+  }
+
+  @Override
+  public MessageType getType() {
+    return MessageType.GET_STATUS;
+  }
+
+  @Override
+  public void encode(ByteBuf out) {
+    id.encode(out);
+    Wire.writeVarLong(out, confirmedEra);
+  }
+}

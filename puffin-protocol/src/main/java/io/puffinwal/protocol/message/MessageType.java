@@ -1,0 +1,88 @@
+package io.puffinwal.protocol.message;
+
+import io.netty.buffer.ByteBuf;
+import io.puffinwal.protocol.MalformedDataException;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Every message's code on the wire, its decoder and the right that a node requires for it. */
+@SuppressWarnings("ImmutableEnumChecker") // The decoders are stateless.
+public enum MessageType {
+  HELLO(1, Right.CONNECT, Hello::decode),
+  WELCOME(2, Right.NONE, Welcome::decode),
+  FAILURE(3, Right.NONE, Failure::decode),
+  PING(4, Right.CONNECT, in -> new Ping()),
+  STATE_NOTICE(5, Right.NONE, StateNotice::decode),
+  GET_CLUSTER_STATE(6, Right.CONNECT, in -> new GetClusterState()),
+  CLUSTER_STATE_RESPONSE(7, Right.NONE, ClusterStateResponse::decode),
+
+  SEAL(10, Right.WRITE, Seal::decode),
+  APPEND(11, Right.WRITE, Append::decode),
+  APPEND_RESPONSE(12, Right.NONE, AppendResponse::decode),
+  COMMIT(13, Right.WRITE, Commit::decode),
+  TRIM(14, Right.WRITE, Trim::decode),
+  DELETE(15, Right.WRITE, Delete::decode),
+  GET_STATUS(16, Right.READ, GetStatus::decode),
+  STATUS_RESPONSE(17, Right.NONE, StatusResponse::decode),
+  COMPLETE_TAIL(18, Right.READ, CompleteTail::decode),
+
+  READ(20, Right.READ, Read::decode),
+  RECORDS(21, Right.NONE, Records::decode),
+  SUBSCRIBE(22, Right.READ, Subscribe::decode),
+  GRANT_CREDIT(23, Right.CONNECT, GrantCredit::decode),
+  UNSUBSCRIBE(24, Right.CONNECT, in -> new Unsubscribe()),
+  LIST_DIRECTORIES(25, Right.CONNECT, ListDirectories::decode),
+  REPLICA_PAGE(26, Right.NONE, ReplicaPage::decode),
+
+  // Codes 30-39: joins and repair.
+
+  // Codes 40-59: node reports and administration.
+  REPORT_SLOW_NODE(40, Right.CONNECT, ReportSlowNode::decode),
+  ;
+
+  /** What the sender of a message to a node must be allowed to do. */
+  public enum Right {
+    /** A response; a node never accepts it as a request. */
+    NONE,
+    CONNECT,
+    READ,
+    WRITE,
+    ADMIN,
+    PEER
+  }
+
+  private static final @Nullable MessageType[] TYPE_BY_CODE = new MessageType[256];
+
+  static {
+    for (MessageType type : values()) {
+      TYPE_BY_CODE[type.code] = type;
+    }
+  }
+
+  private final int code;
+  private final Right requiredRight;
+  private final Function<ByteBuf, Message> decoder;
+
+  MessageType(int code, Right requiredRight, Function<ByteBuf, Message> decoder) {
+    this.code = code;
+    this.requiredRight = requiredRight;
+    this.decoder = decoder;
+  }
+
+  static Message decodeMessage(ByteBuf in) {
+    int code = in.readUnsignedByte();
+    MessageType type = TYPE_BY_CODE[code];
+    if (type == null) {
+      throw new MalformedDataException("Unknown message type: code=" + code);
+    }
+    return type.decoder.apply(in);
+  }
+
+  int getCode() {
+    return code;
+  }
+
+  public Right getRequiredRight() {
+    return requiredRight;
+  }
+}

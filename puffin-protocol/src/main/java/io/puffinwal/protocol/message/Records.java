@@ -1,0 +1,26 @@
+package io.puffinwal.protocol.message;
+
+import io.netty.buffer.ByteBuf;
+import io.puffinwal.protocol.RecordBatch;
+import io.puffinwal.protocol.Wire;
+
+/**
+ * Answers a {@link Read}, or carries a push of a subscription. Any result but OK ends a
+ * subscription.
+ */
+public record Records(Result result, RecordBatch records) implements Message {
+  static Records decode(ByteBuf in) {
+    return new Records(Result.decode(in), RecordBatch.decode(in));
+  }
+
+  @Override
+  public MessageType getType() {
+    return MessageType.RECORDS;
+  }
+
+  @Override
+  public void encode(ByteBuf out) {
+    Wire.writeEnum(out, result);
+    records.encode(out);
+  }
+}

@@ -1,0 +1,31 @@
+package io.puffinwal.protocol.message;
+
+import io.netty.buffer.ByteBuf;
+import io.puffinwal.protocol.Wire;
+
+/** The outcome of a request about a quorum log. */
+public enum Result {
+  OK,
+  /** The replica has promised a higher epoch, or the same epoch to another owner. */
+  FENCED,
+  /** The replica lacks the records before the append; resend from the commit position. */
+  GAP,
+  /** The segment has a tombstone. */
+  DELETED,
+  /** The node is not a voter of the partition; refresh the cluster state. */
+  NOT_VOTER,
+  /** The request's confirmed era has expired; confirm the segment with its directory. */
+  EXPIRED_ERA,
+  /** The node has no space for new records. */
+  FULL,
+  /** The first requested record is below the trim index. */
+  TRIMMED,
+  /** The node has no intact copy of the first requested record. This never means absent. */
+  NOT_STORED;
+
+  private static final Result[] VALUES = values();
+
+  public static Result decode(ByteBuf in) {
+    return Wire.readEnum(in, VALUES);
+  }
+}

@@ -1,0 +1,21 @@
+package io.puffinwal.protocol.message;
+
+import io.netty.buffer.ByteBuf;
+import io.puffinwal.protocol.Wire;
+
+/** Names the version of a node's cluster state. Also sent unasked whenever it changes. */
+public record StateNotice(long version) implements Message {
+  static StateNotice decode(ByteBuf in) {
+    return new StateNotice(Wire.readVarLong(in));
+  }
+
+  @Override
+  public MessageType getType() {
+    return MessageType.STATE_NOTICE;
+  }
+
+  @Override
+  public void encode(ByteBuf out) {
+    Wire.writeVarLong(out, version);
+  }
+}

@@ -1,0 +1,29 @@
+package io.puffinwal.protocol.runtime;
+
+import java.time.Duration;
+import java.util.concurrent.Executor;
+import java.util.random.RandomGenerator;
+
+/**
+ * The single thread of a state machine. Only {@link #execute} may be called from other threads. An
+ * exception that escapes a task is a fatal error of the node or client.
+ */
+public interface EventLoop extends Executor {
+  /** A scheduled task. */
+  interface Timer {
+    void cancel();
+  }
+
+  /** Returns monotonic time. Only liveness may depend on it. */
+  long getNanoTime();
+
+  /** Returns the source of all randomness. */
+  RandomGenerator getRandom();
+
+  Timer schedule(long delayNanos, Runnable task);
+
+  /** Runs {@code task} after every {@code period}; after a pause it runs once, not in a burst. */
+  default Timer schedulePeriodically(Duration period, Runnable task) {
+    return new PeriodicTimer(this, period.toNanos(), task);
+  }
+}

@@ -1,0 +1,11 @@
+package io.puffinwal.protocol.runtime;
+
+/** Each class has its own connections, so one never queues behind another. */
+public enum TrafficClass {
+  /** Live appends and commit positions. A node stops reading these when its disk is behind. */
+  APPEND,
+  /** Seals, tail recovery, directory entries, status queries, tailing and membership. */
+  CONTROL,
+  /** Replay and background repair. */
+  BULK
+}

@@ -1,0 +1,20 @@
+package io.puffinwal.server.access;
+
+import io.puffinwal.protocol.LogName;
+import io.puffinwal.protocol.message.MessageType;
+import org.jspecify.annotations.Nullable;
+
+/** Decides what an authenticated principal may do. */
+public interface AccessPolicy {
+  /** The policy of a plaintext cluster, whose connections have no identity. */
+  AccessPolicy ALLOW_ALL = principal -> (right, name) -> true;
+
+  /** The rights of one connection. */
+  interface Rights {
+    /** Returns true if {@code right} is held for the log, or cluster-wide if it is null. */
+    boolean isAllowed(MessageType.Right right, @Nullable LogName name);
+  }
+
+  /** Returns the rights of {@code principal}, which is null on a plaintext connection. */
+  Rights getRights(@Nullable String principal);
+}

@@ -1,0 +1,25 @@
+package io.puffinwal.server.metadata;
+
+import io.puffinwal.protocol.cluster.ClusterState;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+
+/** A running node's view of the cluster state. Used on its event loop, where callbacks run too. */
+public interface ClusterStateStore {
+  /** Returns the latest known state. Its version never decreases. */
+  ClusterState getState();
+
+  /** Calls {@code listener} after each change of {@link #getState}, before any other callback. */
+  void addListener(Consumer<ClusterState> listener);
+
+  /**
+   * Applies {@code change} by compare-and-set, retrying until the metadata store answers, and then
+   * calls {@code onComplete}. {@code change} may run several times, also on a state that already
+   * includes its effect, and returns its argument if there is nothing to do. It never runs on a
+   * state in which this process has been superseded by a later incarnation.
+   */
+  void update(UnaryOperator<ClusterState> change, Runnable onComplete);
+
+  /** Calls {@code onComplete} once {@link #getState} is at least as recent as this call. */
+  void refresh(Runnable onComplete);
+}

@@ -1,0 +1,38 @@
+package io.puffinwal.server.metadata;
+
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A linearizable store of versioned values. Used on the node's event loop. Each callback runs there
+ * exactly once, never during the call, and within a bounded time.
+ */
+public interface MetadataStore {
+  /** The version of a key that does not exist. */
+  int ABSENT_VERSION = -1;
+
+  /** A value and its version; empty and {@link #ABSENT_VERSION} if the key does not exist. */
+  @SuppressWarnings("ArrayRecordComponent") // Never compared or modified.
+  record VersionedValue(byte[] value, int version) {}
+
+  /** The outcome of a compare-and-set. */
+  enum WriteResult {
+    /** Applied; the key's version is now {@code expectedVersion + 1}. */
+    SUCCESS,
+    /** Not applied, because the version differs. */
+    CONFLICT,
+    /** It may have been applied, or may still be. */
+    UNKNOWN
+  }
+
+  /** Reads a value at least as recent as this call, or yields null if the store is unreachable. */
+  void read(String key, Consumer<@Nullable VersionedValue> callback);
+
+  void compareAndSet(String key, int expectedVersion, byte[] value, Consumer<WriteResult> callback);
+
+  /**
+   * Passes new values of {@code key} to {@code listener}, in order. It may skip values, but
+   * delivers the latest one whenever the store is reachable.
+   */
+  void watch(String key, Consumer<VersionedValue> listener);
+}

@@ -1,0 +1,19 @@
+package io.puffinwal.server.replica;
+
+/**
+ * How far a node's voters are from holding every record.
+ *
+ * @param voterCount partitions in which the node votes
+ * @param joiningCount partitions that it has yet to join
+ * @param unsynchronizedCount partitions whose state it has not yet delivered to every other voter
+ * @param missingRecordCount retained records that its voters have yet to copy
+ * @param historyPartitionCount partitions whose records it holds as a former member
+ * @param repairedBytes record bytes copied from peers since the start
+ */
+public record RepairStatus(
+    int voterCount,
+    int joiningCount,
+    int unsynchronizedCount,
+    long missingRecordCount,
+    int historyPartitionCount,
+    long repairedBytes) {}

@@ -1,0 +1,102 @@
+package io.puffinwal.storage;
+
+import io.puffinwal.protocol.QuorumLogId;
+import io.puffinwal.protocol.RecordBatch;
+import io.puffinwal.protocol.ReplicaState;
+import java.util.List;
+import java.util.UUID;
+import java.util.function.Consumer;
+
+/**
+ * The durable state and records of one node. Used only on the node's event loop, where all
+ * callbacks run too. Writes are visible at once and become durable in order: after a crash the
+ * store holds a prefix of them that includes all up to {@link #getDurableOffset}.
+ */
+public interface LogStore {
+  /** Receives the store's events, never during a call to the store. */
+  interface Listener {
+    /** Reports that {@link #getDurableOffset} has advanced. */
+    void handleDurable();
+
+    /** Reports that records of {@code log} failed their checksum and are no longer stored. */
+    void handleDamagedRecords(StoredLog log);
+
+    /** Reports a failed write or fsync. Nothing becomes durable any more; the node must stop. */
+    void handleFailure(Throwable cause);
+  }
+
+  /** The I/O budget that a read is charged to. */
+  enum ReadPriority {
+    /** Tailing and recovery. */
+    TAIL,
+    /** Replay and repair; neither evicts the cache nor delays appends. */
+    BULK
+  }
+
+  void setListener(Listener listener);
+
+  /** Returns the cluster that the directory was formatted for. */
+  UUID getClusterId();
+
+  /** Returns the node that the directory was formatted for. */
+  String getNodeId();
+
+  /**
+   * Returns true if damage found while opening may have destroyed a durable state change (R20).
+   * Opening again gives the same answer until a later {@link #beginIncarnation} is durable.
+   */
+  boolean hasLostState();
+
+  DiskMark getDurableMark();
+
+  /** Starts writing under {@code incarnation}. The store modifies no file before this call. */
+  void beginIncarnation(long incarnation);
+
+  /** Returns a snapshot of all logs, in a deterministic order. */
+  List<StoredLog> listLogs();
+
+  /** Returns a new log in the empty state; it is durable with its first write. */
+  StoredLog createLog(QuorumLogId id);
+
+  /**
+   * Atomically replaces the state of {@code log} and stores a copy of {@code records}, which may be
+   * empty, may fill any gap and may repeat stored records with identical bytes. Records outside
+   * [state.trimIndex, state.position.end) are discarded, all of them for a tombstone. A directory
+   * has no records here; its entry is part of its state.
+   */
+  void write(StoredLog log, ReplicaState state, RecordBatch records);
+
+  /** Replaces the state with one that differs only in its commit position. Writes nothing. */
+  void updateCommit(StoredLog log, ReplicaState state);
+
+  /** Forgets {@code log} and its records. Its id may be created again. */
+  void removeLog(StoredLog log);
+
+  /**
+   * Reads consecutive, verified records of [startIndexInclusive, endIndexExclusive): at least one,
+   * and more while they fit in {@code maxBytes}. The batch is empty if the first is not stored, and
+   * is valid only during the callback, which may run during this call. Callers bound the number of
+   * outstanding reads.
+   */
+  void readRecords(
+      StoredLog log,
+      long startIndexInclusive,
+      long endIndexExclusive,
+      int maxBytes,
+      ReadPriority priority,
+      Consumer<RecordBatch> callback);
+
+  /** Returns the journal offset after the last write. It grows by about the bytes written. */
+  long getWriteOffset();
+
+  /** Returns the journal offset up to which writes are durable. */
+  long getDurableOffset();
+
+  /**
+   * Returns true if new live records and repair must be refused. The reserve still admits state
+   * changes and recovered tails.
+   */
+  boolean isFull();
+
+  StoreStatistics getStatistics();
+}

@@ -1,0 +1,23 @@
+package io.puffinwal.storage;
+
+import io.puffinwal.protocol.QuorumLogId;
+import io.puffinwal.protocol.ReplicaState;
+
+/** One quorum log in a {@link LogStore}. Reflects every write so far, durable or not. */
+public interface StoredLog {
+  QuorumLogId getId();
+
+  ReplicaState getState();
+
+  /** Returns the write offset that must be durable before this log's state may be reported. */
+  long getLastWriteOffset();
+
+  /**
+   * Returns the first index at or after {@code startIndex} whose record is not stored. Skipped,
+   * discarded and damaged records are not stored. Reads no disk.
+   */
+  long findMissingIndex(long startIndex);
+
+  /** Returns the first stored index at or after {@code startIndex}, or Long.MAX_VALUE. */
+  long findStoredIndex(long startIndex);
+}
