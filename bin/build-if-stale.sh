@@ -13,7 +13,12 @@ build_jars() {
   rm -rf "$staging"
   mkdir "$staging"
   touch "$staging/.timestamp"
-  (cd "$home" && mvn --batch-mode --quiet -Dquick -Dmaven.test.skip -pl puffin-cli -am package) >&2 </dev/null
+  if ! (cd "$home" && mvn --batch-mode --quiet -Dquick -Dmaven.test.skip -pl puffin-cli -am package) \
+    >"$home/build/maven.log" 2>&1 </dev/null; then
+    cat "$home/build/maven.log" >&2
+    echo "error: the build failed. It needs Maven 3.8 or later on PATH." >&2
+    exit 1
+  fi
   IFS=: read -ra jars <<<"$(<"$home/puffin-cli/target/classpath.txt")"
   cp "${jars[@]}" "$home"/puffin-cli/target/puffin-cli-*.jar "$staging"
   rm -rf "$lib"

@@ -1,12 +1,71 @@
 package io.puffinwal.cli;
 
+import io.puffinwal.cli.zookeeper.ZooKeeperCommand;
+import io.puffinwal.console.UnitConverters;
+import java.time.Duration;
+import java.util.Objects;
+import picocli.AutoComplete;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.IVersionProvider;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ScopeType;
+import picocli.CommandLine.Spec;
 
 /** The root of the {@code puffin} command. */
-@Command(name = "puffin", mixinStandardHelpOptions = true)
+@Command(
+    name = "puffin",
+    description = "Puffin WAL: durable, ordered appends that survive the loss of a zone.",
+    versionProvider = PuffinCommand.VersionProvider.class,
+    subcommands = {
+      ZooKeeperCommand.class,
+    },
+    footer = {
+      "%nExit codes: 0 success, 1 failure, 2 usage error, 3 outcome unknown.",
+      "To get started, run: puffin demo"
+    })
 public final class PuffinCommand {
+  @Spec private CommandSpec command;
+
+  @Option(
+      names = {"-h", "--help"},
+      usageHelp = true,
+      scope = ScopeType.INHERIT,
+      description = "Show this help.")
+  boolean helpRequested;
+
+  @Option(names = "--version", versionHelp = true, description = "Show the version.")
+  boolean versionRequested;
+
+  static final class VersionProvider implements IVersionProvider {
+    @Override
+    public String[] getVersion() {
+      String version = PuffinCommand.class.getPackage().getImplementationVersion();
+      return new String[] {"puffin " + Objects.requireNonNullElse(version, "(unpackaged)")};
+    }
+  }
+
   public static void main(String[] arguments) {
-    System.exit(new CommandLine(new PuffinCommand()).execute(arguments));
+    System.exit(createCommandLine().execute(arguments));
+  }
+
+  static CommandLine createCommandLine() {
+    return new CommandLine(new PuffinCommand())
+        .registerConverter(Duration.class, new UnitConverters.TimeSpan())
+        .setCaseInsensitiveEnumValuesAllowed(true)
+        // A log name may start with '@'.
+        .setExpandAtFiles(false)
+        .setParameterExceptionHandler(ErrorReporter::reportUsageError)
+        .setExecutionExceptionHandler(
+            (exception, commandLine, _) -> ErrorReporter.reportFailure(exception, commandLine));
+  }
+
+  @Command(
+      name = "completion",
+      description = "Print the completion script for bash and zsh.",
+      footer = {"%nExample:", "  source <(puffin completion)"})
+  void printCompletionScript() {
+    command.commandLine().getOut().println(AutoComplete.bash("puffin", command.commandLine()));
   }
 }

@@ -1,0 +1,62 @@
+package io.puffinwal.cli;
+
+import io.puffinwal.console.CommandException;
+import io.puffinwal.console.ExitCodes;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.UncheckedIOException;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.UnmatchedArgumentException;
+
+/** Maps exceptions to a diagnostic on stderr and an exit code. */
+final class ErrorReporter {
+  private ErrorReporter() {}
+
+  static int reportUsageError(ParameterException exception, String[] arguments) {
+    CommandLine commandLine = exception.getCommandLine();
+    PrintWriter stderr = commandLine.getErr();
+    stderr.println("error: " + exception.getMessage());
+    if (!UnmatchedArgumentException.printSuggestions(exception, stderr)
+        && !commandLine.getSubcommands().isEmpty()) {
+      commandLine.usage(stderr);
+    } else {
+      stderr.printf("Run '%s --help' for usage.%n", commandLine.getCommandSpec().qualifiedName());
+    }
+    return ExitCodes.USAGE;
+  }
+
+  /** Prints a stack trace only for an exception that indicates a bug. */
+  static int reportFailure(Throwable exception, CommandLine commandLine) {
+    Throwable cause = exception.getCause();
+    if (cause != null
+        && (exception instanceof CompletionException
+            || exception instanceof ExecutionException
+            || exception instanceof UncheckedIOException)) {
+      return reportFailure(cause, commandLine);
+    }
+    PrintWriter stderr = commandLine.getErr();
+    return switch (exception) {
+      case CommandException e -> printError(stderr, e.getMessage(), e.getExitCode());
+      case IllegalArgumentException e -> printError(stderr, e.getMessage(), ExitCodes.USAGE);
+      case IOException e ->
+          printError(
+              stderr,
+              e.getMessage() + " (" + e.getClass().getSimpleName() + ")",
+              ExitCodes.FAILURE);
+      default -> {
+        stderr.print("error: ");
+        exception.printStackTrace(stderr);
+        yield ExitCodes.FAILURE;
+      }
+    };
+  }
+
+  private static int printError(PrintWriter stderr, @Nullable String message, int exitCode) {
+    stderr.println("error: " + message);
+    return exitCode;
+  }
+}

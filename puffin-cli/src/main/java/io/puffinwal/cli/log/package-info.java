@@ -1,0 +1,5 @@
+/** The {@code log} subcommands. */
+@NullMarked
+package io.puffinwal.cli.log;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,149 @@
+package io.puffinwal.cli.zookeeper;
+
+import io.puffinwal.console.CommandException;
+import io.puffinwal.console.ExitCodes;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Properties;
+import java.util.concurrent.Callable;
+import org.apache.zookeeper.server.DatadirCleanupManager;
+import org.apache.zookeeper.server.quorum.QuorumPeerConfig;
+import org.apache.zookeeper.server.quorum.QuorumPeerMain;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "start",
+    description = {
+      "Run one ZooKeeper server in the foreground.",
+      "Run one per zone. Each uses its PORT for clients, and PORT+1 and PORT+2 for its peers."
+    },
+    footer = {
+      "%nExample:",
+      "  puffin zookeeper start --id 1 --directory /var/lib/puffin/zookeeper \\",
+      "    --ensemble 1=zk-a:2181,2=zk-b:2181,3=zk-c:2181 --plaintext --bootstrap"
+    })
+final class ZooKeeperStartCommand implements Callable<Integer> {
+  private static final int RETAINED_SNAPSHOT_COUNT = 3;
+  private static final int PURGE_INTERVAL_HOURS = 1;
+
+  @Option(names = "--id", required = true, description = "This server's ID in --ensemble.")
+  private int id;
+
+  @Option(
+      names = "--ensemble",
+      required = true,
+      split = ",",
+      paramLabel = "ID=HOST:PORT",
+      converter = EnsembleMember.Converter.class,
+      description = "All servers. Use the same value on each.")
+  private List<EnsembleMember> ensemble;
+
+  @Option(
+      names = "--directory",
+      required = true,
+      paramLabel = "PATH",
+      description = "The data directory.")
+  private Path directory;
+
+  @Option(
+      names = "--bootstrap",
+      description =
+          "Start a new, empty ensemble. Without it, a server with an empty directory copies the"
+              + " data from its peers before it votes. Never use it after a disk replacement.")
+  private boolean bootstrap;
+
+  @Option(
+      names = "--listen-host",
+      paramLabel = "HOST",
+      description = "The address for client connections. Default: this server's HOST.")
+  private @Nullable String listenHost;
+
+  @Option(names = "--plaintext", description = "Allow a listener off loopback without TLS.")
+  private boolean plaintext;
+
+  @Override
+  public Integer call() throws Exception {
+    EnsembleMember self = findSelf();
+    String clientHost = listenHost == null ? self.host() : listenHost;
+    requireLoopbackOrPlaintext(self.host());
+    requireLoopbackOrPlaintext(clientHost);
+    prepareDirectory();
+
+    Properties properties = createProperties();
+    properties.setProperty("clientPortAddress", clientHost);
+    properties.setProperty("clientPort", Integer.toString(self.clientPort()));
+    var config = new QuorumPeerConfig();
+    config.parseProperties(properties);
+    new DatadirCleanupManager(
+            config.getDataDir(),
+            config.getDataLogDir(),
+            RETAINED_SNAPSHOT_COUNT,
+            PURGE_INTERVAL_HOURS)
+        .start();
+    new QuorumPeerMain().runFromConfig(config);
+    throw new CommandException("the ZooKeeper server stopped unexpectedly: id=" + id);
+  }
+
+  private EnsembleMember findSelf() {
+    if (ensemble.stream().map(EnsembleMember::id).distinct().count() != ensemble.size()) {
+      throw new CommandException(ExitCodes.USAGE, "--ensemble has a duplicate ID: " + ensemble);
+    }
+    return ensemble.stream()
+        .filter(member -> member.id() == id)
+        .findFirst()
+        .orElseThrow(
+            () ->
+                new CommandException(
+                    ExitCodes.USAGE, "--id %d is not in --ensemble %s".formatted(id, ensemble)));
+  }
+
+  private void requireLoopbackOrPlaintext(String host) throws IOException {
+    if (!plaintext && !InetAddress.getByName(host).isLoopbackAddress()) {
+      throw new CommandException(
+          ExitCodes.USAGE,
+          "host %s is not a loopback address; configure TLS, or pass --plaintext".formatted(host));
+    }
+  }
+
+  private void prepareDirectory() throws IOException {
+    Files.createDirectories(directory);
+    Path idFile = directory.resolve("myid");
+    String storedId = Files.exists(idFile) ? Files.readString(idFile).strip() : "";
+    if (storedId.isEmpty()) {
+      Files.writeString(idFile, id + "\n");
+    } else if (!storedId.equals(Integer.toString(id))) {
+      throw new CommandException(
+          "directory %s belongs to server %s, but --id is %d".formatted(directory, storedId, id));
+    }
+    if (bootstrap) {
+      // ZooKeeper consumes this marker. It has no effect on a directory that holds a snapshot.
+      Files.writeString(directory.resolve("initialize"), "");
+    }
+  }
+
+  /** ZooKeeper turns each key that it does not know into the system property zookeeper.KEY. */
+  private Properties createProperties() {
+    var properties = new Properties();
+    properties.setProperty("dataDir", directory.toAbsolutePath().toString());
+    // A server that is silent for tickTime * syncLimit = 2.5 s is considered failed.
+    properties.setProperty("tickTime", "500");
+    properties.setProperty("syncLimit", "5");
+    properties.setProperty("initLimit", "40");
+    properties.setProperty("minSessionTimeout", "1000");
+    properties.setProperty("maxSessionTimeout", "60000");
+    properties.setProperty("maxClientCnxns", "0");
+    properties.setProperty("standaloneEnabled", "false");
+    properties.setProperty("db.autocreate", "false");
+    properties.setProperty("admin.enableServer", "false");
+    properties.setProperty("preAllocSize", "4096");
+    for (EnsembleMember member : ensemble) {
+      properties.setProperty("server." + member.id(), member.formatQuorumAddress());
+    }
+    return properties;
+  }
+}
