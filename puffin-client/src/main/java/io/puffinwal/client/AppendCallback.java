@@ -1,0 +1,18 @@
+package io.puffinwal.client;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Receives the outcomes of one writer's appends, in sequence order, on an I/O thread. It must not
+ * block. An exception that it throws is logged and otherwise ignored.
+ */
+@FunctionalInterface
+public interface AppendCallback {
+  /**
+   * Handles the outcome of the append at {@code sequence}.
+   *
+   * @param failure null if the record is committed, otherwise an {@link AppendRejectedException} or
+   *     an {@link OutcomeUnknownException}
+   */
+  void handleOutcome(long sequence, @Nullable PuffinException failure);
+}

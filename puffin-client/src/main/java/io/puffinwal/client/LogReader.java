@@ -1,0 +1,53 @@
+package io.puffinwal.client;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Flow;
+
+/**
+ * Reads the committed records of one log and verifies their checksums. Never fences. Thread-safe,
+ * and holds no resources.
+ *
+ * <p>Every operation fails with {@link LogNotFoundException} if the log does not exist, and a read
+ * fails with {@link TruncatedException} if its next record has been discarded. A negative or
+ * inverted range causes an {@link IllegalArgumentException}.
+ *
+ * <p>A stream delivers non-empty lists of consecutive records, one list per unit of demand, and
+ * prefetches a bounded amount. Each subscription reads independently; cancel it to stop early.
+ */
+public interface LogReader {
+  /** Returns the log's name. */
+  String getName();
+
+  /**
+   * Returns the readable range. Linearizable: it reflects every append and truncation that was
+   * acknowledged before this call, even if the writer has crashed since.
+   */
+  CompletableFuture<LogRange> getRange();
+
+  /**
+   * Reads one page of consecutive records from {@code startSequenceInclusive}. The page may end
+   * before the limits; continue after its last record.
+   *
+   * @param endSequenceExclusive may exceed the log's end, for example {@code Long.MAX_VALUE}
+   * @param maxBytes a positive limit on the page's size, which only its first record may exceed
+   * @return the records; empty only if the range is empty or starts at or after the log's end
+   */
+  CompletableFuture<List<LogRecord>> readRecords(
+      long startSequenceInclusive, long endSequenceExclusive, int maxBytes);
+
+  /**
+   * Streams a range, and completes at {@code endSequenceExclusive} or at the end that the log had
+   * at subscription, whichever is lower. Fails with {@link UnavailableException} if the next record
+   * cannot be fetched within the operation timeout.
+   */
+  Flow.Publisher<List<LogRecord>> replayRecords(
+      long startSequenceInclusive, long endSequenceExclusive);
+
+  /**
+   * Streams the records from {@code startSequenceInclusive} on, including future ones, which a
+   * replica pushes as they commit. Follows takeovers. Once it has found the log it waits through
+   * outages, and it never completes normally.
+   */
+  Flow.Publisher<List<LogRecord>> tailRecords(long startSequenceInclusive);
+}

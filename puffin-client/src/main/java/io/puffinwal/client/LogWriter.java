@@ -1,0 +1,111 @@
+package io.puffinwal.client;
+
+import io.puffinwal.protocol.Limits;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * The owner of one log at one epoch. Thread-safe; no method blocks.
+ *
+ * <p>Accepted appends get consecutive sequences, from {@link #getSettledEndSequence} on, and
+ * complete in that order with one of three outcomes:
+ *
+ * <ul>
+ *   <li><b>Committed:</b> the record is on disk in a majority of zones.
+ *   <li><b>Rejected</b> ({@link AppendRejectedException}): the record will never be readable.
+ *   <li><b>Unknown</b> ({@link OutcomeUnknownException}): ask {@link PuffinClient#resolveAppend}.
+ * </ul>
+ *
+ * <p>An append has no timeout: without a reachable majority it stays pending. No append commits
+ * after an earlier one was rejected. A fenced writer resolves its own pending appends, and reports
+ * them as unknown only if no successor completes its open within the operation timeout.
+ */
+public interface LogWriter extends AutoCloseable {
+  /** The maximum payload size of one record: 2 MiB. */
+  int MAX_PAYLOAD_BYTES = Limits.MAX_RECORD_BYTES;
+
+  /** Returns the log's name. */
+  String getName();
+
+  /** Returns this writer's epoch. */
+  long getEpoch();
+
+  /** Returns the committed truncation point: the first sequence that can be read. */
+  long getStartSequence();
+
+  /**
+   * Returns the exclusive end of the records of earlier epochs, as this writer's open settled it.
+   * It is the sequence of this writer's first append, and never changes.
+   */
+  long getSettledEndSequence();
+
+  /** Returns the exclusive end of the records that this writer knows to be committed. */
+  long getCommittedEndSequence();
+
+  /**
+   * Appends a copy of {@code payload}. Cancelling the future does not cancel the append.
+   *
+   * @return a future with the record's sequence, completed once the record is on disk in a majority
+   *     of zones. It fails with {@link AppendRejectedException} or {@link OutcomeUnknownException}.
+   * @throws BackpressureException if the record was not accepted and may be offered again after
+   *     {@link #waitForCapacity}
+   * @throws IllegalArgumentException if the payload exceeds {@link #MAX_PAYLOAD_BYTES}
+   */
+  CompletableFuture<Long> appendRecord(byte[] payload);
+
+  /**
+   * Appends a copy of {@code length} bytes of {@code buffer} at {@code offset}, and reports the
+   * outcome to {@code callback} exactly once unless this method throws. One callback object can
+   * serve all appends.
+   *
+   * @return the sequence that the record has if it commits
+   * @throws BackpressureException if the record was not accepted and may be offered again after
+   *     {@link #waitForCapacity}
+   * @throws AppendRejectedException if the writer is fenced or closed
+   * @throws IllegalArgumentException if {@code length} exceeds {@link #MAX_PAYLOAD_BYTES}
+   */
+  long appendRecord(byte[] buffer, int offset, int length, AppendCallback callback);
+
+  /**
+   * Returns a future that completes when an append of {@code payloadBytes} would be accepted, or
+   * when the writer has stopped. It reserves nothing: another thread may use the capacity first.
+   */
+  CompletableFuture<Void> waitForCapacity(int payloadBytes);
+
+  /**
+   * Returns a future that completes when every append accepted so far is committed, and otherwise
+   * fails like the first append that is not. Has no timeout.
+   */
+  CompletableFuture<Void> waitForCommit();
+
+  /**
+   * Discards the records below {@code startSequenceInclusive}. A value at or below the current
+   * truncation point changes nothing.
+   *
+   * @return a future that completes when the truncation is committed. After a {@link
+   *     FencedException}, {@link ClosedException} or {@link UnavailableException} it may or may not
+   *     take effect.
+   * @throws IllegalArgumentException if the value is negative or exceeds {@link
+   *     #getCommittedEndSequence}
+   */
+  CompletableFuture<Void> truncateLog(long startSequenceInclusive);
+
+  /**
+   * Stops accepting appends, waits for the accepted ones, deletes the log with all its records and
+   * closes this writer. Fails like {@link #truncateLog}.
+   */
+  CompletableFuture<Void> deleteLog();
+
+  /**
+   * Returns a future that completes with the reason why this writer stopped, after all its appends
+   * have completed: a {@link FencedException}, {@link ClosedException} or {@link
+   * RequestRefusedException}. An idle writer learns that it is fenced at its next operation.
+   */
+  CompletableFuture<PuffinException> waitForTermination();
+
+  /**
+   * Stops this writer without waiting. Pending appends that were sent fail as unknown, and the
+   * others are rejected; call {@link #waitForCommit} first for a graceful handover.
+   */
+  @Override
+  void close();
+}

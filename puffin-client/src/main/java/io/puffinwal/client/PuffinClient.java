@@ -1,0 +1,92 @@
+package io.puffinwal.client;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * A connection to one cluster, shared by all logs of a process. Thread-safe.
+ *
+ * <pre>{@code
+ * try (PuffinClient client = PuffinClient.createBuilder("node1:7400,node2:7400").build()) {
+ *   LogWriter writer = client.openWriter("shard-17").join();
+ *   long sequence = writer.appendRecord(payload).join();
+ * }
+ * }</pre>
+ *
+ * <p>No method blocks, except {@link #close}. Futures, callbacks and subscribers run on one of the
+ * client's I/O threads and must not block it. Cancelling a future does not cancel its operation.
+ *
+ * <p>Every operation except an append fails with {@link UnavailableException} after the operation
+ * timeout, with {@link RequestRefusedException} as soon as the cluster refuses it permanently, and
+ * with {@link ClosedException} once the client is closed. A log name has 1 to 255 bytes of UTF-8
+ * without control characters; any other name causes an {@link IllegalArgumentException}.
+ */
+public interface PuffinClient extends AutoCloseable {
+  /**
+   * Returns a builder with default settings.
+   *
+   * @param endpoints comma-separated {@code host:port} addresses of one or more storage nodes; the
+   *     client learns the others from them
+   */
+  static PuffinClientBuilder createBuilder(String endpoints) {
+    return new PuffinClientBuilder(endpoints);
+  }
+
+  /**
+   * Takes ownership of a log at an epoch above all earlier ones, and creates the log if it does not
+   * exist. Fences every earlier writer and settles each of its appends as committed or absent.
+   *
+   * <p>A call that fails may still have fenced the previous writer. Reopening a deleted log creates
+   * an empty log whose sequences continue after the deleted records.
+   *
+   * @return the writer; fails with {@link FencedException} if a concurrent open wins
+   */
+  CompletableFuture<LogWriter> openWriter(String name);
+
+  /**
+   * Like {@link #openWriter(String)}, at the application's own fencing token. An epoch can be used
+   * by one call only, whether or not that call succeeds.
+   *
+   * @param epoch at least 1
+   * @return the writer; fails with {@link FencedException} unless {@code epoch} exceeds every epoch
+   *     that has opened the log
+   */
+  CompletableFuture<LogWriter> openWriter(String name, long epoch);
+
+  /** Returns a reader. Performs no I/O and never fences. */
+  LogReader openReader(String name);
+
+  /**
+   * Determines the outcome of the append that the writer of {@code epoch} accepted at {@code
+   * sequence}. Never fences. An answer never changes.
+   *
+   * @return the outcome; fails with {@link OutcomeUnknownException} while the append is not
+   *     committed and no later epoch has opened the log, with {@link OutcomeExpiredException} if
+   *     the epoch has no retained records and is not among the last 256, and with {@link
+   *     LogNotFoundException} if the log was never created
+   */
+  CompletableFuture<AppendOutcome> resolveAppend(String name, long epoch, long sequence);
+
+  /**
+   * Returns the sorted names of the logs that start with {@code prefix} and that this client may
+   * read. A log that is created or deleted concurrently may or may not be listed.
+   */
+  CompletableFuture<List<String>> listLogs(String prefix);
+
+  /**
+   * Returns a log's range, its segments and the state of each replica. Never fences.
+   *
+   * @return the description; fails with {@link LogNotFoundException} if the log does not exist
+   */
+  CompletableFuture<LogDescription> describeLog(String name);
+
+  /** Returns the current values of the client's counters and gauges. */
+  ClientMetrics getMetrics();
+
+  /**
+   * Closes all writers as {@link LogWriter#close} does, fails pending operations and streams, and
+   * releases the connections and threads. Waits for that unless it is called on an I/O thread.
+   */
+  @Override
+  void close();
+}

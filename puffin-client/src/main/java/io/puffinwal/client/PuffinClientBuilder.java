@@ -1,0 +1,148 @@
+package io.puffinwal.client;
+
+import io.puffinwal.client.cluster.ClientSettings;
+import io.puffinwal.protocol.Limits;
+import io.puffinwal.protocol.runtime.EventLoop;
+import io.puffinwal.protocol.runtime.Network;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * Configures a {@link PuffinClient}. Not thread-safe. A setter throws {@link
+ * IllegalArgumentException} for a value outside its range.
+ */
+@SuppressWarnings("DoNotCallSuggester")
+public final class PuffinClientBuilder {
+  private final List<String> endpoints;
+  private String zone = "";
+  private Duration operationTimeout = Duration.ofSeconds(10);
+  private int maxInFlightAppendsPerLog = 64;
+  private int maxPendingAppendsPerLog = 4096;
+  private long maxPendingBytes = 256L << 20;
+  private int ioThreadCount = 1;
+  private PlacementPolicy placementPolicy = PlacementPolicy.AFFINITY;
+  private List<Path> tlsFiles = List.of();
+
+  PuffinClientBuilder(String endpoints) {
+    this.endpoints = Arrays.stream(endpoints.split(",", -1)).map(String::strip).toList();
+    this.endpoints.forEach(PuffinClientBuilder::checkEndpoint);
+  }
+
+  /** Sets the zone of this process, whose replicas readers then prefer. Default: none. */
+  public PuffinClientBuilder setZone(String zone) {
+    this.zone = zone;
+    return this;
+  }
+
+  /** Sets the timeout of every operation except appends, which have none. Default: 10 s. */
+  public PuffinClientBuilder setOperationTimeout(Duration timeout) {
+    if (timeout.isNegative() || timeout.isZero() || timeout.toDays() > 365) {
+      throw new IllegalArgumentException(
+          "operationTimeout must be positive and at most 365 days: value=" + timeout);
+    }
+    operationTimeout = timeout;
+    return this;
+  }
+
+  /**
+   * Sets how many appends of one log may be sent but uncommitted, which bounds the unknown outcomes
+   * after a crash. Further appends wait in the log's queue. Default: 64.
+   */
+  public PuffinClientBuilder setMaxInFlightAppendsPerLog(int count) {
+    checkMinimum("maxInFlightAppendsPerLog", count, 1);
+    maxInFlightAppendsPerLog = count;
+    return this;
+  }
+
+  /**
+   * Sets how many accepted appends of one log, sent or queued, may lack an outcome. A further
+   * append throws {@link QueueFullException}. Default: 4,096.
+   */
+  public PuffinClientBuilder setMaxPendingAppendsPerLog(int count) {
+    checkMinimum("maxPendingAppendsPerLog", count, 1);
+    maxPendingAppendsPerLog = count;
+    return this;
+  }
+
+  /**
+   * Sets the heap memory that the pending appends of all logs may use. A further append throws
+   * {@link QueueFullException}. Default: 256 MiB; minimum: 4 MiB.
+   */
+  public PuffinClientBuilder setMaxPendingBytes(long byteCount) {
+    checkMinimum("maxPendingBytes", byteCount, Limits.MAX_TAIL_BYTES);
+    maxPendingBytes = byteCount;
+    return this;
+  }
+
+  /**
+   * Sets the number of I/O threads. Each has its own connections and serves the logs whose names
+   * hash to it. Default: 1; raise it above about 300,000 appends per second.
+   */
+  public PuffinClientBuilder setIoThreadCount(int count) {
+    checkMinimum("ioThreadCount", count, 1);
+    ioThreadCount = count;
+    return this;
+  }
+
+  /** Sets how segments are placed. Default: {@link PlacementPolicy#AFFINITY}. */
+  public PuffinClientBuilder setPlacementPolicy(PlacementPolicy policy) {
+    placementPolicy = policy;
+    return this;
+  }
+
+  /**
+   * Enables mutual TLS. Default: plaintext.
+   *
+   * @param certificateFile this client's certificate chain, in PEM format
+   * @param privateKeyFile its PKCS #8 private key, in PEM format
+   * @param trustedCertificatesFile the authorities that sign the nodes' certificates, in PEM format
+   */
+  public PuffinClientBuilder setTlsFiles(
+      Path certificateFile, Path privateKeyFile, Path trustedCertificatesFile) {
+    tlsFiles = List.of(certificateFile, privateKeyFile, trustedCertificatesFile);
+    return this;
+  }
+
+  /** Starts the client's I/O threads. The client connects in the background. */
+  public PuffinClient build() {
+    throw new UnsupportedOperationException(
+        "Not implemented yet: " + createSettings() + tlsFiles + ioThreadCount);
+  }
+
+  /**
+   * Builds a deterministic client without threads of its own, for simulation. The I/O thread count
+   * and the TLS files do not apply, and {@link PuffinClient#close} does not wait.
+   */
+  public PuffinClient build(EventLoop loop, Network network) {
+    throw new UnsupportedOperationException("Not implemented yet: " + createSettings());
+  }
+
+  private ClientSettings createSettings() {
+    return new ClientSettings(
+        endpoints,
+        zone,
+        operationTimeout,
+        maxInFlightAppendsPerLog,
+        maxPendingAppendsPerLog,
+        maxPendingBytes,
+        placementPolicy);
+  }
+
+  private static void checkEndpoint(String endpoint) {
+    int colonIndex = endpoint.lastIndexOf(':');
+    String port = endpoint.substring(colonIndex + 1);
+    if (colonIndex < 1 || !port.matches("[1-9][0-9]{0,4}") || Integer.parseInt(port) > 65_535) {
+      throw new IllegalArgumentException(
+          "Endpoint must be host:port with a port from 1 to 65535: endpoint=\"" + endpoint + "\"");
+    }
+  }
+
+  private static void checkMinimum(String name, long value, long minimum) {
+    if (value < minimum) {
+      throw new IllegalArgumentException(
+          "%s must be at least %d: value=%d".formatted(name, minimum, value));
+    }
+  }
+}
