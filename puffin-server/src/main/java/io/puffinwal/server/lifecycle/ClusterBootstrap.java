@@ -1,0 +1,149 @@
+package io.puffinwal.server.lifecycle;
+
+import io.puffinwal.protocol.cluster.ClusterState;
+import io.puffinwal.server.metadata.ClusterOperationException;
+import io.puffinwal.server.metadata.MetadataStore;
+import io.puffinwal.server.metadata.StoredClusterState;
+import io.puffinwal.server.metadata.ZooKeeperMetadataStore;
+import io.puffinwal.server.metadata.ZooKeeperSettings;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Function;
+
+/**
+ * Blocking operations that go to ZooKeeper directly, so they need no running node. Each retries
+ * until its timeout and then throws {@link ClusterOperationException}. Not thread-safe.
+ */
+public final class ClusterBootstrap implements AutoCloseable {
+  private static final Duration RETRY_DELAY = Duration.ofMillis(50);
+
+  private final ZooKeeperMetadataStore metadataStore;
+  private final String connectString;
+  private final Duration timeout;
+
+  private ClusterBootstrap(ZooKeeperSettings settings, Duration timeout) {
+    this.timeout = timeout;
+    connectString = settings.connectString();
+    metadataStore = ZooKeeperMetadataStore.open(settings, Runnable::run);
+  }
+
+  /** Starts to connect; {@code timeout} applies to each operation. */
+  public static ClusterBootstrap open(ZooKeeperSettings settings, Duration timeout) {
+    return new ClusterBootstrap(settings, timeout);
+  }
+
+  /** Creates a cluster with a random id and returns its state. Refuses if one exists. */
+  public ClusterState initializeCluster(List<NodeRegistration> nodes, int partitionCount) {
+    ClusterState initialState =
+        InitialClusterState.create(UUID.randomUUID(), nodes, partitionCount);
+    return changeState(
+        stored -> {
+          if (stored.isEmpty()) {
+            return StoredClusterState.createFirst(initialState);
+          }
+          // The same id shows that an earlier attempt with an unknown outcome was applied.
+          UUID existingId = stored.get().state().clusterId();
+          if (!existingId.equals(initialState.clusterId())) {
+            throw new ClusterOperationException(
+                ("ZooKeeper at %s already holds cluster %s; nothing was changed. "
+                        + "Use another ZooKeeper ensemble or chroot path for a new cluster.")
+                    .formatted(connectString, existingId));
+          }
+          return stored.get();
+        });
+  }
+
+  /** Registers a node and returns the new state. Idempotent. */
+  public ClusterState registerNode(NodeRegistration node) {
+    return changeState(
+        stored -> {
+          StoredClusterState base = stored.orElseThrow(this::createUninitializedException);
+          ClusterState changedState = node.addTo(base.state());
+          return changedState.equals(base.state()) ? base : base.createSuccessor(changedState);
+        });
+  }
+
+  /** Returns the cluster state, or empty if no cluster has been initialized. */
+  public Optional<ClusterState> findClusterState() {
+    return readStoredState(computeDeadlineNanos(), false).map(StoredClusterState::state);
+  }
+
+  /** Returns the id to format a data directory with. The node must be registered. */
+  public UUID readClusterId(String nodeId) {
+    ClusterState state = findClusterState().orElseThrow(this::createUninitializedException);
+    NodeStartup.requireRegistered(state, nodeId);
+    return state.clusterId();
+  }
+
+  @Override
+  public void close() {
+    metadataStore.close();
+  }
+
+  /** Writes the result of {@code change} unless that is its argument. */
+  private ClusterState changeState(
+      Function<Optional<StoredClusterState>, StoredClusterState> change) {
+    long deadlineNanos = computeDeadlineNanos();
+    boolean isOutcomeUnknown = false;
+    while (true) {
+      Optional<StoredClusterState> stored = readStoredState(deadlineNanos, isOutcomeUnknown);
+      StoredClusterState successor = change.apply(stored);
+      if (stored.equals(Optional.of(successor))) {
+        return successor.state();
+      }
+      CompletableFuture<MetadataStore.WriteResult> result = new CompletableFuture<>();
+      successor.write(metadataStore, result::complete);
+      if (result.join() == MetadataStore.WriteResult.SUCCESS) {
+        return successor.state();
+      }
+      isOutcomeUnknown |= result.join() == MetadataStore.WriteResult.UNKNOWN;
+      waitBeforeRetry(deadlineNanos, isOutcomeUnknown);
+    }
+  }
+
+  private Optional<StoredClusterState> readStoredState(
+      long deadlineNanos, boolean isOutcomeUnknown) {
+    while (true) {
+      CompletableFuture<Optional<MetadataStore.VersionedValue>> result = new CompletableFuture<>();
+      metadataStore.read(
+          StoredClusterState.KEY, value -> result.complete(Optional.ofNullable(value)));
+      Optional<MetadataStore.VersionedValue> value =
+          result
+              .completeOnTimeout(
+                  Optional.empty(), deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS)
+              .join();
+      if (value.isPresent()) {
+        return value
+            .filter(present -> present.version() != MetadataStore.ABSENT_VERSION)
+            .map(StoredClusterState::decode);
+      }
+      waitBeforeRetry(deadlineNanos, isOutcomeUnknown);
+    }
+  }
+
+  private void waitBeforeRetry(long deadlineNanos, boolean isOutcomeUnknown) {
+    if (System.nanoTime() - deadlineNanos >= 0) {
+      throw new ClusterOperationException(
+          ("ZooKeeper at %s did not complete the request within %d ms. Check that a majority of its "
+                  + "servers is running, that the TLS settings match and that the chroot path, if any, exists.")
+              .formatted(connectString, timeout.toMillis()),
+          isOutcomeUnknown);
+    }
+    LockSupport.parkNanos(RETRY_DELAY.toNanos());
+  }
+
+  private long computeDeadlineNanos() {
+    return System.nanoTime() + timeout.toNanos();
+  }
+
+  private ClusterOperationException createUninitializedException() {
+    return new ClusterOperationException(
+        "ZooKeeper at %s holds no cluster. Run `puffin cluster init` first."
+            .formatted(connectString));
+  }
+}

@@ -1,0 +1,122 @@
+package io.puffinwal.server.lifecycle;
+
+import io.puffinwal.server.metadata.MetadataStore;
+import io.puffinwal.server.metadata.NodeSupersededException;
+import io.puffinwal.storage.DiskMark;
+import io.puffinwal.storage.LogStore;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * R20: copies the store's durable mark to the metadata store. Every write is conditional on a
+ * version at which this incarnation owned the entry, so it never overwrites a successor's mark. Not
+ * thread-safe.
+ */
+final class MarkRecorder {
+  private final LogStore store;
+  private final MetadataStore metadataStore;
+  private final String key;
+  private final long incarnation;
+  private final Consumer<Throwable> onFatalError;
+  private final List<Consumer<Boolean>> waitingCallbacks = new ArrayList<>();
+  private DiskMark recordedMark;
+  private int keyVersion;
+  private boolean isKeyVersionKnown = true;
+  private boolean isRecording;
+
+  /** Continues from {@code claim}, which this process has written as {@code keyVersion}. */
+  MarkRecorder(
+      LogStore store,
+      MetadataStore metadataStore,
+      RecordedMark claim,
+      int keyVersion,
+      Consumer<Throwable> onFatalError) {
+    this.store = store;
+    this.metadataStore = metadataStore;
+    this.keyVersion = keyVersion;
+    this.onFatalError = onFatalError;
+    key = RecordedMark.getKey(store.getNodeId());
+    incarnation = claim.ownerIncarnation();
+    recordedMark = claim.mark();
+  }
+
+  /** Records the durable mark unless an attempt is in progress. */
+  void recordMarkIfIdle() {
+    if (!isRecording) {
+      recordMark(isRecorded -> {});
+    }
+  }
+
+  /** Makes one attempt that starts after this call; {@code callback} receives true on success. */
+  void recordMark(Consumer<Boolean> callback) {
+    waitingCallbacks.add(callback);
+    if (!isRecording) {
+      startAttempt();
+    }
+  }
+
+  private void startAttempt() {
+    isRecording = true;
+    List<Consumer<Boolean>> callbacks = List.copyOf(waitingCallbacks);
+    waitingCallbacks.clear();
+    Consumer<Boolean> onComplete =
+        isRecorded -> {
+          callbacks.forEach(callback -> callback.accept(isRecorded));
+          isRecording = false;
+          if (!waitingCallbacks.isEmpty()) {
+            startAttempt();
+          }
+        };
+    if (isKeyVersionKnown) {
+      writeMark(onComplete);
+    } else {
+      readAndWriteMark(onComplete);
+    }
+  }
+
+  private void readAndWriteMark(Consumer<Boolean> onComplete) {
+    metadataStore.read(
+        key,
+        value -> {
+          if (value == null) {
+            onComplete.accept(false);
+            return;
+          }
+          RecordedMark recorded = RecordedMark.decode(value);
+          if (recorded.ownerIncarnation() != incarnation) {
+            onFatalError.accept(
+                new NodeSupersededException(
+                    "Incarnation %d owns the disk mark".formatted(recorded.ownerIncarnation()),
+                    store.getNodeId(),
+                    incarnation));
+            onComplete.accept(false);
+            return;
+          }
+          recordedMark = recorded.mark();
+          keyVersion = value.version();
+          isKeyVersionKnown = true;
+          writeMark(onComplete);
+        });
+  }
+
+  private void writeMark(Consumer<Boolean> onComplete) {
+    DiskMark mark = store.getDurableMark();
+    if (mark.compareTo(recordedMark) <= 0) {
+      onComplete.accept(true);
+      return;
+    }
+    metadataStore.compareAndSet(
+        key,
+        keyVersion,
+        new RecordedMark(incarnation, mark).encode(),
+        result -> {
+          isKeyVersionKnown = result == MetadataStore.WriteResult.SUCCESS;
+          if (isKeyVersionKnown) {
+            keyVersion++;
+            recordedMark = mark;
+          }
+          onComplete.accept(isKeyVersionKnown);
+        });
+  }
+}

@@ -1,0 +1,74 @@
+package io.puffinwal.server.lifecycle;
+
+import io.puffinwal.protocol.cluster.ClusterState;
+import io.puffinwal.protocol.cluster.NodeInfo;
+import io.puffinwal.server.metadata.ClusterOperationException;
+import java.util.regex.Pattern;
+
+/**
+ * What an operator states about a new node. The constructor throws {@link
+ * ClusterOperationException} for an invalid value.
+ *
+ * @param address the {@code host:port} that clients and peers connect to; each start updates it
+ */
+public record NodeRegistration(String id, String zone, String address) {
+  private static final Pattern NAME_PATTERN = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,62}");
+  private static final Pattern ADDRESS_PATTERN = Pattern.compile("[^\\s,/]{1,255}:([0-9]{1,5})");
+  private static final int MAX_PORT = 65535;
+
+  public NodeRegistration {
+    validateName("node id", id);
+    validateName("zone", zone);
+    var matcher = ADDRESS_PATTERN.matcher(address);
+    int port = matcher.matches() ? Integer.parseInt(matcher.group(1)) : 0;
+    if (port < 1 || port > MAX_PORT) {
+      throw new ClusterOperationException(
+          "Invalid address '%s' of node %s: expected HOST:PORT with a port from 1 to %d"
+              .formatted(address, id, MAX_PORT));
+    }
+  }
+
+  /** Returns the entry of a node that has never started. */
+  public NodeInfo toNodeInfo() {
+    return new NodeInfo(id, zone, address, 0, NodeInfo.Mode.ACTIVE, NodeInfo.Condition.HEALTHY);
+  }
+
+  /**
+   * Returns {@code state} with this node. Idempotent: returns {@code state} itself if the node is
+   * already registered with the same zone and address.
+   */
+  public ClusterState addTo(ClusterState state) {
+    NodeInfo existing = state.nodes().get(id);
+    if (existing != null) {
+      if (existing.zone().equals(zone) && existing.address().equals(address)) {
+        return state;
+      }
+      throw new ClusterOperationException(
+          "Node %s is already registered with zone=%s address=%s. Choose another node id."
+              .formatted(id, existing.zone(), existing.address()));
+    }
+    if (!state.zones().contains(zone)) {
+      throw new ClusterOperationException(
+          "Unknown zone '%s' of node %s: the cluster's zones are %s"
+              .formatted(zone, id, state.zones()));
+    }
+    for (NodeInfo node : state.nodes().values()) {
+      if (node.address().equals(address)) {
+        throw new ClusterOperationException(
+            "Address %s of node %s belongs to node %s. Choose another address."
+                .formatted(address, id, node.id()));
+      }
+    }
+    // A node that has not started is no target for placement.
+    return state.withNode(toNodeInfo().withCondition(NodeInfo.Condition.DOWN));
+  }
+
+  private static void validateName(String kind, String name) {
+    if (!NAME_PATTERN.matcher(name).matches()) {
+      throw new ClusterOperationException(
+          ("Invalid %s '%s': expected 1 to 63 letters, digits, '.', '_' or '-', "
+                  + "starting with a letter or digit")
+              .formatted(kind, name));
+    }
+  }
+}

@@ -1,0 +1,289 @@
+package io.puffinwal.server.lifecycle;
+
+import io.puffinwal.protocol.cluster.ClusterState;
+import io.puffinwal.protocol.cluster.Member;
+import io.puffinwal.protocol.cluster.Membership;
+import io.puffinwal.protocol.cluster.NodeInfo;
+import io.puffinwal.protocol.runtime.EventLoop;
+import io.puffinwal.server.metadata.BatchingClusterStateStore;
+import io.puffinwal.server.metadata.ClusterOperationException;
+import io.puffinwal.server.metadata.ClusterStateStore;
+import io.puffinwal.server.metadata.MetadataStore;
+import io.puffinwal.server.metadata.NodeSupersededException;
+import io.puffinwal.server.metadata.RetryTimer;
+import io.puffinwal.server.metadata.StoredClusterState;
+import io.puffinwal.storage.DiskMark;
+import io.puffinwal.storage.LogStore;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * R20, R21: takes a node from an opened store to the point where it may serve, and then keeps its
+ * disk mark recorded. Not thread-safe.
+ *
+ * <ol>
+ *   <li>Read the recorded mark and compare the disk with it.
+ *   <li>In one write, raise the incarnation and vacate the node's voters, as lost if the disk is
+ *       behind the mark or damaged.
+ *   <li>Claim the mark's entry, on condition that it has not changed since step 1.
+ *   <li>Begin the incarnation on disk and record its first mark.
+ * </ol>
+ *
+ * <p>Steps 1 to 3 start over unless both writes are acknowledged: a process that finds its intended
+ * incarnation after an unknown outcome cannot tell its own write from a competing process's. The
+ * incarnation is the version of the state that introduces it, so it is never reused, not even by a
+ * node that is removed and registered again.
+ */
+public final class NodeStartup {
+  private static final Logger LOGGER = LoggerFactory.getLogger(NodeStartup.class);
+  private static final Duration MARK_INTERVAL = Duration.ofMillis(500);
+
+  private final EventLoop loop;
+  private final LogStore store;
+  private final Consumer<Runnable> whenDurable;
+  private final MetadataStore metadataStore;
+  private final String advertisedAddress;
+  private final Consumer<Throwable> onFatalError;
+  private final Consumer<ClusterStateStore> onStarted;
+  private final RetryTimer retryTimer;
+  private final String nodeId;
+  private @Nullable MarkRecorder markRecorder;
+  private EventLoop.@Nullable Timer markTimer;
+  private boolean hasLoggedOutage;
+  private boolean isStopped;
+
+  private NodeStartup(
+      EventLoop loop,
+      LogStore store,
+      Consumer<Runnable> whenDurable,
+      MetadataStore metadataStore,
+      String advertisedAddress,
+      Consumer<Throwable> onFatalError,
+      Consumer<ClusterStateStore> onStarted) {
+    this.loop = loop;
+    this.store = store;
+    this.whenDurable = whenDurable;
+    this.metadataStore = metadataStore;
+    this.advertisedAddress = advertisedAddress;
+    this.onFatalError = onFatalError;
+    this.onStarted = onStarted;
+    retryTimer = new RetryTimer(loop);
+    nodeId = store.getNodeId();
+  }
+
+  /**
+   * Starts the sequence, which waits for as long as the metadata store is unreachable.
+   *
+   * @param whenDurable runs a task once all writes so far are durable
+   * @param onFatalError called at most once, with a {@link ClusterOperationException} if the start
+   *     is refused or a {@link NodeSupersededException} later
+   * @param onStarted called when the node may serve
+   */
+  public static NodeStartup start(
+      EventLoop loop,
+      LogStore store,
+      Consumer<Runnable> whenDurable,
+      MetadataStore metadataStore,
+      String advertisedAddress,
+      Consumer<Throwable> onFatalError,
+      Consumer<ClusterStateStore> onStarted) {
+    var startup =
+        new NodeStartup(
+            loop, store, whenDurable, metadataStore, advertisedAddress, onFatalError, onStarted);
+    startup.readMetadata();
+    return startup;
+  }
+
+  /**
+   * Makes one attempt to record the final mark and then calls {@code onStopped}, possibly during
+   * this call. The node must have stopped responding, so that the mark covers all its responses.
+   */
+  public void stop(Runnable onStopped) {
+    boolean wasRunning = !isStopped;
+    stopTimers();
+    if (wasRunning && markRecorder != null) {
+      markRecorder.recordMark(isRecorded -> onStopped.run());
+    } else {
+      onStopped.run();
+    }
+  }
+
+  static void requireRegistered(ClusterState state, String nodeId) {
+    if (!state.nodes().containsKey(nodeId)) {
+      throw new ClusterOperationException(
+          "Node %s is not registered in cluster %s. Check the node id, or add the node to the cluster first."
+              .formatted(nodeId, state.clusterId()));
+    }
+  }
+
+  private void readMetadata() {
+    readKey(
+        RecordedMark.getKey(nodeId),
+        markValue ->
+            readKey(StoredClusterState.KEY, stateValue -> raiseIncarnation(markValue, stateValue)));
+  }
+
+  private void readKey(String key, Consumer<MetadataStore.VersionedValue> callback) {
+    metadataStore.read(
+        key,
+        value -> {
+          if (isStopped) {
+            return;
+          }
+          if (value != null) {
+            callback.accept(value);
+            return;
+          }
+          if (!hasLoggedOutage) {
+            hasLoggedOutage = true;
+            LOGGER.warn("Node {} is waiting for the metadata store before it serves", nodeId);
+          }
+          retryTimer.scheduleRetry(this::readMetadata);
+        });
+  }
+
+  private void raiseIncarnation(
+      MetadataStore.VersionedValue markValue, MetadataStore.VersionedValue stateValue) {
+    StoredClusterState stored;
+    try {
+      stored = validateCluster(stateValue);
+    } catch (ClusterOperationException e) {
+      fail(e);
+      return;
+    }
+    DiskMark recordedMark = RecordedMark.decode(markValue).mark();
+    boolean isLost = store.hasLostState() || store.getDurableMark().compareTo(recordedMark) < 0;
+    StoredClusterState successor = stored.createSuccessor(restartNode(stored.state(), isLost));
+    RecordedMark claim = new RecordedMark(successor.state().version(), recordedMark);
+    Runnable onClaimed =
+        () -> {
+          if (isLost) {
+            LOGGER.warn(
+                "The disk of node {} is empty, rolled back or damaged; its members are lost and "
+                    + "rejoin from the other zones: diskMark={} recordedMark={} hasLostState={}",
+                nodeId,
+                store.getDurableMark(),
+                recordedMark,
+                store.hasLostState());
+          }
+          beginIncarnation(successor, claim, markValue.version() + 1);
+        };
+    successor.write(
+        metadataStore,
+        continueOnSuccess(
+            () ->
+                metadataStore.compareAndSet(
+                    RecordedMark.getKey(nodeId),
+                    markValue.version(),
+                    claim.encode(),
+                    continueOnSuccess(onClaimed))));
+  }
+
+  private Consumer<MetadataStore.WriteResult> continueOnSuccess(Runnable nextStep) {
+    return result -> {
+      if (isStopped) {
+        return;
+      }
+      if (result == MetadataStore.WriteResult.SUCCESS) {
+        nextStep.run();
+      } else {
+        retryTimer.scheduleRetry(this::readMetadata);
+      }
+    };
+  }
+
+  private StoredClusterState validateCluster(MetadataStore.VersionedValue stateValue) {
+    if (stateValue.version() == MetadataStore.ABSENT_VERSION) {
+      throw new ClusterOperationException(
+          "The metadata store holds no cluster, but node %s belongs to cluster %s. Check the ZooKeeper connect string."
+              .formatted(nodeId, store.getClusterId()));
+    }
+    StoredClusterState stored = StoredClusterState.decode(stateValue);
+    ClusterState state = stored.state();
+    if (!state.clusterId().equals(store.getClusterId())) {
+      throw new ClusterOperationException(
+          ("The data directory of node %s belongs to cluster %s, but the metadata store holds "
+                  + "cluster %s. Check the data directory and the ZooKeeper connect string.")
+              .formatted(nodeId, store.getClusterId(), state.clusterId()));
+    }
+    requireRegistered(state, nodeId);
+    long diskIncarnation = store.getDurableMark().incarnation();
+    if (diskIncarnation > state.version()) {
+      throw new ClusterOperationException(
+          ("The metadata store is older than the data directory of node %s: stateVersion=%d "
+                  + "diskIncarnation=%d. Restore ZooKeeper's latest data.")
+              .formatted(nodeId, state.version(), diskIncarnation));
+    }
+    return stored;
+  }
+
+  private ClusterState restartNode(ClusterState state, boolean isLost) {
+    int zoneIndex = state.getZoneIndex(nodeId);
+    List<Membership> partitions = new ArrayList<>();
+    for (Membership membership : state.partitions()) {
+      Member member = membership.members().get(zoneIndex);
+      if (!member.nodeId().equals(nodeId)) {
+        partitions.add(membership);
+      } else if (isLost) {
+        partitions.add(membership.markLost(zoneIndex));
+      } else {
+        partitions.add(membership.removeVoter(zoneIndex, member.targetNodeId()));
+      }
+    }
+    NodeInfo node = state.getNode(nodeId);
+    return state
+        .withPartitions(partitions)
+        .withNode(
+            new NodeInfo(
+                nodeId,
+                node.zone(),
+                advertisedAddress,
+                state.version() + 1,
+                node.mode(),
+                node.condition()));
+  }
+
+  private void beginIncarnation(StoredClusterState stored, RecordedMark claim, int markKeyVersion) {
+    MarkRecorder recorder =
+        new MarkRecorder(store, metadataStore, claim, markKeyVersion, this::fail);
+    store.beginIncarnation(claim.ownerIncarnation());
+    retryTimer.resetBackoff();
+    whenDurable.accept(() -> recordFirstMark(recorder, stored));
+  }
+
+  private void recordFirstMark(MarkRecorder recorder, StoredClusterState stored) {
+    recorder.recordMark(
+        isRecorded -> {
+          if (isStopped) {
+            return;
+          }
+          if (!isRecorded) {
+            retryTimer.scheduleRetry(() -> recordFirstMark(recorder, stored));
+            return;
+          }
+          markRecorder = recorder;
+          markTimer = loop.schedulePeriodically(MARK_INTERVAL, recorder::recordMarkIfIdle);
+          onStarted.accept(
+              BatchingClusterStateStore.start(loop, metadataStore, nodeId, stored, this::fail));
+        });
+  }
+
+  private void fail(Throwable cause) {
+    if (!isStopped) {
+      stopTimers();
+      onFatalError.accept(cause);
+    }
+  }
+
+  private void stopTimers() {
+    isStopped = true;
+    if (markTimer != null) {
+      markTimer.cancel();
+    }
+  }
+}
