@@ -1,0 +1,87 @@
+package io.puffinwal.storage;
+
+import java.time.Duration;
+
+/**
+ * The sizes and intervals of a store. Only {@code fileBytes} is fixed by formatting; opening uses
+ * the formatted value.
+ *
+ * @param capacityBytes upper bound of the data files' total size; at least 32 files
+ * @param fileBytes size of each data file; a power of two
+ * @param cacheBytes how much of the journal's end stays in memory
+ * @param checkpointBytes journal bytes between checkpoints, which bounds the restart time
+ * @param checkpointInterval time between checkpoints while little is written
+ * @param indexFanout extents per index node
+ * @param scrubInterval pause before each verification of all records
+ */
+public record StoreSettings(
+    long capacityBytes,
+    int fileBytes,
+    long cacheBytes,
+    long checkpointBytes,
+    Duration checkpointInterval,
+    int indexFanout,
+    Duration scrubInterval) {
+  public static final int MIN_FILE_COUNT = 32;
+  public static final int MIN_FILE_BYTES = 4096;
+
+  public StoreSettings {
+    if (fileBytes < MIN_FILE_BYTES || Integer.bitCount(fileBytes) != 1) {
+      throw new IllegalArgumentException(
+          "fileBytes must be a power of two of at least %d: fileBytes=%d"
+              .formatted(MIN_FILE_BYTES, fileBytes));
+    }
+    if (capacityBytes / fileBytes < MIN_FILE_COUNT) {
+      throw new IllegalArgumentException(
+          "capacityBytes=%d is too small for fileBytes=%d. Set a capacity of at least %d bytes."
+              .formatted(capacityBytes, fileBytes, (long) MIN_FILE_COUNT * fileBytes));
+    }
+    if (cacheBytes < 0 || checkpointBytes <= 0 || indexFanout < 2 || indexFanout > 1024) {
+      throw new IllegalArgumentException(
+          ("Expected cacheBytes >= 0, checkpointBytes > 0 and indexFanout in [2, 1024]: "
+                  + "cacheBytes=%d checkpointBytes=%d indexFanout=%d")
+              .formatted(cacheBytes, checkpointBytes, indexFanout));
+    }
+    if (!checkpointInterval.isPositive() || !scrubInterval.isPositive()) {
+      throw new IllegalArgumentException(
+          "Intervals must be positive: checkpointInterval=%s scrubInterval=%s"
+              .formatted(checkpointInterval, scrubInterval));
+    }
+  }
+
+  /** Returns the defaults for {@code capacityBytes}, which is at least 128 KiB. */
+  public static StoreSettings createDefault(long capacityBytes) {
+    long smallFileBytes = Math.clamp(capacityBytes / 128, MIN_FILE_BYTES, 32 << 20);
+    long fileBytes = Math.clamp(capacityBytes / 4096, smallFileBytes, 256 << 20);
+    return new StoreSettings(
+        capacityBytes,
+        (int) Long.highestOneBit(fileBytes),
+        Math.min(capacityBytes / 16, 256 << 20),
+        Math.min(capacityBytes / 8, 1 << 30),
+        Duration.ofSeconds(30),
+        64,
+        Duration.ofMinutes(10));
+  }
+
+  public StoreSettings withFileBytes(int newFileBytes) {
+    return new StoreSettings(
+        capacityBytes,
+        newFileBytes,
+        cacheBytes,
+        checkpointBytes,
+        checkpointInterval,
+        indexFanout,
+        scrubInterval);
+  }
+
+  public StoreSettings withCacheBytes(long newCacheBytes) {
+    return new StoreSettings(
+        capacityBytes,
+        fileBytes,
+        newCacheBytes,
+        checkpointBytes,
+        checkpointInterval,
+        indexFanout,
+        scrubInterval);
+  }
+}

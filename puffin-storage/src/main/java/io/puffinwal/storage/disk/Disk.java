@@ -1,0 +1,83 @@
+package io.puffinwal.storage.disk;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One data directory of fixed-size files. Used by one thread. An asynchronous operation completes
+ * on the event loop, never during the call, and is durable when it completes. Concurrent operations
+ * complete in any order. Blocking methods are only for formatting, opening and inspecting.
+ */
+public interface Disk extends AutoCloseable {
+  /** Each class has its own queue and threads, so it never waits for another. */
+  enum IoClass {
+    /** Group commits. */
+    JOURNAL,
+    /** Reads for tailing and recovery. */
+    TAIL,
+    /** Reads for replay and repair. */
+    BULK,
+    /** Checkpoints, compaction and scrubbing. */
+    MAINTENANCE
+  }
+
+  /** Receives the outcome of an asynchronous operation. */
+  @FunctionalInterface
+  interface Completion {
+    /** {@code failure} is null on success. */
+    void complete(@Nullable IOException failure);
+  }
+
+  /**
+   * A read of {@code length} bytes at {@code fileOffset} into {@code destination}. It needs no
+   * alignment.
+   */
+  @SuppressWarnings("ArrayRecordComponent") // An output parameter that is never compared.
+  record Read(
+      String fileName, long fileOffset, int length, byte[] destination, int destinationOffset) {}
+
+  /** Returns the alignment of write offsets, write lengths and file sizes; a power of two. */
+  int getBlockBytes();
+
+  /** Returns a zeroed buffer that {@link #write} accepts. */
+  ByteBuffer allocateBuffer(int sizeBytes);
+
+  /**
+   * Overwrites part of an existing file with the remaining bytes of {@code buffers}. A crash before
+   * the completion may persist any subset of the bytes.
+   */
+  void write(
+      String fileName, long offset, ByteBuffer[] buffers, IoClass ioClass, Completion completion);
+
+  /**
+   * Performs {@code reads}. The destination of an unreadable range is left unchanged, so the
+   * caller's checksum reports it as damage.
+   */
+  void read(List<Read> reads, IoClass ioClass, Runnable completion);
+
+  /** Atomically creates a file with {@code sizeBytes} written zeros. */
+  void createFile(String fileName, long sizeBytes, Completion completion);
+
+  /** Atomically renames a file, replacing any file named {@code newName}. */
+  void renameFile(String oldName, String newName, Completion completion);
+
+  void deleteFile(String fileName, Completion completion);
+
+  /** Returns the file names in ascending order. Blocks. */
+  List<String> listFiles() throws IOException;
+
+  /** The blocking form of {@link #read}. */
+  void readBlocking(List<Read> reads);
+
+  /** Atomically and durably creates a file with {@code content}. Blocks. */
+  void createFileBlocking(String fileName, byte[] content) throws IOException;
+
+  /** Makes durable whatever a killed process left in the file. Blocks. */
+  void syncFileBlocking(String fileName) throws IOException;
+
+  /** Releases the directory. Operations in progress may take effect, but never complete. */
+  @Override
+  void close();
+}

@@ -1,0 +1,354 @@
+package io.puffinwal.storage.disk;
+
+import io.puffinwal.protocol.runtime.EventLoop;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.NoSuchFileException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A deterministic in-memory device with fault injection. It outlives the processes that {@link
+ * #open} it. Not thread-safe.
+ */
+public final class MemoryDisk {
+  /** A copy of all files. */
+  public static final class Snapshot {
+    private final Map<String, byte[]> files;
+
+    private Snapshot(Map<String, byte[]> files) {
+      this.files = files;
+    }
+  }
+
+  /** An operation in progress. */
+  private interface Operation {
+    void apply() throws IOException;
+
+    /** Applies what a crash during the operation leaves behind. */
+    default void applyPartially(RandomGenerator random) throws IOException {
+      if (random.nextBoolean()) {
+        apply();
+      }
+    }
+  }
+
+  private final RandomGenerator random;
+  private final int blockBytes;
+  private final List<Operation> pendingOperations = new ArrayList<>();
+
+  /** Writes that restore the previous content of ranges that are readable but not durable. */
+  private final List<Write> undoWrites = new ArrayList<>();
+
+  private Map<String, byte[]> files = new TreeMap<>();
+  private long minLatencyNanos = 50_000;
+  private long maxLatencyNanos = 500_000;
+  private boolean isNextWriteFailing;
+  private @Nullable Handle openHandle;
+
+  /** {@code blockBytes} is a power of two of at least 64. */
+  public MemoryDisk(RandomGenerator random, int blockBytes) {
+    this.random = random;
+    this.blockBytes = blockBytes;
+  }
+
+  /** Attaches a process that runs on {@code loop}, and kills the previous one. */
+  public Disk open(EventLoop loop) {
+    killProcess();
+    Handle handle = new Handle(loop);
+    openHandle = handle;
+    return handle;
+  }
+
+  /** Sets the range of the duration of operations that start from now on. */
+  public void setLatency(Duration minimum, Duration maximum) {
+    minLatencyNanos = minimum.toNanos();
+    maxLatencyNanos = maximum.toNanos();
+  }
+
+  /** Makes the next write report an I/O error. It stays readable, but is not durable. */
+  public void failNextWrite() {
+    isNextWriteFailing = true;
+  }
+
+  /** Detaches the process. Its writes in progress may become readable without being durable. */
+  public void killProcess() {
+    openHandle = null;
+    for (Operation operation : pendingOperations) {
+      if (operation instanceof Write write) {
+        recordUndo(write);
+      }
+      applyPartially(operation);
+    }
+    pendingOperations.clear();
+  }
+
+  /** Detaches the process, and drops, reorders or tears every write that is not durable. */
+  public void losePower() {
+    killProcess();
+    undoWrites.reversed().forEach(this::applyPartially);
+    undoWrites.clear();
+  }
+
+  /** Flips one random bit of a random file. Returns its name, or null if there is no file. */
+  public @Nullable String flipRandomBit() {
+    if (files.isEmpty()) {
+      return null;
+    }
+    String fileName = listFiles().get(random.nextInt(files.size()));
+    byte[] content = getContent(fileName);
+    content[random.nextInt(content.length)] ^= (byte) (1 << random.nextInt(8));
+    return fileName;
+  }
+
+  public List<String> listFiles() {
+    return List.copyOf(files.keySet());
+  }
+
+  /** Returns the file's mutable content. */
+  public byte[] getContent(String fileName) {
+    byte[] content = files.get(fileName);
+    if (content == null) {
+      throw new IllegalArgumentException("No such file: fileName=" + fileName);
+    }
+    return content;
+  }
+
+  public long getTotalBytes() {
+    return files.values().stream().mapToLong(content -> content.length).sum();
+  }
+
+  /** Copies the files without the operations in progress, which is a valid crash image. */
+  public Snapshot createSnapshot() {
+    return new Snapshot(copyFiles(files));
+  }
+
+  /** Detaches the process and rolls the device back to {@code snapshot}. */
+  public void restoreSnapshot(Snapshot snapshot) {
+    erase();
+    files = copyFiles(snapshot.files);
+  }
+
+  /** Detaches the process and deletes all files. */
+  public void erase() {
+    losePower();
+    files.clear();
+  }
+
+  private static Map<String, byte[]> copyFiles(Map<String, byte[]> source) {
+    Map<String, byte[]> copy = new TreeMap<>();
+    source.forEach((fileName, content) -> copy.put(fileName, content.clone()));
+    return copy;
+  }
+
+  private void applyPartially(Operation operation) {
+    try {
+      operation.applyPartially(random);
+    } catch (IOException expected) {
+      // An interrupted operation has no caller that could receive the failure.
+    }
+  }
+
+  private void recordUndo(Write write) {
+    byte[] content = files.get(write.fileName);
+    if (content != null) {
+      byte[] oldBytes =
+          Arrays.copyOfRange(content, write.offset, write.offset + write.bytes.length);
+      undoWrites.add(new Write(content, write.fileName, write.offset, oldBytes));
+    }
+  }
+
+  private byte[] removeFile(String fileName) throws IOException {
+    byte[] content = files.remove(fileName);
+    if (content == null) {
+      throw new NoSuchFileException(fileName);
+    }
+    undoWrites.removeIf(undo -> undo.fileName.equals(fileName));
+    return content;
+  }
+
+  private final class Write implements Operation {
+    private final byte[] content;
+    private final String fileName;
+    private final int offset;
+    private final byte[] bytes;
+
+    Write(byte[] content, String fileName, int offset, byte[] bytes) {
+      this.content = content;
+      this.fileName = fileName;
+      this.offset = offset;
+      this.bytes = bytes;
+    }
+
+    @Override
+    public void apply() {
+      copyRange(0, bytes.length);
+    }
+
+    @Override
+    public void applyPartially(RandomGenerator random) {
+      switch (random.nextInt(4)) {
+        case 0 -> apply();
+        case 1 -> copyRange(0, random.nextInt(bytes.length));
+        case 2 -> {
+          for (int start = 0; start < bytes.length; start += blockBytes) {
+            copyRange(start, random.nextBoolean() ? blockBytes : 0);
+          }
+        }
+        default -> {}
+      }
+    }
+
+    private void copyRange(int start, int length) {
+      System.arraycopy(bytes, start, content, offset + start, length);
+    }
+  }
+
+  private final class Handle implements Disk {
+    private final EventLoop loop;
+
+    Handle(EventLoop loop) {
+      this.loop = loop;
+    }
+
+    @Override
+    public int getBlockBytes() {
+      return blockBytes;
+    }
+
+    @Override
+    public ByteBuffer allocateBuffer(int sizeBytes) {
+      return ByteBuffer.allocate(sizeBytes);
+    }
+
+    @Override
+    public void write(
+        String fileName,
+        long offset,
+        ByteBuffer[] buffers,
+        IoClass ioClass,
+        Completion completion) {
+      if (!isOpen()) {
+        return;
+      }
+      int length = Arrays.stream(buffers).mapToInt(ByteBuffer::remaining).sum();
+      byte[] content = getContent(fileName);
+      if (offset % blockBytes != 0
+          || length % blockBytes != 0
+          || offset + length > content.length) {
+        throw new IllegalArgumentException(
+            "Write is unaligned or extends the file: fileName=%s offset=%d length=%d"
+                .formatted(fileName, offset, length));
+      }
+      ByteBuffer joined = ByteBuffer.allocate(length);
+      Arrays.stream(buffers).forEach(joined::put);
+      Write write = new Write(content, fileName, (int) offset, joined.array());
+      if (isNextWriteFailing) {
+        isNextWriteFailing = false;
+        submit(() -> failWrite(write), completion);
+        return;
+      }
+      submit(
+          write,
+          failure -> {
+            undoWrites.removeIf(undo -> undo.fileName.equals(fileName));
+            completion.complete(failure);
+          });
+    }
+
+    private void failWrite(Write write) throws IOException {
+      recordUndo(write);
+      write.apply();
+      throw new IOException("Injected write failure: fileName=" + write.fileName);
+    }
+
+    @Override
+    public void read(List<Read> reads, IoClass ioClass, Runnable completion) {
+      submit(() -> readBlocking(reads), failure -> completion.run());
+    }
+
+    @Override
+    public void createFile(String fileName, long sizeBytes, Completion completion) {
+      submit(() -> files.put(fileName, new byte[Math.toIntExact(sizeBytes)]), completion);
+    }
+
+    @Override
+    public void renameFile(String oldName, String newName, Completion completion) {
+      submit(() -> files.put(newName, removeFile(oldName)), completion);
+    }
+
+    @Override
+    public void deleteFile(String fileName, Completion completion) {
+      submit(() -> removeFile(fileName), completion);
+    }
+
+    @Override
+    public List<String> listFiles() {
+      return MemoryDisk.this.listFiles();
+    }
+
+    @Override
+    public void readBlocking(List<Read> reads) {
+      for (Read read : reads) {
+        byte[] content = files.get(read.fileName());
+        if (content != null && read.fileOffset() + read.length() <= content.length) {
+          System.arraycopy(
+              content,
+              (int) read.fileOffset(),
+              read.destination(),
+              read.destinationOffset(),
+              read.length());
+        }
+      }
+    }
+
+    @Override
+    public void createFileBlocking(String fileName, byte[] content) {
+      files.put(fileName, content.clone());
+    }
+
+    @Override
+    public void syncFileBlocking(String fileName) {
+      undoWrites.removeIf(undo -> undo.fileName.equals(fileName));
+    }
+
+    @Override
+    public void close() {
+      if (isOpen()) {
+        killProcess();
+      }
+    }
+
+    private boolean isOpen() {
+      return equals(openHandle);
+    }
+
+    private void submit(Operation operation, Completion completion) {
+      if (isOpen()) {
+        pendingOperations.add(operation);
+        loop.schedule(
+            random.nextLong(minLatencyNanos, maxLatencyNanos + 1),
+            () -> finishOperation(operation, completion));
+      }
+    }
+
+    private void finishOperation(Operation operation, Completion completion) {
+      if (!pendingOperations.remove(operation)) {
+        return;
+      }
+      try {
+        operation.apply();
+      } catch (IOException e) {
+        completion.complete(e);
+        return;
+      }
+      completion.complete(null);
+    }
+  }
+}
