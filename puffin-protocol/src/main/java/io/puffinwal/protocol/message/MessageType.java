@@ -34,7 +34,10 @@ public enum MessageType {
   LIST_DIRECTORIES(25, Right.CONNECT, ListDirectories::decode),
   REPLICA_PAGE(26, Right.NONE, ReplicaPage::decode),
 
-  // Codes 30-39: joins and repair.
+  JOIN_READ(30, Right.PEER, JoinRead::decode),
+  RELAY(31, Right.PEER, Relay::decode),
+  SYNCHRONIZE(32, Right.PEER, Synchronize::decode),
+  SYNCHRONIZE_RESPONSE(33, Right.NONE, SynchronizeResponse::decode),
 
   // Codes 40-59: node reports and administration.
   REPORT_SLOW_NODE(40, Right.CONNECT, ReportSlowNode::decode),

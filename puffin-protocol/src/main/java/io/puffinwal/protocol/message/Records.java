@@ -7,6 +7,9 @@ import io.puffinwal.protocol.Wire;
 /**
  * Answers a {@link Read}, or carries a push of a subscription. Any result but OK ends a
  * subscription.
+ *
+ * @param records empty unless the result is OK. Its first index is then the trim index for TRIMMED,
+ *     and the next stored index for NOT_STORED.
  */
 public record Records(Result result, RecordBatch records) implements Message {
   static Records decode(ByteBuf in) {

@@ -1,0 +1,28 @@
+package io.puffinwal.protocol.message;
+
+import io.netty.buffer.ByteBuf;
+import io.puffinwal.protocol.Wire;
+
+/**
+ * R7: forwards a replica's uncommitted tail under the epoch of its position. Answered by {@link
+ * AppendResponse}.
+ *
+ * @param era the greatest era that the sender knows; a receiver that knows a greater one answers
+ *     EXPIRED_ERA
+ */
+public record Relay(long era, Append append) implements Message {
+  static Relay decode(ByteBuf in) {
+    return new Relay(Wire.readVarLong(in), Append.decode(in));
+  }
+
+  @Override
+  public MessageType getType() {
+    return MessageType.RELAY;
+  }
+
+  @Override
+  public void encode(ByteBuf out) {
+    Wire.writeVarLong(out, era);
+    append.encode(out);
+  }
+}

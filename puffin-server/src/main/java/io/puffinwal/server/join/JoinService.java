@@ -1,0 +1,146 @@
+package io.puffinwal.server.join;
+
+import io.puffinwal.protocol.cluster.ClusterState;
+import io.puffinwal.protocol.cluster.Membership;
+import io.puffinwal.server.replica.NodeContext;
+import io.puffinwal.server.replica.Partition;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** Joins every vacancy that names this node, a bounded number at a time. */
+public final class JoinService {
+  /** Bounds the memory of the joiner and the work that it adds to its sources' event loops. */
+  private static final int MAX_COPYING_COUNT = 32;
+
+  private static final Duration RETRY_DELAY = Duration.ofMillis(50);
+
+  /** Finished copies wait this long for others, because each new state is sent to every client. */
+  private static final Duration COMPLETION_BATCH_DELAY = Duration.ofMillis(100);
+
+  private final NodeContext context;
+  private final SourceAvailability availability;
+  private final ArrayDeque<Partition> waitingPartitions = new ArrayDeque<>();
+
+  /** The joins that are copying or have not been recorded in the cluster state yet. */
+  private final Map<Partition, PartitionJoin> joins = new LinkedHashMap<>();
+
+  private final Set<PartitionJoin> copyingJoins = new LinkedHashSet<>();
+  private List<PartitionJoin> finishedJoins = new ArrayList<>();
+  private boolean isRetryScheduled;
+
+  /**
+   * Creates a service that waits {@code sourceTimeout} for a last voter that it could do without.
+   */
+  public JoinService(NodeContext context, Duration sourceTimeout) {
+    this.context = context;
+    availability = new SourceAvailability(context, sourceTimeout);
+  }
+
+  public void start() {
+    context.cluster().addListener(state -> scanPartitions());
+    scanPartitions();
+  }
+
+  private void scanPartitions() {
+    waitingPartitions.clear();
+    for (Partition partition : context.table().getPartitions()) {
+      PartitionJoin join = joins.get(partition);
+      if (join != null && !join.isCurrent()) {
+        abandon(join);
+      }
+      if (partition.isJoinTarget() && !joins.containsKey(partition)) {
+        waitingPartitions.add(partition);
+      }
+    }
+    if (waitingPartitions.isEmpty() && joins.isEmpty()) {
+      availability.reset();
+      return;
+    }
+    // Nodes that join the same partitions at once start at different ones, so few attempts
+    // conflict.
+    int zoneCount = context.cluster().getState().zones().size();
+    for (int count = waitingPartitions.size() * context.table().getZoneIndex() / zoneCount;
+        count > 0;
+        count--) {
+      waitingPartitions.add(waitingPartitions.removeFirst());
+    }
+    List.copyOf(copyingJoins).forEach(PartitionJoin::evaluateSources);
+    startWaitingJoins();
+    if (!isRetryScheduled) {
+      isRetryScheduled = true;
+      context
+          .loop()
+          .schedule(
+              RETRY_DELAY.toNanos(),
+              () -> {
+                isRetryScheduled = false;
+                scanPartitions();
+              });
+    }
+  }
+
+  private void startWaitingJoins() {
+    while (copyingJoins.size() < MAX_COPYING_COUNT && !waitingPartitions.isEmpty()) {
+      Partition partition = waitingPartitions.removeFirst();
+      if (availability.hasResponsiveMajority(partition.getMembership())) {
+        PartitionJoin join =
+            new PartitionJoin(context, partition, availability, this::handleResult);
+        joins.put(partition, join);
+        copyingJoins.add(join);
+        join.start();
+      }
+    }
+  }
+
+  private void abandon(PartitionJoin join) {
+    join.cancel();
+    joins.remove(join.getPartition(), join);
+    copyingJoins.remove(join);
+  }
+
+  private void handleResult(PartitionJoin join, boolean isDurable) {
+    if (isDurable) {
+      copyingJoins.remove(join);
+      if (finishedJoins.isEmpty()) {
+        context.loop().schedule(COMPLETION_BATCH_DELAY.toNanos(), this::recordFinishedJoins);
+      }
+      finishedJoins.add(join);
+    } else {
+      abandon(join);
+    }
+    startWaitingJoins();
+    if (copyingJoins.isEmpty()) {
+      recordFinishedJoins();
+    }
+  }
+
+  private void recordFinishedJoins() {
+    if (finishedJoins.isEmpty()) {
+      return;
+    }
+    List<PartitionJoin> batch = finishedJoins;
+    finishedJoins = new ArrayList<>();
+    context
+        .cluster()
+        .update(state -> completeJoins(state, batch), () -> batch.forEach(this::abandon));
+  }
+
+  private ClusterState completeJoins(ClusterState state, List<PartitionJoin> batch) {
+    List<Membership> partitions = new ArrayList<>(state.partitions());
+    boolean hasChanged = false;
+    for (PartitionJoin join : batch) {
+      int index = join.getPartition().getIndex();
+      if (join.isValidFor(partitions.get(index))) {
+        partitions.set(index, partitions.get(index).completeJoin(context.table().getZoneIndex()));
+        hasChanged = true;
+      }
+    }
+    return hasChanged ? state.withPartitions(partitions) : state;
+  }
+}

@@ -1,0 +1,124 @@
+package io.puffinwal.server.join;
+
+import io.puffinwal.protocol.Limits;
+import io.puffinwal.protocol.QuorumLogId;
+import io.puffinwal.protocol.RecordBatch;
+import io.puffinwal.protocol.ReplicaState;
+import io.puffinwal.protocol.cluster.Member;
+import io.puffinwal.protocol.message.JoinRead;
+import io.puffinwal.protocol.message.Message;
+import io.puffinwal.protocol.message.Read;
+import io.puffinwal.protocol.message.Records;
+import io.puffinwal.protocol.message.ReplicaPage;
+import io.puffinwal.protocol.message.Result;
+import io.puffinwal.protocol.rpc.NodeChannel;
+import io.puffinwal.protocol.runtime.TrafficClass;
+import io.puffinwal.server.replica.NodeContext;
+import io.puffinwal.server.replica.Partition;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/** Fences one last voter on another node and reads its state for one partition. */
+final class JoinSource {
+  /** The progress of the read. */
+  enum Status {
+    READING,
+    COMPLETE,
+    FAILED,
+    /** It cannot supply its own tail, or is no longer needed. */
+    DISCARDED
+  }
+
+  private static final Duration TIMEOUT = Duration.ofSeconds(3);
+
+  private final NodeContext context;
+  private final SourceAvailability availability;
+  private final Member member;
+  private final int partitionIndex;
+  private final long generation;
+  private final Runnable onStatusChange;
+  private final Map<QuorumLogId, ReplicaState> states = new LinkedHashMap<>();
+  private Status status = Status.READING;
+
+  JoinSource(
+      NodeContext context,
+      SourceAvailability availability,
+      Member member,
+      Partition partition,
+      Runnable onStatusChange) {
+    this.context = context;
+    this.availability = availability;
+    this.member = member;
+    this.onStatusChange = onStatusChange;
+    partitionIndex = partition.getIndex();
+    generation = partition.getMembership().generation();
+  }
+
+  Member getMember() {
+    return member;
+  }
+
+  Status getStatus() {
+    return status;
+  }
+
+  Map<QuorumLogId, ReplicaState> getStates() {
+    return states;
+  }
+
+  /** Stops using this source, and stops reading from it. */
+  void discard() {
+    status = Status.DISCARDED;
+  }
+
+  void start() {
+    requestPage(List.of());
+  }
+
+  /** Reads a prefix of a range of {@code id}; an empty batch if the source cannot supply it. */
+  void readRecords(QuorumLogId id, long startIndex, long endIndex, Consumer<RecordBatch> callback) {
+    getChannel()
+        .request(
+            new Read(id, startIndex, endIndex, Limits.MAX_TAIL_BYTES),
+            TIMEOUT,
+            response ->
+                callback.accept(
+                    response instanceof Records records && records.records().isIntact(id)
+                        ? records.records()
+                        : RecordBatch.createEmpty(startIndex)));
+  }
+
+  private void requestPage(List<QuorumLogId> after) {
+    availability.recordRequest(member.nodeId());
+    getChannel()
+        .request(
+            new JoinRead(partitionIndex, generation, member.memberId(), after),
+            TIMEOUT,
+            this::handlePage);
+  }
+
+  private void handlePage(Message response) {
+    if (response instanceof ReplicaPage page && page.result() == Result.OK) {
+      availability.recordSuccess(member.nodeId());
+      if (status != Status.READING) {
+        return;
+      }
+      page.replicas().forEach(summary -> states.put(summary.id(), summary.state()));
+      if (page.hasMore()) {
+        requestPage(List.of(page.replicas().getLast().id()));
+        return;
+      }
+      status = Status.COMPLETE;
+    } else if (status == Status.READING) {
+      status = Status.FAILED;
+    }
+    onStatusChange.run();
+  }
+
+  private NodeChannel getChannel() {
+    return context.peers().getChannel(member.nodeId(), TrafficClass.CONTROL);
+  }
+}

@@ -1,0 +1,230 @@
+package io.puffinwal.server.join;
+
+import io.puffinwal.protocol.Position;
+import io.puffinwal.protocol.QuorumLogId;
+import io.puffinwal.protocol.RecordBatch;
+import io.puffinwal.protocol.ReplicaState;
+import io.puffinwal.protocol.cluster.Member;
+import io.puffinwal.protocol.cluster.Membership;
+import io.puffinwal.server.replica.NodeContext;
+import io.puffinwal.server.replica.Partition;
+import io.puffinwal.server.replica.RangeCollector;
+import io.puffinwal.server.replica.Replica;
+import io.puffinwal.server.replica.ReplicaRules;
+import io.puffinwal.server.replica.ReplicaTable;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One attempt to copy a partition's state at one generation. It reads the last voters, merges their
+ * states into this node's replicas, and reports when the result is durable.
+ *
+ * <p>If this node holds the last voter, its own replicas are one of the sources and only advance,
+ * so they remain a valid source when the attempt is abandoned. Otherwise they are history: their
+ * records and what they know to be committed are kept, and the rest is replaced.
+ */
+final class PartitionJoin {
+  /** Receives the outcome of an attempt that was not cancelled, never during {@link #start}. */
+  interface Listener {
+    void handleResult(PartitionJoin join, boolean isDurable);
+  }
+
+  private static final int MAX_TAIL_FETCH_COUNT = 16;
+  private static final int MAX_MERGES_PER_TASK = 512;
+
+  private final NodeContext context;
+  private final ReplicaTable table;
+  private final Partition partition;
+  private final Membership membership;
+  private final SourceAvailability availability;
+  private final Listener listener;
+  private final boolean isOwnSource;
+  private final List<JoinSource> sources = new ArrayList<>();
+  private @Nullable Merge merge;
+  private boolean isCancelled;
+
+  PartitionJoin(
+      NodeContext context,
+      Partition partition,
+      SourceAvailability availability,
+      Listener listener) {
+    this.context = context;
+    this.partition = partition;
+    this.availability = availability;
+    this.listener = listener;
+    table = context.table();
+    membership = partition.getMembership();
+    isOwnSource = partition.isJoinSource();
+  }
+
+  Partition getPartition() {
+    return partition;
+  }
+
+  boolean isCurrent() {
+    return isValidFor(partition.getMembership());
+  }
+
+  /** Returns true if what this attempt has copied entitles the node to join {@code current}. */
+  boolean isValidFor(Membership current) {
+    return !isCancelled
+        && current.generation() == membership.generation()
+        && current.members().get(table.getZoneIndex()).targetNodeId().equals(table.getNodeId());
+  }
+
+  void cancel() {
+    isCancelled = true;
+    merge = null;
+    sources.forEach(JoinSource::discard);
+  }
+
+  void start() {
+    for (Member member : membership.members()) {
+      if (member.state() != Member.State.LOST && !member.nodeId().equals(table.getNodeId())) {
+        sources.add(
+            new JoinSource(context, availability, member, partition, this::evaluateSources));
+      }
+    }
+    sources.forEach(JoinSource::start);
+  }
+
+  /**
+   * Starts merging once enough sources have answered. A removed member may have restarted on a disk
+   * that was rolled back past its last recorded mark, so a majority that needs one waits for every
+   * reachable source (R21).
+   */
+  void evaluateSources() {
+    if (isCancelled || merge != null) {
+      return;
+    }
+    List<JoinSource> complete = new ArrayList<>();
+    int voterCount = 0;
+    boolean isReading = false;
+    boolean hasReadAllReachable = true;
+    for (JoinSource source : sources) {
+      if (source.getStatus() == JoinSource.Status.COMPLETE) {
+        complete.add(source);
+        voterCount += source.getMember().isVoter() ? 1 : 0;
+      } else {
+        isReading |= source.getStatus() == JoinSource.Status.READING;
+        hasReadAllReachable &=
+            source.getStatus() == JoinSource.Status.DISCARDED
+                || availability.isUnreachable(source.getMember().nodeId());
+      }
+    }
+    boolean hasMajority = complete.size() + (isOwnSource ? 1 : 0) >= membership.getQuorumSize();
+    if (voterCount >= membership.getQuorumSize() || (hasMajority && hasReadAllReachable)) {
+      merge = new Merge(complete);
+      merge.mergeNextLogs();
+    } else if (!isReading) {
+      listener.handleResult(this, false);
+    }
+  }
+
+  /** The merge of one set of sources. It is replaced if one of them cannot supply its tail. */
+  private final class Merge {
+    private final List<JoinSource> completeSources;
+    private final Iterator<QuorumLogId> remainingIds;
+    private int fetchCount;
+    private boolean isFinished;
+
+    Merge(List<JoinSource> completeSources) {
+      this.completeSources = completeSources;
+      Set<QuorumLogId> ids = new LinkedHashSet<>();
+      completeSources.forEach(source -> ids.addAll(source.getStates().keySet()));
+      if (!isOwnSource) {
+        // No majority knows these, so they were never committed or their tombstones have expired.
+        for (Replica replica : List.copyOf(partition.getReplicasAfter(null))) {
+          if (!ids.contains(replica.getId())) {
+            table.remove(replica);
+          }
+        }
+      }
+      remainingIds = ids.iterator();
+    }
+
+    void mergeNextLogs() {
+      for (int count = 0; merge == this && remainingIds.hasNext(); count++) {
+        if (fetchCount >= MAX_TAIL_FETCH_COUNT) {
+          return;
+        }
+        if (count == MAX_MERGES_PER_TASK) {
+          context.loop().execute(this::mergeNextLogs);
+          return;
+        }
+        mergeLog(remainingIds.next());
+      }
+      if (merge == this && fetchCount == 0 && !isFinished) {
+        isFinished = true;
+        context.durability().runWhenDurable(this::reportDurable);
+      }
+    }
+
+    private void reportDurable() {
+      if (merge == this) {
+        listener.handleResult(PartitionJoin.this, true);
+      }
+    }
+
+    private ReplicaState computeMergedState(QuorumLogId id) {
+      ReplicaState own = ReplicaTable.getStateOrEmpty(table.findReplica(id));
+      ReplicaState merged = isOwnSource ? own : ReplicaState.EMPTY;
+      for (JoinSource source : completeSources) {
+        merged = ReplicaRules.mergeSources(merged, getSourceState(source, id));
+      }
+      return ReplicaRules.applyPeerState(id, merged, own);
+    }
+
+    private void mergeLog(QuorumLogId id) {
+      Replica replica = table.findReplica(id);
+      ReplicaState merged = computeMergedState(id);
+      long startIndex = Replica.findMissingIndex(replica, merged.commit().end());
+      boolean keepsOwnPosition =
+          isOwnSource && merged.position().equals(ReplicaTable.getStateOrEmpty(replica).position());
+      if (id.isDirectory() || keepsOwnPosition || startIndex >= merged.position().end()) {
+        table.store(id, replica, merged, RecordBatch.createEmpty(0));
+        return;
+      }
+      fetchCount++;
+      fetchTail(id, startIndex, merged.position(), 0);
+    }
+
+    /** Asks the sources that hold {@code position} in turn, starting at {@code sourceIndex}. */
+    private void fetchTail(QuorumLogId id, long startIndex, Position position, int sourceIndex) {
+      List<JoinSource> donors =
+          completeSources.stream()
+              .filter(source -> getSourceState(source, id).position().equals(position))
+              .toList();
+      if (sourceIndex == donors.size()) {
+        donors.forEach(JoinSource::discard);
+        merge = null;
+        evaluateSources();
+        return;
+      }
+      RangeCollector.collectRange(
+          (start, end, callback) -> donors.get(sourceIndex).readRecords(id, start, end, callback),
+          startIndex,
+          position.end(),
+          tail -> {
+            if (merge != this) {
+              return;
+            }
+            if (tail == null) {
+              fetchTail(id, startIndex, position, sourceIndex + 1);
+              return;
+            }
+            fetchCount--;
+            table.store(id, table.findReplica(id), computeMergedState(id), tail);
+            mergeNextLogs();
+          });
+    }
+
+    private static ReplicaState getSourceState(JoinSource source, QuorumLogId id) {
+      return source.getStates().getOrDefault(id, ReplicaState.EMPTY);
+    }
+  }
+}

@@ -1,0 +1,24 @@
+package io.puffinwal.server.node;
+
+import io.puffinwal.protocol.runtime.EventLoop;
+import io.puffinwal.protocol.runtime.Network;
+import io.puffinwal.server.access.AccessPolicy;
+import io.puffinwal.server.metadata.MetadataStore;
+import io.puffinwal.server.replica.NodeMetrics;
+import io.puffinwal.storage.LogStore;
+import java.util.function.Consumer;
+
+/**
+ * Everything that a {@link StorageNode} uses of the outside world.
+ *
+ * @param onFatalError must stop the node: it may neither answer nor write afterwards
+ */
+public record NodeEnvironment(
+    EventLoop loop,
+    Network network,
+    LogStore store,
+    MetadataStore metadataStore,
+    AccessPolicy accessPolicy,
+    NodeSettings settings,
+    NodeMetrics metrics,
+    Consumer<Throwable> onFatalError) {}

@@ -1,0 +1,184 @@
+package io.puffinwal.server.node;
+
+import io.puffinwal.protocol.message.Failure;
+import io.puffinwal.protocol.message.Message;
+import io.puffinwal.protocol.rpc.ChannelListener;
+import io.puffinwal.protocol.rpc.NodePool;
+import io.puffinwal.protocol.runtime.Connection;
+import io.puffinwal.protocol.runtime.ConnectionListener;
+import io.puffinwal.protocol.runtime.EventLoop;
+import io.puffinwal.protocol.runtime.TrafficClass;
+import io.puffinwal.server.controller.ControlPlane;
+import io.puffinwal.server.join.JoinService;
+import io.puffinwal.server.lifecycle.NodeStartup;
+import io.puffinwal.server.metadata.ClusterStateStore;
+import io.puffinwal.server.read.ReadService;
+import io.puffinwal.server.read.SubscriptionService;
+import io.puffinwal.server.repair.RepairService;
+import io.puffinwal.server.replica.DurabilityQueue;
+import io.puffinwal.server.replica.ListingService;
+import io.puffinwal.server.replica.NodeContext;
+import io.puffinwal.server.replica.ReplicaService;
+import io.puffinwal.server.replica.ReplicaTable;
+import io.puffinwal.server.session.Dispatcher;
+import io.puffinwal.server.session.SessionManager;
+import io.puffinwal.storage.LogStore;
+import io.puffinwal.storage.StoredLog;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One storage node as a deterministic state machine, the same in production and in simulation. All
+ * methods run on the environment's event loop.
+ */
+public final class StorageNode {
+  /** Live appends are not read while the journal is this far behind. */
+  private static final int MAX_APPEND_BACKLOG_BYTES = 8 << 20;
+
+  /** Other requests are read for longer, so that overload does not block a takeover. */
+  private static final int MAX_BACKLOG_BYTES = 64 << 20;
+
+  private static final int MAX_APPEND_WAITER_COUNT = 32_768;
+  private static final int MAX_WAITER_COUNT = 262_144;
+
+  private record Services(NodeContext context, SessionManager sessions, RepairService repair) {}
+
+  private final NodeEnvironment environment;
+  private final DurabilityQueue durability;
+  private @Nullable NodeStartup startup;
+  private @Nullable Services services;
+
+  public StorageNode(NodeEnvironment environment) {
+    this.environment = environment;
+    durability =
+        new DurabilityQueue(environment.loop(), environment.store(), environment.metrics());
+  }
+
+  /** Verifies the disk against the metadata store (R20), then serves and joins its partitions. */
+  public void start() {
+    environment.store().setListener(new StoreListener());
+    startup =
+        NodeStartup.start(
+            environment.loop(),
+            environment.store(),
+            durability::runWhenDurable,
+            environment.metadataStore(),
+            environment.settings().advertisedAddress(),
+            environment.onFatalError(),
+            this::startServices);
+  }
+
+  /** Records the final disk mark, then calls {@code onStopped}. Close the connections first. */
+  public void stop(Runnable onStopped) {
+    if (startup == null) {
+      onStopped.run();
+    } else {
+      startup.stop(onStopped);
+    }
+  }
+
+  /** Returns the listener for an incoming connection. */
+  public ConnectionListener acceptConnection(Connection connection) {
+    if (services != null) {
+      return services.sessions.acceptConnection(connection);
+    }
+    connection.send(0, Failure.ofUnavailable("the node is starting and needs the metadata store"));
+    connection.close();
+    return new ConnectionListener() {
+      @Override
+      public void handleMessage(long requestId, Message message) {}
+
+      @Override
+      public void handleClose(String cause) {}
+    };
+  }
+
+  /** Returns true once the node serves and has joined every partition that is assigned to it. */
+  public boolean isReady() {
+    return services != null && services.repair.getStatus().joiningCount() == 0;
+  }
+
+  /** Returns the node's current gauges, or null until it serves. */
+  public @Nullable NodeGauges getGauges() {
+    if (services == null) {
+      return null;
+    }
+    return new NodeGauges(
+        services.context.cluster().getState(),
+        services.repair.getStatus(),
+        services.context.table().getReplicaCount(),
+        services.sessions.getSessionCount(),
+        durability.getWaiterCount(),
+        durability.getBacklogBytes());
+  }
+
+  private void startServices(ClusterStateStore cluster) {
+    EventLoop loop = environment.loop();
+    LogStore store = environment.store();
+    NodeSettings settings = environment.settings();
+    ReplicaTable table = new ReplicaTable(store, cluster.getState());
+    NodePool peers =
+        new NodePool(loop, environment.network(), cluster.getState(), new ChannelListener() {});
+    // Listeners run in the order of registration, and the others rely on this one.
+    cluster.addListener(
+        state -> {
+          table.updateClusterState(state);
+          peers.updateState(state);
+        });
+    NodeContext context =
+        new NodeContext(loop, store, table, durability, cluster, peers, environment.metrics());
+    Dispatcher dispatcher = new Dispatcher(environment.metrics()::recordFailure);
+    SessionManager sessions =
+        new SessionManager(
+            loop,
+            table.getNodeId(),
+            cluster,
+            environment.accessPolicy(),
+            dispatcher,
+            this::isOverloaded);
+    new ReplicaService(context).registerHandlers(dispatcher);
+    new ListingService(context).registerHandlers(dispatcher);
+    ReadService reads = new ReadService(context);
+    reads.registerHandlers(dispatcher);
+    SubscriptionService subscriptions = new SubscriptionService(context, reads);
+    subscriptions.registerHandlers(dispatcher);
+    table.setObserver(subscriptions);
+    RepairService repair = new RepairService(context, settings.repair());
+    repair.start(dispatcher);
+    services = new Services(context, sessions, repair);
+    new JoinService(context, settings.joinSourceTimeout()).start();
+    ControlPlane.start(
+        loop,
+        table.getNodeId(),
+        store,
+        cluster,
+        peers,
+        repair::getStatus,
+        settings.controller(),
+        dispatcher::register);
+  }
+
+  private boolean isOverloaded(TrafficClass trafficClass) {
+    boolean isAppend = trafficClass == TrafficClass.APPEND;
+    return durability.getBacklogBytes() > (isAppend ? MAX_APPEND_BACKLOG_BYTES : MAX_BACKLOG_BYTES)
+        || durability.getWaiterCount() > (isAppend ? MAX_APPEND_WAITER_COUNT : MAX_WAITER_COUNT);
+  }
+
+  private final class StoreListener implements LogStore.Listener {
+    @Override
+    public void handleDurable() {
+      durability.handleDurable();
+    }
+
+    @Override
+    public void handleDamagedRecords(StoredLog log) {
+      if (services != null) {
+        services.context.table().handleDamagedRecords(log);
+      }
+    }
+
+    @Override
+    public void handleFailure(Throwable cause) {
+      environment.onFatalError().accept(cause);
+    }
+  }
+}

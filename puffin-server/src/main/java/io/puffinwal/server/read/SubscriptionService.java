@@ -1,0 +1,234 @@
+package io.puffinwal.server.read;
+
+import io.puffinwal.protocol.QuorumLogId;
+import io.puffinwal.protocol.RecordBatch;
+import io.puffinwal.protocol.ReplicaState;
+import io.puffinwal.protocol.message.GrantCredit;
+import io.puffinwal.protocol.message.MessageType;
+import io.puffinwal.protocol.message.Read;
+import io.puffinwal.protocol.message.Records;
+import io.puffinwal.protocol.message.Result;
+import io.puffinwal.protocol.message.Subscribe;
+import io.puffinwal.server.replica.NodeContext;
+import io.puffinwal.server.replica.Replica;
+import io.puffinwal.server.replica.ReplicaTable;
+import io.puffinwal.server.session.Dispatcher;
+import io.puffinwal.server.session.InvalidRequestException;
+import io.puffinwal.server.session.Session;
+import io.puffinwal.storage.LogStore;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Pushes committed records to tailing readers as the commit position advances. */
+public final class SubscriptionService implements ReplicaTable.Observer {
+  private static final int MAX_SUBSCRIPTIONS_PER_SESSION = 1 << 20;
+
+  /** A subscription that is further behind is replaying, and must not delay the tailing ones. */
+  private static final int MAX_TAILING_LAG_RECORDS = 4096;
+
+  private static final class Subscription {
+    final Session session;
+    final long requestId;
+    final QuorumLogId id;
+    long nextIndex;
+    long confirmedEra;
+    long creditBytes;
+    boolean isReading;
+    boolean isEnded;
+
+    Subscription(Session session, long requestId, Subscribe request) {
+      this.session = session;
+      this.requestId = requestId;
+      id = request.id();
+      nextIndex = request.startIndexInclusive();
+      confirmedEra = request.confirmedEra();
+      creditBytes = request.creditBytes();
+    }
+  }
+
+  private final ReplicaTable table;
+  private final ReadService reads;
+
+  /** The lists are immutable, so a push may end a subscription while its list is iterated. */
+  private final Map<QuorumLogId, List<Subscription>> subscriptionsByLog = new HashMap<>();
+
+  private final Map<Session, Map<Long, Subscription>> subscriptionsBySession =
+      new LinkedHashMap<>();
+
+  public SubscriptionService(NodeContext context, ReadService reads) {
+    this.reads = reads;
+    table = context.table();
+    context.cluster().addListener(state -> endInadmissibleSubscriptions());
+  }
+
+  public void registerHandlers(Dispatcher dispatcher) {
+    dispatcher.register(MessageType.SUBSCRIBE, Subscribe.class, this::handleSubscribe);
+    dispatcher.register(MessageType.GRANT_CREDIT, GrantCredit.class, this::handleGrantCredit);
+    dispatcher.register(
+        MessageType.UNSUBSCRIBE, (session, requestId, request) -> unsubscribe(session, requestId));
+  }
+
+  @Override
+  public boolean isObserved(QuorumLogId id) {
+    return subscriptionsByLog.containsKey(id);
+  }
+
+  @Override
+  public void handleProgress(Replica replica) {
+    for (Subscription subscription : subscriptionsByLog.getOrDefault(replica.getId(), List.of())) {
+      pushRecords(subscription, replica);
+    }
+  }
+
+  private void handleSubscribe(Session session, long requestId, Subscribe request) {
+    table.getPartition(request.id().partition());
+    unsubscribe(session, requestId);
+    Map<Long, Subscription> sessionSubscriptions =
+        subscriptionsBySession.computeIfAbsent(session, this::registerSession);
+    if (sessionSubscriptions.size() >= MAX_SUBSCRIPTIONS_PER_SESSION) {
+      throw new InvalidRequestException(
+          "Too many subscriptions on one connection: limit=" + MAX_SUBSCRIPTIONS_PER_SESSION);
+    }
+    Subscription subscription = new Subscription(session, requestId, request);
+    sessionSubscriptions.put(requestId, subscription);
+    List<Subscription> subscriptions =
+        new ArrayList<>(subscriptionsByLog.getOrDefault(request.id(), List.of()));
+    subscriptions.add(subscription);
+    setSubscriptions(request.id(), subscriptions);
+    pushRecords(subscription, table.findReplica(request.id()));
+  }
+
+  private Map<Long, Subscription> registerSession(Session session) {
+    Map<Long, Subscription> subscriptions = new LinkedHashMap<>();
+    session.addCloseListener(
+        () -> {
+          List.copyOf(subscriptions.values()).forEach(this::remove);
+          subscriptionsBySession.remove(session);
+        });
+    return subscriptions;
+  }
+
+  private void handleGrantCredit(Session session, long requestId, GrantCredit grant) {
+    Subscription subscription = findSubscription(session, requestId);
+    if (subscription == null) {
+      session.respond(requestId, new Records(Result.NOT_VOTER, RecordBatch.createEmpty(0)));
+      return;
+    }
+    subscription.creditBytes += grant.creditBytes();
+    subscription.confirmedEra = Math.max(subscription.confirmedEra, grant.confirmedEra());
+    pushRecords(subscription, table.findReplica(subscription.id));
+  }
+
+  private void pushRecords(Subscription subscription, @Nullable Replica replica) {
+    if (subscription.isEnded || subscription.isReading || endIfInadmissible(subscription)) {
+      return;
+    }
+    ReplicaState state = ReplicaTable.getStateOrEmpty(replica);
+    long commitEnd = state.commit().end();
+    if (state.isDeleted()) {
+      end(subscription, new Records(Result.DELETED, RecordBatch.createEmpty(0)));
+    } else if (commitEnd <= subscription.nextIndex) {
+      return;
+    } else if (!subscription.id.isDirectory()) {
+      readCommittedRecords(subscription, commitEnd);
+    } else if (state.commit().equals(state.position())) {
+      pushEntry(subscription, state);
+    }
+  }
+
+  private void pushEntry(Subscription subscription, ReplicaState state) {
+    // Entries use no credit, so a reader that has stopped reading loses its subscription instead.
+    if (!subscription.session.isWritable()) {
+      end(subscription, new Records(Result.NOT_STORED, RecordBatch.createEmpty(0)));
+      return;
+    }
+    subscription.nextIndex = state.commit().end();
+    subscription.session.respond(
+        subscription.requestId, new Records(Result.OK, state.getEntryBatch()));
+  }
+
+  private void readCommittedRecords(Subscription subscription, long commitEnd) {
+    if (subscription.creditBytes <= 0) {
+      return;
+    }
+    subscription.isReading = true;
+    int maxBytes = (int) Math.min(subscription.creditBytes, Integer.MAX_VALUE);
+    reads.submitRead(
+        subscription.session,
+        new Read(subscription.id, subscription.nextIndex, commitEnd, maxBytes),
+        commitEnd - subscription.nextIndex > MAX_TAILING_LAG_RECORDS
+            ? LogStore.ReadPriority.BULK
+            : LogStore.ReadPriority.TAIL,
+        response -> handleRecords(subscription, response));
+  }
+
+  private void handleRecords(Subscription subscription, Records response) {
+    subscription.isReading = false;
+    if (subscription.isEnded) {
+      return;
+    }
+    if (response.result() != Result.OK) {
+      end(subscription, response);
+      return;
+    }
+    subscription.nextIndex = response.records().getEndIndex();
+    subscription.creditBytes -= response.records().getSizeBytes();
+    subscription.session.respond(subscription.requestId, response);
+    pushRecords(subscription, table.findReplica(subscription.id));
+  }
+
+  private void endInadmissibleSubscriptions() {
+    List<Subscription> subscriptions = new ArrayList<>();
+    subscriptionsBySession.values().forEach(byId -> subscriptions.addAll(byId.values()));
+    subscriptions.forEach(this::endIfInadmissible);
+  }
+
+  private boolean endIfInadmissible(Subscription subscription) {
+    Result admission = table.checkAdmission(subscription.id, subscription.confirmedEra);
+    if (admission != Result.OK) {
+      end(subscription, new Records(admission, RecordBatch.createEmpty(0)));
+    }
+    return admission != Result.OK;
+  }
+
+  private void end(Subscription subscription, Records response) {
+    subscription.session.respond(subscription.requestId, response);
+    remove(subscription);
+  }
+
+  private void unsubscribe(Session session, long requestId) {
+    Subscription subscription = findSubscription(session, requestId);
+    if (subscription != null) {
+      remove(subscription);
+    }
+  }
+
+  private @Nullable Subscription findSubscription(Session session, long requestId) {
+    Map<Long, Subscription> subscriptions = subscriptionsBySession.get(session);
+    return subscriptions == null ? null : subscriptions.get(requestId);
+  }
+
+  private void remove(Subscription subscription) {
+    subscription.isEnded = true;
+    Objects.requireNonNull(subscriptionsBySession.get(subscription.session))
+        .remove(subscription.requestId);
+    List<Subscription> remaining =
+        new ArrayList<>(subscriptionsByLog.getOrDefault(subscription.id, List.of()));
+    remaining.remove(subscription);
+    setSubscriptions(subscription.id, remaining);
+  }
+
+  private void setSubscriptions(QuorumLogId id, List<Subscription> subscriptions) {
+    subscriptionsByLog.compute(
+        id, (key, previous) -> subscriptions.isEmpty() ? null : List.copyOf(subscriptions));
+    Replica replica = table.findReplica(id);
+    if (replica != null) {
+      replica.setObserved(!subscriptions.isEmpty());
+    }
+  }
+}

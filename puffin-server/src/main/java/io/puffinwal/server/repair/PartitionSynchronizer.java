@@ -1,0 +1,211 @@
+package io.puffinwal.server.repair;
+
+import io.puffinwal.protocol.QuorumLogId;
+import io.puffinwal.protocol.cluster.Member;
+import io.puffinwal.protocol.message.Message;
+import io.puffinwal.protocol.message.ReplicaSummary;
+import io.puffinwal.protocol.message.Result;
+import io.puffinwal.protocol.message.Synchronize;
+import io.puffinwal.protocol.message.SynchronizeResponse;
+import io.puffinwal.protocol.rpc.NodeChannel;
+import io.puffinwal.protocol.runtime.TrafficClass;
+import io.puffinwal.server.replica.NodeContext;
+import io.puffinwal.server.replica.Partition;
+import io.puffinwal.server.replica.Replica;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Delivers the state of one partition's replicas to its other voters. The cost follows the changes:
+ * a replica is sent once when it becomes quiet. All replicas are sent only to a new voter, or to
+ * one that may have missed a message.
+ */
+final class PartitionSynchronizer {
+  private static final Duration TIMEOUT = Duration.ofSeconds(3);
+
+  /**
+   * Scans after a peer's silence until everything that it missed has become quiet and been sent.
+   */
+  private static final int SUSPECT_SCAN_COUNT = 3;
+
+  private final NodeContext context;
+  private final Partition partition;
+  private final TailCompleter tailCompleter;
+  private final RequestWindow window;
+
+  /** The other voters; empty unless this node votes. */
+  private List<Peer> peers = List.of();
+
+  private long ownMemberId = -1;
+  private long voterSinceNanos;
+
+  PartitionSynchronizer(
+      NodeContext context, Partition partition, TailCompleter tailCompleter, RequestWindow window) {
+    this.context = context;
+    this.partition = partition;
+    this.tailCompleter = tailCompleter;
+    this.window = window;
+  }
+
+  Partition getPartition() {
+    return partition;
+  }
+
+  long getVoterSinceNanos() {
+    return voterSinceNanos;
+  }
+
+  /** Returns true if every zone has a voter that has received this node's quiet replicas. */
+  boolean isSynchronized() {
+    return peers.size() == partition.getMembership().members().size() - 1
+        && peers.stream().allMatch(Peer::isSynchronized);
+  }
+
+  /** Returns the number of other zones whose voter last reported that it holds every record. */
+  int countCompletePeers() {
+    return (int) peers.stream().filter(peer -> peer.missingRecordCount == 0).count();
+  }
+
+  void updateMembership() {
+    long memberId = partition.isVoter() ? partition.getMemberId() : -1;
+    List<Peer> previousPeers = peers;
+    peers = new ArrayList<>();
+    if (partition.isVoter()) {
+      for (Member member : partition.getMembership().members()) {
+        if (member.isVoter() && !member.nodeId().equals(context.table().getNodeId())) {
+          peers.add(
+              previousPeers.stream()
+                  .filter(peer -> memberId == ownMemberId && peer.isMember(member))
+                  .findFirst()
+                  .orElseGet(() -> new Peer(member)));
+        }
+      }
+    }
+    if (memberId != ownMemberId) {
+      ownMemberId = memberId;
+      voterSinceNanos = context.loop().getNanoTime();
+    }
+  }
+
+  void scanReplicas() {
+    List<Replica> quietReplicas = partition.takeQuietReplicas();
+    quietReplicas.forEach(tailCompleter::completeTail);
+    peers.forEach(peer -> peer.scan(quietReplicas));
+  }
+
+  private final class Peer {
+    private final Member member;
+    private final Set<Replica> pendingReplicas = new LinkedHashSet<>();
+    private boolean needsAllReplicas = true;
+
+    /** The last replica that was sent while {@link #needsAllReplicas}. */
+    private @Nullable QuorumLogId cursor;
+
+    private boolean isSending;
+    private int suspectScanCount;
+    private long missingRecordCount;
+
+    Peer(Member member) {
+      this.member = member;
+    }
+
+    boolean isMember(Member other) {
+      return member.memberId() == other.memberId() && member.nodeId().equals(other.nodeId());
+    }
+
+    boolean isSynchronized() {
+      return !needsAllReplicas && suspectScanCount == 0 && getChannel().isResponsive();
+    }
+
+    void scan(List<Replica> quietReplicas) {
+      pendingReplicas.addAll(quietReplicas);
+      getChannel().connect();
+      boolean isResponsive = getChannel().isResponsive();
+      suspectScanCount = isResponsive ? Math.max(0, suspectScanCount - 1) : SUSPECT_SCAN_COUNT;
+      if (isResponsive || !needsAllReplicas) {
+        queueNextPage();
+      } else {
+        restartFromFirstReplica();
+      }
+    }
+
+    private void queueNextPage() {
+      if (!isSending && (needsAllReplicas || !pendingReplicas.isEmpty())) {
+        isSending = true;
+        window.submit(member.nodeId(), this::sendPage);
+      }
+    }
+
+    private boolean sendPage() {
+      if (!peers.contains(this)) {
+        return false;
+      }
+      boolean isFullPass = needsAllReplicas;
+      if (isFullPass && cursor == null) {
+        pendingReplicas.clear();
+      }
+      Iterator<Replica> replicas =
+          (isFullPass ? partition.getReplicasAfter(cursor) : pendingReplicas).iterator();
+      List<Replica> page = Partition.takePage(replicas);
+      boolean isLastPage = !replicas.hasNext();
+      if (!isFullPass) {
+        page.forEach(pendingReplicas::remove);
+      } else if (!page.isEmpty()) {
+        cursor = page.getLast().getId();
+        page.stream()
+            .filter(TailCompleter::hasUncommittedTail)
+            .forEach(context.table()::markChanged);
+      }
+      List<ReplicaSummary> summaries =
+          page.stream()
+              .filter(replica -> !replica.isRemoved())
+              .map(Replica::createSummary)
+              .toList();
+      QuorumLogId sentCursor = cursor;
+      getChannel()
+          .request(
+              new Synchronize(partition.getIndex(), context.table().getEra(), summaries),
+              TIMEOUT,
+              response -> {
+                // The pass is complete unless it was restarted while this page was in flight.
+                handleResponse(
+                    response, isFullPass && isLastPage && Objects.equals(cursor, sentCursor));
+                window.release(member.nodeId());
+              });
+      return true;
+    }
+
+    private void handleResponse(Message message, boolean completesFullPass) {
+      isSending = false;
+      if (!(message instanceof SynchronizeResponse response)
+          || response.result() != Result.OK
+          || response.memberId() != member.memberId()) {
+        restartFromFirstReplica();
+        return;
+      }
+      if (!peers.contains(this)) {
+        return;
+      }
+      missingRecordCount = response.missingRecordCount();
+      response.deletedIds().forEach(context.table()::deleteIfPresent);
+      needsAllReplicas &= !completesFullPass;
+      queueNextPage();
+    }
+
+    private void restartFromFirstReplica() {
+      needsAllReplicas = true;
+      cursor = null;
+      pendingReplicas.clear();
+    }
+
+    private NodeChannel getChannel() {
+      return context.peers().getChannel(member.nodeId(), TrafficClass.BULK);
+    }
+  }
+}

@@ -1,0 +1,131 @@
+package io.puffinwal.server.repair;
+
+import io.puffinwal.protocol.QuorumLogId;
+import io.puffinwal.protocol.message.CompleteTail;
+import io.puffinwal.protocol.message.MessageType;
+import io.puffinwal.protocol.message.ReplicaSummary;
+import io.puffinwal.protocol.message.Result;
+import io.puffinwal.protocol.message.Synchronize;
+import io.puffinwal.protocol.message.SynchronizeResponse;
+import io.puffinwal.server.replica.NodeContext;
+import io.puffinwal.server.replica.Partition;
+import io.puffinwal.server.replica.RepairStatus;
+import io.puffinwal.server.replica.Replica;
+import io.puffinwal.server.replica.ReplicaRules;
+import io.puffinwal.server.replica.ReplicaTable;
+import io.puffinwal.server.session.Dispatcher;
+import io.puffinwal.server.session.Session;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Runs the background tasks of all partitions, spread evenly over the scan interval. */
+public final class RepairService {
+  private static final int MAX_SLICE_COUNT = 32;
+
+  private final NodeContext context;
+  private final RepairSettings settings;
+  private final List<PartitionSynchronizer> synchronizers = new ArrayList<>();
+  private final TailCompleter tailCompleter;
+  private final Backfiller backfiller;
+  private final HistoryReleaser historyReleaser;
+  private final TombstoneCollector tombstoneCollector;
+  private final int sliceCount;
+  private int nextSlice;
+
+  public RepairService(NodeContext context, RepairSettings settings) {
+    this.context = context;
+    this.settings = settings;
+    tailCompleter = new TailCompleter(context);
+    RequestWindow window = new RequestWindow();
+    for (Partition partition : context.table().getPartitions()) {
+      synchronizers.add(new PartitionSynchronizer(context, partition, tailCompleter, window));
+    }
+    backfiller = new Backfiller(context, settings, synchronizers);
+    historyReleaser = new HistoryReleaser(context);
+    tombstoneCollector =
+        new TombstoneCollector(
+            context, partition -> synchronizers.get(partition.getIndex()).isSynchronized());
+    sliceCount = Math.min(MAX_SLICE_COUNT, synchronizers.size());
+  }
+
+  public void start(Dispatcher dispatcher) {
+    dispatcher.register(MessageType.SYNCHRONIZE, Synchronize.class, this::handleSynchronize);
+    dispatcher.register(
+        MessageType.COMPLETE_TAIL,
+        CompleteTail.class,
+        (session, requestId, request) ->
+            tailCompleter.completeTail(context.table().findReplica(request.id())));
+    context.cluster().addListener(state -> handleClusterState());
+    handleClusterState();
+    context
+        .loop()
+        .schedulePeriodically(settings.scanInterval().dividedBy(sliceCount), this::scanSlice);
+  }
+
+  public RepairStatus getStatus() {
+    int voterCount = 0;
+    int joiningCount = 0;
+    int unsynchronizedCount = 0;
+    long missingRecordCount = 0;
+    int historyCount = 0;
+    for (Partition partition : context.table().getPartitions()) {
+      if (partition.isVoter()) {
+        voterCount++;
+        unsynchronizedCount += synchronizers.get(partition.getIndex()).isSynchronized() ? 0 : 1;
+        missingRecordCount += partition.getMissingRecordCount();
+      } else if (partition.isJoinTarget()) {
+        joiningCount++;
+      } else if (partition.getMembership().involvesNode(context.table().getNodeId())) {
+        historyCount++;
+      }
+    }
+    return new RepairStatus(
+        voterCount,
+        joiningCount,
+        unsynchronizedCount,
+        missingRecordCount,
+        historyCount,
+        backfiller.getRepairedBytes());
+  }
+
+  private void handleClusterState() {
+    synchronizers.forEach(PartitionSynchronizer::updateMembership);
+    tombstoneCollector.stampTombstones();
+  }
+
+  private void scanSlice() {
+    List<Partition> partitions = context.table().getPartitions();
+    for (int index = nextSlice; index < partitions.size(); index += sliceCount) {
+      synchronizers.get(index).scanReplicas();
+      historyReleaser.scanPartition(partitions.get(index));
+    }
+    nextSlice = (nextSlice + 1) % sliceCount;
+    backfiller.copyMissingRecords();
+    tombstoneCollector.removeExpiredTombstones();
+  }
+
+  private void handleSynchronize(Session session, long requestId, Synchronize request) {
+    ReplicaTable table = context.table();
+    Partition partition = table.getPartition(request.partition());
+    table.raiseEra(request.era());
+    List<QuorumLogId> deletedIds = new ArrayList<>();
+    if (partition.isVoter()) {
+      for (ReplicaSummary peer : request.replicas()) {
+        Replica replica = table.findReplica(peer.id());
+        if (replica != null && replica.getState().isDeleted()) {
+          deletedIds.add(peer.id());
+        } else if (replica != null || !peer.state().isDeleted()) {
+          // A tombstone is copied only over a segment, or peers would restore each other's forever.
+          table.update(peer.id(), own -> ReplicaRules.applyPeerState(peer.id(), own, peer.state()));
+        }
+      }
+    }
+    SynchronizeResponse response =
+        new SynchronizeResponse(
+            partition.isVoter() ? Result.OK : Result.NOT_VOTER,
+            partition.getMemberId(),
+            partition.getMissingRecordCount(),
+            deletedIds);
+    context.durability().runWhenDurable(() -> session.respond(requestId, response));
+  }
+}

@@ -1,0 +1,18 @@
+package io.puffinwal.server.repair;
+
+import java.time.Duration;
+
+/**
+ * The pace of background repair.
+ *
+ * @param scanInterval a replica is exchanged with its peers after one to two intervals without
+ *     change
+ * @param bytesPerSecond the rate at which one node copies missing records
+ * @param historyGracePeriod how long a substitute leaves history on its predecessor, which may
+ *     return
+ */
+public record RepairSettings(
+    Duration scanInterval, long bytesPerSecond, Duration historyGracePeriod) {
+  public static final RepairSettings DEFAULT =
+      new RepairSettings(Duration.ofSeconds(1), 64L << 20, Duration.ofSeconds(10));
+}

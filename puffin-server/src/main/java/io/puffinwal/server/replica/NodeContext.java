@@ -1,0 +1,16 @@
+package io.puffinwal.server.replica;
+
+import io.puffinwal.protocol.rpc.NodePool;
+import io.puffinwal.protocol.runtime.EventLoop;
+import io.puffinwal.server.metadata.ClusterStateStore;
+import io.puffinwal.storage.LogStore;
+
+/** What the services of a started node share. */
+public record NodeContext(
+    EventLoop loop,
+    LogStore store,
+    ReplicaTable table,
+    DurabilityQueue durability,
+    ClusterStateStore cluster,
+    NodePool peers,
+    NodeMetrics metrics) {}

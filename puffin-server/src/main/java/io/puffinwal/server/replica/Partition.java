@@ -1,0 +1,146 @@
+package io.puffinwal.server.replica;
+
+import io.puffinwal.protocol.Position;
+import io.puffinwal.protocol.QuorumLogId;
+import io.puffinwal.protocol.cluster.Member;
+import io.puffinwal.protocol.cluster.Membership;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** This node's role in one partition, and its replicas there. */
+public final class Partition {
+  /** Bounds the time for which one page occupies the event loop. */
+  private static final int MAX_PAGE_REPLICA_COUNT = 512;
+
+  private static final int MAX_PAGE_ENTRY_BYTES = 1 << 20;
+
+  private final int index;
+  private final String nodeId;
+  private final int zoneIndex;
+  final TreeMap<QuorumLogId, Replica> replicas = new TreeMap<>();
+  final Set<Replica> incompleteReplicas = new LinkedHashSet<>();
+  final List<Replica> changedReplicas = new ArrayList<>();
+  long missingRecordCount;
+  private Membership membership;
+  private long generation;
+  private long memberId;
+  private boolean isVoter;
+
+  Partition(int index, String nodeId, int zoneIndex, Membership membership) {
+    this.index = index;
+    this.nodeId = nodeId;
+    this.zoneIndex = zoneIndex;
+    this.membership = membership;
+  }
+
+  public int getIndex() {
+    return index;
+  }
+
+  public Membership getMembership() {
+    return membership;
+  }
+
+  /** Returns the current or last voter of this node's zone, which may be on another node. */
+  public Member getZoneMember() {
+    return membership.members().get(zoneIndex);
+  }
+
+  public boolean isVoter() {
+    return isVoter;
+  }
+
+  /** Returns true if this node holds the zone's last voter and its protocol state is intact. */
+  public boolean isJoinSource() {
+    return getZoneMember().nodeId().equals(nodeId) && getZoneMember().state() != Member.State.LOST;
+  }
+
+  /** Returns true if the zone is vacant and this node is to fill it. */
+  public boolean isJoinTarget() {
+    return !getZoneMember().isVoter() && getZoneMember().targetNodeId().equals(nodeId);
+  }
+
+  /** Returns the member id for responses. Meaningful only for a voter or a join source. */
+  public long getMemberId() {
+    return memberId;
+  }
+
+  /** Returns the generation for responses (R17). */
+  public long getGeneration() {
+    return generation;
+  }
+
+  /** R18: from now on no response counts in a membership before {@code newGeneration}. */
+  public void raiseGeneration(long newGeneration) {
+    generation = Math.max(generation, newGeneration);
+  }
+
+  public long getMissingRecordCount() {
+    return missingRecordCount;
+  }
+
+  /** Returns a snapshot of the replicas that lack retained records. */
+  public List<Replica> listIncompleteReplicas() {
+    return List.copyOf(incompleteReplicas);
+  }
+
+  /** Returns a view of the replicas after {@code afterId}, or of all, in the order of their ids. */
+  public Collection<Replica> getReplicasAfter(@Nullable QuorumLogId afterId) {
+    return (afterId == null ? replicas : replicas.tailMap(afterId, false)).values();
+  }
+
+  /**
+   * Removes and returns the replicas that changed before the previous call but not since. A replica
+   * that keeps changing needs no repair by its peers, because each append carries its commit
+   * position.
+   */
+  public List<Replica> takeQuietReplicas() {
+    List<Replica> quietReplicas = new ArrayList<>();
+    int keptCount = 0;
+    for (int listIndex = 0; listIndex < changedReplicas.size(); listIndex++) {
+      Replica replica = changedReplicas.get(listIndex);
+      replica.isListedAsChanged = replica.hasChangedSinceScan && !replica.isRemoved;
+      replica.hasChangedSinceScan = false;
+      if (replica.isListedAsChanged) {
+        changedReplicas.set(keptCount++, replica);
+      } else if (!replica.isRemoved) {
+        quietReplicas.add(replica);
+      }
+    }
+    changedReplicas.subList(keptCount, changedReplicas.size()).clear();
+    return quietReplicas;
+  }
+
+  /** Consumes as many replicas as fit in one message and returns them. */
+  public static List<Replica> takePage(Iterator<Replica> replicas) {
+    List<Replica> page = new ArrayList<>();
+    int entryBytes = 0;
+    while (replicas.hasNext()
+        && page.size() < MAX_PAGE_REPLICA_COUNT
+        && entryBytes < MAX_PAGE_ENTRY_BYTES) {
+      Replica replica = replicas.next();
+      page.add(replica);
+      entryBytes += replica.getState().entry().length;
+    }
+    return page;
+  }
+
+  void updateMembership(Membership newMembership) {
+    membership = newMembership;
+    Member member = getZoneMember();
+    boolean wasVoter = isVoter;
+    isVoter = member.isVoter() && member.nodeId().equals(nodeId);
+    memberId = member.memberId();
+    raiseGeneration(newMembership.generation());
+    if (wasVoter && !isVoter) {
+      // An acknowledgement belongs to one member; a later member on this node must not repeat it.
+      replicas.values().forEach(replica -> replica.earlierAcknowledged = Position.ZERO);
+    }
+  }
+}

@@ -1,0 +1,93 @@
+package io.puffinwal.server.replica;
+
+import io.puffinwal.protocol.Position;
+import io.puffinwal.protocol.QuorumLogId;
+import io.puffinwal.protocol.ReplicaState;
+import io.puffinwal.protocol.message.ReplicaSummary;
+import io.puffinwal.storage.StoredLog;
+import org.jspecify.annotations.Nullable;
+
+/** One quorum log on this node. All changes go through {@link ReplicaTable}. */
+public final class Replica {
+  private final StoredLog log;
+  private final Partition partition;
+
+  /** The acknowledged position at the time when the promise last overtook the position's epoch. */
+  Position earlierAcknowledged = Position.ZERO;
+
+  long missingRecordCount;
+  boolean isObserved;
+  boolean isRemoved;
+
+  /** Whether it is in its partition's list of changed replicas. */
+  boolean isListedAsChanged;
+
+  boolean hasChangedSinceScan;
+
+  Replica(StoredLog log, Partition partition) {
+    this.log = log;
+    this.partition = partition;
+  }
+
+  public QuorumLogId getId() {
+    return log.getId();
+  }
+
+  public StoredLog getLog() {
+    return log;
+  }
+
+  public Partition getPartition() {
+    return partition;
+  }
+
+  public ReplicaState getState() {
+    return log.getState();
+  }
+
+  /** R5: the greatest position that this member held while promised to that position's epoch. */
+  public Position getAcknowledged() {
+    ReplicaState state = log.getState();
+    return state.promisedEpoch() == state.position().epoch() && !state.isDeleted()
+        ? state.position()
+        : earlierAcknowledged;
+  }
+
+  public long getMissingRecordCount() {
+    return missingRecordCount;
+  }
+
+  /** Returns true once the table has forgotten this replica. */
+  public boolean isRemoved() {
+    return isRemoved;
+  }
+
+  /** Sets whether changes are reported to the table's observer. */
+  public void setObserved(boolean newIsObserved) {
+    isObserved = newIsObserved;
+  }
+
+  public ReplicaSummary createSummary() {
+    return new ReplicaSummary(getId(), getState());
+  }
+
+  /** Returns the first index at or after {@code startIndex} that a replica, if any, lacks. */
+  public static long findMissingIndex(@Nullable Replica replica, long startIndex) {
+    return replica == null ? startIndex : replica.log.findMissingIndex(startIndex);
+  }
+
+  long countMissingRecords() {
+    if (getId().isDirectory()) {
+      return 0;
+    }
+    long end = getState().position().end();
+    long count = 0;
+    long index = log.findMissingIndex(getState().trimIndex());
+    while (index < end) {
+      long storedIndex = Math.min(end, log.findStoredIndex(index));
+      count += storedIndex - index;
+      index = storedIndex < end ? log.findMissingIndex(storedIndex) : end;
+    }
+    return count;
+  }
+}

@@ -1,0 +1,137 @@
+package io.puffinwal.server.replica;
+
+import io.netty.buffer.ByteBufUtil;
+import io.puffinwal.protocol.Position;
+import io.puffinwal.protocol.QuorumLogId;
+import io.puffinwal.protocol.RecordBatch;
+import io.puffinwal.protocol.ReplicaState;
+import io.puffinwal.protocol.message.Append;
+import io.puffinwal.protocol.message.Result;
+import java.util.function.LongUnaryOperator;
+
+/**
+ * The state transitions of one replica, as pure functions. Each returns its argument if nothing
+ * changes. Promise, position, commit position and trim index never decrease.
+ */
+public final class ReplicaRules {
+  /** The response's result and the state that must be durable before it is sent. */
+  public record Transition(Result result, ReplicaState state) {}
+
+  private ReplicaRules() {}
+
+  /** R2. */
+  public static Transition applySeal(ReplicaState state, long epoch, long ownerId) {
+    if (state.isDeleted()) {
+      return new Transition(Result.DELETED, state);
+    }
+    if (epoch > state.promisedEpoch()) {
+      return new Transition(Result.OK, state.withPromise(epoch, ownerId));
+    }
+    boolean isRetry = epoch == state.promisedEpoch() && ownerId == state.ownerId();
+    return new Transition(isRetry ? Result.OK : Result.FENCED, state);
+  }
+
+  /**
+   * R4.
+   *
+   * @param findMissingIndex maps an index to the first one at or after it that is not stored
+   */
+  public static Transition applyAppend(
+      ReplicaState initial, Append append, LongUnaryOperator findMissingIndex) {
+    if (initial.isDeleted()) {
+      return new Transition(Result.DELETED, initial);
+    }
+    QuorumLogId id = append.id();
+    RecordBatch records = append.records();
+    Position position = new Position(append.epoch(), records.getEndIndex());
+    byte[] entry = id.isDirectory() ? ByteBufUtil.getBytes(records.data()) : initial.entry();
+    ReplicaState state =
+        position.equals(append.commit())
+            ? skipToCommit(initial, append.commit(), entry)
+            : applyCommit(id, initial, append.commit());
+    if (append.epoch() < state.promisedEpoch()) {
+      return new Transition(Result.FENCED, state);
+    }
+    state = raisePromise(state, append.epoch());
+    if (!position.isAfter(state.position())) {
+      return new Transition(Result.OK, state);
+    }
+    if (!id.isDirectory()) {
+      // A marker vouches for the whole inherited tail, so a damaged record in it is a gap.
+      long storedEnd =
+          append.epoch() == id.epoch()
+              ? state.position().end()
+              : findMissingIndex.applyAsLong(state.commit().end());
+      if (records.firstIndex() > storedEnd) {
+        return new Transition(Result.GAP, state);
+      }
+    }
+    if (position.end() < state.commit().end()) {
+      return new Transition(Result.FENCED, state);
+    }
+    return new Transition(Result.OK, state.withPosition(position, entry));
+  }
+
+  /** R5 and R6. A directory cannot skip without the entry at {@code commit}. */
+  public static ReplicaState applyCommit(QuorumLogId id, ReplicaState state, Position commit) {
+    return id.isDirectory() && commit.isAfter(state.position())
+        ? state
+        : skipToCommit(state, commit, state.entry());
+  }
+
+  /** R14. Never trims beyond the replica's own commit position. */
+  public static ReplicaState applyTrim(ReplicaState state, long trimIndex) {
+    long newTrimIndex = Math.min(trimIndex, state.commit().end());
+    return newTrimIndex > state.trimIndex() ? state.withTrimIndex(newTrimIndex) : state;
+  }
+
+  /** R19: adopts what is final in a peer's state, whatever this replica has promised. */
+  public static ReplicaState applyPeerState(QuorumLogId id, ReplicaState state, ReplicaState peer) {
+    if (peer.isDeleted()) {
+      return ReplicaState.TOMBSTONE;
+    }
+    ReplicaState committed =
+        peer.commit().equals(peer.position())
+            ? skipToCommit(state, peer.commit(), peer.entry())
+            : applyCommit(id, state, peer.commit());
+    return applyTrim(committed, peer.trimIndex());
+  }
+
+  /** R18: combines the states of two sources. Associative, with the empty state as identity. */
+  public static ReplicaState mergeSources(ReplicaState left, ReplicaState right) {
+    if (left.isDeleted() || right.isDeleted()) {
+      return ReplicaState.TOMBSTONE;
+    }
+    ReplicaState donor = right.position().isAfter(left.position()) ? right : left;
+    ReplicaState promiser = right.promisedEpoch() > left.promisedEpoch() ? right : left;
+    boolean isOwnerContested =
+        left.promisedEpoch() == right.promisedEpoch() && left.ownerId() != right.ownerId();
+    return new ReplicaState(
+        promiser.promisedEpoch(),
+        isOwnerContested ? ReplicaState.NO_OWNER : promiser.ownerId(),
+        donor.position(),
+        Position.max(left.commit(), right.commit()),
+        Math.max(left.trimIndex(), right.trimIndex()),
+        false,
+        donor.entry());
+  }
+
+  /**
+   * Raises the commit position, and the position too if it is behind. A quorum has promised the
+   * epoch of a committed position, so the replica promises it as well; a stale epoch therefore
+   * cannot overwrite a committed prefix that arrived by repair.
+   */
+  private static ReplicaState skipToCommit(ReplicaState state, Position commit, byte[] entry) {
+    if (state.isDeleted() || !commit.isAfter(state.commit())) {
+      return state;
+    }
+    if (commit.isAfter(state.position())) {
+      return raisePromise(state, commit.epoch()).withPosition(commit, entry).withCommit(commit);
+    }
+    return state.withCommit(commit);
+  }
+
+  private static ReplicaState raisePromise(ReplicaState state, long epoch) {
+    return epoch > state.promisedEpoch() ? state.withPromise(epoch, ReplicaState.NO_OWNER) : state;
+  }
+}

@@ -1,0 +1,246 @@
+package io.puffinwal.server.replica;
+
+import io.puffinwal.protocol.QuorumLogId;
+import io.puffinwal.protocol.RecordBatch;
+import io.puffinwal.protocol.ReplicaState;
+import io.puffinwal.protocol.cluster.ClusterState;
+import io.puffinwal.protocol.cluster.Eras;
+import io.puffinwal.protocol.cluster.Membership;
+import io.puffinwal.protocol.message.Result;
+import io.puffinwal.server.session.InvalidRequestException;
+import io.puffinwal.storage.LogStore;
+import io.puffinwal.storage.StoredLog;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/** All replicas of a node, kept consistent with its store and with the cluster state. */
+public final class ReplicaTable {
+  /** Watches individual replicas. */
+  public interface Observer {
+    /** Returns true if a replica that is being created is to be observed. */
+    boolean isObserved(QuorumLogId id);
+
+    /** Reports that an observed replica's commit position advanced or that it was deleted. */
+    void handleProgress(Replica replica);
+  }
+
+  private final LogStore store;
+  private final String nodeId;
+  private final int zoneIndex;
+  private final List<Partition> partitions = new ArrayList<>();
+  private final Map<QuorumLogId, Replica> replicasById = new HashMap<>();
+  private List<Replica> newTombstones = new ArrayList<>();
+  private @Nullable Observer observer;
+  private long era;
+
+  public ReplicaTable(LogStore store, ClusterState state) {
+    this.store = store;
+    nodeId = store.getNodeId();
+    zoneIndex = state.getZoneIndex(nodeId);
+    for (Membership membership : state.partitions()) {
+      partitions.add(new Partition(partitions.size(), nodeId, zoneIndex, membership));
+    }
+    updateClusterState(state);
+    for (StoredLog log : store.listLogs()) {
+      Replica replica = register(log);
+      updateMissingCount(replica);
+      if (log.getState().isDeleted()) {
+        newTombstones.add(replica);
+      }
+    }
+  }
+
+  public void setObserver(Observer newObserver) {
+    observer = newObserver;
+  }
+
+  public String getNodeId() {
+    return nodeId;
+  }
+
+  public int getZoneIndex() {
+    return zoneIndex;
+  }
+
+  public List<Partition> getPartitions() {
+    return Collections.unmodifiableList(partitions);
+  }
+
+  /**
+   * Returns the partition that a request names.
+   *
+   * @throws InvalidRequestException if there is none
+   */
+  public Partition getPartition(int index) {
+    if (index >= partitions.size()) {
+      throw new InvalidRequestException(
+          "Partition does not exist: partition=%d partitionCount=%d"
+              .formatted(index, partitions.size()));
+    }
+    return partitions.get(index);
+  }
+
+  public @Nullable Replica findReplica(QuorumLogId id) {
+    return replicasById.get(id);
+  }
+
+  public static ReplicaState getStateOrEmpty(@Nullable Replica replica) {
+    return replica == null ? ReplicaState.EMPTY : replica.getState();
+  }
+
+  public int getReplicaCount() {
+    return replicasById.size();
+  }
+
+  /** Returns the greatest era known from the metadata store or from a peer. */
+  public long getEra() {
+    return era;
+  }
+
+  /** Must precede the use of a peer's state, which may rest on a tombstone that has expired. */
+  public void raiseEra(long newEra) {
+    era = Math.max(era, newEra);
+  }
+
+  /** Returns OK if this node votes on {@code id} and accepts {@code confirmedEra} for it. */
+  public Result checkAdmission(QuorumLogId id, long confirmedEra) {
+    if (!getPartition(id.partition()).isVoter()) {
+      return Result.NOT_VOTER;
+    }
+    return !id.isDirectory() && Eras.isExpired(confirmedEra, era) ? Result.EXPIRED_ERA : Result.OK;
+  }
+
+  public void updateClusterState(ClusterState state) {
+    raiseEra(state.era());
+    for (Partition partition : partitions) {
+      partition.updateMembership(state.getMembership(partition.getIndex()));
+    }
+  }
+
+  /**
+   * Applies {@code transition} to the replica of {@code id}, which is created if that changes it.
+   */
+  public void update(QuorumLogId id, UnaryOperator<ReplicaState> transition) {
+    Replica replica = findReplica(id);
+    store(id, replica, transition.apply(getStateOrEmpty(replica)), RecordBatch.createEmpty(0));
+  }
+
+  /**
+   * Stores {@code state} and those of {@code records} that it retains. Returns the replica, or null
+   * if there was none and there is nothing to store.
+   *
+   * @param existing the result of {@link #findReplica}
+   */
+  public @Nullable Replica store(
+      QuorumLogId id, @Nullable Replica existing, ReplicaState state, RecordBatch records) {
+    ReplicaState previous = getStateOrEmpty(existing);
+    if (records.count() == 0 && state.equals(previous)) {
+      return existing;
+    }
+    Replica replica = existing != null ? existing : register(store.createLog(id));
+    if (state.promisedEpoch() != state.position().epoch() && replica.getPartition().isVoter()) {
+      replica.earlierAcknowledged = replica.getAcknowledged();
+    }
+    if (records.count() == 0 && differsOnlyInCommit(previous, state)) {
+      store.updateCommit(replica.getLog(), state);
+    } else {
+      store.write(replica.getLog(), state, records);
+      boolean hasSkipped =
+          state.position().end() > previous.position().end()
+              && (records.count() == 0 || records.firstIndex() > previous.position().end());
+      if (hasSkipped || replica.missingRecordCount > 0) {
+        updateMissingCount(replica);
+      }
+      if (state.isDeleted()) {
+        newTombstones.add(replica);
+      }
+    }
+    markChanged(replica);
+    if (replica.isObserved
+        && observer != null
+        && (state.isDeleted() || state.commit().isAfter(previous.commit()))) {
+      observer.handleProgress(replica);
+    }
+    return replica;
+  }
+
+  /** Applies a peer's tombstone, if this node holds the segment. */
+  public void deleteIfPresent(QuorumLogId id) {
+    if (findReplica(id) != null) {
+      update(id, state -> ReplicaState.TOMBSTONE);
+    }
+  }
+
+  /** Queues {@code replica} for the exchange with its peers once it is quiet. */
+  public void markChanged(Replica replica) {
+    replica.hasChangedSinceScan = true;
+    if (!replica.isListedAsChanged) {
+      replica.isListedAsChanged = true;
+      replica.getPartition().changedReplicas.add(replica);
+    }
+  }
+
+  /** Forgets {@code replica}, including its promise or tombstone. */
+  public void remove(Replica replica) {
+    replica.isRemoved = true;
+    replicasById.remove(replica.getId());
+    replica.getPartition().replicas.remove(replica.getId());
+    setMissingCount(replica, 0);
+    store.removeLog(replica.getLog());
+  }
+
+  /** Schedules the repair of records that the store has found damaged. */
+  public void handleDamagedRecords(StoredLog log) {
+    Replica replica = findReplica(log.getId());
+    if (replica != null) {
+      updateMissingCount(replica);
+    }
+  }
+
+  /** Returns the tombstones that were stored or loaded since the previous call. */
+  public List<Replica> takeNewTombstones() {
+    List<Replica> tombstones = newTombstones;
+    newTombstones = new ArrayList<>();
+    return tombstones;
+  }
+
+  private Replica register(StoredLog log) {
+    Partition partition = getPartition(log.getId().partition());
+    Replica replica = new Replica(log, partition);
+    replica.isObserved = observer != null && observer.isObserved(log.getId());
+    replicasById.put(log.getId(), replica);
+    partition.replicas.put(log.getId(), replica);
+    return replica;
+  }
+
+  private static boolean differsOnlyInCommit(ReplicaState previous, ReplicaState state) {
+    return state.position().equals(previous.position())
+        && state.promisedEpoch() == previous.promisedEpoch()
+        && state.ownerId() == previous.ownerId()
+        && state.trimIndex() == previous.trimIndex()
+        && state.isDeleted() == previous.isDeleted();
+  }
+
+  private static void updateMissingCount(Replica replica) {
+    setMissingCount(replica, replica.countMissingRecords());
+  }
+
+  private static void setMissingCount(Replica replica, long count) {
+    if (count == replica.missingRecordCount) {
+      return;
+    }
+    Partition partition = replica.getPartition();
+    partition.missingRecordCount += count - replica.missingRecordCount;
+    replica.missingRecordCount = count;
+    if (count > 0) {
+      partition.incompleteReplicas.add(replica);
+    } else {
+      partition.incompleteReplicas.remove(replica);
+    }
+  }
+}

@@ -1,0 +1,53 @@
+package io.puffinwal.server.replica;
+
+import io.puffinwal.protocol.Position;
+import io.puffinwal.protocol.QuorumLogId;
+import io.puffinwal.protocol.RecordBatch;
+import io.puffinwal.protocol.ReplicaState;
+import io.puffinwal.protocol.message.Append;
+import io.puffinwal.protocol.message.Message;
+import io.puffinwal.protocol.message.QuorumLogRequest;
+import io.puffinwal.protocol.message.Seal;
+import io.puffinwal.server.session.InvalidRequestException;
+
+/** Refuses requests that no correct client sends, before they can break a replica's invariants. */
+final class RequestValidator {
+  private RequestValidator() {}
+
+  static void validateSeal(Seal seal) {
+    check(seal.epoch() > seal.id().epoch(), "epoch must exceed the creating epoch", seal);
+    check(seal.ownerId() != ReplicaState.NO_OWNER, "ownerId must not be 0", seal);
+  }
+
+  static void validateAppend(Append append) {
+    QuorumLogId id = append.id();
+    RecordBatch records = append.records();
+    check(append.epoch() >= Math.max(1, id.epoch()), "epoch is below the creating epoch", append);
+    check(
+        append.commit().epoch() <= append.epoch() && append.commit().end() <= records.getEndIndex(),
+        "commit is beyond the appended position",
+        append);
+    check(!id.isDirectory() || records.count() == 1, "a directory takes one record", append);
+    check(records.isIntact(id), "record checksum mismatch", append);
+  }
+
+  static void validateCommit(QuorumLogRequest request, ReplicaState state, Position commit) {
+    boolean isInsideLog = !commit.isAfter(state.position());
+    check(
+        !commit.isAfter(state.commit())
+            || (commit.end() >= state.commit().end()
+                && (!isInsideLog || commit.end() <= state.position().end())),
+        "commit contradicts the replica's log",
+        request);
+  }
+
+  static void validateSegment(QuorumLogRequest request) {
+    check(!request.id().isDirectory(), "not applicable to a directory", request);
+  }
+
+  private static void check(boolean isValid, String problem, Message request) {
+    if (!isValid) {
+      throw new InvalidRequestException("Invalid request, " + problem + ": " + request);
+    }
+  }
+}

@@ -1,0 +1,220 @@
+package io.puffinwal.server.session;
+
+import io.puffinwal.protocol.message.ClusterStateResponse;
+import io.puffinwal.protocol.message.Failure;
+import io.puffinwal.protocol.message.Frames;
+import io.puffinwal.protocol.message.Hello;
+import io.puffinwal.protocol.message.Message;
+import io.puffinwal.protocol.message.MessageType;
+import io.puffinwal.protocol.message.Ping;
+import io.puffinwal.protocol.message.StateNotice;
+import io.puffinwal.protocol.message.Welcome;
+import io.puffinwal.protocol.runtime.Connection;
+import io.puffinwal.protocol.runtime.ConnectionListener;
+import io.puffinwal.protocol.runtime.EventLoop;
+import io.puffinwal.protocol.runtime.TrafficClass;
+import io.puffinwal.server.access.AccessPolicy;
+import io.puffinwal.server.metadata.ClusterStateStore;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.UUID;
+import java.util.function.Predicate;
+
+/** Accepts connections, verifies their handshake, applies backpressure and announces new states. */
+public final class SessionManager {
+  /** A session with more unsent response bytes gets no further records. */
+  private static final int WRITABLE_BYTES = 2 << 20;
+
+  /** A session with more unsent response bytes is not read. */
+  private static final int MAX_QUEUED_BYTES = 16 << 20;
+
+  private static final Duration RESUME_CHECK_DELAY = Duration.ofMillis(1);
+  private static final Duration HANDSHAKE_TIMEOUT = Duration.ofSeconds(30);
+
+  private final EventLoop loop;
+  private final String nodeId;
+  private final ClusterStateStore cluster;
+  private final AccessPolicy accessPolicy;
+  private final Dispatcher dispatcher;
+  private final Predicate<TrafficClass> isOverloaded;
+  private final Set<ServerSession> sessions = new LinkedHashSet<>();
+  private final ArrayDeque<ServerSession> pausedSessions = new ArrayDeque<>();
+
+  /** Creates a manager that stops reading a traffic class while {@code isOverloaded} holds. */
+  public SessionManager(
+      EventLoop loop,
+      String nodeId,
+      ClusterStateStore cluster,
+      AccessPolicy accessPolicy,
+      Dispatcher dispatcher,
+      Predicate<TrafficClass> isOverloaded) {
+    this.loop = loop;
+    this.nodeId = nodeId;
+    this.cluster = cluster;
+    this.accessPolicy = accessPolicy;
+    this.dispatcher = dispatcher;
+    this.isOverloaded = isOverloaded;
+    dispatcher.register(
+        MessageType.GET_CLUSTER_STATE,
+        (session, requestId, request) ->
+            session.respond(requestId, new ClusterStateResponse(cluster.getState())));
+    cluster.addListener(state -> sessions.forEach(ServerSession::announceState));
+  }
+
+  public ConnectionListener acceptConnection(Connection connection) {
+    return new ServerSession(connection);
+  }
+
+  public int getSessionCount() {
+    return sessions.size();
+  }
+
+  private void pause(ServerSession session) {
+    session.isPaused = true;
+    session.connection.setReadEnabled(false);
+    if (pausedSessions.isEmpty()) {
+      loop.schedule(RESUME_CHECK_DELAY.toNanos(), this::resumeSessions);
+    }
+    pausedSessions.add(session);
+  }
+
+  /** Resumes sessions in the order in which they were paused, so none of them starves. */
+  private void resumeSessions() {
+    for (int count = pausedSessions.size(); count > 0; count--) {
+      ServerSession session = pausedSessions.removeFirst();
+      if (!session.isClosed && session.mustPause()) {
+        pausedSessions.add(session);
+      } else {
+        session.isPaused = false;
+        session.connection.setReadEnabled(true);
+      }
+    }
+    if (!pausedSessions.isEmpty()) {
+      loop.schedule(RESUME_CHECK_DELAY.toNanos(), this::resumeSessions);
+    }
+  }
+
+  private final class ServerSession implements Session, ConnectionListener {
+    private final Connection connection;
+    private final EventLoop.Timer handshakeTimer;
+    private final List<Runnable> closeListeners = new ArrayList<>();
+    private AccessPolicy.Rights rights = (right, name) -> false;
+    private TrafficClass trafficClass = TrafficClass.CONTROL;
+    private boolean isAccepted;
+    private boolean isPaused;
+    private boolean isClosed;
+
+    ServerSession(Connection connection) {
+      this.connection = connection;
+      handshakeTimer = loop.schedule(HANDSHAKE_TIMEOUT.toNanos(), connection::close);
+    }
+
+    @Override
+    public void handleMessage(long requestId, Message message) {
+      if (isClosed) {
+        return;
+      }
+      if (!isAccepted) {
+        handleHello(message);
+      } else if (message instanceof Ping) {
+        connection.send(requestId, new StateNotice(cluster.getState().version()));
+      } else {
+        dispatcher.dispatch(this, requestId, message);
+      }
+      if (!isPaused && mustPause()) {
+        pause(this);
+      }
+    }
+
+    private void handleHello(Message message) {
+      rights = accessPolicy.getRights(connection.getPrincipal());
+      UUID clusterId = cluster.getState().clusterId();
+      if (!(message instanceof Hello hello)) {
+        refuse(Failure.Code.INVALID_REQUEST, "Expected HELLO, received " + message.getType());
+      } else if (hello.minVersion() > Frames.PROTOCOL_VERSION
+          || hello.maxVersion() < Frames.PROTOCOL_VERSION) {
+        refuse(
+            Failure.Code.UNSUPPORTED_VERSION,
+            "No common protocol version: clientVersions=%d-%d nodeVersion=%d. Upgrade the older side."
+                .formatted(hello.minVersion(), hello.maxVersion(), Frames.PROTOCOL_VERSION));
+      } else if (!rights.isAllowed(MessageType.Right.CONNECT, null)) {
+        refuse(
+            Failure.Code.PERMISSION_DENIED,
+            "Permission denied: principal=%s has no rights. Add it to the nodes' access rules."
+                .formatted(connection.getPrincipal()));
+      } else if (!hello.matchesIdentity(clusterId, nodeId)) {
+        refuse(
+            Failure.Code.WRONG_IDENTITY,
+            "Wrong node: expected clusterId=%s nodeId=%s, reached clusterId=%s nodeId=%s"
+                .formatted(hello.clusterId(), hello.nodeId(), clusterId, nodeId));
+      } else {
+        handshakeTimer.cancel();
+        isAccepted = true;
+        trafficClass = hello.trafficClass();
+        sessions.add(this);
+        connection.send(0, new Welcome(Frames.PROTOCOL_VERSION, clusterId, nodeId));
+        announceState();
+      }
+    }
+
+    private void refuse(Failure.Code code, String description) {
+      isClosed = true;
+      connection.send(0, new Failure(code, description));
+      connection.close();
+    }
+
+    void announceState() {
+      if (trafficClass != TrafficClass.BULK && isWritable()) {
+        connection.send(0, new StateNotice(cluster.getState().version()));
+      }
+    }
+
+    boolean mustPause() {
+      return connection.getQueuedBytes() > MAX_QUEUED_BYTES || isOverloaded.test(trafficClass);
+    }
+
+    @Override
+    public void handleClose(String cause) {
+      isClosed = true;
+      handshakeTimer.cancel();
+      sessions.remove(this);
+      closeListeners.forEach(Runnable::run);
+    }
+
+    @Override
+    public void respond(long requestId, Message response) {
+      if (requestId != 0 && !isClosed) {
+        connection.send(requestId, response);
+      }
+    }
+
+    @Override
+    public TrafficClass getTrafficClass() {
+      return trafficClass;
+    }
+
+    @Override
+    public AccessPolicy.Rights getRights() {
+      return rights;
+    }
+
+    @Override
+    public boolean isWritable() {
+      return connection.getQueuedBytes() <= WRITABLE_BYTES;
+    }
+
+    @Override
+    public boolean isClosed() {
+      return isClosed;
+    }
+
+    @Override
+    public void addCloseListener(Runnable listener) {
+      closeListeners.add(listener);
+    }
+  }
+}
