@@ -1,0 +1,33 @@
+package io.puffinwal.protocol.transport;
+
+import io.netty.handler.ssl.NotSslRecordException;
+import java.security.cert.CertificateException;
+import javax.net.ssl.SSLException;
+
+/** Turns the exceptions of sockets and TLS into descriptions that name the correction. */
+final class ConnectionErrors {
+  private ConnectionErrors() {}
+
+  static String describeError(Throwable error) {
+    boolean isTlsError = false;
+    Throwable root = error;
+    for (Throwable cause = error; cause != null; cause = cause.getCause()) {
+      if (cause instanceof NotSslRecordException) {
+        // Its message is a hex dump of the input, which may contain record payloads.
+        return "TLS handshake failed: the other end does not use TLS. Configure TLS on both ends or on neither";
+      }
+      if (cause instanceof CertificateException) {
+        return "TLS handshake failed: the other end's certificate is not accepted: "
+            + cause.getMessage();
+      }
+      isTlsError |= cause instanceof SSLException;
+      root = cause;
+    }
+    String description = root.getMessage() != null ? root.getMessage() : root.toString();
+    if (isTlsError && description.contains("_ALERT_")) {
+      return "TLS handshake failed: the other end refused this process's certificate (%s). Check that it is current and signed by an authority that the other end trusts"
+          .formatted(description.substring(description.lastIndexOf(':') + 1));
+    }
+    return isTlsError ? "TLS failed: " + description : description;
+  }
+}

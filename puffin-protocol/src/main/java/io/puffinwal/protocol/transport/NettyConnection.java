@@ -1,0 +1,270 @@
+package io.puffinwal.protocol.transport;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.socket.DuplexChannel;
+import io.puffinwal.protocol.MalformedDataException;
+import io.puffinwal.protocol.message.Failure;
+import io.puffinwal.protocol.message.Hello;
+import io.puffinwal.protocol.message.Message;
+import io.puffinwal.protocol.runtime.Connection;
+import io.puffinwal.protocol.runtime.ConnectionListener;
+import io.puffinwal.protocol.runtime.TrafficClass;
+import java.time.Duration;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A connection on a Netty channel. Used only on the loop.
+ *
+ * <p>At most one write is in flight. Meanwhile frames accumulate in the {@link SendQueue}, so a
+ * stalled receiver costs the memory of its queued bytes and no more.
+ */
+@SuppressWarnings("FutureReturnValueIgnored") // A failed channel operation closes the channel.
+final class NettyConnection extends ChannelInboundHandlerAdapter implements Connection {
+  /** How long a closed incoming connection waits for the other end to read its last frames. */
+  private static final Duration LINGER_TIMEOUT = Duration.ofSeconds(2);
+
+  private final IoLoop loop;
+  private final FlushScheduler flushScheduler;
+  private final TransportStatistics statistics;
+  private final boolean isIncoming;
+  private final SendQueue sendQueue;
+  private final FrameReader frameReader;
+  private final ChannelFutureListener writeListener = this::handleWriteComplete;
+  private @Nullable ConnectionListener listener;
+  private @Nullable Channel channel;
+  private @Nullable String principal;
+  private boolean isBulk;
+  private boolean isEstablished;
+  private boolean isReadEnabled = true;
+  private boolean isFlushScheduled;
+  private boolean isClosed;
+  private int inFlightBytes;
+
+  NettyConnection(
+      IoLoop loop,
+      FlushScheduler flushScheduler,
+      TransportStatistics statistics,
+      ByteBufAllocator allocator,
+      boolean isIncoming) {
+    this.loop = loop;
+    this.flushScheduler = flushScheduler;
+    this.statistics = statistics;
+    this.isIncoming = isIncoming;
+    sendQueue = new SendQueue(allocator);
+    frameReader = new FrameReader(allocator, this::deliverMessage);
+    statistics.connectionCount++;
+  }
+
+  void setListener(ConnectionListener listener) {
+    this.listener = listener;
+  }
+
+  void setTrafficClass(TrafficClass trafficClass) {
+    isBulk = trafficClass == TrafficClass.BULK;
+  }
+
+  boolean isBulk() {
+    return isBulk;
+  }
+
+  boolean isClosed() {
+    return isClosed;
+  }
+
+  /** Starts to exchange frames with {@code principal}, which is null without TLS. */
+  void establish(
+      @Nullable String principal, @Nullable Function<Connection, ConnectionListener> acceptor) {
+    if (isClosed) {
+      return;
+    }
+    this.principal = principal;
+    isEstablished = true;
+    setReadEnabled(isReadEnabled);
+    if (acceptor != null) {
+      loop.runGuarded(() -> listener = acceptor.apply(this));
+    }
+    scheduleFlush();
+  }
+
+  @Override
+  public void send(long requestId, Message message) {
+    if (!isClosed) {
+      long previousBytes = sendQueue.getSizeBytes();
+      sendQueue.addMessage(requestId, message);
+      handleQueued(sendQueue.getSizeBytes() - previousBytes);
+    }
+  }
+
+  @Override
+  public void sendFrames(ByteBuf frames) {
+    if (!isClosed && frames.isReadable()) {
+      sendQueue.addFrames(frames);
+      handleQueued(frames.readableBytes());
+    }
+  }
+
+  @Override
+  public long getQueuedBytes() {
+    return sendQueue.getSizeBytes() + inFlightBytes;
+  }
+
+  @Override
+  public void setReadEnabled(boolean isEnabled) {
+    isReadEnabled = isEnabled;
+    if (channel != null && isEstablished && !isClosed) {
+      channel.config().setAutoRead(isEnabled);
+    }
+  }
+
+  @Override
+  public @Nullable String getPrincipal() {
+    return principal;
+  }
+
+  @Override
+  public void close() {
+    closeWithCause("connection closed locally");
+  }
+
+  /** Closes once. The channel and the listener follow in a task, outside the caller's stack. */
+  void closeWithCause(String cause) {
+    if (!isClosed) {
+      isClosed = true;
+      loop.execute(
+          () -> {
+            closeChannel();
+            if (listener != null) {
+              listener.handleClose(cause);
+            }
+          });
+    }
+  }
+
+  /** Writes at most {@code maxBytes} and returns their number. */
+  int flush(int maxBytes) {
+    isFlushScheduled = false;
+    if (channel == null || sendQueue.getSizeBytes() == 0) {
+      return 0;
+    }
+    int byteCount = 0;
+    ByteBuf chunk = sendQueue.removeBytes(maxBytes);
+    byteCount += chunk.readableBytes();
+    while (byteCount < maxBytes && sendQueue.getSizeBytes() > 0) {
+      channel.write(chunk);
+      chunk = sendQueue.removeBytes(maxBytes - byteCount);
+      byteCount += chunk.readableBytes();
+    }
+    inFlightBytes += byteCount;
+    statistics.writeCount++;
+    statistics.sentBytes += byteCount;
+    channel.writeAndFlush(chunk, channel.newPromise().addListener(writeListener));
+    return byteCount;
+  }
+
+  @Override
+  public void handlerAdded(ChannelHandlerContext context) {
+    channel = context.channel();
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object message) {
+    ByteBuf in = (ByteBuf) message;
+    try {
+      statistics.receivedBytes += in.readableBytes();
+      if (!isClosed) {
+        frameReader.readFrames(in);
+      }
+    } catch (MalformedDataException e) {
+      statistics.malformedFrameCount++;
+      send(0, new Failure(Failure.Code.INVALID_REQUEST, String.valueOf(e.getMessage())));
+      closeWithCause("malformed frame: " + e.getMessage());
+    } finally {
+      in.release();
+    }
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    closeWithCause("connection closed by the other end");
+  }
+
+  @Override
+  public void handlerRemoved(ChannelHandlerContext context) {
+    // The loop may have stopped, in which case no task releases the buffers.
+    frameReader.releaseBuffer();
+    discardQueue();
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    closeWithCause(ConnectionErrors.describeError(cause));
+  }
+
+  private void deliverMessage(long requestId, Message message) {
+    if (isClosed || listener == null || loop.isStopped()) {
+      return;
+    }
+    if (isIncoming && message instanceof Hello hello) {
+      setTrafficClass(hello.trafficClass());
+    }
+    try {
+      listener.handleMessage(requestId, message);
+    } catch (Throwable cause) {
+      loop.reportFatalError(cause);
+    }
+  }
+
+  private void handleQueued(long byteCount) {
+    statistics.queuedBytes += byteCount;
+    scheduleFlush();
+    if (isFlushScheduled && !isBulk) {
+      flushScheduler.recordFrame(sendQueue.getSizeBytes());
+    }
+  }
+
+  private void scheduleFlush() {
+    if (!isFlushScheduled && isEstablished && inFlightBytes == 0 && sendQueue.getSizeBytes() > 0) {
+      isFlushScheduled = true;
+      flushScheduler.addConnection(this);
+    }
+  }
+
+  private void handleWriteComplete(ChannelFuture write) {
+    statistics.queuedBytes -= inFlightBytes;
+    inFlightBytes = 0;
+    if (write.isSuccess()) {
+      scheduleFlush();
+    } else {
+      closeWithCause(ConnectionErrors.describeError(write.cause()));
+    }
+  }
+
+  private void closeChannel() {
+    statistics.connectionCount--;
+    if (isEstablished) {
+      flush(Integer.MAX_VALUE);
+    }
+    discardQueue();
+    frameReader.releaseBuffer();
+    if (isIncoming && channel instanceof DuplexChannel duplex && duplex.isActive()) {
+      // Closing a socket with unread input resets it, which can discard a final Failure.
+      duplex.config().setAutoRead(true);
+      duplex.writeAndFlush(duplex.alloc().buffer(0)).addListener(write -> duplex.shutdownOutput());
+      loop.schedule(LINGER_TIMEOUT.toNanos(), duplex::close);
+    } else if (channel != null) {
+      channel.close();
+    }
+  }
+
+  private void discardQueue() {
+    statistics.queuedBytes -= sendQueue.getSizeBytes();
+    sendQueue.clear();
+  }
+}
