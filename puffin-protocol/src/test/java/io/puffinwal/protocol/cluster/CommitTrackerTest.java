@@ -1,0 +1,54 @@
+package io.puffinwal.protocol.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.puffinwal.protocol.Position;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class CommitTrackerTest {
+  /** Generation 3, with member ids 1, 2 and 3. */
+  private final Membership membership =
+      Membership.createInitial(List.of("a", "b", "c"))
+          .completeJoin(0)
+          .completeJoin(1)
+          .completeJoin(2);
+
+  private final CommitTracker tracker = new CommitTracker(3);
+
+  @Test
+  void commitsWhatAMajorityAcknowledges() {
+    tracker.recordAcknowledgement(0, 1, 3, new Position(1, 9));
+    assertThat(tracker.computeCommit(membership)).isEqualTo(Position.ZERO);
+
+    tracker.recordAcknowledgement(2, 3, 3, new Position(1, 4));
+    assertThat(tracker.computeCommit(membership)).isEqualTo(new Position(1, 4));
+  }
+
+  @Test
+  void neverCombinesEpochs() {
+    tracker.recordAcknowledgement(0, 1, 3, new Position(1, 9));
+    tracker.recordAcknowledgement(1, 2, 3, new Position(2, 9));
+
+    assertThat(tracker.computeCommit(membership)).isEqualTo(Position.ZERO);
+  }
+
+  @Test
+  void countsALaterGenerationOnlyInAMembershipThatHasReachedIt() {
+    tracker.recordAcknowledgement(0, 1, 3, new Position(1, 9));
+    tracker.recordAcknowledgement(1, 2, 4, new Position(1, 9));
+
+    assertThat(tracker.computeCommit(membership)).isEqualTo(Position.ZERO);
+    assertThat(tracker.computeCommit(membership.removeVoter(2, "d"))).isEqualTo(new Position(1, 9));
+    assertThat(tracker.computeCommit(membership.removeVoter(0, "a").completeJoin(0)))
+        .isEqualTo(Position.ZERO);
+  }
+
+  @Test
+  void ignoresAReorderedAcknowledgement() {
+    tracker.recordAcknowledgement(0, 1, 3, new Position(1, 9));
+    tracker.recordAcknowledgement(0, 1, 3, new Position(1, 2));
+
+    assertThat(tracker.getVoterAcknowledged(membership, 0)).isEqualTo(new Position(1, 9));
+  }
+}
