@@ -1,7 +1,10 @@
 package io.puffinwal.cli;
 
+import io.puffinwal.client.OutcomeUnknownException;
+import io.puffinwal.client.PuffinException;
 import io.puffinwal.console.CommandException;
 import io.puffinwal.console.ExitCodes;
+import io.puffinwal.server.metadata.ClusterOperationException;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
@@ -41,7 +44,17 @@ final class ErrorReporter {
     PrintWriter stderr = commandLine.getErr();
     return switch (exception) {
       case CommandException e -> printError(stderr, e.getMessage(), e.getExitCode());
+      case OutcomeUnknownException e ->
+          printError(stderr, e.getMessage(), ExitCodes.OUTCOME_UNKNOWN);
+      case PuffinException e -> printError(stderr, e.getMessage(), ExitCodes.FAILURE);
+      case ClusterOperationException e ->
+          printError(
+              stderr,
+              e.getMessage(),
+              e.isOutcomeUnknown() ? ExitCodes.OUTCOME_UNKNOWN : ExitCodes.FAILURE);
       case IllegalArgumentException e -> printError(stderr, e.getMessage(), ExitCodes.USAGE);
+      // The consumer of stdout, such as "head", has exited and needs no diagnostic.
+      case IOException e when "Broken pipe".equals(e.getMessage()) -> ExitCodes.FAILURE;
       case IOException e ->
           printError(
               stderr,

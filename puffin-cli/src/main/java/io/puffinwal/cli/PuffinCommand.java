@@ -1,5 +1,6 @@
 package io.puffinwal.cli;
 
+import io.puffinwal.cli.log.LogCommand;
 import io.puffinwal.cli.zookeeper.ZooKeeperCommand;
 import io.puffinwal.console.UnitConverters;
 import java.time.Duration;
@@ -19,6 +20,7 @@ import picocli.CommandLine.Spec;
     description = "Puffin WAL: durable, ordered appends that survive the loss of a zone.",
     versionProvider = PuffinCommand.VersionProvider.class,
     subcommands = {
+      LogCommand.class,
       ZooKeeperCommand.class,
     },
     footer = {

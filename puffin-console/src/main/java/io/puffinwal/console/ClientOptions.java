@@ -1,6 +1,10 @@
 package io.puffinwal.console;
 
+import io.puffinwal.client.PuffinClient;
+import io.puffinwal.client.PuffinClientBuilder;
 import java.time.Duration;
+import java.util.Optional;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The flags of every subcommand that connects to a cluster. */
@@ -20,6 +24,24 @@ public final class ClientOptions extends OutputOptions {
       defaultValue = "${env:PUFFIN_TIMEOUT:-10s}",
       description = "Timeout of each operation. Default: $$PUFFIN_TIMEOUT, else 10s.")
   private Duration timeout;
+
+  @Mixin private TlsOptions tlsOptions;
+
+  /** Returns a client builder with the endpoints, timeout and TLS files of these flags. */
+  public PuffinClientBuilder createClientBuilder() {
+    PuffinClientBuilder builder =
+        PuffinClient.createBuilder(endpoints).setOperationTimeout(timeout);
+    getTlsFiles()
+        .ifPresent(
+            files ->
+                builder.setTlsFiles(
+                    files.certificateFile(), files.privateKeyFile(), files.authorityFile()));
+    return builder;
+  }
+
+  public Optional<TlsOptions.PemFiles> getTlsFiles() {
+    return tlsOptions.getFiles();
+  }
 
   /** Returns the comma-separated endpoints. */
   public String getEndpoints() {

@@ -130,10 +130,10 @@ final class ZooKeeperStartCommand implements Callable<Integer> {
   private Properties createProperties() {
     var properties = new Properties();
     properties.setProperty("dataDir", directory.toAbsolutePath().toString());
-    // A server that is silent for tickTime * syncLimit = 2.5 s is considered failed.
-    properties.setProperty("tickTime", "500");
-    properties.setProperty("syncLimit", "5");
-    properties.setProperty("initLimit", "40");
+    // A server that is silent for tickTime * syncLimit = 2 s is considered failed.
+    properties.setProperty("tickTime", "250");
+    properties.setProperty("syncLimit", "8");
+    properties.setProperty("initLimit", "60");
     properties.setProperty("minSessionTimeout", "1000");
     properties.setProperty("maxSessionTimeout", "60000");
     properties.setProperty("maxClientCnxns", "0");

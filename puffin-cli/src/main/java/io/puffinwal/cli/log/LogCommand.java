@@ -1,0 +1,19 @@
+package io.puffinwal.cli.log;
+
+import picocli.CommandLine.Command;
+
+/** Groups the {@code log} subcommands. */
+@Command(
+    name = "log",
+    description = "Append to, read, inspect and take over logs.",
+    subcommands = {
+      AppendCommand.class,
+      ReadCommand.class,
+      ListCommand.class,
+      DescribeCommand.class,
+      RecoverCommand.class,
+      ResolveCommand.class,
+      TruncateCommand.class,
+      DeleteCommand.class
+    })
+public final class LogCommand {}

@@ -1,0 +1,129 @@
+package io.puffinwal.cli.log;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import io.puffinwal.client.LogNotFoundException;
+import io.puffinwal.client.LogReader;
+import io.puffinwal.client.LogRecord;
+import io.puffinwal.client.PuffinClient;
+import io.puffinwal.client.TruncatedException;
+import io.puffinwal.console.CommandException;
+import io.puffinwal.console.ExitCodes;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "read",
+    description = {
+      "Print committed records, one per line. Never fences.",
+      "With --output json, each line has sequence, epoch and payloadBase64."
+    },
+    footer = {
+      "%nExamples:",
+      "  puffin log read shard-17 --from 100 --to 200",
+      "  puffin log read shard-17 --follow --encoding base64"
+    })
+final class ReadCommand extends SingleLogCommand {
+  private static final Duration CREATION_POLL_INTERVAL = Duration.ofMillis(100);
+
+  @Option(
+      names = "--from",
+      paramLabel = "N",
+      converter = SequenceConverter.class,
+      description = "The first sequence. Default: the truncation point.")
+  private @Nullable Long requestedStartSequence;
+
+  @Option(
+      names = "--to",
+      paramLabel = "N",
+      converter = SequenceConverter.class,
+      description = "Stop before this sequence. Default: the tail.")
+  private long endSequence = Long.MAX_VALUE;
+
+  @Option(
+      names = {"-f", "--follow"},
+      description = "Wait for new records, and for the log to be created.")
+  private boolean follow;
+
+  @Mixin private EncodingOptions encodingOptions;
+
+  private long nextSequence;
+  private boolean hasPrintedRecord;
+
+  @Override
+  void runWithClient(PuffinClient client) throws IOException, InterruptedException {
+    nextSequence = requestedStartSequence == null ? 0 : requestedStartSequence;
+    if (nextSequence > endSequence) {
+      throw new CommandException(
+          ExitCodes.USAGE, "--from %d exceeds --to %d".formatted(nextSequence, endSequence));
+    }
+    boolean hasReportedAbsence = false;
+    do {
+      try {
+        printRecords(client.openReader(name), StandardOutput.openStream());
+        return;
+      } catch (TruncatedException e) {
+        if (requestedStartSequence != null || hasPrintedRecord) {
+          throw e;
+        }
+        nextSequence = e.getStartSequence();
+      } catch (LogNotFoundException e) {
+        if (!follow || hasPrintedRecord) {
+          throw e;
+        }
+        if (!hasReportedAbsence) {
+          System.err.println("Waiting for log '" + name + "' to be created.");
+          hasReportedAbsence = true;
+        }
+        Thread.sleep(CREATION_POLL_INTERVAL);
+      }
+    } while (nextSequence < endSequence);
+  }
+
+  private void printRecords(LogReader reader, OutputStream stdout)
+      throws IOException, InterruptedException {
+    try (var stream =
+        new BlockingRecordStream(
+            follow && nextSequence < endSequence
+                ? reader.tailRecords(nextSequence)
+                : reader.replayRecords(nextSequence, endSequence))) {
+      do {
+        List<LogRecord> records = stream.takeRecords();
+        if (records.isEmpty()) {
+          return;
+        }
+        for (LogRecord record : records) {
+          if (record.sequence() < endSequence) {
+            writeRecord(record, stdout);
+          }
+        }
+        stdout.flush();
+        nextSequence = records.getLast().sequence() + 1;
+        hasPrintedRecord = true;
+      } while (nextSequence < endSequence);
+    }
+  }
+
+  private void writeRecord(LogRecord record, OutputStream stdout) throws IOException {
+    if (clientOptions.isJson()) {
+      String prefix =
+          "{\"sequence\":"
+              + record.sequence()
+              + ",\"epoch\":"
+              + record.epoch()
+              + ",\"payloadBase64\":\"";
+      stdout.write(prefix.getBytes(US_ASCII));
+      stdout.write(RecordEncoding.BASE64.encodeRecord(record.payload()));
+      stdout.write("\"}".getBytes(US_ASCII));
+    } else {
+      stdout.write(encodingOptions.encoding.encodeRecord(record.payload()));
+    }
+    stdout.write('\n');
+  }
+}

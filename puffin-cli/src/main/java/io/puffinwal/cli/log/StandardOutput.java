@@ -1,0 +1,17 @@
+package io.puffinwal.cli.log;
+
+import java.io.BufferedOutputStream;
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
+import java.io.OutputStream;
+
+/** Access to stdout that, unlike {@link System#out}, reports write errors. */
+final class StandardOutput {
+  private static final int BUFFER_BYTES = 256 * 1024;
+
+  private StandardOutput() {}
+
+  static OutputStream openStream() {
+    return new BufferedOutputStream(new FileOutputStream(FileDescriptor.out), BUFFER_BYTES);
+  }
+}

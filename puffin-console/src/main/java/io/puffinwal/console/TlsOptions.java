@@ -1,0 +1,62 @@
+package io.puffinwal.console;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The flags that enable mutual TLS. {@link ClientOptions} includes them. */
+public final class TlsOptions {
+  /** Readable PEM files. */
+  public record PemFiles(Path certificateFile, Path privateKeyFile, Path authorityFile) {}
+
+  @Option(
+      names = "--tls-certificate",
+      paramLabel = "FILE",
+      defaultValue = "${env:PUFFIN_TLS_CERTIFICATE}",
+      description = "PEM certificate chain. Default: $$PUFFIN_TLS_CERTIFICATE.")
+  private @Nullable Path certificateFile;
+
+  @Option(
+      names = "--tls-key",
+      paramLabel = "FILE",
+      defaultValue = "${env:PUFFIN_TLS_KEY}",
+      description = "PEM private key. Default: $$PUFFIN_TLS_KEY.")
+  private @Nullable Path privateKeyFile;
+
+  @Option(
+      names = "--tls-ca",
+      paramLabel = "FILE",
+      defaultValue = "${env:PUFFIN_TLS_CA}",
+      description = "PEM certificates of the trusted authorities. Default: $$PUFFIN_TLS_CA.")
+  private @Nullable Path authorityFile;
+
+  /**
+   * Returns the files, or empty if no TLS flag was given.
+   *
+   * @throws CommandException if only some flags were given, or if a file is not readable
+   */
+  public Optional<PemFiles> getFiles() {
+    if (certificateFile == null && privateKeyFile == null && authorityFile == null) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        new PemFiles(
+            requireFile("--tls-certificate", certificateFile),
+            requireFile("--tls-key", privateKeyFile),
+            requireFile("--tls-ca", authorityFile)));
+  }
+
+  private static Path requireFile(String flag, @Nullable Path file) {
+    if (file == null) {
+      throw new CommandException(
+          ExitCodes.USAGE,
+          flag + " is missing; TLS needs --tls-certificate, --tls-key and --tls-ca");
+    }
+    if (!Files.isRegularFile(file) || !Files.isReadable(file)) {
+      throw new CommandException(ExitCodes.USAGE, flag + " " + file + " is not a readable file");
+    }
+    return file;
+  }
+}
