@@ -1,0 +1,75 @@
+package io.puffinwal.bench.history;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+
+/**
+ * An operation's intent or result. An intent is written before the operation starts, so a history
+ * accounts for every effect of a recorder that was killed. Every range is [start, end).
+ */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "type")
+public sealed interface Event {
+  /** The outcome of an append. */
+  enum Outcome {
+    COMMITTED,
+    REJECTED,
+    UNKNOWN
+  }
+
+  /** The operation that delivered a record. */
+  enum ReadKind {
+    RANGE,
+    TAILING,
+    FINAL
+  }
+
+  /** An open returned {@code epoch} and the retained range. The epoch appends from {@code end}. */
+  record Opened(long epoch, long start, long end) implements Event {}
+
+  /** The writer of {@code epoch} may append sequences below {@code end}. */
+  record AppendIntent(long epoch, long end) implements Event {}
+
+  /** A range of appends had one outcome. The entry's start time is that of the last append. */
+  record Appended(long epoch, long start, long end, Outcome outcome) implements Event {}
+
+  /** A range of appends was resolved to committed or absent. */
+  record Resolved(long epoch, long start, long end, boolean committed) implements Event {}
+
+  /** A tail query returned the retained range. */
+  record TailQueried(long start, long end) implements Event {}
+
+  /** A reader received exactly the bytes that the writer of {@code epoch} sends for this range. */
+  record RecordsRead(long epoch, long start, long end, ReadKind kind) implements Event {}
+
+  /** A read up to {@code requestedEnd} completed successfully at {@code end}. */
+  record RangeEnded(long requestedEnd, long end) implements Event {}
+
+  /** A reader was told that the record at {@code sequence} is truncated. */
+  record TruncationReported(long sequence) implements Event {}
+
+  /** An operation was told that the log does not exist. */
+  record NotFoundReported() implements Event {}
+
+  /** The writer of {@code epoch} may truncate or delete the records below {@code start}. */
+  record TruncateIntent(long epoch, long start, boolean deletion) implements Event {}
+
+  /** The truncation, or the {@code deletion} of the log, was acknowledged. */
+  record Truncated(long epoch, long start, boolean deletion) implements Event {}
+
+  /** The final read opened the log as {@code epoch} and read its whole retained range. */
+  record FinalReadCompleted(long epoch) implements Event {}
+
+  /** An operation failed, which implies nothing about the log. */
+  record Failed(String operation, String errorType, String message) implements Event {}
+
+  /** The recorder saw a violation that needs no other entry, such as wrong bytes. */
+  record Anomaly(Rule rule, String description) implements Event {}
+
+  /** A fault was active for the duration of the entry. */
+  record FaultInjected(String description) implements Event {}
+
+  /** No majority of zones was reachable for the duration of the entry. */
+  record QuorumLost() implements Event {}
+
+  /** The cluster was healthy, and no fault was active, for the duration of the entry. */
+  record ClusterStable() implements Event {}
+}

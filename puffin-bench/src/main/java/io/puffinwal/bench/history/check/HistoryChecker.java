@@ -1,0 +1,65 @@
+package io.puffinwal.bench.history.check;
+
+import io.puffinwal.bench.history.HistoryEntry;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+
+/** Checks the merged history of all recorders of one run against every guarantee. */
+public final class HistoryChecker {
+  private static final int MAX_REPORTED_VIOLATIONS = 50;
+
+  private HistoryChecker() {}
+
+  /**
+   * Checks {@code entries}, which may be in any order.
+   *
+   * @param clockError the greatest difference between two recorders' clocks. Entries of different
+   *     recorders that are closer in time count as concurrent.
+   */
+  public static CheckReport checkHistory(List<HistoryEntry> entries, Duration clockError) {
+    long clockErrorMicros = TimeUnit.MICROSECONDS.convert(clockError);
+    List<Violation> violations =
+        new ArrayList<>(IntervalChecker.findViolations(entries, clockErrorMicros));
+    for (List<HistoryEntry> logEntries :
+        entries.stream()
+            .filter(entry -> !entry.log().equals(HistoryEntry.NO_LOG))
+            .collect(Collectors.groupingBy(HistoryEntry::log))
+            .values()) {
+      violations.addAll(SequenceChecker.findViolations(logEntries));
+      violations.addAll(RealTimeChecker.findViolations(logEntries, clockErrorMicros));
+      violations.addAll(FinalReadChecker.findViolations(logEntries));
+    }
+    violations.sort(Comparator.comparingLong(violation -> violation.entry().computeEndMicros()));
+    SortedMap<String, Long> counts = OutcomeCounts.countOutcomes(entries);
+    List<String> missingOutcomes =
+        OutcomeCounts.REQUIRED_OUTCOMES.stream()
+            .filter(outcome -> counts.getOrDefault(outcome, 0L) == 0)
+            .toList();
+    return new CheckReport(
+        violations.isEmpty() && missingOutcomes.isEmpty(),
+        violations.size(),
+        violations.stream().limit(MAX_REPORTED_VIOLATIONS).toList(),
+        missingOutcomes,
+        counts,
+        computeLongestCommitGapMs(entries));
+  }
+
+  private static long computeLongestCommitGapMs(List<HistoryEntry> entries) {
+    long[] commitMicros =
+        entries.stream()
+            .filter(entry -> IntervalChecker.isAcknowledgement(entry.event()))
+            .mapToLong(HistoryEntry::computeEndMicros)
+            .sorted()
+            .toArray();
+    long longestGapMicros = 0;
+    for (int index = 1; index < commitMicros.length; index++) {
+      longestGapMicros = Math.max(longestGapMicros, commitMicros[index] - commitMicros[index - 1]);
+    }
+    return TimeUnit.MICROSECONDS.toMillis(longestGapMicros);
+  }
+}

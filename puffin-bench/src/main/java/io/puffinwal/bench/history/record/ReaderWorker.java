@@ -1,0 +1,96 @@
+package io.puffinwal.bench.history.record;
+
+import io.puffinwal.bench.history.Event.ReadKind;
+import io.puffinwal.bench.history.HistoryWriter;
+import io.puffinwal.client.LogRange;
+import io.puffinwal.client.LogRecord;
+import java.util.List;
+import java.util.Optional;
+import java.util.random.RandomGenerator;
+
+/** Repeatedly queries, reads, tails or resolves a random log. Never fences. Not thread-safe. */
+final class ReaderWorker {
+  private static final int MAX_READ_RECORDS = 3_000;
+  private static final int MAX_PAGE_BYTES = 256 << 10;
+  private static final int MAX_TAILING_MS = 4_000;
+  private static final int MAX_PAUSE_MS = 100;
+
+  private final LogSet logs;
+  private final RandomGenerator random;
+
+  ReaderWorker(LogSet logs, RandomGenerator random) {
+    this.logs = logs;
+    this.random = random;
+  }
+
+  /** Runs one tail query and one operation on the range that it returned. */
+  void runRead() throws InterruptedException {
+    Thread.sleep(random.nextInt(MAX_PAUSE_MS));
+    RecordedLog log = logs.getLog(logs.chooseLogIndex(random));
+    Optional<LogRange> range = log.queryRange();
+    if (range.isEmpty()) {
+      return;
+    }
+    long start = chooseStart(range.get());
+    long end = random.nextBoolean() ? start + MAX_READ_RECORDS : start + random.nextInt(200);
+    switch (random.nextInt(10)) {
+      case 0 ->
+          tailLog(log, Math.max(start, range.get().endSequenceExclusive() - MAX_READ_RECORDS));
+      case 1, 2 -> resolveAppends(log, range.get(), start);
+      case 3, 4, 5 -> readPage(log, start, end);
+      default -> {
+        try (var read = new RecordedRead(log, ReadKind.RANGE, start, end)) {
+          log.openReader().replayRecords(start, end).subscribe(read);
+          read.waitForCompletion();
+        }
+      }
+    }
+  }
+
+  /** Returns a sequence near the tail, anywhere in the range, or just below the range. */
+  private long chooseStart(LogRange range) {
+    long start = range.startSequenceInclusive();
+    long end = range.endSequenceExclusive();
+    return switch (random.nextInt(8)) {
+      case 0 -> Math.max(0, start - 1);
+      case 1, 2, 3 -> Math.max(start, end - random.nextInt(100));
+      default -> random.nextLong(start, Math.max(start, end) + 1);
+    };
+  }
+
+  private void readPage(RecordedLog log, long start, long end) throws InterruptedException {
+    try (var read = new RecordedRead(log, ReadKind.RANGE, start, end)) {
+      Optional<List<LogRecord>> page =
+          log.waitForResult(
+              "read",
+              HistoryWriter.getTimeMicros(),
+              log.openReader().readRecords(start, end, 1 + random.nextInt(MAX_PAGE_BYTES)));
+      if (page.isPresent() && page.get().isEmpty()) {
+        read.onComplete();
+      } else {
+        page.ifPresent(read::onNext);
+      }
+    }
+  }
+
+  private void tailLog(RecordedLog log, long start) throws InterruptedException {
+    try (var read = new RecordedRead(log, ReadKind.TAILING, start, Long.MAX_VALUE)) {
+      log.openReader().tailRecords(start).subscribe(read);
+      Thread.sleep(random.nextInt(MAX_TAILING_MS));
+      Optional<LogRange> range = log.queryRange();
+      if (range.isPresent()) {
+        read.waitForSequence(range.get().endSequenceExclusive());
+      }
+    }
+  }
+
+  /** Asks about recent epochs, so that answers are compared over time and between processes. */
+  private void resolveAppends(RecordedLog log, LogRange range, long sequence)
+      throws InterruptedException {
+    for (long epoch = range.epoch(); epoch >= Math.max(1, range.epoch() - 3); epoch--) {
+      if (log.resolveAppend(epoch, sequence).isEmpty() && epoch < range.epoch()) {
+        return;
+      }
+    }
+  }
+}

@@ -1,0 +1,129 @@
+package io.puffinwal.bench.history.record;
+
+import io.puffinwal.bench.history.Event;
+import io.puffinwal.bench.history.HistoryWriter;
+import io.puffinwal.bench.history.Rule;
+import io.puffinwal.client.AppendOutcome;
+import io.puffinwal.client.LogNotFoundException;
+import io.puffinwal.client.LogRange;
+import io.puffinwal.client.LogReader;
+import io.puffinwal.client.LogWriter;
+import io.puffinwal.client.PuffinClient;
+import io.puffinwal.client.PuffinException;
+import io.puffinwal.client.TruncatedException;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Blocking operations on one log that write their results to the history. Thread-safe.
+ *
+ * @param timeout the client's operation timeout
+ */
+record RecordedLog(String name, PuffinClient client, HistoryWriter history, Duration timeout) {
+  /** A future that is incomplete after this many operation timeouts is recorded as a failure. */
+  private static final int TIMEOUT_FACTOR = 3;
+
+  LogReader openReader() {
+    return client.openReader(name);
+  }
+
+  Optional<LogWriter> openWriter() throws InterruptedException {
+    return recordOpen(() -> client.openWriter(name));
+  }
+
+  Optional<LogWriter> openWriter(long epoch) throws InterruptedException {
+    Optional<LogWriter> writer = recordOpen(() -> client.openWriter(name, epoch));
+    if (writer.isPresent() && writer.get().getEpoch() != epoch) {
+      writeAnomaly(Rule.EPOCH, "The open returned another epoch than requestedEpoch=" + epoch);
+    }
+    return writer;
+  }
+
+  Optional<LogRange> queryRange() throws InterruptedException {
+    return recordOperation(
+        "tailQuery",
+        () -> openReader().getRange(),
+        range ->
+            new Event.TailQueried(range.startSequenceInclusive(), range.endSequenceExclusive()));
+  }
+
+  Optional<AppendOutcome> resolveAppend(long epoch, long sequence) throws InterruptedException {
+    return recordOperation(
+        "resolve",
+        () -> client.resolveAppend(name, epoch, sequence),
+        outcome ->
+            new Event.Resolved(epoch, sequence, sequence + 1, outcome == AppendOutcome.COMMITTED));
+  }
+
+  /** Runs {@code operation}, and writes either its result or its failure. */
+  <T> Optional<T> recordOperation(
+      String operationName, Supplier<CompletableFuture<T>> operation, Function<T, Event> toEvent)
+      throws InterruptedException {
+    long startMicros = HistoryWriter.getTimeMicros();
+    Optional<T> result = waitForResult(operationName, startMicros, operation.get());
+    result.ifPresent(value -> writeEvent(startMicros, toEvent.apply(value)));
+    return result;
+  }
+
+  /** Returns the non-null result of {@code future}, or writes its failure. */
+  <T> Optional<T> waitForResult(String operationName, long startMicros, CompletableFuture<T> future)
+      throws InterruptedException {
+    try {
+      return Optional.of(future.get(timeout.toMillis() * TIMEOUT_FACTOR, TimeUnit.MILLISECONDS));
+    } catch (ExecutionException exception) {
+      writeFailure(operationName, startMicros, exception.getCause());
+    } catch (TimeoutException exception) {
+      writeFailure(operationName, startMicros, exception);
+    }
+    return Optional.empty();
+  }
+
+  void writeFailure(String operationName, long startMicros, @Nullable Throwable failure) {
+    Event event =
+        switch (failure) {
+          case TruncatedException truncated ->
+              new Event.TruncationReported(truncated.getStartSequence() - 1);
+          case LogNotFoundException _ -> new Event.NotFoundReported();
+          case PuffinException _, TimeoutException _ ->
+              new Event.Failed(
+                  operationName,
+                  failure.getClass().getSimpleName(),
+                  String.valueOf(failure.getMessage()));
+          case null, default ->
+              new Event.Anomaly(
+                  Rule.PROGRESS,
+                  "Undocumented failure: operation=%s failure=%s"
+                      .formatted(operationName, failure));
+        };
+    writeEvent(startMicros, event);
+  }
+
+  void writeEvent(long startMicros, Event event) {
+    history.writeEvent(name, startMicros, event);
+  }
+
+  void writeEvent(Event event) {
+    history.writeEvent(name, event);
+  }
+
+  void writeAnomaly(Rule rule, String description) {
+    writeEvent(new Event.Anomaly(rule, description));
+  }
+
+  private Optional<LogWriter> recordOpen(Supplier<CompletableFuture<LogWriter>> open)
+      throws InterruptedException {
+    return recordOperation(
+        "open",
+        open,
+        writer ->
+            new Event.Opened(
+                writer.getEpoch(), writer.getStartSequence(), writer.getSettledEndSequence()));
+  }
+}

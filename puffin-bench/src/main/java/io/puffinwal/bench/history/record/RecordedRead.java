@@ -1,0 +1,153 @@
+package io.puffinwal.bench.history.record;
+
+import io.puffinwal.bench.history.Event;
+import io.puffinwal.bench.history.Event.ReadKind;
+import io.puffinwal.bench.history.HistoryWriter;
+import io.puffinwal.bench.history.Rule;
+import io.puffinwal.client.LogRecord;
+import io.puffinwal.client.TruncatedException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.Flow;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Verifies the order and the bytes of the records that one read delivers, and writes them to the
+ * history as ranges. Thread-safe.
+ */
+final class RecordedRead implements Flow.Subscriber<List<LogRecord>>, AutoCloseable {
+  /** Bounds the history's size, and the deliveries that a killed recorder leaves unwritten. */
+  private static final long MAX_RUN_MICROS = 500_000;
+
+  private final RecordedLog log;
+  private final ReadKind kind;
+  private final long requestedEnd;
+  private final long startMicros = HistoryWriter.getTimeMicros();
+  private Flow.@Nullable Subscription subscription;
+  private boolean terminated;
+  private boolean completed;
+
+  // The records [runStart, nextSequence) belong to runEpoch, and are not yet written.
+  private long runStart;
+  private long nextSequence;
+  private long runEpoch;
+  private long lastWriteMicros = startMicros;
+
+  RecordedRead(RecordedLog log, ReadKind kind, long start, long requestedEnd) {
+    this.log = log;
+    this.kind = kind;
+    this.requestedEnd = requestedEnd;
+    runStart = start;
+    nextSequence = start;
+  }
+
+  @Override
+  public synchronized void onSubscribe(Flow.Subscription subscription) {
+    this.subscription = subscription;
+    requestPage();
+  }
+
+  @Override
+  public synchronized void onNext(List<LogRecord> records) {
+    if (terminated) {
+      return;
+    }
+    records.forEach(this::verifyRecord);
+    if (HistoryWriter.getTimeMicros() - lastWriteMicros > MAX_RUN_MICROS) {
+      writeRun();
+    }
+    notifyAll();
+    requestPage();
+  }
+
+  @Override
+  public synchronized void onError(Throwable failure) {
+    if (failure instanceof TruncatedException truncated
+        && truncated.getStartSequence() <= nextSequence) {
+      log.writeAnomaly(Rule.TRUNCATION, "A retained record was refused: " + failure.getMessage());
+    }
+    log.writeFailure(kind == ReadKind.TAILING ? "subscribe" : "read", startMicros, failure);
+    close();
+  }
+
+  @Override
+  public synchronized void onComplete() {
+    log.writeEvent(startMicros, new Event.RangeEnded(requestedEnd, nextSequence));
+    completed = true;
+    close();
+  }
+
+  /** Waits until the stream terminates, and returns whether it completed normally. */
+  boolean waitForCompletion() throws InterruptedException {
+    waitForSequence(Long.MAX_VALUE);
+    synchronized (this) {
+      return completed;
+    }
+  }
+
+  /**
+   * Waits until the records below {@code end} are delivered or the stream terminates. Records a
+   * timeout whenever two operation timeouts pass without a delivery.
+   */
+  synchronized void waitForSequence(long end) throws InterruptedException {
+    long timeoutMicros = 2 * TimeUnit.MICROSECONDS.convert(log.timeout());
+    while (!terminated && nextSequence < end) {
+      long waitStartMicros = HistoryWriter.getTimeMicros();
+      long previousSequence = nextSequence;
+      TimeUnit.MICROSECONDS.timedWait(this, timeoutMicros);
+      if (!terminated
+          && nextSequence == previousSequence
+          && HistoryWriter.getTimeMicros() - waitStartMicros >= timeoutMicros) {
+        log.writeFailure(
+            kind == ReadKind.TAILING ? "tailing" : "read",
+            waitStartMicros,
+            new TimeoutException("No delivery: sequence=%d end=%d".formatted(nextSequence, end)));
+      }
+    }
+  }
+
+  @Override
+  public synchronized void close() {
+    terminated = true;
+    if (subscription != null) {
+      subscription.cancel();
+    }
+    writeRun();
+    notifyAll();
+  }
+
+  private void requestPage() {
+    if (subscription != null) {
+      subscription.request(1);
+    }
+  }
+
+  private void verifyRecord(LogRecord record) {
+    if (record.sequence() != nextSequence || record.sequence() >= requestedEnd) {
+      log.writeAnomaly(
+          Rule.P2,
+          "Received %s: expectedSequence=%d requestedEnd=%d"
+              .formatted(record, nextSequence, requestedEnd));
+    }
+    byte[] expectedPayload = Payloads.createPayload(log.name(), record.epoch(), record.sequence());
+    if (!Arrays.equals(record.payload(), expectedPayload)) {
+      log.writeAnomaly(Rule.P1, "Received bytes that were never appended as " + record);
+    }
+    if (record.epoch() != runEpoch || record.sequence() != nextSequence) {
+      writeRun();
+      runStart = record.sequence();
+      runEpoch = record.epoch();
+    }
+    nextSequence = record.sequence() + 1;
+  }
+
+  private void writeRun() {
+    if (runStart < nextSequence) {
+      log.writeEvent(startMicros, new Event.RecordsRead(runEpoch, runStart, nextSequence, kind));
+      runStart = nextSequence;
+      lastWriteMicros = HistoryWriter.getTimeMicros();
+    }
+  }
+}
