@@ -1,5 +1,6 @@
 package io.puffinwal.cli;
 
+import io.puffinwal.cli.fault.VerifyCommand;
 import io.puffinwal.cli.log.LogCommand;
 import io.puffinwal.cli.zookeeper.ZooKeeperCommand;
 import io.puffinwal.console.UnitConverters;
@@ -21,6 +22,7 @@ import picocli.CommandLine.Spec;
     versionProvider = PuffinCommand.VersionProvider.class,
     subcommands = {
       LogCommand.class,
+      VerifyCommand.class,
       ZooKeeperCommand.class,
     },
     footer = {

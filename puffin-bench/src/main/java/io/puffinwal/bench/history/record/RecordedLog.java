@@ -12,6 +12,7 @@ import io.puffinwal.client.PuffinClient;
 import io.puffinwal.client.PuffinException;
 import io.puffinwal.client.TruncatedException;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -19,7 +20,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Blocking operations on one log that write their results to the history. Thread-safe.
@@ -78,14 +78,14 @@ record RecordedLog(String name, PuffinClient client, HistoryWriter history, Dura
     try {
       return Optional.of(future.get(timeout.toMillis() * TIMEOUT_FACTOR, TimeUnit.MILLISECONDS));
     } catch (ExecutionException exception) {
-      writeFailure(operationName, startMicros, exception.getCause());
+      writeFailure(operationName, startMicros, Objects.requireNonNull(exception.getCause()));
     } catch (TimeoutException exception) {
       writeFailure(operationName, startMicros, exception);
     }
     return Optional.empty();
   }
 
-  void writeFailure(String operationName, long startMicros, @Nullable Throwable failure) {
+  void writeFailure(String operationName, long startMicros, Throwable failure) {
     Event event =
         switch (failure) {
           case TruncatedException truncated ->
@@ -96,7 +96,7 @@ record RecordedLog(String name, PuffinClient client, HistoryWriter history, Dura
                   operationName,
                   failure.getClass().getSimpleName(),
                   String.valueOf(failure.getMessage()));
-          case null, default ->
+          default ->
               new Event.Anomaly(
                   Rule.PROGRESS,
                   "Undocumented failure: operation=%s failure=%s"

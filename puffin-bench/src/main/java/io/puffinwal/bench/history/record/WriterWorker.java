@@ -14,8 +14,8 @@ final class WriterWorker {
   private static final int MAX_RETAINED_RECORDS = 5_000;
   private static final int TRUNCATION_INTERVAL_BURSTS = 20;
   private static final long RACE_INTERVAL_MS = 500;
-  private static final long SHORT_OWNERSHIP_MS = 1_500;
-  private static final long LONG_OWNERSHIP_MS = 60_000;
+  private static final double SHORT_OWNERSHIP_MS = 1_500;
+  private static final double LONG_OWNERSHIP_MS = 60_000;
   private static final long MAX_IDLE_MS = 100_000;
 
   private final LogSet logs;
