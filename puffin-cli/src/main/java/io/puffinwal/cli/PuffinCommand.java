@@ -1,5 +1,6 @@
 package io.puffinwal.cli;
 
+import io.puffinwal.bench.load.command.BenchCommand;
 import io.puffinwal.cli.fault.VerifyCommand;
 import io.puffinwal.cli.log.LogCommand;
 import io.puffinwal.cli.zookeeper.ZooKeeperCommand;
@@ -23,6 +24,7 @@ import picocli.CommandLine.Spec;
     subcommands = {
       LogCommand.class,
       VerifyCommand.class,
+      BenchCommand.class,
       ZooKeeperCommand.class,
     },
     footer = {

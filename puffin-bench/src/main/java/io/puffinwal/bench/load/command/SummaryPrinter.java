@@ -1,0 +1,132 @@
+package io.puffinwal.bench.load.command;
+
+import io.puffinwal.bench.load.result.HtmlReport;
+import io.puffinwal.bench.load.result.MergedResults;
+import io.puffinwal.bench.load.result.Percentiles;
+import io.puffinwal.bench.load.result.SecondSummary;
+import io.puffinwal.bench.load.result.Summary;
+import io.puffinwal.bench.load.result.SummaryCalculator;
+import io.puffinwal.console.CommandException;
+import io.puffinwal.console.OutputOptions;
+import io.puffinwal.console.Table;
+import java.io.IOException;
+import java.nio.file.FileSystemException;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+
+/** Prints the result of a run as a table or as JSON. */
+final class SummaryPrinter {
+  private SummaryPrinter() {}
+
+  static Summary printSummary(MergedResults results, @Nullable Path htmlFile, OutputOptions output)
+      throws IOException {
+    Summary summary = SummaryCalculator.calculateSummary(results);
+    output.printResult(
+        summary, () -> createLatencyTable(summary) + "\n" + createFigureTable(summary));
+    if (htmlFile != null) {
+      HtmlReport.writeReport(htmlFile, summary, SecondSummary.summarizeSeconds(results));
+    }
+    return summary;
+  }
+
+  /** The message of a file system exception is only a path, so its type is shown too. */
+  static CommandException convertException(IOException exception) {
+    return new CommandException(
+        exception instanceof FileSystemException
+            ? exception.toString()
+            : String.valueOf(exception.getMessage()));
+  }
+
+  static Table createPercentileTable() {
+    return new Table("LATENCY (ms)", "P50", "P99", "P99.9", "MAX", "COUNT");
+  }
+
+  static void addPercentiles(Table table, String name, @Nullable Percentiles values) {
+    if (values != null && values.count() > 0) {
+      table.addRow(
+          name,
+          values.p50(),
+          values.p99(),
+          values.p999(),
+          values.max(),
+          "%,d".formatted(values.count()));
+    }
+  }
+
+  private static Table createLatencyTable(Summary summary) {
+    Table table = createPercentileTable();
+    addPercentiles(table, "append", summary.latencyMs());
+    if (summary.movedLatencyMs() != null) {
+      addPercentiles(table, "  unmoved logs", summary.unmovedLatencyMs());
+      addPercentiles(table, "  moved logs", summary.movedLatencyMs());
+    }
+    addPercentiles(table, "append in warm-up", summary.warmUpLatencyMs());
+    addPercentiles(table, "delivery to readers", summary.deliveryLatencyMs());
+    addPercentiles(table, "takeover until writable", summary.takeoverMs());
+    addPercentiles(table, "  through first append", summary.takeoverFirstAppendMs());
+    for (Summary.MassTakeover takeover : summary.massTakeovers()) {
+      addPercentiles(
+          table, "mass takeover at %d s".formatted(takeover.second()), takeover.writableMs());
+      addPercentiles(table, "  through first append", takeover.firstAppendMs());
+    }
+    addPercentiles(table, "replay", summary.replayMs());
+    addPercentiles(table, "generator's own delay", summary.schedulerDelayMs());
+    return table;
+  }
+
+  private static Table createFigureTable(Summary summary) {
+    var table = new Table();
+    table.addRow(
+        "Measured",
+        "%d s, after an excluded warm-up of %d s"
+            .formatted(summary.measuredSeconds(), summary.excludedWarmUpSeconds()));
+    table.addRow(
+        "Acknowledged",
+        "%,d records/s, %s MB/s"
+            .formatted(summary.ackedRecordsPerSecond(), summary.ackedMegabytesPerSecond()));
+    table.addRow(
+        "Worst 10 s p99",
+        "%s ms, from second %d"
+            .formatted(summary.worstWindowP99Ms(), summary.worstWindowStartSecond()));
+    addFigure(
+        table,
+        "Client CPU",
+        summary.clientCpuMicrosPerRecord(),
+        "us per record, generator included");
+    addFigure(table, "Node CPU", summary.nodeCpuMicrosPerRecord(), "us per record, all nodes");
+    addFigure(
+        table,
+        "Node disk writes",
+        summary.nodeDiskBytesPerPayloadByte(),
+        "bytes per payload byte, all nodes");
+    table.addRow("Opening the logs", summary.initialOpenSeconds() + " s");
+    table.addRow(
+        "Final check",
+        "%,d records in %s s, %s MB/s"
+            .formatted(
+                summary.totals().get("checked_records"),
+                summary.finalCheckSeconds(),
+                summary.finalCheckMegabytesPerSecond()));
+    table.addRow("Failed records", "%,d".formatted(summary.failedCount()));
+    addNonzeroCount(table, "Fenced records", summary.fencedCount());
+    addNonzeroCount(table, "Failed operations", summary.operationFailureCount());
+    addNonzeroCount(table, "Unverified logs", summary.unverifiedLogCount());
+    addNonzeroCount(table, "Processes without a full result", summary.unfinishedProcessCount());
+    summary.failures().forEach(text -> table.addRow("", text));
+    table.addRow("Violations", "%,d".formatted(summary.violationCount()));
+    summary.violations().forEach(text -> table.addRow("", text));
+    return table;
+  }
+
+  private static void addFigure(Table table, String name, @Nullable Double value, String unit) {
+    if (value != null) {
+      table.addRow(name, value + " " + unit);
+    }
+  }
+
+  private static void addNonzeroCount(Table table, String name, long count) {
+    if (count != 0) {
+      table.addRow(name, "%,d".formatted(count));
+    }
+  }
+}

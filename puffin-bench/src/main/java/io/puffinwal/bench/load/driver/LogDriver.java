@@ -1,0 +1,40 @@
+package io.puffinwal.bench.load.driver;
+
+import java.nio.ByteBuffer;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * A client of the log service under test. Implementations are thread-safe and never block; futures
+ * and callbacks may run on any thread.
+ */
+public interface LogDriver extends AutoCloseable {
+  /** The retained committed records of a log. */
+  record SequenceRange(long startInclusive, long endExclusive) {}
+
+  /** Receives the records of one read in order, one call at a time. */
+  interface RecordSink {
+    /** The remaining bytes of {@code payload} are the record, valid during the call only. */
+    void acceptRecord(long sequence, ByteBuffer payload);
+  }
+
+  /** Creates the log or fences its owner, and completes when the log is writable. */
+  CompletableFuture<LogOwner> openWriter(String logName);
+
+  /** Returns the retained range without fencing. */
+  CompletableFuture<SequenceRange> getRange(String logName);
+
+  /** Reads committed records without fencing. */
+  CompletableFuture<Void> readRange(String logName, SequenceRange range, RecordSink sink);
+
+  /**
+   * Delivers records as they commit, across takeovers. The future fails if delivery stops;
+   * cancelling it stops delivery.
+   */
+  CompletableFuture<Void> followLog(String logName, long startInclusive, RecordSink sink);
+
+  /** Deletes a log that has no open writer. */
+  CompletableFuture<Void> deleteLog(String logName);
+
+  @Override
+  void close();
+}

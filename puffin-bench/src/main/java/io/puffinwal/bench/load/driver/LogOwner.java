@@ -1,0 +1,35 @@
+package io.puffinwal.bench.load.driver;
+
+import java.util.concurrent.CompletableFuture;
+
+/** An open writer. The generator calls it from one thread at a time. */
+public interface LogOwner {
+  /** Receives the outcome of one append, exactly once. */
+  interface AppendListener {
+    void onCommitted(long sequence);
+
+    /**
+     * Reports an append that was not acknowledged.
+     *
+     * @param rejected true if the record will never be readable, false if its outcome is unknown
+     */
+    void onFailed(Throwable cause, boolean rejected);
+  }
+
+  /** Returns a number that is greater for each later owner of the log. */
+  long getEpoch();
+
+  /** Returns the records that recovery found. The first append gets the end of this range. */
+  LogDriver.SequenceRange getRecoveredRange();
+
+  /**
+   * Appends a copy of the first {@code length} bytes of {@code payload}.
+   *
+   * @return false if the client's queue is full; the listener is then not called
+   */
+  boolean appendRecord(byte[] payload, int length, AppendListener listener);
+
+  CompletableFuture<Void> truncateBelow(long sequence);
+
+  CompletableFuture<Void> closeWriter();
+}

@@ -1,0 +1,141 @@
+package io.puffinwal.bench.load.driver;
+
+import io.puffinwal.client.AppendRejectedException;
+import io.puffinwal.client.BackpressureException;
+import io.puffinwal.client.LogRecord;
+import io.puffinwal.client.LogWriter;
+import io.puffinwal.client.PuffinClient;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Flow;
+
+/** Drives Puffin WAL through its public client API. Closing the driver closes the client. */
+public final class PuffinDriver implements LogDriver {
+  private final PuffinClient client;
+
+  public PuffinDriver(PuffinClient client) {
+    this.client = client;
+  }
+
+  @Override
+  public CompletableFuture<LogOwner> openWriter(String logName) {
+    return client
+        .openWriter(logName)
+        .thenApply(
+            writer ->
+                new Owner(
+                    writer,
+                    new SequenceRange(writer.getStartSequence(), writer.getSettledEndSequence())));
+  }
+
+  @Override
+  public CompletableFuture<SequenceRange> getRange(String logName) {
+    return client
+        .openReader(logName)
+        .getRange()
+        .thenApply(
+            range ->
+                new SequenceRange(range.startSequenceInclusive(), range.endSequenceExclusive()));
+  }
+
+  @Override
+  public CompletableFuture<Void> readRange(String logName, SequenceRange range, RecordSink sink) {
+    return consumeRecords(
+        client.openReader(logName).replayRecords(range.startInclusive(), range.endExclusive()),
+        sink);
+  }
+
+  @Override
+  public CompletableFuture<Void> followLog(String logName, long startInclusive, RecordSink sink) {
+    return consumeRecords(client.openReader(logName).tailRecords(startInclusive), sink);
+  }
+
+  @Override
+  public CompletableFuture<Void> deleteLog(String logName) {
+    return client.openWriter(logName).thenCompose(LogWriter::deleteLog);
+  }
+
+  @Override
+  public void close() {
+    client.close();
+  }
+
+  private static CompletableFuture<Void> consumeRecords(
+      Flow.Publisher<List<LogRecord>> publisher, RecordSink sink) {
+    var completion = new CompletableFuture<Void>();
+    publisher.subscribe(new SinkSubscriber(sink, completion));
+    return completion;
+  }
+
+  private record SinkSubscriber(RecordSink sink, CompletableFuture<Void> completion)
+      implements Flow.Subscriber<List<LogRecord>> {
+    @Override
+    public void onSubscribe(Flow.Subscription subscription) {
+      var _ = completion.whenComplete((_, _) -> subscription.cancel());
+      subscription.request(Long.MAX_VALUE);
+    }
+
+    @Override
+    public void onNext(List<LogRecord> records) {
+      for (LogRecord record : records) {
+        sink.acceptRecord(record.sequence(), ByteBuffer.wrap(record.payload()));
+      }
+    }
+
+    @Override
+    public void onError(Throwable cause) {
+      completion.completeExceptionally(cause);
+    }
+
+    @Override
+    public void onComplete() {
+      completion.complete(null);
+    }
+  }
+
+  private record Owner(LogWriter writer, SequenceRange recoveredRange) implements LogOwner {
+    @Override
+    public long getEpoch() {
+      return writer.getEpoch();
+    }
+
+    @Override
+    public SequenceRange getRecoveredRange() {
+      return recoveredRange;
+    }
+
+    @Override
+    public boolean appendRecord(byte[] payload, int length, AppendListener listener) {
+      try {
+        writer.appendRecord(
+            payload,
+            0,
+            length,
+            (sequence, failure) -> {
+              if (failure == null) {
+                listener.onCommitted(sequence);
+              } else {
+                listener.onFailed(failure, failure instanceof AppendRejectedException);
+              }
+            });
+      } catch (BackpressureException refusal) {
+        return false;
+      } catch (AppendRejectedException rejection) {
+        listener.onFailed(rejection, true);
+      }
+      return true;
+    }
+
+    @Override
+    public CompletableFuture<Void> truncateBelow(long sequence) {
+      return writer.truncateLog(sequence);
+    }
+
+    @Override
+    public CompletableFuture<Void> closeWriter() {
+      writer.close();
+      return CompletableFuture.completedFuture(null);
+    }
+  }
+}

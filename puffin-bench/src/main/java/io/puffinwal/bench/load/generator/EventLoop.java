@@ -1,0 +1,77 @@
+package io.puffinwal.bench.load.generator;
+
+import java.util.Comparator;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+import org.jctools.queues.MpscUnboundedArrayQueue;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The inbox and timers of one generator thread. Driver threads only enqueue tasks here, so the
+ * state of the logs needs no locks. Only {@link #submitTask} is thread-safe.
+ */
+final class EventLoop {
+  private static final int INBOX_CHUNK_SIZE = 4096;
+
+  private record Timer(long dueNanos, long ordinal, Runnable task) {}
+
+  private final Queue<Runnable> inbox = new MpscUnboundedArrayQueue<>(INBOX_CHUNK_SIZE);
+  private final Queue<Timer> timers =
+      new PriorityQueue<>(
+          Comparator.comparingLong(Timer::dueNanos).thenComparingLong(Timer::ordinal));
+  private long timerCount;
+  private volatile @Nullable Thread thread;
+
+  void attachCurrentThread() {
+    thread = Thread.currentThread();
+  }
+
+  /** A task that is not {@code urgent} waits for the next wake-up, which saves a system call. */
+  void submitTask(Runnable task, boolean urgent) {
+    inbox.add(task);
+    if (urgent) {
+      LockSupport.unpark(thread);
+    }
+  }
+
+  /** Runs one of the handlers on this loop when {@code future} completes. */
+  <T> void handleCompletion(
+      CompletableFuture<T> future, Consumer<T> successHandler, Consumer<Throwable> failureHandler) {
+    var _ =
+        future.whenComplete(
+            (value, failure) ->
+                submitTask(
+                    failure == null
+                        ? () -> successHandler.accept(value)
+                        : () -> failureHandler.accept(failure),
+                    true));
+  }
+
+  /** Timers with equal times run in the order in which they were scheduled. */
+  void scheduleTask(long dueNanos, Runnable task) {
+    timers.add(new Timer(dueNanos, timerCount++, task));
+  }
+
+  long getNextTimerNanos() {
+    return timers.isEmpty() ? Long.MAX_VALUE : timers.element().dueNanos();
+  }
+
+  void runNextTimer() {
+    timers.remove().task().run();
+  }
+
+  /** Runs at most {@code maxCount} submitted tasks and returns true if none is left. */
+  boolean runSubmittedTasks(int maxCount) {
+    for (int count = 0; count < maxCount; count++) {
+      Runnable task = inbox.poll();
+      if (task == null) {
+        return true;
+      }
+      task.run();
+    }
+    return false;
+  }
+}

@@ -1,0 +1,294 @@
+package io.puffinwal.bench.load.generator;
+
+import io.puffinwal.bench.load.driver.LogOwner;
+import io.puffinwal.bench.load.result.Counter;
+import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The appends of one log during one period of ownership by this process. A scheduled record waits
+ * in a backlog while the log is not writable or its window is full; its latency includes the wait.
+ * Confined to one generator thread.
+ */
+final class OwnedLog {
+  /** Covers the clock offset between machines: a successor can fence before the local release. */
+  private static final long CLOCK_TOLERANCE_NANOS = Duration.ofSeconds(1).toNanos();
+
+  private static final long UNMEASURED = Long.MIN_VALUE;
+
+  private final ThreadContext thread;
+  private final RecordAccounting accounting;
+  private final int logIndex;
+  private final @Nullable Move nextMove;
+  private @Nullable LongArrayFIFOQueue backlog;
+  private @Nullable WriterSession session;
+  private @Nullable Takeover takeover;
+  private int unmeasuredInFlightCount;
+  private boolean released;
+  private boolean closed;
+
+  /** {@code nextMove} is the takeover that ends this ownership, if there is one. */
+  OwnedLog(ThreadContext thread, int logIndex, @Nullable Move nextMove) {
+    this.thread = thread;
+    this.logIndex = logIndex;
+    this.nextMove = nextMove;
+    accounting = thread.run.plan().isMoved(logIndex) ? thread.movedRecords : thread.unmovedRecords;
+  }
+
+  int getLogIndex() {
+    return logIndex;
+  }
+
+  /** Returns the writer, unless the log is not writable or is no longer this process's. */
+  @Nullable WriterSession getSession() {
+    return released ? null : session;
+  }
+
+  /** Returns true while the log is being opened or replayed, when it must not be truncated. */
+  boolean isRecovering() {
+    return takeover != null && !takeover.isFinished();
+  }
+
+  boolean isReleased() {
+    return released;
+  }
+
+  /** Returns true if the end of the run has nothing to wait for here. */
+  boolean isIdle() {
+    return countPendingRecords() == 0 && !isRecovering();
+  }
+
+  void beginTakeover(Move move) {
+    takeover = new Takeover(thread, this, move);
+  }
+
+  /** Sets the writer that was opened before the run. */
+  void attachInitialSession(WriterSession opened) {
+    session = opened;
+  }
+
+  /** Makes the log writable. With {@code probe}, a record is appended even if none is due. */
+  void attachSession(WriterSession opened, boolean probe) {
+    session = opened;
+    if (probe && getBacklogSize() == 0) {
+      scheduleRecord(thread.getNanos());
+    }
+    fillWindow();
+  }
+
+  void scheduleRecord(long scheduledNanos) {
+    accounting.recordScheduled(scheduledNanos);
+    if (session != null && hasWindowSpace(session) && getBacklogSize() == 0) {
+      sendRecord(session, scheduledNanos);
+      return;
+    }
+    if (backlog == null) {
+      backlog = new LongArrayFIFOQueue();
+    }
+    backlog.enqueue(scheduledNanos);
+    shedExpiredRecords(backlog, scheduledNanos);
+  }
+
+  /** Stops scheduling records, because {@code move} gives the log to another owner. */
+  void releaseLog(Move move) {
+    released = true;
+    if (session != null) {
+      while (session.inFlightCount < move.ambiguousRecordCount()
+          && hasWindowSpace(session)
+          && sendRecord(session, UNMEASURED)) {
+        unmeasuredInFlightCount++;
+      }
+      thread.run.addCount(Counter.AMBIGUOUS_RECORDS, unmeasuredInFlightCount);
+      reportOwnership(session);
+    }
+    closeIfHandedOver();
+  }
+
+  /** Sends waiting records, or new ones in a closed loop, until the window is full. */
+  void fillWindow() {
+    WriterSession current = session;
+    if (current == null) {
+      return;
+    }
+    if (backlog != null && !backlog.isEmpty()) {
+      shedExpiredRecords(backlog, thread.getNanos());
+      while (!backlog.isEmpty() && hasWindowSpace(current)) {
+        sendRecord(current, backlog.dequeueLong());
+      }
+    }
+    while (thread.workload.closedLoop && !released && hasWindowSpace(current)) {
+      long nowNanos = thread.getNanos();
+      if (nowNanos >= thread.endNanos) {
+        return;
+      }
+      accounting.recordScheduled(nowNanos);
+      if (!sendRecord(current, nowNanos)) {
+        return;
+      }
+    }
+  }
+
+  /** Counts what is still pending at the end of the run. */
+  void finishLog() {
+    if (countPendingRecords() > 0) {
+      thread.run.addCount(
+          released ? Counter.FENCED_RECORDS : Counter.TIMED_OUT_RECORDS,
+          countPendingRecords() - unmeasuredInFlightCount);
+    }
+    if (takeover != null) {
+      takeover.abandonTakeover();
+    }
+    if (session != null && thread.run.plan().isMoved(logIndex)) {
+      reportOwnership(session);
+    }
+  }
+
+  private int getBacklogSize() {
+    return backlog == null ? 0 : backlog.size();
+  }
+
+  private int countPendingRecords() {
+    return getBacklogSize() + (session == null ? 0 : session.inFlightCount);
+  }
+
+  private boolean hasWindowSpace(WriterSession current) {
+    return !current.failed && current.inFlightCount < thread.workload.maxInFlightPerLog;
+  }
+
+  private void shedExpiredRecords(LongArrayFIFOQueue records, long nowNanos) {
+    while (!records.isEmpty() && nowNanos - records.firstLong() > thread.shedTimeoutNanos) {
+      accounting.recordFailed(records.dequeueLong(), Counter.SHED_RECORDS);
+    }
+  }
+
+  private boolean sendRecord(WriterSession current, long scheduledNanos) {
+    int length = thread.drawRecordSize();
+    long timestampNanos = scheduledNanos == UNMEASURED ? thread.getNanos() : scheduledNanos;
+    thread
+        .run
+        .codec()
+        .writeRecord(
+            thread.payload, length, logIndex, current.epoch, current.nextSequence, timestampNanos);
+    // An acknowledgement is worth a wake-up only if a record may be waiting for its window slot.
+    boolean urgent = thread.workload.closedLoop || getBacklogSize() > 0;
+    var append = new PendingAppend(current, scheduledNanos, length, urgent);
+    if (!current.writer.appendRecord(thread.payload, length, append)) {
+      if (scheduledNanos != UNMEASURED) {
+        accounting.recordFailed(scheduledNanos, Counter.REFUSED_RECORDS);
+      }
+      return false;
+    }
+    current.nextSequence++;
+    current.inFlightCount++;
+    return true;
+  }
+
+  private void handleCommit(PendingAppend append) {
+    WriterSession current = append.sender;
+    current.inFlightCount--;
+    if (append.committedSequence != append.sequence || append.sequence != current.ackedEnd) {
+      thread.run.reportViolation(
+          logIndex,
+          "append %d of epoch %d was acknowledged as sequence %d; the next acknowledgement expected was %d"
+              .formatted(
+                  append.sequence, current.epoch, append.committedSequence, current.ackedEnd));
+    }
+    current.ackedEnd = append.sequence + 1;
+    if (append.scheduledNanos == UNMEASURED) {
+      unmeasuredInFlightCount--;
+    } else {
+      accounting.recordAcknowledged(append.scheduledNanos, append.ackedNanos, append.length);
+    }
+    if (takeover != null) {
+      takeover.recordFirstAppend(append.ackedNanos);
+    }
+    fillWindow();
+    closeIfHandedOver();
+  }
+
+  private void handleFailure(PendingAppend append, Throwable cause, boolean rejected) {
+    WriterSession current = append.sender;
+    current.inFlightCount--;
+    current.failed = true;
+    if (rejected) {
+      current.firstRejected = Math.min(current.firstRejected, append.sequence);
+    }
+    boolean fencingExpected = isFencingExpected();
+    if (append.scheduledNanos == UNMEASURED) {
+      unmeasuredInFlightCount--;
+    } else if (fencingExpected) {
+      accounting.recordFailed(append.scheduledNanos, Counter.FENCED_RECORDS);
+    } else {
+      accounting.recordFailed(append.scheduledNanos);
+      thread.run.reportFailure(Counter.ERROR_RECORDS, "append", logIndex, cause);
+    }
+    if (current.inFlightCount == 0) {
+      reportOwnership(current);
+      if (!fencingExpected) {
+        session = null;
+        Takeover.reopenLog(thread, this);
+      }
+    }
+    closeIfHandedOver();
+  }
+
+  /** Returns true once the next owner may have opened the log. */
+  boolean isFencingExpected() {
+    return nextMove != null && thread.getNanos() >= nextMove.releaseNanos() - CLOCK_TOLERANCE_NANOS;
+  }
+
+  private void closeIfHandedOver() {
+    if (!released || closed || session == null || nextMove == null) {
+      return;
+    }
+    while (session.failed && backlog != null && !backlog.isEmpty()) {
+      accounting.recordFailed(backlog.dequeueLong(), Counter.FENCED_RECORDS);
+    }
+    if (nextMove.kind() == Move.Kind.GRACEFUL && countPendingRecords() == 0) {
+      closed = true;
+      // The close races with the successor's open, so it may fail by design.
+      var _ = session.writer.closeWriter();
+    }
+  }
+
+  private void reportOwnership(WriterSession current) {
+    thread.run.results().addLine(current.describeOwnership());
+  }
+
+  /** Created on the generator thread, completed on a driver thread, then run on the former. */
+  private final class PendingAppend implements LogOwner.AppendListener, Runnable {
+    final WriterSession sender;
+    final long sequence;
+    final long scheduledNanos;
+    final int length;
+    final boolean urgent;
+    long committedSequence;
+    long ackedNanos;
+
+    PendingAppend(WriterSession sender, long scheduledNanos, int length, boolean urgent) {
+      this.sender = sender;
+      this.sequence = sender.nextSequence;
+      this.scheduledNanos = scheduledNanos;
+      this.length = length;
+      this.urgent = urgent;
+    }
+
+    @Override
+    public void onCommitted(long assignedSequence) {
+      ackedNanos = thread.getNanos();
+      committedSequence = assignedSequence;
+      thread.loop.submitTask(this, urgent);
+    }
+
+    @Override
+    public void onFailed(Throwable cause, boolean rejected) {
+      thread.loop.submitTask(() -> handleFailure(this, cause, rejected), true);
+    }
+
+    @Override
+    public void run() {
+      handleCommit(this);
+    }
+  }
+}

@@ -1,0 +1,93 @@
+package io.puffinwal.bench.load.generator;
+
+import io.puffinwal.bench.load.driver.LogDriver;
+import io.puffinwal.bench.load.driver.LogDriver.SequenceRange;
+import io.puffinwal.bench.load.result.Counter;
+import java.nio.ByteBuffer;
+import java.util.concurrent.CompletableFuture;
+
+/** Checks that the records of one read are consecutive, intact and in epoch order. */
+final class RecordVerifier {
+  /** Further checks on an intact record. */
+  interface RecordObserver {
+    void observeRecord(long sequence, ByteBuffer record);
+  }
+
+  private final RunContext context;
+  private final int logIndex;
+  private volatile long nextSequence;
+  private long lastEpoch;
+  private long byteCount;
+
+  RecordVerifier(RunContext context, int logIndex, long startSequence) {
+    this.context = context;
+    this.logIndex = logIndex;
+    nextSequence = startSequence;
+  }
+
+  /** Reads and verifies a range, and adds its size to the two counters. */
+  static CompletableFuture<Void> verifyRange(
+      RunContext context,
+      int logIndex,
+      SequenceRange range,
+      Counter recordCounter,
+      Counter byteCounter,
+      RecordObserver observer) {
+    if (range.startInclusive() >= range.endExclusive()) {
+      return CompletableFuture.completedFuture(null);
+    }
+    var verifier = new RecordVerifier(context, logIndex, range.startInclusive());
+    return context
+        .driver()
+        .readRange(context.getLogName(logIndex), range, verifier.createSink(observer))
+        .thenRun(
+            () -> {
+              if (verifier.nextSequence != range.endExclusive()) {
+                context.reportViolation(
+                    logIndex,
+                    "read ended at sequence %d, expected %d"
+                        .formatted(verifier.nextSequence, range.endExclusive()));
+              }
+              context.addCount(recordCounter, verifier.nextSequence - range.startInclusive());
+              context.addCount(byteCounter, verifier.byteCount);
+            });
+  }
+
+  /** Thread-safe. */
+  long getNextSequence() {
+    return nextSequence;
+  }
+
+  LogDriver.RecordSink createSink(RecordObserver observer) {
+    return (sequence, record) -> {
+      if (verifyRecord(sequence, record)) {
+        observer.observeRecord(sequence, record);
+      }
+      nextSequence = sequence + 1;
+    };
+  }
+
+  private boolean verifyRecord(long sequence, ByteBuffer record) {
+    if (sequence != nextSequence) {
+      context.reportViolation(
+          logIndex, "read sequence %d, expected %d".formatted(sequence, nextSequence));
+    }
+    byteCount += record.remaining();
+    if (!context.codec().isIntact(record, logIndex, sequence)) {
+      context.reportViolation(
+          logIndex,
+          "the %d bytes read at sequence %d were never appended there"
+              .formatted(record.remaining(), sequence));
+      return false;
+    }
+    long epoch = PayloadCodec.getEpoch(record);
+    if (epoch < lastEpoch) {
+      context.reportViolation(
+          logIndex,
+          "sequence %d has epoch %d after a record of epoch %d"
+              .formatted(sequence, epoch, lastEpoch));
+    }
+    lastEpoch = epoch;
+    return true;
+  }
+}

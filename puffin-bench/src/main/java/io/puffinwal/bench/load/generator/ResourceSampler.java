@@ -1,0 +1,77 @@
+package io.puffinwal.bench.load.generator;
+
+import com.sun.management.OperatingSystemMXBean;
+import io.puffinwal.bench.load.result.Counter;
+import io.puffinwal.bench.load.result.MeasurementBuffer;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongSupplier;
+
+/** Turns cumulative CPU and disk counters into per-second increments. Not thread-safe. */
+final class ResourceSampler {
+  private static final long UNAVAILABLE = -1;
+  private static final String WRITTEN_BYTES_PREFIX = "write_bytes: ";
+
+  private static final class Source {
+    final Counter counter;
+    final LongSupplier reader;
+    long previousValue = UNAVAILABLE;
+
+    Source(Counter counter, LongSupplier reader) {
+      this.counter = counter;
+      this.reader = reader;
+    }
+  }
+
+  private final List<Source> sources = new ArrayList<>();
+
+  ResourceSampler(List<Thread> generatorThreads, List<Long> nodePids) {
+    var system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
+    sources.add(new Source(Counter.CLIENT_CPU_NANOS, system::getProcessCpuTime));
+    for (Thread thread : generatorThreads) {
+      sources.add(
+          new Source(
+              Counter.GENERATOR_CPU_NANOS,
+              () -> ManagementFactory.getThreadMXBean().getThreadCpuTime(thread.threadId())));
+    }
+    for (long pid : nodePids) {
+      sources.add(new Source(Counter.NODE_CPU_NANOS, () -> readCpuNanos(pid)));
+      sources.add(new Source(Counter.NODE_WRITTEN_BYTES, () -> readWrittenBytes(pid)));
+    }
+  }
+
+  /** Adds the increments since the previous call to the second that contains {@code timeNanos}. */
+  void sampleResources(MeasurementBuffer buffer, long timeNanos) {
+    for (Source source : sources) {
+      long value = source.reader.getAsLong();
+      if (value != UNAVAILABLE && source.previousValue != UNAVAILABLE) {
+        buffer.addCount(source.counter, timeNanos, value - source.previousValue);
+      }
+      source.previousValue = value;
+    }
+  }
+
+  private static long readCpuNanos(long pid) {
+    return ProcessHandle.of(pid)
+        .flatMap(process -> process.info().totalCpuDuration())
+        .map(Duration::toNanos)
+        .orElse(UNAVAILABLE);
+  }
+
+  private static long readWrittenBytes(long pid) {
+    try {
+      return Files.readAllLines(Path.of("/proc", Long.toString(pid), "io")).stream()
+          .filter(line -> line.startsWith(WRITTEN_BYTES_PREFIX))
+          .mapToLong(line -> Long.parseLong(line.substring(WRITTEN_BYTES_PREFIX.length())))
+          .findFirst()
+          .orElse(UNAVAILABLE);
+    } catch (IOException nodeStopped) {
+      return UNAVAILABLE;
+    }
+  }
+}

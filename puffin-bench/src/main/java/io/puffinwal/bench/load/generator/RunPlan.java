@@ -1,0 +1,215 @@
+package io.puffinwal.bench.load.generator;
+
+import io.puffinwal.bench.load.workload.Workload;
+import io.puffinwal.bench.load.workload.Workload.MassTakeover;
+import io.puffinwal.bench.load.workload.WorkloadException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+
+/**
+ * Which process writes, tails and takes over each log, and when. It is a function of the workload
+ * and the process count alone, so all processes derive the same plan without communicating.
+ * Immutable after construction.
+ */
+public final class RunPlan {
+  private static final long SPACING_NANOS = Workload.MIN_TAKEOVER_SPACING.toNanos();
+
+  private final Workload workload;
+  private final Random random;
+  private final double[] rates;
+  private final int[] initialOwners;
+  private final int[] owners;
+  private final int[] tailingProcesses;
+  private final long[] earliestMoveNanos;
+  private final long[] processLossNanos;
+  private final List<Integer> liveProcesses;
+  private final BitSet movedLogs = new BitSet();
+  private final BitSet truncatedLogs = new BitSet();
+  private final BitSet checkedLogs = new BitSet();
+  private final List<Move> moves = new ArrayList<>();
+
+  /** Throws a {@link WorkloadException} if the workload needs more processes. */
+  public RunPlan(Workload workload, int processCount) {
+    this.workload = workload;
+    random = new Random(workload.seed);
+    rates = LogRates.calculateRates(workload);
+    liveProcesses = new ArrayList<>(IntStream.range(0, processCount).boxed().toList());
+    processLossNanos = new long[processCount];
+    Arrays.fill(processLossNanos, Long.MAX_VALUE);
+    earliestMoveNanos = new long[workload.logs];
+    Arrays.fill(earliestMoveNanos, Long.MIN_VALUE);
+    initialOwners = new int[workload.logs];
+    List<Integer> dealOrder = shuffleLogs();
+    for (int position = 0; position < workload.logs; position++) {
+      initialOwners[dealOrder.get(position)] = position % processCount;
+    }
+    owners = initialOwners.clone();
+    tailingProcesses = new int[workload.logs];
+    Arrays.fill(tailingProcesses, -1);
+    for (int logIndex : sampleLogs(workload.tailing.logFraction)) {
+      tailingProcesses[logIndex] =
+          workload.tailing.sameProcess ? owners[logIndex] : drawProcessOtherThan(owners[logIndex]);
+    }
+    sampleLogs(workload.truncation.logFraction).forEach(truncatedLogs::set);
+    sampleLogs(workload.finalCheck.logFraction).forEach(checkedLogs::set);
+    planMoves();
+  }
+
+  private void planMoves() {
+    List<Integer> candidates = shuffleLogs();
+    // Steady takeovers also run in the second half of the warm-up, to compile their code paths.
+    long startNanos = -workload.warmUp.toNanos() / 2;
+    for (MassTakeover takeover : workload.massTakeovers) {
+      long releaseNanos = takeover.at.minus(takeover.writerStopLead).toNanos();
+      planSteadyMoves(candidates, startNanos, releaseNanos - SPACING_NANOS);
+      planMassMoves(takeover, releaseNanos);
+      startNanos = takeover.at.toNanos();
+    }
+    planSteadyMoves(candidates, startNanos, workload.duration.toNanos());
+  }
+
+  private void planSteadyMoves(List<Integer> candidates, long startNanos, long endNanos) {
+    Workload.Takeovers takeovers = workload.takeovers;
+    long count = (long) ((endNanos - startNanos) / 1e9 * takeovers.rate);
+    int cursor = random.nextInt(candidates.size());
+    for (long ordinal = 0; ordinal < count; ordinal++) {
+      long timeNanos = startNanos + (long) (ordinal * 1e9 / takeovers.rate);
+      for (int attempt = 0; attempt < candidates.size(); attempt++) {
+        cursor = (cursor + 1) % candidates.size();
+        int logIndex = candidates.get(cursor);
+        if (earliestMoveNanos[logIndex] <= timeNanos) {
+          boolean graceful = random.nextDouble() < takeovers.gracefulFraction;
+          Move.Kind kind = graceful ? Move.Kind.GRACEFUL : Move.Kind.FORCED;
+          long openNanos = timeNanos + (graceful ? takeovers.handoverDelay.toNanos() : 0);
+          addMove(logIndex, kind, timeNanos, openNanos, 0, takeovers.replay);
+          break;
+        }
+      }
+    }
+  }
+
+  private void planMassMoves(MassTakeover takeover, long releaseNanos) {
+    List<Integer> logs =
+        takeover.lostZoneIndex < 0
+            ? sampleLogs(takeover.logFraction)
+            : removeZone(takeover, releaseNanos);
+    for (int logIndex : logs) {
+      addMove(
+          logIndex,
+          Move.Kind.MASS,
+          releaseNanos,
+          takeover.at.toNanos(),
+          takeover.ambiguousRecords,
+          takeover.replay);
+    }
+  }
+
+  /** Processes are divided into zones in contiguous blocks. Returns the lost zone's logs. */
+  private List<Integer> removeZone(MassTakeover takeover, long lossNanos) {
+    int processCount = processLossNanos.length;
+    for (int process : List.copyOf(liveProcesses)) {
+      if (process * takeover.zoneCount / processCount == takeover.lostZoneIndex) {
+        processLossNanos[process] = lossNanos;
+        liveProcesses.remove(/* element */ (Integer) process);
+      }
+    }
+    if (processCount < takeover.zoneCount || liveProcesses.isEmpty()) {
+      throw new WorkloadException(
+          "massTakeovers with lostZoneIndex needs a process in each of %d zones and one that survives, but the process count is %d; use --processes or --process-count"
+              .formatted(takeover.zoneCount, processCount));
+    }
+    return shuffleLogs().stream()
+        .filter(logIndex -> processLossNanos[owners[logIndex]] == lossNanos)
+        .toList();
+  }
+
+  private void addMove(
+      int logIndex,
+      Move.Kind kind,
+      long releaseNanos,
+      long openNanos,
+      int ambiguousRecordCount,
+      Workload.Replay replay) {
+    int toProcess = drawProcessOtherThan(owners[logIndex]);
+    moves.add(
+        new Move(
+            logIndex,
+            owners[logIndex],
+            toProcess,
+            kind,
+            releaseNanos,
+            openNanos,
+            ambiguousRecordCount,
+            replay));
+    owners[logIndex] = toProcess;
+    earliestMoveNanos[logIndex] = releaseNanos + SPACING_NANOS;
+    movedLogs.set(logIndex);
+  }
+
+  /** Returns {@code process} itself only if no other process is alive. */
+  private int drawProcessOtherThan(int process) {
+    int candidate;
+    do {
+      candidate = liveProcesses.get(random.nextInt(liveProcesses.size()));
+    } while (candidate == process && liveProcesses.size() > 1);
+    return candidate;
+  }
+
+  private List<Integer> shuffleLogs() {
+    List<Integer> logs = new ArrayList<>(IntStream.range(0, workload.logs).boxed().toList());
+    Collections.shuffle(logs, random);
+    return logs;
+  }
+
+  private List<Integer> sampleLogs(double fraction) {
+    return shuffleLogs().subList(0, (int) Math.round(workload.logs * fraction));
+  }
+
+  Workload getWorkload() {
+    return workload;
+  }
+
+  int getProcessCount() {
+    return processLossNanos.length;
+  }
+
+  double getRate(int logIndex) {
+    return rates[logIndex];
+  }
+
+  int getInitialOwner(int logIndex) {
+    return initialOwners[logIndex];
+  }
+
+  /** Returns the process that tails the log, or -1. */
+  int getTailingProcess(int logIndex) {
+    return tailingProcesses[logIndex];
+  }
+
+  /** Returns when the process stops because its zone is lost, or {@code Long.MAX_VALUE}. */
+  long getLossNanos(int process) {
+    return processLossNanos[process];
+  }
+
+  boolean isMoved(int logIndex) {
+    return movedLogs.get(logIndex);
+  }
+
+  boolean isTruncated(int logIndex) {
+    return truncatedLogs.get(logIndex);
+  }
+
+  boolean isChecked(int logIndex) {
+    return checkedLogs.get(logIndex);
+  }
+
+  /** Returns all takeovers in order of release time. */
+  List<Move> getMoves() {
+    return Collections.unmodifiableList(moves);
+  }
+}

@@ -1,0 +1,51 @@
+package io.puffinwal.bench.load.generator;
+
+import io.puffinwal.bench.load.result.Latency;
+import io.puffinwal.bench.load.result.MeasurementBuffer;
+import io.puffinwal.bench.load.workload.Workload;
+import io.puffinwal.bench.load.workload.Workload.SizeRange;
+import java.util.SplittableRandom;
+
+/** What the logs of one generator thread share. Confined to that thread. */
+final class ThreadContext {
+  final RunContext run;
+  final Workload workload;
+  final EventLoop loop = new EventLoop();
+  final SplittableRandom random;
+  final MeasurementBuffer buffer;
+  final RecordAccounting unmovedRecords;
+  final RecordAccounting movedRecords;
+  final byte[] payload;
+  final long endNanos;
+  final long shedTimeoutNanos;
+
+  private final SizeRange[] sizeRanges;
+  private final WeightedSampler sizeSampler;
+
+  ThreadContext(RunContext run, int threadIndex) {
+    this.run = run;
+    workload = run.getWorkload();
+    random =
+        new SplittableRandom(
+            workload.seed ^ ((long) run.processIndex() << 40) ^ ((long) threadIndex << 24));
+    buffer = run.results().createBuffer();
+    unmovedRecords = new RecordAccounting(Latency.UNMOVED_APPEND, buffer);
+    movedRecords = new RecordAccounting(Latency.MOVED_APPEND, buffer);
+    endNanos = workload.duration.toNanos();
+    shedTimeoutNanos = workload.shedTimeout.toNanos();
+    sizeRanges = workload.recordSizes.toArray(SizeRange[]::new);
+    sizeSampler =
+        new WeightedSampler(workload.recordSizes.stream().mapToDouble(SizeRange::weight).toArray());
+    long maxBytes = workload.recordSizes.stream().mapToLong(SizeRange::max).max().orElseThrow();
+    payload = new byte[(int) maxBytes + PayloadCodec.PADDING_BYTES];
+  }
+
+  long getNanos() {
+    return run.clock().getNanos();
+  }
+
+  int drawRecordSize() {
+    SizeRange range = sizeRanges[sizeSampler.drawIndex(random)];
+    return random.nextInt((int) range.min(), (int) range.max() + 1);
+  }
+}

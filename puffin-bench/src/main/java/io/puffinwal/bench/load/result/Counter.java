@@ -1,0 +1,35 @@
+package io.puffinwal.bench.load.result;
+
+/** The totals that a run keeps per second. */
+public enum Counter {
+  /** Counted in the second of the acknowledgement, so that overload lowers the rate. */
+  ACKED_RECORDS,
+  ACKED_BYTES,
+  /** The client's queue was full. */
+  REFUSED_RECORDS,
+  /** Not sent within {@code shedTimeout}. */
+  SHED_RECORDS,
+  /** Failed with an error, and no takeover was due. */
+  ERROR_RECORDS,
+  /** No outcome within {@code drainTimeout}. */
+  TIMED_OUT_RECORDS,
+  /** Never acknowledged because the workload took the log from its writer. */
+  FENCED_RECORDS,
+  /** Extra records that a writer sent as it stopped. */
+  AMBIGUOUS_RECORDS,
+  DELIVERED_RECORDS,
+  REPLAYED_RECORDS,
+  REPLAYED_BYTES,
+  CHECKED_RECORDS,
+  CHECKED_BYTES,
+  /** Logs whose final check or tailing reader could not finish. */
+  UNVERIFIED_LOGS,
+  TRUNCATIONS,
+  /** Failed opens, reads, truncations, closes and deletions. */
+  OPERATION_FAILURES,
+  VIOLATIONS,
+  CLIENT_CPU_NANOS,
+  GENERATOR_CPU_NANOS,
+  NODE_CPU_NANOS,
+  NODE_WRITTEN_BYTES
+}

@@ -1,0 +1,92 @@
+package io.puffinwal.bench.load.result;
+
+import com.fasterxml.jackson.annotation.JsonSubTypes;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.fasterxml.jackson.databind.JsonNode;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.Base64;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.zip.DataFormatException;
+import org.HdrHistogram.Histogram;
+
+/** One JSON line of a process's result file. Every prefix of a file is a valid partial result. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "type")
+@JsonSubTypes({
+  @JsonSubTypes.Type(ResultLine.Header.class),
+  @JsonSubTypes.Type(ResultLine.Start.class),
+  @JsonSubTypes.Type(ResultLine.Second.class),
+  @JsonSubTypes.Type(ResultLine.Ownership.class),
+  @JsonSubTypes.Type(ResultLine.Message.class),
+  @JsonSubTypes.Type(ResultLine.End.class)
+})
+public sealed interface ResultLine {
+  /** What the processes of one run have in common. */
+  record RunDescription(
+      String runId,
+      String driver,
+      int processCount,
+      int warmUpSeconds,
+      int measuredSeconds,
+      JsonNode workload) {}
+
+  /** The first line. */
+  record Header(RunDescription run, int processIndex) implements ResultLine {}
+
+  /** The wall-clock time of second 0. */
+  record Start(long epochMillis) implements ResultLine {}
+
+  /**
+   * Measurements to add to those of {@code second}, which is negative during the warm-up.
+   * Histograms are in HdrHistogram's compressed encoding, in Base64.
+   */
+  record Second(int second, Map<Latency, String> histograms, Map<Counter, Long> counters)
+      implements ResultLine {
+    static Second encodeMeasurements(int second, Measurements measurements) {
+      var histograms = new EnumMap<Latency, String>(Latency.class);
+      measurements
+          .getHistograms()
+          .forEach((latency, histogram) -> histograms.put(latency, encodeHistogram(histogram)));
+      var counters = new EnumMap<Counter, Long>(Counter.class);
+      for (Counter counter : Counter.values()) {
+        if (measurements.getCount(counter) != 0) {
+          counters.put(counter, measurements.getCount(counter));
+        }
+      }
+      return new Second(second, histograms, counters);
+    }
+
+    void addTo(Measurements measurements) throws DataFormatException {
+      for (var entry : histograms.entrySet()) {
+        var encoded = ByteBuffer.wrap(Base64.getDecoder().decode(entry.getValue()));
+        measurements
+            .getHistogram(entry.getKey())
+            .add(Histogram.decodeFromCompressedByteBuffer(encoded, 0));
+      }
+      counters.forEach(measurements::addCount);
+    }
+
+    private static String encodeHistogram(Histogram histogram) {
+      var buffer = ByteBuffer.allocate(histogram.getNeededByteBufferCapacity());
+      int length = histogram.encodeIntoCompressedByteBuffer(buffer);
+      return Base64.getEncoder().encodeToString(Arrays.copyOf(buffer.array(), length));
+    }
+  }
+
+  /**
+   * What one owner of a log has observed. A later line for the same epoch replaces it.
+   *
+   * @param recoveredEnd the end sequence that its recovery settled
+   * @param ackedEnd one above its last acknowledged sequence
+   * @param firstRejected its lowest rejected sequence, or {@code Long.MAX_VALUE}
+   */
+  record Ownership(int logIndex, long epoch, long recoveredEnd, long ackedEnd, long firstRejected)
+      implements ResultLine {}
+
+  /** The description of a violation or of a failure. */
+  record Message(boolean violation, String text) implements ResultLine {}
+
+  /** The last line of a process that finished. */
+  record End() implements ResultLine {}
+}

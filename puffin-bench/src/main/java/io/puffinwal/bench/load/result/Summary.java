@@ -1,0 +1,62 @@
+package io.puffinwal.bench.load.result;
+
+import com.fasterxml.jackson.annotation.JsonIgnore;
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The result of a run, as printed by {@code --output json}; docs/benchmarking.md defines each
+ * field. Rates and latencies exclude the warm-up. Failure and violation counts include it.
+ */
+@JsonInclude(JsonInclude.Include.NON_NULL)
+public record Summary(
+    long ackedRecordsPerSecond,
+    double ackedMegabytesPerSecond,
+    Percentiles latencyMs,
+    double worstWindowP99Ms,
+    double worstWindowP999Ms,
+    int worstWindowStartSecond,
+    long failedCount,
+    long violationCount,
+    long fencedCount,
+    long operationFailureCount,
+    long unverifiedLogCount,
+    int measuredSeconds,
+    int excludedWarmUpSeconds,
+    @Nullable Percentiles warmUpLatencyMs,
+    @Nullable Percentiles unmovedLatencyMs,
+    @Nullable Percentiles movedLatencyMs,
+    @Nullable Percentiles deliveryLatencyMs,
+    @Nullable Percentiles takeoverMs,
+    @Nullable Percentiles takeoverFirstAppendMs,
+    @Nullable Percentiles replayMs,
+    List<MassTakeover> massTakeovers,
+    @Nullable Percentiles schedulerDelayMs,
+    @Nullable Double clientCpuMicrosPerRecord,
+    @Nullable Double generatorThreadCpuMicrosPerRecord,
+    @Nullable Double nodeCpuMicrosPerRecord,
+    @Nullable Double nodeDiskBytesPerPayloadByte,
+    double initialOpenSeconds,
+    double finalCheckSeconds,
+    double finalCheckMegabytesPerSecond,
+    Map<String, Long> totals,
+    String driver,
+    String startTime,
+    int processCount,
+    int unfinishedProcessCount,
+    List<String> violations,
+    List<String> failures,
+    JsonNode workload) {
+
+  /** Both distributions start at the takeover order and have one value per log. */
+  public record MassTakeover(int second, Percentiles writableMs, Percentiles firstAppendMs) {}
+
+  /** Returns true if everything selected for verification was read back and found correct. */
+  @JsonIgnore
+  public boolean isVerified() {
+    return violationCount == 0 && unverifiedLogCount == 0;
+  }
+}

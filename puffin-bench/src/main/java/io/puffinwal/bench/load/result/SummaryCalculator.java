@@ -1,0 +1,135 @@
+package io.puffinwal.bench.load.result;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Derives a {@link Summary} from merged result files. */
+public final class SummaryCalculator {
+  private static final int WINDOW_SECONDS = 10;
+  private static final int MAX_MESSAGE_COUNT = 10;
+
+  private record WorstWindow(int startSecond, double p99, double p999) {}
+
+  private SummaryCalculator() {}
+
+  public static Summary calculateSummary(MergedResults results) {
+    ResultLine.RunDescription run = results.getRun();
+    int seconds = run.measuredSeconds();
+    Measurements measured = results.sumSeconds(0, seconds);
+    Measurements total = results.sumSeconds(Integer.MIN_VALUE, Integer.MAX_VALUE);
+    // A takeover near the end of the run can be ordered or replayed after the last second.
+    Measurements sinceStart = results.sumSeconds(0, Integer.MAX_VALUE);
+    WorstWindow worst = findWorstWindow(results, measured);
+    List<String> ownershipViolations = results.findOwnershipViolations();
+    long ackedCount = measured.getCount(Counter.ACKED_RECORDS);
+    double finalCheckSeconds = total.getPercentiles(Latency.FINAL_CHECK).max() / 1000;
+    return new Summary(
+        ackedCount / seconds,
+        roundValue(measured.getCount(Counter.ACKED_BYTES) / 1e6 / seconds),
+        measured.getAppendPercentiles(),
+        worst.p99(),
+        worst.p999(),
+        worst.startSecond(),
+        total.getFailedCount(),
+        total.getCount(Counter.VIOLATIONS) + ownershipViolations.size(),
+        total.getCount(Counter.FENCED_RECORDS),
+        total.getCount(Counter.OPERATION_FAILURES),
+        total.getCount(Counter.UNVERIFIED_LOGS),
+        seconds,
+        run.warmUpSeconds(),
+        omitIfEmpty(results.sumSeconds(Integer.MIN_VALUE, 0).getAppendPercentiles()),
+        omitIfEmpty(measured.getPercentiles(Latency.UNMOVED_APPEND)),
+        omitIfEmpty(measured.getPercentiles(Latency.MOVED_APPEND)),
+        omitIfEmpty(measured.getPercentiles(Latency.DELIVERY)),
+        omitIfEmpty(sinceStart.getPercentiles(Latency.TAKEOVER)),
+        omitIfEmpty(sinceStart.getPercentiles(Latency.TAKEOVER_FIRST_APPEND)),
+        omitIfEmpty(sinceStart.getPercentiles(Latency.REPLAY)),
+        findMassTakeovers(results),
+        omitIfEmpty(measured.getPercentiles(Latency.SCHEDULER_DELAY)),
+        divideCounts(measured.getCount(Counter.CLIENT_CPU_NANOS), ackedCount * 1000),
+        divideCounts(measured.getCount(Counter.GENERATOR_CPU_NANOS), ackedCount * 1000),
+        divideCounts(measured.getCount(Counter.NODE_CPU_NANOS), ackedCount * 1000),
+        divideCounts(
+            measured.getCount(Counter.NODE_WRITTEN_BYTES), measured.getCount(Counter.ACKED_BYTES)),
+        roundValue(total.getPercentiles(Latency.INITIAL_OPEN).max() / 1000),
+        roundValue(finalCheckSeconds),
+        finalCheckSeconds == 0
+            ? 0
+            : roundValue(total.getCount(Counter.CHECKED_BYTES) / 1e6 / finalCheckSeconds),
+        listTotals(total),
+        run.driver(),
+        String.valueOf(results.getStartTime()),
+        run.processCount(),
+        run.processCount() - results.getFinishedProcessCount(),
+        Stream.concat(streamMessages(results, true), ownershipViolations.stream())
+            .limit(MAX_MESSAGE_COUNT)
+            .toList(),
+        streamMessages(results, false).limit(MAX_MESSAGE_COUNT).toList(),
+        run.workload());
+  }
+
+  /** Slides a window by one second over the unmoved logs, or over all logs if every log moved. */
+  private static WorstWindow findWorstWindow(MergedResults results, Measurements measured) {
+    Latency latency =
+        measured.getPercentiles(Latency.UNMOVED_APPEND).count() > 0
+            ? Latency.UNMOVED_APPEND
+            : Latency.MOVED_APPEND;
+    int seconds = results.getRun().measuredSeconds();
+    int windowSeconds = Math.min(WINDOW_SECONDS, seconds);
+    var worst = new WorstWindow(0, 0, 0);
+    for (int start = 0; start + windowSeconds <= seconds; start++) {
+      Percentiles window = results.sumSeconds(start, start + windowSeconds).getPercentiles(latency);
+      worst =
+          new WorstWindow(
+              window.p99() > worst.p99() ? start : worst.startSecond(),
+              Math.max(window.p99(), worst.p99()),
+              Math.max(window.p999(), worst.p999()));
+    }
+    return worst;
+  }
+
+  private static List<Summary.MassTakeover> findMassTakeovers(MergedResults results) {
+    List<Summary.MassTakeover> takeovers = new ArrayList<>();
+    for (int second = 0; second < results.getRun().measuredSeconds(); second++) {
+      Measurements measurements = results.sumSeconds(second, second + 1);
+      Percentiles writable = measurements.getPercentiles(Latency.MASS_TAKEOVER);
+      if (writable.count() > 0) {
+        takeovers.add(
+            new Summary.MassTakeover(
+                second, writable, measurements.getPercentiles(Latency.MASS_TAKEOVER_FIRST_APPEND)));
+      }
+    }
+    return takeovers;
+  }
+
+  private static Map<String, Long> listTotals(Measurements total) {
+    Map<String, Long> totals = new LinkedHashMap<>();
+    for (Counter counter : Counter.values()) {
+      totals.put(counter.name().toLowerCase(Locale.ROOT), total.getCount(counter));
+    }
+    return totals;
+  }
+
+  private static Stream<String> streamMessages(MergedResults results, boolean violation) {
+    return results.getMessages().stream()
+        .filter(message -> message.violation() == violation)
+        .map(ResultLine.Message::text);
+  }
+
+  private static @Nullable Percentiles omitIfEmpty(Percentiles percentiles) {
+    return percentiles.count() == 0 ? null : percentiles;
+  }
+
+  private static @Nullable Double divideCounts(long dividend, long divisor) {
+    return dividend == 0 || divisor == 0 ? null : roundValue((double) dividend / divisor);
+  }
+
+  private static double roundValue(double value) {
+    return Math.round(value * 100) / 100.0;
+  }
+}

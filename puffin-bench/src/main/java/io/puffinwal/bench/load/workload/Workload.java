@@ -1,0 +1,125 @@
+package io.puffinwal.bench.load.workload;
+
+import com.fasterxml.jackson.annotation.JsonMerge;
+import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
+import java.time.Duration;
+import java.util.List;
+
+/**
+ * The contents of a workload file. Field names are the file's keys and initial values are its
+ * defaults; docs/benchmarking.md describes each. Not modified once a run has started.
+ */
+public final class Workload {
+  /** The record header plus one word of content derived from it. */
+  public static final int MIN_RECORD_BYTES = 32;
+
+  /** Two takeovers of one log are at least this far apart, so that they do not race. */
+  public static final Duration MIN_TAKEOVER_SPACING = Duration.ofSeconds(2);
+
+  public String description = "";
+  public int logs = 40_000;
+  public int rate = 200_000;
+  public Duration duration = Duration.ofSeconds(20);
+  public Duration warmUp = Duration.ofSeconds(5);
+  public long seed = 1;
+  public boolean closedLoop = false;
+  public int maxInFlightPerLog = 64;
+  public Duration schedulerInterval = Duration.ofNanos(200_000);
+  public Duration shedTimeout = Duration.ofSeconds(10);
+  public Duration drainTimeout = Duration.ofSeconds(30);
+
+  /** The mean is 1,024 bytes. */
+  public List<SizeRange> recordSizes =
+      List.of(
+          new SizeRange(128, 640, 70), new SizeRange(1024, 2560, 25), new SizeRange(4096, 8192, 5));
+
+  public List<RatePoint> rateCurve = List.of();
+  public List<MassTakeover> massTakeovers = List.of();
+  @JsonMerge public Popularity popularity = new Popularity();
+  @JsonMerge public Bursts bursts = new Bursts();
+  @JsonMerge public Truncation truncation = new Truncation();
+  @JsonMerge public Tailing tailing = new Tailing();
+  @JsonMerge public Takeovers takeovers = new Takeovers();
+  @JsonMerge public FinalCheck finalCheck = new FinalCheck();
+
+  /** Record sizes drawn uniformly from {@code min} to {@code max} bytes, both inclusive. */
+  public record SizeRange(
+      @JsonProperty(required = true) @JsonDeserialize(using = WorkloadFile.SizeParser.class)
+          long min,
+      @JsonProperty(required = true) @JsonDeserialize(using = WorkloadFile.SizeParser.class)
+          long max,
+      @JsonProperty(required = true) double weight) {}
+
+  /** The multiple of {@code rate} offered at one time; linear between points. */
+  public record RatePoint(
+      @JsonProperty(required = true) Duration at, @JsonProperty(required = true) double factor) {}
+
+  /** How the rate is divided among logs. */
+  public static final class Popularity {
+    public double zipfExponent = 0.8;
+
+    /** A window of 64 appends sustains 6,000 records/s up to a latency of 10.7 ms. */
+    public int maxRatePerLog = 6_000;
+
+    public double dormantFraction = 0;
+  }
+
+  /** Multiplies the rate by {@code factor} for the last {@code duration} of each period. */
+  public static final class Bursts {
+    public double factor = 1;
+    public Duration period = Duration.ofSeconds(10);
+    public Duration duration = Duration.ofSeconds(1);
+  }
+
+  /** Once per {@code interval}, each log drops the records older than {@code retention}. */
+  public static final class Truncation {
+    public double logFraction = 1;
+    public Duration interval = Duration.ofSeconds(10);
+    public Duration retention = Duration.ofSeconds(3);
+  }
+
+  /** Readers that follow logs from the start of the run. */
+  public static final class Tailing {
+    public double logFraction = 0;
+    public boolean sameProcess = false;
+  }
+
+  /** When a new owner reads the retained records of its log. */
+  public enum Replay {
+    @JsonProperty("none")
+    NONE,
+    @JsonProperty("before-append")
+    BEFORE_APPEND,
+    @JsonProperty("background")
+    BACKGROUND
+  }
+
+  /** Takeovers at a steady rate. */
+  public static final class Takeovers {
+    public double rate = 0;
+    public double gracefulFraction = 0.5;
+    public Duration handoverDelay = Duration.ofMillis(20);
+    public Replay replay = Replay.BEFORE_APPEND;
+  }
+
+  /** A forced takeover of many logs at one time. */
+  public static final class MassTakeover {
+    public Duration at = Duration.ofSeconds(10);
+    public double logFraction = 0;
+
+    /** The zone whose writer processes stop, or -1 to take over {@link #logFraction} of logs. */
+    public int lostZoneIndex = -1;
+
+    public int zoneCount = 3;
+    public int ambiguousRecords = 0;
+    public Duration writerStopLead = Duration.ZERO;
+    public Replay replay = Replay.BACKGROUND;
+  }
+
+  /** The verification of retained records after the load has stopped. */
+  public static final class FinalCheck {
+    public double logFraction = 1;
+    public int concurrency = 64;
+  }
+}
