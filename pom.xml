@@ -313,6 +313,13 @@
   </build>
 
   <profiles>
+    <!-- The comparison driver, which is not part of the distribution. -->
+    <profile>
+      <id>bookkeeper</id>
+      <modules>
+        <module>puffin-bench-bookkeeper</module>
+      </modules>
+    </profile>
     <!-- -Dquick compiles and packages without linters or tests. -->
     <profile>
       <id>quick</id>

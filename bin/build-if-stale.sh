@@ -1,4 +1,5 @@
-# Sourced by bin/puffin in a checkout. Rebuilds $lib if a source file is newer than it.
+# Sourced by the launchers in a checkout.
+# Rebuilds $lib, the jars of $module, if a source file is newer than it.
 
 is_build_stale() {
   [[ ! -f $lib/.timestamp ]] || [[ -n $(find "$home/pom.xml" "$home"/puffin-* \
@@ -13,14 +14,14 @@ build_jars() {
   rm -rf "$staging"
   mkdir "$staging"
   touch "$staging/.timestamp"
-  if ! (cd "$home" && mvn --batch-mode --quiet -Dquick -Dmaven.test.skip -pl puffin-cli -am package) \
+  if ! (cd "$home" && mvn --batch-mode --quiet -Dquick -Dmaven.test.skip -Pbookkeeper -pl "$module" -am package) \
     >"$home/build/maven.log" 2>&1 </dev/null; then
     cat "$home/build/maven.log" >&2
     echo "error: the build failed. It needs Maven 3.8 or later on PATH." >&2
     exit 1
   fi
-  IFS=: read -ra jars <<<"$(<"$home/puffin-cli/target/classpath.txt")"
-  cp "${jars[@]}" "$home"/puffin-cli/target/puffin-cli-*.jar "$staging"
+  IFS=: read -ra jars <<<"$(<"$home/$module/target/classpath.txt")"
+  cp "${jars[@]}" "$home/$module/target/$module"-*.jar "$staging"
   rm -rf "$lib"
   mv "$staging" "$lib"
 }
