@@ -41,6 +41,11 @@ public enum MessageType {
 
   // Codes 40-59: node reports and administration.
   REPORT_SLOW_NODE(40, Right.CONNECT, ReportSlowNode::decode),
+  GET_NODE_REPORT(41, Right.CONNECT, in -> new GetNodeReport()),
+  PROBE_NODE(42, Right.PEER, ProbeNode::decode),
+  NODE_REPORT(43, Right.NONE, NodeReport::decode),
+  CHANGE_NODE(44, Right.ADMIN, ChangeNode::decode),
+  START_REBALANCE(45, Right.ADMIN, in -> new StartRebalance()),
   ;
 
   /** What the sender of a message to a node must be allowed to do. */

@@ -1,17 +1,27 @@
 package io.puffinwal.server.controller;
 
+import io.puffinwal.protocol.message.ClusterStateResponse;
+import io.puffinwal.protocol.message.GetNodeReport;
 import io.puffinwal.protocol.message.MessageType;
+import io.puffinwal.protocol.message.ProbeNode;
+import io.puffinwal.protocol.message.ReportSlowNode;
 import io.puffinwal.protocol.rpc.NodePool;
 import io.puffinwal.protocol.runtime.EventLoop;
+import io.puffinwal.protocol.runtime.TrafficClass;
+import io.puffinwal.server.admin.ChangeNodeHandler;
 import io.puffinwal.server.metadata.ClusterStateStore;
 import io.puffinwal.server.replica.RepairStatus;
+import io.puffinwal.server.report.NodeReporter;
 import io.puffinwal.server.session.RequestHandler;
 import io.puffinwal.storage.LogStore;
+import java.time.Duration;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 
 /** Starts the control plane of a node. */
 public final class ControlPlane {
+  private static final Duration RELAY_TIMEOUT = Duration.ofMillis(500);
+
   private ControlPlane() {}
 
   /** Starts the controller and registers the handlers of reports and administration. */
@@ -24,15 +34,40 @@ public final class ControlPlane {
       Supplier<RepairStatus> repairStatus,
       ControllerSettings settings,
       BiConsumer<MessageType, RequestHandler> registry) {
-    registry.accept(MessageType.REPORT_SLOW_NODE, (session, requestId, request) -> {});
-    long[] observedEra = {stateStore.getState().era()};
-    loop.schedulePeriodically(
-        settings.eraInterval(),
-        () -> {
-          long era = observedEra[0];
-          stateStore.update(
-              state -> state.era() == era ? state.withEra(era + 1) : state,
-              () -> observedEra[0] = stateStore.getState().era());
+    NodeReporter reporter =
+        NodeReporter.start(loop, store, stateStore, repairStatus, settings.stallTimeout());
+    Controller controller = new Controller(loop, nodeId, stateStore, peers, reporter, settings);
+    controller.start();
+
+    registry.accept(
+        MessageType.REPORT_SLOW_NODE,
+        (session, requestId, request) -> reporter.recordComplaint((ReportSlowNode) request));
+    registry.accept(
+        MessageType.GET_NODE_REPORT,
+        (session, requestId, request) ->
+            session.respond(requestId, reporter.createReport(controller.isActive())));
+    registry.accept(
+        MessageType.PROBE_NODE,
+        (session, requestId, request) -> {
+          ProbeNode probe = (ProbeNode) request;
+          controller.handleHeartbeat(probe.activeControllerId());
+          if (probe.nodeId().equals(nodeId)) {
+            session.respond(requestId, reporter.createReport(controller.isActive()));
+          } else {
+            peers
+                .getChannel(probe.nodeId(), TrafficClass.CONTROL)
+                .request(
+                    new GetNodeReport(),
+                    RELAY_TIMEOUT,
+                    response -> session.respond(requestId, response));
+          }
+        });
+    registry.accept(MessageType.CHANGE_NODE, new ChangeNodeHandler(stateStore, peers));
+    registry.accept(
+        MessageType.START_REBALANCE,
+        (session, requestId, request) -> {
+          controller.endProbation();
+          session.respond(requestId, new ClusterStateResponse(stateStore.getState()));
         });
   }
 }

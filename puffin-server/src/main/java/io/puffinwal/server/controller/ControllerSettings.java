@@ -1,15 +1,17 @@
 package io.puffinwal.server.controller;
 
+import io.puffinwal.server.report.SlowNodeDetector;
 import java.time.Duration;
 
 /**
  * The timing of the controller. All nodes of a cluster should use the same values.
  *
  * @param eraInterval how often the era is raised; a tombstone lives for about three eras
- * @param stallTimeout how long a node may be silent or slow before its voters are replaced
- * @param restartTimeout the same for a node whose connections close, as they do in a restart
+ * @param stallTimeout how long a node may be silent, slow or full before its voters are replaced
+ * @param restartTimeout the same for a node that shut down cleanly, or is down together with much
+ *     of its zone
  * @param slowSyncThreshold the fsync latency below which a disk never counts as slow
- * @param recoveryDelay how long a replaced node must be healthy before partitions move back; it
+ * @param recoveryDelay how long a failed node must be healthy before partitions move back; it
  *     doubles with each repeated failure
  */
 public record ControllerSettings(
@@ -24,11 +26,23 @@ public record ControllerSettings(
           Duration.ofSeconds(30),
           Duration.ofMillis(700),
           Duration.ofSeconds(10),
-          Duration.ofMillis(10),
+          SlowNodeDetector.DEFAULT_SLOW_SYNC_THRESHOLD,
           Duration.ofSeconds(10));
+
+  /** The controller counts these instead of elapsed time, so its own pause expires nothing. */
+  static final Duration TICK = Duration.ofMillis(100);
 
   public ControllerSettings withEraInterval(Duration newEraInterval) {
     return new ControllerSettings(
         newEraInterval, stallTimeout, restartTimeout, slowSyncThreshold, recoveryDelay);
+  }
+
+  static long toTicks(Duration duration) {
+    return Math.max(1, duration.dividedBy(TICK));
+  }
+
+  /** Returns the stall timeout, extended if necessary so that an indirect probe fits in it. */
+  long getStallTicks() {
+    return Math.max(PeerMonitor.SUSPECT_TICKS + 1, toTicks(stallTimeout));
   }
 }

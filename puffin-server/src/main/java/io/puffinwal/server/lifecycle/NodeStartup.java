@@ -42,6 +42,7 @@ import org.slf4j.LoggerFactory;
 public final class NodeStartup {
   private static final Logger LOGGER = LoggerFactory.getLogger(NodeStartup.class);
   private static final Duration MARK_INTERVAL = Duration.ofMillis(500);
+  private static final int MAX_SHUTDOWN_ATTEMPTS = 8;
 
   private final EventLoop loop;
   private final LogStore store;
@@ -53,6 +54,7 @@ public final class NodeStartup {
   private final RetryTimer retryTimer;
   private final String nodeId;
   private @Nullable MarkRecorder markRecorder;
+  private @Nullable BatchingClusterStateStore stateStore;
   private EventLoop.@Nullable Timer markTimer;
   private boolean hasLoggedOutage;
   private boolean isStopped;
@@ -100,17 +102,23 @@ public final class NodeStartup {
   }
 
   /**
-   * Makes one attempt to record the final mark and then calls {@code onStopped}, possibly during
-   * this call. The node must have stopped responding, so that the mark covers all its responses.
+   * Vacates the node's voters, which tells the controller to expect a restart, records the final
+   * mark and calls {@code onStopped}, possibly during this call. Gives up if the metadata store is
+   * unreachable. The node must have stopped responding, so that the mark covers all its responses.
    */
   public void stop(Runnable onStopped) {
     boolean wasRunning = !isStopped;
     stopTimers();
-    if (wasRunning && markRecorder != null) {
-      markRecorder.recordMark(isRecorded -> onStopped.run());
-    } else {
+    if (!wasRunning || markRecorder == null || stateStore == null) {
       onStopped.run();
+      return;
     }
+    stateStore.close();
+    MarkRecorder recorder = markRecorder;
+    announceShutdown(
+        stateStore.getState().getNode(nodeId).incarnation(),
+        MAX_SHUTDOWN_ATTEMPTS,
+        () -> recorder.recordMark(isRecorded -> onStopped.run()));
   }
 
   static void requireRegistered(ClusterState state, String nodeId) {
@@ -223,6 +231,19 @@ public final class NodeStartup {
   }
 
   private ClusterState restartNode(ClusterState state, boolean isLost) {
+    NodeInfo node = state.getNode(nodeId);
+    return vacateVoters(state, isLost)
+        .withNode(
+            new NodeInfo(
+                nodeId,
+                node.zone(),
+                advertisedAddress,
+                state.version() + 1,
+                node.mode(),
+                node.condition()));
+  }
+
+  private ClusterState vacateVoters(ClusterState state, boolean isLost) {
     int zoneIndex = state.getZoneIndex(nodeId);
     List<Membership> partitions = new ArrayList<>();
     for (Membership membership : state.partitions()) {
@@ -235,17 +256,36 @@ public final class NodeStartup {
         partitions.add(membership.removeVoter(zoneIndex, member.targetNodeId()));
       }
     }
-    NodeInfo node = state.getNode(nodeId);
-    return state
-        .withPartitions(partitions)
-        .withNode(
-            new NodeInfo(
-                nodeId,
-                node.zone(),
-                advertisedAddress,
-                state.version() + 1,
-                node.mode(),
-                node.condition()));
+    return state.withPartitions(partitions);
+  }
+
+  private void announceShutdown(long incarnation, int attemptCount, Runnable onComplete) {
+    metadataStore.read(
+        StoredClusterState.KEY,
+        value -> {
+          if (value == null || value.version() == MetadataStore.ABSENT_VERSION) {
+            onComplete.run();
+            return;
+          }
+          StoredClusterState stored = StoredClusterState.decode(value);
+          NodeInfo node = stored.state().nodes().get(nodeId);
+          if (node == null || node.incarnation() != incarnation) {
+            onComplete.run();
+            return;
+          }
+          stored
+              .createSuccessor(vacateVoters(stored.state(), false))
+              .write(
+                  metadataStore,
+                  result -> {
+                    if (result == MetadataStore.WriteResult.CONFLICT && attemptCount > 1) {
+                      retryTimer.scheduleRetry(
+                          () -> announceShutdown(incarnation, attemptCount - 1, onComplete));
+                    } else {
+                      onComplete.run();
+                    }
+                  });
+        });
   }
 
   private void beginIncarnation(StoredClusterState stored, RecordedMark claim, int markKeyVersion) {
@@ -268,8 +308,9 @@ public final class NodeStartup {
           }
           markRecorder = recorder;
           markTimer = loop.schedulePeriodically(MARK_INTERVAL, recorder::recordMarkIfIdle);
-          onStarted.accept(
-              BatchingClusterStateStore.start(loop, metadataStore, nodeId, stored, this::fail));
+          stateStore =
+              BatchingClusterStateStore.start(loop, metadataStore, nodeId, stored, this::fail);
+          onStarted.accept(stateStore);
         });
   }
 

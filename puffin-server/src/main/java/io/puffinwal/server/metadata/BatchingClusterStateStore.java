@@ -102,6 +102,11 @@ public final class BatchingClusterStateStore implements ClusterStateStore {
     }
   }
 
+  /** Ends all callbacks and writes. One write may still be in flight. */
+  public void close() {
+    isStopped = true;
+  }
+
   /** Applies the queued updates; the first {@code refreshedCount} precede the last read. */
   private void writeUpdates(int refreshedCount) {
     if (isStopped) {

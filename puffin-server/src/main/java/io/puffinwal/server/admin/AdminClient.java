@@ -1,0 +1,230 @@
+package io.puffinwal.server.admin;
+
+import io.puffinwal.protocol.cluster.ClusterState;
+import io.puffinwal.protocol.message.ChangeNode;
+import io.puffinwal.protocol.message.ClusterStateResponse;
+import io.puffinwal.protocol.message.Failure;
+import io.puffinwal.protocol.message.GetClusterState;
+import io.puffinwal.protocol.message.GetNodeReport;
+import io.puffinwal.protocol.message.Hello;
+import io.puffinwal.protocol.message.Message;
+import io.puffinwal.protocol.message.NodeReport;
+import io.puffinwal.protocol.message.StartRebalance;
+import io.puffinwal.protocol.rpc.ChannelListener;
+import io.puffinwal.protocol.rpc.NodeChannel;
+import io.puffinwal.protocol.rpc.NodePool;
+import io.puffinwal.protocol.runtime.EventLoop;
+import io.puffinwal.protocol.runtime.Network;
+import io.puffinwal.protocol.runtime.TrafficClass;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Performs administration through storage nodes, without access to the metadata store. Each method
+ * makes one attempt and calls exactly one of its callbacks. Used only on its event loop.
+ */
+public final class AdminClient {
+  private static final Duration STATE_TIMEOUT = Duration.ofSeconds(2);
+  private static final Duration CHANGE_TIMEOUT = Duration.ofSeconds(8);
+  private static final ChannelListener IGNORING_LISTENER = new ChannelListener() {};
+
+  private final EventLoop loop;
+  private final Network network;
+  private final List<NodeChannel> endpointChannels = new ArrayList<>();
+  private final EventLoop.Timer ticker;
+  private @Nullable NodePool pool;
+  private @Nullable ClusterState latestState;
+
+  /** {@code endpoints} are the {@code host:port} addresses of one or more nodes. */
+  public AdminClient(EventLoop loop, Network network, List<String> endpoints) {
+    if (endpoints.isEmpty()) {
+      throw new IllegalArgumentException("endpoints is empty: expected at least one HOST:PORT");
+    }
+    this.loop = loop;
+    this.network = network;
+    for (String address : endpoints) {
+      endpointChannels.add(
+          new NodeChannel(
+              loop,
+              network,
+              address,
+              Hello.ANY_CLUSTER,
+              "",
+              TrafficClass.CONTROL,
+              IGNORING_LISTENER));
+    }
+    List<NodeChannel> channels = endpointChannels;
+    ticker =
+        loop.schedulePeriodically(
+            NodeChannel.TICK, () -> channels.forEach(NodeChannel::advanceTick));
+  }
+
+  /** Yields the state of the first endpoint that answers, or a later one seen before. */
+  public void fetchState(Consumer<ClusterState> onSuccess, Consumer<Failure> onFailure) {
+    List<Failure> failures = new ArrayList<>();
+    List<ClusterState> states = new ArrayList<>();
+    for (NodeChannel channel : endpointChannels) {
+      requestState(
+          channel,
+          new GetClusterState(),
+          STATE_TIMEOUT,
+          state -> {
+            states.add(state);
+            if (states.size() == 1) {
+              onSuccess.accept(state);
+            }
+          },
+          failure -> {
+            failures.add(failure);
+            if (failures.size() == endpointChannels.size()) {
+              onFailure.accept(combineFailures(failures));
+            }
+          });
+    }
+  }
+
+  /** Collects the reports of all nodes; once more if a node knows newer memberships. */
+  public void surveyCluster(Consumer<ClusterSurvey> onSuccess, Consumer<Failure> onFailure) {
+    fetchState(
+        state ->
+            ClusterSurvey.collect(state, getPool(), survey -> repeatIfStale(survey, onSuccess)),
+        onFailure);
+  }
+
+  public void checkHealth(Consumer<HealthReport> onSuccess, Consumer<Failure> onFailure) {
+    surveyCluster(survey -> onSuccess.accept(HealthEvaluator.evaluate(survey)), onFailure);
+  }
+
+  /**
+   * Sends {@code change} to a responsive node other than its subject, which stops if it is removed.
+   * An {@link Failure.Code#UNAVAILABLE} failure leaves the outcome unknown.
+   */
+  public void changeNode(
+      ChangeNode change, Consumer<ClusterState> onSuccess, Consumer<Failure> onFailure) {
+    fetchState(
+        state -> {
+          List<String> nodeIds = new ArrayList<>(state.nodes().keySet());
+          nodeIds.remove(change.nodeId());
+
+          List<Message> responses = new ArrayList<>();
+          for (String nodeId : nodeIds) {
+            NodeChannel channel = getPool().getChannel(nodeId, TrafficClass.CONTROL);
+            channel.request(
+                new GetNodeReport(),
+                STATE_TIMEOUT,
+                response -> {
+                  boolean isSent = responses.stream().anyMatch(NodeReport.class::isInstance);
+                  responses.add(response);
+                  if (!isSent && response instanceof NodeReport) {
+                    requestState(channel, change, CHANGE_TIMEOUT, onSuccess, onFailure);
+                  } else if (!isSent && responses.size() == nodeIds.size()) {
+                    onFailure.accept(toFailure(response));
+                  }
+                });
+          }
+        },
+        onFailure);
+  }
+
+  /** Tells the controller to balance partitions without waiting for recovery delays. */
+  public void startRebalance(Consumer<ClusterState> onSuccess, Consumer<Failure> onFailure) {
+    fetchState(
+        state -> {
+          if (state.controllerNodeId().isEmpty()) {
+            onFailure.accept(Failure.ofUnavailable("The cluster has no controller yet"));
+          } else {
+            NodeChannel channel =
+                getPool().getChannel(state.controllerNodeId(), TrafficClass.CONTROL);
+            requestState(channel, new StartRebalance(), STATE_TIMEOUT, onSuccess, onFailure);
+          }
+        },
+        onFailure);
+  }
+
+  public void close() {
+    ticker.cancel();
+    endpointChannels.forEach(NodeChannel::close);
+    if (pool != null) {
+      pool.close();
+    }
+  }
+
+  /** Returns {@code response} if it is a failure, or else one that names its unexpected type. */
+  static Failure toFailure(Message response) {
+    return response instanceof Failure failure
+        ? failure
+        : Failure.ofUnavailable("Unexpected response: type=" + response.getType());
+  }
+
+  private void repeatIfStale(ClusterSurvey survey, Consumer<ClusterSurvey> callback) {
+    survey
+        .findNodeWithNewerState()
+        .ifPresentOrElse(
+            nodeId ->
+                requestState(
+                    getPool().getChannel(nodeId, TrafficClass.CONTROL),
+                    new GetClusterState(),
+                    STATE_TIMEOUT,
+                    state -> ClusterSurvey.collect(state, getPool(), callback),
+                    failure -> callback.accept(survey)),
+            () -> callback.accept(survey));
+  }
+
+  private void requestState(
+      NodeChannel channel,
+      Message request,
+      Duration timeout,
+      Consumer<ClusterState> onSuccess,
+      Consumer<Failure> onFailure) {
+    channel.request(
+        request,
+        timeout,
+        response -> {
+          if (!(response instanceof ClusterStateResponse(ClusterState state))) {
+            onFailure.accept(toFailure(response));
+          } else if (latestState != null && !latestState.clusterId().equals(state.clusterId())) {
+            onFailure.accept(
+                new Failure(
+                    Failure.Code.WRONG_IDENTITY,
+                    "%s belongs to cluster %s, another endpoint to cluster %s"
+                        .formatted(
+                            channel.getAddress(), state.clusterId(), latestState.clusterId())));
+          } else {
+            onSuccess.accept(mergeState(state));
+          }
+        });
+  }
+
+  private ClusterState mergeState(ClusterState state) {
+    if (latestState != null && latestState.version() >= state.version()) {
+      return latestState;
+    }
+    latestState = state;
+    if (pool == null) {
+      pool = new NodePool(loop, network, state, IGNORING_LISTENER);
+    }
+    pool.updateState(state);
+    return state;
+  }
+
+  private NodePool getPool() {
+    return Objects.requireNonNull(pool);
+  }
+
+  private static Failure combineFailures(List<Failure> failures) {
+    return failures.stream()
+        .filter(failure -> failure.code() != Failure.Code.UNAVAILABLE)
+        .findFirst()
+        .orElseGet(
+            () ->
+                Failure.ofUnavailable(
+                    failures.stream()
+                        .map(Failure::description)
+                        .collect(Collectors.joining("; ", "No endpoint answered: ", ""))));
+  }
+}

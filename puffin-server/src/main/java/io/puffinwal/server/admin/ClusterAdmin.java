@@ -1,0 +1,125 @@
+package io.puffinwal.server.admin;
+
+import io.puffinwal.protocol.cluster.ClusterState;
+import io.puffinwal.protocol.message.ChangeNode;
+import io.puffinwal.protocol.message.Failure;
+import io.puffinwal.protocol.runtime.EventLoop;
+import io.puffinwal.protocol.runtime.Network;
+import io.puffinwal.server.lifecycle.NodeRegistration;
+import io.puffinwal.server.metadata.ClusterOperationException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+
+/**
+ * The blocking form of {@link AdminClient}. Each method retries until the timeout, and throws
+ * {@link ClusterOperationException} if it is refused or no node answers. An attempt that has
+ * started is completed, so an unresponsive node can extend a call by a few seconds. Thread-safe;
+ * must not be called on the event loop.
+ */
+public final class ClusterAdmin implements AutoCloseable {
+  private static final Duration RETRY_DELAY = Duration.ofMillis(100);
+
+  private final EventLoop loop;
+  private final AdminClient client;
+  private final Duration timeout;
+
+  private ClusterAdmin(EventLoop loop, AdminClient client, Duration timeout) {
+    this.loop = loop;
+    this.client = client;
+    this.timeout = timeout;
+  }
+
+  /** Connects on first use. The caller closes {@code loop} after this object. */
+  public static ClusterAdmin connect(
+      EventLoop loop, Network network, List<String> endpoints, Duration timeout) {
+    return new ClusterAdmin(
+        loop,
+        CompletableFuture.supplyAsync(() -> new AdminClient(loop, network, endpoints), loop).join(),
+        timeout);
+  }
+
+  public ClusterState getClusterState() {
+    return execute(client::fetchState, false);
+  }
+
+  public HealthReport checkHealth() {
+    return execute(client::checkHealth, false);
+  }
+
+  /** Registers a node. It receives partitions once it has been formatted and started. */
+  public void addNode(NodeRegistration node) {
+    changeNode(new ChangeNode(ChangeNode.Operation.ADD, node.id(), node.zone(), node.address()));
+  }
+
+  /** Starts to move the node's partitions to the other nodes of its zone. */
+  public void drainNode(String nodeId) {
+    changeNode(ChangeNode.of(ChangeNode.Operation.DRAIN, nodeId));
+  }
+
+  public void undrainNode(String nodeId) {
+    changeNode(ChangeNode.of(ChangeNode.Operation.UNDRAIN, nodeId));
+  }
+
+  /**
+   * Unregisters a running or destroyed node. Refused until {@link #getDrainProgress} is complete.
+   */
+  public void removeNode(String nodeId) {
+    NodeChanges.requireNode(getClusterState(), nodeId);
+    changeNode(ChangeNode.of(ChangeNode.Operation.REMOVE, nodeId));
+  }
+
+  /** Ends the recovery delays of all nodes; the controller balances partitions continuously. */
+  public void startRebalance() {
+    execute(client::startRebalance, false);
+  }
+
+  public MoveProgress getDrainProgress(String nodeId) {
+    ClusterSurvey survey = execute(client::surveyCluster, false);
+    NodeChanges.requireNode(survey.state(), nodeId);
+    return survey.computeDrainProgress(nodeId);
+  }
+
+  public MoveProgress getRebalanceProgress() {
+    ClusterSurvey survey = execute(client::surveyCluster, false);
+    return survey.computeRebalanceProgress();
+  }
+
+  @Override
+  public void close() {
+    loop.execute(client::close);
+  }
+
+  private void changeNode(ChangeNode change) {
+    // If no endpoint answers at all, this fails with a known outcome.
+    getClusterState();
+    this.<ClusterState>execute(
+        (onSuccess, onFailure) -> client.changeNode(change, onSuccess, onFailure), true);
+  }
+
+  private <T> T execute(BiConsumer<Consumer<T>, Consumer<Failure>> operation, boolean isChange) {
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    while (true) {
+      CompletableFuture<T> result = new CompletableFuture<>();
+      CompletableFuture<Failure> failureResult = new CompletableFuture<>();
+      loop.execute(() -> operation.accept(result::complete, failureResult::complete));
+      if (!(CompletableFuture.anyOf(result, failureResult).join() instanceof Failure failure)) {
+        return result.join();
+      }
+      if (failure.code() != Failure.Code.UNAVAILABLE) {
+        throw new ClusterOperationException(failure.description());
+      }
+      if (System.nanoTime() - deadlineNanos >= 0) {
+        String advice =
+            isChange
+                ? ". The change needs ZooKeeper and may have been applied; repeating it is safe."
+                : "";
+        throw new ClusterOperationException(failure.description() + advice, isChange);
+      }
+      LockSupport.parkNanos(RETRY_DELAY.toNanos());
+    }
+  }
+}

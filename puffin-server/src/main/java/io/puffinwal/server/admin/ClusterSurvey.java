@@ -1,0 +1,161 @@
+package io.puffinwal.server.admin;
+
+import io.puffinwal.protocol.cluster.ClusterState;
+import io.puffinwal.protocol.cluster.Member;
+import io.puffinwal.protocol.cluster.Membership;
+import io.puffinwal.protocol.message.GetNodeReport;
+import io.puffinwal.protocol.message.NodeReport;
+import io.puffinwal.protocol.rpc.NodePool;
+import io.puffinwal.protocol.runtime.TrafficClass;
+import io.puffinwal.server.placement.Placement;
+import io.puffinwal.server.report.NodeReporter;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+
+/**
+ * The reports of all nodes, collected in two passes.
+ *
+ * <p>A voter knows that it lacks records only after a peer has delivered its state. In a single
+ * pass the receiver could report nothing missing just before a delivery, and the sender nothing
+ * undelivered just after it. So deliveries are taken from the first pass and missing records from
+ * the second, which starts when the first has ended.
+ *
+ * @param firstReports the first pass; it has every node of {@code reports}
+ * @param reports the second pass
+ * @param failures for each other node, why it did not answer
+ */
+public record ClusterSurvey(
+    ClusterState state,
+    Map<String, NodeReport> firstReports,
+    Map<String, NodeReport> reports,
+    Map<String, String> failures) {
+  private static final Duration REPORT_TIMEOUT = Duration.ofSeconds(2);
+
+  /** Asks every node of {@code state} through {@code pool}, on the pool's event loop. */
+  static void collect(ClusterState state, NodePool pool, Consumer<ClusterSurvey> callback) {
+    var survey = new ClusterSurvey(state, new TreeMap<>(), new TreeMap<>(), new TreeMap<>());
+    survey.collectPass(
+        pool,
+        state.nodes().keySet(),
+        survey.firstReports,
+        () ->
+            survey.collectPass(
+                pool, survey.firstReports.keySet(), survey.reports, () -> callback.accept(survey)));
+  }
+
+  /**
+   * Returns the nodes that answered, both times for the surveyed memberships, with nothing
+   * undelivered.
+   */
+  Set<String> findSynchronizedNodeIds() {
+    long generationSum = NodeReporter.sumGenerations(state);
+    Set<String> nodeIds = new TreeSet<>();
+    firstReports.forEach(
+        (nodeId, firstReport) -> {
+          NodeReport report = reports.get(nodeId);
+          if (report != null
+              && firstReport.generationSum() == generationSum
+              && report.generationSum() == generationSum
+              && firstReport.unsynchronizedCount() == 0) {
+            nodeIds.add(nodeId);
+          }
+        });
+    return nodeIds;
+  }
+
+  /** Returns a node that knows later memberships than the surveyed state, if any. */
+  Optional<String> findNodeWithNewerState() {
+    long generationSum = NodeReporter.sumGenerations(state);
+    return reports.entrySet().stream()
+        .filter(entry -> entry.getValue().generationSum() > generationSum)
+        .max(Comparator.comparingLong(entry -> entry.getValue().generationSum()))
+        .map(Map.Entry::getKey);
+  }
+
+  /** Returns the progress of a drain. When it is complete, removing the node loses nothing. */
+  public MoveProgress computeDrainProgress(String nodeId) {
+    int zoneIndex = state.getZoneIndex(nodeId);
+    List<Member> members =
+        state.partitions().stream().map(membership -> membership.members().get(zoneIndex)).toList();
+    return computeProgress(
+        (int) members.stream().filter(member -> member.targetNodeId().equals(nodeId)).count(),
+        members.stream()
+            .filter(
+                member -> member.nodeId().equals(nodeId) && !member.targetNodeId().equals(nodeId))
+            .count(),
+        membership -> membership.formerNodeIds().contains(nodeId));
+  }
+
+  public MoveProgress computeRebalanceProgress() {
+    return computeProgress(
+        Placement.countPendingMoves(state),
+        state.partitions().stream()
+            .filter(membership -> membership.countVoters() < state.zones().size())
+            .count(),
+        membership -> !membership.formerNodeIds().isEmpty());
+  }
+
+  private MoveProgress computeProgress(
+      int pendingMoveCount, long joiningCount, Predicate<Membership> isMoved) {
+    Set<String> synchronizedNodeIds = findSynchronizedNodeIds();
+    Set<String> voterIds = new TreeSet<>();
+    int incompleteCount = 0;
+    for (Membership membership : state.partitions()) {
+      if (isMoved.test(membership)) {
+        boolean isComplete = true;
+        for (Member member : membership.members()) {
+          voterIds.add(member.nodeId());
+          isComplete &=
+              member.isVoter()
+                  && synchronizedNodeIds.contains(member.nodeId())
+                  && getMissingRecordCount(member.nodeId()) == 0;
+        }
+        incompleteCount += isComplete ? 0 : 1;
+      }
+    }
+    return new MoveProgress(
+        pendingMoveCount,
+        (int) joiningCount,
+        incompleteCount,
+        voterIds.stream().mapToLong(this::getMissingRecordCount).sum());
+  }
+
+  private long getMissingRecordCount(String nodeId) {
+    NodeReport report = reports.get(nodeId);
+    return report == null ? 0 : report.missingRecordCount();
+  }
+
+  private void collectPass(
+      NodePool pool, Set<String> nodeIds, Map<String, NodeReport> results, Runnable onComplete) {
+    Set<String> pendingNodeIds = new HashSet<>(nodeIds);
+    if (nodeIds.isEmpty()) {
+      onComplete.run();
+    }
+    for (String nodeId : nodeIds) {
+      pool.getChannel(nodeId, TrafficClass.CONTROL)
+          .request(
+              new GetNodeReport(),
+              REPORT_TIMEOUT,
+              response -> {
+                if (response instanceof NodeReport report) {
+                  results.put(nodeId, report);
+                } else {
+                  failures.put(nodeId, AdminClient.toFailure(response).description());
+                }
+                pendingNodeIds.remove(nodeId);
+                if (pendingNodeIds.isEmpty()) {
+                  onComplete.run();
+                }
+              });
+    }
+  }
+}

@@ -1,0 +1,20 @@
+package io.puffinwal.server.admin;
+
+/** One finding of a health check, with a description for the operator. */
+public record HealthCause(Kind kind, String description) {
+  /** The kinds of finding, most serious first. */
+  public enum Kind {
+    /** R22: a majority of zones has lost the partition's protocol state. */
+    STATE_LOST,
+    NO_QUORUM,
+    NODE_UNREACHABLE,
+    NODE_FULL,
+    NODE_SLOW,
+    ZONE_VACANT,
+    RECORDS_MISSING,
+    /** The voters have not compared their replicas yet, so copies may be missing. */
+    NOT_SYNCHRONIZED,
+    NO_CONTROLLER,
+    RECORDS_DAMAGED
+  }
+}

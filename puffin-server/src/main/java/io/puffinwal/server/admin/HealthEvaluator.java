@@ -1,0 +1,240 @@
+package io.puffinwal.server.admin;
+
+import io.puffinwal.protocol.cluster.ClusterState;
+import io.puffinwal.protocol.cluster.Member;
+import io.puffinwal.protocol.cluster.Membership;
+import io.puffinwal.protocol.cluster.NodeInfo;
+import io.puffinwal.protocol.message.NodeReport;
+import io.puffinwal.server.report.SlowNodeDetector;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+
+/**
+ * Derives a {@link HealthReport} from a survey. It uses the nodes' own answers and not the
+ * published conditions, which are stale during an outage of the metadata store.
+ */
+public final class HealthEvaluator {
+  private static final int MAX_LISTED_PARTITIONS = 5;
+
+  private final ClusterSurvey survey;
+  private final ClusterState state;
+  private final List<HealthCause> causes = new ArrayList<>();
+  private final List<HealthCause> warnings = new ArrayList<>();
+
+  private HealthEvaluator(ClusterSurvey survey) {
+    this.survey = survey;
+    state = survey.state();
+  }
+
+  /** A pure function. */
+  public static HealthReport evaluate(ClusterSurvey survey) {
+    return new HealthEvaluator(survey).createReport();
+  }
+
+  private HealthReport createReport() {
+    List<NodeStatus> nodes = state.nodes().values().stream().map(this::createStatus).toList();
+    checkQuorums();
+    checkVacancies();
+    SlowNodeDetector slowNodes =
+        new SlowNodeDetector(survey.reports(), SlowNodeDetector.DEFAULT_SLOW_SYNC_THRESHOLD);
+    nodes.forEach(status -> checkNode(status, slowNodes));
+    checkReplication(nodes);
+    if (survey.reports().values().stream().noneMatch(NodeReport::isActiveController)) {
+      warnings.add(
+          new HealthCause(
+              HealthCause.Kind.NO_CONTROLLER,
+              "No controller is active, so failed nodes are not replaced. If this lasts, check ZooKeeper."));
+    }
+    causes.sort(Comparator.comparing(HealthCause::kind));
+    warnings.sort(Comparator.comparing(HealthCause::kind));
+    return new HealthReport(state, nodes, List.copyOf(causes), List.copyOf(warnings));
+  }
+
+  private NodeStatus createStatus(NodeInfo node) {
+    int zoneIndex = state.getZoneIndex(node.id());
+    int voterCount = 0;
+    int joiningCount = 0;
+    int historyCount = 0;
+    for (Membership membership : state.partitions()) {
+      Member member = membership.members().get(zoneIndex);
+      if (member.targetNodeId().equals(node.id())) {
+        voterCount += member.isVoter() ? 1 : 0;
+        joiningCount += member.isVoter() ? 0 : 1;
+      } else if (membership.involvesNode(node.id())) {
+        historyCount++;
+      }
+    }
+    return new NodeStatus(
+        node,
+        voterCount,
+        joiningCount,
+        historyCount,
+        survey.reports().get(node.id()),
+        survey.failures().getOrDefault(node.id(), ""));
+  }
+
+  private void checkQuorums() {
+    List<Integer> lostPartitions = new ArrayList<>();
+    List<Integer> unavailablePartitions = new ArrayList<>();
+    Set<String> lostNodeIds = new TreeSet<>();
+    for (int partition = 0; partition < state.partitions().size(); partition++) {
+      Membership membership = state.getMembership(partition);
+      List<String> lostIds =
+          membership.members().stream()
+              .filter(member -> member.state() == Member.State.LOST)
+              .map(Member::nodeId)
+              .toList();
+      long reachableVoterCount =
+          membership.members().stream()
+              .filter(member -> member.isVoter() && survey.reports().containsKey(member.nodeId()))
+              .count();
+      if (lostIds.size() >= membership.getQuorumSize()) {
+        lostPartitions.add(partition);
+        lostNodeIds.addAll(lostIds);
+      } else if (reachableVoterCount < membership.getQuorumSize()) {
+        unavailablePartitions.add(partition);
+      }
+    }
+    if (!lostPartitions.isEmpty()) {
+      addCause(
+          HealthCause.Kind.STATE_LOST,
+          ("The disks of a majority of zones (nodes %s) were empty, rolled back or damaged. "
+                  + "Acknowledged records may be lost, so these stay unavailable: %s")
+              .formatted(String.join(", ", lostNodeIds), describePartitions(lostPartitions)));
+    }
+    if (!unavailablePartitions.isEmpty()) {
+      addCause(
+          HealthCause.Kind.NO_QUORUM,
+          "No majority of zones has a reachable voter, so appends wait: "
+              + describePartitions(unavailablePartitions));
+    }
+  }
+
+  private void checkVacancies() {
+    for (int zoneIndex = 0; zoneIndex < state.zones().size(); zoneIndex++) {
+      List<Integer> partitions = new ArrayList<>();
+      Set<String> targetIds = new TreeSet<>();
+      Set<String> awaitedSourceIds = new TreeSet<>();
+      for (int partition = 0; partition < state.partitions().size(); partition++) {
+        Membership membership = state.getMembership(partition);
+        Member member = membership.members().get(zoneIndex);
+        if (!member.isVoter()) {
+          partitions.add(partition);
+          targetIds.add(member.targetNodeId());
+          awaitedSourceIds.addAll(findAwaitedSources(membership));
+        }
+      }
+      if (!partitions.isEmpty()) {
+        addCause(
+            HealthCause.Kind.ZONE_VACANT,
+            "Zone %s has no voter in %s; to be joined by %s%s"
+                .formatted(
+                    state.zones().get(zoneIndex),
+                    describePartitions(partitions),
+                    String.join(", ", targetIds),
+                    awaitedSourceIds.isEmpty()
+                        ? ""
+                        : "; waiting for the state on " + String.join(", ", awaitedSourceIds)));
+      }
+    }
+  }
+
+  /** Returns the unreachable last voters if too few others are left for a join (R18). */
+  private List<String> findAwaitedSources(Membership membership) {
+    List<String> sourceIds =
+        membership.members().stream()
+            .filter(member -> member.state() != Member.State.LOST)
+            .map(Member::nodeId)
+            .toList();
+    List<String> unreachableIds =
+        sourceIds.stream().filter(id -> !survey.reports().containsKey(id)).toList();
+    return sourceIds.size() - unreachableIds.size() < membership.getQuorumSize()
+        ? unreachableIds
+        : List.of();
+  }
+
+  private void checkNode(NodeStatus status, SlowNodeDetector slowNodes) {
+    int partitionCount = status.voterCount() + status.joiningCount();
+    List<HealthCause> findings = partitionCount > 0 ? causes : warnings;
+    String subject =
+        "Node %s (zone %s, %d partitions)"
+            .formatted(status.node().id(), status.node().zone(), partitionCount);
+    NodeReport report = status.report();
+    if (report == null) {
+      findings.add(
+          new HealthCause(
+              HealthCause.Kind.NODE_UNREACHABLE, subject + " is unreachable: " + status.failure()));
+      return;
+    }
+    if (report.isFull()) {
+      findings.add(
+          new HealthCause(
+              HealthCause.Kind.NODE_FULL,
+              "%s is full: usedBytes=%d capacityBytes=%d. Truncate logs or add nodes."
+                  .formatted(subject, report.usedBytes(), report.capacityBytes())));
+    }
+    slowNodes
+        .describeSlowness(status.node().id())
+        .ifPresent(
+            evidence ->
+                findings.add(
+                    new HealthCause(
+                        HealthCause.Kind.NODE_SLOW, subject + " is slow: " + evidence)));
+    if (report.damagedRecordCount() > 0) {
+      warnings.add(
+          new HealthCause(
+              HealthCause.Kind.RECORDS_DAMAGED,
+              "%s has found %d damaged records since it started. Check its disk."
+                  .formatted(subject, report.damagedRecordCount())));
+    }
+  }
+
+  private void checkReplication(List<NodeStatus> nodes) {
+    Set<String> synchronizedNodeIds = survey.findSynchronizedNodeIds();
+    List<String> unsynchronizedNodeIds = new ArrayList<>();
+    for (NodeStatus status : nodes) {
+      NodeReport report = status.report();
+      if (report == null || status.voterCount() == 0) {
+        continue;
+      }
+      if (report.missingRecordCount() > 0) {
+        addCause(
+            HealthCause.Kind.RECORDS_MISSING,
+            "Node %s (zone %s) has yet to copy %d records"
+                .formatted(status.node().id(), status.node().zone(), report.missingRecordCount()));
+      }
+      if (!synchronizedNodeIds.contains(status.node().id())) {
+        unsynchronizedNodeIds.add(status.node().id());
+      }
+    }
+    if (!unsynchronizedNodeIds.isEmpty()) {
+      addCause(
+          HealthCause.Kind.NOT_SYNCHRONIZED,
+          "Replicas have not been compared with every other current voter on "
+              + String.join(", ", unsynchronizedNodeIds));
+    }
+  }
+
+  private void addCause(HealthCause.Kind kind, String description) {
+    causes.add(new HealthCause(kind, description));
+  }
+
+  private static String describePartitions(List<Integer> partitions) {
+    String examples =
+        partitions.stream()
+            .limit(MAX_LISTED_PARTITIONS)
+            .map(String::valueOf)
+            .collect(Collectors.joining(", "));
+    return partitions.size() == 1
+        ? "partition " + examples
+        : "%d partitions (%s%s)"
+            .formatted(
+                partitions.size(),
+                examples,
+                partitions.size() > MAX_LISTED_PARTITIONS ? ", ..." : "");
+  }
+}

@@ -1,0 +1,21 @@
+package io.puffinwal.server.admin;
+
+import io.puffinwal.protocol.cluster.ClusterState;
+import java.util.List;
+
+/**
+ * The result of a health check.
+ *
+ * @param causes why a partition lacks a healthy voter, or a record a copy, in some zone
+ * @param warnings findings that leave every partition fully replicated, such as a failed node that
+ *     has been replaced
+ */
+public record HealthReport(
+    ClusterState state,
+    List<NodeStatus> nodes,
+    List<HealthCause> causes,
+    List<HealthCause> warnings) {
+  public boolean isHealthy() {
+    return causes.isEmpty();
+  }
+}

@@ -1,0 +1,81 @@
+package io.puffinwal.server.admin;
+
+import io.puffinwal.protocol.cluster.ClusterState;
+import io.puffinwal.protocol.cluster.Membership;
+import io.puffinwal.protocol.cluster.NodeInfo;
+import io.puffinwal.server.metadata.ClusterOperationException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/**
+ * Operators' changes of the cluster state. Pure and idempotent functions, which throw {@link
+ * ClusterOperationException} to refuse.
+ */
+final class NodeChanges {
+  private NodeChanges() {}
+
+  static NodeInfo requireNode(ClusterState state, String nodeId) {
+    NodeInfo node = state.nodes().get(nodeId);
+    if (node == null) {
+      throw new ClusterOperationException(
+          "Unknown node '%s'. The registered nodes are %s"
+              .formatted(nodeId, state.nodes().keySet()));
+    }
+    return node;
+  }
+
+  static ClusterState drainNode(ClusterState state, String nodeId) {
+    NodeInfo node = requireNode(state, nodeId);
+    if (state.nodes().values().stream()
+        .noneMatch(
+            other ->
+                !other.id().equals(nodeId)
+                    && other.zone().equals(node.zone())
+                    && other.mode() == NodeInfo.Mode.ACTIVE)) {
+      throw new ClusterOperationException(
+          "Node %s is the last active node of zone %s. Add a node to that zone first."
+              .formatted(nodeId, node.zone()));
+    }
+    return state.withNode(node.withMode(NodeInfo.Mode.DRAINING));
+  }
+
+  static ClusterState undrainNode(ClusterState state, String nodeId) {
+    return state.withNode(requireNode(state, nodeId).withMode(NodeInfo.Mode.ACTIVE));
+  }
+
+  /** Unregisters the node if {@code survey} shows that no partition depends on it. */
+  static ClusterState removeNode(ClusterState state, String nodeId, ClusterSurvey survey) {
+    if (!state.nodes().containsKey(nodeId)) {
+      return state;
+    }
+    MoveProgress progress = survey.computeDrainProgress(nodeId);
+    if (progress.pendingMoveCount() + progress.joiningCount() > 0) {
+      throw new ClusterOperationException(
+          "Node %s is still a member of %d partitions. Drain it and wait until the drain is complete."
+              .formatted(nodeId, progress.pendingMoveCount() + progress.joiningCount()));
+    }
+    if (!progress.isComplete()) {
+      throw new ClusterOperationException(
+          ("Node %s may hold records of %d partitions that are not known to be in every zone yet. "
+                  + "Wait until the cluster is healthy.")
+              .formatted(nodeId, progress.historyPartitionCount()));
+    }
+    List<Membership> partitions = new ArrayList<>();
+    for (int partition = 0; partition < state.partitions().size(); partition++) {
+      Membership membership = state.getMembership(partition);
+      if (membership.involvesNode(nodeId)
+          && !membership.members().equals(survey.state().getMembership(partition).members())) {
+        throw new ClusterOperationException(
+            "Partition %d, which involves node %s, changed during the check. Try again."
+                .formatted(partition, nodeId));
+      }
+      partitions.add(membership.removeFormerNode(nodeId));
+    }
+    SortedMap<String, NodeInfo> nodes = new TreeMap<>(state.nodes());
+    nodes.remove(nodeId);
+    String controllerId = state.controllerNodeId().equals(nodeId) ? "" : state.controllerNodeId();
+    return state.withPartitions(partitions).withNodes(nodes).withController(controllerId);
+  }
+}

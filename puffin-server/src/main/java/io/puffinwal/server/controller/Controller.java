@@ -1,0 +1,226 @@
+package io.puffinwal.server.controller;
+
+import io.puffinwal.protocol.cluster.ClusterState;
+import io.puffinwal.protocol.cluster.NodeInfo;
+import io.puffinwal.protocol.message.NodeReport;
+import io.puffinwal.protocol.rpc.NodePool;
+import io.puffinwal.protocol.runtime.EventLoop;
+import io.puffinwal.server.metadata.ClusterStateStore;
+import io.puffinwal.server.placement.Placement;
+import io.puffinwal.server.report.NodeReporter;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs on every node. The node that {@link ClusterState#controllerNodeId} names raises the era,
+ * publishes conditions and moves partitions; the others claim that role when its heartbeats stop.
+ * Not thread-safe.
+ *
+ * <p>Every decision is computed inside a compare-and-set, from the state that it replaces and from
+ * the latest observations. A deposed controller therefore changes nothing, and a decision that
+ * waited through an outage of the metadata store is made again.
+ */
+final class Controller {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Controller.class);
+
+  /** A follower probes the controller once it has missed a heartbeat. */
+  private static final int MISSED_HEARTBEAT_TICKS = 2;
+
+  /** A controller whose write takes longer than this stops its heartbeats. */
+  private static final int BLOCKED_WRITE_TICKS = 10;
+
+  private static final int BALANCE_INTERVAL_TICKS = 5;
+
+  /** Claims are spread over one more tick for every so many nodes, to limit conflicting writes. */
+  private static final int CLAIMS_PER_TICK = 16;
+
+  private final EventLoop loop;
+  private final String nodeId;
+  private final ClusterStateStore stateStore;
+  private final ControllerSettings settings;
+  private final PeerMonitor monitor;
+  private final Probation probation;
+
+  /** Present while this node is the controller. */
+  private @Nullable FailureDetector detector;
+
+  private ClusterState lastState;
+  private long tick;
+  private long heartbeatTick;
+  private long eraStartTick;
+  private long balanceTick;
+  private long writeStartTick;
+  private boolean isWriting;
+
+  Controller(
+      EventLoop loop,
+      String nodeId,
+      ClusterStateStore stateStore,
+      NodePool peers,
+      NodeReporter reporter,
+      ControllerSettings settings) {
+    this.loop = loop;
+    this.nodeId = nodeId;
+    this.stateStore = stateStore;
+    this.settings = settings;
+    monitor = new PeerMonitor(loop, nodeId, peers, () -> reporter.createReport(false));
+    probation = new Probation(settings);
+    lastState = stateStore.getState();
+  }
+
+  void start() {
+    stateStore.addListener(this::handleState);
+    loop.schedulePeriodically(ControllerSettings.TICK, this::advanceTick);
+  }
+
+  /** Returns true if this node is the controller and is able to act. */
+  boolean isActive() {
+    return isController(stateStore.getState())
+        && monitor.hasMajorityContact()
+        && !(isWriting && tick - writeStartTick > BLOCKED_WRITE_TICKS);
+  }
+
+  void handleHeartbeat(String controllerId) {
+    if (!controllerId.isEmpty() && controllerId.equals(lastState.controllerNodeId())) {
+      heartbeatTick = tick;
+      monitor.recordHeartbeat(controllerId);
+    }
+  }
+
+  void endProbation() {
+    probation.clearFailures();
+  }
+
+  private void handleState(ClusterState state) {
+    if (state.era() != lastState.era()) {
+      eraStartTick = tick;
+    }
+    if (!state.controllerNodeId().equals(lastState.controllerNodeId())) {
+      heartbeatTick = tick;
+      detector = null;
+      LOGGER.info(
+          "Controller changed: previous={} current={}",
+          lastState.controllerNodeId(),
+          state.controllerNodeId());
+    }
+    if (detector != null) {
+      logChanges(lastState, state, detector);
+    }
+    lastState = state;
+  }
+
+  private void advanceTick() {
+    tick++;
+    ClusterState state = stateStore.getState();
+    probation.advanceTick(state);
+    monitor.advanceTick(state, isActive());
+    if (isController(state)) {
+      controlCluster(state);
+    } else {
+      followController(state);
+    }
+  }
+
+  private void followController(ClusterState state) {
+    NodeInfo controller = state.nodes().get(state.controllerNodeId());
+    if (controller != null) {
+      monitor.observeNode(controller.id());
+      if (tick - heartbeatTick >= MISSED_HEARTBEAT_TICKS) {
+        monitor.probeNode(controller);
+        NodeReport report = monitor.getReport(controller.id());
+        if (report != null && report.isActiveController()) {
+          heartbeatTick = Math.max(heartbeatTick, monitor.getReportProbeTick(controller.id()));
+        }
+      }
+    }
+    if (!isWriting
+        && isControllerMissing(state)
+        && loop.getRandom().nextInt(1 + state.nodes().size() / CLAIMS_PER_TICK) == 0) {
+      writeChange(
+          current -> isControllerMissing(current) ? current.withController(nodeId) : current);
+    }
+  }
+
+  private boolean isControllerMissing(ClusterState state) {
+    if (state.controllerNodeId().isEmpty()) {
+      return monitor.hasMajorityContact();
+    }
+    // Shorter than the stall timeout, so that a stalled controller is replaced as fast as any node.
+    long timeoutTicks = Math.max(PeerMonitor.SUSPECT_TICKS + 2, settings.getStallTicks() - 1);
+    return !isController(state)
+        && Math.min(tick - heartbeatTick, monitor.getContactTicks()) >= timeoutTicks;
+  }
+
+  private void controlCluster(ClusterState state) {
+    if (detector == null) {
+      detector = new FailureDetector(settings, monitor, probation);
+    }
+    state.nodes().values().forEach(monitor::probeNode);
+    detector.advanceTick(state);
+    if (isWriting) {
+      return;
+    }
+    boolean isBalanceDue = tick - balanceTick >= BALANCE_INTERVAL_TICKS;
+    if (isBalanceDue) {
+      balanceTick = tick;
+    }
+    if (!decideChanges(state, isBalanceDue).equals(state)) {
+      // A retry after an unknown outcome may repeat a round of balancing, which is harmless.
+      writeChange(current -> decideChanges(current, isBalanceDue));
+    }
+  }
+
+  private ClusterState decideChanges(ClusterState state, boolean isBalanceDue) {
+    if (detector == null || !isController(state) || !monitor.hasMajorityContact()) {
+      return state;
+    }
+    ClusterState newState = detector.publishConditions(state);
+    newState = Placement.replaceUnhealthyNodes(newState, detector.getAssessments());
+    if (isBalanceDue) {
+      newState = Placement.balancePartitions(newState, detector.getAssessments());
+    }
+    boolean isEraDue = tick - eraStartTick >= ControllerSettings.toTicks(settings.eraInterval());
+    return isEraDue ? newState.withEra(state.era() + 1) : newState;
+  }
+
+  private void writeChange(UnaryOperator<ClusterState> change) {
+    isWriting = true;
+    writeStartTick = tick;
+    stateStore.update(change, () -> isWriting = false);
+  }
+
+  private boolean isController(ClusterState state) {
+    return state.controllerNodeId().equals(nodeId);
+  }
+
+  private static void logChanges(
+      ClusterState previous, ClusterState state, FailureDetector detector) {
+    for (NodeInfo node : state.nodes().values()) {
+      NodeInfo previousNode = previous.nodes().get(node.id());
+      if (previousNode != null && previousNode.condition() != node.condition()) {
+        LOGGER.info(
+            "Node {} is {}: {}",
+            node.id(),
+            node.condition(),
+            detector.describeCondition(node.id()));
+      }
+    }
+    Map<String, Integer> moveCountBySourceId = new TreeMap<>();
+    for (int partition = 0; partition < state.partitions().size(); partition++) {
+      for (int zoneIndex = 0; zoneIndex < state.zones().size(); zoneIndex++) {
+        String sourceId = previous.getMembership(partition).members().get(zoneIndex).targetNodeId();
+        if (!sourceId.equals(
+            state.getMembership(partition).members().get(zoneIndex).targetNodeId())) {
+          moveCountBySourceId.merge(sourceId, 1, Integer::sum);
+        }
+      }
+    }
+    if (!moveCountBySourceId.isEmpty()) {
+      LOGGER.info("Moving partitions away from nodes: {}", moveCountBySourceId);
+    }
+  }
+}

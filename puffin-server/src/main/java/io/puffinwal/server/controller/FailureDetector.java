@@ -1,0 +1,188 @@
+package io.puffinwal.server.controller;
+
+import io.puffinwal.protocol.cluster.ClusterState;
+import io.puffinwal.protocol.cluster.NodeInfo;
+import io.puffinwal.protocol.message.NodeReport;
+import io.puffinwal.server.placement.NodeAssessment;
+import io.puffinwal.server.report.SlowNodeDetector;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Turns the {@link PeerMonitor}'s observations into assessments and published conditions. One
+ * instance lives for one term as controller. Not thread-safe.
+ */
+final class FailureDetector {
+  /** At most one in this many nodes of a zone, but at least one, is replaced without delay. */
+  private static final int EVICTION_LIMIT_DIVISOR = 3;
+
+  private static final double MAX_RECEIVER_SPACE_FRACTION = 0.75;
+
+  /** What is remembered about a node between ticks. */
+  private static final class Observation {
+    NodeInfo.Condition condition = NodeInfo.Condition.HEALTHY;
+    String evidence = "";
+    boolean isSuspect;
+    long healthyTicks;
+    long fullTicks;
+
+    /** Ticks since the node went down or, if later, since a node of its zone returned. */
+    long downTicks;
+
+    /** True if it was down when a node of its zone returned, so it is probably starting too. */
+    boolean isExpectedBack;
+  }
+
+  private final ControllerSettings settings;
+  private final PeerMonitor monitor;
+  private final Probation probation;
+  private final Map<String, Observation> observationByNodeId = new HashMap<>();
+  private Map<String, NodeAssessment> assessments = new TreeMap<>();
+
+  FailureDetector(ControllerSettings settings, PeerMonitor monitor, Probation probation) {
+    this.settings = settings;
+    this.monitor = monitor;
+    this.probation = probation;
+  }
+
+  /** Returns the assessments of the last tick. */
+  Map<String, NodeAssessment> getAssessments() {
+    return assessments;
+  }
+
+  /** Returns why the node has its observed condition. */
+  String describeCondition(String nodeId) {
+    return getObservation(nodeId).evidence;
+  }
+
+  void advanceTick(ClusterState state) {
+    observationByNodeId.keySet().retainAll(state.nodes().keySet());
+    Map<String, NodeReport> reports = new TreeMap<>();
+    for (String nodeId : state.nodes().keySet()) {
+      NodeReport report = monitor.getReport(nodeId);
+      if (report != null && monitor.getSilentTicks(nodeId) < settings.getStallTicks()) {
+        reports.put(nodeId, report);
+      }
+    }
+    SlowNodeDetector slowNodes = new SlowNodeDetector(reports, settings.slowSyncThreshold());
+    assessments = new TreeMap<>();
+    for (String zone : state.zones()) {
+      List<NodeInfo> nodes =
+          state.nodes().values().stream().filter(node -> node.zone().equals(zone)).toList();
+      observeZone(nodes, reports, slowNodes);
+      assessZone(nodes);
+    }
+  }
+
+  /** Returns {@code state} with the observed conditions. A recovery must last to be published. */
+  ClusterState publishConditions(ClusterState state) {
+    ClusterState newState = state;
+    for (NodeInfo node : state.nodes().values()) {
+      Observation observation = getObservation(node.id());
+      long requiredHealthyTicks =
+          node.condition() == NodeInfo.Condition.DOWN
+              ? PeerMonitor.SUSPECT_TICKS
+              : 2 * settings.getStallTicks();
+      if (observation.condition != node.condition()
+          && (observation.condition != NodeInfo.Condition.HEALTHY
+              || observation.healthyTicks >= requiredHealthyTicks)) {
+        newState = newState.withNode(node.withCondition(observation.condition));
+      }
+    }
+    return newState;
+  }
+
+  private void observeZone(
+      List<NodeInfo> nodes, Map<String, NodeReport> reports, SlowNodeDetector slowNodes) {
+    boolean hasNodeReturned = false;
+    for (NodeInfo node : nodes) {
+      Observation observation = getObservation(node.id());
+      boolean wasDown = observation.condition == NodeInfo.Condition.DOWN;
+      NodeReport report = reports.get(node.id());
+      observeNode(node.id(), observation, report, slowNodes);
+      hasNodeReturned |= wasDown && report != null;
+    }
+    for (NodeInfo node : nodes) {
+      Observation observation = getObservation(node.id());
+      boolean isDown = observation.condition == NodeInfo.Condition.DOWN;
+      observation.downTicks = isDown && !hasNodeReturned ? observation.downTicks + 1 : 0;
+      observation.isExpectedBack = isDown && (hasNodeReturned || observation.isExpectedBack);
+    }
+  }
+
+  private void observeNode(
+      String nodeId,
+      Observation observation,
+      @Nullable NodeReport report,
+      SlowNodeDetector slowNodes) {
+    long silentTicks = monitor.getSilentTicks(nodeId);
+    Optional<String> slowness = slowNodes.describeSlowness(nodeId);
+    observation.fullTicks = report != null && report.isFull() ? observation.fullTicks + 1 : 0;
+    observation.isSuspect = report == null || silentTicks >= PeerMonitor.SUSPECT_TICKS;
+    if (silentTicks >= settings.getStallTicks()) {
+      observation.condition = NodeInfo.Condition.DOWN;
+      observation.evidence =
+          "no response for " + silentTicks * ControllerSettings.TICK.toMillis() + " ms";
+    } else if (observation.fullTicks >= settings.getStallTicks()) {
+      observation.condition = NodeInfo.Condition.FULL;
+      observation.evidence = "it refuses new records";
+    } else if (slowness.isPresent()) {
+      observation.condition = NodeInfo.Condition.SLOW;
+      observation.evidence = slowness.get();
+    } else {
+      observation.condition = NodeInfo.Condition.HEALTHY;
+      observation.evidence = "it responds normally";
+      observation.isSuspect |= observation.fullTicks > 0 || slowNodes.isRecentlySlow(nodeId);
+    }
+    observation.healthyTicks = isImpaired(observation) ? 0 : observation.healthyTicks + 1;
+  }
+
+  private void assessZone(List<NodeInfo> nodes) {
+    List<NodeInfo> activeNodes =
+        nodes.stream()
+            .filter(node -> node.mode() == NodeInfo.Mode.ACTIVE && node.incarnation() > 0)
+            .toList();
+    long impairedCount =
+        activeNodes.stream().filter(node -> isImpaired(getObservation(node.id()))).count();
+    boolean isWithinLimit =
+        impairedCount <= Math.max(1, activeNodes.size() / EVICTION_LIMIT_DIVISOR);
+    for (NodeInfo node : nodes) {
+      Observation observation = getObservation(node.id());
+      NodeReport report = monitor.getReport(node.id());
+      assessments.put(
+          node.id(),
+          new NodeAssessment(
+              observation.condition,
+              observation.isSuspect,
+              chooseEviction(node.id(), observation, isWithinLimit),
+              probation.isOnProbation(node.id()),
+              report != null
+                  && report.liveBytes() < MAX_RECEIVER_SPACE_FRACTION * report.capacityBytes(),
+              report == null ? 0 : report.writtenBytesPerSecond()));
+    }
+  }
+
+  private NodeAssessment.Eviction chooseEviction(
+      String nodeId, Observation observation, boolean isWithinLimit) {
+    if (observation.downTicks >= ControllerSettings.toTicks(settings.restartTimeout())) {
+      return NodeAssessment.Eviction.ALL;
+    }
+    // A node that this process has never heard may be starting together with it.
+    boolean isStarting = observation.isExpectedBack || !monitor.hasEverBeenHeard(nodeId);
+    return observation.condition == NodeInfo.Condition.HEALTHY || !isWithinLimit || isStarting
+        ? NodeAssessment.Eviction.NONE
+        : NodeAssessment.Eviction.EXCEPT_RESTARTING;
+  }
+
+  private static boolean isImpaired(Observation observation) {
+    return observation.condition != NodeInfo.Condition.HEALTHY || observation.isSuspect;
+  }
+
+  private Observation getObservation(String nodeId) {
+    return observationByNodeId.computeIfAbsent(nodeId, key -> new Observation());
+  }
+}

@@ -1,0 +1,219 @@
+package io.puffinwal.server.controller;
+
+import io.puffinwal.protocol.cluster.ClusterState;
+import io.puffinwal.protocol.cluster.NodeInfo;
+import io.puffinwal.protocol.message.NodeReport;
+import io.puffinwal.protocol.message.ProbeNode;
+import io.puffinwal.protocol.rpc.NodePool;
+import io.puffinwal.protocol.runtime.EventLoop;
+import io.puffinwal.protocol.runtime.TrafficClass;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Probes nodes and counts how long each has been silent. A node that does not answer directly is
+ * also probed through a witness in each other zone, so one failed link makes no node look silent.
+ * Silence is counted only while this node hears a majority of zones, so its own isolation does not
+ * either. Not thread-safe.
+ */
+final class PeerMonitor {
+  /** Silence after which a node is no longer relied on. */
+  static final int SUSPECT_TICKS = 3;
+
+  private static final int INDIRECT_PROBE_TICKS = 2;
+
+  /** A node that has been silent for this long is probed indirectly only once in so many ticks. */
+  private static final int SLOW_PROBE_TICKS = 20;
+
+  private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(1);
+
+  /** A node that has been observed in every tick since {@code firstTick}. */
+  private static final class Peer {
+    final long firstTick;
+    long observedTick;
+    long probedTick = -1;
+    long heardTick = -1;
+    long directlyHeardTick = -1;
+    long reportProbeTick = -1;
+    @Nullable NodeReport report;
+
+    Peer(long firstTick) {
+      this.firstTick = firstTick;
+    }
+  }
+
+  private final EventLoop loop;
+  private final String localNodeId;
+  private final NodePool pool;
+  private final Supplier<NodeReport> localReport;
+  private final Map<String, Peer> peerById = new LinkedHashMap<>();
+  private final Map<String, String> witnessIdByZone = new TreeMap<>();
+  private final Set<String> everHeardNodeIds = new HashSet<>();
+  private long tick;
+
+  /** The last tick at which no majority of zones had been heard recently. */
+  private long isolatedTick;
+
+  private String activeControllerId = "";
+
+  PeerMonitor(EventLoop loop, String localNodeId, NodePool pool, Supplier<NodeReport> localReport) {
+    this.loop = loop;
+    this.localNodeId = localNodeId;
+    this.pool = pool;
+    this.localReport = localReport;
+  }
+
+  /**
+   * Starts a tick: forgets the nodes that the last one did not observe, and probes the witnesses.
+   */
+  void advanceTick(ClusterState state, boolean isActiveController) {
+    peerById.values().removeIf(peer -> peer.observedTick < tick);
+    everHeardNodeIds.retainAll(state.nodes().keySet());
+    tick++;
+    activeControllerId = isActiveController ? localNodeId : "";
+    Set<String> heardZones = new HashSet<>();
+    heardZones.add(state.getNode(localNodeId).zone());
+    peerById.forEach(
+        (nodeId, peer) -> {
+          NodeInfo node = state.nodes().get(nodeId);
+          if (node != null && isDirectlyResponsive(peer, SUSPECT_TICKS)) {
+            heardZones.add(node.zone());
+          }
+        });
+    if (heardZones.size() <= state.zones().size() / 2) {
+      isolatedTick = tick;
+    }
+    for (String zone : state.zones()) {
+      chooseWitness(state, zone);
+    }
+  }
+
+  /** Returns true if this node has just heard from a majority of zones. */
+  boolean hasMajorityContact() {
+    return isolatedTick < tick;
+  }
+
+  /** Returns the number of ticks since this node last lacked a majority of zones. */
+  long getContactTicks() {
+    return tick - isolatedTick;
+  }
+
+  /** Keeps counting the node's silence in this tick, without a probe. */
+  void observeNode(String nodeId) {
+    getPeer(nodeId).observedTick = tick;
+  }
+
+  void probeNode(NodeInfo node) {
+    Peer peer = probeDirectly(node.id());
+    boolean isDue = getSilentTicks(node.id()) < SLOW_PROBE_TICKS || tick % SLOW_PROBE_TICKS == 0;
+    if (isDue && tick - Math.max(peer.firstTick, peer.directlyHeardTick) >= INDIRECT_PROBE_TICKS) {
+      // A node that only its own zone reaches is of no use to a quorum.
+      witnessIdByZone.forEach(
+          (zone, witnessId) -> {
+            if (!zone.equals(node.zone()) && !witnessId.equals(localNodeId)) {
+              sendProbe(witnessId, node.id(), peer);
+            }
+          });
+    }
+  }
+
+  /** Records that the node has sent a probe of its own. */
+  void recordHeartbeat(String nodeId) {
+    getPeer(nodeId).heardTick = tick;
+    everHeardNodeIds.add(nodeId);
+  }
+
+  long getSilentTicks(String nodeId) {
+    Peer peer = getPeer(nodeId);
+    return Math.min(tick - Math.max(peer.firstTick, peer.heardTick), getContactTicks());
+  }
+
+  boolean hasEverBeenHeard(String nodeId) {
+    return everHeardNodeIds.contains(nodeId);
+  }
+
+  /** Returns the node's latest report, however old, or null if none has arrived. */
+  @Nullable NodeReport getReport(String nodeId) {
+    return getPeer(nodeId).report;
+  }
+
+  /** Returns the tick of the probe that {@link #getReport} answers. */
+  long getReportProbeTick(String nodeId) {
+    return getPeer(nodeId).reportProbeTick;
+  }
+
+  /** Keeps a witness while it answers; otherwise tries another node of the zone. */
+  private void chooseWitness(ClusterState state, String zone) {
+    String witnessId = witnessIdByZone.get(zone);
+    if (witnessId == null || !isUsableWitness(state, witnessId)) {
+      List<NodeInfo> nodes =
+          state.nodes().values().stream().filter(node -> node.zone().equals(zone)).toList();
+      witnessId = nodes.get(loop.getRandom().nextInt(nodes.size())).id();
+      witnessIdByZone.put(zone, witnessId);
+    }
+    probeDirectly(witnessId);
+  }
+
+  private boolean isUsableWitness(ClusterState state, String nodeId) {
+    Peer peer = peerById.get(nodeId);
+    return state.nodes().containsKey(nodeId)
+        && peer != null
+        && (tick - peer.firstTick <= INDIRECT_PROBE_TICKS
+            || isDirectlyResponsive(peer, INDIRECT_PROBE_TICKS));
+  }
+
+  private boolean isDirectlyResponsive(Peer peer, int maxSilentTicks) {
+    return peer.directlyHeardTick >= 0 && tick - peer.directlyHeardTick <= maxSilentTicks;
+  }
+
+  private Peer probeDirectly(String nodeId) {
+    Peer peer = getPeer(nodeId);
+    peer.observedTick = tick;
+    if (peer.probedTick < tick) {
+      peer.probedTick = tick;
+      if (nodeId.equals(localNodeId)) {
+        recordReport(nodeId, peer, localReport.get(), tick, true);
+      } else {
+        sendProbe(nodeId, nodeId, peer);
+      }
+    }
+    return peer;
+  }
+
+  private void sendProbe(String recipientId, String nodeId, Peer peer) {
+    long probeTick = tick;
+    pool.getChannel(recipientId, TrafficClass.CONTROL)
+        .request(
+            new ProbeNode(nodeId, activeControllerId),
+            PROBE_TIMEOUT,
+            response -> {
+              if (response instanceof NodeReport report) {
+                recordReport(nodeId, peer, report, probeTick, recipientId.equals(nodeId));
+              }
+            });
+  }
+
+  private void recordReport(
+      String nodeId, Peer peer, NodeReport report, long probeTick, boolean isDirect) {
+    everHeardNodeIds.add(nodeId);
+    peer.heardTick = tick;
+    if (isDirect) {
+      peer.directlyHeardTick = tick;
+    }
+    if (probeTick >= peer.reportProbeTick) {
+      peer.reportProbeTick = probeTick;
+      peer.report = report;
+    }
+  }
+
+  private Peer getPeer(String nodeId) {
+    return peerById.computeIfAbsent(nodeId, key -> new Peer(tick));
+  }
+}

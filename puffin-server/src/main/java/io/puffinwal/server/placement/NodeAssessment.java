@@ -1,0 +1,41 @@
+package io.puffinwal.server.placement;
+
+import io.puffinwal.protocol.cluster.NodeInfo;
+
+/**
+ * What the controller currently believes about a node.
+ *
+ * @param condition the observed condition
+ * @param isSuspect true if a {@code HEALTHY} node has just been silent or slow, or is not known yet
+ * @param eviction which of an unhealthy node's partitions may be given to substitutes
+ * @param isOnProbation true if the node has recovered too recently to receive partitions back
+ * @param hasFreeSpace true if the node has room for other nodes' records
+ */
+public record NodeAssessment(
+    NodeInfo.Condition condition,
+    boolean isSuspect,
+    Eviction eviction,
+    boolean isOnProbation,
+    boolean hasFreeSpace,
+    long writtenBytesPerSecond) {
+  /** A node about which there is no observation. */
+  public static final NodeAssessment UNKNOWN =
+      new NodeAssessment(NodeInfo.Condition.HEALTHY, true, Eviction.NONE, false, false, 0);
+
+  /** Which of a node's partitions may be given to substitutes. */
+  public enum Eviction {
+    NONE,
+    /** All but those that the node has vacated itself for a restart. */
+    EXCEPT_RESTARTING,
+    ALL
+  }
+
+  public boolean isHealthy() {
+    return condition == NodeInfo.Condition.HEALTHY && !isSuspect;
+  }
+
+  /** Returns true if the node can be expected to answer, even if slowly. */
+  boolean isResponsive() {
+    return condition != NodeInfo.Condition.DOWN && !isSuspect;
+  }
+}

@@ -1,0 +1,200 @@
+package io.puffinwal.server.placement;
+
+import io.puffinwal.protocol.cluster.ClusterState;
+import io.puffinwal.protocol.cluster.Member;
+import io.puffinwal.protocol.cluster.Membership;
+import io.puffinwal.protocol.cluster.NodeInfo;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+
+/**
+ * Chooses the partitions that move to another node of their zone. Pure functions, which return
+ * their argument if nothing moves. A move only vacates a zone and names the node that is to join.
+ *
+ * <p>A voter that still answers is removed only while every other zone of the partition has a
+ * healthy voter. One that is down is removed only if the other zones can serve the join.
+ */
+public final class Placement {
+  /** The most partitions that one call of {@link #balancePartitions} moves in one zone. */
+  static final int MAX_PACED_MOVES = 32;
+
+  private Placement() {}
+
+  /** Gives all partitions of evictable nodes to substitutes at once. */
+  public static ClusterState replaceUnhealthyNodes(
+      ClusterState state, Map<String, NodeAssessment> assessments) {
+    if (assessments.values().stream()
+        .allMatch(node -> node.eviction() == NodeAssessment.Eviction.NONE)) {
+      return state;
+    }
+    return planZones(
+        state, assessments, plan -> plan.listNodes().forEach(node -> evictNode(plan, node)));
+  }
+
+  /** Makes one round of moves that drain nodes and even out the partition counts. */
+  public static ClusterState balancePartitions(
+      ClusterState state, Map<String, NodeAssessment> assessments) {
+    return planZones(
+        state,
+        assessments,
+        plan -> {
+          int moveBudget = MAX_PACED_MOVES - countUnfinishedJoins(plan);
+          while (moveBudget > 0 && (drainPartition(plan) || balancePartition(plan))) {
+            moveBudget--;
+          }
+        });
+  }
+
+  /** Returns the number of moves until drained nodes are empty and the healthy ones are even. */
+  public static int countPendingMoves(ClusterState state) {
+    int moveCount = 0;
+    for (int zoneIndex = 0; zoneIndex < state.zones().size(); zoneIndex++) {
+      ZonePlan plan = new ZonePlan(state, zoneIndex, state.partitions(), Map.of());
+      int[] counts =
+          plan.listNodes().stream()
+              .filter(
+                  node -> !node.isDraining() && node.info.condition() == NodeInfo.Condition.HEALTHY)
+              .mapToInt(node -> node.partitions.size())
+              .sorted()
+              .toArray();
+      int partitionCount = state.partitions().size();
+      boolean isZoneComplete =
+          counts.length == plan.listNodes().stream().filter(node -> !node.isDraining()).count();
+      moveCount += partitionCount - Arrays.stream(counts).sum();
+      int deficit = 0;
+      for (int index = 0; index < counts.length; index++) {
+        // The nodes with the greatest counts keep the remainder of the division.
+        int expectedCount =
+            isZoneComplete ? (partitionCount + index) / counts.length : (int) plan.getEvenShare();
+        deficit += Math.max(0, expectedCount - counts[index]);
+      }
+      moveCount += Math.max(0, deficit - (partitionCount - Arrays.stream(counts).sum()));
+    }
+    return moveCount;
+  }
+
+  private static ClusterState planZones(
+      ClusterState state, Map<String, NodeAssessment> assessments, Consumer<ZonePlan> planner) {
+    List<Membership> partitions = new ArrayList<>(state.partitions());
+    for (int zoneIndex = 0; zoneIndex < state.zones().size(); zoneIndex++) {
+      planner.accept(new ZonePlan(state, zoneIndex, partitions, assessments));
+    }
+    return partitions.equals(state.partitions()) ? state : state.withPartitions(partitions);
+  }
+
+  private static void evictNode(ZonePlan plan, ZonePlan.Node node) {
+    NodeAssessment assessment = node.assessment;
+    if (assessment.eviction() == NodeAssessment.Eviction.NONE) {
+      return;
+    }
+    boolean isDown = assessment.condition() == NodeInfo.Condition.DOWN;
+    boolean isFull = assessment.condition() == NodeInfo.Condition.FULL;
+    // A node on probation may still be slow, so it is an improvement only over one that is down.
+    Predicate<ZonePlan.Node> isImprovement =
+        target ->
+            isDown
+                || (!target.assessment.isOnProbation()
+                    && (!isFull || target.assessment.hasFreeSpace()));
+    for (int partition : List.copyOf(node.partitions)) {
+      Member member = plan.getMember(partition);
+      boolean isMovable;
+      if (member.isVoter()) {
+        isMovable =
+            isDown ? plan.canOtherZonesServeJoin(partition) : plan.areOtherZonesHealthy(partition);
+      } else {
+        boolean isRestarting = member.nodeId().equals(member.targetNodeId());
+        isMovable = !isRestarting || assessment.eviction() == NodeAssessment.Eviction.ALL;
+      }
+      if (isMovable) {
+        plan.findSubstitute(partition, isImprovement)
+            .ifPresent(target -> plan.movePartition(partition, target));
+      }
+    }
+  }
+
+  private static int countUnfinishedJoins(ZonePlan plan) {
+    return (int)
+        plan.listNodes().stream()
+            .filter(ZonePlan.Node::isAvailable)
+            .flatMap(node -> node.partitions.stream())
+            .filter(partition -> !plan.getMember(partition).isVoter())
+            .count();
+  }
+
+  private static boolean drainPartition(ZonePlan plan) {
+    for (ZonePlan.Node node : plan.listNodes()) {
+      if (!node.isDraining()) {
+        continue;
+      }
+      for (int partition : node.partitions) {
+        if (!plan.getMember(partition).isVoter() || plan.areOtherZonesHealthy(partition)) {
+          Optional<ZonePlan.Node> target = plan.findSubstitute(partition, candidate -> true);
+          target.ifPresent(substitute -> plan.movePartition(partition, substitute));
+          return target.isPresent();
+        }
+      }
+    }
+    return false;
+  }
+
+  /**
+   * While a node of the zone is unavailable, only nodes below an even share receive partitions, so
+   * the substitutes that were chosen by load stay.
+   */
+  private static boolean balancePartition(ZonePlan plan) {
+    Predicate<ZonePlan.Node> isEligible =
+        node ->
+            node.isAvailable()
+                && !node.assessment.isOnProbation()
+                && node.assessment.hasFreeSpace();
+    boolean isZoneComplete =
+        plan.listNodes().stream().allMatch(node -> node.isDraining() || isEligible.test(node));
+    return plan.listNodes().stream()
+        .filter(isEligible)
+        .filter(node -> isZoneComplete || node.partitions.size() < (int) plan.getEvenShare())
+        // At most doubling per round exposes few partitions to a disk that is still slow.
+        .filter(node -> 2 * node.receivedCount <= node.partitions.size())
+        .min(Comparator.comparingInt(node -> node.partitions.size()))
+        .map(receiver -> movePartitionTo(plan, receiver))
+        .orElse(false);
+  }
+
+  /** Takes a partition from the fullest donor, preferring one whose history the receiver holds. */
+  private static boolean movePartitionTo(ZonePlan plan, ZonePlan.Node receiver) {
+    List<ZonePlan.Node> donors =
+        plan.listNodes().stream()
+            .filter(node -> node.assessment.isHealthy())
+            .filter(
+                node ->
+                    node.partitions.size()
+                        > Math.max(receiver.partitions.size() + 1, (int) plan.getEvenShare()))
+            .sorted(Comparator.comparingInt(node -> -node.partitions.size()))
+            .toList();
+    boolean isAnyNodeBehind =
+        plan.listNodes().stream()
+            .anyMatch(
+                node -> node.isAvailable() && node.partitions.size() < (int) plan.getEvenShare());
+    if (isAnyNodeBehind && receiver.partitions.size() >= (int) plan.getEvenShare()) {
+      return false;
+    }
+    for (boolean requiresHistory : new boolean[] {true, false}) {
+      for (ZonePlan.Node donor : donors) {
+        for (int partition : donor.partitions) {
+          if ((!requiresHistory || plan.holdsHistory(receiver, partition))
+              && plan.getMember(partition).isVoter()
+              && plan.areOtherZonesHealthy(partition)) {
+            plan.movePartition(partition, receiver);
+            return true;
+          }
+        }
+      }
+    }
+    return false;
+  }
+}

@@ -1,0 +1,175 @@
+package io.puffinwal.server.placement;
+
+import io.puffinwal.protocol.cluster.ClusterState;
+import io.puffinwal.protocol.cluster.Member;
+import io.puffinwal.protocol.cluster.Membership;
+import io.puffinwal.protocol.cluster.NodeInfo;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+
+/** The assignment of one zone's partitions to its nodes while moves are being chosen. */
+final class ZonePlan {
+  /**
+   * A node holds at most this multiple of an even share, so failures cannot overload it at will.
+   */
+  private static final int MAX_SHARE_FACTOR = 2;
+
+  /** A node of the zone and the partitions that it votes in or is to join. */
+  static final class Node {
+    final NodeInfo info;
+    final NodeAssessment assessment;
+    final TreeSet<Integer> partitions = new TreeSet<>();
+    int receivedCount;
+
+    /** The write rate, adjusted for the moves so far as if a node's partitions were equal. */
+    private double estimatedBytesPerSecond;
+
+    private Node(NodeInfo info, NodeAssessment assessment) {
+      this.info = info;
+      this.assessment = assessment;
+      estimatedBytesPerSecond = (double) assessment.writtenBytesPerSecond();
+    }
+
+    boolean isDraining() {
+      return info.mode() == NodeInfo.Mode.DRAINING;
+    }
+
+    /** Returns true if the node may be given a partition. */
+    boolean isAvailable() {
+      return !isDraining()
+          && assessment.isHealthy()
+          && info.condition() == NodeInfo.Condition.HEALTHY;
+    }
+  }
+
+  private final int zoneIndex;
+  private final List<Membership> partitions;
+  private final Map<String, NodeAssessment> assessments;
+  private final Map<String, Node> nodeById = new LinkedHashMap<>();
+  private final double evenShare;
+  private final double meanBytesPerSecond;
+
+  /** Plans on {@code partitions}, which it modifies and which all zones' plans share. */
+  ZonePlan(
+      ClusterState state,
+      int zoneIndex,
+      List<Membership> partitions,
+      Map<String, NodeAssessment> assessments) {
+    this.zoneIndex = zoneIndex;
+    this.partitions = partitions;
+    this.assessments = assessments;
+    for (NodeInfo info : state.nodes().values()) {
+      if (info.zone().equals(state.zones().get(zoneIndex))) {
+        nodeById.put(info.id(), new Node(info, getAssessment(info.id())));
+      }
+    }
+    for (int partition = 0; partition < partitions.size(); partition++) {
+      getAssignee(partition).partitions.add(partition);
+    }
+    long activeCount =
+        listNodes().stream()
+            .filter(node -> !node.isDraining())
+            .filter(node -> node.info.incarnation() > 0 || !node.partitions.isEmpty())
+            .count();
+    evenShare = (double) partitions.size() / Math.max(1, activeCount);
+    meanBytesPerSecond =
+        listNodes().stream().mapToDouble(node -> node.estimatedBytesPerSecond).average().orElse(0);
+  }
+
+  Collection<Node> listNodes() {
+    return nodeById.values();
+  }
+
+  double getEvenShare() {
+    return evenShare;
+  }
+
+  Member getMember(int partition) {
+    return partitions.get(partition).members().get(zoneIndex);
+  }
+
+  Node getAssignee(int partition) {
+    return Objects.requireNonNull(nodeById.get(getMember(partition).targetNodeId()));
+  }
+
+  /** Returns true if the node has voted in the partition and has not released its records. */
+  boolean holdsHistory(Node node, int partition) {
+    return getMember(partition).nodeId().equals(node.info.id())
+        || partitions.get(partition).formerNodeIds().contains(node.info.id());
+  }
+
+  /** Returns true if all other zones have healthy voters, so that a working voter can be spared. */
+  boolean areOtherZonesHealthy(int partition) {
+    return countOtherZones(
+            partition, member -> member.isVoter() && getAssessment(member.nodeId()).isHealthy())
+        == partitions.get(partition).members().size() - 1;
+  }
+
+  /** Returns true if the other zones alone can serve a join (R18), and none of them is joining. */
+  boolean canOtherZonesServeJoin(int partition) {
+    return countOtherZones(
+                partition,
+                member -> member.isVoter() && getAssessment(member.nodeId()).isResponsive())
+            >= partitions.get(partition).getQuorumSize()
+        && countOtherZones(
+                partition,
+                member ->
+                    !member.isVoter()
+                        && getAssessment(member.targetNodeId()).condition()
+                            != NodeInfo.Condition.DOWN)
+            == 0;
+  }
+
+  /** Returns the available node that passes {@code filter} and has the least cost, if any. */
+  Optional<Node> findSubstitute(int partition, Predicate<Node> filter) {
+    return listNodes().stream()
+        .filter(node -> node.isAvailable() && node.partitions.size() < MAX_SHARE_FACTOR * evenShare)
+        .filter(filter)
+        .min(
+            Comparator.comparing((Node node) -> node.assessment.isOnProbation())
+                .thenComparing(node -> !node.assessment.hasFreeSpace())
+                .thenComparing(node -> !holdsHistory(node, partition))
+                .thenComparingDouble(this::computeCost));
+  }
+
+  /** Removes the zone's voter, if there is one, and makes {@code target} the node that joins. */
+  void movePartition(int partition, Node target) {
+    Node source = getAssignee(partition);
+    double partitionBytesPerSecond = source.estimatedBytesPerSecond / source.partitions.size();
+    source.estimatedBytesPerSecond -= partitionBytesPerSecond;
+    source.partitions.remove(partition);
+    target.estimatedBytesPerSecond += partitionBytesPerSecond;
+    target.partitions.add(partition);
+    target.receivedCount++;
+    partitions.set(partition, partitions.get(partition).removeVoter(zoneIndex, target.info.id()));
+  }
+
+  /** Weighs partitions and write rate equally: writers with affinity load few partitions. */
+  private double computeCost(Node node) {
+    double loadCost =
+        meanBytesPerSecond == 0 ? 0 : node.estimatedBytesPerSecond / meanBytesPerSecond;
+    return node.partitions.size() / evenShare + loadCost;
+  }
+
+  private int countOtherZones(int partition, Predicate<Member> filter) {
+    List<Member> members = partitions.get(partition).members();
+    int count = 0;
+    for (int index = 0; index < members.size(); index++) {
+      if (index != zoneIndex && filter.test(members.get(index))) {
+        count++;
+      }
+    }
+    return count;
+  }
+
+  private NodeAssessment getAssessment(String nodeId) {
+    return assessments.getOrDefault(nodeId, NodeAssessment.UNKNOWN);
+  }
+}

@@ -1,0 +1,113 @@
+package io.puffinwal.server.report;
+
+import io.puffinwal.protocol.cluster.ClusterState;
+import io.puffinwal.protocol.cluster.Membership;
+import io.puffinwal.protocol.message.NodeReport;
+import io.puffinwal.protocol.message.ReportSlowNode;
+import io.puffinwal.protocol.runtime.EventLoop;
+import io.puffinwal.server.metadata.ClusterStateStore;
+import io.puffinwal.server.replica.RepairStatus;
+import io.puffinwal.storage.LogStore;
+import io.puffinwal.storage.StoreStatistics;
+import java.time.Duration;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+
+/** Samples the local store and builds this node's {@link NodeReport}. Not thread-safe. */
+public final class NodeReporter {
+  private static final Duration SAMPLE_INTERVAL = Duration.ofMillis(100);
+
+  /** The weight of one sample in the write rate's moving average, which spans about a second. */
+  private static final double RATE_WEIGHT = 0.1;
+
+  private final EventLoop loop;
+  private final LogStore store;
+  private final Supplier<RepairStatus> repairStatus;
+  private final SyncLatencyWindow syncLatencies;
+  private final WriterComplaints complaints;
+  private ClusterState state;
+  private long generationSum;
+  private StoreStatistics lastStatistics;
+  private long lastSampleNanos;
+  private double writtenBytesPerSecond;
+
+  private NodeReporter(
+      EventLoop loop,
+      LogStore store,
+      ClusterState state,
+      Supplier<RepairStatus> repairStatus,
+      Duration stallTimeout) {
+    this.loop = loop;
+    this.store = store;
+    this.state = state;
+    this.repairStatus = repairStatus;
+    generationSum = sumGenerations(state);
+    syncLatencies =
+        new SyncLatencyWindow((int) Math.max(1, stallTimeout.dividedBy(SAMPLE_INTERVAL)));
+    complaints = new WriterComplaints(stallTimeout);
+    lastStatistics = store.getStatistics();
+    lastSampleNanos = loop.getNanoTime();
+  }
+
+  /**
+   * Starts sampling. Slowness that ends within {@code stallTimeout} is not reported as sustained.
+   */
+  public static NodeReporter start(
+      EventLoop loop,
+      LogStore store,
+      ClusterStateStore stateStore,
+      Supplier<RepairStatus> repairStatus,
+      Duration stallTimeout) {
+    var reporter = new NodeReporter(loop, store, stateStore.getState(), repairStatus, stallTimeout);
+    stateStore.addListener(reporter::updateState);
+    loop.schedulePeriodically(SAMPLE_INTERVAL, reporter::sampleStore);
+    return reporter;
+  }
+
+  /** Returns the {@link NodeReport#generationSum} of a node that knows {@code state}. */
+  public static long sumGenerations(ClusterState state) {
+    return state.partitions().stream().mapToLong(Membership::generation).sum();
+  }
+
+  /** Records a writer's report, unless it names an unregistered node. */
+  public void recordComplaint(ReportSlowNode report) {
+    if (state.nodes().containsKey(report.nodeId())) {
+      complaints.addReport(report, loop.getNanoTime());
+    }
+  }
+
+  public NodeReport createReport(boolean isActiveController) {
+    RepairStatus repair = repairStatus.get();
+    return new NodeReport(
+        generationSum,
+        isActiveController,
+        lastStatistics.capacityBytes(),
+        lastStatistics.usedBytes(),
+        lastStatistics.liveBytes(),
+        store.isFull(),
+        (long) writtenBytesPerSecond,
+        TimeUnit.NANOSECONDS.toMicros(syncLatencies.computeRecentNanos()),
+        TimeUnit.NANOSECONDS.toMicros(syncLatencies.computeSustainedNanos()),
+        lastStatistics.damagedRecordCount(),
+        repair.unsynchronizedCount(),
+        repair.missingRecordCount(),
+        repair.repairedBytes(),
+        complaints.listSustained(loop.getNanoTime()));
+  }
+
+  private void updateState(ClusterState newState) {
+    state = newState;
+    generationSum = sumGenerations(newState);
+  }
+
+  private void sampleStore() {
+    StoreStatistics statistics = store.getStatistics();
+    long nowNanos = loop.getNanoTime();
+    syncLatencies.addInterval(lastStatistics, statistics);
+    double elapsedSeconds = Math.max(SAMPLE_INTERVAL.toNanos(), nowNanos - lastSampleNanos) / 1e9;
+    double rate = (statistics.writtenBytes() - lastStatistics.writtenBytes()) / elapsedSeconds;
+    writtenBytesPerSecond += RATE_WEIGHT * (rate - writtenBytesPerSecond);
+    lastStatistics = statistics;
+    lastSampleNanos = nowNanos;
+  }
+}
