@@ -61,6 +61,12 @@ public final class LogName implements Comparable<LogName> {
     return hash;
   }
 
+  /** Returns true if the name's UTF-8 encoding starts with {@code prefix}. */
+  public boolean startsWith(byte[] prefix) {
+    return prefix.length <= bytes.length
+        && Arrays.equals(bytes, 0, prefix.length, prefix, 0, prefix.length);
+  }
+
   /** Orders names by their UTF-8 bytes. */
   @Override
   public int compareTo(LogName other) {

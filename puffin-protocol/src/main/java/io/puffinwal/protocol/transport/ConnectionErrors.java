@@ -1,6 +1,7 @@
 package io.puffinwal.protocol.transport;
 
 import io.netty.handler.ssl.NotSslRecordException;
+import java.nio.channels.ClosedChannelException;
 import java.security.cert.CertificateException;
 import javax.net.ssl.SSLException;
 
@@ -23,7 +24,13 @@ final class ConnectionErrors {
       isTlsError |= cause instanceof SSLException;
       root = cause;
     }
+    if (root instanceof ClosedChannelException) {
+      return "connection closed by the other end";
+    }
     String description = root.getMessage() != null ? root.getMessage() : root.toString();
+    if (description.contains("PEER_DID_NOT_RETURN_A_CERTIFICATE")) {
+      return "TLS handshake failed: the client has no certificate from a trusted authority";
+    }
     if (isTlsError && description.contains("_ALERT_")) {
       return "TLS handshake failed: the other end refused this process's certificate (%s). Check that it is current and signed by an authority that the other end trusts"
           .formatted(description.substring(description.lastIndexOf(':') + 1));

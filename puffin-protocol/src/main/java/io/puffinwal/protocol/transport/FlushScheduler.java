@@ -76,14 +76,9 @@ final class FlushScheduler {
     flushConnections(bulkConnections);
   }
 
-  void discardPending() {
-    pacedConnections.clear();
-    bulkConnections.clear();
-  }
-
   /** Flushes each connection once; one with bytes left over registers again. */
   private static void flushConnections(ArrayDeque<NettyConnection> connections) {
-    for (int count = connections.size(); count > 0 && !connections.isEmpty(); count--) {
+    for (int count = connections.size(); count > 0; count--) {
       connections.remove().flush(MAX_WRITE_BYTES);
     }
   }

@@ -34,6 +34,7 @@ final class IoLoop implements EventLoop {
   private final FlushScheduler flushScheduler;
   private final Consumer<Throwable> onFatalError;
   private volatile boolean isStopped;
+  private boolean hasFailed;
 
   IoLoop(
       String threadName,
@@ -123,7 +124,7 @@ final class IoLoop implements EventLoop {
   void reportFatalError(Throwable cause) {
     if (!isStopped) {
       isStopped = true;
-      flushScheduler.discardPending();
+      hasFailed = true;
       onFatalError.accept(cause);
     }
   }
@@ -140,9 +141,13 @@ final class IoLoop implements EventLoop {
         nettyLoop.run(timeoutNanos, TASK_SLICE_NANOS);
         isWakeupRequired.lazySet(false);
         runTasks();
-        flushDelayNanos = flushScheduler.flushDue(System.nanoTime());
+        if (!isStopped) {
+          flushDelayNanos = flushScheduler.flushDue(System.nanoTime());
+        }
       }
-      flushScheduler.flushAll();
+      if (!hasFailed) {
+        flushScheduler.flushAll();
+      }
     } catch (Throwable cause) {
       reportFatalError(cause);
     } finally {

@@ -7,7 +7,6 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
-import io.netty.channel.socket.DuplexChannel;
 import io.puffinwal.protocol.MalformedDataException;
 import io.puffinwal.protocol.message.Failure;
 import io.puffinwal.protocol.message.Hello;
@@ -15,7 +14,6 @@ import io.puffinwal.protocol.message.Message;
 import io.puffinwal.protocol.runtime.Connection;
 import io.puffinwal.protocol.runtime.ConnectionListener;
 import io.puffinwal.protocol.runtime.TrafficClass;
-import java.time.Duration;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -27,9 +25,6 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed channel operation closes the channel.
 final class NettyConnection extends ChannelInboundHandlerAdapter implements Connection {
-  /** How long a closed incoming connection waits for the other end to read its last frames. */
-  private static final Duration LINGER_TIMEOUT = Duration.ofSeconds(2);
-
   private final IoLoop loop;
   private final FlushScheduler flushScheduler;
   private final TransportStatistics statistics;
@@ -253,12 +248,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     }
     discardQueue();
     frameReader.releaseBuffer();
-    if (isIncoming && channel instanceof DuplexChannel duplex && duplex.isActive()) {
-      // Closing a socket with unread input resets it, which can discard a final Failure.
-      duplex.config().setAutoRead(true);
-      duplex.writeAndFlush(duplex.alloc().buffer(0)).addListener(write -> duplex.shutdownOutput());
-      loop.schedule(LINGER_TIMEOUT.toNanos(), duplex::close);
-    } else if (channel != null) {
+    if (channel != null) {
       channel.close();
     }
   }

@@ -12,6 +12,8 @@ import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.group.ChannelGroup;
+import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
@@ -53,6 +55,7 @@ public final class NettyRuntime implements EventLoop, Network, AutoCloseable {
   private final @Nullable TlsContexts tls;
   private final ExecutorService helperExecutor;
   private final IoLoop loop;
+  private final ChannelGroup serverChannels;
 
   private NettyRuntime(
       String threadName, @Nullable TlsSettings tlsSettings, Consumer<Throwable> onFatalError) {
@@ -65,6 +68,7 @@ public final class NettyRuntime implements EventLoop, Network, AutoCloseable {
             HAS_EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory(),
             flushScheduler,
             onFatalError);
+    serverChannels = new DefaultChannelGroup(loop.getNettyLoop(), true);
   }
 
   /**
@@ -158,7 +162,19 @@ public final class NettyRuntime implements EventLoop, Network, AutoCloseable {
       throw new IOException(
           "Cannot listen on %s: %s".formatted(address, bind.cause().getMessage()), bind.cause());
     }
+    execute(() -> serverChannels.add(bind.channel()));
     return (InetSocketAddress) bind.channel().localAddress();
+  }
+
+  /** Closes the listening sockets and all incoming connections. Must be called on the loop. */
+  @SuppressWarnings("FutureReturnValueIgnored") // Their output ends during this call.
+  public void stopListening() {
+    serverChannels.close();
+  }
+
+  /** Stops as if {@code cause} had escaped the current task. Must be called on the loop. */
+  public void reportFatalError(Throwable cause) {
+    loop.reportFatalError(cause);
   }
 
   /**
@@ -215,6 +231,8 @@ public final class NettyRuntime implements EventLoop, Network, AutoCloseable {
   }
 
   private void acceptChannel(Channel channel, Function<Connection, ConnectionListener> acceptor) {
+    channel.pipeline().addLast(new LingeringClose());
+    serverChannels.add(channel);
     NettyConnection connection = createConnection(true);
     if (tls != null) {
       SslHandler handler = tls.getServerContext().newHandler(ALLOCATOR, helperExecutor);

@@ -55,6 +55,7 @@ final class TlsHandshake {
           }
           connection.closeWithCause(cause);
         };
+    channel.pipeline().addLast(new PlaintextRefuser());
     addHandler(channel, handler, principal -> connection.establish(principal, acceptor), onFailure);
   }
 

@@ -14,6 +14,7 @@ import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.security.spec.PKCS8EncodedKeySpec;
+import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
 import java.util.regex.Matcher;
@@ -25,6 +26,8 @@ import javax.naming.ldap.Rdn;
 /** The validated contents of the files of {@link TlsSettings}. Immutable. */
 public record TlsMaterial(
     List<X509Certificate> chain, PrivateKey privateKey, List<X509Certificate> trustedCertificates) {
+  private static final Pattern CERTIFICATE =
+      Pattern.compile("-----BEGIN CERTIFICATE-----[^-]+-----END CERTIFICATE-----");
   private static final Pattern PRIVATE_KEY =
       Pattern.compile("-----BEGIN PRIVATE KEY-----([^-]+)-----END PRIVATE KEY-----");
 
@@ -68,18 +71,21 @@ public record TlsMaterial(
         .formatted(getPrincipal(getCertificate()), getCertificate().getNotAfter().toInstant());
   }
 
+  /** Skips other PEM blocks, so one file may hold both the key and the certificates. */
   private static List<X509Certificate> readCertificates(Path file) {
     try {
-      List<X509Certificate> certificates =
-          CertificateFactory.getInstance("X.509")
-              .generateCertificates(new ByteArrayInputStream(readFile(file)))
-              .stream()
-              .map(X509Certificate.class::cast)
-              .toList();
-      if (certificates.isEmpty()) {
-        throw new CertificateException("the file is empty");
+      CertificateFactory factory = CertificateFactory.getInstance("X.509");
+      List<X509Certificate> certificates = new ArrayList<>();
+      Matcher matcher = CERTIFICATE.matcher(readFile(file));
+      while (matcher.find()) {
+        byte[] block = matcher.group().getBytes(StandardCharsets.US_ASCII);
+        certificates.add(
+            (X509Certificate) factory.generateCertificate(new ByteArrayInputStream(block)));
       }
-      return certificates;
+      if (certificates.isEmpty()) {
+        throw new CertificateException("found no complete BEGIN CERTIFICATE block");
+      }
+      return List.copyOf(certificates);
     } catch (CertificateException e) {
       throw new IllegalArgumentException(
           "TLS file %s must contain PEM certificates: %s".formatted(file, e.getMessage()), e);
@@ -88,7 +94,7 @@ public record TlsMaterial(
 
   private static PrivateKey readPrivateKey(TlsSettings settings, PublicKey publicKey) {
     Path file = settings.privateKeyFile();
-    Matcher matcher = PRIVATE_KEY.matcher(new String(readFile(file), StandardCharsets.US_ASCII));
+    Matcher matcher = PRIVATE_KEY.matcher(readFile(file));
     if (!matcher.find()) {
       throw new IllegalArgumentException(
           "TLS file %s must contain an unencrypted PKCS#8 key (BEGIN PRIVATE KEY). Convert it with: openssl pkcs8 -topk8 -nocrypt"
@@ -117,9 +123,9 @@ public record TlsMaterial(
     }
   }
 
-  private static byte[] readFile(Path file) {
+  private static String readFile(Path file) {
     try {
-      return Files.readAllBytes(file);
+      return Files.readString(file, StandardCharsets.ISO_8859_1);
     } catch (IOException e) {
       throw new IllegalArgumentException(
           "Cannot read TLS file %s: %s".formatted(file, e.getClass().getSimpleName()), e);

@@ -1,0 +1,33 @@
+# A storage node. docs/configuration.md describes every key.
+nodeId: a1
+listenAddress: 0.0.0.0:7400
+advertisedAddress: a1.puffin.example.com:7400
+
+admin:
+  address: 0.0.0.0:7401
+
+storage:
+  directory: /var/lib/puffin/data
+  capacity: 500GiB
+
+zookeeper:
+  connectString: zk-a.puffin.example.com:2181,zk-b.puffin.example.com:2181,zk-c.puffin.example.com:2181
+  tls:
+    keyStoreFile: zookeeper-tls/puffin-node-a1.pem
+    trustStoreFile: zookeeper-tls/ca.crt
+
+tls:
+  certificateFile: tls/puffin-node-a1.pem
+  privateKeyFile: tls/puffin-node-a1.pem
+  trustedCertificatesFile: tls/ca.crt
+
+access:
+  - principal: ledger
+    right: write
+    logPrefix: ledger/
+  - principal: auditor
+    right: read
+    logPrefix: ledger/
+  - principal: operator
+    right: admin
+    logPrefix: ""

@@ -1,0 +1,19 @@
+package io.puffinwal.server.access;
+
+/**
+ * Grants {@code principal} a right on every log whose name starts with {@code logPrefix}.
+ *
+ * @param principal a certificate's common name, matched exactly
+ * @param logPrefix the empty string for all logs
+ */
+public record AccessRule(String principal, Level right, String logPrefix) {
+  /** Each level includes the previous ones. */
+  public enum Level {
+    /** Read, tail, list, describe and resolve. Never fences. */
+    READ,
+    /** Open, append, truncate and delete. */
+    WRITE,
+    /** With the empty prefix, also the operations on the cluster. */
+    ADMIN
+  }
+}

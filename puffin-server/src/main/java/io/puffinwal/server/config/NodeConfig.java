@@ -1,0 +1,28 @@
+package io.puffinwal.server.config;
+
+import io.puffinwal.protocol.transport.TlsSettings;
+import io.puffinwal.server.access.AccessRule;
+import io.puffinwal.server.metadata.ZooKeeperSettings;
+import io.puffinwal.server.node.NodeSettings;
+import io.puffinwal.storage.StoreSettings;
+import java.nio.file.Path;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The validated configuration of one node; see docs/configuration.md.
+ *
+ * @param tls null for plaintext, where every connection holds every right
+ * @param isAdminTlsEnabled true only together with {@code tls}
+ */
+public record NodeConfig(
+    String nodeId,
+    String listenAddress,
+    String adminAddress,
+    boolean isAdminTlsEnabled,
+    Path dataDirectory,
+    StoreSettings store,
+    ZooKeeperSettings zooKeeper,
+    @Nullable TlsSettings tls,
+    List<AccessRule> accessRules,
+    NodeSettings node) {}

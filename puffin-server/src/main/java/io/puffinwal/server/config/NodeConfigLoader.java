@@ -1,0 +1,274 @@
+package io.puffinwal.server.config;
+
+import io.netty.util.NetUtil;
+import io.puffinwal.protocol.text.Units;
+import io.puffinwal.protocol.transport.Addresses;
+import io.puffinwal.protocol.transport.TlsSettings;
+import io.puffinwal.server.access.AccessRule;
+import io.puffinwal.server.controller.ControllerSettings;
+import io.puffinwal.server.metadata.ZooKeeperSettings;
+import io.puffinwal.server.node.NodeSettings;
+import io.puffinwal.server.repair.RepairSettings;
+import io.puffinwal.storage.StoreSettings;
+import java.net.InetAddress;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Reads and validates a node's configuration. Resolves no host name and opens no other file. */
+public final class NodeConfigLoader {
+  /** Every key of the file, as documented in docs/configuration.md. */
+  static final List<String> KEYS =
+      List.of(
+          "nodeId",
+          "listenAddress",
+          "advertisedAddress",
+          "allowPlaintext",
+          "admin.address",
+          "admin.useTls",
+          "storage.directory",
+          "storage.capacity",
+          "storage.cacheSize",
+          "storage.scrubInterval",
+          "zookeeper.connectString",
+          "zookeeper.tls.keyStoreFile",
+          "zookeeper.tls.trustStoreFile",
+          "tls.certificateFile",
+          "tls.privateKeyFile",
+          "tls.trustedCertificatesFile",
+          "tls.nodePrincipalPrefix",
+          "access",
+          "repair.bytesPerSecond",
+          "repair.historyGracePeriod",
+          "controller.stallTimeout",
+          "controller.restartTimeout",
+          "controller.slowSyncThreshold",
+          "controller.recoveryDelay");
+
+  private static final List<String> RULE_KEYS = List.of("principal", "right", "logPrefix");
+  private static final String DEFAULT_LISTEN_ADDRESS = "127.0.0.1:7400";
+  private static final String DEFAULT_ADMIN_ADDRESS = "127.0.0.1:7401";
+
+  private static final long MIN_CAPACITY_BYTES = 64 << 20;
+
+  private final ConfigSection root;
+
+  private NodeConfigLoader(ConfigSection root) {
+    this.root = root;
+  }
+
+  /**
+   * Loads {@code file} and applies the {@code PUFFIN_CONFIG_*} variables of {@code environment}.
+   *
+   * @throws ConfigException if a key is unknown, missing or has a bad value
+   */
+  public static NodeConfig load(Path file, Map<String, String> environment) {
+    ConfigSection root = ConfigSection.readFile(file, KEYS);
+    root.applyEnvironment(environment);
+    return new NodeConfigLoader(root).readConfig();
+  }
+
+  private NodeConfig readConfig() {
+    String nodeId = root.getValue("nodeId", ConfigSection::requireNotBlank);
+    TlsSettings tls = readTls();
+    String listenAddress = readAddress("listenAddress", DEFAULT_LISTEN_ADDRESS);
+    String adminAddress = readAddress("admin.address", DEFAULT_ADMIN_ADDRESS);
+    boolean isAdminTlsEnabled = readBoolean("admin.useTls", tls != null);
+    if (tls == null) {
+      if (isAdminTlsEnabled) {
+        throw root.createError("admin.useTls", "requires the tls section");
+      }
+      checkPlaintext("listenAddress", listenAddress, "tls");
+    }
+    if (!isAdminTlsEnabled) {
+      checkPlaintext("admin.address", adminAddress, "tls and admin.useTls");
+    }
+    return new NodeConfig(
+        nodeId,
+        listenAddress,
+        adminAddress,
+        isAdminTlsEnabled,
+        root.getPath("storage.directory"),
+        readStore(),
+        readZooKeeper(),
+        tls,
+        readAccessRules(tls),
+        readNodeSettings(listenAddress));
+  }
+
+  private @Nullable TlsSettings readTls() {
+    if (!root.hasSection("tls")) {
+      return null;
+    }
+    return new TlsSettings(
+        root.getPath("tls.certificateFile"),
+        root.getPath("tls.privateKeyFile"),
+        root.getPath("tls.trustedCertificatesFile"),
+        root.findValue("tls.nodePrincipalPrefix", ConfigSection::requireNotBlank)
+            .orElse(TlsSettings.DEFAULT_NODE_PRINCIPAL_PREFIX));
+  }
+
+  private StoreSettings readStore() {
+    long capacityBytes = root.getValue("storage.capacity", Units::parseByteSize);
+    if (capacityBytes < MIN_CAPACITY_BYTES) {
+      throw root.createError(
+          "storage.capacity", "must be at least " + Units.formatByteSize(MIN_CAPACITY_BYTES));
+    }
+    StoreSettings defaults = StoreSettings.createDefault(capacityBytes);
+    return new StoreSettings(
+        capacityBytes,
+        defaults.fileBytes(),
+        readByteSize("storage.cacheSize", defaults.cacheBytes()),
+        defaults.checkpointBytes(),
+        defaults.checkpointInterval(),
+        defaults.indexFanout(),
+        readDuration("storage.scrubInterval", defaults.scrubInterval()));
+  }
+
+  private ZooKeeperSettings readZooKeeper() {
+    String key = "zookeeper.connectString";
+    List<String> servers = root.getValue(key, NodeConfigLoader::parseZooKeeperServers);
+    String connectString = root.getValue(key, text -> text.replace(" ", ""));
+    if (root.hasSection("zookeeper.tls")) {
+      return new ZooKeeperSettings(
+          connectString,
+          new ZooKeeperSettings.Tls(
+              root.getPath("zookeeper.tls.keyStoreFile"),
+              root.getPath("zookeeper.tls.trustStoreFile")));
+    }
+    servers.forEach(server -> checkPlaintext(key, server, "zookeeper.tls"));
+    return ZooKeeperSettings.ofPlaintext(connectString);
+  }
+
+  private List<AccessRule> readAccessRules(@Nullable TlsSettings tls) {
+    List<ConfigSection> rules = root.getSections("access", RULE_KEYS);
+    if (tls == null && !rules.isEmpty()) {
+      throw root.createError(
+          "access", "requires the tls section: a plaintext connection has no principal to check");
+    }
+    return rules.stream().map(rule -> readAccessRule(rule, tls)).toList();
+  }
+
+  private static AccessRule readAccessRule(ConfigSection rule, @Nullable TlsSettings tls) {
+    String principal = rule.getValue("principal", ConfigSection::requireNotBlank);
+    if (tls != null && tls.isNodePrincipal(principal)) {
+      throw rule.createError(
+          "principal",
+          "'%s' starts with tls.nodePrincipalPrefix, so it is a node and holds every right"
+              .formatted(principal));
+    }
+    String logPrefix = rule.getValue("logPrefix", text -> text);
+    if (logPrefix.endsWith("*")) {
+      throw rule.createError(
+          "logPrefix", "a prefix has no wildcards; remove the '*', and write \"\" for all logs");
+    }
+    return new AccessRule(
+        principal, rule.getValue("right", NodeConfigLoader::parseRight), logPrefix);
+  }
+
+  private NodeSettings readNodeSettings(String listenAddress) {
+    String advertisedAddress = readAddress("advertisedAddress", listenAddress);
+    if (matchesIpAddress(advertisedAddress, InetAddress::isAnyLocalAddress)) {
+      throw root.createError(
+          "advertisedAddress",
+          "%s is a wildcard address; set the HOST:PORT that clients and peers connect to"
+              .formatted(advertisedAddress));
+    }
+    NodeSettings defaults = NodeSettings.createDefault(advertisedAddress);
+    RepairSettings repair = defaults.repair();
+    ControllerSettings controller = defaults.controller();
+    return new NodeSettings(
+        advertisedAddress,
+        defaults.joinSourceTimeout(),
+        new RepairSettings(
+            repair.scanInterval(),
+            readByteSize("repair.bytesPerSecond", repair.bytesPerSecond()),
+            readDuration("repair.historyGracePeriod", repair.historyGracePeriod())),
+        new ControllerSettings(
+            controller.eraInterval(),
+            readDuration("controller.stallTimeout", controller.stallTimeout()),
+            readDuration("controller.restartTimeout", controller.restartTimeout()),
+            readDuration("controller.slowSyncThreshold", controller.slowSyncThreshold()),
+            readDuration("controller.recoveryDelay", controller.recoveryDelay())));
+  }
+
+  private void checkPlaintext(String key, String address, String tlsKeys) {
+    boolean isLoopback =
+        Addresses.parse(address).getHostString().equals("localhost")
+            || matchesIpAddress(address, InetAddress::isLoopbackAddress);
+    if (!readBoolean("allowPlaintext", false) && !isLoopback) {
+      throw root.createError(
+          key,
+          "%s is not a loopback address. Configure %s, or set 'allowPlaintext: true' to run without encryption and access control"
+              .formatted(address, tlsKeys));
+    }
+  }
+
+  private String readAddress(String key, String defaultAddress) {
+    return root.findValue(key, NodeConfigLoader::validateAddress).orElse(defaultAddress);
+  }
+
+  private boolean readBoolean(String key, boolean defaultValue) {
+    return root.findValue(key, NodeConfigLoader::parseBoolean).orElse(defaultValue);
+  }
+
+  private Duration readDuration(String key, Duration defaultValue) {
+    Duration value = root.findValue(key, Units::parseDuration).orElse(defaultValue);
+    if (value.isZero()) {
+      throw root.createError(key, "must be greater than 0");
+    }
+    return value;
+  }
+
+  private long readByteSize(String key, long defaultValue) {
+    long value = root.findValue(key, Units::parseByteSize).orElse(defaultValue);
+    if (value == 0) {
+      throw root.createError(key, "must be greater than 0");
+    }
+    return value;
+  }
+
+  private static boolean matchesIpAddress(String address, Predicate<InetAddress> predicate) {
+    InetAddress ipAddress =
+        NetUtil.createInetAddressFromIpAddressString(Addresses.parse(address).getHostString());
+    return ipAddress != null && predicate.test(ipAddress);
+  }
+
+  private static String validateAddress(String text) {
+    if (Addresses.parse(text).getPort() == 0) {
+      throw new IllegalArgumentException("invalid address '%s': the port is 0".formatted(text));
+    }
+    return text;
+  }
+
+  private static List<String> parseZooKeeperServers(String connectString) {
+    return List.of(connectString.split("/", 2)[0].split(",", -1)).stream()
+        .map(server -> validateAddress(server.strip()))
+        .toList();
+  }
+
+  private static boolean parseBoolean(String text) {
+    return switch (text.toLowerCase(Locale.ROOT)) {
+      case "true" -> true;
+      case "false" -> false;
+      default ->
+          throw new IllegalArgumentException(
+              "invalid boolean '%s': expected true or false".formatted(text));
+    };
+  }
+
+  private static AccessRule.Level parseRight(String text) {
+    return switch (text.toLowerCase(Locale.ROOT)) {
+      case "read" -> AccessRule.Level.READ;
+      case "write" -> AccessRule.Level.WRITE;
+      case "admin" -> AccessRule.Level.ADMIN;
+      default ->
+          throw new IllegalArgumentException(
+              "invalid right '%s': expected read, write or admin".formatted(text));
+    };
+  }
+}

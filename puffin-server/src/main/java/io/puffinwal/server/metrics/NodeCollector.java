@@ -1,0 +1,141 @@
+package io.puffinwal.server.metrics;
+
+import io.prometheus.metrics.model.snapshots.MetricSnapshot;
+import io.puffinwal.protocol.cluster.ClusterState;
+import io.puffinwal.protocol.cluster.NodeInfo;
+import io.puffinwal.protocol.transport.NettyRuntime;
+import io.puffinwal.protocol.transport.TlsContexts;
+import io.puffinwal.protocol.transport.TransportStatistics;
+import io.puffinwal.server.node.NodeGauges;
+import io.puffinwal.server.node.StorageNode;
+import io.puffinwal.server.replica.RepairStatus;
+import io.puffinwal.storage.LogStore;
+import io.puffinwal.storage.StoreStatistics;
+import java.util.List;
+
+/** Takes a consistent snapshot of a node's metrics. Used only on its loop. */
+public final class NodeCollector {
+  private final NettyRuntime runtime;
+  private final LogStore store;
+  private final StorageNode node;
+  private final RequestMetrics requests;
+
+  public NodeCollector(
+      NettyRuntime runtime, LogStore store, StorageNode node, RequestMetrics requests) {
+    this.runtime = runtime;
+    this.store = store;
+    this.node = node;
+    this.requests = requests;
+  }
+
+  /** Returns immutable snapshots. Those of the cluster and repair are absent until it serves. */
+  public List<MetricSnapshot> collectMetrics() {
+    SnapshotBuilder builder = new SnapshotBuilder();
+    builder.addGauge("ready", "1 if the node has joined its partitions", node.isReady() ? 1 : 0);
+    requests.collect(builder);
+    collectStore(builder, store.getStatistics());
+    collectTransport(builder, runtime.getStatistics());
+    TlsContexts tls = runtime.getTlsContexts();
+    if (tls != null) {
+      collectTls(builder, tls);
+    }
+    NodeGauges gauges = node.getGauges();
+    if (gauges != null) {
+      collectQueues(builder, gauges);
+      collectRepair(builder, gauges.repair());
+      collectCluster(builder, gauges.clusterState());
+    }
+    return builder.getSnapshots();
+  }
+
+  private void collectStore(SnapshotBuilder builder, StoreStatistics statistics) {
+    builder.addGauge("storage_capacity_bytes", "Configured capacity", statistics.capacityBytes());
+    builder.addGauge("storage_used_bytes", "Live data and garbage", statistics.usedBytes());
+    builder.addGauge("storage_live_bytes", "Retained records", statistics.liveBytes());
+    builder.addGauge("storage_full", "1 while appends are refused", store.isFull() ? 1 : 0);
+    builder.addCounter("storage_written_bytes", "Bytes written to disk", statistics.writtenBytes());
+    builder.addCounter(
+        "storage_damaged_records", "Records found damaged", statistics.damagedRecordCount());
+    builder.addCounter("fsyncs", "Synchronous journal writes", statistics.syncCount());
+    builder.addCounter("fsync_seconds", "Their total duration", statistics.syncNanos() / 1e9);
+    builder.addGauge(
+        "fsync_pending_seconds",
+        "Age of the oldest write that is not durable",
+        statistics.pendingSyncNanos() / 1e9);
+  }
+
+  private static void collectTransport(SnapshotBuilder builder, TransportStatistics statistics) {
+    builder.addGauge("network_connections", "Open connections", statistics.getConnectionCount());
+    builder.addGauge("network_queued_bytes", "Unsent bytes", statistics.getQueuedBytes());
+    builder.addCounter("network_writes", "Socket writes", statistics.getWriteCount());
+    builder.addCounter("network_sent_bytes", "Frame bytes sent", statistics.getSentBytes());
+    builder.addCounter(
+        "network_received_bytes", "Frame bytes received", statistics.getReceivedBytes());
+    builder.addCounter(
+        "network_malformed_frames", "Invalid frames received", statistics.getMalformedFrameCount());
+    builder.addCounter(
+        "tls_handshake_failures", "Failed TLS handshakes", statistics.getHandshakeFailureCount());
+  }
+
+  private static void collectTls(SnapshotBuilder builder, TlsContexts tls) {
+    builder.addGauge(
+        "tls_certificate_expiry_timestamp_seconds",
+        "Expiry of the certificate in use",
+        (double) tls.getMaterial().getCertificate().getNotAfter().toInstant().getEpochSecond());
+    builder.addGauge(
+        "tls_reload_failing", "1 while the TLS files are invalid", tls.hasReloadError() ? 1 : 0);
+  }
+
+  private static void collectQueues(SnapshotBuilder builder, NodeGauges gauges) {
+    builder.addGauge("replicas", "Quorum log replicas and tombstones", gauges.replicaCount());
+    builder.addGauge(
+        "waiting_responses", "Responses awaiting a group commit", gauges.waitingResponseCount());
+    builder.addGauge(
+        "journal_backlog_bytes", "Bytes written but not durable", gauges.journalBacklogBytes());
+  }
+
+  private static void collectRepair(SnapshotBuilder builder, RepairStatus repair) {
+    builder.addGauge("voters", "Partitions in which the node votes", repair.voterCount());
+    builder.addGauge("joining_partitions", "Partitions yet to join", repair.joiningCount());
+    builder.addGauge(
+        "unsynchronized_partitions",
+        "Partitions whose state has yet to reach every other voter",
+        repair.unsynchronizedCount());
+    builder.addGauge(
+        "history_partitions", "Partitions held as a former member", repair.historyPartitionCount());
+    builder.addGauge(
+        "under_replicated_records",
+        "Retained records that the node has yet to copy",
+        repair.missingRecordCount());
+    builder.addCounter("repaired_bytes", "Record bytes copied from peers", repair.repairedBytes());
+  }
+
+  private static void collectCluster(SnapshotBuilder builder, ClusterState state) {
+    int zoneCount = state.zones().size();
+    builder.addGauge("cluster_state_version", "Version of the cluster state", state.version());
+    builder.addGauge(
+        "cluster_partitions_short_of_voters",
+        "Partitions with a vacant zone",
+        countPartitionsBelow(state, zoneCount));
+    builder.addGauge(
+        "cluster_partitions_without_quorum",
+        "Partitions without voters in a majority of zones",
+        countPartitionsBelow(state, zoneCount / 2 + 1));
+    builder.addGauges(
+        "cluster_nodes",
+        "Nodes by the controller's assessment",
+        "condition",
+        NodeInfo.Condition.values(),
+        condition ->
+            (double)
+                state.nodes().values().stream()
+                    .filter(info -> info.condition() == condition)
+                    .count());
+  }
+
+  private static long countPartitionsBelow(ClusterState state, int minVoterCount) {
+    return state.partitions().stream()
+        .filter(membership -> membership.countVoters() < minVoterCount)
+        .count();
+  }
+}

@@ -1,0 +1,105 @@
+package io.puffinwal.server.metrics;
+
+import static io.puffinwal.server.metrics.SnapshotBuilder.PREFIX;
+import static io.puffinwal.server.metrics.SnapshotBuilder.formatLabel;
+
+import io.prometheus.metrics.core.datapoints.CounterDataPoint;
+import io.prometheus.metrics.core.metrics.Counter;
+import io.prometheus.metrics.core.metrics.Histogram;
+import io.puffinwal.protocol.message.Failure;
+import io.puffinwal.protocol.message.Result;
+import io.puffinwal.server.replica.NodeMetrics;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.Objects;
+
+/** Accumulates a node's events. Used only on its loop, so per-append counters are plain fields. */
+public final class RequestMetrics implements NodeMetrics {
+  private final Histogram appendLatency =
+      Histogram.builder()
+          .name(PREFIX + "append_latency_seconds")
+          .help("Longest time from request to durability among the responses of a group commit")
+          .classicOnly()
+          .classicUpperBounds(
+              0.00025, 0.0005, 0.001, 0.002, 0.004, 0.0075, 0.015, 0.03, 0.06, 0.125, 0.25, 1, 5)
+          .withoutExemplars()
+          .build();
+  private final Histogram groupCommitSize =
+      Histogram.builder()
+          .name(PREFIX + "group_commit_responses")
+          .help("Responses released by one group commit")
+          .classicOnly()
+          .classicExponentialUpperBounds(1, 4, 8)
+          .withoutExemplars()
+          .build();
+  private final Counter rejections =
+      createCounter("rejections", "Responses other than OK; fenced counts fencing", "result");
+  private final Counter failures =
+      createCounter("request_failures", "Requests refused as invalid or unauthorized", "code");
+  private final Map<Result, CounterDataPoint> rejectionByResult = new EnumMap<>(Result.class);
+  private long appendCount;
+  private long appendedRecordCount;
+  private long appendedBytes;
+  private long readBytes;
+
+  public RequestMetrics() {
+    for (Result result : Result.values()) {
+      if (result != Result.OK) {
+        rejectionByResult.put(result, rejections.labelValues(formatLabel(result)));
+      }
+    }
+    for (Failure.Code code : Failure.Code.values()) {
+      failures.initLabelValues(formatLabel(code));
+    }
+  }
+
+  @Override
+  public void recordAppend(int recordCount, int sizeBytes) {
+    appendCount++;
+    appendedRecordCount += recordCount;
+    appendedBytes += sizeBytes;
+  }
+
+  @Override
+  public void recordGroupCommit(int responseCount, long maxLatencyNanos) {
+    groupCommitSize.observe(responseCount);
+    appendLatency.observe(maxLatencyNanos / 1e9);
+  }
+
+  @Override
+  public void recordResult(Result result) {
+    if (result != Result.OK) {
+      Objects.requireNonNull(rejectionByResult.get(result)).inc();
+    }
+  }
+
+  @Override
+  public void recordFailure(Failure.Code code) {
+    failures.labelValues(formatLabel(code)).inc();
+  }
+
+  @Override
+  public void recordRead(int sizeBytes) {
+    readBytes += sizeBytes;
+  }
+
+  void collect(SnapshotBuilder builder) {
+    builder.addCounter("append_requests", "Append requests", appendCount);
+    builder.addCounter("appended_records", "Records stored by appends", appendedRecordCount);
+    builder.addCounter("appended_bytes", "Record bytes stored by appends", appendedBytes);
+    builder.addCounter("read_bytes", "Record bytes sent to readers and peers", readBytes);
+    builder.addSnapshot(appendLatency.collect());
+    builder.addSnapshot(groupCommitSize.collect());
+    builder.addSnapshot(rejections.collect());
+    builder.addSnapshot(failures.collect());
+  }
+
+  private static Counter createCounter(String name, String help, String label) {
+    return Counter.builder()
+        .name(PREFIX + name)
+        .help(help)
+        .labelNames(label)
+        .withoutExemplars()
+        .build();
+  }
+}

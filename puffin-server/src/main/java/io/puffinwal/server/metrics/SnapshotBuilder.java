@@ -1,0 +1,72 @@
+package io.puffinwal.server.metrics;
+
+import io.prometheus.metrics.model.snapshots.CounterSnapshot;
+import io.prometheus.metrics.model.snapshots.CounterSnapshot.CounterDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
+import io.prometheus.metrics.model.snapshots.GaugeSnapshot.GaugeDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.Labels;
+import io.prometheus.metrics.model.snapshots.MetricSnapshot;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.ToDoubleFunction;
+
+/** Collects the values of one scrape. Names get the prefix {@code puffin_}. Not thread-safe. */
+final class SnapshotBuilder {
+  static final String PREFIX = "puffin_";
+
+  private final List<MetricSnapshot> snapshots = new ArrayList<>();
+
+  void addGauge(String name, String help, double value) {
+    snapshots.add(
+        GaugeSnapshot.builder()
+            .name(PREFIX + name)
+            .help(help)
+            .dataPoint(GaugeDataPointSnapshot.builder().value(value).build())
+            .build());
+  }
+
+  void addGauge(String name, String help, long value) {
+    addGauge(name, help, (double) value);
+  }
+
+  /** Adds a gauge with one series per constant of an enum, which bounds the label's values. */
+  <T extends Enum<T>> void addGauges(
+      String name, String help, String label, T[] constants, ToDoubleFunction<T> getValue) {
+    GaugeSnapshot.Builder builder = GaugeSnapshot.builder().name(PREFIX + name).help(help);
+    for (T constant : constants) {
+      builder.dataPoint(
+          GaugeDataPointSnapshot.builder()
+              .labels(Labels.of(label, formatLabel(constant)))
+              .value(getValue.applyAsDouble(constant))
+              .build());
+    }
+    snapshots.add(builder.build());
+  }
+
+  /** Adds a counter; the exposition format appends {@code _total} to its name. */
+  void addCounter(String name, String help, double value) {
+    snapshots.add(
+        CounterSnapshot.builder()
+            .name(PREFIX + name)
+            .help(help)
+            .dataPoint(CounterDataPointSnapshot.builder().value(value).build())
+            .build());
+  }
+
+  void addCounter(String name, String help, long value) {
+    addCounter(name, help, (double) value);
+  }
+
+  void addSnapshot(MetricSnapshot snapshot) {
+    snapshots.add(snapshot);
+  }
+
+  List<MetricSnapshot> getSnapshots() {
+    return snapshots;
+  }
+
+  static String formatLabel(Enum<?> constant) {
+    return constant.name().toLowerCase(Locale.ROOT);
+  }
+}

@@ -1,0 +1,220 @@
+package io.puffinwal.server.access;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.puffinwal.protocol.message.Failure;
+import io.puffinwal.protocol.message.Message;
+import io.puffinwal.protocol.runtime.ConnectionListener;
+import io.puffinwal.protocol.runtime.TrafficClass;
+import io.puffinwal.protocol.transport.NettyRuntime;
+import io.puffinwal.protocol.transport.TlsSettings;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.BooleanSupplier;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The transport's TLS, with certificates from {@link CertificateAuthority}. */
+@Timeout(120)
+class MutualTlsTest {
+  private static final List<String> HOSTS = List.of("127.0.0.1");
+  private static final String REQUEST = "0123456789".repeat(300_000);
+
+  private final List<NettyRuntime> runtimes = new ArrayList<>();
+  private final List<Throwable> fatalErrors = new CopyOnWriteArrayList<>();
+  private final List<Message> receivedRequests = new CopyOnWriteArrayList<>();
+  @TempDir Path directory;
+  private CertificateAuthority authority;
+  private CertificateAuthority foreignAuthority;
+  private TlsSettings nodeTls;
+  private TlsSettings clientTls;
+
+  @BeforeEach
+  void issueCertificates() throws IOException {
+    authority = CertificateAuthority.openOrCreate(directory.resolve("own"));
+    foreignAuthority = CertificateAuthority.openOrCreate(directory.resolve("foreign"));
+    nodeTls = authority.issueNodeCertificate("a1", HOSTS);
+    clientTls = authority.issueCertificate("ledger", List.of());
+  }
+
+  @AfterEach
+  void closeRuntimes() {
+    runtimes.forEach(NettyRuntime::close);
+    assertThat(fatalErrors).isEmpty();
+  }
+
+  @Test
+  void authenticatesBothEnds() throws Exception {
+    assertThat(sendRequest(clientTls, startServer(nodeTls))).isEqualTo("principal=ledger");
+    assertThat(receivedRequests.equals(List.of(Failure.ofUnavailable(REQUEST)))).isTrue();
+  }
+
+  @Test
+  void refusesForeignClientCertificate() throws Exception {
+    TlsSettings foreign = trustOwnAuthority(foreignAuthority.issueCertificate("ledger", List.of()));
+
+    assertRefused(foreign, nodeTls, "the other end refused this process's certificate");
+  }
+
+  @Test
+  void refusesExpiredClientCertificate() throws Exception {
+    TlsSettings expired =
+        authority.issueCertificate("ledger", List.of(), Instant.now().minusSeconds(60));
+
+    assertRefused(expired, nodeTls, "the other end refused this process's certificate");
+  }
+
+  @Test
+  void refusesPlaintextClient() throws Exception {
+    assertRefused(null, nodeTls, "requires TLS");
+  }
+
+  @Test
+  void refusesPlaintextServer() throws Exception {
+    assertRefused(clientTls, null, "the other end does not use TLS");
+  }
+
+  @Test
+  void refusesForeignServerCertificate() throws Exception {
+    TlsSettings foreign = trustOwnAuthority(foreignAuthority.issueNodeCertificate("a1", HOSTS));
+
+    assertRefused(clientTls, foreign, "the other end's certificate is not accepted");
+  }
+
+  @Test
+  void refusesServerCertificateOfAnotherHost() throws Exception {
+    TlsSettings otherHost = authority.issueNodeCertificate("a2", List.of("a2.example.com"));
+
+    assertRefused(clientTls, otherHost, "No subject alternative names matching IP address");
+  }
+
+  @Test
+  void refusesServerThatIsNotANode() throws Exception {
+    TlsSettings application = authority.issueCertificate("auditor", HOSTS);
+
+    assertRefused(clientTls, application, "the server is not a node: principal='auditor'");
+  }
+
+  @Test
+  void reloadsTrustedAuthoritiesWithoutRestart() throws Exception {
+    String address = startServer(nodeTls);
+    TlsSettings foreign = foreignAuthority.issueCertificate("ledger", List.of());
+    String bundle =
+        Files.readString(nodeTls.trustedCertificatesFile())
+            + Files.readString(foreign.trustedCertificatesFile());
+    assertThat(sendRequest(trustOwnAuthority(foreign), address)).contains("refused");
+
+    Files.writeString(nodeTls.trustedCertificatesFile(), bundle);
+    waitUntil(
+        () -> runtimes.getFirst().getTlsContexts().getMaterial().trustedCertificates().size() == 2);
+
+    assertThat(sendRequest(trustOwnAuthority(foreign), address)).isEqualTo("principal=ledger");
+  }
+
+  @Test
+  void keepsCertificateWhileFileIsInvalidAndThenReloads() throws Exception {
+    String address = startServer(nodeTls);
+    var contexts = runtimes.getFirst().getTlsContexts();
+
+    Files.writeString(nodeTls.certificateFile(), "half-written");
+    waitUntil(contexts::hasReloadError);
+    assertThat(sendRequest(clientTls, address)).isEqualTo("principal=ledger");
+
+    authority.issueNodeCertificate("a1", List.of("moved.example.com"));
+    waitUntil(() -> !contexts.hasReloadError());
+    assertThat(sendRequest(clientTls, address)).contains("No subject alternative names matching");
+  }
+
+  @Test
+  void namesInvalidFiles() {
+    Path certificate = nodeTls.certificateFile();
+    Path trusted = nodeTls.trustedCertificatesFile();
+
+    assertThatThrownBy(
+            () -> startRuntime(new TlsSettings(certificate, clientTls.privateKeyFile(), trusted)))
+        .hasMessageContaining("ledger.pem is not the EC or RSA key of certificate");
+    assertThatThrownBy(() -> startRuntime(new TlsSettings(certificate, trusted, trusted)))
+        .hasMessageContaining("ca.crt must contain an unencrypted PKCS#8 key");
+    assertThatThrownBy(
+            () -> startRuntime(new TlsSettings(certificate, certificate, directory.resolve("no"))))
+        .hasMessageContaining("no: NoSuchFileException");
+  }
+
+  private void assertRefused(TlsSettings client, TlsSettings server, String expectedCause)
+      throws Exception {
+    assertThat(sendRequest(client, startServer(server))).contains(expectedCause);
+    assertThat(receivedRequests.size()).isZero();
+  }
+
+  private TlsSettings trustOwnAuthority(TlsSettings settings) {
+    return new TlsSettings(
+        settings.certificateFile(), settings.privateKeyFile(), nodeTls.trustedCertificatesFile());
+  }
+
+  private NettyRuntime startRuntime(TlsSettings settings) {
+    NettyRuntime runtime = NettyRuntime.start("test", settings, fatalErrors::add);
+    runtimes.add(runtime);
+    return runtime;
+  }
+
+  /** Starts a server that answers each request with the client's principal. */
+  private String startServer(TlsSettings settings) throws IOException {
+    var address =
+        startRuntime(settings)
+            .listen(
+                "127.0.0.1:0",
+                connection ->
+                    new ConnectionListener() {
+                      @Override
+                      public void handleMessage(long requestId, Message message) {
+                        receivedRequests.add(message);
+                        connection.send(
+                            2, Failure.ofUnavailable("principal=" + connection.getPrincipal()));
+                      }
+
+                      @Override
+                      public void handleClose(String cause) {}
+                    });
+    return "127.0.0.1:" + address.getPort();
+  }
+
+  /** Returns the description in the response, or the cause of the close. */
+  private String sendRequest(TlsSettings settings, String address) throws Exception {
+    NettyRuntime client = startRuntime(settings);
+    CompletableFuture<String> outcome = new CompletableFuture<>();
+    ConnectionListener listener =
+        new ConnectionListener() {
+          @Override
+          public void handleMessage(long requestId, Message message) {
+            outcome.complete(((Failure) message).description());
+          }
+
+          @Override
+          public void handleClose(String cause) {
+            outcome.complete(cause);
+          }
+        };
+    client.execute(
+        () ->
+            client
+                .connect(address, TrafficClass.APPEND, listener)
+                .send(2, Failure.ofUnavailable(REQUEST)));
+    return outcome.get();
+  }
+
+  private static void waitUntil(BooleanSupplier condition) throws InterruptedException {
+    while (!condition.getAsBoolean()) {
+      Thread.sleep(50);
+    }
+  }
+}

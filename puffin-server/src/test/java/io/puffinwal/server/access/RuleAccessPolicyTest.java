@@ -1,0 +1,60 @@
+package io.puffinwal.server.access;
+
+import static io.puffinwal.protocol.message.MessageType.Right.ADMIN;
+import static io.puffinwal.protocol.message.MessageType.Right.CONNECT;
+import static io.puffinwal.protocol.message.MessageType.Right.PEER;
+import static io.puffinwal.protocol.message.MessageType.Right.READ;
+import static io.puffinwal.protocol.message.MessageType.Right.WRITE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.puffinwal.protocol.LogName;
+import io.puffinwal.protocol.message.MessageType.Right;
+import io.puffinwal.protocol.transport.TlsSettings;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class RuleAccessPolicyTest {
+  private final AccessPolicy policy =
+      new RuleAccessPolicy(
+          new TlsSettings(Path.of("unused"), Path.of("unused"), Path.of("unused")),
+          List.of(
+              new AccessRule("ledger", AccessRule.Level.WRITE, "ledger/"),
+              new AccessRule("ledger", AccessRule.Level.READ, "rates/"),
+              new AccessRule("tenant", AccessRule.Level.ADMIN, "tenant/"),
+              new AccessRule("operator", AccessRule.Level.ADMIN, "")));
+
+  @Test
+  void limitsEachRightToItsPrefix() {
+    assertThat(listRights("ledger", "ledger/7")).containsExactly(CONNECT, READ, WRITE);
+    assertThat(listRights("ledger", "rates/7")).containsExactly(CONNECT, READ);
+    assertThat(listRights("ledger", "ledger")).containsExactly(CONNECT);
+  }
+
+  @Test
+  void grantsClusterOperationsOnlyWithEmptyPrefix() {
+    assertThat(listRights("tenant", "tenant/7")).containsExactly(CONNECT, READ, WRITE, ADMIN);
+    assertThat(listRights("tenant", null)).containsExactly(CONNECT);
+    assertThat(listRights("operator", null)).containsExactly(CONNECT, READ, WRITE, ADMIN);
+  }
+
+  @Test
+  void grantsPeerOperationsOnlyToNodes() {
+    assertThat(listRights("puffin-node-a1", "ledger/7")).contains(PEER, WRITE);
+    assertThat(listRights("operator", "ledger/7")).doesNotContain(PEER);
+  }
+
+  @Test
+  void grantsNothingWithoutRule() {
+    assertThat(listRights("ledger2", "ledger/7")).isEmpty();
+    assertThat(listRights(null, "ledger/7")).isEmpty();
+  }
+
+  private List<Right> listRights(String principal, String logName) {
+    AccessPolicy.Rights rights = policy.getRights(principal);
+    return Stream.of(CONNECT, READ, WRITE, ADMIN, PEER)
+        .filter(right -> rights.isAllowed(right, logName == null ? null : LogName.of(logName)))
+        .toList();
+  }
+}
