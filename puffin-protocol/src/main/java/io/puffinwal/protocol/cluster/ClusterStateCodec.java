@@ -65,7 +65,18 @@ public final class ClusterStateCodec {
     List<Membership> partitions =
         Wire.readList(in, buffer -> decodeMembership(buffer, zones.size(), nodeDecoder));
     SortedMap<String, NodeInfo> nodes = new TreeMap<>();
-    nodeList.forEach(node -> nodes.put(node.id(), node));
+    for (NodeInfo node : nodeList) {
+      if (!zones.contains(node.zone()) || nodes.put(node.id(), node) != null) {
+        throw new MalformedDataException(
+            "Node is duplicated or in an unknown zone: nodeId=%s zone=%s"
+                .formatted(node.id(), node.zone()));
+      }
+    }
+    if (zones.isEmpty() || partitions.isEmpty()) {
+      throw new MalformedDataException(
+          "Cluster state is empty: zoneCount=%d partitionCount=%d"
+              .formatted(zones.size(), partitions.size()));
+    }
     return new ClusterState(clusterId, version, era, controllerNodeId, zones, nodes, partitions);
   }
 
