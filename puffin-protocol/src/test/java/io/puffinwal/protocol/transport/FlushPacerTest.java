@@ -1,0 +1,58 @@
+package io.puffinwal.protocol.transport;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Runs in simulated time. */
+class FlushPacerTest {
+  private static final long SECOND_NANOS = 1_000_000_000;
+
+  private final FlushPacer pacer = new FlushPacer(0);
+
+  @Test
+  void delaysNothingAtLowRate() {
+    for (long frameCount = 1; frameCount < 1000; frameCount++) {
+      long nowNanos = frameCount * 2_000_000;
+      assertThat(pacer.getDelayNanos(nowNanos, frameCount)).isZero();
+      pacer.recordFlush(nowNanos, 3, frameCount);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3, 40})
+  void boundsWriteRateAndDelayUnderLoad(int connectionCount) {
+    long flushCount = 0;
+    long frameCount = 0;
+    for (long nowNanos = 0; nowNanos < SECOND_NANOS; nowNanos += 10_000) {
+      long delayNanos = pacer.getDelayNanos(nowNanos, ++frameCount);
+      assertThat(delayNanos).isLessThanOrEqualTo(FlushPacer.MAX_DELAY_NANOS);
+      if (delayNanos == 0) {
+        pacer.recordFlush(nowNanos, connectionCount, frameCount);
+        flushCount++;
+      }
+    }
+
+    long intervalNanos =
+        Math.min(FlushPacer.MAX_DELAY_NANOS, connectionCount * FlushPacer.WRITE_COST_NANOS);
+    assertThat(flushCount - SECOND_NANOS / intervalNanos)
+        .isBetween(0L, FlushPacer.MIN_BURST_WRITES + 1L);
+  }
+
+  @Test
+  void rarelyDelaysSenderThatWaitsForEachResponse() {
+    long nowNanos = 0;
+    int delayedCount = 0;
+    for (long frameCount = 1; frameCount <= 10_000; frameCount++) {
+      long delayNanos = pacer.getDelayNanos(nowNanos, frameCount);
+      delayedCount += delayNanos > 0 ? 1 : 0;
+      nowNanos += delayNanos;
+      pacer.recordFlush(nowNanos, 3, frameCount);
+      nowNanos += 150_000;
+    }
+
+    assertThat(delayedCount).isLessThan(50);
+  }
+}
