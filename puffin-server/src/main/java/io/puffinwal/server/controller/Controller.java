@@ -74,6 +74,7 @@ final class Controller {
 
   void start() {
     stateStore.addListener(this::handleState);
+    lastState.nodes().values().forEach(monitor::probeNode);
     loop.schedulePeriodically(ControllerSettings.TICK, this::advanceTick);
   }
 
@@ -106,6 +107,12 @@ final class Controller {
           "Controller changed: previous={} current={}",
           lastState.controllerNodeId(),
           state.controllerNodeId());
+    }
+    for (NodeInfo node : state.nodes().values()) {
+      NodeInfo previousNode = lastState.nodes().get(node.id());
+      if (previousNode != null && previousNode.incarnation() != node.incarnation()) {
+        monitor.recordStart(node.id());
+      }
     }
     if (detector != null) {
       logChanges(lastState, state, detector);

@@ -1,6 +1,7 @@
 package io.puffinwal.server.controller;
 
 import io.puffinwal.protocol.cluster.ClusterState;
+import io.puffinwal.protocol.cluster.Member;
 import io.puffinwal.protocol.cluster.NodeInfo;
 import io.puffinwal.protocol.message.NodeReport;
 import io.puffinwal.server.placement.NodeAssessment;
@@ -9,7 +10,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,7 +36,12 @@ final class FailureDetector {
     /** Ticks since the node went down or, if later, since a node of its zone returned. */
     long downTicks;
 
-    /** True if it was down when a node of its zone returned, so it is probably starting too. */
+    long incarnation = -1;
+
+    /**
+     * True if, during its current silence, the node has shut down cleanly or started, or a node of
+     * its zone has returned. It stays set because a node can rejoin before its probes succeed.
+     */
     boolean isExpectedBack;
   }
 
@@ -69,11 +77,13 @@ final class FailureDetector {
       }
     }
     SlowNodeDetector slowNodes = new SlowNodeDetector(reports, settings.slowSyncThreshold());
+    Set<String> rejoiningNodeIds =
+        reports.size() == state.nodes().size() ? Set.of() : findRejoiningNodeIds(state);
     assessments = new TreeMap<>();
     for (String zone : state.zones()) {
       List<NodeInfo> nodes =
           state.nodes().values().stream().filter(node -> node.zone().equals(zone)).toList();
-      observeZone(nodes, reports, slowNodes);
+      observeZone(nodes, reports, slowNodes, rejoiningNodeIds);
       assessZone(nodes);
     }
   }
@@ -97,7 +107,10 @@ final class FailureDetector {
   }
 
   private void observeZone(
-      List<NodeInfo> nodes, Map<String, NodeReport> reports, SlowNodeDetector slowNodes) {
+      List<NodeInfo> nodes,
+      Map<String, NodeReport> reports,
+      SlowNodeDetector slowNodes,
+      Set<String> rejoiningNodeIds) {
     boolean hasNodeReturned = false;
     for (NodeInfo node : nodes) {
       Observation observation = getObservation(node.id());
@@ -110,7 +123,15 @@ final class FailureDetector {
       Observation observation = getObservation(node.id());
       boolean isDown = observation.condition == NodeInfo.Condition.DOWN;
       observation.downTicks = isDown && !hasNodeReturned ? observation.downTicks + 1 : 0;
-      observation.isExpectedBack = isDown && (hasNodeReturned || observation.isExpectedBack);
+      boolean hasRestarted =
+          observation.incarnation >= 0 && observation.incarnation != node.incarnation();
+      observation.incarnation = node.incarnation();
+      observation.isExpectedBack =
+          monitor.getSilentTicks(node.id()) >= PeerMonitor.SUSPECT_TICKS
+              && (observation.isExpectedBack
+                  || hasRestarted
+                  || (isDown && hasNodeReturned)
+                  || rejoiningNodeIds.contains(node.id()));
     }
   }
 
@@ -158,7 +179,7 @@ final class FailureDetector {
           new NodeAssessment(
               observation.condition,
               observation.isSuspect,
-              chooseEviction(node.id(), observation, isWithinLimit),
+              isEvictable(node.id(), observation, isWithinLimit),
               probation.isOnProbation(node.id()),
               report != null
                   && report.liveBytes() < MAX_RECEIVER_SPACE_FRACTION * report.capacityBytes(),
@@ -166,16 +187,21 @@ final class FailureDetector {
     }
   }
 
-  private NodeAssessment.Eviction chooseEviction(
-      String nodeId, Observation observation, boolean isWithinLimit) {
-    if (observation.downTicks >= ControllerSettings.toTicks(settings.restartTimeout())) {
-      return NodeAssessment.Eviction.ALL;
-    }
-    // A node that this process has never heard may be starting together with it.
-    boolean isStarting = observation.isExpectedBack || !monitor.hasEverBeenHeard(nodeId);
-    return observation.condition == NodeInfo.Condition.HEALTHY || !isWithinLimit || isStarting
-        ? NodeAssessment.Eviction.NONE
-        : NodeAssessment.Eviction.EXCEPT_RESTARTING;
+  private boolean isEvictable(String nodeId, Observation observation, boolean isWithinLimit) {
+    long restartTicks = ControllerSettings.toTicks(settings.restartTimeout());
+    boolean isStarting =
+        observation.isExpectedBack || monitor.isPossiblyStarting(nodeId, restartTicks);
+    return observation.downTicks >= restartTicks
+        || (observation.condition != NodeInfo.Condition.HEALTHY && isWithinLimit && !isStarting);
+  }
+
+  /** Returns the nodes that have vacated a zone for themselves, as a shutdown and a start do. */
+  private static Set<String> findRejoiningNodeIds(ClusterState state) {
+    return state.partitions().stream()
+        .flatMap(membership -> membership.members().stream())
+        .filter(member -> !member.isVoter() && member.nodeId().equals(member.targetNodeId()))
+        .map(Member::nodeId)
+        .collect(Collectors.toSet());
   }
 
   private static boolean isImpaired(Observation observation) {

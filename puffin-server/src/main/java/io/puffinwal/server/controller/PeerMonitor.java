@@ -55,7 +55,7 @@ final class PeerMonitor {
   private final Supplier<NodeReport> localReport;
   private final Map<String, Peer> peerById = new LinkedHashMap<>();
   private final Map<String, String> witnessIdByZone = new TreeMap<>();
-  private final Set<String> everHeardNodeIds = new HashSet<>();
+  private final Set<String> seenNodeIds = new HashSet<>();
   private long tick;
 
   /** The last tick at which no majority of zones had been heard recently. */
@@ -75,7 +75,7 @@ final class PeerMonitor {
    */
   void advanceTick(ClusterState state, boolean isActiveController) {
     peerById.values().removeIf(peer -> peer.observedTick < tick);
-    everHeardNodeIds.retainAll(state.nodes().keySet());
+    seenNodeIds.retainAll(state.nodes().keySet());
     tick++;
     activeControllerId = isActiveController ? localNodeId : "";
     Set<String> heardZones = new HashSet<>();
@@ -127,7 +127,7 @@ final class PeerMonitor {
   /** Records that the node has sent a probe of its own. */
   void recordHeartbeat(String nodeId) {
     getPeer(nodeId).heardTick = tick;
-    everHeardNodeIds.add(nodeId);
+    seenNodeIds.add(nodeId);
   }
 
   long getSilentTicks(String nodeId) {
@@ -135,8 +135,17 @@ final class PeerMonitor {
     return Math.min(tick - Math.max(peer.firstTick, peer.heardTick), getContactTicks());
   }
 
-  boolean hasEverBeenHeard(String nodeId) {
-    return everHeardNodeIds.contains(nodeId);
+  /** Records that the node has started since this process did. */
+  void recordStart(String nodeId) {
+    seenNodeIds.add(nodeId);
+  }
+
+  /**
+   * Returns true if this process is at most {@code startupTicks} old and has no evidence that the
+   * node has been running meanwhile, so both may be part of one restart.
+   */
+  boolean isPossiblyStarting(String nodeId, long startupTicks) {
+    return tick <= startupTicks && !seenNodeIds.contains(nodeId);
   }
 
   /** Returns the node's latest report, however old, or null if none has arrived. */
@@ -202,7 +211,7 @@ final class PeerMonitor {
 
   private void recordReport(
       String nodeId, Peer peer, NodeReport report, long probeTick, boolean isDirect) {
-    everHeardNodeIds.add(nodeId);
+    seenNodeIds.add(nodeId);
     peer.heardTick = tick;
     if (isDirect) {
       peer.directlyHeardTick = tick;

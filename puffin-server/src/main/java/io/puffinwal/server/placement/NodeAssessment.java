@@ -7,28 +7,20 @@ import io.puffinwal.protocol.cluster.NodeInfo;
  *
  * @param condition the observed condition
  * @param isSuspect true if a {@code HEALTHY} node has just been silent or slow, or is not known yet
- * @param eviction which of an unhealthy node's partitions may be given to substitutes
+ * @param isEvictable true if the node is unhealthy and its partitions may be given to substitutes
  * @param isOnProbation true if the node has recovered too recently to receive partitions back
  * @param hasFreeSpace true if the node has room for other nodes' records
  */
 public record NodeAssessment(
     NodeInfo.Condition condition,
     boolean isSuspect,
-    Eviction eviction,
+    boolean isEvictable,
     boolean isOnProbation,
     boolean hasFreeSpace,
     long writtenBytesPerSecond) {
   /** A node about which there is no observation. */
   public static final NodeAssessment UNKNOWN =
-      new NodeAssessment(NodeInfo.Condition.HEALTHY, true, Eviction.NONE, false, false, 0);
-
-  /** Which of a node's partitions may be given to substitutes. */
-  public enum Eviction {
-    NONE,
-    /** All but those that the node has vacated itself for a restart. */
-    EXCEPT_RESTARTING,
-    ALL
-  }
+      new NodeAssessment(NodeInfo.Condition.HEALTHY, true, false, false, false, 0);
 
   public boolean isHealthy() {
     return condition == NodeInfo.Condition.HEALTHY && !isSuspect;

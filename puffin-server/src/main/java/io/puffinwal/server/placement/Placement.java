@@ -1,7 +1,6 @@
 package io.puffinwal.server.placement;
 
 import io.puffinwal.protocol.cluster.ClusterState;
-import io.puffinwal.protocol.cluster.Member;
 import io.puffinwal.protocol.cluster.Membership;
 import io.puffinwal.protocol.cluster.NodeInfo;
 import java.util.ArrayList;
@@ -29,8 +28,7 @@ public final class Placement {
   /** Gives all partitions of evictable nodes to substitutes at once. */
   public static ClusterState replaceUnhealthyNodes(
       ClusterState state, Map<String, NodeAssessment> assessments) {
-    if (assessments.values().stream()
-        .allMatch(node -> node.eviction() == NodeAssessment.Eviction.NONE)) {
+    if (assessments.values().stream().noneMatch(NodeAssessment::isEvictable)) {
       return state;
     }
     return planZones(
@@ -90,7 +88,7 @@ public final class Placement {
 
   private static void evictNode(ZonePlan plan, ZonePlan.Node node) {
     NodeAssessment assessment = node.assessment;
-    if (assessment.eviction() == NodeAssessment.Eviction.NONE) {
+    if (!assessment.isEvictable()) {
       return;
     }
     boolean isDown = assessment.condition() == NodeInfo.Condition.DOWN;
@@ -102,16 +100,10 @@ public final class Placement {
                 || (!target.assessment.isOnProbation()
                     && (!isFull || target.assessment.hasFreeSpace()));
     for (int partition : List.copyOf(node.partitions)) {
-      Member member = plan.getMember(partition);
-      boolean isMovable;
-      if (member.isVoter()) {
-        isMovable =
-            isDown ? plan.canOtherZonesServeJoin(partition) : plan.areOtherZonesHealthy(partition);
-      } else {
-        boolean isRestarting = member.nodeId().equals(member.targetNodeId());
-        isMovable = !isRestarting || assessment.eviction() == NodeAssessment.Eviction.ALL;
-      }
-      if (isMovable) {
+      if (!plan.getMember(partition).isVoter()
+          || (isDown
+              ? plan.canOtherZonesServeJoin(partition)
+              : plan.areOtherZonesHealthy(partition))) {
         plan.findSubstitute(partition, isImprovement)
             .ifPresent(target -> plan.movePartition(partition, target));
       }

@@ -1,0 +1,114 @@
+package io.puffinwal.server.metadata;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.puffinwal.protocol.cluster.NodeInfo;
+import io.puffinwal.protocol.runtime.EventLoop;
+import io.puffinwal.server.fixture.ClusterStates;
+import io.puffinwal.server.fixture.MemoryMetadata;
+import io.puffinwal.server.fixture.VirtualTime;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class BatchingClusterStateStoreTest {
+  private final VirtualTime time = new VirtualTime(1);
+  private final EventLoop loop = time.createLoop();
+  private final MemoryMetadata metadata =
+      new MemoryMetadata(time, ClusterStates.createInitial(3, 1, 4));
+  private final MemoryMetadata.Client client = metadata.createClient(loop);
+  private final List<Throwable> fatalErrors = new ArrayList<>();
+  private final ClusterStateStore store =
+      BatchingClusterStateStore.start(
+          loop,
+          client,
+          "a1",
+          StoredClusterState.createFirst(metadata.getState()),
+          fatalErrors::add);
+  private int completedCount;
+
+  @Test
+  void writesQueuedUpdatesAsOneVersion() {
+    for (int index = 0; index < 10; index++) {
+      store.update(state -> state.withEra(state.era() + 1), () -> completedCount++);
+    }
+    runUntilIdle();
+    assertThat(completedCount).isEqualTo(10);
+    assertThat(store.getState().era()).isEqualTo(10);
+    assertThat(store.getState().version()).isEqualTo(1);
+  }
+
+  @Test
+  void keepsConcurrentChangeAfterConflict() {
+    client.delayWatch();
+    metadata.changeState(state -> state.withEra(5));
+    store.update(state -> state.withController("a1"), () -> completedCount++);
+    runUntilIdle();
+    assertThat(metadata.getState().era()).isEqualTo(5);
+    assertThat(metadata.getState().controllerNodeId()).isEqualTo("a1");
+  }
+
+  @Test
+  void appliesChangeThatStaleCacheShowsAsUnnecessary() {
+    client.delayWatch();
+    metadata.changeState(state -> state.withController("b1"));
+    store.update(state -> state.withController(""), () -> completedCount++);
+    runUntilIdle();
+    assertThat(metadata.getState().controllerNodeId()).isEmpty();
+  }
+
+  @Test
+  void discoversAppliedWriteAfterLostResponse() {
+    client.failNextWrite(MemoryMetadata.WriteFault.APPLIED);
+    store.update(state -> state.withEra(1), () -> completedCount++);
+    runUntilIdle();
+    assertThat(completedCount).isEqualTo(1);
+    assertThat(metadata.getState().version()).isEqualTo(1);
+  }
+
+  @Test
+  void invalidatesDelayedWriteOfWithdrawnChange() {
+    client.failNextWrite(MemoryMetadata.WriteFault.DELAYED);
+    Iterator<Long> eras = List.of(9L, 0L, 0L).iterator();
+    store.update(state -> state.withEra(eras.next()), () -> completedCount++);
+    runUntilIdle();
+    metadata.applyDelayedWrites();
+    assertThat(completedCount).isEqualTo(1);
+    assertThat(metadata.getState().era()).isZero();
+  }
+
+  @Test
+  void completesUpdateAndRefreshAfterOutage() {
+    client.setReachable(false);
+    store.update(state -> state.withEra(1), () -> completedCount++);
+    store.refresh(() -> completedCount++);
+    runUntilIdle();
+    assertThat(completedCount).isZero();
+
+    client.setReachable(true);
+    runUntilIdle();
+    assertThat(completedCount).isEqualTo(2);
+  }
+
+  @Test
+  void stopsWithoutWritingOnceSuperseded() {
+    client.delayWatch();
+    metadata.changeState(
+        state ->
+            state.withNode(
+                new NodeInfo(
+                    "a1", "a", "other:1", 7, NodeInfo.Mode.ACTIVE, NodeInfo.Condition.HEALTHY)));
+    store.update(state -> state.withEra(1), () -> completedCount++);
+    runUntilIdle();
+    assertThat(fatalErrors).singleElement().isInstanceOf(NodeSupersededException.class);
+    assertThat(completedCount).isZero();
+    assertThat(metadata.getState().era()).isZero();
+    assertThat(store.getState().version()).isZero();
+  }
+
+  private void runUntilIdle() {
+    time.runFor(Duration.ofSeconds(2));
+  }
+}

@@ -1,0 +1,158 @@
+package io.puffinwal.server.metadata;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.puffinwal.server.fixture.ClusterStates;
+import io.puffinwal.server.lifecycle.ClusterBootstrap;
+import io.puffinwal.server.lifecycle.NodeRegistration;
+import io.puffinwal.server.metadata.MetadataStore.VersionedValue;
+import io.puffinwal.server.metadata.MetadataStore.WriteResult;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import org.apache.curator.test.InstanceSpec;
+import org.apache.curator.test.TestingServer;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(120)
+class ZooKeeperMetadataStoreTest {
+  private static final String KEY = "key";
+  private static final int TICK_MILLIS = 250;
+
+  @AutoClose
+  private final TestingServer server =
+      new TestingServer(
+          new InstanceSpec(
+              null,
+              -1,
+              -1,
+              -1,
+              true,
+              -1,
+              TICK_MILLIS,
+              -1,
+              Map.of("clientPortAddress", "127.0.0.1"),
+              "127.0.0.1"),
+          true);
+
+  ZooKeeperMetadataStoreTest() throws Exception {}
+
+  @Test
+  void writesOnlyAtExpectedVersion() throws Exception {
+    try (var store = openStore(server.getConnectString())) {
+      assertThat(readValue(store).version()).isEqualTo(MetadataStore.ABSENT_VERSION);
+      assertThat(startWrite(store, 0, 1).get()).isEqualTo(WriteResult.CONFLICT);
+      assertThat(startWrite(store, -1, 2).get()).isEqualTo(WriteResult.SUCCESS);
+      assertThat(startWrite(store, -1, 3).get()).isEqualTo(WriteResult.CONFLICT);
+      assertThat(startWrite(store, 0, 4).get()).isEqualTo(WriteResult.SUCCESS);
+      assertThat(startWrite(store, 0, 5).get()).isEqualTo(WriteResult.CONFLICT);
+      assertThat(readValue(store).value()).containsExactly(4);
+    }
+  }
+
+  @Test
+  void reportsUnknownForAppliedWriteWhoseResponseIsLost() throws Exception {
+    try (var proxy = new ResponseDroppingProxy(server.getPort());
+        var store = openStore(proxy.getConnectString());
+        var observer = openStore(server.getConnectString())) {
+      readValue(store);
+      proxy.dropResponses();
+      CompletableFuture<WriteResult> result = startWrite(store, -1, 1);
+      while (readValue(observer).version() != 0) {
+        Thread.sleep(10);
+      }
+      proxy.resetConnections();
+      assertThat(result.get()).isEqualTo(WriteResult.UNKNOWN);
+      assertThat(readValue(store).version()).isZero();
+    }
+  }
+
+  @Test
+  void deliversChangeMadeWhileSessionWasExpired() throws Exception {
+    try (var proxy = new ResponseDroppingProxy(server.getPort());
+        var store = openStore(proxy.getConnectString());
+        var writer = openStore(server.getConnectString())) {
+      BlockingQueue<Integer> versions = new LinkedBlockingQueue<>();
+      store.watch(KEY, value -> versions.add(value.version()));
+      readValue(writer);
+      startWrite(writer, -1, 1).get();
+      assertThat(versions.take()).isZero();
+
+      proxy.dropResponses();
+      startWrite(writer, 0, 2).get();
+      Thread.sleep(Duration.ofSeconds(7));
+      proxy.resetConnections();
+      assertThat(versions.take()).isEqualTo(1);
+      startWrite(writer, 1, 3).get();
+      assertThat(versions.take()).isEqualTo(2);
+    }
+  }
+
+  @Test
+  void answersDuringOutageAndWatchesAfterIt() throws Exception {
+    server.stop();
+    try (var store = openStore(server.getConnectString())) {
+      BlockingQueue<Integer> versions = new LinkedBlockingQueue<>();
+      store.watch(KEY, value -> versions.add(value.version()));
+      assertThat(attemptRead(store)).isNull();
+      assertThat(startWrite(store, 5, 1).get()).isEqualTo(WriteResult.UNKNOWN);
+
+      server.restart();
+      readValue(store);
+      startWrite(store, -1, 1).get();
+      assertThat(versions.take()).isZero();
+    }
+  }
+
+  @Test
+  void initializesClusterOnlyOnce() {
+    var settings = ZooKeeperSettings.ofPlaintext(server.getConnectString());
+    List<NodeRegistration> nodes = ClusterStates.listRegistrations(3, 1);
+    try (var bootstrap = ClusterBootstrap.open(settings, Duration.ofMinutes(1))) {
+      assertThatThrownBy(() -> bootstrap.readClusterId("a1"))
+          .hasMessageContaining("holds no cluster");
+      UUID clusterId = bootstrap.initializeCluster(nodes, 8).clusterId();
+      assertThatThrownBy(() -> bootstrap.initializeCluster(nodes, 8))
+          .hasMessageContaining("already holds cluster " + clusterId);
+      assertThatThrownBy(() -> bootstrap.readClusterId("a2"))
+          .hasMessageContaining("not registered");
+
+      bootstrap.registerNode(ClusterStates.createRegistration("a2"));
+      assertThat(bootstrap.registerNode(ClusterStates.createRegistration("a2")).version())
+          .isEqualTo(1);
+      assertThat(bootstrap.readClusterId("a2")).isEqualTo(clusterId);
+    }
+  }
+
+  private static ZooKeeperMetadataStore openStore(String connectString) {
+    return ZooKeeperMetadataStore.open(ZooKeeperSettings.ofPlaintext(connectString), Runnable::run);
+  }
+
+  private static CompletableFuture<WriteResult> startWrite(
+      MetadataStore store, int expectedVersion, int value) {
+    CompletableFuture<WriteResult> result = new CompletableFuture<>();
+    store.compareAndSet(KEY, expectedVersion, new byte[] {(byte) value}, result::complete);
+    return result;
+  }
+
+  private static VersionedValue attemptRead(MetadataStore store) throws Exception {
+    CompletableFuture<VersionedValue> result = new CompletableFuture<>();
+    store.read(KEY, result::complete);
+    return result.get();
+  }
+
+  private static VersionedValue readValue(MetadataStore store) throws Exception {
+    VersionedValue value = attemptRead(store);
+    while (value == null) {
+      value = attemptRead(store);
+    }
+    return value;
+  }
+}

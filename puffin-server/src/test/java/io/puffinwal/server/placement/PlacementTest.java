@@ -1,0 +1,192 @@
+package io.puffinwal.server.placement;
+
+import static io.puffinwal.server.fixture.ClusterStates.completeJoins;
+import static io.puffinwal.server.fixture.ClusterStates.listPartitions;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.puffinwal.protocol.cluster.ClusterState;
+import io.puffinwal.protocol.cluster.NodeInfo;
+import io.puffinwal.protocol.cluster.NodeInfo.Condition;
+import io.puffinwal.server.fixture.ClusterStates;
+import java.util.ArrayList;
+import java.util.IntSummaryStatistics;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class PlacementTest {
+  private final Map<String, NodeAssessment> assessments = new TreeMap<>();
+  private ClusterState state;
+
+  @Test
+  void spreadsPartitionsOfDownNodeOverItsZone() {
+    createCluster(3, 4, 120);
+    setEvictable("a1", Condition.DOWN);
+    replaceNodes();
+    assertThat(List.of("a2", "a3", "a4")).allMatch(nodeId -> countPartitions(nodeId) == 40);
+  }
+
+  @Test
+  void prefersSubstituteWithLowerWriteRate() {
+    createCluster(3, 3, 300);
+    setWriteRate("a2", 200);
+    setWriteRate("a3", 50);
+    setEvictable("a1", Condition.SLOW);
+    replaceNodes();
+    assertThat(countPartitions("a3")).isGreaterThan(180);
+
+    state = completeJoins(state, nodeId -> true);
+    assertThat(Placement.balancePartitions(state, assessments)).isSameAs(state);
+  }
+
+  @Test
+  void movesNothingWithoutSpareNode() {
+    createCluster(3, 1, 16);
+    setEvictable("a1", Condition.DOWN);
+    assertThat(Placement.replaceUnhealthyNodes(state, assessments)).isSameAs(state);
+  }
+
+  @Test
+  void replacesDownVoterBeforeSlowVoterOfSamePartition() {
+    createCluster(3, 3, 90);
+    setEvictable("a1", Condition.SLOW);
+    setEvictable("b1", Condition.DOWN);
+    List<Integer> sharedPartitions = new ArrayList<>(listPartitions(state, "a1"));
+    sharedPartitions.retainAll(listPartitions(state, "b1"));
+
+    replaceNodes();
+    assertThat(listPartitions(state, "a1")).isNotEmpty().isEqualTo(sharedPartitions);
+    assertThat(state.partitions()).allMatch(membership -> membership.countVoters() >= 2);
+
+    state = completeJoins(state, nodeId -> true);
+    replaceNodes();
+    assertThat(countPartitions("a1")).isZero();
+  }
+
+  @Test
+  void replacesTwoDownVotersOfFiveOneAtATime() {
+    createCluster(5, 2, 64);
+    setEvictable("a1", Condition.DOWN);
+    setEvictable("b1", Condition.DOWN);
+    replaceNodes();
+    assertThat(state.partitions()).allMatch(membership -> membership.countVoters() >= 4);
+
+    state = completeJoins(state, nodeId -> true);
+    replaceNodes();
+    assertThat(countPartitions("a1") + countPartitions("b1")).isZero();
+  }
+
+  @Test
+  void retargetsVacancyWhoseTargetIsDownToLastVoter() {
+    createCluster(3, 3, 90);
+    setEvictable("a1", Condition.SLOW);
+    replaceNodes();
+    List<Integer> vacancies =
+        listPartitions(state, "a2").stream()
+            .filter(partition -> state.getMembership(partition).countVoters() == 2)
+            .toList();
+    setWriteRate("a1", 0);
+    setEvictable("a2", Condition.DOWN);
+    replaceNodes();
+    assertThat(listPartitions(state, "a1")).containsAll(vacancies);
+    assertThat(vacancies).isNotEmpty();
+  }
+
+  @Test
+  void limitsSubstituteToTwiceEvenShare() {
+    createCluster(3, 6, 120);
+    List.of("a1", "a2", "a3", "a4", "a5").forEach(nodeId -> setEvictable(nodeId, Condition.DOWN));
+    replaceNodes();
+    assertThat(countPartitions("a6")).isEqualTo(40);
+  }
+
+  @Test
+  void keepsPartitionsOfFullNodeIfSubstitutesAreNearlyFull() {
+    createCluster(3, 2, 16);
+    assessments.put("a2", new NodeAssessment(Condition.HEALTHY, false, false, false, false, 0));
+    setEvictable("a1", Condition.FULL);
+    assertThat(Placement.replaceUnhealthyNodes(state, assessments)).isSameAs(state);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1,1,16", "3,1,1024", "3,4,1024", "12,3,1024", "99,1,4096", "4,3,5"})
+  void balancesOntoNewNodesWithFewestMoves(int nodesPerZone, int addedCount, int partitionCount) {
+    createCluster(3, nodesPerZone, partitionCount);
+    for (int index = 1; index <= addedCount; index++) {
+      startNode("a" + (nodesPerZone + index));
+    }
+    int expectedMoveCount = Placement.countPendingMoves(state);
+
+    assertThat(balanceUntilStable()).isEqualTo(expectedMoveCount);
+    assertThat(Placement.countPendingMoves(state)).isZero();
+    IntSummaryStatistics counts =
+        state.nodes().keySet().stream()
+            .filter(nodeId -> nodeId.startsWith("a"))
+            .mapToInt(this::countPartitions)
+            .summaryStatistics();
+    assertThat(counts.getMax() - counts.getMin()).isLessThanOrEqualTo(1);
+  }
+
+  @Test
+  void drainsNodesOfTwoZonesWithoutVacatingBoth() {
+    createCluster(3, 3, 300);
+    for (String nodeId : List.of("a1", "b1")) {
+      state = state.withNode(state.getNode(nodeId).withMode(NodeInfo.Mode.DRAINING));
+    }
+    assertThat(balanceUntilStable()).isEqualTo(200);
+    assertThat(List.of("a2", "a3", "b2", "b3")).allMatch(nodeId -> countPartitions(nodeId) == 150);
+  }
+
+  /** Returns the number of moves. */
+  private int balanceUntilStable() {
+    int moveCount = 0;
+    while (true) {
+      state = Placement.balancePartitions(state, assessments);
+      int vacancyCount =
+          (int) ClusterStates.streamMembers(state).filter(member -> !member.isVoter()).count();
+      if (vacancyCount == 0) {
+        return moveCount;
+      }
+      assertThat(vacancyCount)
+          .isLessThanOrEqualTo(Placement.MAX_PACED_MOVES * state.zones().size());
+      assertThat(state.partitions()).allMatch(membership -> membership.countVoters() >= 2);
+      moveCount += vacancyCount;
+      state = completeJoins(state, nodeId -> true);
+    }
+  }
+
+  private void createCluster(int zoneCount, int nodesPerZone, int partitionCount) {
+    state =
+        completeJoins(
+            ClusterStates.createInitial(zoneCount, nodesPerZone, partitionCount), nodeId -> true);
+    state.nodes().keySet().forEach(this::startNode);
+  }
+
+  private void startNode(String nodeId) {
+    NodeInfo node = ClusterStates.createRegistration(nodeId).toNodeInfo();
+    state =
+        state.withNode(
+            new NodeInfo(nodeId, node.zone(), node.address(), 1, node.mode(), node.condition()));
+    setWriteRate(nodeId, 0);
+  }
+
+  private void setWriteRate(String nodeId, long bytesPerSecond) {
+    assessments.put(
+        nodeId, new NodeAssessment(Condition.HEALTHY, false, false, false, true, bytesPerSecond));
+  }
+
+  private void setEvictable(String nodeId, Condition condition) {
+    assessments.put(nodeId, new NodeAssessment(condition, false, true, false, true, 0));
+  }
+
+  private void replaceNodes() {
+    state = Placement.replaceUnhealthyNodes(state, assessments);
+  }
+
+  private int countPartitions(String nodeId) {
+    return listPartitions(state, nodeId).size();
+  }
+}
