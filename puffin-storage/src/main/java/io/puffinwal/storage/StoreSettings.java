@@ -59,7 +59,7 @@ public record StoreSettings(
         Math.min(capacityBytes / 16, 256 << 20),
         Math.min(capacityBytes / 8, 1 << 30),
         Duration.ofSeconds(30),
-        64,
+        32,
         Duration.ofMinutes(10));
   }
 

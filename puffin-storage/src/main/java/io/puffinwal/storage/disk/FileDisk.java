@@ -1,0 +1,357 @@
+package io.puffinwal.storage.disk;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.OpenOption;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A locked directory whose files are accessed with O_DIRECT and O_DSYNC on dedicated threads. The
+ * page cache is never involved, so a read returns what the device holds.
+ */
+public final class FileDisk implements Disk {
+  private static final Logger LOGGER = LoggerFactory.getLogger(FileDisk.class);
+  private static final int BLOCK_BYTES = ReadGroup.BLOCK_BYTES;
+  private static final int ZERO_FILL_BYTES = 256 << 10;
+  private static final int READ_THREAD_COUNT =
+      Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 2, 8);
+  private static final OpenOption DIRECT = loadDirectOption();
+  private static final String LOCK_FILE = "lock";
+  private static final String TEMPORARY_FILE = "temporary";
+
+  @FunctionalInterface
+  private interface IoTask {
+    void run() throws IOException;
+  }
+
+  private final Path directory;
+  private final Executor loop;
+  private final FileChannel lockChannel;
+  private final Map<String, FileChannel> channels = new ConcurrentHashMap<>();
+  private final ExecutorService journalWriter = createThreads("journal", 1);
+  private final ExecutorService maintenanceWriter = createThreads("archive", 1);
+  private final ExecutorService fileManager = createThreads("files", 1);
+  private final ExecutorService tailReaders = createThreads("tail-read", READ_THREAD_COUNT);
+  private final ExecutorService bulkReaders = createThreads("bulk-read", READ_THREAD_COUNT);
+  private final ExecutorService maintenanceReaders = createThreads("scan", READ_THREAD_COUNT);
+  private final ByteBuffer zeros = allocateAlignedBuffer(ZERO_FILL_BYTES);
+  private volatile boolean isClosed;
+
+  private FileDisk(Path directory, Executor loop, FileChannel lockChannel) {
+    this.directory = directory;
+    this.loop = loop;
+    this.lockChannel = lockChannel;
+  }
+
+  /** Locks the existing {@code directory}. Completions run on {@code loop}. */
+  public static FileDisk open(Path directory, Executor loop) throws IOException {
+    FileChannel lockChannel =
+        FileChannel.open(
+            directory.resolve(LOCK_FILE), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+    try {
+      if (lockChannel.tryLock() == null) {
+        throw new OverlappingFileLockException();
+      }
+      syncDirectory(directory);
+    } catch (OverlappingFileLockException e) {
+      lockChannel.close();
+      throw new IOException(
+          "Data directory is in use: path=%s. Stop the process that uses it.".formatted(directory));
+    }
+    return new FileDisk(directory, loop, lockChannel);
+  }
+
+  /** Makes the entries of {@code directory} durable. */
+  public static void syncDirectory(Path directory) throws IOException {
+    try (FileChannel channel = FileChannel.open(directory)) {
+      channel.force(true);
+    }
+  }
+
+  static ByteBuffer allocateAlignedBuffer(int sizeBytes) {
+    return ByteBuffer.allocateDirect(sizeBytes + BLOCK_BYTES)
+        .alignedSlice(BLOCK_BYTES)
+        .slice(0, sizeBytes);
+  }
+
+  /** Naming the JDK class in source causes a compiler warning that cannot be suppressed. */
+  private static OpenOption loadDirectOption() {
+    try {
+      return (OpenOption)
+          Class.forName("com.sun.nio.file.ExtendedOpenOption").getField("DIRECT").get(null);
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError("Direct I/O needs the jdk.unsupported module", e);
+    }
+  }
+
+  private static ExecutorService createThreads(String name, int threadCount) {
+    return Executors.newFixedThreadPool(
+        threadCount, Thread.ofPlatform().daemon().name("puffin-disk-" + name + "-", 0).factory());
+  }
+
+  @Override
+  public int getBlockBytes() {
+    return BLOCK_BYTES;
+  }
+
+  @Override
+  public ByteBuffer allocateBuffer(int sizeBytes) {
+    return allocateAlignedBuffer(sizeBytes);
+  }
+
+  @Override
+  public void write(
+      String fileName, long offset, ByteBuffer[] buffers, IoClass ioClass, Completion completion) {
+    submit(
+        ioClass == IoClass.JOURNAL ? journalWriter : maintenanceWriter,
+        () -> {
+          FileChannel channel = getChannel(fileName).position(offset);
+          while (buffers[buffers.length - 1].hasRemaining()) {
+            channel.write(buffers);
+          }
+        },
+        completion);
+  }
+
+  @Override
+  public void read(List<Read> reads, IoClass ioClass, Runnable completion) {
+    if (isClosed) {
+      return;
+    }
+    ExecutorService readers =
+        switch (ioClass) {
+          case JOURNAL, TAIL -> tailReaders;
+          case BULK -> bulkReaders;
+          case MAINTENANCE -> maintenanceReaders;
+        };
+    CompletableFuture<Void> result = startReads(reads, readers);
+    var _ =
+        result.whenComplete(
+            (_, _) ->
+                runOnLoop(
+                    () -> {
+                      result.join();
+                      completion.run();
+                    }));
+  }
+
+  @Override
+  public void readBlocking(List<Read> reads) {
+    startReads(reads, bulkReaders).join();
+  }
+
+  private CompletableFuture<Void> startReads(List<Read> reads, Executor readers) {
+    List<ReadGroup> groups = ReadGroup.groupReads(reads);
+    int taskCount = Math.min(groups.size(), READ_THREAD_COUNT);
+    List<CompletableFuture<Void>> tasks = new ArrayList<>();
+    for (int task = 0; task < taskCount; task++) {
+      List<ReadGroup> share =
+          groups.subList(groups.size() * task / taskCount, groups.size() * (task + 1) / taskCount);
+      tasks.add(CompletableFuture.runAsync(() -> share.forEach(this::readGroup), readers));
+    }
+    return CompletableFuture.allOf(tasks.toArray(CompletableFuture[]::new));
+  }
+
+  private void readGroup(ReadGroup group) {
+    if (isClosed) {
+      return;
+    }
+    FileChannel channel;
+    try {
+      channel = getChannel(group.getFileName());
+    } catch (NoSuchFileException e) {
+      return;
+    } catch (IOException e) {
+      // A descriptor limit or a missing permission is not damage to the data.
+      throw new UncheckedIOException(e);
+    }
+    try {
+      group.readFrom(channel);
+    } catch (IOException e) {
+      LOGGER.warn("Read failed: path={} cause={}", directory.resolve(group.getFileName()), e + "");
+    }
+  }
+
+  @Override
+  public void createFile(String fileName, long sizeBytes, Completion completion) {
+    submit(
+        fileManager,
+        () -> {
+          try (FileChannel channel = createTemporaryFile()) {
+            for (long offset = 0; offset < sizeBytes; ) {
+              int length = (int) Math.min(ZERO_FILL_BYTES, sizeBytes - offset);
+              offset += channel.write(zeros.clear().limit(length));
+            }
+            channel.force(true);
+          }
+          moveFile(TEMPORARY_FILE, fileName);
+        },
+        completion);
+  }
+
+  @Override
+  public void createFileBlocking(String fileName, byte[] content) throws IOException {
+    ByteBuffer buffer = allocateBuffer(content.length).put(content).flip();
+    try (FileChannel channel = createTemporaryFile()) {
+      while (buffer.hasRemaining()) {
+        channel.write(buffer);
+      }
+      channel.force(true);
+    }
+    moveFile(TEMPORARY_FILE, fileName);
+  }
+
+  private FileChannel createTemporaryFile() throws IOException {
+    return FileChannel.open(
+        directory.resolve(TEMPORARY_FILE),
+        StandardOpenOption.CREATE,
+        StandardOpenOption.TRUNCATE_EXISTING,
+        StandardOpenOption.WRITE,
+        DIRECT);
+  }
+
+  @Override
+  public void renameFile(String oldName, String newName, Completion completion) {
+    submit(fileManager, () -> moveFile(oldName, newName), completion);
+  }
+
+  private void moveFile(String oldName, String newName) throws IOException {
+    synchronized (channels) {
+      Files.move(
+          directory.resolve(oldName), directory.resolve(newName), StandardCopyOption.ATOMIC_MOVE);
+      closeChannel(newName);
+      FileChannel channel = channels.remove(oldName);
+      if (channel != null) {
+        channels.put(newName, channel);
+      }
+    }
+    syncDirectory(directory);
+  }
+
+  @Override
+  public void deleteFile(String fileName, Completion completion) {
+    submit(
+        fileManager,
+        () -> {
+          closeChannel(fileName);
+          Files.delete(directory.resolve(fileName));
+          syncDirectory(directory);
+        },
+        completion);
+  }
+
+  @Override
+  public List<String> listFiles() throws IOException {
+    try (Stream<Path> paths = Files.list(directory)) {
+      return paths
+          .map(path -> path.getFileName().toString())
+          .filter(name -> !name.equals(LOCK_FILE) && !name.equals(TEMPORARY_FILE))
+          .sorted()
+          .toList();
+    }
+  }
+
+  @Override
+  public void syncFileBlocking(String fileName) throws IOException {
+    getChannel(fileName).force(false);
+  }
+
+  /** Waits for the running system calls, so that no write follows the release of the lock. */
+  @Override
+  public void close() {
+    isClosed = true;
+    Stream.of(
+            journalWriter,
+            maintenanceWriter,
+            fileManager,
+            tailReaders,
+            bulkReaders,
+            maintenanceReaders)
+        .forEach(ExecutorService::close);
+    try (lockChannel) {
+      for (String fileName : channels.keySet()) {
+        closeChannel(fileName);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private FileChannel getChannel(String fileName) throws IOException {
+    FileChannel channel = channels.get(fileName);
+    if (channel != null) {
+      return channel;
+    }
+    synchronized (channels) {
+      channel = channels.get(fileName);
+      if (channel == null) {
+        channel =
+            FileChannel.open(
+                directory.resolve(fileName),
+                StandardOpenOption.READ,
+                StandardOpenOption.WRITE,
+                StandardOpenOption.DSYNC,
+                DIRECT);
+        channels.put(fileName, channel);
+      }
+      return channel;
+    }
+  }
+
+  private void closeChannel(String fileName) throws IOException {
+    FileChannel channel = channels.remove(fileName);
+    if (channel != null) {
+      channel.close();
+    }
+  }
+
+  private void submit(Executor executor, IoTask task, Completion completion) {
+    if (!isClosed) {
+      executor.execute(() -> runTask(task, completion));
+    }
+  }
+
+  private void runTask(IoTask task, Completion completion) {
+    if (isClosed) {
+      return;
+    }
+    try {
+      task.run();
+    } catch (IOException | RuntimeException e) {
+      IOException failure =
+          new IOException("Disk write failed: directory=%s cause=%s".formatted(directory, e), e);
+      runOnLoop(() -> completion.complete(failure));
+      return;
+    }
+    runOnLoop(() -> completion.complete(null));
+  }
+
+  private void runOnLoop(Runnable task) {
+    if (!isClosed) {
+      loop.execute(
+          () -> {
+            if (!isClosed) {
+              task.run();
+            }
+          });
+    }
+  }
+}

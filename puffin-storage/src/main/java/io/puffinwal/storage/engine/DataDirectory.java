@@ -1,0 +1,63 @@
+package io.puffinwal.storage.engine;
+
+import io.puffinwal.protocol.runtime.EventLoop;
+import io.puffinwal.storage.InspectionReport;
+import io.puffinwal.storage.StoreSettings;
+import io.puffinwal.storage.disk.FileDisk;
+import io.puffinwal.storage.journal.ManifestFiles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.UUID;
+import java.util.concurrent.Executor;
+
+/** Blocking operations on a store in the file system. Each fails if the directory is in use. */
+public final class DataDirectory {
+  private DataDirectory() {}
+
+  public static boolean isFormatted(Path directory) {
+    return ManifestFiles.FILE_NAMES.stream()
+        .anyMatch(name -> Files.exists(directory.resolve(name)));
+  }
+
+  /** Formats {@code directory}, which must be empty or absent. Allocates no data file. */
+  public static void format(Path directory, UUID clusterId, String nodeId, StoreSettings settings)
+      throws IOException {
+    createDurableDirectory(directory.toAbsolutePath());
+    try (FileDisk disk = FileDisk.open(directory, Runnable::run)) {
+      JournalStore.format(disk, clusterId, nodeId, settings, new SecureRandom());
+    }
+  }
+
+  /** See {@link JournalStore#open}. */
+  public static JournalStore open(Path directory, EventLoop loop, StoreSettings settings)
+      throws IOException {
+    return JournalStore.open(openFormattedDisk(directory, loop), loop, settings);
+  }
+
+  /** Verifies the checksums of all state, index nodes and records. */
+  public static InspectionReport inspect(Path directory) throws IOException {
+    try (FileDisk disk = openFormattedDisk(directory, Runnable::run)) {
+      return Inspector.inspectDisk(disk);
+    }
+  }
+
+  private static FileDisk openFormattedDisk(Path directory, Executor loop) throws IOException {
+    if (!isFormatted(directory)) {
+      throw new IOException(
+          "Data directory is not formatted: path=%s. Check the path and its mount, or format it."
+              .formatted(directory));
+    }
+    return FileDisk.open(directory, loop);
+  }
+
+  private static void createDurableDirectory(Path directory) throws IOException {
+    Path parent = directory.getParent();
+    if (parent != null && !Files.isDirectory(directory)) {
+      createDurableDirectory(parent);
+      Files.createDirectories(directory);
+      FileDisk.syncDirectory(parent);
+    }
+  }
+}

@@ -1,0 +1,60 @@
+package io.puffinwal.storage.engine;
+
+import io.puffinwal.storage.disk.Disk.Read;
+import io.puffinwal.storage.index.Extent;
+import io.puffinwal.storage.stream.Streams;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+
+/** Fetches the unverified bytes of extents from the cache or the disk. */
+final class ExtentLoader {
+  private final Streams streams;
+  private final boolean isCacheAllowed;
+  private final BiConsumer<List<Read>, Runnable> readFromDisk;
+  private long diskReadCount;
+
+  ExtentLoader(
+      Streams streams, boolean isCacheAllowed, BiConsumer<List<Read>, Runnable> readFromDisk) {
+    this.streams = streams;
+    this.isCacheAllowed = isCacheAllowed;
+    this.readFromDisk = readFromDisk;
+  }
+
+  long getDiskReadCount() {
+    return diskReadCount;
+  }
+
+  /** Returns a value that changes if the bytes of {@code log} may have changed during a load. */
+  long getVersion(IndexedLog log) {
+    return log.removalCount + streams.pool().getReleaseCount();
+  }
+
+  /**
+   * Passes the concatenated chunks or nodes to {@code callback}, during this call if all are
+   * cached. Unreadable bytes are zero.
+   */
+  void loadExtents(List<Extent> extents, Consumer<byte[]> callback) {
+    int totalLength = 0;
+    for (Extent extent : extents) {
+      totalLength += extent.length();
+    }
+    byte[] content = new byte[totalLength];
+    List<Read> reads = new ArrayList<>();
+    int contentOffset = 0;
+    for (Extent extent : extents) {
+      streams
+          .getStream(extent.stream())
+          .addReads(
+              extent.offset(), extent.length(), content, contentOffset, isCacheAllowed, reads);
+      contentOffset += extent.length();
+    }
+    if (reads.isEmpty()) {
+      callback.accept(content);
+    } else {
+      diskReadCount += reads.size();
+      readFromDisk.accept(reads, () -> callback.accept(content));
+    }
+  }
+}

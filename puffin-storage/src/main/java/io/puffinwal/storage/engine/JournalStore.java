@@ -1,0 +1,292 @@
+package io.puffinwal.storage.engine;
+
+import io.puffinwal.protocol.QuorumLogId;
+import io.puffinwal.protocol.RecordBatch;
+import io.puffinwal.protocol.ReplicaState;
+import io.puffinwal.protocol.runtime.EventLoop;
+import io.puffinwal.storage.DiskMark;
+import io.puffinwal.storage.LogStore;
+import io.puffinwal.storage.StoreSettings;
+import io.puffinwal.storage.StoreStatistics;
+import io.puffinwal.storage.StoredLog;
+import io.puffinwal.storage.disk.Disk;
+import io.puffinwal.storage.disk.Disk.IoClass;
+import io.puffinwal.storage.journal.JournalEntries;
+import io.puffinwal.storage.journal.JournalWriter;
+import io.puffinwal.storage.journal.Manifest;
+import io.puffinwal.storage.journal.ManifestFiles;
+import io.puffinwal.storage.stream.FailureLatch;
+import io.puffinwal.storage.stream.Streams;
+import java.io.IOException;
+import java.util.Collections;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.SequencedSet;
+import java.util.UUID;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The {@link LogStore} whose shared journal is also its record store. See docs/storage.md. */
+public final class JournalStore implements LogStore, AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(JournalStore.class);
+
+  private final Disk disk;
+  private final Recovery recovery;
+  private final LogTable table;
+  private final FailureLatch latch = new FailureLatch(cause -> getListener().handleFailure(cause));
+  private final Streams streams;
+  private final JournalWriter journal;
+  private final LogWriter writer;
+  private final StoreContext context;
+  private final Maintenance maintenance;
+  private final ExtentLoader tailLoader;
+  private final ExtentLoader bulkLoader;
+  private final SequencedSet<IndexedLog> damagedLogs = new LinkedHashSet<>();
+  private @Nullable Listener listener;
+  private boolean isWritable;
+  private long damagedRecordCount;
+
+  private JournalStore(Disk disk, EventLoop loop, StoreSettings settings, Recovery recovery) {
+    this.disk = disk;
+    this.recovery = recovery;
+    table = recovery.table();
+    streams = recovery.openStreams(disk, latch, settings.cacheBytes());
+    journal =
+        new JournalWriter(
+            loop,
+            streams.journal(),
+            getManifest().salt(),
+            recovery.scan().mark(),
+            this::handleDurable);
+    writer = new LogWriter(table, streams, journal, settings.indexFanout());
+    context =
+        new StoreContext(
+            loop, settings, latch, table, streams, journal, writer, this::handleDamage);
+    maintenance =
+        new Maintenance(context, recovery.manifestFiles(), createLoader(IoClass.MAINTENANCE, true));
+    tailLoader = createLoader(IoClass.TAIL, true);
+    bulkLoader = createLoader(IoClass.BULK, true);
+  }
+
+  /**
+   * Formats an empty disk. Blocks, and does not close {@code disk}.
+   *
+   * @param random must be unpredictable to clients
+   */
+  public static void format(
+      Disk disk, UUID clusterId, String nodeId, StoreSettings settings, RandomGenerator random)
+      throws IOException {
+    for (String fileName : disk.listFiles()) {
+      if (!fileName.equals("lost+found")) {
+        throw new IOException(
+            "Data directory is not empty: file=%s. Only an empty directory can be formatted."
+                .formatted(fileName));
+      }
+    }
+    ManifestFiles.create(
+        disk,
+        new Manifest(
+            clusterId,
+            nodeId,
+            settings.fileBytes(),
+            disk.getBlockBytes(),
+            random.nextLong(),
+            Manifest.Checkpoint.INITIAL));
+  }
+
+  /**
+   * Replays the journal. Blocks, and may run on any thread. The store owns {@code disk}, and closes
+   * it if opening fails.
+   */
+  public static JournalStore open(Disk disk, EventLoop loop, StoreSettings settings)
+      throws IOException {
+    try {
+      Recovery recovery = Recovery.readDirectory(disk);
+      if (recovery.hasLostState()) {
+        LOGGER.warn("Journal is damaged and state may be lost: gaps={}", recovery.scan().gaps());
+      }
+      int fileBytes = recovery.manifestFiles().getManifest().fileBytes();
+      return new JournalStore(disk, loop, settings.withFileBytes(fileBytes), recovery);
+    } catch (IOException | RuntimeException e) {
+      disk.close();
+      throw e;
+    }
+  }
+
+  @Override
+  public void setListener(Listener newListener) {
+    listener = newListener;
+  }
+
+  @Override
+  public UUID getClusterId() {
+    return getManifest().clusterId();
+  }
+
+  @Override
+  public String getNodeId() {
+    return getManifest().nodeId();
+  }
+
+  @Override
+  public boolean hasLostState() {
+    return recovery.hasLostState();
+  }
+
+  @Override
+  public DiskMark getDurableMark() {
+    return journal.getDurableMark();
+  }
+
+  @Override
+  public void beginIncarnation(long incarnation) {
+    if (isWritable || incarnation <= getDurableMark().incarnation()) {
+      throw new IllegalStateException(
+          "An incarnation begins once and exceeds the last: incarnation=%d mark=%s"
+              .formatted(incarnation, getDurableMark()));
+    }
+    isWritable = true;
+    journal.setIncarnation(incarnation);
+    journal.openBatch();
+    JournalEntries.encodeStart(journal.getEntries(), recovery.scan().gaps());
+    table.listLogs().forEach(writer::foldIndex);
+    journal.finishWrite();
+    maintenance.startTimer();
+    new Scrubber(context, createLoader(IoClass.MAINTENANCE, false), maintenance::requestCheckpoint)
+        .scheduleCycle();
+  }
+
+  @Override
+  public List<StoredLog> listLogs() {
+    return Collections.unmodifiableList(table.listLogs());
+  }
+
+  @Override
+  public StoredLog createLog(QuorumLogId id) {
+    return table.createLog(id);
+  }
+
+  @Override
+  public void write(StoredLog log, ReplicaState state, RecordBatch records) {
+    writer.writeRecords(requireWritable(log), state, records);
+  }
+
+  @Override
+  public void updateCommit(StoredLog log, ReplicaState state) {
+    ((IndexedLog) log).state = state;
+  }
+
+  @Override
+  public void removeLog(StoredLog log) {
+    writer.writeRemoval(requireWritable(log));
+  }
+
+  @Override
+  public void readRecords(
+      StoredLog log,
+      long startIndexInclusive,
+      long endIndexExclusive,
+      int maxBytes,
+      ReadPriority priority,
+      Consumer<RecordBatch> callback) {
+    new RecordRead(
+            priority == ReadPriority.TAIL ? tailLoader : bulkLoader,
+            context.damageHandler(),
+            (IndexedLog) log,
+            startIndexInclusive,
+            endIndexExclusive,
+            maxBytes,
+            callback)
+        .startRound();
+  }
+
+  @Override
+  public long getWriteOffset() {
+    return journal.getWriteOffset();
+  }
+
+  @Override
+  public long getDurableOffset() {
+    return journal.getDurableMark().offset();
+  }
+
+  @Override
+  public boolean isFull() {
+    return maintenance.isFull();
+  }
+
+  @Override
+  public StoreStatistics getStatistics() {
+    return new StoreStatistics(
+        context.settings().capacityBytes(),
+        streams.getUsedBytes(),
+        table.getLiveBytes(),
+        streams.journal().getWrittenBytes() + streams.archive().getWrittenBytes(),
+        journal.getSyncCount(),
+        journal.getSyncNanos(),
+        journal.getPendingNanos(),
+        damagedRecordCount);
+  }
+
+  /**
+   * Releases the disk without writing; writes that are not durable may be lost. Call it on the
+   * event loop or after the loop has stopped.
+   */
+  @Override
+  public void close() {
+    latch.stop();
+    disk.close();
+  }
+
+  private Manifest getManifest() {
+    return recovery.manifestFiles().getManifest();
+  }
+
+  private Listener getListener() {
+    return Objects.requireNonNull(listener, "setListener must precede writes and reads");
+  }
+
+  private ExtentLoader createLoader(IoClass ioClass, boolean isCacheAllowed) {
+    return new ExtentLoader(
+        streams, isCacheAllowed, (reads, completion) -> disk.read(reads, ioClass, completion));
+  }
+
+  private IndexedLog requireWritable(StoredLog storedLog) {
+    IndexedLog log = (IndexedLog) storedLog;
+    if (!isWritable || log.isRemoved()) {
+      throw new IllegalStateException(
+          "Write before beginIncarnation or after removeLog: id=" + log.getId());
+    }
+    return log;
+  }
+
+  private void handleDurable() {
+    maintenance.startDueWork();
+    getListener().handleDurable();
+  }
+
+  private void handleDamage(IndexedLog log, long startIndex, long endIndex) {
+    table.discardRecords(log, startIndex, endIndex);
+    damagedRecordCount += endIndex - startIndex;
+    if (damagedLogs.isEmpty()) {
+      context.scheduleStep(0, this::reportDamagedLogs);
+    }
+    if (damagedLogs.add(log)) {
+      LOGGER.warn("Discarded damaged records: id={} firstIndex={}", log.getId(), startIndex);
+    }
+  }
+
+  private void reportDamagedLogs() {
+    List<IndexedLog> logs = List.copyOf(damagedLogs);
+    damagedLogs.clear();
+    for (IndexedLog log : logs) {
+      if (!log.isRemoved()) {
+        getListener().handleDamagedRecords(log);
+      }
+    }
+  }
+}

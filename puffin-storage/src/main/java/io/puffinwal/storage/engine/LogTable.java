@@ -1,0 +1,90 @@
+package io.puffinwal.storage.engine;
+
+import io.puffinwal.protocol.QuorumLogId;
+import io.puffinwal.protocol.ReplicaState;
+import io.puffinwal.storage.index.Extent;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/** All logs of a store and their total size. Writing and recovery change them by the same calls. */
+final class LogTable {
+  private final List<IndexedLog> logs = new ArrayList<>();
+  private long nextLogNumber;
+  private long liveBytes;
+  private long discardedBytes;
+
+  long getLiveBytes() {
+    return liveBytes;
+  }
+
+  /** Returns the total size of the records discarded so far. */
+  long getDiscardedBytes() {
+    return discardedBytes;
+  }
+
+  /** Returns a snapshot. */
+  List<IndexedLog> listLogs() {
+    return Arrays.asList(logs.toArray(new IndexedLog[0]));
+  }
+
+  /** Ensures that {@link #createLog} never assigns {@code logNumber}. */
+  void reserveLogNumber(long logNumber) {
+    nextLogNumber = Math.max(nextLogNumber, logNumber + 1);
+  }
+
+  IndexedLog createLog(QuorumLogId id) {
+    return addLog(nextLogNumber, id);
+  }
+
+  IndexedLog addLog(long logNumber, QuorumLogId id) {
+    reserveLogNumber(logNumber);
+    IndexedLog log = new IndexedLog(logNumber, id);
+    log.slot = logs.size();
+    logs.add(log);
+    return log;
+  }
+
+  void removeLog(IndexedLog log) {
+    discardRecords(log, 0, Long.MAX_VALUE);
+    IndexedLog last = logs.removeLast();
+    if (last.slot != log.slot) {
+      last.slot = log.slot;
+      logs.set(last.slot, last);
+    }
+    log.slot = IndexedLog.REMOVED;
+  }
+
+  /** Sets the state and discards the records outside it. */
+  void setState(IndexedLog log, ReplicaState state) {
+    log.state = state;
+    discardRecords(log, 0, state.trimIndex());
+    discardRecords(log, state.isDeleted() ? 0 : state.position().end(), Long.MAX_VALUE);
+  }
+
+  void putExtent(IndexedLog log, Extent extent) {
+    liveBytes += extent.getRecordBytes();
+    log.unfoldedCount++;
+    recordRemoval(log, log.putExtent(extent));
+  }
+
+  void discardRecords(IndexedLog log, long startIndex, long endIndex) {
+    long removedBytes = log.removeRange(startIndex, endIndex);
+    recordRemoval(log, removedBytes);
+    if (removedBytes > 0) {
+      discardedBytes += removedBytes;
+    }
+  }
+
+  /** Accounts for a change of the size estimate. */
+  void adjustLiveBytes(long addedBytes) {
+    liveBytes += addedBytes;
+  }
+
+  private void recordRemoval(IndexedLog log, long removedBytes) {
+    if (removedBytes > 0) {
+      liveBytes -= removedBytes;
+      log.removalCount++;
+    }
+  }
+}

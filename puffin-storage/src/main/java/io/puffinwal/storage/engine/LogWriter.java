@@ -1,0 +1,131 @@
+package io.puffinwal.storage.engine;
+
+import io.netty.buffer.ByteBuf;
+import io.puffinwal.protocol.RecordBatch;
+import io.puffinwal.protocol.ReplicaState;
+import io.puffinwal.storage.index.Extent;
+import io.puffinwal.storage.index.NodeWriter;
+import io.puffinwal.storage.index.StreamPrefix;
+import io.puffinwal.storage.journal.JournalEntries;
+import io.puffinwal.storage.journal.JournalWriter;
+import io.puffinwal.storage.stream.DataStream;
+import io.puffinwal.storage.stream.StreamId;
+import io.puffinwal.storage.stream.Streams;
+
+/** Applies changes of logs to the log table and to the streams. */
+final class LogWriter {
+  /** A read transfers whole chunks, and a damaged length field costs the rest of its chunk. */
+  private static final int MAX_CHUNK_BYTES = 64 << 10;
+
+  /** Trades longer index paths for less memory. */
+  private static final int IDLE_FANOUT = 4;
+
+  private final LogTable table;
+  private final Streams streams;
+  private final JournalWriter journal;
+  private final NodeWriter nodeWriter = new NodeWriter(this::openStream);
+  private final int fanout;
+  private StreamPrefix compactingPrefix = StreamPrefix.EMPTY;
+
+  LogWriter(LogTable table, Streams streams, JournalWriter journal, int fanout) {
+    this.table = table;
+    this.streams = streams;
+    this.journal = journal;
+    this.fanout = fanout;
+  }
+
+  /** Keeps the extents that depend on {@code prefix} out of new index nodes. */
+  void setCompactingPrefix(StreamPrefix prefix) {
+    compactingPrefix = prefix;
+  }
+
+  void writeRecords(IndexedLog log, ReplicaState state, RecordBatch records) {
+    if (!log.isJournaled) {
+      writeSnapshot(log);
+    }
+    journal.openBatch();
+    table.setState(log, state);
+    JournalEntries.encodeState(journal.getEntries(), log.number, state);
+    if (records.count() > 0 && !state.isDeleted() && !log.getId().isDirectory()) {
+      writeChunks(log, records.slice(state.trimIndex(), state.position().end()), StreamId.JOURNAL);
+    }
+    log.lastWriteOffset = journal.finishWrite();
+  }
+
+  void writeRemoval(IndexedLog log) {
+    table.removeLog(log);
+    if (log.isJournaled) {
+      journal.openBatch();
+      JournalEntries.encodeRemoval(journal.getEntries(), log.number);
+      log.lastWriteOffset = journal.finishWrite();
+    }
+  }
+
+  void writeSnapshot(IndexedLog log) {
+    journal.openBatch();
+    JournalEntries.encodeSnapshot(journal.getEntries(), log.number, log.getId(), log.state, log);
+    log.isJournaled = true;
+  }
+
+  /** Moves stored records to the archive. The next checkpoint makes the move durable. */
+  void relocateRecords(IndexedLog log, RecordBatch records) {
+    writeChunks(log, records, StreamId.ARCHIVE);
+  }
+
+  void foldIndex(IndexedLog log) {
+    foldIndex(log, fanout);
+  }
+
+  /** Minimizes the memory of a log that is not being written. */
+  void foldIdleIndex(IndexedLog log) {
+    foldIndex(log);
+    foldIndex(log, Math.min(fanout, IDLE_FANOUT));
+    log.trimCapacity();
+  }
+
+  private void foldIndex(IndexedLog log, int nodeFanout) {
+    log.unfoldedCount = 0;
+    table.adjustLiveBytes(nodeWriter.foldExtents(log.getId(), log, nodeFanout, compactingPrefix));
+  }
+
+  private void writeChunks(IndexedLog log, RecordBatch records, StreamId streamId) {
+    DataStream stream = streams.getStream(streamId);
+    ByteBuf data = records.data();
+    int start = data.readerIndex();
+    for (long index = records.firstIndex(); index < records.getEndIndex(); ) {
+      int count = (int) (records.getEndIndex() - index);
+      int length = data.writerIndex() - start;
+      if (length > MAX_CHUNK_BYTES) {
+        count = 0;
+        length = 0;
+        do {
+          length += getRecordBytes(data, start + length);
+          count++;
+        } while (index + count < records.getEndIndex()
+            && length + getRecordBytes(data, start + length) <= MAX_CHUNK_BYTES);
+      }
+      long offset = stream.appendBytes(data, start, length);
+      Extent chunk = Extent.ofChunk(index, count, streamId, offset, length);
+      table.putExtent(log, chunk);
+      if (streamId == StreamId.JOURNAL) {
+        JournalEntries.encodeChunk(journal.getEntries(), journal.openBatch(), chunk);
+      }
+      start += length;
+      index += count;
+    }
+    if (log.unfoldedCount >= fanout) {
+      foldIndex(log);
+    }
+  }
+
+  private static int getRecordBytes(ByteBuf data, int offset) {
+    return RecordBatch.RECORD_HEADER_BYTES + data.getInt(offset);
+  }
+
+  private DataStream openStream(StreamId id) {
+    if (id == StreamId.JOURNAL) {
+      journal.openBatch();
+    }
+    return streams.getStream(id);
+  }
+}

@@ -1,0 +1,124 @@
+package io.puffinwal.storage.engine;
+
+import io.puffinwal.storage.index.StreamPrefix;
+import io.puffinwal.storage.journal.ManifestFiles;
+import io.puffinwal.storage.stream.DataStream;
+
+/** Starts checkpoints and compaction passes, and prepares and deletes files. */
+final class Maintenance {
+  private static final long TICK_NANOS = 100_000_000;
+
+  private final StoreContext context;
+  private final ManifestFiles manifestFiles;
+  private final ExtentLoader loader;
+  private final SpacePolicy policy;
+  private final DataStream journalStream;
+  private final long initialJournalOffset;
+  private boolean isCheckpointing;
+  private boolean isCheckpointRequested = true;
+  private boolean isCompacting;
+  private long checkpointWriteOffset;
+  private long checkpointDiscardedBytes;
+  private long checkpointIdleWriteOffset;
+  private long tickWriteOffset;
+  private long intervalStartNanos;
+  private long intervalWriteOffset;
+
+  /** The write offset of at least one checkpoint interval ago. */
+  private long idleWriteOffset = -1;
+
+  Maintenance(StoreContext context, ManifestFiles manifestFiles, ExtentLoader loader) {
+    this.context = context;
+    this.manifestFiles = manifestFiles;
+    this.loader = loader;
+    policy = new SpacePolicy(context.settings());
+    journalStream = context.streams().journal();
+    initialJournalOffset = journalStream.getEndOffset();
+  }
+
+  boolean isFull() {
+    return context.streams().getUsedBytes() >= policy.getFullBytes();
+  }
+
+  void startTimer() {
+    intervalStartNanos = context.loop().getNanoTime();
+    intervalWriteOffset = context.journal().getWriteOffset();
+    context.scheduleStep(0, this::handleTick);
+  }
+
+  void requestCheckpoint() {
+    isCheckpointRequested = true;
+    startDueWork();
+  }
+
+  /** Called after every group commit. */
+  void startDueWork() {
+    long fileBytes = context.settings().fileBytes();
+    // A node that has written little prepares little.
+    long writtenBytes = journalStream.getEndOffset() - initialJournalOffset;
+    journalStream.prepareFiles(
+        Math.min(fileBytes + 4 * writtenBytes, SpacePolicy.LOOKAHEAD_FILE_COUNT * fileBytes));
+    if (!isCheckpointing && (isCheckpointRequested || isCheckpointDue())) {
+      startCheckpoint();
+    }
+  }
+
+  private boolean isCheckpointDue() {
+    long limitBytes = policy.getCheckpointBytes(context.streams().getUsedBytes());
+    long discardedBytes = context.table().getDiscardedBytes() - checkpointDiscardedBytes;
+    return context.journal().getWriteOffset() - checkpointWriteOffset >= limitBytes
+        || discardedBytes >= (isFull() ? context.settings().fileBytes() : 2 * limitBytes);
+  }
+
+  private void handleTick() {
+    context.scheduleStep(TICK_NANOS, this::handleTick);
+    long writeOffset = context.journal().getWriteOffset();
+    if (writeOffset == tickWriteOffset) {
+      context.journal().confirmLastBatch();
+    }
+    tickWriteOffset = writeOffset;
+    long nowNanos = context.loop().getNanoTime();
+    if (nowNanos - intervalStartNanos >= context.settings().checkpointInterval().toNanos()) {
+      intervalStartNanos = nowNanos;
+      idleWriteOffset = intervalWriteOffset;
+      intervalWriteOffset = writeOffset;
+      isCheckpointRequested |= checkpointIdleWriteOffset < writeOffset;
+    }
+    context.streams().pool().deleteExcessFile(2 * context.settings().checkpointBytes());
+    startDueWork();
+  }
+
+  private void startCheckpoint() {
+    isCheckpointing = true;
+    isCheckpointRequested = false;
+    checkpointWriteOffset = context.journal().getWriteOffset();
+    checkpointDiscardedBytes = context.table().getDiscardedBytes();
+    checkpointIdleWriteOffset = idleWriteOffset;
+    boolean overlapsPass = isCompacting;
+    new Checkpointer(
+            context,
+            manifestFiles,
+            idleWriteOffset,
+            result -> finishCheckpoint(result, overlapsPass))
+        .writeSnapshots();
+  }
+
+  private void finishCheckpoint(Checkpointer.Result result, boolean overlapsPass) {
+    isCheckpointing = false;
+    policy.setSnapshotBytes(result.snapshotBytes());
+    // Measurements that were taken during a pass still include the prefix that it empties.
+    if (!overlapsPass) {
+      StreamPrefix prefix = policy.selectPrefix(result, context.streams().getUsedBytes());
+      if (!prefix.equals(StreamPrefix.EMPTY)) {
+        isCompacting = true;
+        new Compactor(context, loader, prefix, this::finishPass).startPass();
+      }
+    }
+  }
+
+  private void finishPass() {
+    isCompacting = false;
+    // The next group commit or tick starts the checkpoint, which paces passes on an idle node.
+    isCheckpointRequested = true;
+  }
+}

@@ -1,0 +1,75 @@
+package io.puffinwal.storage.engine;
+
+import io.puffinwal.storage.StoreSettings;
+import io.puffinwal.storage.index.StreamPrefix;
+
+/** Decides when the store is full, and what compaction empties next. */
+final class SpacePolicy {
+  /** Journal files that are prepared before they are needed. */
+  static final int LOOKAHEAD_FILE_COUNT = 3;
+
+  private static final long MAX_TOLERATED_GARBAGE_BYTES = 4L << 30;
+
+  private final StoreSettings settings;
+
+  /** The most that one compaction pass moves; this much is reserved for it. */
+  private final long maxPassBytes;
+
+  private long snapshotBytes;
+
+  SpacePolicy(StoreSettings settings) {
+    this.settings = settings;
+    maxPassBytes = Math.max(settings.capacityBytes() / 12, 2L * settings.fileBytes());
+  }
+
+  /** Sets the size of the last checkpoint. */
+  void setSnapshotBytes(long newSnapshotBytes) {
+    snapshotBytes = newSnapshotBytes;
+  }
+
+  /** Returns the used bytes at which new records are refused. */
+  long getFullBytes() {
+    return getCompactionLimitBytes() - maxPassBytes;
+  }
+
+  /** Leaves room for prepared and partly used files, two checkpoints and state changes. */
+  private long getCompactionLimitBytes() {
+    return settings.capacityBytes()
+        - (LOOKAHEAD_FILE_COUNT + 4L) * settings.fileBytes()
+        - 2 * snapshotBytes;
+  }
+
+  boolean isNearlyFull(long usedBytes) {
+    return usedBytes >= getFullBytes() - settings.capacityBytes() / 16;
+  }
+
+  /** Returns how many bytes may be written or discarded before the next checkpoint. */
+  long getCheckpointBytes(long usedBytes) {
+    return isNearlyFull(usedBytes)
+        ? Math.max(settings.checkpointBytes() / 4, 2 * snapshotBytes)
+        : Math.max(settings.checkpointBytes(), 8 * snapshotBytes);
+  }
+
+  /** Returns the prefix to compact after {@code checkpoint}, which may be empty. */
+  StreamPrefix selectPrefix(Checkpointer.Result checkpoint, long usedBytes) {
+    long journalGarbageBytes = checkpoint.journal().getGarbageBytes();
+    long archiveGarbageBytes = checkpoint.archive().getGarbageBytes();
+    long liveBytes = checkpoint.journal().getLiveBytes() + checkpoint.archive().getLiveBytes();
+    long toleratedBytes =
+        isNearlyFull(usedBytes)
+            ? usedBytes / 32 + settings.fileBytes()
+            : liveBytes * 2 / 5
+                + Math.min(settings.capacityBytes() / 4, MAX_TOLERATED_GARBAGE_BYTES);
+    if (journalGarbageBytes + archiveGarbageBytes <= toleratedBytes) {
+      return StreamPrefix.EMPTY;
+    }
+    StreamUsage usage =
+        journalGarbageBytes >= archiveGarbageBytes ? checkpoint.journal() : checkpoint.archive();
+    long[] fileNumbers = usage.listClosedFiles();
+    long passBytes = Math.min(maxPassBytes, getCompactionLimitBytes() - usedBytes);
+    int fileCount =
+        Math.clamp(passBytes / settings.fileBytes(), 1, Math.ceilDiv(fileNumbers.length, 4));
+    return new StreamPrefix(
+        usage.getStream().getId(), (fileNumbers[fileCount - 1] + 1) * settings.fileBytes());
+  }
+}

@@ -1,0 +1,70 @@
+package io.puffinwal.storage.index;
+
+import io.puffinwal.storage.stream.StreamId;
+
+/**
+ * Locates the records [firstIndex, endIndex) of one log, all of which are stored. At level 0 the
+ * stream range holds a chunk of consecutive records; above, an index node that lists extents of
+ * lower levels in the same stream. The chunk or node may cover more records than the extent.
+ *
+ * @param detail at level 0, the number of the chunk's records that precede {@code firstIndex};
+ *     above, the number of 4 KiB units between the lowest offset in the subtree and the node
+ * @param meanRecordBytes mean encoded record size in the whole chunk or subtree, rounded up
+ */
+public record Extent(
+    long firstIndex,
+    long endIndex,
+    StreamId stream,
+    long offset,
+    int length,
+    int level,
+    long detail,
+    int meanRecordBytes) {
+  static final int MAX_LEVEL = 31;
+  static final int MAX_LENGTH = (1 << 24) - 1;
+  static final long MAX_DETAIL = (1L << 40) - 1;
+  static final int UNIT_SHIFT = 12;
+
+  /** Returns the extent of a whole chunk. */
+  public static Extent ofChunk(
+      long firstIndex, int recordCount, StreamId stream, long offset, int length) {
+    int meanRecordBytes = recordCount == 1 ? length : Math.ceilDiv(length, recordCount);
+    return new Extent(
+        firstIndex, firstIndex + recordCount, stream, offset, length, 0, 0, meanRecordBytes);
+  }
+
+  public boolean isNode() {
+    return level > 0;
+  }
+
+  public long getRecordCount() {
+    return endIndex - firstIndex;
+  }
+
+  /** Returns an estimate of the records' encoded size. */
+  public long getRecordBytes() {
+    return getRecordCount() * meanRecordBytes;
+  }
+
+  /** Returns an offset in the first file that the extent depends on. */
+  public long getLowOffset() {
+    return isNode() ? ((offset >>> UNIT_SHIFT) - detail) << UNIT_SHIFT : offset;
+  }
+
+  /** Returns the part within [start, end), which must overlap this extent. */
+  public Extent clipTo(long start, long end) {
+    if (start <= firstIndex && end >= endIndex) {
+      return this;
+    }
+    long newFirstIndex = Math.max(start, firstIndex);
+    return new Extent(
+        newFirstIndex,
+        Math.min(end, endIndex),
+        stream,
+        offset,
+        length,
+        level,
+        isNode() ? detail : detail + newFirstIndex - firstIndex,
+        meanRecordBytes);
+  }
+}

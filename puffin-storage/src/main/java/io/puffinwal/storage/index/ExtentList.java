@@ -1,0 +1,160 @@
+package io.puffinwal.storage.index;
+
+import io.puffinwal.storage.stream.StreamId;
+import java.util.Arrays;
+
+/**
+ * The root of one log's index: ascending, disjoint extents. Each takes four words of one array, so
+ * that appending creates no long-lived object.
+ *
+ * <pre>
+ * firstIndex:64 | offset:63 isArchive:1 | recordCount:32 length:24 level:8 | detail:40 mean:24
+ * </pre>
+ */
+public class ExtentList {
+  private static final int STRIDE = 4;
+  private static final long[] NO_WORDS = {};
+
+  private long[] words = NO_WORDS;
+  private int size;
+
+  // The bounds of all extents, so that an append reads nothing from the array.
+  private long firstIndex = Long.MAX_VALUE;
+  private long endIndex;
+
+  public final int getExtentCount() {
+    return size;
+  }
+
+  public final Extent getExtent(int position) {
+    int base = position * STRIDE;
+    long address = words[base + 1];
+    long shape = words[base + 2];
+    return new Extent(
+        words[base],
+        words[base] + (shape >>> 32),
+        (address & 1) == 0 ? StreamId.JOURNAL : StreamId.ARCHIVE,
+        address >>> 1,
+        (int) (shape >>> 8) & Extent.MAX_LENGTH,
+        (int) shape & 0xff,
+        words[base + 3] >>> 24,
+        (int) words[base + 3] & Extent.MAX_LENGTH);
+  }
+
+  /** Returns the position of the first extent that ends after {@code index}, or the count. */
+  public final int findPosition(long index) {
+    int low = 0;
+    int high = size;
+    // Tailing reads ask for the last extent.
+    if (size > 0 && index >= words[(size - 1) * STRIDE]) {
+      return index < endIndex ? size - 1 : size;
+    }
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      if (getEndIndex(middle) > index) {
+        high = middle;
+      } else {
+        low = middle + 1;
+      }
+    }
+    return low;
+  }
+
+  /** Returns the first index at or after {@code startIndex} that no extent covers. */
+  public final long findMissingIndex(long startIndex) {
+    long index = startIndex;
+    for (int position = findPosition(index);
+        position < size && words[position * STRIDE] <= index;
+        position++) {
+      index = getEndIndex(position);
+    }
+    return index;
+  }
+
+  /** Returns the first covered index at or after {@code startIndex}, or Long.MAX_VALUE. */
+  public final long findStoredIndex(long startIndex) {
+    int position = findPosition(startIndex);
+    return position == size ? Long.MAX_VALUE : Math.max(startIndex, words[position * STRIDE]);
+  }
+
+  /** Adds {@code extent}, replacing what it overlaps. Returns the record bytes that it replaced. */
+  public final long putExtent(Extent extent) {
+    if (extent.firstIndex() >= endIndex) {
+      ensureCapacity(size + 1);
+      setExtent(size++, extent);
+      firstIndex = Math.min(firstIndex, extent.firstIndex());
+      endIndex = extent.endIndex();
+      return 0;
+    }
+    long removedBytes = removeRange(extent.firstIndex(), extent.endIndex());
+    int position = findPosition(extent.firstIndex());
+    replaceExtents(position, position, extent);
+    return removedBytes;
+  }
+
+  /** Removes the records [start, end) and returns their record bytes. */
+  public final long removeRange(long start, long end) {
+    return end <= firstIndex || start >= endIndex ? 0 : removeOverlap(start, end);
+  }
+
+  private long removeOverlap(long start, long end) {
+    int from = findPosition(start);
+    int to = from;
+    long removedBytes = 0;
+    while (to < size && words[to * STRIDE] < end) {
+      removedBytes += getExtent(to++).clipTo(start, end).getRecordBytes();
+    }
+    if (to > from) {
+      Extent first = getExtent(from);
+      Extent last = getExtent(to - 1);
+      Extent[] remainders = new Extent[2];
+      int count = 0;
+      if (first.firstIndex() < start) {
+        remainders[count++] = first.clipTo(0, start);
+      }
+      if (last.endIndex() > end) {
+        remainders[count++] = last.clipTo(end, Long.MAX_VALUE);
+      }
+      replaceExtents(from, to, Arrays.copyOf(remainders, count));
+    }
+    return removedBytes;
+  }
+
+  /** Frees unused capacity. */
+  public final void trimCapacity() {
+    if (words.length > size * STRIDE) {
+      words = size == 0 ? NO_WORDS : Arrays.copyOf(words, size * STRIDE);
+    }
+  }
+
+  /** Replaces the positions [from, to); the result must be ascending and disjoint. */
+  final void replaceExtents(int from, int to, Extent... extents) {
+    int newTo = from + extents.length;
+    ensureCapacity(size + newTo - to);
+    System.arraycopy(words, to * STRIDE, words, newTo * STRIDE, (size - to) * STRIDE);
+    size += newTo - to;
+    for (int index = 0; index < extents.length; index++) {
+      setExtent(from + index, extents[index]);
+    }
+    firstIndex = size == 0 ? Long.MAX_VALUE : words[0];
+    endIndex = size == 0 ? 0 : getEndIndex(size - 1);
+  }
+
+  private long getEndIndex(int position) {
+    return words[position * STRIDE] + (words[position * STRIDE + 2] >>> 32);
+  }
+
+  private void ensureCapacity(int extentCount) {
+    if (extentCount * STRIDE > words.length) {
+      words = Arrays.copyOf(words, (extentCount + extentCount / 2) * STRIDE);
+    }
+  }
+
+  private void setExtent(int position, Extent extent) {
+    int base = position * STRIDE;
+    words[base] = extent.firstIndex();
+    words[base + 1] = extent.offset() << 1 | (extent.stream() == StreamId.ARCHIVE ? 1 : 0);
+    words[base + 2] = extent.getRecordCount() << 32 | (long) extent.length() << 8 | extent.level();
+    words[base + 3] = extent.detail() << 24 | extent.meanRecordBytes();
+  }
+}

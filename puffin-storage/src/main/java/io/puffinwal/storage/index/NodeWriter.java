@@ -1,0 +1,98 @@
+package io.puffinwal.storage.index;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.puffinwal.protocol.QuorumLogId;
+import io.puffinwal.storage.stream.DataStream;
+import io.puffinwal.storage.stream.StreamId;
+import java.util.function.Function;
+
+/**
+ * Keeps index roots small by moving runs of extents into nodes on disk ("folding"). A root holds
+ * fewer than {@code fanout} extents per level and contiguous range, so its size is logarithmic in
+ * the number of records.
+ */
+public final class NodeWriter {
+  /** Limits the lower-level extents that a node absorbs. */
+  private static final int MAX_CHILD_COUNT = 1024;
+
+  private final Function<StreamId, DataStream> openStream;
+  private final ByteBuf encodedNode = Unpooled.buffer();
+
+  /** {@code openStream} returns the stream, ready for an append. */
+  public NodeWriter(Function<StreamId, DataStream> openStream) {
+    this.openStream = openStream;
+  }
+
+  /**
+   * Folds every run of {@code fanout} extents of one level, except extents in {@code excluded}.
+   * Returns the change of the estimated record bytes, which is due to rounding.
+   */
+  public long foldExtents(QuorumLogId id, ExtentList list, int fanout, StreamPrefix excluded) {
+    long addedBytes = 0;
+    int maxLevel = 0;
+    for (int level = 0; level <= maxLevel && level < Extent.MAX_LEVEL; level++) {
+      if (list.getExtentCount() < fanout) {
+        break;
+      }
+      int runStart = 0;
+      int levelCount = 0;
+      long runFirstIndex = 0;
+      long runEndIndex = -1;
+      StreamId runStream = StreamId.JOURNAL;
+      for (int position = 0; position < list.getExtentCount(); position++) {
+        Extent extent = list.getExtent(position);
+        maxLevel = Math.max(maxLevel, extent.level());
+        if (extent.level() > level || excluded.overlaps(extent)) {
+          runEndIndex = -1;
+          continue;
+        }
+        if (extent.firstIndex() != runEndIndex
+            || extent.stream() != runStream
+            || extent.endIndex() - runFirstIndex > Integer.MAX_VALUE) {
+          runStart = position;
+          levelCount = 0;
+          runFirstIndex = extent.firstIndex();
+          runStream = extent.stream();
+        }
+        runEndIndex = extent.endIndex();
+        levelCount += extent.level() == level ? 1 : 0;
+        if (levelCount == fanout || position + 1 - runStart == MAX_CHILD_COUNT) {
+          addedBytes += writeNode(id, list, runStart, position + 1, level + 1);
+          maxLevel = Math.max(maxLevel, level + 1);
+          position = runStart;
+          runEndIndex = -1;
+        }
+      }
+    }
+    return addedBytes;
+  }
+
+  private long writeNode(QuorumLogId id, ExtentList list, int from, int to, int level) {
+    long lowOffset = Long.MAX_VALUE;
+    long recordBytes = 0;
+    for (int position = from; position < to; position++) {
+      Extent child = list.getExtent(position);
+      lowOffset = Math.min(lowOffset, child.getLowOffset());
+      recordBytes += child.getRecordBytes();
+    }
+    Extent first = list.getExtent(from);
+    long endIndex = list.getExtent(to - 1).endIndex();
+    DataStream stream = openStream.apply(first.stream());
+    long offset = stream.getEndOffset();
+    ExtentCodec.encodeNode(id, offset, list, from, to, encodedNode.clear());
+    stream.appendBytes(encodedNode, 0, encodedNode.writerIndex());
+    Extent node =
+        new Extent(
+            first.firstIndex(),
+            endIndex,
+            first.stream(),
+            offset,
+            encodedNode.writerIndex(),
+            level,
+            Math.max(0, (offset >>> Extent.UNIT_SHIFT) - (lowOffset >>> Extent.UNIT_SHIFT)),
+            (int) Math.ceilDiv(recordBytes, endIndex - first.firstIndex()));
+    list.replaceExtents(from, to, node);
+    return node.getRecordBytes() - recordBytes;
+  }
+}

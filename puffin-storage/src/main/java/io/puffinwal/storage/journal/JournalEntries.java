@@ -1,0 +1,129 @@
+package io.puffinwal.storage.journal;
+
+import io.netty.buffer.ByteBuf;
+import io.puffinwal.protocol.MalformedDataException;
+import io.puffinwal.protocol.QuorumLogId;
+import io.puffinwal.protocol.ReplicaState;
+import io.puffinwal.protocol.Wire;
+import io.puffinwal.storage.index.Extent;
+import io.puffinwal.storage.index.ExtentCodec;
+import io.puffinwal.storage.index.ExtentList;
+import io.puffinwal.storage.stream.StreamId;
+import java.util.List;
+
+/**
+ * The encoding of a batch's entries. A log number stands for a quorum log within one directory.
+ *
+ * <pre>
+ * 1 snapshot = logNumber id state extents
+ * 2 state    = logNumber state
+ * 3 chunk    = firstIndex recordCount offsetInBatch length    (of the preceding state entry's log)
+ * 4 removal  = logNumber
+ * 5 start    = count (startOffset endOffset)*                 (gaps that have been reported)
+ * </pre>
+ */
+public final class JournalEntries {
+  private static final int SNAPSHOT = 1;
+  private static final int STATE = 2;
+  private static final int CHUNK = 3;
+  private static final int REMOVAL = 4;
+  private static final int START = 5;
+
+  /** A range of the journal whose entries are unreadable. */
+  public record Gap(long startOffset, long endOffset) {}
+
+  /** Receives decoded entries. */
+  public interface Handler {
+    void handleSnapshot(long logNumber, QuorumLogId id, ReplicaState state, List<Extent> extents);
+
+    void handleState(long logNumber, ReplicaState state);
+
+    void handleChunk(Extent chunk);
+
+    void handleRemoval(long logNumber);
+
+    void handleStart(List<Gap> reportedGaps);
+  }
+
+  private JournalEntries() {}
+
+  public static void encodeSnapshot(
+      ByteBuf out, long logNumber, QuorumLogId id, ReplicaState state, ExtentList extents) {
+    Wire.writeVarLong(out.writeByte(SNAPSHOT), logNumber);
+    id.encode(out);
+    state.encode(out);
+    ExtentCodec.encodeExtents(extents, 0, extents.getExtentCount(), out);
+  }
+
+  public static void encodeState(ByteBuf out, long logNumber, ReplicaState state) {
+    Wire.writeVarLong(out.writeByte(STATE), logNumber);
+    state.encode(out);
+  }
+
+  public static void encodeChunk(ByteBuf out, long batchOffset, Extent chunk) {
+    Wire.writeVarLong(out.writeByte(CHUNK), chunk.firstIndex());
+    Wire.writeVarLong(out, chunk.getRecordCount());
+    Wire.writeVarLong(out, chunk.offset() - batchOffset);
+    Wire.writeVarLong(out, chunk.length());
+  }
+
+  public static void encodeRemoval(ByteBuf out, long logNumber) {
+    Wire.writeVarLong(out.writeByte(REMOVAL), logNumber);
+  }
+
+  public static void encodeStart(ByteBuf out, List<Gap> reportedGaps) {
+    Wire.writeList(
+        out.writeByte(START),
+        reportedGaps,
+        (gap, buffer) -> {
+          Wire.writeVarLong(buffer, gap.startOffset());
+          Wire.writeVarLong(buffer, gap.endOffset());
+        });
+  }
+
+  /**
+   * Passes all entries of the batch at {@code batchOffset} to {@code handler}.
+   *
+   * @throws MalformedDataException if one is invalid
+   */
+  public static void decodeEntries(ByteBuf entries, long batchOffset, Handler handler) {
+    Wire.decode(
+        entries,
+        in -> {
+          while (in.isReadable()) {
+            decodeEntry(in, batchOffset, handler);
+          }
+          return handler;
+        });
+  }
+
+  private static void decodeEntry(ByteBuf in, long batchOffset, Handler handler) {
+    int type = in.readUnsignedByte();
+    switch (type) {
+      case SNAPSHOT ->
+          handler.handleSnapshot(
+              Wire.readVarLong(in),
+              QuorumLogId.decode(in),
+              ReplicaState.decode(in),
+              ExtentCodec.decodeExtents(in));
+      case STATE -> handler.handleState(Wire.readVarLong(in), ReplicaState.decode(in));
+      case CHUNK -> handler.handleChunk(decodeChunk(in, batchOffset));
+      case REMOVAL -> handler.handleRemoval(Wire.readVarLong(in));
+      case START ->
+          handler.handleStart(
+              Wire.readList(in, gap -> new Gap(Wire.readVarLong(gap), Wire.readVarLong(gap))));
+      default -> throw new MalformedDataException("Unknown journal entry: type=" + type);
+    }
+  }
+
+  private static Extent decodeChunk(ByteBuf in, long batchOffset) {
+    long firstIndex = Wire.readVarLong(in);
+    int recordCount = Wire.readVarInt(in);
+    if (recordCount == 0) {
+      throw new MalformedDataException("Chunk has no records: firstIndex=" + firstIndex);
+    }
+    long offset = batchOffset + Wire.readVarInt(in);
+    return ExtentCodec.validateExtent(
+        Extent.ofChunk(firstIndex, recordCount, StreamId.JOURNAL, offset, Wire.readVarInt(in)));
+  }
+}

@@ -1,0 +1,204 @@
+package io.puffinwal.storage.journal;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.puffinwal.protocol.Wire;
+import io.puffinwal.protocol.runtime.EventLoop;
+import io.puffinwal.storage.DiskMark;
+import io.puffinwal.storage.stream.DataStream;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Group commit. Everything added while one batch is being written forms the next, and a batch is
+ * written only when the previous one is durable. Hence a valid header proves that all earlier
+ * batches were complete, which is how recovery tells damage from a torn write.
+ */
+public final class JournalWriter {
+  /**
+   * When this many bytes arrive per {@link #MAX_DELAY_NANOS}, smaller batches wait to reach this
+   * size, which keeps block padding near 5%. At lower rates nothing waits.
+   */
+  private static final int TARGET_BATCH_BYTES = 40 << 10;
+
+  private static final long MAX_DELAY_NANOS = 1_000_000;
+  private static final long RATE_WINDOW_NANOS = 10 * MAX_DELAY_NANOS;
+  private static final long NO_BATCH = -1;
+
+  private final EventLoop loop;
+  private final DataStream stream;
+  private final long salt;
+  private final Runnable onDurable;
+  private final ByteBuf entries = Unpooled.buffer();
+  private final ByteBuf header = Unpooled.buffer(BatchHeader.SIZE_BYTES);
+  private List<Runnable> batchCallbacks = new ArrayList<>();
+  private DiskMark durableMark;
+  private long incarnation;
+  private long writeOffset;
+  private long batchOffset = NO_BATCH;
+  private long batchOpenNanos;
+  private boolean isDelayed;
+  private boolean isWriting;
+  private long writingBatchOpenNanos;
+  private boolean isLastBatchEmpty = true;
+  private long windowStartNanos;
+  private long windowBytes;
+  private boolean isRateHigh;
+  private long syncCount;
+  private long syncNanos;
+
+  /** {@code onDurable} runs whenever the durable mark has advanced. */
+  public JournalWriter(
+      EventLoop loop, DataStream stream, long salt, DiskMark durableMark, Runnable onDurable) {
+    this.loop = loop;
+    this.stream = stream;
+    this.salt = salt;
+    this.durableMark = durableMark;
+    this.onDurable = onDurable;
+    incarnation = durableMark.incarnation();
+    writeOffset = durableMark.offset();
+  }
+
+  public void setIncarnation(long newIncarnation) {
+    incarnation = newIncarnation;
+  }
+
+  public DiskMark getDurableMark() {
+    return durableMark;
+  }
+
+  public long getWriteOffset() {
+    return writeOffset;
+  }
+
+  public long getSyncCount() {
+    return syncCount;
+  }
+
+  public long getSyncNanos() {
+    return syncNanos;
+  }
+
+  /** Returns the age of the oldest batch that is not durable, or 0. */
+  public long getPendingNanos() {
+    if (isWriting) {
+      return loop.getNanoTime() - writingBatchOpenNanos;
+    }
+    return batchOffset == NO_BATCH ? 0 : loop.getNanoTime() - batchOpenNanos;
+  }
+
+  /**
+   * Opens a batch unless one is open, and returns its offset. Until the current event loop task
+   * ends, data may be appended to the stream and entries to {@link #getEntries}.
+   */
+  public long openBatch() {
+    if (batchOffset == NO_BATCH) {
+      batchOffset = stream.getEndOffset();
+      batchOpenNanos = loop.getNanoTime();
+      stream.appendZeros(BatchHeader.SIZE_BYTES);
+      if (!isWriting) {
+        loop.execute(this::writeBatchOrDelay);
+      }
+    }
+    return batchOffset;
+  }
+
+  /** Returns the entries of the open batch. */
+  public ByteBuf getEntries() {
+    return entries;
+  }
+
+  /** Advances the write offset past everything in the open batch, and returns it. */
+  public long finishWrite() {
+    writeOffset = stream.getEndOffset() + entries.writerIndex();
+    if (isDelayed && writeOffset - batchOffset >= TARGET_BATCH_BYTES) {
+      isDelayed = false;
+      loop.execute(this::writeBatchOrDelay);
+    }
+    return writeOffset;
+  }
+
+  /** Runs {@code callback} once everything added so far is durable. */
+  public void runWhenDurable(Runnable callback) {
+    openBatch();
+    batchCallbacks.add(callback);
+  }
+
+  /**
+   * Follows the last batch with an empty one, so that recovery cannot mistake later damage to it
+   * for a torn write. Called while the journal is idle.
+   */
+  public void confirmLastBatch() {
+    if (!isLastBatchEmpty && !isWriting) {
+      openBatch();
+    }
+  }
+
+  private void writeBatchOrDelay() {
+    if (isWriting || isDelayed || batchOffset == NO_BATCH) {
+      return;
+    }
+    long nowNanos = loop.getNanoTime();
+    if (nowNanos - windowStartNanos >= RATE_WINDOW_NANOS) {
+      isRateHigh =
+          windowBytes / TARGET_BATCH_BYTES >= (nowNanos - windowStartNanos) / MAX_DELAY_NANOS;
+      windowStartNanos = nowNanos;
+      windowBytes = 0;
+    }
+    long batchBytes = stream.getEndOffset() + entries.writerIndex() - batchOffset;
+    long remainingNanos = batchOpenNanos + MAX_DELAY_NANOS - nowNanos;
+    if (isRateHigh && batchBytes < TARGET_BATCH_BYTES && remainingNanos > 0) {
+      isDelayed = true;
+      long delayedOffset = batchOffset;
+      loop.schedule(remainingNanos, () -> endDelay(delayedOffset));
+    } else {
+      windowBytes += batchBytes;
+      writeBatch(nowNanos);
+    }
+  }
+
+  private void endDelay(long delayedOffset) {
+    if (batchOffset == delayedOffset) {
+      isDelayed = false;
+      writeBatchOrDelay();
+    }
+  }
+
+  private void writeBatch(long startNanos) {
+    DiskMark mark = new DiskMark(incarnation, writeOffset);
+    long dataOffset = batchOffset + BatchHeader.SIZE_BYTES;
+    int entryBytes = entries.writerIndex();
+    new BatchHeader(
+            batchOffset,
+            mark,
+            Math.toIntExact(stream.getEndOffset() - dataOffset),
+            stream.computeCrc32c(dataOffset, stream.getEndOffset()),
+            entryBytes,
+            Wire.computeCrc32c(entries, 0, entryBytes))
+        .encode(salt, header.clear());
+    stream.setBytes(batchOffset, header);
+    stream.appendBytes(entries, 0, entryBytes);
+    entries.clear();
+    List<Runnable> callbacks = batchCallbacks;
+    batchCallbacks = new ArrayList<>();
+    batchOffset = NO_BATCH;
+    isWriting = true;
+    isLastBatchEmpty = entryBytes == 0;
+    writingBatchOpenNanos = batchOpenNanos;
+    stream.flush(() -> finishBatch(mark, startNanos, callbacks));
+  }
+
+  private void finishBatch(DiskMark mark, long startNanos, List<Runnable> callbacks) {
+    isWriting = false;
+    syncCount++;
+    syncNanos += loop.getNanoTime() - startNanos;
+    boolean hasAdvanced = !mark.equals(durableMark);
+    durableMark = mark;
+    // The disk works on the next batch while the responses for this one are sent.
+    writeBatchOrDelay();
+    callbacks.forEach(Runnable::run);
+    if (hasAdvanced) {
+      onDurable.run();
+    }
+  }
+}

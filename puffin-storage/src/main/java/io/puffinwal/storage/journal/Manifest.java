@@ -1,0 +1,112 @@
+package io.puffinwal.storage.journal;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.puffinwal.protocol.MalformedDataException;
+import io.puffinwal.protocol.Wire;
+import io.puffinwal.storage.DiskMark;
+import io.puffinwal.storage.StoreSettings;
+import java.util.UUID;
+
+/**
+ * The identity of a data directory and the location of its last complete checkpoint.
+ *
+ * <pre>
+ * checksum:u32 "PUFFNWAL" formatVersion:u32 fields zeros      (4096 bytes)
+ * </pre>
+ *
+ * @param salt a secret that batch checksums include, so a payload cannot imitate a batch header
+ */
+public record Manifest(
+    UUID clusterId,
+    String nodeId,
+    int fileBytes,
+    int blockBytes,
+    long salt,
+    Checkpoint checkpoint) {
+  public static final int FORMAT_VERSION = 1;
+  public static final int SIZE_BYTES = 4096;
+  private static final long MAGIC = 0x505546464e57414cL;
+  private static final int CHECKSUM_BYTES = 4;
+
+  /**
+   * The journal range [startOffset, endOffset) is durable and holds a snapshot of every log.
+   *
+   * @param archiveEndOffset no snapshot in the range refers to an archive byte beyond it
+   */
+  public record Checkpoint(long startOffset, long endOffset, long archiveEndOffset, DiskMark mark) {
+    public static final Checkpoint INITIAL = new Checkpoint(0, 0, 0, new DiskMark(0, 0));
+  }
+
+  /** The manifest is intact, but has a format that this release cannot read. */
+  public static final class UnsupportedFormatException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    UnsupportedFormatException(int formatVersion) {
+      super(
+          "Data directory has formatVersion=%d, but this release reads only %d. Upgrade the node."
+              .formatted(formatVersion, FORMAT_VERSION));
+    }
+  }
+
+  public Manifest withCheckpoint(Checkpoint newCheckpoint) {
+    return new Manifest(clusterId, nodeId, fileBytes, blockBytes, salt, newCheckpoint);
+  }
+
+  public byte[] encode() {
+    byte[] bytes = new byte[SIZE_BYTES];
+    ByteBuf out = Unpooled.wrappedBuffer(bytes).writerIndex(CHECKSUM_BYTES);
+    out.writeLong(MAGIC).writeInt(FORMAT_VERSION);
+    Wire.writeUuid(out, clusterId);
+    Wire.writeString(out, nodeId);
+    out.writeInt(fileBytes).writeInt(blockBytes).writeLong(salt);
+    Wire.writeVarLong(out, checkpoint.startOffset());
+    Wire.writeVarLong(out, checkpoint.endOffset());
+    Wire.writeVarLong(out, checkpoint.archiveEndOffset());
+    Wire.writeVarLong(out, checkpoint.mark().incarnation());
+    Wire.writeVarLong(out, checkpoint.mark().offset());
+    out.setInt(0, computeChecksum(out));
+    return bytes;
+  }
+
+  /**
+   * Decodes {@link #SIZE_BYTES} bytes.
+   *
+   * @throws MalformedDataException if they are damaged
+   */
+  public static Manifest decode(byte[] bytes) {
+    return Wire.decode(Unpooled.wrappedBuffer(bytes), Manifest::decodeFields);
+  }
+
+  private static Manifest decodeFields(ByteBuf in) {
+    if (in.readInt() != computeChecksum(in) || in.readLong() != MAGIC) {
+      throw new MalformedDataException("Manifest fails its checksum");
+    }
+    int formatVersion = in.readInt();
+    if (formatVersion != FORMAT_VERSION) {
+      throw new UnsupportedFormatException(formatVersion);
+    }
+    Manifest manifest =
+        new Manifest(
+            Wire.readUuid(in),
+            Wire.readString(in),
+            in.readInt(),
+            in.readInt(),
+            in.readLong(),
+            new Checkpoint(
+                Wire.readVarLong(in),
+                Wire.readVarLong(in),
+                Wire.readVarLong(in),
+                new DiskMark(Wire.readVarLong(in), Wire.readVarLong(in))));
+    if (manifest.fileBytes < StoreSettings.MIN_FILE_BYTES
+        || Integer.bitCount(manifest.fileBytes) != 1) {
+      throw new MalformedDataException("Invalid manifest: fileBytes=" + manifest.fileBytes);
+    }
+    in.skipBytes(in.readableBytes());
+    return manifest;
+  }
+
+  private static int computeChecksum(ByteBuf content) {
+    return Wire.computeCrc32c(content, CHECKSUM_BYTES, SIZE_BYTES - CHECKSUM_BYTES);
+  }
+}

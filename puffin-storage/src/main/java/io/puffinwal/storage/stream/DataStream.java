@@ -1,0 +1,191 @@
+package io.puffinwal.storage.stream;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.puffinwal.storage.disk.Disk;
+import io.puffinwal.storage.disk.Disk.Read;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.function.LongPredicate;
+import java.util.zip.CRC32C;
+
+/**
+ * An append-only sequence of bytes whose offsets are never reused. Appended bytes are readable at
+ * once. One write is in progress at a time, so they become durable in order.
+ */
+public final class DataStream {
+  private static final int MAX_PAGE_BYTES = 256 << 10;
+
+  private record Flush(long endOffset, Runnable onDurable) {}
+
+  private final StreamFiles files;
+  private final FilePool pool;
+  private final Disk disk;
+  private final FailureLatch latch;
+  private final PageBuffer buffer;
+  private final ByteBuf zeros;
+  private final int fileBytes;
+  private final ArrayDeque<Flush> flushes = new ArrayDeque<>();
+  private long nextFileNumber;
+  private long releasedBytes;
+  private long writtenBytes;
+  private boolean isWriting;
+
+  DataStream(
+      StreamFiles files,
+      FilePool pool,
+      Disk disk,
+      FailureLatch latch,
+      long cacheBytes,
+      long endOffset) {
+    this.files = files;
+    this.pool = pool;
+    this.disk = disk;
+    this.latch = latch;
+    fileBytes = files.getFileBytes();
+    buffer = new PageBuffer(disk, Math.min(fileBytes, MAX_PAGE_BYTES), cacheBytes, endOffset);
+    zeros = Unpooled.wrappedBuffer(new byte[disk.getBlockBytes()]);
+    nextFileNumber = endOffset / fileBytes;
+    releasedBytes =
+        (nextFileNumber - files.getFileNumbers().headSet(nextFileNumber).size()) * fileBytes;
+  }
+
+  public StreamId getId() {
+    return files.getId();
+  }
+
+  public long getEndOffset() {
+    return buffer.getEndOffset();
+  }
+
+  public long getDurableOffset() {
+    return buffer.getDurableOffset();
+  }
+
+  /** Returns the bytes below the end offset whose files have not been released. */
+  public long getUsedBytes() {
+    return getEndOffset() - releasedBytes;
+  }
+
+  public long getWrittenBytes() {
+    return writtenBytes;
+  }
+
+  /** Returns the offset of the appended bytes. */
+  public long appendBytes(ByteBuf source, int sourceIndex, int length) {
+    long offset = getEndOffset();
+    buffer.appendBytes(source, sourceIndex, length);
+    return offset;
+  }
+
+  /** Appends at most one block of zeros. */
+  public void appendZeros(int length) {
+    buffer.appendBytes(zeros, 0, length);
+  }
+
+  /** Overwrites unflushed bytes within one block. */
+  public void setBytes(long offset, ByteBuf source) {
+    buffer.setBytes(offset, source);
+  }
+
+  /** Returns the CRC32C of the unflushed range [startOffset, endOffset). */
+  public int computeCrc32c(long startOffset, long endOffset) {
+    CRC32C crc = new CRC32C();
+    for (ByteBuffer slice : buffer.sliceRange(startOffset, endOffset)) {
+      crc.update(slice);
+    }
+    return (int) crc.getValue();
+  }
+
+  /**
+   * Pads the stream to a block boundary and writes it. {@code onDurable} runs during this call if
+   * everything is durable already.
+   */
+  public void flush(Runnable onDurable) {
+    appendZeros((int) -getEndOffset() & (disk.getBlockBytes() - 1));
+    flushes.add(new Flush(getEndOffset(), onDurable));
+    prepareFiles(0);
+    continueWriting();
+  }
+
+  /** Requests the files up to {@code lookaheadBytes} after the end offset. */
+  public void prepareFiles(long lookaheadBytes) {
+    while (nextFileNumber * fileBytes < getEndOffset() + lookaheadBytes) {
+      long fileNumber = nextFileNumber++;
+      if (files.findFileName(fileNumber) == null) {
+        pool.acquireFile(
+            getId().getFileName(fileNumber),
+            () -> {
+              files.addFile(fileNumber);
+              continueWriting();
+            });
+      }
+    }
+  }
+
+  private void continueWriting() {
+    while (!flushes.isEmpty() && flushes.element().endOffset() <= getDurableOffset()) {
+      flushes.remove().onDurable().run();
+    }
+    if (isWriting || flushes.isEmpty() || latch.isStopped()) {
+      return;
+    }
+    long start = getDurableOffset();
+    String fileName = files.findFileName(start / fileBytes);
+    if (fileName == null) {
+      return;
+    }
+    long end = Math.min(flushes.getLast().endOffset(), (start | (fileBytes - 1)) + 1);
+    isWriting = true;
+    disk.write(
+        fileName,
+        start % fileBytes,
+        buffer.sliceRange(start, end),
+        getId().getWriteClass(),
+        latch.createCompletion(
+            () -> {
+              isWriting = false;
+              writtenBytes += end - start;
+              buffer.setDurableOffset(end);
+              continueWriting();
+            }));
+  }
+
+  /**
+   * Copies the buffered part of a range to {@code destination} and adds the rest to {@code reads}.
+   * Parts that do not exist are left unchanged.
+   *
+   * @param isCacheAllowed false to read every durable byte from the disk
+   */
+  public void addReads(
+      long offset,
+      int length,
+      byte[] destination,
+      int destinationOffset,
+      boolean isCacheAllowed,
+      List<Read> reads) {
+    long bufferedOffset = isCacheAllowed ? buffer.getStartOffset() : getDurableOffset();
+    int diskLength = Math.clamp(bufferedOffset - offset, 0, length);
+    files.addReads(offset, diskLength, destination, destinationOffset, reads);
+    if (offset + length <= getEndOffset()) {
+      buffer.copyBytes(
+          offset + diskLength, length - diskLength, destination, destinationOffset + diskLength);
+    }
+  }
+
+  /** Returns the numbers of the files that end at or below {@code offset}, in ascending order. */
+  public long[] listFilesBelow(long offset) {
+    return files.getFileNumbers().headSet(offset / fileBytes).toLongArray();
+  }
+
+  /** Releases the files that end at or below {@code offset}, except the referenced ones. */
+  public void releaseFilesBelow(long offset, LongPredicate isReferenced) {
+    for (long fileNumber : listFilesBelow(offset)) {
+      if (!isReferenced.test(fileNumber)) {
+        releasedBytes += fileBytes;
+        pool.releaseFile(files.removeFile(fileNumber));
+      }
+    }
+  }
+}
