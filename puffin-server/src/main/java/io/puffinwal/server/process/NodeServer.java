@@ -1,0 +1,217 @@
+package io.puffinwal.server.process;
+
+import io.prometheus.metrics.model.snapshots.MetricSnapshot;
+import io.puffinwal.protocol.transport.NettyRuntime;
+import io.puffinwal.protocol.transport.TlsContexts;
+import io.puffinwal.protocol.transport.TlsMaterial;
+import io.puffinwal.protocol.transport.TlsSettings;
+import io.puffinwal.server.access.AccessPolicy;
+import io.puffinwal.server.access.RuleAccessPolicy;
+import io.puffinwal.server.config.NodeConfig;
+import io.puffinwal.server.metadata.ZooKeeperMetadataStore;
+import io.puffinwal.server.metrics.NodeCollector;
+import io.puffinwal.server.metrics.RequestMetrics;
+import io.puffinwal.server.node.NodeEnvironment;
+import io.puffinwal.server.node.NodeGauges;
+import io.puffinwal.server.node.StorageNode;
+import io.puffinwal.storage.engine.DataDirectory;
+import io.puffinwal.storage.engine.JournalStore;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs a {@link StorageNode} on a real disk, sockets and ZooKeeper. Thread-safe. */
+public final class NodeServer implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(NodeServer.class);
+
+  /** Bounds the wait for the final disk mark, which needs both the disk and ZooKeeper. */
+  private static final Duration STOP_TIMEOUT = Duration.ofSeconds(10);
+
+  private record Components(StorageNode node, NodeCollector collector) {}
+
+  private final NodeConfig config;
+  private final NettyRuntime runtime;
+
+  /** Completes with the fatal error, or empty after {@link #close}. */
+  private final CompletableFuture<Optional<Throwable>> termination = new CompletableFuture<>();
+
+  /** Closed in this order, after the loop has stopped. */
+  private final Deque<AutoCloseable> resources = new ArrayDeque<>();
+
+  /** Confined to the loop; null until the store is open. */
+  private @Nullable Components components;
+
+  private boolean isClosed;
+
+  private NodeServer(NodeConfig config) {
+    this.config = config;
+    runtime =
+        NettyRuntime.start(
+            "puffin-node", config.tls(), cause -> termination.complete(Optional.of(cause)));
+  }
+
+  /**
+   * Opens the data directory and binds both listeners. The node serves as soon as it has verified
+   * its disk against ZooKeeper, for which this method does not wait.
+   *
+   * @throws IOException if an address is in use, or the directory is unformatted, in use,
+   *     unreadable or that of another node
+   * @throws IllegalArgumentException if a TLS file is invalid
+   */
+  public static NodeServer start(NodeConfig config) throws IOException {
+    NodeServer server = new NodeServer(config);
+    try {
+      server.startComponents();
+    } catch (IOException | RuntimeException e) {
+      server.close();
+      throw e;
+    }
+    return server;
+  }
+
+  /**
+   * Runs a node until the JVM shuts down, which stops it cleanly, or until it fails.
+   *
+   * @return the fatal error, after which the process must exit with a non-zero code
+   */
+  public static Optional<Throwable> runUntilShutdown(NodeConfig config) throws IOException {
+    NodeServer server = start(config);
+    Runtime.getRuntime().addShutdownHook(new Thread(server::close, "puffin-shutdown"));
+    return server.awaitTermination();
+  }
+
+  /** Blocks until the node has failed or is closed, and returns its fatal error, if any. */
+  public Optional<Throwable> awaitTermination() {
+    return termination.join();
+  }
+
+  /** Stops responding, records the final disk mark and releases everything. Idempotent. */
+  @Override
+  public synchronized void close() {
+    if (isClosed) {
+      return;
+    }
+    isClosed = true;
+    CompletableFuture<Void> nodeStopped = new CompletableFuture<>();
+    runtime.execute(() -> stopNode(() -> nodeStopped.complete(null)));
+    CompletableFuture.anyOf(nodeStopped, termination)
+        .completeOnTimeout(this, STOP_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+        .join();
+    runtime.close();
+    for (AutoCloseable resource : resources) {
+      try {
+        resource.close();
+      } catch (Exception e) {
+        LOGGER.warn("Cannot close {}", resource.getClass().getSimpleName(), e);
+      }
+    }
+    if (termination.complete(Optional.empty()) && nodeStopped.isDone()) {
+      LOGGER.info("Node {} has stopped", config.nodeId());
+    }
+  }
+
+  private synchronized void startComponents() throws IOException {
+    TlsContexts tls = runtime.getTlsContexts();
+    AccessPolicy accessPolicy = tls == null ? AccessPolicy.ALLOW_ALL : createAccessPolicy(tls);
+    resources.push(
+        AdminServer.start(
+            config.adminAddress(),
+            config.isAdminTlsEnabled() ? tls : null,
+            new AdminRoutes(runtime, new AdminView())));
+    JournalStore store = openStore();
+    ZooKeeperMetadataStore metadataStore = ZooKeeperMetadataStore.open(config.zooKeeper(), runtime);
+    resources.push(metadataStore);
+    RequestMetrics metrics = new RequestMetrics();
+    StorageNode node =
+        new StorageNode(
+            new NodeEnvironment(
+                runtime,
+                runtime,
+                store,
+                metadataStore,
+                accessPolicy,
+                config.node(),
+                metrics,
+                runtime::reportFatalError));
+    // Binding first keeps a process that cannot serve from superseding one that does.
+    runtime.listen(config.listenAddress(), node::acceptConnection);
+    runtime.execute(
+        () -> {
+          components = new Components(node, new NodeCollector(runtime, store, node, metrics));
+          node.start();
+        });
+    LOGGER.info(
+        "Node {} is listening: address={} advertisedAddress={} adminAddress={} tls={}",
+        config.nodeId(),
+        config.listenAddress(),
+        config.node().advertisedAddress(),
+        config.adminAddress(),
+        tls != null);
+  }
+
+  private AccessPolicy createAccessPolicy(TlsContexts tls) {
+    TlsSettings settings = tls.getSettings();
+    String principal = TlsMaterial.getPrincipal(tls.getMaterial().getCertificate());
+    if (!settings.isNodePrincipal(principal)) {
+      throw new IllegalArgumentException(
+          "Certificate %s is not a node's: its common name '%s' must start with tls.nodePrincipalPrefix '%s'"
+              .formatted(settings.certificateFile(), principal, settings.nodePrincipalPrefix()));
+    }
+    return new RuleAccessPolicy(settings, config.accessRules());
+  }
+
+  private JournalStore openStore() throws IOException {
+    if (!DataDirectory.isFormatted(config.dataDirectory())) {
+      throw new IOException(
+          "Data directory %s is not formatted. Check that its disk is mounted; for a new or replaced disk, run `puffin node format`."
+              .formatted(config.dataDirectory()));
+    }
+    JournalStore store = DataDirectory.open(config.dataDirectory(), runtime, config.store());
+    resources.push(store);
+    if (!store.getNodeId().equals(config.nodeId())) {
+      throw new IOException(
+          "Data directory %s belongs to node %s, but nodeId is %s. Correct nodeId or storage.directory."
+              .formatted(config.dataDirectory(), store.getNodeId(), config.nodeId()));
+    }
+    return store;
+  }
+
+  private void stopNode(Runnable onStopped) {
+    runtime.stopListening();
+    if (components == null) {
+      onStopped.run();
+    } else {
+      components.node.stop(onStopped);
+    }
+  }
+
+  private final class AdminView implements AdminRoutes.NodeView {
+    @Override
+    public Optional<String> findUnreadyCause() {
+      if (components == null) {
+        return Optional.of("opening the data directory");
+      }
+      if (components.node.isReady()) {
+        return Optional.empty();
+      }
+      NodeGauges gauges = components.node.getGauges();
+      return Optional.of(
+          gauges == null
+              ? "waiting for ZooKeeper"
+              : "joining partitions: count=" + gauges.repair().joiningCount());
+    }
+
+    @Override
+    public List<MetricSnapshot> collectMetrics() {
+      return components == null ? List.of() : components.collector.collectMetrics();
+    }
+  }
+}
