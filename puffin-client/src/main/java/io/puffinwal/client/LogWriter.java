@@ -98,7 +98,7 @@ public interface LogWriter extends AutoCloseable {
   /**
    * Returns a future that completes with the reason why this writer stopped, after all its appends
    * have completed: a {@link FencedException}, {@link ClosedException} or {@link
-   * RequestRefusedException}. An idle writer learns that it is fenced at its next operation.
+   * RequestRefusedException}. An idle writer learns that it is fenced within about a minute.
    */
   CompletableFuture<PuffinException> waitForTermination();
 

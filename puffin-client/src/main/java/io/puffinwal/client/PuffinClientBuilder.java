@@ -1,19 +1,23 @@
 package io.puffinwal.client;
 
 import io.puffinwal.client.cluster.ClientSettings;
+import io.puffinwal.client.core.ClientCore;
+import io.puffinwal.client.core.ThreadedClient;
 import io.puffinwal.protocol.Limits;
 import io.puffinwal.protocol.runtime.EventLoop;
 import io.puffinwal.protocol.runtime.Network;
+import io.puffinwal.protocol.transport.Addresses;
+import io.puffinwal.protocol.transport.TlsSettings;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Configures a {@link PuffinClient}. Not thread-safe. A setter throws {@link
  * IllegalArgumentException} for a value outside its range.
  */
-@SuppressWarnings("DoNotCallSuggester")
 public final class PuffinClientBuilder {
   private final List<String> endpoints;
   private String zone = "";
@@ -21,13 +25,14 @@ public final class PuffinClientBuilder {
   private int maxInFlightAppendsPerLog = 64;
   private int maxPendingAppendsPerLog = 4096;
   private long maxPendingBytes = 256L << 20;
+  private int readAheadBytes = 4 << 20;
   private int ioThreadCount = 1;
   private PlacementPolicy placementPolicy = PlacementPolicy.AFFINITY;
-  private List<Path> tlsFiles = List.of();
+  private @Nullable TlsSettings tls;
 
   PuffinClientBuilder(String endpoints) {
     this.endpoints = Arrays.stream(endpoints.split(",", -1)).map(String::strip).toList();
-    this.endpoints.forEach(PuffinClientBuilder::checkEndpoint);
+    this.endpoints.forEach(Addresses::parse);
   }
 
   /** Sets the zone of this process, whose replicas readers then prefer. Default: none. */
@@ -68,11 +73,22 @@ public final class PuffinClientBuilder {
 
   /**
    * Sets the heap memory that the pending appends of all logs may use. A further append throws
-   * {@link QueueFullException}. Default: 256 MiB; minimum: 4 MiB.
+   * {@link QueueFullException}. Default: 256 MiB; minimum: 4 MiB. Each I/O thread gets an equal
+   * share, but at least the minimum.
    */
   public PuffinClientBuilder setMaxPendingBytes(long byteCount) {
     checkMinimum("maxPendingBytes", byteCount, Limits.MAX_TAIL_BYTES);
     maxPendingBytes = byteCount;
+    return this;
+  }
+
+  /**
+   * Sets how much one replay fetches ahead of its subscriber. A tail that has caught up uses an
+   * eighth of it. Each request may exceed its share by one record. Default: 4 MiB.
+   */
+  public PuffinClientBuilder setReadAheadBytes(int byteCount) {
+    checkMinimum("readAheadBytes", byteCount, 1);
+    readAheadBytes = byteCount;
     return this;
   }
 
@@ -101,14 +117,17 @@ public final class PuffinClientBuilder {
    */
   public PuffinClientBuilder setTlsFiles(
       Path certificateFile, Path privateKeyFile, Path trustedCertificatesFile) {
-    tlsFiles = List.of(certificateFile, privateKeyFile, trustedCertificatesFile);
+    tls = new TlsSettings(certificateFile, privateKeyFile, trustedCertificatesFile);
     return this;
   }
 
-  /** Starts the client's I/O threads. The client connects in the background. */
+  /**
+   * Starts the client's I/O threads. The client connects in the background.
+   *
+   * @throws IllegalArgumentException if a TLS file is unreadable or invalid
+   */
   public PuffinClient build() {
-    throw new UnsupportedOperationException(
-        "Not implemented yet: " + createSettings() + tlsFiles + ioThreadCount);
+    return ThreadedClient.start(ioThreadCount, tls, createSettings(ioThreadCount));
   }
 
   /**
@@ -116,27 +135,19 @@ public final class PuffinClientBuilder {
    * and the TLS files do not apply, and {@link PuffinClient#close} does not wait.
    */
   public PuffinClient build(EventLoop loop, Network network) {
-    throw new UnsupportedOperationException("Not implemented yet: " + createSettings());
+    return new ClientCore(List.of(new ClientCore.Transport(loop, network)), createSettings(1));
   }
 
-  private ClientSettings createSettings() {
+  private ClientSettings createSettings(int loopCount) {
     return new ClientSettings(
         endpoints,
         zone,
         operationTimeout,
         maxInFlightAppendsPerLog,
         maxPendingAppendsPerLog,
-        maxPendingBytes,
+        Math.max(Limits.MAX_TAIL_BYTES, maxPendingBytes / loopCount),
+        readAheadBytes,
         placementPolicy);
-  }
-
-  private static void checkEndpoint(String endpoint) {
-    int colonIndex = endpoint.lastIndexOf(':');
-    String port = endpoint.substring(colonIndex + 1);
-    if (colonIndex < 1 || !port.matches("[1-9][0-9]{0,4}") || Integer.parseInt(port) > 65_535) {
-      throw new IllegalArgumentException(
-          "Endpoint must be host:port with a port from 1 to 65535: endpoint=\"" + endpoint + "\"");
-    }
   }
 
   private static void checkMinimum(String name, long value, long minimum) {

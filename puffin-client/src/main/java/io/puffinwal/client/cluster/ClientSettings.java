@@ -12,4 +12,5 @@ public record ClientSettings(
     int maxInFlightAppendsPerLog,
     int maxPendingAppendsPerLog,
     long maxPendingBytes,
+    int readAheadBytes,
     PlacementPolicy placementPolicy) {}

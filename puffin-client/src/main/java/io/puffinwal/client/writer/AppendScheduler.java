@@ -1,0 +1,218 @@
+package io.puffinwal.client.writer;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.puffinwal.client.cluster.ClusterView;
+import io.puffinwal.client.cluster.Route;
+import io.puffinwal.client.cluster.Watcher;
+import io.puffinwal.protocol.message.Frames;
+import io.puffinwal.protocol.message.Message;
+import io.puffinwal.protocol.rpc.NodeChannel;
+import io.puffinwal.protocol.runtime.EventLoop;
+import java.util.ArrayDeque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.jctools.queues.MpscUnboundedArrayQueue;
+
+/**
+ * Moves appends from application threads to the network for all logs of one event loop, with one
+ * queue, one pair of buffers and one timer. Only {@link #submit} is thread-safe.
+ */
+final class AppendScheduler implements Watcher {
+  /** Bounds the time for which one task keeps the event loop from reading acknowledgements. */
+  private static final int MAX_APPENDS_PER_TASK = 1024;
+
+  /** A log waits while a quorum's send queues are longer, so that no append is dropped. */
+  private static final int WRITABLE_BYTES = NodeChannel.MAX_QUEUED_BYTES / 4;
+
+  /** The time for which a commit position waits for an append that can carry it. */
+  private static final long TIMER_DELAY_NANOS = 1_000_000;
+
+  private final ClusterView cluster;
+  private final EventLoop loop;
+
+  private final MpscUnboundedArrayQueue<PendingAppend> submittedAppends =
+      new MpscUnboundedArrayQueue<>(256);
+  private final AtomicBoolean isTaskScheduled = new AtomicBoolean();
+  private final Runnable sendTask = this::runSendTask;
+  private final Runnable timerTask = this::runTimerTask;
+  private final ArrayDeque<SegmentAppender> readyAppenders = new ArrayDeque<>();
+  private final Map<Route, ArrayDeque<SegmentAppender>> blockedAppendersByRoute =
+      new LinkedHashMap<>();
+  private final ArrayDeque<SegmentAppender> announcingAppenders = new ArrayDeque<>();
+
+  /** Includes every appender that has records in flight. */
+  private final ArrayDeque<SegmentAppender> watchedAppenders = new ArrayDeque<>();
+
+  private final ByteBuf recordBuffer = Unpooled.buffer(0);
+  private final ByteBuf frameBuffer = Unpooled.buffer(0);
+  private boolean isTimerScheduled;
+
+  AppendScheduler(ClusterView cluster) {
+    this.cluster = cluster;
+
+    loop = cluster.getLoop();
+    cluster.addWatcher(this);
+  }
+
+  /** Returns a mask with one bit for each zone whose voter's send queue has space. */
+  static int getWritableZones(Route route) {
+    int zoneMask = 0;
+    for (int zoneIndex = 0; zoneIndex < route.getZoneCount(); zoneIndex++) {
+      NodeChannel channel = route.getChannel(zoneIndex);
+      boolean isWritable =
+          channel != null
+              && channel.getLastFailure() == null
+              && channel.getQueuedBytes() <= WRITABLE_BYTES;
+      zoneMask |= isWritable ? 1 << zoneIndex : 0;
+    }
+    return zoneMask;
+  }
+
+  ClusterView getCluster() {
+    return cluster;
+  }
+
+  /** Queues {@code append}. The caller then calls {@link #wakeLoop}, outside its own lock. */
+  void submit(PendingAppend append) {
+    submittedAppends.offer(append);
+  }
+
+  /** Schedules the send task unless it is scheduled. Thread-safe. */
+  void wakeLoop() {
+    if (!isTaskScheduled.get() && isTaskScheduled.compareAndSet(false, true)) {
+      loop.execute(sendTask);
+    }
+  }
+
+  /** Moves all appends that were submitted before this call into their logs' queues. */
+  void collectSubmittedAppends() {
+    collectAppends(submittedAppends.size());
+  }
+
+  void scheduleSend(SegmentAppender appender) {
+    readyAppenders.add(appender);
+    wakeLoop();
+  }
+
+  void scheduleAnnouncement(SegmentAppender appender) {
+    announcingAppenders.add(appender);
+    scheduleTimer();
+  }
+
+  void watchAppender(SegmentAppender appender) {
+    watchedAppenders.add(appender);
+  }
+
+  /** Returns the shared buffer for the records of one append. */
+  ByteBuf clearRecordBuffer() {
+    return recordBuffer.clear();
+  }
+
+  /** Encodes {@code message} once and sends it to the voters of the zones in {@code zoneMask}. */
+  void sendFrame(Route route, int zoneMask, long streamId, Message message) {
+    Frames.writeFrame(frameBuffer.clear(), streamId, message);
+    for (int zoneIndex = 0; zoneIndex < route.getZoneCount(); zoneIndex++) {
+      NodeChannel channel = route.getChannel(zoneIndex);
+      if (channel != null && (zoneMask & (1 << zoneIndex)) != 0) {
+        channel.sendFrames(frameBuffer);
+      }
+    }
+  }
+
+  @Override
+  public void handleTick() {
+    for (int count = watchedAppenders.size(); count > 0; count--) {
+      SegmentAppender appender = watchedAppenders.removeFirst();
+      if (appender.handleTick()) {
+        watchedAppenders.add(appender);
+      }
+    }
+  }
+
+  @Override
+  public void handleStateChange() {
+    List.copyOf(watchedAppenders).forEach(SegmentAppender::handleStateChange);
+  }
+
+  @Override
+  public void handleReconnect(NodeChannel channel) {
+    for (SegmentAppender appender : watchedAppenders) {
+      int zoneIndex = appender.getRoute().findZoneIndex(channel);
+      if (zoneIndex >= 0) {
+        appender.requestResend(1 << zoneIndex);
+      }
+    }
+  }
+
+  private void runSendTask() {
+    collectAppends(MAX_APPENDS_PER_TASK);
+    while (!readyAppenders.isEmpty()) {
+      sendOrBlock(readyAppenders.removeFirst());
+    }
+    isTaskScheduled.set(false);
+    if (!submittedAppends.isEmpty()) {
+      wakeLoop();
+    }
+  }
+
+  private void collectAppends(int maxCount) {
+    for (int count = 0; count < maxCount; count++) {
+      PendingAppend append = submittedAppends.poll();
+      if (append == null) {
+        return;
+      }
+      append.queue.add(append);
+    }
+  }
+
+  /** Logs that wait for a congested route are served in order, so none of them starves. */
+  private void sendOrBlock(SegmentAppender appender) {
+    Route route = appender.getRoute();
+    if (isCongested(route)
+        || (!blockedAppendersByRoute.isEmpty() && blockedAppendersByRoute.containsKey(route))) {
+      blockedAppendersByRoute.computeIfAbsent(route, key -> new ArrayDeque<>()).add(appender);
+      scheduleTimer();
+    } else {
+      appender.sendRecords();
+    }
+  }
+
+  /** Returns true if long send queues, and not just missing voters, prevent a quorum. */
+  private static boolean isCongested(Route route) {
+    int writableZones = getWritableZones(route);
+    return !route.isQuorum(writableZones) && (route.getResponsiveZones() & ~writableZones) != 0;
+  }
+
+  private void scheduleTimer() {
+    if (!isTimerScheduled) {
+      isTimerScheduled = true;
+      loop.schedule(TIMER_DELAY_NANOS, timerTask);
+    }
+  }
+
+  private void runTimerTask() {
+    isTimerScheduled = false;
+    if (!blockedAppendersByRoute.isEmpty()) {
+      resumeBlockedAppenders();
+    }
+    while (!announcingAppenders.isEmpty()) {
+      announcingAppenders.removeFirst().announceCommit();
+    }
+  }
+
+  private void resumeBlockedAppenders() {
+    blockedAppendersByRoute.forEach(
+        (route, appenders) -> {
+          while (!appenders.isEmpty() && !isCongested(route)) {
+            appenders.removeFirst().sendRecords();
+          }
+        });
+    blockedAppendersByRoute.values().removeIf(ArrayDeque::isEmpty);
+    if (!blockedAppendersByRoute.isEmpty()) {
+      scheduleTimer();
+    }
+  }
+}

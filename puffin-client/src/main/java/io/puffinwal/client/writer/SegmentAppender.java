@@ -1,0 +1,347 @@
+package io.puffinwal.client.writer;
+
+import static java.util.Objects.requireNonNull;
+
+import io.netty.buffer.ByteBuf;
+import io.puffinwal.client.RequestRefusedException;
+import io.puffinwal.client.cluster.ClusterView;
+import io.puffinwal.client.cluster.Counters;
+import io.puffinwal.client.cluster.Route;
+import io.puffinwal.client.cluster.Scope;
+import io.puffinwal.client.cluster.StreamTable;
+import io.puffinwal.client.quorum.AppendCall;
+import io.puffinwal.client.quorum.EraLease;
+import io.puffinwal.protocol.Position;
+import io.puffinwal.protocol.QuorumLogId;
+import io.puffinwal.protocol.RecordBatch;
+import io.puffinwal.protocol.cluster.CommitTracker;
+import io.puffinwal.protocol.cluster.Eras;
+import io.puffinwal.protocol.cluster.Membership;
+import io.puffinwal.protocol.message.Append;
+import io.puffinwal.protocol.message.AppendResponse;
+import io.puffinwal.protocol.message.Commit;
+import io.puffinwal.protocol.message.Failure;
+import io.puffinwal.protocol.message.Message;
+import io.puffinwal.protocol.rpc.NodeChannel;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * R4, R5 and R10: sends a log's queued records to the voters of its open segment and counts their
+ * acknowledgements. It retains nothing for a replica: one that lags receives the commit position
+ * and the uncommitted records, and skips the rest (R6). Not thread-safe.
+ */
+final class SegmentAppender implements StreamTable.Handler {
+  private static final int FIRST_RESEND_TICKS = 4;
+  private static final int MAX_RESEND_TICKS = 20;
+
+  private final AppendScheduler scheduler;
+  private final ClusterView cluster;
+  private final Scope scope;
+  private final AppendQueue queue;
+  private final EraLease lease;
+  private final QuorumLogId id;
+  private final long startSequence;
+  private final Route route;
+  private final CommitTracker tracker;
+  private final long streamId;
+
+  /** The membership that the records in flight were last evaluated under. */
+  private Membership membership;
+
+  private long commitIndex;
+  private long announcedIndex;
+  private int resendZones;
+
+  /** Zones that were sent the tail after a GAP, and whose further GAPs are about older appends. */
+  private int repairedZones;
+
+  private int fullZones;
+  private int expiredZones;
+  private int refusingZones;
+  private int stalledTicks;
+  private int resendTicks = FIRST_RESEND_TICKS;
+  private @Nullable Runnable onDrained;
+  private boolean isSendRequested;
+  private boolean isAnnounceRequested;
+  private boolean isWatched;
+  private boolean isClosed;
+
+  SegmentAppender(
+      AppendScheduler scheduler,
+      Scope scope,
+      AppendQueue queue,
+      EraLease lease,
+      QuorumLogId id,
+      long startSequence) {
+    this.scheduler = scheduler;
+    this.scope = scope;
+    this.queue = queue;
+    this.lease = lease;
+    this.id = id;
+    this.startSequence = startSequence;
+    cluster = scheduler.getCluster();
+    route = cluster.getAppendRoute(id.partition());
+    membership = route.getMembership();
+    tracker = new CommitTracker(route.getZoneCount());
+    streamId = cluster.getStreams().register(this);
+  }
+
+  Route getRoute() {
+    return route;
+  }
+
+  /** Asks the scheduler to call {@link #sendRecords}. */
+  void requestSend() {
+    if (!isSendRequested) {
+      isSendRequested = true;
+      scheduler.scheduleSend(this);
+    }
+  }
+
+  /** Stops sending new records, and runs {@code callback} once all sent ones are committed. */
+  void drain(Runnable callback) {
+    onDrained = callback;
+    checkDrained();
+  }
+
+  /** Announces the last commit position and ignores all further responses. */
+  void close() {
+    announceCommit();
+    isClosed = true;
+    cluster.getStreams().unregister(streamId);
+  }
+
+  /** Sends retransmissions and new records. The scheduler has checked the route's capacity. */
+  void sendRecords() {
+    isSendRequested = false;
+    if (isClosed) {
+      return;
+    }
+    if (Eras.isExpired(lease.getConfirmedEra(), cluster.getState().era())) {
+      lease.renew();
+      return;
+    }
+    if (resendZones != 0) {
+      resendTail();
+    }
+    if (onDrained == null) {
+      sendNewRecords();
+    }
+  }
+
+  /** Sends the commit position, unless an append has carried it already. */
+  void announceCommit() {
+    isAnnounceRequested = false;
+    if (announcedIndex < commitIndex && !isClosed) {
+      announcedIndex = commitIndex;
+      scheduler.sendFrame(route, -1, 0, new Commit(id, getCommit()));
+    }
+  }
+
+  /** Retransmits if the commit position has stalled. Returns false once nothing is in flight. */
+  boolean handleTick() {
+    isWatched = !isClosed && hasRecordsInFlight();
+    if (isWatched && ++stalledTicks >= resendTicks) {
+      stalledTicks = 0;
+      resendTicks = Math.min(MAX_RESEND_TICKS, 2 * resendTicks);
+      cluster.suspectStaleState();
+      updateStorageFull();
+      checkChannelRefusals();
+      requestResend(-1);
+    }
+    return isWatched;
+  }
+
+  /** R17: counts the responses that were ahead of the old state, and catches up new voters. */
+  void handleStateChange() {
+    Membership previous = membership;
+    membership = route.getMembership();
+    if (isClosed || previous.generation() == membership.generation()) {
+      return;
+    }
+    int changedZones = 0;
+    for (int zoneIndex = 0; zoneIndex < route.getZoneCount(); zoneIndex++) {
+      boolean isSame =
+          previous.members().get(zoneIndex).equals(membership.members().get(zoneIndex));
+      changedZones |= isSame ? 0 : 1 << zoneIndex;
+    }
+    fullZones &= ~changedZones;
+    refusingZones &= ~changedZones;
+    advanceCommit();
+    requestResend(changedZones);
+  }
+
+  /** Resumes after the confirmed era has advanced. */
+  void handleRenewedEra() {
+    requestResend(expiredZones);
+    expiredZones = 0;
+  }
+
+  /** Sends the uncommitted records to the zones in {@code zoneMask} again. */
+  void requestResend(int zoneMask) {
+    if (hasRecordsInFlight()) {
+      resendZones |= zoneMask;
+    }
+    requestSend();
+  }
+
+  @Override
+  public void handleStreamMessage(NodeChannel channel, Message message) {
+    int zoneIndex = route.findZoneIndex(channel);
+    if (zoneIndex < 0) {
+      return;
+    }
+    if (message instanceof AppendResponse response) {
+      Position acknowledged = response.acknowledged();
+      if (acknowledged.epoch() == id.epoch() && acknowledged.end() > commitIndex) {
+        tracker.recordAcknowledgement(
+            zoneIndex, response.memberId(), response.generation(), acknowledged);
+        advanceCommit();
+      }
+      handleResult(1 << zoneIndex, response);
+    } else if (message instanceof Failure failure) {
+      handleFailure(1 << zoneIndex, failure);
+    }
+  }
+
+  private void handleResult(int zoneBit, AppendResponse response) {
+    switch (response.result()) {
+      case OK -> {
+        repairedZones &= ~zoneBit;
+        fullZones &= ~zoneBit;
+        refusingZones &= ~zoneBit;
+      }
+      case FENCED, DELETED -> {
+        if (!isClosed) {
+          scope.fail(AppendCall.createFencedException(id, id.epoch(), response.promisedEpoch()));
+        }
+      }
+      case GAP -> {
+        if ((repairedZones & zoneBit) == 0 && (fullZones & zoneBit) == 0 && hasRecordsInFlight()) {
+          repairedZones |= zoneBit;
+          requestResend(zoneBit);
+        }
+      }
+      case FULL -> {
+        fullZones |= zoneBit;
+        updateStorageFull();
+      }
+      case EXPIRED_ERA -> {
+        expiredZones |= zoneBit;
+        cluster.suspectStaleState();
+        lease.renew();
+      }
+      default -> cluster.suspectStaleState();
+    }
+  }
+
+  private void handleFailure(int zoneBit, Failure failure) {
+    refusingZones |= ClusterView.isPermanent(failure) ? zoneBit : 0;
+    if (route.intersectsEveryQuorum(refusingZones)) {
+      scope.fail(new RequestRefusedException(failure.description()));
+    }
+  }
+
+  private void checkChannelRefusals() {
+    for (int zoneIndex = 0; zoneIndex < route.getZoneCount(); zoneIndex++) {
+      NodeChannel channel = route.getChannel(zoneIndex);
+      Failure failure = channel == null ? null : channel.getLastFailure();
+      if (failure != null) {
+        handleFailure(1 << zoneIndex, failure);
+      }
+    }
+  }
+
+  private void updateStorageFull() {
+    queue.setStorageFull(
+        fullZones != 0
+            && hasRecordsInFlight()
+            && !route.isQuorum(route.getResponsiveZones() & ~fullZones));
+  }
+
+  private void advanceCommit() {
+    long newCommitIndex = tracker.computeCommit(route.getMembership()).end();
+    if (newCommitIndex <= commitIndex) {
+      return;
+    }
+    commitIndex = newCommitIndex;
+    stalledTicks = 0;
+    resendTicks = FIRST_RESEND_TICKS;
+    if (!isAnnounceRequested) {
+      isAnnounceRequested = true;
+      scheduler.scheduleAnnouncement(this);
+    }
+    queue.setStorageFull(false);
+    queue.commitAppends(startSequence + commitIndex);
+    if (queue.hasUnsent()) {
+      requestSend();
+    }
+    checkDrained();
+  }
+
+  private void checkDrained() {
+    if (onDrained != null && !isClosed && !hasRecordsInFlight()) {
+      close();
+      onDrained.run();
+    }
+  }
+
+  private void sendNewRecords() {
+    long firstIndex = queue.getSentEnd() - startSequence;
+    ByteBuf records = scheduler.clearRecordBuffer();
+    int count = 0;
+    for (PendingAppend append = queue.takeUnsent(); append != null; append = queue.takeUnsent()) {
+      RecordBatch.writeRecord(records, id, firstIndex + count++, append.payload);
+    }
+    if (count == 0) {
+      return;
+    }
+    announcedIndex = commitIndex;
+    sendAppend(-1, new RecordBatch(firstIndex, count, records));
+    if (!isWatched) {
+      isWatched = true;
+      membership = route.getMembership();
+      scheduler.watchAppender(this);
+    }
+  }
+
+  private void resendTail() {
+    int count = (int) (queue.getSentEnd() - startSequence - commitIndex);
+    int zoneMask =
+        resendZones & AppendScheduler.getWritableZones(route) & route.getResponsiveZones();
+    resendZones = 0;
+    for (int zoneIndex = 0; zoneIndex < route.getZoneCount(); zoneIndex++) {
+      if (tracker.getVoterAcknowledged(route.getMembership(), zoneIndex).end()
+          >= commitIndex + count) {
+        zoneMask &= ~(1 << zoneIndex);
+      }
+    }
+    if (count == 0 || zoneMask == 0) {
+      return;
+    }
+    ByteBuf records = scheduler.clearRecordBuffer();
+    PendingAppend append = queue.getFirst();
+    for (int offset = 0; offset < count; offset++) {
+      RecordBatch.writeRecord(records, id, commitIndex + offset, requireNonNull(append).payload);
+      append = append.next;
+    }
+    cluster.getCounters().add(Counters.Name.RETRANSMISSIONS, Integer.bitCount(zoneMask));
+    sendAppend(zoneMask, new RecordBatch(commitIndex, count, records));
+  }
+
+  private void sendAppend(int zoneMask, RecordBatch records) {
+    scheduler.sendFrame(
+        route,
+        zoneMask,
+        streamId,
+        new Append(id, id.epoch(), getCommit(), lease.getConfirmedEra(), records));
+  }
+
+  private Position getCommit() {
+    return commitIndex == 0 ? Position.ZERO : new Position(id.epoch(), commitIndex);
+  }
+
+  private boolean hasRecordsInFlight() {
+    return queue.getSentEnd() > startSequence + commitIndex;
+  }
+}

@@ -1,0 +1,129 @@
+package io.puffinwal.client.writer;
+
+import io.puffinwal.client.LogWriter;
+import io.puffinwal.client.PuffinException;
+import io.puffinwal.client.cluster.ClusterView;
+import io.puffinwal.client.cluster.Counters;
+import io.puffinwal.client.cluster.LoopGate;
+import io.puffinwal.client.cluster.Scope;
+import io.puffinwal.client.cluster.TaskLimiter;
+import io.puffinwal.client.cluster.Watcher;
+import io.puffinwal.client.placement.Placement;
+import io.puffinwal.client.reader.ReadService;
+import io.puffinwal.protocol.LogName;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/**
+ * Opens and maintains the writers of one event loop. Not thread-safe, but its getters return
+ * objects that never change.
+ */
+public final class WriteService implements Watcher {
+  /** At 15 ms per open across zones, this allows about 30,000 opens per second. */
+  private static final int MAX_RUNNING_OPENS = 512;
+
+  private static final int MAX_OPEN_HOLD_TICKS = 4;
+
+  /** Each writer's maintenance runs about this often, which spreads the renewals of an era. */
+  private static final int MAINTENANCE_PERIOD_TICKS = 100;
+
+  private final ClusterView cluster;
+  private final LoopGate gate;
+  private final ReadService reads;
+  private final MemoryBudget budget;
+  private final AppendScheduler scheduler;
+  private final TaskLimiter openLimiter;
+  private final Placement placement;
+
+  /** In the order of their next maintenance. */
+  private final Set<OwnedLog> logs = new LinkedHashSet<>();
+
+  public WriteService(ClusterView cluster, LoopGate gate, ReadService reads) {
+    this.cluster = cluster;
+    this.gate = gate;
+    this.reads = reads;
+    budget = new MemoryBudget(cluster.getSettings().maxPendingBytes());
+    scheduler = new AppendScheduler(cluster);
+    openLimiter = new TaskLimiter(cluster, MAX_RUNNING_OPENS, MAX_OPEN_HOLD_TICKS);
+    placement = new Placement();
+    cluster.addWatcher(this);
+  }
+
+  /** R9. An {@code epoch} of 0 means one above the log's current epoch. */
+  public void openWriter(LogName name, long epoch, CompletableFuture<LogWriter> future) {
+    Scope operation =
+        cluster.getOperations().startOperation("openWriter", name, future::completeExceptionally);
+    Consumer<LogOpener.OpenedLog> onOpened =
+        opened -> {
+          operation.end();
+          OwnedLog log = new OwnedLog(this, opened);
+          logs.add(log);
+          cluster.getCounters().add(Counters.Name.OPENED_WRITERS, 1);
+          cluster.getCounters().add(Counters.Name.ACTIVE_WRITERS, 1);
+          if (!future.complete(log.getHandle())) {
+            log.getHandle().close();
+          }
+        };
+    Runnable open = () -> new LogOpener(this, operation, name, epoch, onOpened).start();
+    cluster.runWhenReady(operation, () -> openLimiter.submit(operation, open));
+  }
+
+  /** Thread-safe. */
+  public long getPendingBytes() {
+    return budget.getUsedBytes();
+  }
+
+  /** Thread-safe. */
+  public long getBackpressureCount() {
+    return budget.getRefusalCount();
+  }
+
+  /** Terminates all writers with {@code cause}. */
+  public void close(PuffinException cause) {
+    List.copyOf(logs).forEach(log -> log.terminate(cause));
+  }
+
+  @Override
+  public void handleTick() {
+    for (int count = (logs.size() + MAINTENANCE_PERIOD_TICKS - 1) / MAINTENANCE_PERIOD_TICKS;
+        count > 0;
+        count--) {
+      OwnedLog log = logs.iterator().next();
+      logs.remove(log);
+      logs.add(log);
+      log.runMaintenance();
+    }
+  }
+
+  ClusterView getCluster() {
+    return cluster;
+  }
+
+  LoopGate getGate() {
+    return gate;
+  }
+
+  ReadService getReads() {
+    return reads;
+  }
+
+  MemoryBudget getBudget() {
+    return budget;
+  }
+
+  AppendScheduler getScheduler() {
+    return scheduler;
+  }
+
+  Placement getPlacement() {
+    return placement;
+  }
+
+  void removeLog(OwnedLog log) {
+    logs.remove(log);
+    cluster.getCounters().add(Counters.Name.ACTIVE_WRITERS, -1);
+  }
+}
