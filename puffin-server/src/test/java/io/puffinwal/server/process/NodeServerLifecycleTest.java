@@ -1,0 +1,91 @@
+package io.puffinwal.server.process;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.puffinwal.server.config.NodeConfig;
+import io.puffinwal.storage.engine.DataDirectory;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.UUID;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(180)
+class NodeServerLifecycleTest {
+  private static final String DIRECTORY_VARIABLE = "PUFFIN_CONFIG_STORAGE_DIRECTORY";
+
+  @TempDir Path directory;
+  private TlsTestCluster cluster;
+
+  @BeforeEach
+  void createCluster() throws Exception {
+    cluster = new TlsTestCluster(directory);
+  }
+
+  @AfterEach
+  void closeCluster() throws IOException {
+    cluster.close();
+  }
+
+  @Test
+  void refusesUnformattedDirectoryWithoutCreatingIt() {
+    NodeConfig config = cluster.loadConfig("a1", Map.of(DIRECTORY_VARIABLE, "unmounted"));
+
+    assertThatThrownBy(() -> cluster.startNode(config))
+        .hasMessageContaining("unmounted is not formatted");
+    assertThat(config.dataDirectory()).doesNotExist();
+  }
+
+  @Test
+  void refusesDirectoryOfAnotherNode() {
+    NodeConfig config = cluster.loadConfig("a1", Map.of(DIRECTORY_VARIABLE, "b1"));
+
+    assertThatThrownBy(() -> cluster.startNode(config))
+        .hasMessageContaining("belongs to node b1, but nodeId is a1");
+  }
+
+  @Test
+  void terminatesOnDirectoryOfAnotherCluster() throws IOException {
+    NodeConfig config = cluster.loadConfig("a1", Map.of(DIRECTORY_VARIABLE, "other"));
+    UUID otherClusterId = UUID.randomUUID();
+    DataDirectory.format(config.dataDirectory(), otherClusterId, "a1", config.store());
+
+    assertThat(cluster.startNode(config).awaitTermination().orElseThrow())
+        .hasMessageContaining("belongs to cluster " + otherClusterId);
+  }
+
+  @Test
+  void refusesClientCertificateAsItsOwn() throws IOException {
+    String file = cluster.issueCertificate("ledger").certificateFile().toString();
+    NodeConfig config =
+        cluster.loadConfig(
+            "a1",
+            Map.of(
+                "PUFFIN_CONFIG_TLS_CERTIFICATE_FILE", file,
+                "PUFFIN_CONFIG_TLS_PRIVATE_KEY_FILE", file));
+
+    assertThatThrownBy(() -> cluster.startNode(config))
+        .hasMessageContaining("its common name 'ledger' must start with");
+  }
+
+  @Test
+  void becomesReadyWithItsPeersAndAgainAfterRestart() throws Exception {
+    NodeServer server = cluster.startNode(cluster.loadConfig("a1"));
+    assertThat(cluster.sendAdminRequest("a1", "/health/live", true).statusCode()).isEqualTo(200);
+    assertThat(cluster.sendAdminRequest("a1", "/health/ready", true).statusCode()).isEqualTo(503);
+    cluster.startNode(cluster.loadConfig("b1"));
+    cluster.startNode(cluster.loadConfig("c1"));
+    cluster.waitUntilReady("a1");
+
+    server.close();
+    assertThat(server.awaitTermination()).isEmpty();
+
+    cluster.startNode(cluster.loadConfig("a1"));
+    cluster.waitUntilReady("a1");
+  }
+}

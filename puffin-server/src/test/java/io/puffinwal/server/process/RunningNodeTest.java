@@ -1,0 +1,179 @@
+package io.puffinwal.server.process;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.puffinwal.protocol.LogName;
+import io.puffinwal.protocol.Position;
+import io.puffinwal.protocol.QuorumLogId;
+import io.puffinwal.protocol.RecordBatch;
+import io.puffinwal.protocol.message.Append;
+import io.puffinwal.protocol.message.Delete;
+import io.puffinwal.protocol.message.Failure;
+import io.puffinwal.protocol.message.GetStatus;
+import io.puffinwal.protocol.message.Hello;
+import io.puffinwal.protocol.message.Message;
+import io.puffinwal.protocol.message.Relay;
+import io.puffinwal.protocol.message.Seal;
+import io.puffinwal.protocol.message.StartRebalance;
+import io.puffinwal.protocol.message.StatusResponse;
+import io.puffinwal.protocol.message.Trim;
+import io.puffinwal.protocol.rpc.ChannelListener;
+import io.puffinwal.protocol.rpc.NodeChannel;
+import io.puffinwal.protocol.runtime.TrafficClass;
+import io.puffinwal.protocol.transport.NettyRuntime;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Access control and the admin endpoint of a running TLS cluster. */
+@Timeout(180)
+class RunningNodeTest {
+  private static final Path HOME = Path.of(System.getProperty("puffin.home"));
+  private static final Pattern METRIC_NAME = Pattern.compile("\\b((?:puffin|process)_[a-z_]+)");
+  private static final QuorumLogId LEDGER_LOG = QuorumLogId.ofDirectory(LogName.of("ledger/7"), 8);
+  private static final Append APPEND =
+      new Append(
+          LEDGER_LOG,
+          1,
+          new Position(0, 0),
+          0,
+          RecordBatch.create(LEDGER_LOG, 0, List.of(new byte[1])));
+
+  private static TlsTestCluster cluster;
+
+  @BeforeAll
+  @Timeout(180)
+  static void startCluster(@TempDir Path directory) throws Exception {
+    cluster = new TlsTestCluster(directory);
+    cluster.startAllNodes();
+  }
+
+  @AfterAll
+  static void closeCluster() throws IOException {
+    cluster.close();
+  }
+
+  @Test
+  void admitsRequestsWithinRights() throws Exception {
+    assertThat(sendRequest("auditor", new GetStatus(LEDGER_LOG, 0)))
+        .isInstanceOf(StatusResponse.class);
+    assertThat(sendRequest("ledger", new Seal(LEDGER_LOG, 1, 7, 0)))
+        .isInstanceOf(StatusResponse.class);
+  }
+
+  @ParameterizedTest
+  @MethodSource("listWriteRequests")
+  void refusesWriteByReader(Message request) throws Exception {
+    assertDenied("auditor", request, "lacks the right WRITE for log=ledger/7");
+  }
+
+  static List<Message> listWriteRequests() {
+    return List.of(
+        new Seal(LEDGER_LOG, 9, 7, 0),
+        APPEND,
+        new Trim(LEDGER_LOG, new Position(1, 1), 1),
+        new Delete(LEDGER_LOG));
+  }
+
+  @Test
+  void refusesWriterOutsideItsRights() throws Exception {
+    QuorumLogId otherLog = QuorumLogId.ofDirectory(LogName.of("payroll/7"), 8);
+
+    assertDenied("ledger", new GetStatus(otherLog, 0), "lacks the right READ for log=payroll/7");
+    assertDenied("ledger", new Relay(0, APPEND), "lacks the right PEER");
+    assertDenied("ledger", new StartRebalance(), "lacks the right ADMIN");
+  }
+
+  @Test
+  void refusesPrincipalWithoutRule() throws Exception {
+    assertDenied("intern", new GetStatus(LEDGER_LOG, 0), "principal=intern has no rights");
+  }
+
+  @Test
+  void refusesAdminRequestWithoutCertificate() {
+    assertThatThrownBy(() -> cluster.sendAdminRequest("a1", "/metrics", false))
+        .isInstanceOf(IOException.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"alerts.yaml", "dashboard.json"})
+  void exportsEverySeriesThatMonitoringQueries(String fileName) throws Exception {
+    String queries = Files.readString(HOME.resolve("deploy/monitoring").resolve(fileName));
+    String samples = scrapeMetrics().replaceAll("(?m)^#.*$", "");
+
+    assertThat(findMatches(METRIC_NAME, queries))
+        .hasSizeGreaterThan(10)
+        .isSubsetOf(findMatches(METRIC_NAME, samples));
+    Pattern selector = Pattern.compile("(puffin_\\w+\\{\\w+=\"\\w+\"})");
+    assertThat(findMatches(selector, queries.replace("\\", "").replace("!=", "=")))
+        .isNotEmpty()
+        .isSubsetOf(findMatches(selector, samples));
+  }
+
+  @Test
+  void documentsExactlyTheExportedMetrics() throws Exception {
+    String manual = Files.readString(HOME.resolve("docs/monitoring.md"));
+
+    assertThat(findMatches(Pattern.compile("`(puffin_\\w+)`"), manual))
+        .isEqualTo(findMatches(Pattern.compile("# TYPE (puffin_\\w+)"), scrapeMetrics()));
+  }
+
+  @Test
+  void countsRefusalsWithoutNamingLogOrPrincipal() throws Exception {
+    sendRequest("auditor", APPEND);
+
+    assertThat(scrapeMetrics())
+        .containsPattern("puffin_request_failures_total\\{code=\"permission_denied\"} [1-9]")
+        .doesNotContain("ledger", "auditor");
+  }
+
+  private static String scrapeMetrics() throws Exception {
+    return cluster.sendAdminRequest("a1", "/metrics", true).body();
+  }
+
+  private static Set<String> findMatches(Pattern pattern, String text) {
+    return pattern.matcher(text).results().map(match -> match.group(1)).collect(Collectors.toSet());
+  }
+
+  private static void assertDenied(String principal, Message request, String expectedDescription)
+      throws Exception {
+    Failure failure = (Failure) sendRequest(principal, request);
+    assertThat(failure.code()).isEqualTo(Failure.Code.PERMISSION_DENIED);
+    assertThat(failure.description()).contains(expectedDescription);
+  }
+
+  private static Message sendRequest(String principal, Message request) throws Exception {
+    CompletableFuture<Message> response = new CompletableFuture<>();
+    String address = cluster.loadConfig("a1").listenAddress();
+    try (NettyRuntime runtime =
+        NettyRuntime.start(
+            "test", cluster.issueCertificate(principal), response::completeExceptionally)) {
+      NodeChannel channel =
+          new NodeChannel(
+              runtime,
+              runtime,
+              address,
+              Hello.ANY_CLUSTER,
+              "a1",
+              TrafficClass.CONTROL,
+              new ChannelListener() {});
+      runtime.execute(() -> channel.request(request, Duration.ofMinutes(1), response::complete));
+      return response.get();
+    }
+  }
+}

@@ -1,0 +1,137 @@
+package io.puffinwal.server.process;
+
+import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
+import io.puffinwal.protocol.transport.TlsMaterial;
+import io.puffinwal.protocol.transport.TlsSettings;
+import io.puffinwal.server.access.CertificateAuthority;
+import io.puffinwal.server.config.NodeConfig;
+import io.puffinwal.server.config.NodeConfigLoader;
+import io.puffinwal.server.lifecycle.ClusterBootstrap;
+import io.puffinwal.server.lifecycle.NodeRegistration;
+import io.puffinwal.storage.engine.DataDirectory;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import org.apache.curator.test.InstanceSpec;
+import org.apache.curator.test.TestingServer;
+
+/** ZooKeeper and the formatted directories of three nodes with mutual TLS, in this process. */
+final class TlsTestCluster implements AutoCloseable {
+  static final List<String> NODE_IDS = List.of("a1", "b1", "c1");
+
+  private final Path directory;
+  private final TestingServer zooKeeper;
+  private final CertificateAuthority authority;
+  private final TlsSettings monitoringTls;
+  private final List<NodeServer> servers = new ArrayList<>();
+
+  TlsTestCluster(Path directory) throws Exception {
+    this.directory = directory;
+    zooKeeper = new TestingServer();
+    authority = CertificateAuthority.openOrCreate(directory.resolve("tls"));
+    monitoringTls = issueCertificate("prometheus");
+    List<NodeRegistration> registrations = new ArrayList<>();
+    for (String nodeId : NODE_IDS) {
+      authority.issueNodeCertificate(nodeId, List.of("127.0.0.1"));
+      Files.writeString(directory.resolve(nodeId + ".yaml"), formatConfig(nodeId));
+      registrations.add(
+          new NodeRegistration(nodeId, nodeId.substring(0, 1), loadConfig(nodeId).listenAddress()));
+    }
+    try (var bootstrap =
+        ClusterBootstrap.open(loadConfig("a1").zooKeeper(), Duration.ofMinutes(1))) {
+      UUID clusterId = bootstrap.initializeCluster(registrations, 8).clusterId();
+      for (String nodeId : NODE_IDS) {
+        NodeConfig config = loadConfig(nodeId);
+        DataDirectory.format(config.dataDirectory(), clusterId, nodeId, config.store());
+      }
+    }
+  }
+
+  NodeConfig loadConfig(String nodeId) {
+    return loadConfig(nodeId, Map.of());
+  }
+
+  NodeConfig loadConfig(String nodeId, Map<String, String> environment) {
+    return NodeConfigLoader.load(directory.resolve(nodeId + ".yaml"), environment);
+  }
+
+  TlsSettings issueCertificate(String principal) throws IOException {
+    return authority.issueCertificate(principal, List.of());
+  }
+
+  NodeServer startNode(NodeConfig config) throws IOException {
+    servers.add(NodeServer.start(config));
+    return servers.getLast();
+  }
+
+  void startAllNodes() throws Exception {
+    for (String nodeId : NODE_IDS) {
+      startNode(loadConfig(nodeId));
+    }
+    for (String nodeId : NODE_IDS) {
+      waitUntilReady(nodeId);
+    }
+  }
+
+  void waitUntilReady(String nodeId) throws Exception {
+    while (sendAdminRequest(nodeId, "/health/ready", true).statusCode() != 200) {
+      Thread.sleep(100);
+    }
+  }
+
+  HttpResponse<String> sendAdminRequest(String nodeId, String path, boolean hasCertificate)
+      throws Exception {
+    TlsMaterial material = TlsMaterial.load(monitoringTls);
+    SslContextBuilder builder =
+        SslContextBuilder.forClient()
+            .sslProvider(SslProvider.JDK)
+            .trustManager(material.trustedCertificates());
+    if (hasCertificate) {
+      builder.keyManager(material.privateKey(), material.chain());
+    }
+    URI uri = URI.create("https://" + loadConfig(nodeId).adminAddress() + path);
+    try (HttpClient client =
+        HttpClient.newBuilder().sslContext(((JdkSslContext) builder.build()).context()).build()) {
+      return client.send(HttpRequest.newBuilder(uri).build(), HttpResponse.BodyHandlers.ofString());
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    servers.forEach(NodeServer::close);
+    zooKeeper.close();
+  }
+
+  private String formatConfig(String nodeId) {
+    return """
+      nodeId: %1$s
+      listenAddress: 127.0.0.1:%2$d
+      admin.address: 127.0.0.1:%3$d
+      storage: {directory: %1$s, capacity: 64MiB}
+      zookeeper.connectString: %4$s
+      tls:
+        certificateFile: tls/puffin-node-%1$s.pem
+        privateKeyFile: tls/puffin-node-%1$s.pem
+        trustedCertificatesFile: tls/ca.crt
+      access:
+        - {principal: ledger, right: write, logPrefix: ledger/}
+        - {principal: auditor, right: read, logPrefix: ledger/}
+      """
+        .formatted(
+            nodeId,
+            InstanceSpec.getRandomPort(),
+            InstanceSpec.getRandomPort(),
+            zooKeeper.getConnectString());
+  }
+}
