@@ -1,8 +1,13 @@
 package io.puffinwal.cli;
 
 import io.puffinwal.bench.load.command.BenchCommand;
+import io.puffinwal.cli.certificate.CertificateCommand;
+import io.puffinwal.cli.cluster.ClusterCommand;
+import io.puffinwal.cli.demo.DemoCommand;
 import io.puffinwal.cli.fault.VerifyCommand;
+import io.puffinwal.cli.local.LocalCommand;
 import io.puffinwal.cli.log.LogCommand;
+import io.puffinwal.cli.node.NodeCommand;
 import io.puffinwal.cli.zookeeper.ZooKeeperCommand;
 import io.puffinwal.console.UnitConverters;
 import java.time.Duration;
@@ -22,10 +27,15 @@ import picocli.CommandLine.Spec;
     description = "Puffin WAL: durable, ordered appends that survive the loss of a zone.",
     versionProvider = PuffinCommand.VersionProvider.class,
     subcommands = {
+      DemoCommand.class,
+      LocalCommand.class,
       LogCommand.class,
+      ClusterCommand.class,
+      NodeCommand.class,
+      ZooKeeperCommand.class,
+      CertificateCommand.class,
       VerifyCommand.class,
       BenchCommand.class,
-      ZooKeeperCommand.class,
     },
     footer = {
       "%nExit codes: 0 success, 1 failure, 2 usage error, 3 outcome unknown.",

@@ -2,6 +2,7 @@ package io.puffinwal.console;
 
 import io.puffinwal.client.PuffinClient;
 import io.puffinwal.client.PuffinClientBuilder;
+import io.puffinwal.protocol.transport.TlsSettings;
 import java.time.Duration;
 import java.util.Optional;
 import picocli.CommandLine.Mixin;
@@ -35,11 +36,13 @@ public final class ClientOptions extends OutputOptions {
         .ifPresent(
             files ->
                 builder.setTlsFiles(
-                    files.certificateFile(), files.privateKeyFile(), files.authorityFile()));
+                    files.certificateFile(),
+                    files.privateKeyFile(),
+                    files.trustedCertificatesFile()));
     return builder;
   }
 
-  public Optional<TlsOptions.PemFiles> getTlsFiles() {
+  public Optional<TlsSettings> getTlsFiles() {
     return tlsOptions.getFiles();
   }
 

@@ -1,5 +1,6 @@
 package io.puffinwal.console;
 
+import io.puffinwal.protocol.transport.TlsSettings;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
@@ -8,9 +9,6 @@ import picocli.CommandLine.Option;
 
 /** The flags that enable mutual TLS. {@link ClientOptions} includes them. */
 public final class TlsOptions {
-  /** Readable PEM files. */
-  public record PemFiles(Path certificateFile, Path privateKeyFile, Path authorityFile) {}
-
   @Option(
       names = "--tls-certificate",
       paramLabel = "FILE",
@@ -37,22 +35,21 @@ public final class TlsOptions {
    *
    * @throws CommandException if only some flags were given, or if a file is not readable
    */
-  public Optional<PemFiles> getFiles() {
+  public Optional<TlsSettings> getFiles() {
     if (certificateFile == null && privateKeyFile == null && authorityFile == null) {
       return Optional.empty();
     }
     return Optional.of(
-        new PemFiles(
+        new TlsSettings(
             requireFile("--tls-certificate", certificateFile),
             requireFile("--tls-key", privateKeyFile),
             requireFile("--tls-ca", authorityFile)));
   }
 
-  private static Path requireFile(String flag, @Nullable Path file) {
+  /** Returns {@code file}, the value of a TLS flag, if it is given and readable. */
+  public static Path requireFile(String flag, @Nullable Path file) {
     if (file == null) {
-      throw new CommandException(
-          ExitCodes.USAGE,
-          flag + " is missing; TLS needs --tls-certificate, --tls-key and --tls-ca");
+      throw new CommandException(ExitCodes.USAGE, flag + " is required with the other TLS flags");
     }
     if (!Files.isRegularFile(file) || !Files.isReadable(file)) {
       throw new CommandException(ExitCodes.USAGE, flag + " " + file + " is not a readable file");

@@ -10,13 +10,13 @@ import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 
 /** Disk faults on a stopped node's data directory. They assume nothing about its format. */
-final class DataDirectories {
+public final class DataDirectories {
   private static final int MAX_OFFSET_DRAWS = 64;
 
   private DataDirectories() {}
 
   /** Deletes everything in {@code directory}, and keeps the directory. */
-  static void deleteContents(Path directory) throws IOException {
+  public static void deleteContents(Path directory) throws IOException {
     for (Path path : listPaths(directory).reversed()) {
       if (!path.equals(directory)) {
         Files.delete(path);

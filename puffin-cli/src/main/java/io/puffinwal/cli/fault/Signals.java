@@ -1,6 +1,6 @@
 package io.puffinwal.cli.fault;
 
-import io.puffinwal.cli.local.Polling;
+import io.puffinwal.console.Polling;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;

@@ -2,6 +2,8 @@ package io.puffinwal.cli.local;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.puffinwal.console.CommandException;
+import io.puffinwal.console.Polling;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -64,10 +66,12 @@ public final class BackgroundProcess {
     findHandle().ifPresent(ProcessHandle::destroy);
   }
 
-  /** Whether this object started the process, and the process has exited since. */
-  boolean hasChildExited() {
-    Process process = child;
-    return process != null && !process.isAlive();
+  /** Throws {@link CommandException} with the end of the log file if the process has exited. */
+  void requireRunning() {
+    if (!isRunning()) {
+      throw new CommandException(
+          "%s has exited. %s ends with:%n%s".formatted(name, logFile, readLogTail()));
+    }
   }
 
   /**
@@ -99,8 +103,7 @@ public final class BackgroundProcess {
     }
   }
 
-  /** Returns the last lines of the log file, for an error message. */
-  String readLogTail() {
+  private String readLogTail() {
     try {
       List<String> lines = new String(Files.readAllBytes(logFile), UTF_8).lines().toList();
       return String.join(

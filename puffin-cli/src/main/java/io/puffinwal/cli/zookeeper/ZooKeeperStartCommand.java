@@ -2,6 +2,7 @@ package io.puffinwal.cli.zookeeper;
 
 import io.puffinwal.console.CommandException;
 import io.puffinwal.console.ExitCodes;
+import io.puffinwal.server.metadata.ZooKeeperSettings;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.nio.file.Files;
@@ -10,10 +11,12 @@ import java.util.List;
 import java.util.Properties;
 import java.util.concurrent.Callable;
 import org.apache.zookeeper.server.DatadirCleanupManager;
+import org.apache.zookeeper.server.NettyServerCnxnFactory;
 import org.apache.zookeeper.server.quorum.QuorumPeerConfig;
 import org.apache.zookeeper.server.quorum.QuorumPeerMain;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 @Command(
@@ -66,17 +69,25 @@ final class ZooKeeperStartCommand implements Callable<Integer> {
   @Option(names = "--plaintext", description = "Allow a listener off loopback without TLS.")
   private boolean plaintext;
 
+  @Mixin private ZooKeeperTlsOptions tlsOptions;
+
   @Override
   public Integer call() throws Exception {
     EnsembleMember self = findSelf();
     String clientHost = listenHost == null ? self.host() : listenHost;
-    requireLoopbackOrPlaintext(self.host());
-    requireLoopbackOrPlaintext(clientHost);
+    ZooKeeperSettings.Tls tls = tlsOptions.getFiles();
+    Properties properties = createProperties();
+    if (tls == null) {
+      requireLoopbackOrPlaintext(self.host());
+      requireLoopbackOrPlaintext(clientHost);
+    } else {
+      enableTls(properties, tls);
+    }
+    String portKey = tls == null ? "clientPort" : "secureClientPort";
+    properties.setProperty(portKey, Integer.toString(self.clientPort()));
+    properties.setProperty(portKey + "Address", clientHost);
     prepareDirectory();
 
-    Properties properties = createProperties();
-    properties.setProperty("clientPortAddress", clientHost);
-    properties.setProperty("clientPort", Integer.toString(self.clientPort()));
     var config = new QuorumPeerConfig();
     config.parseProperties(properties);
     new DatadirCleanupManager(
@@ -106,7 +117,8 @@ final class ZooKeeperStartCommand implements Callable<Integer> {
     if (!plaintext && !InetAddress.getByName(host).isLoopbackAddress()) {
       throw new CommandException(
           ExitCodes.USAGE,
-          "host %s is not a loopback address; configure TLS, or pass --plaintext".formatted(host));
+          "host %s is not a loopback address; pass --zookeeper-key-store and --zookeeper-trust-store, or --plaintext"
+              .formatted(host));
     }
   }
 
@@ -145,5 +157,22 @@ final class ZooKeeperStartCommand implements Callable<Integer> {
       properties.setProperty("server." + member.id(), member.formatQuorumAddress());
     }
     return properties;
+  }
+
+  /** Requires certificates from clients and peers, and reloads the files when they change. */
+  private static void enableTls(Properties properties, ZooKeeperSettings.Tls tls) {
+    properties.setProperty("serverCnxnFactory", NettyServerCnxnFactory.class.getName());
+    properties.setProperty("client.certReload", "true");
+    properties.setProperty("sslQuorum", "true");
+    properties.setProperty("sslQuorumReloadCertFiles", "true");
+    for (String prefix : List.of("ssl.", "ssl.quorum.")) {
+      properties.setProperty(
+          prefix + "keyStore.location", tls.keyStoreFile().toAbsolutePath().toString());
+      properties.setProperty(prefix + "keyStore.type", "PEM");
+      properties.setProperty(
+          prefix + "trustStore.location", tls.trustStoreFile().toAbsolutePath().toString());
+      properties.setProperty(prefix + "trustStore.type", "PEM");
+      properties.setProperty(prefix + "clientAuth", "need");
+    }
   }
 }

@@ -53,7 +53,7 @@ public final class NodeConfigLoader {
   private static final String DEFAULT_LISTEN_ADDRESS = "127.0.0.1:7400";
   private static final String DEFAULT_ADMIN_ADDRESS = "127.0.0.1:7401";
 
-  private static final long MIN_CAPACITY_BYTES = 64 << 20;
+  public static final long MIN_CAPACITY_BYTES = 64 << 20;
 
   private final ConfigSection root;
 

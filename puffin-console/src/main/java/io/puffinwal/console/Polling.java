@@ -1,4 +1,4 @@
-package io.puffinwal.cli.local;
+package io.puffinwal.console;
 
 import java.time.Duration;
 import java.util.concurrent.locks.LockSupport;

@@ -1,0 +1,19 @@
+package io.puffinwal.cli.admin;
+
+import io.puffinwal.console.ClientOptions;
+import io.puffinwal.server.admin.ClusterAdmin;
+import picocli.CommandLine.Mixin;
+
+/** A subcommand that administers the cluster through its storage nodes. */
+public abstract class AdminCommand implements Runnable {
+  @Mixin protected ClientOptions clientOptions;
+
+  @Override
+  public final void run() {
+    try (AdminConnection connection = AdminConnection.open(clientOptions)) {
+      runWithAdmin(connection.getAdmin());
+    }
+  }
+
+  protected abstract void runWithAdmin(ClusterAdmin admin);
+}

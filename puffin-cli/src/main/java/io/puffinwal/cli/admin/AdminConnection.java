@@ -1,0 +1,50 @@
+package io.puffinwal.cli.admin;
+
+import io.puffinwal.console.ClientOptions;
+import io.puffinwal.console.ExitCodes;
+import io.puffinwal.protocol.transport.Addresses;
+import io.puffinwal.protocol.transport.NettyRuntime;
+import io.puffinwal.protocol.transport.TlsSettings;
+import io.puffinwal.server.admin.ClusterAdmin;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A {@link ClusterAdmin} together with the I/O thread that it runs on. Thread-safe. */
+public final class AdminConnection implements AutoCloseable {
+  private final NettyRuntime runtime;
+  private final ClusterAdmin admin;
+
+  /** Connects on first use to the comma-separated {@code endpoints}. */
+  public AdminConnection(String endpoints, @Nullable TlsSettings tls, Duration timeout) {
+    List<String> addresses = Arrays.stream(endpoints.split(",", -1)).map(String::strip).toList();
+    addresses.forEach(Addresses::parse);
+    Thread caller = Thread.currentThread();
+    runtime =
+        NettyRuntime.start(
+            "puffin-admin",
+            tls,
+            failure -> {
+              // The caller's blocking call would never return.
+              caller.getUncaughtExceptionHandler().uncaughtException(caller, failure);
+              System.exit(ExitCodes.FAILURE);
+            });
+    admin = ClusterAdmin.connect(runtime, runtime, addresses, timeout);
+  }
+
+  public static AdminConnection open(ClientOptions options) {
+    return new AdminConnection(
+        options.getEndpoints(), options.getTlsFiles().orElse(null), options.getTimeout());
+  }
+
+  public ClusterAdmin getAdmin() {
+    return admin;
+  }
+
+  @Override
+  public void close() {
+    admin.close();
+    runtime.close();
+  }
+}

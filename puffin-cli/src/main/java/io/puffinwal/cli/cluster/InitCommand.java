@@ -1,0 +1,77 @@
+package io.puffinwal.cli.cluster;
+
+import io.puffinwal.cli.admin.RegistrationConverter;
+import io.puffinwal.cli.zookeeper.ZooKeeperTlsOptions;
+import io.puffinwal.console.OutputOptions;
+import io.puffinwal.protocol.cluster.ClusterState;
+import io.puffinwal.server.lifecycle.ClusterBootstrap;
+import io.puffinwal.server.lifecycle.InitialClusterState;
+import io.puffinwal.server.lifecycle.NodeRegistration;
+import io.puffinwal.server.metadata.ZooKeeperSettings;
+import java.time.Duration;
+import java.util.List;
+import java.util.UUID;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "init",
+    description = {
+      "Create a cluster in ZooKeeper and register its first nodes.",
+      "Changes nothing if the ensemble already holds a cluster."
+    },
+    footer = {
+      "%nExample:",
+      "  puffin cluster init --zookeeper zk-a:2181,zk-b:2181,zk-c:2181 \\",
+      "    --node a1=a/host-a1:7400 --node b1=b/host-b1:7400 --node c1=c/host-c1:7400"
+    })
+final class InitCommand implements Runnable {
+  record Result(UUID clusterId, List<String> zones, int nodeCount, int partitionCount) {}
+
+  @Option(
+      names = "--zookeeper",
+      required = true,
+      paramLabel = "HOST:PORT,...",
+      description = "The ZooKeeper servers.")
+  private String connectString;
+
+  @Option(
+      names = "--node",
+      required = true,
+      split = ",",
+      paramLabel = RegistrationConverter.SYNTAX,
+      converter = RegistrationConverter.class,
+      description = "A storage node. Repeat it for each; they span 3, 5 or 7 zones.")
+  private List<NodeRegistration> nodes;
+
+  @Option(
+      names = "--partitions",
+      paramLabel = "COUNT",
+      description = "Fixed for the cluster's lifetime. Default: ${DEFAULT-VALUE}.")
+  private int partitionCount = InitialClusterState.DEFAULT_PARTITION_COUNT;
+
+  @Option(
+      names = "--timeout",
+      paramLabel = "DURATION",
+      defaultValue = "30s",
+      description = "How long to wait for ZooKeeper. Default: ${DEFAULT-VALUE}.")
+  private Duration timeout;
+
+  @Mixin private ZooKeeperTlsOptions tlsOptions;
+  @Mixin private OutputOptions outputOptions;
+
+  @Override
+  public void run() {
+    var settings = new ZooKeeperSettings(connectString, tlsOptions.getFiles());
+    try (ClusterBootstrap bootstrap = ClusterBootstrap.open(settings, timeout)) {
+      ClusterState state = bootstrap.initializeCluster(nodes, partitionCount);
+      outputOptions.printResult(
+          new Result(state.clusterId(), state.zones(), nodes.size(), partitionCount),
+          () ->
+              ("Initialized cluster %s: %d nodes in zones %s, %d partitions.%n"
+                      + "Next, on each node: puffin node format, then puffin node start.")
+                  .formatted(state.clusterId(), nodes.size(), state.zones(), partitionCount));
+    }
+  }
+}

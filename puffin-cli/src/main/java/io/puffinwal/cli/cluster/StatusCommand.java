@@ -1,0 +1,24 @@
+package io.puffinwal.cli.cluster;
+
+import io.puffinwal.cli.admin.AdminCommand;
+import io.puffinwal.console.CommandException;
+import io.puffinwal.server.admin.ClusterAdmin;
+import picocli.CommandLine.Command;
+
+@Command(
+    name = "status",
+    description = {
+      "Show every zone and node, unreachable ones included.",
+      "A '!' marks those with a problem. Exits with 1 if the cluster is not healthy."
+    },
+    footer = {"%nExample:", "  watch puffin cluster status"})
+final class StatusCommand extends AdminCommand {
+  @Override
+  protected void runWithAdmin(ClusterAdmin admin) {
+    ClusterOverview overview = ClusterOverview.fromReport(admin.checkHealth());
+    clientOptions.printResult(overview, overview::formatText);
+    if (!overview.health().healthy()) {
+      throw new CommandException("the cluster is not healthy");
+    }
+  }
+}

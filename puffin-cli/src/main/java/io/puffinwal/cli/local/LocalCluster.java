@@ -1,0 +1,262 @@
+package io.puffinwal.cli.local;
+
+import static java.util.stream.Collectors.joining;
+
+import io.puffinwal.cli.admin.AdminConnection;
+import io.puffinwal.cli.admin.HealthSummary;
+import io.puffinwal.cli.local.JavaCommand.Profile;
+import io.puffinwal.cli.zookeeper.EnsembleMember;
+import io.puffinwal.client.PuffinClient;
+import io.puffinwal.client.PuffinClientBuilder;
+import io.puffinwal.console.CommandException;
+import io.puffinwal.console.Polling;
+import io.puffinwal.protocol.cluster.ClusterState;
+import io.puffinwal.protocol.transport.TlsSettings;
+import io.puffinwal.server.config.NodeConfig;
+import io.puffinwal.server.config.NodeConfigLoader;
+import io.puffinwal.server.lifecycle.ClusterBootstrap;
+import io.puffinwal.server.lifecycle.NodeRegistration;
+import io.puffinwal.server.metadata.ZooKeeperSettings;
+import io.puffinwal.storage.engine.DataDirectory;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.stream.IntStream;
+
+/**
+ * ZooKeeper servers and storage nodes as separate processes on loopback. All state is in the
+ * cluster's directory, so another process can open the same cluster. Not thread-safe, except for
+ * {@link #close}.
+ *
+ * <pre>{@code
+ * try (LocalCluster cluster = LocalCluster.create(directory, LocalClusterSpec.createDefault())) {
+ *   cluster.start();
+ *   PuffinClient client = cluster.createClientBuilder().build();
+ * }
+ * }</pre>
+ */
+public final class LocalCluster implements AutoCloseable {
+  private static final Duration START_TIMEOUT = Duration.ofMinutes(2);
+  private static final Duration STOP_TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration ADMIN_TIMEOUT = Duration.ofSeconds(2);
+
+  private final LocalLayout layout;
+  private final List<BackgroundProcess> zooKeepers;
+  private final BackgroundProcess proxy;
+  private final Path clusterIdFile;
+  private boolean detached;
+
+  private LocalCluster(Path directory, LocalClusterSpec spec) {
+    Path root = directory.toAbsolutePath().normalize();
+    layout = new LocalLayout(root, spec);
+    zooKeepers =
+        IntStream.range(0, spec.zoneCount())
+            .mapToObj(
+                index -> new BackgroundProcess(root, "zookeeper-" + LocalLayout.getZoneName(index)))
+            .toList();
+    proxy = new BackgroundProcess(root, "proxy");
+    clusterIdFile = root.resolve("cluster-id");
+  }
+
+  /** Selects the ports and stores {@code spec} in {@code directory}. Starts nothing. */
+  public static LocalCluster create(Path directory, LocalClusterSpec spec) throws IOException {
+    if (spec.basePort() == 0) {
+      return create(directory, spec.withBasePort(PortRanges.findFreeRange(spec.countPorts())));
+    }
+    PortRanges.requireFreeRange(spec.basePort(), spec.countPorts());
+    var cluster = new LocalCluster(Files.createDirectories(directory), spec);
+    if (spec.tls()) {
+      LocalFiles.writeSharedCertificates(cluster.layout);
+    }
+    LocalFiles.writeSpec(directory, spec);
+    return cluster;
+  }
+
+  /** Opens the cluster that {@link #create} stored in {@code directory}. */
+  public static LocalCluster open(Path directory) throws IOException {
+    return new LocalCluster(
+        directory,
+        LocalFiles.readSpec(directory)
+            .orElseThrow(
+                () -> new CommandException("directory " + directory + " holds no local cluster")));
+  }
+
+  public LocalLayout getLayout() {
+    return layout;
+  }
+
+  public String getEndpoints() {
+    return layout.getEndpoints();
+  }
+
+  /** Returns the nodes in the order a1, b1, c1, a2, and so on. */
+  public List<LocalNode> getNodes() {
+    return layout.getNodes();
+  }
+
+  /** Returns the ZooKeeper servers by zone index. */
+  public List<BackgroundProcess> getZooKeepers() {
+    return zooKeepers;
+  }
+
+  /** Returns a builder for a client with every right. */
+  public PuffinClientBuilder createClientBuilder() {
+    PuffinClientBuilder builder = PuffinClient.createBuilder(getEndpoints());
+    TlsSettings tls = layout.getOperatorTls();
+    return tls == null
+        ? builder
+        : builder.setTlsFiles(
+            tls.certificateFile(), tls.privateKeyFile(), tls.trustedCertificatesFile());
+  }
+
+  public AdminConnection connectAdmin() {
+    return new AdminConnection(getEndpoints(), layout.getOperatorTls(), ADMIN_TIMEOUT);
+  }
+
+  /** Starts every process that is not running, and waits until the started nodes serve. */
+  public void start() throws IOException {
+    if (layout.getSpec().zoneRoundTripMicros() > 0 && !proxy.isRunning()) {
+      startProcess(
+          proxy,
+          Profile.SERVER,
+          List.of(),
+          List.of("local", "proxy", "--directory", layout.getDirectory().toString()));
+    }
+    for (int zoneIndex = 0; zoneIndex < zooKeepers.size(); zoneIndex++) {
+      startZooKeeper(zoneIndex);
+    }
+    var startedNodes = new ArrayList<LocalNode>();
+    for (LocalNode node : registerNodes()) {
+      if (startNode(node)) {
+        startedNodes.add(node);
+      }
+    }
+    try (AdminConnection connection = connectAdmin()) {
+      new StartupMonitor(connection.getAdmin(), startedNodes).waitUntilServing(START_TIMEOUT);
+    }
+  }
+
+  /** Starts the zone's ZooKeeper server unless it is running. Does not wait. */
+  public void startZooKeeper(int zoneIndex) {
+    if (zooKeepers.get(zoneIndex).isRunning()) {
+      return;
+    }
+    Path directory =
+        layout.getDirectory().resolve("zookeeper").resolve(LocalLayout.getZoneName(zoneIndex));
+    var arguments = new ArrayList<>(List.of("zookeeper", "start"));
+    arguments.add("--id=" + (zoneIndex + 1));
+    arguments.add(
+        "--ensemble="
+            + layout.getEnsemble().stream().map(EnsembleMember::toString).collect(joining(",")));
+    arguments.add("--directory=" + directory);
+    arguments.add("--listen-host=" + layout.getListenHost());
+    if (!Files.exists(clusterIdFile)) {
+      arguments.add("--bootstrap");
+    }
+    ZooKeeperSettings.Tls tls = layout.getZooKeeperSettings().tls();
+    if (tls != null) {
+      arguments.add("--zookeeper-key-store=" + tls.keyStoreFile());
+      arguments.add("--zookeeper-trust-store=" + tls.trustStoreFile());
+    }
+    startProcess(zooKeepers.get(zoneIndex), Profile.ZOOKEEPER, List.of(), arguments);
+  }
+
+  /**
+   * Starts a node of an initialized cluster without waiting. An empty data directory is formatted
+   * as a replaced disk.
+   *
+   * @return false if the node was already running
+   */
+  public boolean startNode(LocalNode node) throws IOException {
+    if (node.process().isRunning()) {
+      return false;
+    }
+    NodeConfig config = NodeConfigLoader.load(node.configFile(), System.getenv());
+    if (!DataDirectory.isFormatted(config.dataDirectory())) {
+      UUID clusterId = UUID.fromString(Files.readString(clusterIdFile).strip());
+      DataDirectory.format(config.dataDirectory(), clusterId, node.id(), config.store());
+    }
+    startProcess(
+        node.process(),
+        Profile.SERVER,
+        layout.createZoneOptions(node.zoneIndex()),
+        List.of("node", "start", "--config", node.configFile().toString()));
+    LocalFiles.writeManifest(layout);
+    return true;
+  }
+
+  /** Returns when {@code cluster health} passes, or throws {@link CommandException} with causes. */
+  public void waitUntilHealthy(Duration timeout) {
+    try (AdminConnection connection = connectAdmin()) {
+      HealthSummary summary = HealthSummary.waitUntilHealthy(connection.getAdmin(), timeout);
+      if (!summary.healthy()) {
+        throw new CommandException("the local cluster is " + summary.formatText().strip());
+      }
+    }
+  }
+
+  /** Stops the nodes cleanly, then everything else. Kills a process that ignores SIGTERM. */
+  public void stop() {
+    List<BackgroundProcess> nodeProcesses = getNodes().stream().map(LocalNode::process).toList();
+    nodeProcesses.forEach(BackgroundProcess::requestStop);
+    Polling.waitUntil(
+        () -> nodeProcesses.stream().noneMatch(BackgroundProcess::isRunning), STOP_TIMEOUT);
+    close();
+  }
+
+  /** Kills every process. The data stays. */
+  @Override
+  public void close() {
+    getNodes().forEach(node -> node.process().kill());
+    zooKeepers.forEach(BackgroundProcess::kill);
+    proxy.kill();
+  }
+
+  BackgroundProcess getProxy() {
+    return proxy;
+  }
+
+  /** Lets processes that start from now on survive signals to the caller's process group. */
+  void detachProcesses() {
+    detached = true;
+  }
+
+  /** Initializes the cluster or adds its new nodes. Returns all but decommissioned nodes. */
+  private List<LocalNode> registerNodes() throws IOException {
+    try (var bootstrap = ClusterBootstrap.open(layout.getZooKeeperSettings(), START_TIMEOUT)) {
+      Optional<ClusterState> storedState = bootstrap.findClusterState();
+      ClusterState state =
+          storedState.orElseGet(
+              () ->
+                  bootstrap.initializeCluster(
+                      getNodes().stream().map(LocalCluster::createRegistration).toList(),
+                      layout.getSpec().partitionCount()));
+      LocalFiles.writeAtomically(clusterIdFile, state.clusterId() + "\n");
+      var registeredNodes = new ArrayList<LocalNode>();
+      for (LocalNode node : getNodes()) {
+        if (!Files.exists(node.configFile())) {
+          state = bootstrap.registerNode(createRegistration(node));
+          LocalFiles.writeNodeConfig(layout, node);
+        }
+        if (state.nodes().containsKey(node.id())) {
+          registeredNodes.add(node);
+        }
+      }
+      return registeredNodes;
+    }
+  }
+
+  private static NodeRegistration createRegistration(LocalNode node) {
+    return new NodeRegistration(node.id(), node.zone(), node.address());
+  }
+
+  private void startProcess(
+      BackgroundProcess process, Profile profile, List<String> jvmOptions, List<String> arguments) {
+    process.start(JavaCommand.buildCommand(profile, jvmOptions, arguments), detached);
+  }
+}

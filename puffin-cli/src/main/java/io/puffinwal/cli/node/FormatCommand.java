@@ -1,0 +1,49 @@
+package io.puffinwal.cli.node;
+
+import io.puffinwal.console.ExitCodes;
+import io.puffinwal.console.OutputOptions;
+import io.puffinwal.server.config.NodeConfig;
+import io.puffinwal.server.lifecycle.ClusterBootstrap;
+import io.puffinwal.storage.engine.DataDirectory;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "format",
+    description = {
+      "Prepare an empty data directory for a registered node.",
+      "Use it for a new node and after a disk replacement. It never overwrites data."
+    },
+    footer = {"%nExample:", "  puffin node format --config /etc/puffin/node.yaml"})
+final class FormatCommand implements Callable<Integer> {
+  @Mixin private ConfigOptions configOptions;
+  @Mixin private OutputOptions outputOptions;
+
+  @Option(
+      names = "--timeout",
+      paramLabel = "DURATION",
+      defaultValue = "30s",
+      description = "How long to wait for ZooKeeper. Default: ${DEFAULT-VALUE}.")
+  private Duration timeout;
+
+  @Override
+  public Integer call() throws IOException {
+    NodeConfig config = configOptions.loadConfig();
+    try (ClusterBootstrap bootstrap = ClusterBootstrap.open(config.zooKeeper(), timeout)) {
+      DataDirectory.format(
+          config.dataDirectory(),
+          bootstrap.readClusterId(config.nodeId()),
+          config.nodeId(),
+          config.store());
+    }
+    outputOptions.printResult(
+        Map.of("formatted", config.dataDirectory().toString()),
+        () -> "Formatted %s for node %s.".formatted(config.dataDirectory(), config.nodeId()));
+    return ExitCodes.SUCCESS;
+  }
+}

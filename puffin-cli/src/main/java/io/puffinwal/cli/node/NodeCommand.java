@@ -1,0 +1,18 @@
+package io.puffinwal.cli.node;
+
+import picocli.CommandLine.Command;
+
+/** Groups the {@code node} subcommands. */
+@Command(
+    name = "node",
+    description = "Format, run, add and remove storage nodes.",
+    subcommands = {
+      FormatCommand.class,
+      StartCommand.class,
+      InspectCommand.class,
+      AddCommand.class,
+      DrainCommand.class,
+      UndrainCommand.class,
+      DecommissionCommand.class
+    })
+public final class NodeCommand {}

@@ -1,0 +1,30 @@
+package io.puffinwal.cli.node;
+
+import io.puffinwal.console.CommandException;
+import io.puffinwal.console.ExitCodes;
+import io.puffinwal.server.process.NodeServer;
+import java.io.IOException;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+
+@Command(
+    name = "start",
+    description = {
+      "Run a storage node in the foreground.",
+      "Never formats a data directory. SIGTERM stops the node cleanly."
+    },
+    footer = {"%nExample:", "  puffin node start --config /etc/puffin/node.yaml"})
+final class StartCommand implements Callable<Integer> {
+  @Mixin private ConfigOptions configOptions;
+
+  @Override
+  public Integer call() throws IOException {
+    Optional<Throwable> failure = NodeServer.runUntilShutdown(configOptions.loadConfig());
+    if (failure.isPresent()) {
+      throw new CommandException("the node stopped: " + failure.get().getMessage());
+    }
+    return ExitCodes.SUCCESS;
+  }
+}

@@ -1,0 +1,148 @@
+package io.puffinwal.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.puffinwal.cli.CommandRunner.Result;
+import io.puffinwal.client.LogWriter;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class LogCommandsIT {
+  private static CommandRunner runner;
+
+  @BeforeAll
+  static void startCluster(@TempDir Path directory) throws Exception {
+    runner = new CommandRunner(directory);
+    runner.startCluster("");
+  }
+
+  @AfterAll
+  static void stopCluster() throws Exception {
+    runner.stopCluster();
+  }
+
+  @Test
+  void preservesEveryLineAcrossWriters() throws Exception {
+    assertThat(appendLines("lines", "first\n\ncrlf\r\n")).isEqualTo("0\n1\n2\n");
+    assertThat(appendLines("lines", "é without line feed")).isEqualTo("3\n");
+
+    assertThat(readLines("lines")).isEqualTo("first\n\ncrlf\r\né without line feed\n");
+    assertThat(readLines("lines --from 2 --to 3")).isEqualTo("crlf\r\n");
+    assertThat(readLines("lines --from 4")).isEmpty();
+  }
+
+  @Test
+  void appendsMoreLinesThanTheClientQueueHolds() throws Exception {
+    String lines = IntStream.range(0, 30_000).mapToObj(index -> index + "\n").collect(joining());
+
+    assertThat(appendLines("many", lines)).isEqualTo(lines);
+    assertThat(readLines("many")).isEqualTo(lines);
+  }
+
+  @Test
+  void convertsBinaryRecords() throws Exception {
+    appendLines("binary --encoding hex", "000aff\n");
+
+    assertThat(readLines("binary --encoding base64")).isEqualTo("AAr/\n");
+    assertThat(readLines("binary --output json"))
+        .isEqualTo("{\"sequence\":0,\"epoch\":1,\"payloadBase64\":\"AAr/\"}\n");
+  }
+
+  @Test
+  void commitsLinesBeforeAnOversizedRecordAndNoneAfter() throws Exception {
+    String largestLine = "x".repeat(LogWriter.MAX_PAYLOAD_BYTES) + "\n";
+
+    Result result =
+        runner.runCommand("log append oversized", largestLine + "x" + largestLine + "last\n");
+
+    assertThat(result.assertExitCode(1).stdout()).isEqualTo("0\n");
+    assertThat(result.stderr()).contains("input line 2", "2097152");
+    assertThat(readLines("oversized")).isEqualTo(largestLine);
+  }
+
+  @Test
+  void recoverFencesRunningWriterAndFollowerSeesSuccessor() throws Exception {
+    Process follower = runner.startCommand("log read takeover --follow --to 2");
+    Process writer = runner.startCommand("log append takeover --epoch 7");
+    try {
+      writeLine(writer, "kept");
+      assertThat(writer.inputReader().readLine()).isEqualTo("0");
+      assertThat(follower.inputReader().readLine()).isEqualTo("kept");
+      runner.runCommand("log resolve takeover --epoch 7 --sequence 1").assertExitCode(3);
+
+      assertThat(runner.runSuccessfully("log recover takeover --yes -o json").stdout())
+          .isEqualTo("{\"epoch\":8,\"startSequence\":0,\"endSequence\":1}\n");
+      writeLine(writer, "fenced");
+
+      assertThat(writer.waitFor()).isEqualTo(1);
+      assertThat(writer.errorReader().readAllAsString()).contains("input line 2", "fenced");
+      assertThat(resolveAppend("takeover --epoch 7 --sequence 0")).isEqualTo("committed\n");
+      assertThat(resolveAppend("takeover --epoch 7 --sequence 1")).isEqualTo("absent\n");
+      appendLines("takeover", "successor\n");
+      assertThat(follower.inputReader().readLine()).isEqualTo("successor");
+      assertThat(follower.waitFor()).isZero();
+    } finally {
+      writer.destroy();
+      follower.destroy();
+    }
+  }
+
+  @Test
+  void truncatesOnlyWhenConfirmedAndInRange() throws Exception {
+    appendLines("trim", "a\nb\nc\n");
+
+    assertThat(runner.runCommand("log truncate trim --below 2").assertExitCode(2).stderr())
+        .contains("discards 2 records", "--yes");
+    runner.runCommand("log truncate trim --below 4 --yes").assertExitCode(1);
+    JsonNode description = runner.runSuccessfully("log describe trim -o json").parseJson();
+    assertThat(description.get("epoch").asLong()).as("no refused command fenced").isEqualTo(1);
+    assertThat(description.at("/segments/0/replicas")).hasSize(3);
+
+    runner.runSuccessfully("log truncate trim --below 2 --yes");
+    assertThat(readLines("trim")).isEqualTo("c\n");
+    assertThat(runner.runCommand("log read trim --from 1").assertExitCode(1).stderr())
+        .contains("truncated");
+  }
+
+  @Test
+  void listsAndDeletesLogs() throws Exception {
+    appendLines("group/b", "record\n");
+    appendLines("group/a", "");
+    assertThat(runner.runSuccessfully("log list --prefix group/").stdout())
+        .isEqualTo("group/a\ngroup/b\n");
+
+    runner.runSuccessfully("log delete group/b --yes");
+
+    assertThat(runner.runSuccessfully("log list --prefix group/ -o json").stdout())
+        .isEqualTo("[\"group/a\"]\n");
+    assertThat(runner.runCommand("log read group/b").assertExitCode(1).stderr())
+        .contains("does not exist");
+  }
+
+  private static String appendLines(String arguments, String lines) throws Exception {
+    return runner.runCommand("log append " + arguments, lines).assertExitCode(0).stdout();
+  }
+
+  private static String readLines(String arguments) throws Exception {
+    return runner.runSuccessfully("log read " + arguments).stdout();
+  }
+
+  private static String resolveAppend(String arguments) throws Exception {
+    return runner.runSuccessfully("log resolve " + arguments).stdout();
+  }
+
+  private static void writeLine(Process process, String line) throws IOException {
+    process.getOutputStream().write((line + "\n").getBytes(UTF_8));
+    process.getOutputStream().flush();
+  }
+}

@@ -1,0 +1,117 @@
+package io.puffinwal.cli;
+
+import static com.tngtech.archunit.core.domain.JavaCall.Predicates.target;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
+import static com.tngtech.archunit.core.domain.properties.HasName.Predicates.name;
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.Architectures.layeredArchitecture;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.tngtech.archunit.core.domain.JavaClass;
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import com.tngtech.archunit.core.importer.ImportOption;
+import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.NullMarked;
+import org.junit.jupiter.api.Test;
+
+/** The dependency rules of the shipped modules. */
+class ModuleRulesTest {
+  private static final JavaClasses CLASSES =
+      new ClassFileImporter()
+          .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
+          .importPackages("io.puffinwal");
+
+  @Test
+  void modulesDependOnlyOnLowerModules() {
+    layeredArchitecture()
+        .consideringOnlyDependenciesInLayers()
+        .layer("protocol")
+        .definedBy("io.puffinwal.protocol..")
+        .layer("client")
+        .definedBy("io.puffinwal.client..")
+        .layer("storage")
+        .definedBy("io.puffinwal.storage..")
+        .layer("server")
+        .definedBy("io.puffinwal.server..")
+        .layer("console")
+        .definedBy("io.puffinwal.console..")
+        .layer("bench")
+        .definedBy("io.puffinwal.bench..")
+        .layer("cli")
+        .definedBy("io.puffinwal.cli..")
+        .whereLayer("protocol")
+        .mayNotAccessAnyLayer()
+        .whereLayer("client")
+        .mayOnlyAccessLayers("protocol")
+        .whereLayer("storage")
+        .mayOnlyAccessLayers("protocol")
+        .whereLayer("server")
+        .mayOnlyAccessLayers("protocol", "client", "storage")
+        .whereLayer("console")
+        .mayOnlyAccessLayers("protocol", "client")
+        .whereLayer("bench")
+        .mayOnlyAccessLayers("protocol", "client", "console")
+        .whereLayer("cli")
+        .mayNotBeAccessedByAnyLayer()
+        .check(CLASSES);
+  }
+
+  @Test
+  void onlyMetadataPackagesUseZooKeeper() {
+    noClasses()
+        .that()
+        .resideOutsideOfPackages("..server.metadata", "..cli.zookeeper")
+        .should()
+        .dependOnClassesThat()
+        .resideInAnyPackage("org.apache.zookeeper..", "org.apache.curator..")
+        .check(CLASSES);
+  }
+
+  @Test
+  void toolsUseOnlyPublicClientApi() {
+    noClasses()
+        .that()
+        .resideInAnyPackage("io.puffinwal.cli..", "io.puffinwal.bench..", "io.puffinwal.console..")
+        .should()
+        .dependOnClassesThat()
+        .resideInAPackage("io.puffinwal.client.*..")
+        .check(CLASSES);
+  }
+
+  /** The simulator can reproduce a run only if time, threads and randomness are injected. */
+  @Test
+  void stateMachinesUseNoSystemClockThreadOrGlobalRandom() {
+    noClasses()
+        .that(
+            resideInAnyPackage(
+                "io.puffinwal.protocol",
+                "..protocol.cluster",
+                "..protocol.message",
+                "..protocol.rpc",
+                "..server.controller",
+                "..server.join",
+                "..server.node",
+                "..server.read",
+                "..server.repair",
+                "..server.replica",
+                "..server.session"))
+        .should()
+        .callMethod(System.class, "nanoTime")
+        .orShould()
+        .callMethod(System.class, "currentTimeMillis")
+        .orShould()
+        .callMethodWhere(target(name("randomUUID")))
+        .orShould()
+        .dependOnClassesThat()
+        .belongToAnyOf(Thread.class, ThreadLocalRandom.class)
+        .check(CLASSES);
+  }
+
+  @Test
+  void everyPackageIsNullMarked() {
+    assertThat(CLASSES.stream().map(JavaClass::getPackage).distinct())
+        .filteredOn(javaPackage -> !javaPackage.isAnnotatedWith(NullMarked.class))
+        .isEmpty();
+  }
+}

@@ -1,0 +1,129 @@
+package io.puffinwal.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.puffinwal.cli.fault.DataDirectories;
+import io.puffinwal.cli.local.LocalCluster;
+import io.puffinwal.cli.local.LocalNode;
+import java.io.IOException;
+import java.nio.file.Path;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The procedures of docs/operations.md, each on its own cluster. */
+@Timeout(value = 600, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class OperationsIT {
+  private static final String RECORDS = "first\nsecond\n";
+
+  @TempDir private Path directory;
+  private CommandRunner runner;
+
+  @BeforeEach
+  void createRunner() {
+    runner = new CommandRunner(directory);
+  }
+
+  @AfterEach
+  void killCluster() throws IOException {
+    openCluster().close();
+  }
+
+  @Test
+  void reportsDeadNodeAndReplacesItsDisk() throws Exception {
+    JsonNode firstManifest = startClusterWithRecords("");
+    LocalNode node = openCluster().getNodes().get(1);
+    node.process().kill();
+
+    assertThat(runner.runCommand("cluster status").assertExitCode(1).stdout())
+        .containsPattern("! +b1 +b +\\S+ +UNREACHABLE")
+        .containsPattern("\n +a1 +a ");
+    assertThat(runner.runSuccessfully("node inspect --directory cluster/data/b1").stdout())
+        .contains("intact");
+    runner.runCommand("node format --config cluster/b1.yaml").assertExitCode(1);
+    DataDirectories.deleteContents(node.dataDirectory());
+    assertThat(runner.runCommand("node start --config cluster/b1.yaml").assertExitCode(1).stderr())
+        .contains("node format");
+
+    JsonNode secondManifest = runner.startCluster("");
+    runner.runSuccessfully("cluster health --wait 2m");
+
+    assertThat(secondManifest.at("/nodes/0/pid")).isEqualTo(firstManifest.at("/nodes/0/pid"));
+    assertThat(secondManifest.at("/nodes/1/pid")).isNotEqualTo(firstManifest.at("/nodes/1/pid"));
+    runner.stopCluster();
+    JsonNode report =
+        runner.runSuccessfully("node inspect --directory cluster/data/b1 -o json").parseJson();
+    assertThat(report.get("recordCount").asLong()).isEqualTo(2);
+  }
+
+  @Test
+  void reportsUnknownOutcomeWithoutMajority() throws Exception {
+    runner.startCluster("");
+    Process writer = runner.startCommand("log append orders --timeout 10s");
+    try {
+      writer.outputWriter().append("acknowledged\n").flush();
+      assertThat(writer.inputReader().readLine()).isEqualTo("0");
+      openCluster().getNodes().subList(0, 2).forEach(node -> node.process().kill());
+
+      writer.outputWriter().append("pending\n").flush();
+
+      assertThat(writer.inputReader().readLine()).isNull();
+      assertThat(writer.waitFor()).isEqualTo(3);
+      assertThat(writer.errorReader().readAllAsString()).contains("--epoch 1 --sequence 1");
+    } finally {
+      writer.destroy();
+    }
+  }
+
+  @Test
+  void keepsRecordsWhenEveryOriginalNodeIsDecommissioned() throws Exception {
+    startClusterWithRecords("--partitions 64");
+    runner.startCluster("--nodes-per-zone 2");
+    runner.runSuccessfully("cluster rebalance --wait 2m");
+    assertThat(runner.runSuccessfully("cluster status -o json").parseJson().get("nodes"))
+        .hasSize(6)
+        .allSatisfy(node -> assertThat(node.get("voterCount").asInt()).isBetween(24, 40));
+
+    for (LocalNode node : openCluster().getNodes().subList(0, 3)) {
+      runner.runSuccessfully("node decommission --yes --wait 2m " + node.id());
+      node.process().kill();
+    }
+
+    runner.runSuccessfully("cluster health --wait 2m");
+    assertThat(runner.runSuccessfully("log read orders").stdout()).isEqualTo(RECORDS);
+  }
+
+  @Test
+  void requiresAuthorizedCertificateAfterRestartWithTlsAndZoneLatency() throws Exception {
+    startClusterWithRecords("--tls --zone-rtt 2ms");
+    runner.stopCluster();
+    runner.startCluster("");
+    runner.runSuccessfully("certificate issue --principal guest --directory cluster/tls");
+    runner.runSuccessfully("certificate issue --principal operator --directory foreign");
+
+    assertThat(runner.runSuccessfully("log read orders").stdout()).isEqualTo(RECORDS);
+    assertThat(readWithIdentity("cluster/tls/guest.pem")).contains("guest");
+    assertThat(readWithIdentity("foreign/operator.pem")).contains("TLS");
+  }
+
+  private String readWithIdentity(String file) throws Exception {
+    return runner
+        .runCommand(
+            "log read orders --timeout 10s --tls-certificate %s --tls-key %s".formatted(file, file))
+        .assertExitCode(1)
+        .stderr();
+  }
+
+  private JsonNode startClusterWithRecords(String flags) throws Exception {
+    JsonNode manifest = runner.startCluster(flags);
+    runner.runCommand("log append orders", RECORDS).assertExitCode(0);
+    return manifest;
+  }
+
+  private LocalCluster openCluster() throws IOException {
+    return LocalCluster.open(directory.resolve("cluster"));
+  }
+}

@@ -1,0 +1,90 @@
+package io.puffinwal.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Path;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
+import picocli.CommandLine;
+
+/** Argument handling, without a cluster. */
+class PuffinCommandTest {
+  private final StringWriter stdout = new StringWriter();
+  private final StringWriter stderr = new StringWriter();
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "log | Missing required subcommand",
+        "log rea x | Did you mean: log read",
+        "log read x -e ADDRESS --timeout 5 | invalid duration '5'",
+        "log read x -e ADDRESS --from -1 | invalid sequence '-1'",
+        "log read x -e ADDRESS --output yaml | yaml",
+        "log read x -e no-port | no-port",
+        "log read x -e ADDRESS --tls-ca ca.crt | --tls-certificate is required",
+        "cluster status -e no-port | no-port",
+        "cluster init --zookeeper ADDRESS --node a1 | invalid node 'a1'",
+        "node add a1=a/host -e ADDRESS | Invalid address 'host'",
+        "local start --directory DIRECTORY --node-capacity 8 | invalid size '8'",
+        "zookeeper start --id 2 --ensemble 1=ADDRESS --directory DIRECTORY | --id 2 is not in --ensemble",
+        "certificate issue --node a1 --directory DIRECTORY | --node needs --host"
+      })
+  void reportsUsageErrorWithoutStackTrace(
+      String commandLine, String expectedMessage, @TempDir Path directory) throws IOException {
+    try (var listener = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      String arguments =
+          commandLine
+              .replace("ADDRESS", "127.0.0.1:" + listener.getLocalPort())
+              .replace("DIRECTORY", directory.toString());
+      assertThat(executeCommand(arguments)).isEqualTo(2);
+    }
+    assertThat(directory).isEmptyDirectory();
+    assertThat(stderr.toString())
+        .startsWith("error: ")
+        .contains(expectedMessage)
+        .doesNotContain("\tat ");
+    assertThat(stdout.toString()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @MethodSource("listCommandNames")
+  void printsHelpForEverySubcommand(String name) {
+    assertThat(executeCommand(name + " --help")).isZero();
+    assertThat(stdout.toString())
+        .startsWith("Usage: puffin " + name)
+        .doesNotContain("${", "%n", "null");
+  }
+
+  @Test
+  void printsCompletionScriptWithNestedFlags() {
+    assertThat(executeCommand("completion")).isZero();
+    assertThat(stdout.toString()).contains("complete -F", "decommission", "--follow");
+  }
+
+  static Stream<String> listCommandNames() {
+    return listSubcommands(PuffinCommand.createCommandLine())
+        .map(command -> command.getCommandSpec().qualifiedName().replaceFirst("puffin ", ""));
+  }
+
+  private static Stream<CommandLine> listSubcommands(CommandLine parent) {
+    return parent.getSubcommands().values().stream()
+        .flatMap(child -> Stream.concat(Stream.of(child), listSubcommands(child)));
+  }
+
+  private int executeCommand(String commandLine) {
+    return PuffinCommand.createCommandLine()
+        .setOut(new PrintWriter(stdout))
+        .setErr(new PrintWriter(stderr))
+        .execute(commandLine.split(" ", -1));
+  }
+}
