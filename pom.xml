@@ -17,6 +17,7 @@
     <module>puffin-console</module>
     <module>puffin-bench</module>
     <module>puffin-cli</module>
+    <module>examples/ledger</module>
   </modules>
 
   <properties>

@@ -1,0 +1,151 @@
+package io.puffinwal.examples.ledger;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.puffinwal.client.LogRange;
+import io.puffinwal.client.LogReader;
+import io.puffinwal.client.PuffinClient;
+import io.puffinwal.client.PuffinClientBuilder;
+import io.puffinwal.client.TruncatedException;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
+
+/**
+ * A ledger process. Reads one request per line from stdin, and prints {@code REQUEST -> ANSWER}.
+ * Payments are pipelined, so their answers may be printed after those of later requests.
+ */
+public final class LedgerMain {
+  private static final int MAX_PENDING_REQUEST_COUNT = 10_000;
+  private static final String REQUEST_SYNTAX =
+      "own SHARD | pay SHARD PAYER NUMBER PAYEE CENTS | release SHARD | balances SHARD";
+
+  private final PuffinClient client;
+  private final Map<String, ShardOwner> ownerByShard = new HashMap<>();
+
+  private final Semaphore requestPermits = new Semaphore(MAX_PENDING_REQUEST_COUNT);
+  private final ExecutorService printExecutor = Executors.newSingleThreadExecutor();
+
+  private LedgerMain(PuffinClient client) {
+    this.client = client;
+  }
+
+  public static void main(String[] arguments) throws IOException {
+    if (arguments.length != 1 && arguments.length != 4) {
+      System.err.println("usage: LedgerMain ENDPOINTS [CERTIFICATE_FILE KEY_FILE CA_FILE]");
+      System.err.println("requests on stdin: " + REQUEST_SYNTAX);
+      System.exit(2);
+    }
+    PuffinClientBuilder builder = PuffinClient.createBuilder(arguments[0]);
+    if (arguments.length == 4) {
+      builder.setTlsFiles(Path.of(arguments[1]), Path.of(arguments[2]), Path.of(arguments[3]));
+    }
+    try (PuffinClient client = builder.build()) {
+      new LedgerMain(client)
+          .serveRequests(new BufferedReader(new InputStreamReader(System.in, UTF_8)));
+    }
+  }
+
+  private void serveRequests(BufferedReader input) throws IOException {
+    for (String line = input.readLine(); line != null; line = input.readLine()) {
+      if (!line.isBlank()) {
+        serveRequest(line.strip());
+      }
+    }
+    requestPermits.acquireUninterruptibly(MAX_PENDING_REQUEST_COUNT);
+    printExecutor.shutdown();
+  }
+
+  private void serveRequest(String request) {
+    CompletableFuture<?> answer;
+    try {
+      answer = executeRequest(List.of(request.split("\\s+", -1)));
+    } catch (RuntimeException e) {
+      answer = CompletableFuture.failedFuture(e);
+    }
+    requestPermits.acquireUninterruptibly();
+    // Printing may block, so it must not run on the client's I/O thread.
+    CompletableFuture<?> unused =
+        answer.whenCompleteAsync(
+            (result, failure) -> {
+              Object text =
+                  failure == null
+                      ? result
+                      : "ERROR " + ShardOwner.unwrapFailure(failure).getMessage();
+              System.out.println(request + " -> " + text);
+              requestPermits.release();
+            },
+            printExecutor);
+  }
+
+  private CompletableFuture<?> executeRequest(List<String> words) {
+    String verb = words.get(0);
+    if (words.size() != (verb.equals("pay") ? 6 : 2)) {
+      throw new IllegalArgumentException("Expected: " + REQUEST_SYNTAX);
+    }
+    String shard = words.get(1);
+    return switch (verb) {
+      case "pay" ->
+          getOwner(shard)
+              .submitPayment(
+                  new Payment(
+                      Integer.parseInt(words.get(2)),
+                      Long.parseLong(words.get(3)),
+                      Integer.parseInt(words.get(4)),
+                      Long.parseLong(words.get(5))));
+      case "own" -> CompletableFuture.completedFuture(ownShard(shard));
+      case "release" -> CompletableFuture.completedFuture(releaseShard(shard));
+      case "balances" -> CompletableFuture.completedFuture(readState(shard).getAccounts());
+      default -> throw new IllegalArgumentException("Expected: " + REQUEST_SYNTAX);
+    };
+  }
+
+  private String ownShard(String shard) {
+    ShardOwner owner = ShardOwner.takeOverShard(client, shard);
+    ShardOwner previousOwner = ownerByShard.put(shard, owner);
+    if (previousOwner != null) {
+      previousOwner.releaseShard();
+    }
+    return "OWNED epoch=" + owner.getEpoch();
+  }
+
+  private String releaseShard(String shard) {
+    getOwner(shard).releaseShard();
+    ownerByShard.remove(shard);
+    return "RELEASED";
+  }
+
+  private ShardOwner getOwner(String shard) {
+    ShardOwner owner = ownerByShard.get(shard);
+    if (owner == null) {
+      throw new IllegalArgumentException("Shard is not owned here; first send: own " + shard);
+    }
+    return owner;
+  }
+
+  /** Reads the committed state without fencing the owner. */
+  private ShardState readState(String shard) {
+    LogReader reader = client.openReader(shard);
+    while (true) {
+      LogRange range = reader.getRange().join();
+      try {
+        return ShardState.replayLog(
+            reader, range.startSequenceInclusive(), range.endSequenceExclusive());
+      } catch (CompletionException e) {
+        // A truncation means that a newer snapshot exists; start again from it.
+        if (!(e.getCause() instanceof TruncatedException)) {
+          throw e;
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,146 @@
+package io.puffinwal.examples.ledger;
+
+import io.puffinwal.client.AppendOutcome;
+import io.puffinwal.client.AppendRejectedException;
+import io.puffinwal.client.BackpressureException;
+import io.puffinwal.client.LogWriter;
+import io.puffinwal.client.OutcomeUnknownException;
+import io.puffinwal.client.PuffinClient;
+import io.puffinwal.client.UnavailableException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The single writer of one shard. Not thread-safe; its methods may block.
+ *
+ * <p>The state includes appends that are still in flight, so payments are pipelined. That is safe
+ * because no answer is given before its record commits, and no record commits after an earlier one
+ * was rejected.
+ */
+final class ShardOwner {
+  private static final Logger LOG = LoggerFactory.getLogger(ShardOwner.class);
+  private static final int PAYMENTS_PER_SNAPSHOT = 1_000;
+  private static final Executor RETRY_EXECUTOR =
+      CompletableFuture.delayedExecutor(200, TimeUnit.MILLISECONDS);
+
+  private final PuffinClient client;
+  private final LogWriter writer;
+  private final ShardState state;
+  private long paymentsSinceSnapshot;
+
+  /** Whether the last append, and therefore every earlier one, is committed. */
+  private CompletableFuture<Boolean> lastAppendCommitted = CompletableFuture.completedFuture(true);
+
+  private ShardOwner(PuffinClient client, LogWriter writer, ShardState state) {
+    this.client = client;
+    this.writer = writer;
+    this.state = state;
+    paymentsSinceSnapshot = writer.getSettledEndSequence() - writer.getStartSequence();
+  }
+
+  /** Fences the previous owner, whether it is running, paused or dead, and replays the log. */
+  static ShardOwner takeOverShard(PuffinClient client, String shard) {
+    LogWriter writer = client.openWriter(shard).join();
+    try {
+      ShardState state =
+          ShardState.replayLog(
+              client.openReader(shard), writer.getStartSequence(), writer.getSettledEndSequence());
+      return new ShardOwner(client, writer, state);
+    } catch (RuntimeException e) {
+      writer.close();
+      throw e;
+    }
+  }
+
+  long getEpoch() {
+    return writer.getEpoch();
+  }
+
+  /**
+   * Submits a payment. The future stays pending until the outcome is final.
+   *
+   * @throws IllegalArgumentException if an earlier payment of the payer is missing
+   */
+  CompletableFuture<PaymentOutcome> submitPayment(Payment payment) {
+    PaymentOutcome outcome =
+        state.containsPayment(payment) ? PaymentOutcome.DUPLICATE : state.applyPayment(payment);
+    if (outcome != PaymentOutcome.DUPLICATE) {
+      lastAppendCommitted = resolveOutcome(appendRecord(ShardState.encodePayment(payment)));
+      if (++paymentsSinceSnapshot >= PAYMENTS_PER_SNAPSHOT) {
+        writeSnapshot();
+      }
+    }
+    return lastAppendCommitted.thenApply(committed -> committed ? outcome : PaymentOutcome.ABSENT);
+  }
+
+  /** Hands the shard over gracefully: waits for the outcome of every payment, then closes. */
+  void releaseShard() {
+    lastAppendCommitted.join();
+    writer.close();
+  }
+
+  /** Appends a snapshot and, once it is committed, discards everything before it. */
+  private void writeSnapshot() {
+    paymentsSinceSnapshot = 0;
+    CompletableFuture<?> unused =
+        appendRecord(state.encodeSnapshot())
+            .thenCompose(writer::truncateLog)
+            .whenComplete(
+                (result, failure) -> {
+                  if (failure != null) {
+                    LOG.info("Truncation deferred to the next snapshot: {}", failure.getMessage());
+                  }
+                });
+  }
+
+  private CompletableFuture<Long> appendRecord(byte[] payload) {
+    while (true) {
+      try {
+        return writer.appendRecord(payload);
+      } catch (BackpressureException e) {
+        writer.waitForCapacity(payload.length).join();
+      }
+    }
+  }
+
+  /** Reduces the three outcomes of an append to two: committed (true) and absent (false). */
+  private CompletableFuture<Boolean> resolveOutcome(CompletableFuture<Long> append) {
+    return append
+        .thenApply(sequence -> true)
+        .exceptionallyCompose(
+            failure -> {
+              Throwable cause = unwrapFailure(failure);
+              if (cause instanceof OutcomeUnknownException unknown) {
+                return resolveUnknownAppend(unknown);
+              }
+              return cause instanceof AppendRejectedException
+                  ? CompletableFuture.completedFuture(false)
+                  : CompletableFuture.failedFuture(cause);
+            });
+  }
+
+  /** Asks until a successor has settled the log. */
+  private CompletableFuture<Boolean> resolveUnknownAppend(OutcomeUnknownException append) {
+    return client
+        .resolveAppend(append.getLogName(), append.getEpoch(), append.getSequence())
+        .thenApply(outcome -> outcome == AppendOutcome.COMMITTED)
+        .exceptionallyComposeAsync(
+            failure -> {
+              Throwable cause = unwrapFailure(failure);
+              return cause instanceof OutcomeUnknownException
+                      || cause instanceof UnavailableException
+                  ? resolveUnknownAppend(append)
+                  : CompletableFuture.failedFuture(cause);
+            },
+            RETRY_EXECUTOR);
+  }
+
+  static Throwable unwrapFailure(Throwable failure) {
+    Throwable cause = failure.getCause();
+    return failure instanceof CompletionException && cause != null ? cause : failure;
+  }
+}

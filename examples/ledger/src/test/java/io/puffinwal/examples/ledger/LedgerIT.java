@@ -1,0 +1,185 @@
+package io.puffinwal.examples.ledger;
+
+import static io.puffinwal.examples.ledger.LedgerProcess.NO_ANSWER;
+import static io.puffinwal.examples.ledger.ShardState.OPENING_BALANCE_CENTS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.puffinwal.cli.local.LocalCluster;
+import io.puffinwal.cli.local.LocalClusterSpec;
+import io.puffinwal.client.LogRange;
+import io.puffinwal.client.LogReader;
+import io.puffinwal.client.PuffinClient;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Acts as the payment gateway: it resubmits every unanswered payment to the next owner. */
+@Timeout(value = 600, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class LedgerIT {
+  private static final int SHARD_COUNT = 4;
+  private static final int ACCOUNT_COUNT = 50;
+  private static final int MAX_AMOUNT_CENTS = 30_000;
+  private static final int PAYMENTS_PER_OWNER = 3_000;
+  private static final int MAX_UNANSWERED_COUNT = 400;
+  private static final Set<String> ACKNOWLEDGEMENTS = Set.of("APPLIED", "DECLINED", "DUPLICATE");
+
+  private enum Handover {
+    KILL,
+    PAUSE,
+    RELEASE
+  }
+
+  /** A payment, the outcome that it has in a serial execution, and each submission's answer. */
+  private record TrackedPayment(
+      String request, String expectedOutcome, List<CompletableFuture<String>> answers) {
+    boolean isAcknowledged() {
+      return answers.stream().anyMatch(answer -> ACKNOWLEDGEMENTS.contains(answer.getNow("")));
+    }
+  }
+
+  private final Random random = new Random(1);
+  private final long[][] expectedBalances = new long[SHARD_COUNT][ACCOUNT_COUNT];
+  private final long[][] expectedPaymentCounts = new long[SHARD_COUNT][ACCOUNT_COUNT];
+  private final List<TrackedPayment> payments = new ArrayList<>();
+  private final List<LedgerProcess> processes = new ArrayList<>();
+  private LocalCluster cluster;
+
+  @AfterEach
+  void killProcesses() {
+    processes.forEach(LedgerProcess::close);
+    cluster.close();
+  }
+
+  @Test
+  void appliesEveryPaymentExactlyOnceWhileOwnersAreKilledAndPaused(@TempDir Path directory)
+      throws Exception {
+    cluster =
+        LocalCluster.create(
+            directory, LocalClusterSpec.createDefault().withNodeCapacityBytes(256 << 20));
+    cluster.start();
+    Arrays.stream(expectedBalances)
+        .forEach(balances -> Arrays.fill(balances, OPENING_BALANCE_CENTS));
+
+    LedgerProcess owner = startOwner();
+    for (int round = 0; round < 3; round++) {
+      for (Handover handover : Handover.values()) {
+        submitNewPayments(owner);
+        owner = handOverShards(owner, handover);
+      }
+    }
+
+    payments.forEach(LedgerIT::assertAppliedOnce);
+    try (PuffinClient client = cluster.createClientBuilder().build()) {
+      IntStream.range(0, SHARD_COUNT).forEach(shard -> assertBalances(client, shard));
+    }
+    System.out.println(
+        "Answers: "
+            + payments.stream()
+                .flatMap(payment -> payment.answers().stream())
+                .collect(Collectors.groupingBy(CompletableFuture::join, Collectors.counting())));
+  }
+
+  private LedgerProcess handOverShards(LedgerProcess owner, Handover handover) throws Exception {
+    switch (handover) {
+      case KILL -> owner.kill();
+      case PAUSE -> owner.sendSignal("STOP");
+      case RELEASE -> sendToEveryShard(owner, "release", "RELEASED");
+    }
+    LedgerProcess successor = startOwner();
+    if (handover == Handover.PAUSE) {
+      // The old owner resumes with half-sent appends and unread requests, as the successor writes.
+      owner.sendSignal("CONT");
+    }
+    payments.forEach(payment -> payment.answers().forEach(CompletableFuture::join));
+    owner.kill();
+    return successor;
+  }
+
+  /** Starts a process, lets it take over every shard, and resubmits the unacknowledged payments. */
+  private LedgerProcess startOwner() throws Exception {
+    var owner = new LedgerProcess(cluster.getEndpoints());
+    processes.add(owner);
+    sendToEveryShard(owner, "own", "OWNED");
+    for (TrackedPayment payment : payments) {
+      if (!payment.isAcknowledged()) {
+        payment.answers().add(owner.sendRequest(payment.request()));
+      }
+    }
+    return owner;
+  }
+
+  private static void sendToEveryShard(LedgerProcess process, String verb, String expectedAnswer) {
+    for (int shard = 0; shard < SHARD_COUNT; shard++) {
+      assertThat(process.sendRequest(verb + " shard-" + shard).join()).startsWith(expectedAnswer);
+    }
+  }
+
+  /** Returns while the last payments are in flight. */
+  private void submitNewPayments(LedgerProcess owner) {
+    for (int count = 0; count < PAYMENTS_PER_OWNER; count++) {
+      if (count >= MAX_UNANSWERED_COUNT) {
+        payments.get(payments.size() - MAX_UNANSWERED_COUNT).answers().getLast().join();
+      }
+      TrackedPayment payment = createPayment();
+      payments.add(payment);
+      payment.answers().add(owner.sendRequest(payment.request()));
+    }
+  }
+
+  private TrackedPayment createPayment() {
+    int shard = random.nextInt(SHARD_COUNT);
+    int payer = random.nextInt(ACCOUNT_COUNT);
+    int payee = random.nextInt(ACCOUNT_COUNT);
+    long amountCents = 1L + random.nextInt(MAX_AMOUNT_CENTS);
+    boolean isCovered = expectedBalances[shard][payer] >= amountCents;
+    if (isCovered) {
+      expectedBalances[shard][payer] -= amountCents;
+      expectedBalances[shard][payee] += amountCents;
+    }
+    long number = expectedPaymentCounts[shard][payer]++;
+    return new TrackedPayment(
+        "pay shard-%d %d %d %d %d".formatted(shard, payer, number, payee, amountCents),
+        isCovered ? "APPLIED" : "DECLINED",
+        new ArrayList<>());
+  }
+
+  /** A successor must see a payment exactly if its predecessor learned that it was committed. */
+  private static void assertAppliedOnce(TrackedPayment payment) {
+    String outcome = payment.expectedOutcome();
+    assertThat(payment.answers().stream().map(CompletableFuture::join).toList())
+        .as(payment.request())
+        .isIn(
+            List.of(outcome),
+            List.of(outcome, "DUPLICATE"),
+            List.of("ABSENT", outcome),
+            List.of(NO_ANSWER, outcome),
+            List.of(NO_ANSWER, "DUPLICATE"));
+  }
+
+  private void assertBalances(PuffinClient client, int shard) {
+    LogReader reader = client.openReader("shard-" + shard);
+    LogRange range = reader.getRange().join();
+    var accounts =
+        ShardState.replayLog(reader, range.startSequenceInclusive(), range.endSequenceExclusive())
+            .getAccounts()
+            .values();
+
+    assertThat(range.startSequenceInclusive()).as("truncation point").isPositive();
+    assertThat(accounts.stream().mapToLong(ShardState.Account::balanceCents).toArray())
+        .isEqualTo(expectedBalances[shard]);
+    assertThat(accounts.stream().mapToLong(ShardState.Account::paymentCount).toArray())
+        .isEqualTo(expectedPaymentCounts[shard]);
+    assertThat(accounts.stream().mapToLong(ShardState.Account::balanceCents).sum())
+        .isEqualTo(ACCOUNT_COUNT * OPENING_BALANCE_CENTS);
+  }
+}
