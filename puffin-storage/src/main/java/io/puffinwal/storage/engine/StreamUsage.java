@@ -21,8 +21,12 @@ final class StreamUsage {
     this.fileBytes = fileBytes;
     this.startOffset = startOffset;
     fileShift = Integer.numberOfTrailingZeros(fileBytes);
+    // Files from the durable offset on may not exist yet.
+    long durableOffset = stream.getDurableOffset();
     firstFileNumber =
-        Arrays.stream(stream.listFilesBelow(startOffset)).min().orElse(startOffset >>> fileShift);
+        Arrays.stream(stream.listFilesBelow(durableOffset))
+            .min()
+            .orElse(durableOffset >>> fileShift);
   }
 
   DataStream getStream() {
