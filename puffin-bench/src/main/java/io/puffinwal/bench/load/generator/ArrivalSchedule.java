@@ -22,7 +22,7 @@ final class ArrivalSchedule {
     this.profile = profile;
     this.random = random;
     this.endNanos = endNanos;
-    logSampler = new WeightedSampler(rates);
+    logSampler = new WeightedSampler(rates, random);
     meanGapNanos = 1e9 / (Arrays.stream(rates).sum() * profile.getPeakFactor());
     nextNanos = drawTimeAfter(startNanos);
   }
@@ -35,7 +35,7 @@ final class ArrivalSchedule {
   /** Consumes the next append and returns the index of its log in {@code rates}. */
   int takeArrival() {
     nextNanos = drawTimeAfter(nextNanos);
-    return logSampler.drawIndex(random);
+    return logSampler.drawIndex();
   }
 
   private long drawTimeAfter(long previousNanos) {

@@ -11,18 +11,14 @@ import java.util.function.BiConsumer;
 import java.util.function.Function;
 
 /** Applies an asynchronous operation to many logs with bounded concurrency. */
-final class BulkOperation {
-  private BulkOperation() {}
-
+record BulkOperation(int concurrency, Duration timeout) {
   /**
    * Returns when every item has succeeded or has been passed to {@code failureHandler}. After one
    * operation has exceeded {@code timeout}, the items not yet started fail too, so that an
    * unreachable service costs one timeout and not one per log.
    */
-  static <T> void applyToAll(
+  <T> void applyToAll(
       List<T> items,
-      int concurrency,
-      Duration timeout,
       Function<T, CompletableFuture<?>> operation,
       BiConsumer<T, Throwable> failureHandler)
       throws InterruptedException {

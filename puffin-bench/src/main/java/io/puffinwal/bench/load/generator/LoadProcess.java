@@ -21,8 +21,6 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
-import java.util.function.Function;
-import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
 
 /** One process's part of a run: {@link #openLogs}, then {@link #runLoad}. Not thread-safe. */
@@ -53,6 +51,7 @@ public final class LoadProcess {
   private final ResultWriter results;
   private final Consumer<String> statusPrinter;
   private final RunContext.LogNames logNames;
+  private final BulkOperation bulk;
   private final Map<Integer, LogOwner> initialWriters = new ConcurrentHashMap<>();
 
   public LoadProcess(
@@ -68,6 +67,7 @@ public final class LoadProcess {
     this.statusPrinter = statusPrinter;
     workload = plan.getWorkload();
     logNames = new RunContext.LogNames(settings.runId());
+    bulk = new BulkOperation(BULK_CONCURRENCY, workload.drainTimeout);
   }
 
   /** Creates the logs that this process owns at the start. */
@@ -80,10 +80,8 @@ public final class LoadProcess {
     statusPrinter.accept("Opening %,d logs".formatted(workload.logs));
     long startNanoTime = System.nanoTime();
     var firstFailure = new AtomicReference<IOException>();
-    BulkOperation.applyToAll(
+    bulk.applyToAll(
         logs,
-        BULK_CONCURRENCY,
-        workload.drainTimeout,
         logIndex ->
             firstFailure.get() != null
                 ? CompletableFuture.completedFuture(null)
@@ -215,75 +213,43 @@ public final class LoadProcess {
   private void finishLogs(RunContext context, List<OwnedLog> logs, List<TailingReader> readers)
       throws IOException, InterruptedException {
     statusPrinter.accept("Verifying");
-    List<WriterSession> sessions =
-        logs.stream().map(OwnedLog::getSession).filter(Objects::nonNull).toList();
-    applyToLogs(
-        context,
-        "close",
-        Counter.OPERATION_FAILURES,
-        BULK_CONCURRENCY,
-        sessions,
-        session -> session.logIndex,
-        session -> session.writer.closeWriter());
-    applyToLogs(
-        context,
-        "tailing",
-        Counter.UNVERIFIED_LOGS,
-        BULK_CONCURRENCY,
+    bulk.applyToAll(
+        logs.stream().map(OwnedLog::getSession).filter(Objects::nonNull).toList(),
+        session -> session.writer.closeWriter(),
+        (session, cause) ->
+            context.reportFailure(Counter.OPERATION_FAILURES, "close", session.logIndex, cause));
+    bulk.applyToAll(
         readers,
-        TailingReader::getLogIndex,
-        TailingReader::catchUpWithLog);
+        TailingReader::catchUpWithLog,
+        (reader, cause) ->
+            context.reportFailure(Counter.UNVERIFIED_LOGS, "tailing", reader.getLogIndex(), cause));
     readers.forEach(TailingReader::stopReading);
 
     long checkStartNanos = context.clock().getNanos();
-    List<OwnedLog> checkedLogs =
-        logs.stream().filter(log -> plan.isChecked(log.getLogIndex())).toList();
-    applyToLogs(
-        context,
-        "final check",
-        Counter.UNVERIFIED_LOGS,
-        workload.finalCheck.concurrency,
-        checkedLogs,
-        OwnedLog::getLogIndex,
-        log -> FinalCheck.checkLog(context, log));
+    new BulkOperation(workload.finalCheck.concurrency, workload.finalCheck.timeout)
+        .applyToAll(
+            logs.stream().filter(log -> plan.isChecked(log.getLogIndex())).toList(),
+            log -> FinalCheck.checkLog(context, log),
+            (log, cause) ->
+                context.reportFailure(
+                    Counter.UNVERIFIED_LOGS, "final check", log.getLogIndex(), cause));
     results
         .getThreadBuffer()
         .recordLatency(Latency.FINAL_CHECK, checkStartNanos, context.clock().getNanos());
     results.flushResults();
 
-    // A failed run keeps its logs for inspection.
+    // A process that found a violation keeps its logs for inspection.
     if (!settings.keepLogs() && !results.hasViolations()) {
       if (plan.getProcessCount() > 1 && workload.tailing.logFraction > 0) {
         context.clock().sleepUntil(checkStartNanos + DELETION_DELAY.toNanos());
       }
       statusPrinter.accept("Deleting the logs");
-      applyToLogs(
-          context,
-          "deletion",
-          Counter.OPERATION_FAILURES,
-          BULK_CONCURRENCY,
+      bulk.applyToAll(
           logs,
-          OwnedLog::getLogIndex,
-          log -> driver.deleteLog(context.getLogName(log.getLogIndex())));
+          log -> driver.deleteLog(context.getLogName(log.getLogIndex())),
+          (log, cause) ->
+              context.reportFailure(
+                  Counter.OPERATION_FAILURES, "deletion", log.getLogIndex(), cause));
     }
-  }
-
-  private <T> void applyToLogs(
-      RunContext context,
-      String operationName,
-      Counter failureCounter,
-      int concurrency,
-      List<T> items,
-      ToIntFunction<T> logIndexGetter,
-      Function<T, CompletableFuture<?>> operation)
-      throws InterruptedException {
-    BulkOperation.applyToAll(
-        items,
-        concurrency,
-        workload.drainTimeout,
-        operation,
-        (item, cause) ->
-            context.reportFailure(
-                failureCounter, operationName, logIndexGetter.applyAsInt(item), cause));
   }
 }

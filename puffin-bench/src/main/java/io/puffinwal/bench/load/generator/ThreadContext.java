@@ -35,7 +35,8 @@ final class ThreadContext {
     shedTimeoutNanos = workload.shedTimeout.toNanos();
     sizeRanges = workload.recordSizes.toArray(SizeRange[]::new);
     sizeSampler =
-        new WeightedSampler(workload.recordSizes.stream().mapToDouble(SizeRange::weight).toArray());
+        new WeightedSampler(
+            workload.recordSizes.stream().mapToDouble(SizeRange::weight).toArray(), random);
     long maxBytes = workload.recordSizes.stream().mapToLong(SizeRange::max).max().orElseThrow();
     payload = new byte[(int) maxBytes + PayloadCodec.PADDING_BYTES];
   }
@@ -45,7 +46,7 @@ final class ThreadContext {
   }
 
   int drawRecordSize() {
-    SizeRange range = sizeRanges[sizeSampler.drawIndex(random)];
+    SizeRange range = sizeRanges[sizeSampler.drawIndex()];
     return random.nextInt((int) range.min(), (int) range.max() + 1);
   }
 }

@@ -121,5 +121,8 @@ public final class Workload {
   public static final class FinalCheck {
     public double logFraction = 1;
     public int concurrency = 64;
+
+    /** The limit for reading one log. */
+    public Duration timeout = Duration.ofMinutes(5);
   }
 }

@@ -39,6 +39,7 @@ public final class WorkloadValidator {
     checkRange("tailing.logFraction", workload.tailing.logFraction, 0, 1);
     checkRange("finalCheck.logFraction", workload.finalCheck.logFraction, 0, 1);
     checkRange("finalCheck.concurrency", workload.finalCheck.concurrency, 1, MAX_CONCURRENCY);
+    checkRange("finalCheck.timeout", workload.finalCheck.timeout, ONE_MILLISECOND, MAX_DURATION);
     validateRecordSizes(workload);
     validateRateChanges(workload);
     validateTakeovers(workload);
