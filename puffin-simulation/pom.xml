@@ -9,6 +9,10 @@
   <artifactId>puffin-simulation</artifactId>
   <description>The deterministic simulator.</description>
 
+  <properties>
+    <argLine>"@${puffin.home}/conf/jvm/common.options" "@${puffin.home}/conf/jvm/simulation.options"</argLine>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.puffinwal</groupId>
@@ -19,4 +23,25 @@
       <artifactId>picocli</artifactId>
     </dependency>
   </dependencies>
+
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-dependency-plugin</artifactId>
+        <executions>
+          <execution>
+            <!-- bin/simulate uses this class path. -->
+            <phase>package</phase>
+            <goals>
+              <goal>build-classpath</goal>
+            </goals>
+            <configuration>
+              <includeScope>runtime</includeScope>
+              <outputFile>${project.build.directory}/classpath.txt</outputFile>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+    </plugins>
+  </build>
 </project>

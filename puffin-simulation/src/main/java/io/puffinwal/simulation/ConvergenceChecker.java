@@ -1,0 +1,106 @@
+package io.puffinwal.simulation;
+
+import io.puffinwal.protocol.QuorumLogId;
+import io.puffinwal.protocol.cluster.ClusterState;
+import io.puffinwal.protocol.cluster.Membership;
+import io.puffinwal.simulation.cluster.SimulatedCluster;
+import io.puffinwal.simulation.cluster.SimulatedNode;
+import io.puffinwal.simulation.oracle.AppendHistory;
+import io.puffinwal.simulation.oracle.LogHistory;
+import io.puffinwal.storage.StoredLog;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Compares the nodes' stores with what a fully repaired cluster holds, no more and no less. */
+final class ConvergenceChecker {
+  private final SimulatedCluster cluster;
+
+  ConvergenceChecker(SimulatedCluster cluster) {
+    this.cluster = cluster;
+  }
+
+  /** Describes one piece of unfinished repair or cleanup, or returns null. */
+  @Nullable String findIncompleteRepair() {
+    ClusterState state = cluster.getState();
+    for (Membership membership : state.partitions()) {
+      if (membership.countVoters() < state.zones().size()
+          || !membership.formerNodeIds().isEmpty()) {
+        return "A partition has a vacancy or a former member: " + membership;
+      }
+    }
+    if (!cluster.getOperator().listObsoleteNodes().isEmpty()) {
+      return "Nodes cannot be removed: " + cluster.getOperator().listObsoleteNodes();
+    }
+    Map<QuorumLogId, List<AppendHistory>> retainedBySegment = groupRetainedRecords();
+    for (SimulatedNode node : cluster.listNodes()) {
+      String problem = node.isUp() ? compareStore(node, retainedBySegment) : "is down";
+      if (problem != null) {
+        return node + " " + problem;
+      }
+    }
+    return null;
+  }
+
+  private Map<QuorumLogId, List<AppendHistory>> groupRetainedRecords() {
+    Map<QuorumLogId, List<AppendHistory>> retainedBySegment = new LinkedHashMap<>();
+    for (LogHistory log : cluster.getOracle().listLogs()) {
+      LogHistory.Bounds bounds = log.getBounds();
+      for (long sequence = bounds.startSequence(); sequence < bounds.endSequence(); sequence++) {
+        AppendHistory append = log.getCommittedAppend(sequence);
+        retainedBySegment
+            .computeIfAbsent(Objects.requireNonNull(append.getSegmentId()), id -> new ArrayList<>())
+            .add(append);
+      }
+    }
+    return retainedBySegment;
+  }
+
+  private @Nullable String compareStore(
+      SimulatedNode node, Map<QuorumLogId, List<AppendHistory>> retainedBySegment) {
+    Set<QuorumLogId> storedIds = new HashSet<>();
+    for (StoredLog log : node.getStore().listLogs()) {
+      QuorumLogId id = log.getId();
+      storedIds.add(id);
+      String problem =
+          !isVoter(node, id)
+              ? "is outside its partitions"
+              : compareReplica(log, retainedBySegment.getOrDefault(id, List.of()));
+      if (problem != null) {
+        return "has a replica that " + problem + ": " + id + " " + log.getState();
+      }
+    }
+    for (QuorumLogId id : retainedBySegment.keySet()) {
+      if (isVoter(node, id) && !storedIds.contains(id)) {
+        return "lacks " + id;
+      }
+    }
+    return null;
+  }
+
+  private @Nullable String compareReplica(StoredLog log, List<AppendHistory> retained) {
+    QuorumLogId id = log.getId();
+    if (log.getState().isDeleted()) {
+      return "is an unexpired tombstone";
+    }
+    if (retained.isEmpty()) {
+      long currentEpoch = cluster.getOracle().getLog(id.name().toString()).getBounds().epoch();
+      return id.isDirectory() || id.epoch() == currentEpoch ? null : "has no retained record";
+    }
+    long startIndex = retained.getFirst().getIndex();
+    if (log.findMissingIndex(startIndex) <= retained.getLast().getIndex()) {
+      return "lacks index " + log.findMissingIndex(startIndex);
+    }
+    return log.findStoredIndex(0) < startIndex ? "is not trimmed to index " + startIndex : null;
+  }
+
+  private boolean isVoter(SimulatedNode node, QuorumLogId id) {
+    Membership membership = cluster.getState().getMembership(id.partition());
+    return membership.members().get(node.getHost().zoneIndex()).nodeId().equals(node.getId());
+  }
+}

@@ -1,0 +1,179 @@
+package io.puffinwal.simulation;
+
+import io.puffinwal.client.AppendOutcome;
+import io.puffinwal.client.LogNotFoundException;
+import io.puffinwal.client.LogRange;
+import io.puffinwal.client.OutcomeExpiredException;
+import io.puffinwal.simulation.cluster.SimulatedCluster;
+import io.puffinwal.simulation.oracle.AppendHistory;
+import io.puffinwal.simulation.oracle.LogHistory;
+import io.puffinwal.simulation.oracle.Oracle;
+import io.puffinwal.simulation.runtime.Scheduler;
+import io.puffinwal.simulation.runtime.Violation;
+import io.puffinwal.simulation.runtime.Violation.Invariant;
+import io.puffinwal.simulation.workload.Operation;
+import io.puffinwal.simulation.workload.RecordStream;
+import io.puffinwal.simulation.workload.SimulatedClient;
+import io.puffinwal.simulation.workload.SimulatedWriter;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Checks that the clients and the cluster finish all their work once faults have stopped. */
+public final class ProgressChecker {
+  private static final Duration TIMEOUT = Duration.ofSeconds(90);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
+  private static final int MAX_RESOLVES_PER_LOG = 12;
+
+  private final SimulatedCluster cluster;
+  private final Scheduler scheduler;
+  private final Oracle oracle;
+  private final boolean mayBeFull;
+
+  /** If {@code mayBeFull}, appends and repair need to progress only after a full truncation. */
+  public ProgressChecker(SimulatedCluster cluster, boolean mayBeFull) {
+    this.cluster = cluster;
+    this.mayBeFull = mayBeFull;
+    scheduler = cluster.getScheduler();
+    oracle = cluster.getOracle();
+  }
+
+  /**
+   * Runs the cluster until everything is complete.
+   *
+   * @throws Violation if a step does not complete, or if a safety check fails meanwhile
+   */
+  public void checkProgress() {
+    // No seal from the time of the faults may arrive after the final takeover.
+    scheduler.runFor(cluster.getNetwork().getRemainingDelay().plus(POLL_INTERVAL.multipliedBy(2)));
+    waitUntilResolved(this::findPendingCall);
+    waitUntilResolved(
+        () -> cluster.hasAllVoters() ? null : "A partition lacks voters: " + cluster.getState());
+    SimulatedClient client =
+        cluster.startClient(0, builder -> builder.setOperationTimeout(TIMEOUT.dividedBy(2)));
+    if (!mayBeFull) {
+      checkSurvivingWriters(client);
+    }
+    List<SimulatedWriter> owners =
+        oracle.listLogs().stream().map(log -> takeOverLog(client, log)).toList();
+    for (SimulatedWriter owner : owners) {
+      waitUntilResolved(() -> owner.appendRecord(8) != null ? null : owner + " refuses appends");
+    }
+    appendWithAllWriters();
+    for (SimulatedWriter owner : owners) {
+      if (owner.isTerminated()) {
+        throw new Violation(Invariant.PROGRESS, "The last owner has stopped: " + owner, null);
+      }
+    }
+    waitUntilResolved(this::findLaggingStream);
+    waitUntilResolved(new ConvergenceChecker(cluster)::findIncompleteRepair);
+    waitUntilResolved(cluster.getOperator()::findHealthProblem);
+    oracle.listLogs().forEach(log -> checkReplay(client, log));
+    client.close();
+  }
+
+  private void appendWithAllWriters() {
+    for (SimulatedClient client : cluster.listClients()) {
+      List.copyOf(client.listWriters()).forEach(writer -> writer.appendRecord(8));
+    }
+    waitUntilResolved(this::findPendingAppend);
+  }
+
+  /** Without a later seal, a log needs no takeover: its writer commits and its readers catch up. */
+  private void checkSurvivingWriters(SimulatedClient reader) {
+    appendWithAllWriters();
+    for (LogHistory log : oracle.listLogs()) {
+      if (!log.hasUnfinishedOpen()) {
+        Operation<LogRange> range = reader.getRange(log);
+        scheduler.runUntil(range::isDone, TIMEOUT);
+        if (!(range.getFailure() instanceof LogNotFoundException)) {
+          range.getValue();
+        }
+      }
+    }
+    waitUntilResolved(this::findLaggingStream);
+  }
+
+  private SimulatedWriter takeOverLog(SimulatedClient client, LogHistory log) {
+    SimulatedWriter writer = waitForValue(client.openWriter(log, 0));
+    checkReplay(client, log);
+    List<Operation<AppendOutcome>> resolves = new ArrayList<>();
+    for (AppendHistory append : selectAppendsToResolve(log)) {
+      resolves.add(client.resolveAppend(append));
+    }
+    for (Operation<AppendOutcome> resolve : resolves) {
+      scheduler.runUntil(resolve::isDone, TIMEOUT);
+      if (!(resolve.getFailure() instanceof OutcomeExpiredException)) {
+        resolve.getValue();
+      }
+    }
+    if (mayBeFull) {
+      waitForValue(writer.truncateLog(writer.getCommittedEndSequence()));
+    }
+    return writer;
+  }
+
+  private List<AppendHistory> selectAppendsToResolve(LogHistory log) {
+    List<AppendHistory> appends = new ArrayList<>(log.listAcceptedAppends());
+    Collections.shuffle(appends, scheduler.getRandom());
+    appends.sort(Comparator.comparing(AppendHistory::isAcknowledged));
+    return appends.subList(0, Math.min(appends.size(), MAX_RESOLVES_PER_LOG));
+  }
+
+  private void checkReplay(SimulatedClient client, LogHistory log) {
+    LogRange range = waitForValue(client.getRange(log));
+    RecordStream replay = client.replayRecords(log, range.startSequenceInclusive(), Long.MAX_VALUE);
+    if (!scheduler.runUntil(replay::isDone, TIMEOUT) || replay.getFailure() != null) {
+      throw new Violation(
+          Invariant.PROGRESS, replay + " did not complete: " + replay.getFailure(), null);
+    }
+  }
+
+  private @Nullable String findPendingCall() {
+    for (SimulatedClient client : cluster.listClients()) {
+      if (!client.listPendingOperations().isEmpty()) {
+        return client.getProcess() + " has pending calls: " + client.listPendingOperations();
+      }
+    }
+    return null;
+  }
+
+  private @Nullable String findPendingAppend() {
+    for (SimulatedClient client : cluster.listClients()) {
+      for (SimulatedWriter writer : client.listWriters()) {
+        if (writer.getPendingCount() > 0) {
+          return client.getProcess() + " has pending appends: " + writer;
+        }
+      }
+    }
+    return null;
+  }
+
+  private @Nullable String findLaggingStream() {
+    for (SimulatedClient client : cluster.listClients()) {
+      for (RecordStream stream : client.listStreams()) {
+        LogHistory log = stream.getLog();
+        if (!stream.isTail()
+            || (!log.hasUnfinishedOpen()
+                && stream.getNextSequence() < log.getBounds().endSequence())) {
+          return client.getProcess() + " has a lagging " + stream + " " + log.getBounds();
+        }
+      }
+    }
+    return null;
+  }
+
+  private <T> T waitForValue(Operation<T> operation) {
+    scheduler.runUntil(operation::isDone, TIMEOUT);
+    return operation.getValue();
+  }
+
+  /** Runs until {@code findProblem} returns null. */
+  private void waitUntilResolved(Supplier<@Nullable String> findProblem) {
+    scheduler.pollUntilResolved(findProblem, POLL_INTERVAL, TIMEOUT);
+  }
+}

@@ -1,0 +1,120 @@
+package io.puffinwal.simulation;
+
+import io.puffinwal.simulation.cluster.ClusterSettings;
+import io.puffinwal.simulation.cluster.SimulatedCluster;
+import io.puffinwal.simulation.fault.Fault;
+import io.puffinwal.simulation.fault.FaultInjector;
+import io.puffinwal.simulation.oracle.LogHistory;
+import io.puffinwal.simulation.oracle.Oracle;
+import io.puffinwal.simulation.oracle.RarePath;
+import io.puffinwal.simulation.runtime.RandomSource;
+import io.puffinwal.simulation.runtime.Scheduler;
+import io.puffinwal.simulation.runtime.Violation;
+import io.puffinwal.simulation.workload.RandomWorkload;
+import java.time.Duration;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** One run: rounds of random operations and faults, each followed by the progress checks. */
+public final class Simulation {
+  /**
+   * The outcome of a seed. Two runs of one seed have equal digests.
+   *
+   * @param pathCounts the rare paths that were reached
+   * @param faultCounts the faults that were injected
+   */
+  public record Report(
+      long seed,
+      @Nullable Violation violation,
+      long digest,
+      long eventCount,
+      Duration simulatedTime,
+      Map<RarePath, Long> pathCounts,
+      Map<Fault, Long> faultCounts) {}
+
+  private final Scheduler scheduler;
+  private final RandomSource random;
+  private final SimulatedCluster cluster;
+  private final boolean mayFillDisks;
+
+  private Simulation(long seed, @Nullable Consumer<String> traceOutput) {
+    scheduler = new Scheduler(seed, traceOutput);
+    random = scheduler.getRandom().split();
+    mayFillDisks = random.drawChance(0.08);
+    ClusterSettings settings = RandomSettings.drawClusterSettings(random, mayFillDisks);
+    scheduler.writeTrace(settings);
+    cluster = new SimulatedCluster(scheduler, settings);
+  }
+
+  /** Runs {@code seed} on the calling thread. {@code traceOutput} receives every event's line. */
+  public static Report runSeed(long seed, @Nullable Consumer<String> traceOutput) {
+    Simulation simulation = new Simulation(seed, traceOutput);
+    FaultInjector faults = new FaultInjector(simulation.cluster, simulation::startClient);
+    simulation.cluster.getNetwork().addObserver(faults);
+    Violation violation = null;
+    try {
+      simulation.runRounds(faults);
+    } catch (Violation e) {
+      violation = e;
+    } catch (RuntimeException e) {
+      violation = new Violation(Violation.Invariant.NO_UNEXPECTED_ERROR, e.toString(), e);
+    }
+    return simulation.createReport(seed, violation, faults);
+  }
+
+  private void runRounds(FaultInjector faults) {
+    List<LogHistory> logs =
+        IntStream.range(0, random.pickInt(1, 1, 2, 3))
+            .mapToObj(index -> cluster.getOracle().getLog("log" + index))
+            .toList();
+    for (int count = random.nextInt(2, 5); count > 0; count--) {
+      startClient();
+    }
+    RandomWorkload workload =
+        new RandomWorkload(
+            scheduler,
+            cluster::listClients,
+            logs,
+            mayFillDisks ? 16_000 : random.pickInt(16, 200, 2000, 20_000),
+            mayFillDisks ? 600_000 : 300_000);
+    ProgressChecker progress = new ProgressChecker(cluster, mayFillDisks);
+    int roundCount = random.pickInt(1, 1, 1, 2);
+    for (int round = 0; round < roundCount; round++) {
+      workload.start();
+      scheduler.runFor(Duration.ofNanos(random.drawNanos(1, 300)));
+      faults.start();
+      scheduler.runFor(Duration.ofMillis(random.nextLong(2000, 10_000) / roundCount));
+      workload.stop();
+      faults.stop();
+      progress.checkProgress();
+    }
+  }
+
+  private void startClient() {
+    cluster.startClient(
+        random.nextInt(cluster.getSettings().zoneCount()),
+        builder -> RandomSettings.configureClient(random, builder));
+  }
+
+  private Report createReport(long seed, @Nullable Violation violation, FaultInjector faults) {
+    Oracle oracle = cluster.getOracle();
+    oracle.countPathIf(
+        cluster.getMetadata().getAmbiguousWriteCount() > 0, RarePath.AMBIGUOUS_METADATA_WRITE);
+    Map<RarePath, Long> pathCounts = new EnumMap<>(RarePath.class);
+    for (RarePath path : RarePath.values()) {
+      pathCounts.put(path, oracle.getPathCount(path));
+    }
+    return new Report(
+        seed,
+        violation,
+        scheduler.getDigest(),
+        scheduler.getEventCount(),
+        Duration.ofNanos(scheduler.getNowNanos()),
+        pathCounts,
+        faults.getCounts());
+  }
+}

@@ -1,0 +1,76 @@
+package io.puffinwal.simulation.cluster;
+
+import io.puffinwal.server.node.NodeSettings;
+import io.puffinwal.simulation.runtime.NetworkProfile;
+import io.puffinwal.storage.StoreSettings;
+import java.time.Duration;
+
+/**
+ * The shape and the configuration of a simulated cluster.
+ *
+ * @param blockBytes the disks' write alignment, and the unit in which writes are torn
+ * @param maxClockError clock rates are within this fraction of 1
+ * @param node the settings of all nodes; each replaces the address
+ */
+public record ClusterSettings(
+    int zoneCount,
+    int nodesPerZone,
+    int partitionCount,
+    int blockBytes,
+    double maxClockError,
+    StoreSettings store,
+    NodeSettings node,
+    NetworkProfile network) {
+
+  /** Returns three zones with one partition, production timing and no random faults. */
+  public static ClusterSettings createDefault(int nodesPerZone) {
+    return new ClusterSettings(
+        3,
+        nodesPerZone,
+        1,
+        512,
+        0,
+        StoreSettings.createDefault(8 << 20),
+        NodeSettings.createDefault(""),
+        NetworkProfile.RELIABLE);
+  }
+
+  public ClusterSettings withPartitionCount(int count) {
+    return new ClusterSettings(
+        zoneCount, nodesPerZone, count, blockBytes, maxClockError, store, node, network);
+  }
+
+  public ClusterSettings withStore(StoreSettings newStore) {
+    return new ClusterSettings(
+        zoneCount,
+        nodesPerZone,
+        partitionCount,
+        blockBytes,
+        maxClockError,
+        newStore,
+        node,
+        network);
+  }
+
+  public ClusterSettings withEraInterval(Duration eraInterval) {
+    NodeSettings newNode =
+        new NodeSettings(
+            "",
+            node.joinSourceTimeout(),
+            node.repair(),
+            node.controller().withEraInterval(eraInterval));
+    return new ClusterSettings(
+        zoneCount,
+        nodesPerZone,
+        partitionCount,
+        blockBytes,
+        maxClockError,
+        store,
+        newNode,
+        network);
+  }
+
+  NodeSettings createNodeSettings(String address) {
+    return new NodeSettings(address, node.joinSourceTimeout(), node.repair(), node.controller());
+  }
+}

@@ -1,0 +1,62 @@
+package io.puffinwal.simulation.cluster;
+
+import io.puffinwal.protocol.cluster.NodeInfo;
+import io.puffinwal.protocol.message.ChangeNode;
+import io.puffinwal.server.admin.AdminClient;
+import io.puffinwal.simulation.runtime.Host;
+import io.puffinwal.simulation.runtime.SimulatedProcess;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Removes drained and destroyed nodes as soon as the cluster's own safety check permits it. */
+public final class Operator {
+  private static final Duration RETRY_INTERVAL = Duration.ofMillis(400);
+
+  private final SimulatedCluster cluster;
+  private final SimulatedProcess process;
+
+  Operator(SimulatedCluster cluster) {
+    this.cluster = cluster;
+    process = cluster.createProcess(new Host("operator", 0, false));
+    process.schedulePeriodically(RETRY_INTERVAL, this::removeObsoleteNodes);
+  }
+
+  /** Returns the nodes that have yet to be removed. */
+  public List<SimulatedNode> listObsoleteNodes() {
+    return cluster.listNodes().stream()
+        .filter(
+            node ->
+                node.isRetired()
+                    || cluster.getState().getNode(node.getId()).mode() == NodeInfo.Mode.DRAINING)
+        .toList();
+  }
+
+  /** Runs one health check, and returns the problem that it reports or null. */
+  public @Nullable String findHealthProblem() {
+    AdminClient admin = createAdminClient();
+    List<List<?>> results = new ArrayList<>();
+    admin.checkHealth(
+        report -> results.add(report.causes()), failure -> results.add(List.of(failure)));
+    cluster.getScheduler().runUntil(() -> !results.isEmpty(), Duration.ofMinutes(1));
+    admin.close();
+    return results.equals(List.of(List.of())) ? null : "The cluster is not healthy: " + results;
+  }
+
+  private void removeObsoleteNodes() {
+    for (SimulatedNode node : listObsoleteNodes()) {
+      AdminClient admin = createAdminClient();
+      admin.changeNode(
+          ChangeNode.of(ChangeNode.Operation.REMOVE, node.getId()),
+          state -> process.execute(admin::close),
+          failure -> process.execute(admin::close));
+    }
+  }
+
+  private AdminClient createAdminClient() {
+    List<String> endpoints =
+        cluster.getState().nodes().values().stream().map(NodeInfo::address).toList();
+    return new AdminClient(process, cluster.getNetwork().createEndpoint(process), endpoints);
+  }
+}

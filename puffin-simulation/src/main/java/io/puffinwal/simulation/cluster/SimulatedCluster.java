@@ -1,0 +1,206 @@
+package io.puffinwal.simulation.cluster;
+
+import io.puffinwal.client.PuffinClient;
+import io.puffinwal.client.PuffinClientBuilder;
+import io.puffinwal.protocol.Wire;
+import io.puffinwal.protocol.cluster.ClusterState;
+import io.puffinwal.protocol.cluster.ClusterStateCodec;
+import io.puffinwal.protocol.cluster.Membership;
+import io.puffinwal.server.lifecycle.InitialClusterState;
+import io.puffinwal.server.metadata.StoredClusterState;
+import io.puffinwal.simulation.oracle.Oracle;
+import io.puffinwal.simulation.runtime.Host;
+import io.puffinwal.simulation.runtime.Scheduler;
+import io.puffinwal.simulation.runtime.SimulatedMetadataService;
+import io.puffinwal.simulation.runtime.SimulatedNetwork;
+import io.puffinwal.simulation.runtime.SimulatedProcess;
+import io.puffinwal.simulation.workload.SimulatedClient;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.UUID;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+
+/** All machines of one simulation. Creating it formats and starts the nodes. */
+public final class SimulatedCluster {
+  static final UUID CLUSTER_ID = new UUID(1, 1);
+
+  private final Scheduler scheduler;
+  private final ClusterSettings settings;
+  private final SimulatedNetwork network;
+  private final SimulatedMetadataService metadata;
+  private final Oracle oracle;
+  private final Operator operator;
+  private final List<SimulatedNode> nodes = new ArrayList<>();
+  private final List<SimulatedClient> clients = new ArrayList<>();
+  private final List<String> addresses = new ArrayList<>();
+  private final int[] nodeCountByZone;
+  private int clientCount;
+
+  public SimulatedCluster(Scheduler scheduler, ClusterSettings settings) {
+    this.scheduler = scheduler;
+    this.settings = settings;
+    network = new SimulatedNetwork(scheduler, settings.network().withoutFaults());
+    metadata = new SimulatedMetadataService(scheduler);
+    oracle = new Oracle(scheduler, settings.zoneCount());
+    nodeCountByZone = new int[settings.zoneCount()];
+    network.addObserver(oracle.createMessageChecker());
+    metadata.addWriteObserver(
+        (key, value) -> {
+          if (key.equals(StoredClusterState.KEY)) {
+            oracle.checkClusterState(StoredClusterState.decode(metadata.getValue(key)).state());
+          }
+        });
+    for (int index = 0; index < settings.zoneCount() * settings.nodesPerZone(); index++) {
+      createNode(index / settings.nodesPerZone());
+    }
+    writeState(
+        InitialClusterState.create(
+            CLUSTER_ID,
+            nodes.stream().map(SimulatedNode::getRegistration).toList(),
+            settings.partitionCount()));
+    nodes.forEach(SimulatedNode::start);
+    operator = new Operator(this);
+  }
+
+  public Scheduler getScheduler() {
+    return scheduler;
+  }
+
+  public ClusterSettings getSettings() {
+    return settings;
+  }
+
+  public SimulatedNetwork getNetwork() {
+    return network;
+  }
+
+  public SimulatedMetadataService getMetadata() {
+    return metadata;
+  }
+
+  public Operator getOperator() {
+    return operator;
+  }
+
+  public Oracle getOracle() {
+    return oracle;
+  }
+
+  /** Returns the state in the metadata store. */
+  public ClusterState getState() {
+    return oracle.getClusterState();
+  }
+
+  /** Returns the current machine of each registered node. */
+  public List<SimulatedNode> listNodes() {
+    return nodes.stream().filter(node -> getState().nodes().containsKey(node.getId())).toList();
+  }
+
+  public SimulatedNode getNode(String nodeId) {
+    return nodes.stream().filter(node -> node.getId().equals(nodeId)).findFirst().orElseThrow();
+  }
+
+  /** Returns the clients that are neither killed nor closed. */
+  public List<SimulatedClient> listClients() {
+    clients.removeIf(client -> !client.getProcess().isAlive() || client.isClosed());
+    return clients;
+  }
+
+  /** Returns every address that a node has had. */
+  public List<String> listAddresses() {
+    return addresses;
+  }
+
+  /** Starts a client process on a new machine. */
+  public SimulatedClient startClient(int zoneIndex, Consumer<PuffinClientBuilder> configuration) {
+    SimulatedProcess process = createProcess(new Host("client" + clientCount++, zoneIndex, false));
+    List<String> endpoints = new ArrayList<>(addresses);
+    Collections.shuffle(endpoints, scheduler.getRandom());
+    PuffinClientBuilder builder =
+        PuffinClient.createBuilder(String.join(",", endpoints)).setZone(getZoneName(zoneIndex));
+    configuration.accept(builder);
+    clients.add(
+        new SimulatedClient(
+            scheduler, oracle, process, builder.build(process, network.createEndpoint(process))));
+    return clients.getLast();
+  }
+
+  /** Registers and starts a further node. */
+  public SimulatedNode addNode(int zoneIndex) {
+    SimulatedNode node = createNode(zoneIndex);
+    changeState(node.getRegistration()::addTo);
+    node.start();
+    return node;
+  }
+
+  /**
+   * Starts the node on a new machine with an empty disk and another address. The process on the old
+   * machine keeps running until it notices its successor.
+   */
+  public SimulatedNode replaceMachine(SimulatedNode oldNode) {
+    oldNode.retire();
+    Host host = new Host(oldNode.getHost().name() + "'", oldNode.getHost().zoneIndex(), true);
+    SimulatedNode node = new SimulatedNode(this, oldNode.getId(), host, createAddress());
+    node.markDamaged();
+    nodes.set(nodes.indexOf(oldNode), node);
+    node.start();
+    return node;
+  }
+
+  /** Changes the cluster state at once, as an operator or a second controller may. */
+  public void changeState(UnaryOperator<ClusterState> change) {
+    ClusterState changed = change.apply(getState());
+    if (!changed.equals(getState())) {
+      writeState(changed.withVersion(getState().version() + 1));
+    }
+  }
+
+  /** Vacates the zone of {@code target} in {@code partition}, for {@code target} to join. */
+  public void moveVoter(int partition, SimulatedNode target) {
+    changeState(
+        state -> {
+          List<Membership> partitions = new ArrayList<>(state.partitions());
+          partitions.set(
+              partition,
+              partitions.get(partition).removeVoter(target.getHost().zoneIndex(), target.getId()));
+          return state.withPartitions(partitions);
+        });
+  }
+
+  /** Returns true if every partition has a voter in every zone, whose process has joined it. */
+  public boolean hasAllVoters() {
+    for (Membership membership : getState().partitions()) {
+      if (membership.countVoters() < settings.zoneCount()) {
+        return false;
+      }
+    }
+    return listNodes().stream().allMatch(node -> node.isRetired() || node.isReady());
+  }
+
+  public SimulatedProcess createProcess(Host host) {
+    double clockError = settings.maxClockError() * (2 * scheduler.getRandom().nextDouble() - 1);
+    return new SimulatedProcess(scheduler, host, 1 + clockError);
+  }
+
+  static String getZoneName(int zoneIndex) {
+    return Character.toString('a' + zoneIndex);
+  }
+
+  private SimulatedNode createNode(int zoneIndex) {
+    String nodeId = getZoneName(zoneIndex) + nodeCountByZone[zoneIndex]++;
+    nodes.add(new SimulatedNode(this, nodeId, new Host(nodeId, zoneIndex, true), createAddress()));
+    return nodes.getLast();
+  }
+
+  private String createAddress() {
+    addresses.add("host" + addresses.size() + ":7400");
+    return addresses.getLast();
+  }
+
+  private void writeState(ClusterState state) {
+    metadata.putValue(
+        StoredClusterState.KEY, Wire.encode(out -> ClusterStateCodec.encode(state, out)));
+  }
+}

@@ -1,0 +1,326 @@
+package io.puffinwal.simulation.cluster;
+
+import io.puffinwal.server.access.AccessPolicy;
+import io.puffinwal.server.lifecycle.NodeRegistration;
+import io.puffinwal.server.lifecycle.RecordedMark;
+import io.puffinwal.server.metadata.NodeSupersededException;
+import io.puffinwal.server.node.NodeEnvironment;
+import io.puffinwal.server.node.NodeGauges;
+import io.puffinwal.server.node.StorageNode;
+import io.puffinwal.server.replica.NodeMetrics;
+import io.puffinwal.simulation.oracle.DiskHistory;
+import io.puffinwal.simulation.oracle.Oracle;
+import io.puffinwal.simulation.oracle.RarePath;
+import io.puffinwal.simulation.runtime.Host;
+import io.puffinwal.simulation.runtime.RandomSource;
+import io.puffinwal.simulation.runtime.Scheduler;
+import io.puffinwal.simulation.runtime.SimulatedProcess;
+import io.puffinwal.simulation.runtime.Violation;
+import io.puffinwal.simulation.runtime.Violation.Invariant;
+import io.puffinwal.storage.DiskMark;
+import io.puffinwal.storage.LogStore;
+import io.puffinwal.storage.disk.Disk;
+import io.puffinwal.storage.disk.MemoryDisk;
+import io.puffinwal.storage.engine.JournalStore;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** The machine of one storage node: its disk, and the production process that runs on it. */
+public final class SimulatedNode {
+  private static final Duration MIN_DISK_LATENCY = Duration.ofNanos(50_000);
+  private static final Duration MAX_DISK_LATENCY = Duration.ofNanos(900_000);
+
+  private record Instance(SimulatedProcess process, LogStore store, StorageNode node) {}
+
+  private final SimulatedCluster cluster;
+  private final Scheduler scheduler;
+  private final String id;
+  private final Host host;
+  private final MemoryDisk disk;
+  private final DiskHistory history;
+  private String address;
+  private @Nullable Instance instance;
+  private DiskMark lastDurableMark = new DiskMark(0, 0);
+  private boolean isDamaged;
+  private boolean hasFlippedBits;
+  private boolean acceptsUndetectedRollback;
+  private int injectedWriteFailureCount;
+  private boolean isRetired;
+
+  SimulatedNode(SimulatedCluster cluster, String id, Host host, String address) {
+    this.cluster = cluster;
+    this.id = id;
+    this.host = host;
+    this.address = address;
+    scheduler = cluster.getScheduler();
+    disk = new MemoryDisk(scheduler.getRandom().split(), cluster.getSettings().blockBytes());
+    history = cluster.getOracle().addDisk(id, host);
+    restoreDiskLatency();
+    formatDisk();
+  }
+
+  public String getId() {
+    return id;
+  }
+
+  public Host getHost() {
+    return host;
+  }
+
+  public MemoryDisk getDisk() {
+    return disk;
+  }
+
+  public boolean isUp() {
+    return instance != null;
+  }
+
+  public boolean isReady() {
+    return instance != null && instance.node.isReady();
+  }
+
+  /** Returns true if this machine never starts the node again. */
+  public boolean isRetired() {
+    return isRetired;
+  }
+
+  /** Returns the process, which must be up. */
+  public SimulatedProcess getProcess() {
+    return Objects.requireNonNull(instance).process;
+  }
+
+  /** Returns the store of the process, which must be up. */
+  public LogStore getStore() {
+    return Objects.requireNonNull(instance).store;
+  }
+
+  public @Nullable NodeGauges getGauges() {
+    return instance == null ? null : instance.node.getGauges();
+  }
+
+  /** Opens the store, checks its content and starts the node, unless it is up or retired. */
+  public void start() {
+    if (instance != null || isRetired) {
+      return;
+    }
+    scheduler.writeTrace(host, "starts at", address);
+    cluster.getNetwork().restorePower(host);
+    SimulatedProcess process = cluster.createProcess(host);
+    LogStore store = openStore(process);
+    StorageNode node =
+        new StorageNode(
+            new NodeEnvironment(
+                process,
+                cluster.getNetwork().createEndpoint(process),
+                history.observeStore(store),
+                cluster.getMetadata().createClient(process),
+                AccessPolicy.ALLOW_ALL,
+                cluster.getSettings().createNodeSettings(address),
+                NodeMetrics.NONE,
+                this::handleFatalError));
+    instance = new Instance(process, store, node);
+    cluster.getNetwork().listen(address, process, node::acceptConnection);
+    process.execute(node::start);
+  }
+
+  /** Kills the process. Its unsynced writes may stay readable until the power fails. */
+  public void crash() {
+    scheduler.writeTrace(host, "crashes");
+    killProcess(false);
+    disk.killProcess();
+  }
+
+  /** Kills the process without closing its connections, and drops or tears unsynced writes. */
+  public void losePower() {
+    scheduler.writeTrace(host, "loses power");
+    killProcess(true);
+    disk.losePower();
+  }
+
+  /** Closes the connections, lets the node record its last mark, and then calls {@code onDown}. */
+  public void shutDown(Runnable onDown) {
+    Instance stopping = Objects.requireNonNull(instance);
+    stopping.process.execute(
+        () -> {
+          scheduler.writeTrace(host, "shuts down");
+          cluster.getNetwork().stopListening(address);
+          cluster.getNetwork().resetConnections(end -> end.getProcess() == stopping.process);
+          stopping.node.stop(
+              () -> {
+                crash();
+                onDown.run();
+              });
+        });
+  }
+
+  public void retire() {
+    isRetired = true;
+  }
+
+  /** Exchanges the addresses of two nodes that are down. */
+  public void swapAddress(SimulatedNode other) {
+    String otherAddress = other.address;
+    other.address = address;
+    address = otherAddress;
+  }
+
+  public void setDiskLatency(Duration latency) {
+    scheduler.writeTrace(host, "has a disk latency of", latency);
+    disk.setLatency(latency.dividedBy(2), latency);
+  }
+
+  public void restoreDiskLatency() {
+    disk.setLatency(MIN_DISK_LATENCY, MAX_DISK_LATENCY);
+  }
+
+  public void failNextWrite() {
+    scheduler.writeTrace(host, "will fail its next write");
+    injectedWriteFailureCount++;
+    disk.failNextWrite();
+  }
+
+  /** Flips one bit of a written byte, or of any byte if a few attempts find none. */
+  public void flipBit() {
+    RandomSource random = scheduler.getRandom();
+    String fileName = random.pickElement(disk.listFiles());
+    byte[] content = disk.getContent(fileName);
+    int offset = random.nextInt(content.length);
+    for (int attempt = 0; attempt < 8 && content[offset] == 0; attempt++) {
+      offset = random.nextInt(content.length);
+    }
+    flipBit(fileName, offset, random.nextInt(8));
+  }
+
+  public void flipBit(String fileName, int offset, int bitIndex) {
+    scheduler.writeTrace(host, "flips bit", bitIndex, "of", fileName, "at", offset);
+    hasFlippedBits = true;
+    disk.getContent(fileName)[offset] ^= (byte) (1 << bitIndex);
+  }
+
+  /** Cuts the power and replaces the disk with an empty, formatted one. */
+  public void wipeDisk() {
+    losePower();
+    scheduler.writeTrace(host, "gets an empty disk");
+    isDamaged = true;
+    formatDisk();
+  }
+
+  /**
+   * Cuts the power and restores {@code snapshot}.
+   *
+   * @param mayBeUndetected true if the caller keeps all other nodes reachable until this one has
+   *     rejoined (R21). Otherwise a rollback that the recorded mark does not reveal is outside the
+   *     fault model, and the next start empties the disk.
+   */
+  public void rollBackDisk(MemoryDisk.Snapshot snapshot, boolean mayBeUndetected) {
+    losePower();
+    scheduler.writeTrace(host, "has its disk rolled back");
+    isDamaged = true;
+    acceptsUndetectedRollback = mayBeUndetected;
+    disk.restoreSnapshot(snapshot);
+  }
+
+  void markDamaged() {
+    isDamaged = true;
+  }
+
+  NodeRegistration getRegistration() {
+    return new NodeRegistration(id, SimulatedCluster.getZoneName(host.zoneIndex()), address);
+  }
+
+  private void killProcess(boolean isPowerLoss) {
+    if (instance != null) {
+      history.advanceDurability();
+      if (instance.store.getDurableMark().compareTo(lastDurableMark) > 0) {
+        lastDurableMark = instance.store.getDurableMark();
+      }
+      cluster.getNetwork().killProcess(instance.process, isPowerLoss);
+      instance = null;
+    }
+  }
+
+  private void formatDisk() {
+    disk.erase();
+    try (Disk handle = disk.open(cluster.createProcess(host))) {
+      JournalStore.format(
+          handle,
+          SimulatedCluster.CLUSTER_ID,
+          id,
+          cluster.getSettings().store(),
+          scheduler.getRandom().split());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private LogStore openStore(SimulatedProcess process) {
+    LogStore store;
+    try {
+      store = JournalStore.open(disk.open(process), process, cluster.getSettings().store());
+    } catch (IOException e) {
+      if (!hasFlippedBits) {
+        throw new Violation(Invariant.STORE_RECOVERY, host + " cannot open its store: " + e, e);
+      }
+      return openEmptyStore(process);
+    }
+    DiskMark mark = store.getDurableMark();
+    boolean isDetected =
+        store.hasLostState()
+            || mark.compareTo(
+                    RecordedMark.decode(cluster.getMetadata().getValue(RecordedMark.getKey(id)))
+                        .mark())
+                < 0;
+    boolean hasAllState = history.checkRecovery(store, isDamaged || hasFlippedBits);
+    Oracle oracle = cluster.getOracle();
+    oracle.countPathIf(store.hasLostState(), RarePath.DAMAGED_STATE_FOUND);
+    oracle.countPathIf(
+        isDetected && mark.incarnation() > 0 && !store.hasLostState(), RarePath.ROLLBACK_DETECTED);
+    if (!hasAllState && !isDetected) {
+      if (!isDamaged && mark.compareTo(lastDurableMark) >= 0) {
+        scheduler.reportViolation(
+            Invariant.STORE_RECOVERY, host + " lost durable state without reporting it: " + mark);
+      }
+      if (!acceptsUndetectedRollback && mark.incarnation() > 0) {
+        return openEmptyStore(process);
+      }
+      oracle.countPath(RarePath.ROLLBACK_UNDETECTED);
+    }
+    lastDurableMark = mark;
+    isDamaged = false;
+    acceptsUndetectedRollback = false;
+    return store;
+  }
+
+  private LogStore openEmptyStore(SimulatedProcess process) {
+    scheduler.writeTrace(host, "gets an empty disk");
+    isDamaged = true;
+    formatDisk();
+    return openStore(process);
+  }
+
+  /** Stops the process as the real one does. A supervisor starts it again. */
+  private void handleFatalError(Throwable cause) {
+    scheduler.writeTrace(host, "stops:", cause);
+    Oracle oracle = cluster.getOracle();
+    if (isRetired || !cluster.getState().nodes().containsKey(id)) {
+      oracle.countPath(RarePath.SUPERSEDED_PROCESS_STOPPED);
+      isRetired = true;
+    } else if (cause instanceof IOException && injectedWriteFailureCount > 0) {
+      injectedWriteFailureCount--;
+      oracle.countPath(RarePath.NODE_STOPPED_ON_DISK_ERROR);
+    } else if (!(cause instanceof NodeSupersededException) || host.name().equals(id)) {
+      // Only a predecessor on another machine that was still starting can supersede a node.
+      scheduler.reportViolation(Invariant.NO_UNEXPECTED_ERROR, host + " stopped: " + cause, cause);
+    }
+    crash();
+    scheduler.schedule(scheduler.getRandom().drawNanos(1, 500), this::start);
+  }
+
+  @Override
+  public String toString() {
+    return host.name();
+  }
+}

@@ -1,0 +1,211 @@
+package io.puffinwal.simulation.fault;
+
+import io.puffinwal.protocol.message.MessageType;
+import io.puffinwal.protocol.runtime.EventLoop;
+import io.puffinwal.simulation.cluster.SimulatedCluster;
+import io.puffinwal.simulation.cluster.SimulatedNode;
+import io.puffinwal.simulation.runtime.Delivery;
+import io.puffinwal.simulation.runtime.Host;
+import io.puffinwal.simulation.runtime.RandomSource;
+import io.puffinwal.simulation.runtime.Scheduler;
+import io.puffinwal.simulation.runtime.SimulatedMetadataService;
+import io.puffinwal.simulation.runtime.SimulatedNetwork;
+import io.puffinwal.simulation.runtime.SimulatedProcess;
+import io.puffinwal.simulation.workload.SimulatedClient;
+import java.util.Arrays;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Injects a random subset of the faults, drawn once per seed. Half of them wait for a message of a
+ * random type and strike its sender or receiver, which puts them between the steps of an open, a
+ * roll or a join far more often than random timing does.
+ */
+public final class FaultInjector implements SimulatedNetwork.Observer {
+  static final List<MessageType> PROTOCOL_TYPES =
+      List.of(
+          MessageType.SEAL,
+          MessageType.APPEND,
+          MessageType.APPEND_RESPONSE,
+          MessageType.COMMIT,
+          MessageType.TRIM,
+          MessageType.DELETE,
+          MessageType.GET_STATUS,
+          MessageType.STATUS_RESPONSE,
+          MessageType.READ,
+          MessageType.RECORDS,
+          MessageType.RELAY,
+          MessageType.JOIN_READ,
+          MessageType.REPLICA_PAGE,
+          MessageType.SYNCHRONIZE,
+          MessageType.CLUSTER_STATE_RESPONSE);
+
+  private final SimulatedCluster cluster;
+  private final Scheduler scheduler;
+  private final RandomSource random;
+  private final FaultTimer timer;
+  private final NodeFaults nodeFaults;
+  private final NetworkFaults networkFaults;
+  private final Runnable startClient;
+  private final boolean sparesNodes;
+  private final int[] weights;
+  private final double maxGapMillis;
+  private final SimulatedMetadataService.Faults metadataFaults;
+  private final Map<MessageType, Fault> armedFaults = new EnumMap<>(MessageType.class);
+  private final Map<Fault, Long> countByFault = new EnumMap<>(Fault.class);
+  private EventLoop.@Nullable Timer nextInjection;
+
+  /** {@code startClient} starts the successor of a client that has crashed or closed. */
+  public FaultInjector(SimulatedCluster cluster, Runnable startClient) {
+    this.cluster = cluster;
+    this.startClient = startClient;
+    scheduler = cluster.getScheduler();
+    random = scheduler.getRandom().split();
+    timer = new FaultTimer(scheduler, random);
+    nodeFaults = new NodeFaults(cluster, random, timer);
+    networkFaults = new NetworkFaults(cluster, random, timer);
+    sparesNodes = cluster.getSettings().network().sparesPeers();
+    double enabledFraction = random.nextDouble(0.1, 0.7);
+    weights =
+        Arrays.stream(Fault.values())
+            .mapToInt(fault -> drawWeight(fault, enabledFraction))
+            .toArray();
+    maxGapMillis = random.pickInt(200, 500, 1500);
+    metadataFaults =
+        sparesNodes || random.nextBoolean()
+            ? SimulatedMetadataService.Faults.NONE
+            : new SimulatedMetadataService.Faults(
+                random.nextDouble(0.2), random.nextDouble(0.3), random.drawNanos(20, 3000));
+    scheduler.writeTrace("metadata faults:", metadataFaults);
+  }
+
+  public Map<Fault, Long> getCounts() {
+    return countByFault;
+  }
+
+  public void start() {
+
+    cluster.getNetwork().setProfile(cluster.getSettings().network());
+    cluster.getMetadata().setFaults(metadataFaults);
+    nodeFaults.chooseUnreliableZones();
+    scheduleInjection();
+  }
+
+  /** Ends every fault, and starts or resumes every process. */
+  public void stop() {
+    scheduler.writeTrace("FAULTS STOP");
+    Objects.requireNonNull(nextInjection).cancel();
+    armedFaults.clear();
+    timer.endAllFaults();
+    cluster.getNetwork().heal();
+    cluster.getMetadata().heal();
+    cluster.listNodes().forEach(SimulatedNode::start);
+  }
+
+  @Override
+  public void observeDelivery(Delivery delivery) {
+    Fault fault = armedFaults.remove(delivery.message().getType());
+    if (fault != null) {
+      Host sender = delivery.sender().getHost();
+      Host receiver = delivery.receiver().getHost();
+      List<Host> suspects =
+          random.nextBoolean() ? List.of(sender, receiver) : List.of(receiver, sender);
+      timer.scheduleEnd(
+          random.nextBoolean() ? 0 : random.drawNanos(0.05, 3),
+          () -> injectFault(fault, suspects),
+          false);
+    }
+  }
+
+  private int drawWeight(Fault fault, double enabledFraction) {
+    if (fault.scope == Fault.Scope.EXCLUSIVE) {
+      return sparesNodes ? 30 : 0;
+    }
+    if (fault == Fault.CLIENT_PARTITION) {
+      return random.nextInt(1, 20);
+    }
+    if ((sparesNodes && fault.scope == Fault.Scope.NODE) || !random.drawChance(enabledFraction)) {
+      return 0;
+    }
+    return switch (fault) {
+      case CLUSTER_POWER_LOSS, ZONE_POWER_LOSS, ADDED_NODE, DESTROYED_NODE, SWAPPED_ADDRESSES -> 1;
+      case MOVED_VOTER, CLIENT_PAUSE, BIT_FLIP -> (int) random.drawLogUniform(2, 30);
+      default -> (int) random.drawLogUniform(1, 10);
+    };
+  }
+
+  private void scheduleInjection() {
+    nextInjection =
+        scheduler.schedule(
+            random.drawNanos(2, maxGapMillis),
+            () -> {
+              scheduleInjection();
+              Fault fault = Fault.values()[random.pickWeightedIndex(weights)];
+              if (random.nextBoolean()) {
+                injectFault(fault, List.of());
+              } else {
+                armedFaults.put(random.pickElement(PROTOCOL_TYPES), fault);
+              }
+            });
+  }
+
+  /** Applies {@code fault} to the first of {@code suspects} that it fits, or to a random host. */
+  private void injectFault(Fault fault, List<Host> suspects) {
+    scheduler.writeTrace("FAULT", fault);
+    boolean isInjected;
+    if (fault.scope == Fault.Scope.CLIENT) {
+      List<SimulatedClient> clients = cluster.listClients();
+      isInjected =
+          injectClientFault(
+              fault, pickTarget(clients, client -> client.getProcess().getHost(), suspects));
+    } else {
+      SimulatedNode node = pickTarget(cluster.listNodes(), SimulatedNode::getHost, suspects);
+      isInjected =
+          networkFaults.injectFault(fault, node.getHost()) || nodeFaults.injectFault(fault, node);
+    }
+    countByFault.merge(fault, isInjected ? 1L : 0L, Long::sum);
+  }
+
+  private <T> T pickTarget(List<T> targets, Function<T, Host> getHost, List<Host> suspects) {
+    return suspects.stream()
+        .flatMap(host -> targets.stream().filter(target -> getHost.apply(target).equals(host)))
+        .findFirst()
+        .orElseGet(() -> random.pickElement(targets));
+  }
+
+  private boolean injectClientFault(Fault fault, SimulatedClient client) {
+    SimulatedProcess process = client.getProcess();
+    if (!process.isRunning()) {
+      return false;
+    }
+    switch (fault) {
+      case CLIENT_CRASH -> {
+        scheduler.writeTrace(process, "crashes");
+        cluster.getNetwork().killProcess(process, random.nextBoolean());
+        startClient.run();
+      }
+      case CLIENT_CLOSE -> {
+        client.close();
+        startClient.run();
+      }
+      case CLIENT_PAUSE -> {
+        process.pause();
+        // Long pauses outlast the tombstones of the segments that the client was using.
+        long eraNanos = cluster.getSettings().node().controller().eraInterval().toNanos();
+        timer.scheduleEnd(
+            random.drawChance(0.3)
+                ? random.nextLong(3 * eraNanos, 8 * eraNanos)
+                : timer.drawDurationNanos(),
+            process::resume,
+            true);
+      }
+      case CLIENT_CLOCK_STEP -> process.stepClock(random.drawNanos(1, 100_000));
+      default -> networkFaults.partitionClient(process.getHost());
+    }
+    return true;
+  }
+}

@@ -1,0 +1,103 @@
+package io.puffinwal.simulation.fault;
+
+import io.puffinwal.protocol.message.MessageType;
+import io.puffinwal.simulation.cluster.SimulatedCluster;
+import io.puffinwal.simulation.runtime.Delivery;
+import io.puffinwal.simulation.runtime.Host;
+import io.puffinwal.simulation.runtime.RandomSource;
+import io.puffinwal.simulation.runtime.SimulatedNetwork;
+import java.util.function.Predicate;
+
+/** Partitions, resets, and the loss or delay of one type of message. */
+final class NetworkFaults {
+  private final SimulatedCluster cluster;
+  private final SimulatedNetwork network;
+  private final RandomSource random;
+  private final FaultTimer timer;
+
+  NetworkFaults(SimulatedCluster cluster, RandomSource random, FaultTimer timer) {
+    this.cluster = cluster;
+    this.random = random;
+    this.timer = timer;
+    network = cluster.getNetwork();
+  }
+
+  /** Applies {@code fault} to {@code host}. Returns false if it is no network fault. */
+  boolean injectFault(Fault fault, Host host) {
+    switch (fault) {
+      case NODE_ISOLATION -> isolateHosts(host.name(), host::equals);
+      case ZONE_PARTITION ->
+          isolateHosts("zone of " + host, other -> other.zoneIndex() == host.zoneIndex());
+      case LINK_PARTITION -> {
+        Host peer = random.pickElement(cluster.listNodes()).getHost();
+        addPartition(host + " and " + peer, host::equals, peer::equals);
+      }
+      case CONNECTION_RESET ->
+          network.resetConnections(
+              end -> end.getProcess().getHost().equals(host) && random.nextBoolean());
+      case DROPPED_MESSAGE_TYPE ->
+          timer.scheduleRecovery(network.addDropFilter(createTypeFilter(host)));
+      case DELAYED_MESSAGE_TYPE -> delayMessages(createTypeFilter(host));
+      case METADATA_OUTAGE -> {
+        boolean isTotal = random.nextBoolean();
+        timer.scheduleRecovery(
+            cluster.getMetadata().addOutage(other -> isTotal || other.equals(host)));
+      }
+      default -> {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Cuts a client off from a random set of zones. */
+  void partitionClient(Host client) {
+    int zoneMask = random.nextInt(1, 1 << cluster.getSettings().zoneCount());
+    addPartition(
+        client + " and zone mask " + zoneMask,
+        client::equals,
+        other -> (zoneMask & (1 << other.zoneIndex())) != 0);
+  }
+
+  private void isolateHosts(String description, Predicate<Host> side) {
+    addPartition(description + " and all others", side, side.negate());
+    if (random.nextBoolean()) {
+      timer.scheduleRecovery(cluster.getMetadata().addOutage(side));
+    }
+  }
+
+  private void addPartition(String description, Predicate<Host> left, Predicate<Host> right) {
+    int directionMask = random.pickInt(1, 2, 3, 3);
+    cluster
+        .getScheduler()
+        .writeTrace("partition between", description, "directions =", directionMask);
+    timer.scheduleRecovery(
+        network.addPartition(
+            (source, destination) ->
+                ((directionMask & 1) != 0 && left.test(source) && right.test(destination))
+                    || ((directionMask & 2) != 0 && right.test(source) && left.test(destination))));
+  }
+
+  private Predicate<Delivery> createTypeFilter(Host host) {
+    MessageType type = random.pickElement(FaultInjector.PROTOCOL_TYPES);
+    int zoneMask = (1 << host.zoneIndex()) | random.nextInt(1 << cluster.getSettings().zoneCount());
+    return delivery -> {
+      Host node =
+          (delivery.receiver().getHost().isStorageNode() ? delivery.receiver() : delivery.sender())
+              .getHost();
+      return delivery.message().getType() == type && (zoneMask & (1 << node.zoneIndex())) != 0;
+    };
+  }
+
+  private void delayMessages(Predicate<Delivery> filter) {
+    timer.scheduleRecovery(
+        network.addDropFilter(
+            delivery -> {
+              if (!filter.test(delivery)) {
+                return false;
+              }
+              timer.scheduleRecovery(delivery.captureReplay());
+              return true;
+            }));
+  }
+}

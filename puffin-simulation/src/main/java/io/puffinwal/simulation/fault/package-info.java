@@ -1,0 +1,5 @@
+/** Random faults, within the fault model that docs/simulation.md states. */
+@NullMarked
+package io.puffinwal.simulation.fault;
+
+import org.jspecify.annotations.NullMarked;

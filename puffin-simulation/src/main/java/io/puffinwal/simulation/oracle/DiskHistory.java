@@ -1,0 +1,265 @@
+package io.puffinwal.simulation.oracle;
+
+import io.puffinwal.protocol.Position;
+import io.puffinwal.protocol.QuorumLogId;
+import io.puffinwal.protocol.RecordBatch;
+import io.puffinwal.protocol.ReplicaState;
+import io.puffinwal.protocol.cluster.ClusterState;
+import io.puffinwal.protocol.cluster.Member;
+import io.puffinwal.simulation.runtime.Host;
+import io.puffinwal.simulation.runtime.Violation.Invariant;
+import io.puffinwal.storage.LogStore;
+import io.puffinwal.storage.StoredLog;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BiPredicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A model of one node's store, across restarts: what it has declared durable, and the writes that
+ * are not durable yet. Every restart checks the real store against it.
+ */
+public final class DiskHistory {
+  private record Write(long endOffset, QuorumLogHistory log, ReplicaImage image) {}
+
+  final String nodeId;
+  long incarnation;
+  private final Oracle oracle;
+  private final Host host;
+  private final ArrayDeque<Write> pendingWrites = new ArrayDeque<>();
+  private final Map<QuorumLogId, ReplicaImage> durableImages = new LinkedHashMap<>();
+  private final Map<QuorumLogId, ReplicaState> reportableStates = new HashMap<>();
+  private Map<QuorumLogId, ReplicaImage> latestImages = new LinkedHashMap<>();
+  private @Nullable LogStore store;
+
+  DiskHistory(Oracle oracle, String nodeId, Host host) {
+    this.nodeId = nodeId;
+    this.oracle = oracle;
+    this.host = host;
+  }
+
+  /**
+   * Compares a store that has just been opened with the model, and continues from its content.
+   *
+   * @param isDamaged true if an injected fault may have destroyed durable data
+   * @return true if the store holds every durable state change, even if it lacks records
+   */
+  public boolean checkRecovery(LogStore openedStore, boolean isDamaged) {
+    store = null;
+    latestImages = new LinkedHashMap<>();
+    openedStore.listLogs().forEach(log -> latestImages.put(log.getId(), ReplicaImage.of(log)));
+    Map<QuorumLogId, ReplicaImage> expected = new LinkedHashMap<>(durableImages);
+    List<Write> survivingWrites = new ArrayList<>();
+    String difference = findDifference(expected, ReplicaImage::matchesContent);
+    boolean hasAllState = findDifference(expected, ReplicaImage::matchesState) == null;
+    while (difference != null && !pendingWrites.isEmpty()) {
+      Write write = pendingWrites.remove();
+      expected.put(write.log.id, write.image);
+      survivingWrites.add(write);
+      difference = findDifference(expected, ReplicaImage::matchesContent);
+      hasAllState |= findDifference(expected, ReplicaImage::matchesState) == null;
+    }
+    oracle.require(
+        isDamaged || (difference == null && !openedStore.hasLostState()),
+        Invariant.STORE_RECOVERY,
+        host,
+        "recovered no prefix of its writes:",
+        difference,
+        "hasLostState =",
+        openedStore.hasLostState());
+    oracle.countPathIf(!pendingWrites.isEmpty(), RarePath.UNSYNCED_WRITES_LOST);
+    pendingWrites.clear();
+    if (difference == null) {
+      oracle.countPathIf(!survivingWrites.isEmpty(), RarePath.UNSYNCED_WRITES_SURVIVED);
+      // They may exist only in the page cache until the new incarnation is durable.
+      survivingWrites.forEach(write -> pendingWrites.add(new Write(0, write.log, write.image)));
+    } else {
+      acceptDamagedContent();
+    }
+    return hasAllState;
+  }
+
+  /** Returns a view of {@code openedStore} that checks and records every write. */
+  public LogStore observeStore(LogStore openedStore) {
+    return new ObservedStore(this, openedStore);
+  }
+
+  /** Applies the writes that the store has declared durable since the last call. */
+  public void advanceDurability() {
+    LogStore currentStore = store;
+    while (currentStore != null
+        && !pendingWrites.isEmpty()
+        && pendingWrites.element().endOffset <= currentStore.getDurableOffset()) {
+      Write write = pendingWrites.remove();
+      applyDurableImage(write.log, write.image);
+    }
+  }
+
+  /** Returns the state that the node has on disk. */
+  ReplicaState getDurableState(QuorumLogId id) {
+    advanceDurability();
+    return durableImages.getOrDefault(id, ReplicaImage.ABSENT).state();
+  }
+
+  /**
+   * Returns the greatest promise and position that have been durable. A response may be older than
+   * a deletion in the same group commit.
+   */
+  ReplicaState getReportableState(QuorumLogId id) {
+    advanceDurability();
+    return reportableStates.getOrDefault(id, ReplicaState.EMPTY);
+  }
+
+  /** Starts to follow the offsets of {@code currentStore}, whose incarnation has just begun. */
+  void beginIncarnation(LogStore currentStore, long newIncarnation) {
+    incarnation = newIncarnation;
+    store = currentStore;
+    for (int count = pendingWrites.size(); count > 0; count--) {
+      Write write = pendingWrites.remove();
+      pendingWrites.add(new Write(currentStore.getWriteOffset(), write.log, write.image));
+    }
+  }
+
+  void addWrite(StoredLog storedLog, ReplicaState previous, RecordBatch records, long endOffset) {
+    QuorumLogHistory log = oracle.getQuorumLog(storedLog.getId());
+    ReplicaState state = storedLog.getState();
+    oracle.scheduler.writeTrace(host, "writes", log.id, state, records);
+    checkTransition(log, previous, state);
+    if (log.id.isDirectory()) {
+      log.checkEntry(state);
+    } else if (records.count() > 0) {
+      log.checkRecords(records);
+    }
+    ReplicaImage image =
+        latestImages
+            .getOrDefault(log.id, ReplicaImage.ABSENT)
+            .applyWrite(state, records.firstIndex(), records.getEndIndex());
+    if (!state.isDeleted() && !log.id.isDirectory()) {
+      long end = state.position().end();
+      oracle.countPathIf(end < previous.position().end(), RarePath.TAIL_SHORTENED);
+      oracle.countPathIf(
+          image.indexes().nextClearBit((int) previous.position().end()) < end,
+          RarePath.REPLICA_SKIPPED);
+      oracle.countPathIf(
+          records.count() > 0 && records.getEndIndex() <= previous.commit().end(),
+          RarePath.RECORD_BACKFILLED);
+    }
+    latestImages.put(log.id, image);
+    pendingWrites.add(new Write(endOffset, log, image));
+  }
+
+  void addRemoval(StoredLog storedLog, boolean wasTombstone, long endOffset) {
+    QuorumLogHistory log = oracle.getQuorumLog(storedLog.getId());
+    oracle.scheduler.writeTrace(host, "removes", log.id);
+    oracle.countPathIf(wasTombstone, RarePath.TOMBSTONE_EXPIRED);
+    oracle.require(
+        wasTombstone || !holdsProtocolState(log.id),
+        Invariant.REPLICA_STATE,
+        host,
+        "is a member and forgets",
+        log.id);
+    log.hasExpiredTombstone |= wasTombstone;
+    latestImages.remove(log.id);
+    pendingWrites.add(new Write(endOffset, log, ReplicaImage.ABSENT));
+  }
+
+  void checkTransition(QuorumLogId id, ReplicaState previous, ReplicaState state) {
+    checkTransition(oracle.getQuorumLog(id), previous, state);
+  }
+
+  void countDamagedRecords(StoredLog log) {
+    oracle.scheduler.writeTrace(host, "finds damaged records in", log.getId());
+    oracle.countPath(RarePath.DAMAGED_RECORD_FOUND);
+  }
+
+  private void checkTransition(QuorumLogHistory log, ReplicaState previous, ReplicaState state) {
+    if (state.isDeleted()) {
+      log.isDeleted = true;
+      oracle.require(!log.id.isDirectory(), Invariant.TOMBSTONE, host, "deletes", log.id);
+      return;
+    }
+    oracle.require(!previous.isDeleted(), Invariant.TOMBSTONE, host, "recreates", log.id);
+    oracle.require(
+        !state.commit().isAfter(state.position())
+            && state.position().epoch() <= state.promisedEpoch()
+            && state.trimIndex() <= state.commit().end()
+            && state.commit().end() <= state.position().end()
+            && ((state.promisedEpoch() >= previous.promisedEpoch()
+                    && !previous.position().isAfter(state.position()))
+                || !holdsProtocolState(log.id))
+            && !previous.commit().isAfter(state.commit()),
+        Invariant.REPLICA_STATE,
+        host,
+        "changes",
+        log.id,
+        "from",
+        previous,
+        "to",
+        state);
+    log.checkCommit(state.commit(), host);
+  }
+
+  /** Returns true if this disk belongs to a voter or to a last voter that joins may read. */
+  private boolean holdsProtocolState(QuorumLogId id) {
+    ClusterState state = oracle.getClusterState();
+    Member member = state.getMembership(id.partition()).members().get(host.zoneIndex());
+    return member.nodeId().equals(nodeId)
+        && member.state() != Member.State.LOST
+        && state.getNode(nodeId).incarnation() == incarnation;
+  }
+
+  private void applyDurableImage(QuorumLogHistory log, ReplicaImage image) {
+    ReplicaImage previous =
+        image.equals(ReplicaImage.ABSENT)
+            ? durableImages.remove(log.id)
+            : durableImages.put(log.id, image);
+    log.addDurableState(host.zoneIndex(), image.state());
+    if (!image.state().isDeleted()) {
+      reportableStates.merge(log.id, image.state(), DiskHistory::mergeMaximum);
+    }
+    BitSet changed = (BitSet) (previous == null ? ReplicaImage.ABSENT : previous).indexes().clone();
+    changed.xor(image.indexes());
+    for (int index = changed.nextSetBit(0); index >= 0; index = changed.nextSetBit(index + 1)) {
+      AppendHistory append = log.getAppend(index);
+      boolean isAdded = image.indexes().get(index);
+      append.copyCountByZone[host.zoneIndex()] += isAdded ? 1 : -1;
+      if (!isAdded) {
+        append.log.checkDurability(append);
+      }
+    }
+  }
+
+  private static ReplicaState mergeMaximum(ReplicaState left, ReplicaState right) {
+    return right
+        .withPromise(Math.max(left.promisedEpoch(), right.promisedEpoch()), right.ownerId())
+        .withPosition(Position.max(left.position(), right.position()), right.entry());
+  }
+
+  /** Continues from a damaged disk. The copies that the fault destroyed stay counted. */
+  private void acceptDamagedContent() {
+    durableImages.clear();
+    reportableStates.clear();
+    latestImages.forEach((id, image) -> applyDurableImage(oracle.getQuorumLog(id), image));
+  }
+
+  private @Nullable String findDifference(
+      Map<QuorumLogId, ReplicaImage> expected, BiPredicate<ReplicaImage, ReplicaImage> isMatch) {
+    Set<QuorumLogId> ids = new LinkedHashSet<>(expected.keySet());
+    ids.addAll(latestImages.keySet());
+    for (QuorumLogId id : ids) {
+      ReplicaImage expectedImage = expected.getOrDefault(id, ReplicaImage.ABSENT);
+      ReplicaImage actualImage = latestImages.getOrDefault(id, ReplicaImage.ABSENT);
+      if (!isMatch.test(expectedImage, actualImage)) {
+        return id + " expected " + expectedImage + " actual " + actualImage;
+      }
+    }
+    return null;
+  }
+}

@@ -1,0 +1,352 @@
+package io.puffinwal.simulation.oracle;
+
+import io.puffinwal.client.AppendOutcome;
+import io.puffinwal.client.LogRange;
+import io.puffinwal.client.LogRecord;
+import io.puffinwal.simulation.runtime.Violation.Invariant;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Checks every API result of one log against all earlier ones (P1-P5).
+ *
+ * <p>Only a writer whose open has returned can append, so a committed sequence belongs to the
+ * greatest such epoch whose settled end is not above it. Any result that proves an end therefore
+ * decides all appends below that end.
+ */
+public final class LogHistory {
+  /**
+   * What finished operations have proven. An operation's result must be at least the bounds that
+   * held when it started.
+   *
+   * @param deletedEpoch the greatest epoch whose deletion of the log has been acknowledged
+   */
+  public record Bounds(long epoch, long startSequence, long endSequence, long deletedEpoch) {}
+
+  private record Owner(long settledEnd, List<AppendHistory> appends) {}
+
+  private final Oracle oracle;
+  private final String name;
+  private final NavigableMap<Long, Owner> ownerByEpoch = new TreeMap<>();
+  private final List<AppendHistory> committedAppends = new ArrayList<>();
+  private final List<AppendHistory> acceptedAppends = new ArrayList<>();
+  private long provenEpoch;
+  private long provenStart;
+  private long requestedStart;
+  private long deletedEpoch;
+  private long deleteRequestEpoch;
+  private long maxSealEpoch;
+
+  LogHistory(Oracle oracle, String name) {
+    this.oracle = oracle;
+    this.name = name;
+  }
+
+  public String getName() {
+    return name;
+  }
+
+  public Bounds getBounds() {
+    return new Bounds(provenEpoch, provenStart, committedAppends.size(), deletedEpoch);
+  }
+
+  public List<AppendHistory> listAcceptedAppends() {
+    return acceptedAppends;
+  }
+
+  public AppendHistory getCommittedAppend(long sequence) {
+    return committedAppends.get((int) sequence);
+  }
+
+  /** Returns the greatest epoch for which any opener has sent a seal. */
+  public long getMaxSealEpoch() {
+    return maxSealEpoch;
+  }
+
+  /** Returns true if an opener may have fenced the last owner without succeeding it. */
+  public boolean hasUnfinishedOpen() {
+    return maxSealEpoch > provenEpoch;
+  }
+
+  void addSeal(long epoch) {
+    maxSealEpoch = Math.max(maxSealEpoch, epoch);
+  }
+
+  /** Checks the result of an open that started at {@code before}. */
+  public void checkOpen(Bounds before, long epoch, long startSequence, long settledEnd) {
+    oracle.countPath(RarePath.OPEN_SUCCEEDED);
+    oracle.countPathIf(epoch < provenEpoch, RarePath.OPEN_RETURNED_AFTER_SUCCESSOR);
+    oracle.countPathIf(deletedEpoch > 0 && deletedEpoch == provenEpoch, RarePath.LOG_RECREATED);
+    oracle.require(
+        !ownerByEpoch.containsKey(epoch) && epoch > before.epoch,
+        Invariant.SINGLE_OWNER,
+        "Open succeeded at a used epoch:",
+        name,
+        epoch,
+        before);
+    int knownEnd = committedAppends.size();
+    checkRange(before, new LogRange(epoch, startSequence, settledEnd));
+    oracle.countPathIf(
+        committedAppends.size() > knownEnd, RarePath.UNACKNOWLEDGED_RECORD_RECOVERED);
+    oracle.require(
+        settledEnd >= committedAppends.size() || getCommittedAppend(settledEnd).epoch > epoch,
+        Invariant.FENCING,
+        "An earlier epoch's record is committed beyond the settled end:",
+        name,
+        epoch,
+        settledEnd);
+    Map.Entry<Long, Owner> previous = ownerByEpoch.lowerEntry(epoch);
+    Map.Entry<Long, Owner> next = ownerByEpoch.higherEntry(epoch);
+    oracle.require(
+        (previous == null || previous.getValue().settledEnd <= settledEnd)
+            && (next == null || settledEnd <= next.getValue().settledEnd),
+        Invariant.FENCING,
+        "Settled ends decrease with the epoch:",
+        name,
+        epoch,
+        settledEnd);
+    ownerByEpoch.putIfAbsent(epoch, new Owner(settledEnd, new ArrayList<>()));
+  }
+
+  /** Returns the sequence that the next append of the writer at {@code epoch} must get. */
+  public long getNextSequence(long epoch) {
+    Owner owner = getOwner(epoch);
+    return owner.settledEnd + owner.appends.size();
+  }
+
+  /** Records an append that the writer at {@code epoch} has accepted at {@code sequence}. */
+  public AppendHistory addAppend(long epoch, long sequence, byte[] payload) {
+    AppendHistory append = new AppendHistory(this, epoch, sequence, payload, oracle.zoneCount);
+    oracle.require(
+        sequence == getNextSequence(epoch),
+        Invariant.SEQUENCE_ORDER,
+        "Accepted sequences are not consecutive:",
+        append);
+    getOwner(epoch).appends.add(append);
+    acceptedAppends.add(append);
+    return append;
+  }
+
+  /** Checks a writer's acknowledgement. */
+  public void checkAcknowledged(AppendHistory append) {
+    oracle.countPath(RarePath.APPEND_COMMITTED);
+    oracle.countPathIf(append.epoch < provenEpoch, RarePath.FENCED_APPEND_COMMITTED);
+    checkOutcome(append, AppendOutcome.COMMITTED);
+    checkDurability(append);
+    append.isAcknowledged = true;
+  }
+
+  /** Checks a rejection, an acknowledgement or the answer of a resolve. */
+  public void checkOutcome(AppendHistory append, AppendOutcome outcome) {
+    oracle.require(
+        append.outcome == null || append.outcome == outcome,
+        Invariant.STABLE_OUTCOME,
+        "Outcome changed:",
+        append,
+        "from",
+        append.outcome,
+        "to",
+        outcome);
+    if (outcome == AppendOutcome.ABSENT) {
+      append.outcome = outcome;
+    } else if (proveEnd(append.sequence + 1)) {
+      oracle.require(
+          getCommittedAppend(append.sequence) == append,
+          Invariant.FENCING,
+          "Committed:",
+          append,
+          "but the log has",
+          getCommittedAppend(append.sequence));
+    }
+  }
+
+  /** Checks a resolve that started at {@code before} and could not decide. */
+  public void checkUndecided(Bounds before, AppendHistory append) {
+    oracle.require(
+        before.epoch <= append.epoch && before.endSequence <= append.sequence,
+        Invariant.STABLE_OUTCOME,
+        "A decided append was resolved as unknown:",
+        append,
+        before);
+  }
+
+  /** Checks the result of a tail query that started at {@code before}. */
+  public void checkRange(Bounds before, LogRange range) {
+    oracle.require(
+        range.endSequenceExclusive() >= before.endSequence
+            && range.epoch() >= before.epoch
+            && range.epoch() > before.deletedEpoch
+            && range.startSequenceInclusive() >= before.startSequence
+            && range.startSequenceInclusive() <= range.endSequenceExclusive(),
+        Invariant.LINEARIZABLE_TAIL,
+        "Stale result:",
+        name,
+        range,
+        "after",
+        before);
+    proveEnd(range.endSequenceExclusive());
+    proveStart(range.startSequenceInclusive());
+    provenEpoch = Math.max(provenEpoch, range.epoch());
+  }
+
+  /** Checks that a read which started at {@code before} may stop at {@code endSequence}. */
+  public void checkEndOfLog(Bounds before, long endSequence) {
+    oracle.require(
+        endSequence >= before.endSequence,
+        Invariant.LINEARIZABLE_TAIL,
+        "A read ended early:",
+        name,
+        endSequence,
+        "after",
+        before);
+  }
+
+  /** Checks a page or a push that must start at {@code startSequence}. */
+  public void checkRecords(long startSequence, List<LogRecord> records) {
+    long sequence = startSequence;
+    for (LogRecord record : records) {
+      oracle.require(
+          record.sequence() == sequence++,
+          Invariant.SEQUENCE_ORDER,
+          "Records are not consecutive:",
+          name,
+          record,
+          "from",
+          startSequence);
+      if (proveEnd(record.sequence() + 1)) {
+        AppendHistory append = getCommittedAppend(record.sequence());
+        oracle.require(
+            append.epoch == record.epoch() && Arrays.equals(append.payload, record.payload()),
+            Invariant.RECORD_IDENTITY,
+            "Read",
+            record,
+            "but the log has",
+            append);
+      }
+    }
+  }
+
+  /** Checks that an operation which started at {@code before} may report a missing log. */
+  public void checkNotFound(Bounds before) {
+    oracle.require(
+        deleteRequestEpoch >= before.epoch,
+        Invariant.LINEARIZABLE_TAIL,
+        "An existing log was not found:",
+        name,
+        before);
+  }
+
+  /** Checks the failure of a read at {@code sequence}. */
+  public void checkTruncated(long sequence, long startSequence) {
+    oracle.countPath(RarePath.READ_TRUNCATED);
+    oracle.require(
+        sequence < startSequence,
+        Invariant.TRUNCATION,
+        "A retained record was reported as truncated:",
+        name,
+        sequence,
+        startSequence);
+    proveStart(startSequence);
+  }
+
+  /** Records a call that may discard the records below {@code startSequence}. */
+  public void addTruncationRequest(long startSequence) {
+    requestedStart = Math.max(requestedStart, startSequence);
+  }
+
+  /** Records that the truncation point is at least {@code startSequence}. */
+  public void proveStart(long startSequence) {
+    oracle.require(
+        startSequence <= requestedStart,
+        Invariant.TRUNCATION,
+        "Truncated beyond every request:",
+        name,
+        startSequence,
+        "requested",
+        requestedStart);
+    provenStart = Math.max(provenStart, startSequence);
+  }
+
+  /** Records a call of the writer at {@code epoch} that may delete the log. */
+  public void addDeletionRequest(long epoch) {
+    deleteRequestEpoch = Math.max(deleteRequestEpoch, epoch);
+    addTruncationRequest(getNextSequence(epoch));
+  }
+
+  /** Records that the writer at {@code epoch} has deleted the log. */
+  public void proveDeletion(long epoch) {
+    oracle.countPath(RarePath.LOG_DELETED);
+    deletedEpoch = Math.max(deletedEpoch, epoch);
+    proveEnd(getNextSequence(epoch));
+    proveStart(getNextSequence(epoch));
+  }
+
+  /** P1 and P5: a committed record that may not be discarded is on disk in a majority of zones. */
+  void checkDurability(AppendHistory append) {
+    if (append.outcome != AppendOutcome.COMMITTED || append.sequence < requestedStart) {
+      return;
+    }
+    int zoneCount = 0;
+    for (int copyCount : append.copyCountByZone) {
+      zoneCount += copyCount > 0 ? 1 : 0;
+    }
+    oracle.require(
+        zoneCount >= oracle.quorumSize,
+        Invariant.MAJORITY_DURABILITY,
+        "A committed record is durable in a minority:",
+        append,
+        "zoneCount =",
+        zoneCount);
+  }
+
+  @Nullable AppendHistory findAppend(long epoch, long sequence) {
+    Owner owner = ownerByEpoch.get(epoch);
+    return owner == null || sequence < owner.settledEnd || sequence >= getNextSequence(epoch)
+        ? null
+        : owner.appends.get((int) (sequence - owner.settledEnd));
+  }
+
+  /** Commits all sequences below {@code endSequence}. Returns false after a violation. */
+  private boolean proveEnd(long endSequence) {
+    for (long sequence = committedAppends.size(); sequence < endSequence; sequence++) {
+      AppendHistory append = findAppend(findOwningEpoch(sequence), sequence);
+      if (append == null) {
+        oracle.require(
+            false,
+            Invariant.FENCING,
+            "A sequence is committed that its owner never appended:",
+            name,
+            sequence);
+        return false;
+      }
+      oracle.require(
+          append.outcome != AppendOutcome.ABSENT,
+          Invariant.STABLE_OUTCOME,
+          "An absent append became committed:",
+          append);
+      append.outcome = AppendOutcome.COMMITTED;
+      committedAppends.add(append);
+      checkDurability(append);
+    }
+    return true;
+  }
+
+  private long findOwningEpoch(long sequence) {
+    for (Map.Entry<Long, Owner> entry : ownerByEpoch.descendingMap().entrySet()) {
+      if (entry.getValue().settledEnd <= sequence) {
+        return entry.getKey();
+      }
+    }
+    return 0;
+  }
+
+  private Owner getOwner(long epoch) {
+    return Objects.requireNonNull(ownerByEpoch.get(epoch));
+  }
+}

@@ -1,0 +1,173 @@
+package io.puffinwal.simulation.oracle;
+
+import io.puffinwal.protocol.Position;
+import io.puffinwal.protocol.QuorumLogId;
+import io.puffinwal.protocol.ReplicaState;
+import io.puffinwal.protocol.cluster.ClusterState;
+import io.puffinwal.protocol.cluster.Member;
+import io.puffinwal.protocol.cluster.Membership;
+import io.puffinwal.protocol.cluster.NodeInfo;
+import io.puffinwal.simulation.runtime.Violation.Invariant;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Checks every change of the cluster state, and what a new voter has on disk (R17, R18). */
+final class MembershipChecker {
+  private record CommittedPosition(QuorumLogHistory log, Position position) {}
+
+  private final Oracle oracle;
+  private final Map<Integer, List<QuorumLogHistory>> logsByPartition = new HashMap<>();
+
+  /** For each partition and zone, the commit positions that were known when it became vacant. */
+  private final Map<List<Integer>, List<CommittedPosition>> commitsByVacancy = new HashMap<>();
+
+  private @Nullable ClusterState state;
+
+  MembershipChecker(Oracle oracle) {
+    this.oracle = oracle;
+  }
+
+  ClusterState getState() {
+    return Objects.requireNonNull(state);
+  }
+
+  void addQuorumLog(QuorumLogHistory log) {
+    logsByPartition.computeIfAbsent(log.id.partition(), key -> new ArrayList<>()).add(log);
+  }
+
+  void checkState(ClusterState next) {
+    ClusterState previous = state;
+    state = next;
+    if (previous == null) {
+      return;
+    }
+    oracle.scheduler.writeTrace(
+        "cluster state: version =",
+        next.version(),
+        "era =",
+        next.era(),
+        "controller =",
+        next.controllerNodeId());
+    oracle.require(
+        next.version() > previous.version() && next.era() >= previous.era(),
+        Invariant.MEMBERSHIP,
+        "The version or the era decreased: version =",
+        next.version());
+    oracle.countPathIf(
+        !previous.controllerNodeId().isEmpty()
+            && !previous.controllerNodeId().equals(next.controllerNodeId()),
+        RarePath.CONTROLLER_CHANGED);
+    oracle.countPathIf(next.nodes().size() < previous.nodes().size(), RarePath.NODE_DECOMMISSIONED);
+    next.nodes().values().forEach(node -> observeNode(previous.nodes().get(node.id()), node));
+    for (int partition = 0; partition < next.partitions().size(); partition++) {
+      if (!previous.getMembership(partition).equals(next.getMembership(partition))) {
+        checkMembership(
+            partition, previous.getMembership(partition), next.getMembership(partition));
+      }
+    }
+  }
+
+  private void observeNode(@Nullable NodeInfo previous, NodeInfo node) {
+    if (!node.equals(previous)) {
+      oracle.scheduler.writeTrace("  ", node);
+      oracle.countPathIf(node.condition() == NodeInfo.Condition.SLOW, RarePath.NODE_MARKED_SLOW);
+      oracle.countPathIf(node.condition() == NodeInfo.Condition.FULL, RarePath.NODE_MARKED_FULL);
+      oracle.countPathIf(node.condition() == NodeInfo.Condition.DOWN, RarePath.NODE_MARKED_DOWN);
+    }
+  }
+
+  private void checkMembership(int partition, Membership previous, Membership next) {
+    if (oracle.scheduler.isTracing()) {
+      oracle.scheduler.writeTrace("   partition", partition, describeMembership(next));
+    }
+    oracle.countPathIf(
+        next.generation() == previous.generation()
+            && next.formerNodeIds().size() < previous.formerNodeIds().size(),
+        RarePath.FORMER_MEMBER_RELEASED);
+    oracle.countPathIf(
+        next.countVoters() < oracle.quorumSize && previous.countVoters() >= oracle.quorumSize,
+        RarePath.PARTITION_WITHOUT_QUORUM);
+    for (int zoneIndex = 0; zoneIndex < oracle.zoneCount; zoneIndex++) {
+      Member before = previous.members().get(zoneIndex);
+      Member after = next.members().get(zoneIndex);
+      boolean isSameMember =
+          before.memberId() == after.memberId() && before.nodeId().equals(after.nodeId());
+      boolean isJoin = !before.isVoter() && after.isVoter();
+      oracle.require(
+          (isJoin ? after.memberId() > before.memberId() : isSameMember)
+              && next.generation()
+                  >= previous.generation() + (before.state() == after.state() ? 0 : 1)
+              && (isJoin
+                  || before.state() != Member.State.LOST
+                  || after.state() == Member.State.LOST),
+          Invariant.MEMBERSHIP,
+          "Invalid change of partition",
+          partition,
+          "from",
+          previous,
+          "to",
+          next);
+      oracle.countPathIf(
+          before.state() != after.state() && after.state() == Member.State.LOST,
+          RarePath.MEMBER_LOST);
+      if (isJoin) {
+        oracle.countPathIf(!before.nodeId().equals(after.nodeId()), RarePath.VOTER_REPLACED);
+        checkJoin(
+            after.nodeId(),
+            commitsByVacancy.getOrDefault(List.of(partition, zoneIndex), List.of()));
+      } else if (before.isVoter() && !after.isVoter()) {
+        commitsByVacancy.put(List.of(partition, zoneIndex), listCommits(partition));
+      }
+    }
+  }
+
+  private List<CommittedPosition> listCommits(int partition) {
+    return logsByPartition.getOrDefault(partition, List.of()).stream()
+        .filter(log -> !log.isDeleted)
+        .map(log -> new CommittedPosition(log, log.getCommit()))
+        .toList();
+  }
+
+  /** A new voter replaces acknowledgements of its predecessor, so it must hold what they proved. */
+  private void checkJoin(String nodeId, List<CommittedPosition> commits) {
+    DiskHistory disk = oracle.getLatestDisk(nodeId);
+    for (CommittedPosition commit : commits) {
+      QuorumLogId id = commit.log.id;
+      ReplicaState durable = disk.getDurableState(id);
+      oracle.require(
+          commit.log.isDeleted || !commit.position.isAfter(durable.position()),
+          Invariant.MEMBERSHIP,
+          nodeId,
+          "joined without the committed position",
+          commit.position,
+          "of",
+          id,
+          ":",
+          durable);
+      oracle.countPathIf(
+          !id.isDirectory() && durable.commit().end() < durable.position().end(),
+          RarePath.JOIN_COPIED_TAIL);
+    }
+  }
+
+  private static String describeMembership(Membership membership) {
+    return "generation=%d %s former=%s"
+        .formatted(
+            membership.generation(),
+            membership.members().stream()
+                .map(
+                    member ->
+                        "%s#%d:%s>%s"
+                            .formatted(
+                                member.nodeId(),
+                                member.memberId(),
+                                member.state(),
+                                member.targetNodeId()))
+                .toList(),
+            membership.formerNodeIds());
+  }
+}

@@ -1,0 +1,173 @@
+package io.puffinwal.simulation.oracle;
+
+import io.puffinwal.protocol.Position;
+import io.puffinwal.protocol.QuorumLogId;
+import io.puffinwal.protocol.ReplicaState;
+import io.puffinwal.protocol.message.Append;
+import io.puffinwal.protocol.message.AppendResponse;
+import io.puffinwal.protocol.message.ClusterStateResponse;
+import io.puffinwal.protocol.message.Commit;
+import io.puffinwal.protocol.message.CompleteTail;
+import io.puffinwal.protocol.message.Failure;
+import io.puffinwal.protocol.message.GetClusterState;
+import io.puffinwal.protocol.message.GetNodeReport;
+import io.puffinwal.protocol.message.Hello;
+import io.puffinwal.protocol.message.Message;
+import io.puffinwal.protocol.message.NodeReport;
+import io.puffinwal.protocol.message.Ping;
+import io.puffinwal.protocol.message.ProbeNode;
+import io.puffinwal.protocol.message.QuorumLogRequest;
+import io.puffinwal.protocol.message.Records;
+import io.puffinwal.protocol.message.Relay;
+import io.puffinwal.protocol.message.Result;
+import io.puffinwal.protocol.message.Seal;
+import io.puffinwal.protocol.message.StateNotice;
+import io.puffinwal.protocol.message.StatusResponse;
+import io.puffinwal.protocol.message.Trim;
+import io.puffinwal.protocol.message.Welcome;
+import io.puffinwal.simulation.runtime.Delivery;
+import io.puffinwal.simulation.runtime.Host;
+import io.puffinwal.simulation.runtime.SimulatedConnection;
+import io.puffinwal.simulation.runtime.SimulatedNetwork;
+import io.puffinwal.simulation.runtime.Violation.Invariant;
+import java.util.HashMap;
+import java.util.Map;
+
+/** Checks R1 on every response and R5 on every announced commit position, and traces messages. */
+final class MessageChecker implements SimulatedNetwork.Observer {
+  private final Oracle oracle;
+
+  /** The quorum log of each request id of one connection. */
+  private static final class Requests {
+    private final Map<Long, QuorumLogId> idByRequestId = new HashMap<>();
+  }
+
+  MessageChecker(Oracle oracle) {
+    this.oracle = oracle;
+  }
+
+  @Override
+  public void observeDelivery(Delivery delivery) {
+    Message message = delivery.message();
+    if (oracle.scheduler.isTracing()) {
+      traceDelivery(delivery);
+    }
+    if (message instanceof Failure failure) {
+      oracle.countPathIf(
+          failure.code() == Failure.Code.WRONG_IDENTITY, RarePath.WRONG_NODE_REACHED);
+    }
+    if (message instanceof Relay relay) {
+      oracle.countPath(RarePath.TAIL_RELAYED);
+      getRequests(delivery.connection())
+          .idByRequestId
+          .put(delivery.requestId(), relay.append().id());
+    }
+    if (!(message instanceof QuorumLogRequest request)) {
+      return;
+    }
+    if (delivery.requestId() != 0) {
+      getRequests(delivery.connection()).idByRequestId.put(delivery.requestId(), request.id());
+    }
+    QuorumLogHistory log = oracle.getQuorumLog(request.id());
+    boolean isFromNode = delivery.sender().getHost().isStorageNode();
+    oracle.countPathIf(
+        log.hasExpiredTombstone && !isFromNode, RarePath.REQUEST_AFTER_TOMBSTONE_EXPIRY);
+    switch (request) {
+      case Append append -> {
+        log.checkCommit(append.commit(), delivery.sender());
+        log.checkWriter(append.epoch(), delivery.sender());
+      }
+
+      case Seal seal -> oracle.countPathIf(log.addSealOwner(seal), RarePath.EQUAL_EPOCH_SEALS);
+      case Commit commit -> log.checkCommit(commit.commit(), delivery.sender());
+      case Trim trim -> log.checkCommit(trim.commit(), delivery.sender());
+      case CompleteTail _ -> oracle.countPath(RarePath.TAIL_COMPLETION_REQUESTED);
+      default -> {}
+    }
+  }
+
+  @Override
+  public void observeSend(SimulatedConnection connection, long requestId, Message message) {
+    if (message instanceof Seal seal) {
+      oracle.getLog(seal.id().name().toString()).addSeal(seal.epoch());
+    }
+    if (!(connection.getAttachment() instanceof Requests requests)) {
+      return;
+    }
+    QuorumLogId id = requests.idByRequestId.get(requestId);
+    if (id == null) {
+      return;
+    }
+    Host host = connection.getProcess().getHost();
+    switch (message) {
+      case AppendResponse response -> {
+        countResult(response.result());
+        checkDurable(host, id, response.promisedEpoch(), response.acknowledged(), message);
+      }
+      case StatusResponse response -> {
+        countResult(response.result());
+        ReplicaState state = response.state();
+        checkDurable(host, id, state.promisedEpoch(), state.position(), message);
+      }
+      case Records response -> {
+        countResult(response.result());
+        oracle.countPathIf(
+            response.result() == Result.OK
+                && oracle
+                    .getClusterState()
+                    .getMembership(id.partition())
+                    .formerNodeIds()
+                    .contains(host.name()),
+            RarePath.READ_FROM_FORMER_MEMBER);
+      }
+      default -> {}
+    }
+  }
+
+  private void checkDurable(
+      Host host, QuorumLogId id, long promisedEpoch, Position position, Message response) {
+    ReplicaState durable = oracle.getDisk(host).getReportableState(id);
+    oracle.require(
+        promisedEpoch <= durable.promisedEpoch() && !position.isAfter(durable.position()),
+        Invariant.DURABLE_RESPONSE,
+        host,
+        "sends",
+        response,
+        "for",
+        id,
+        "but has on disk",
+        durable);
+  }
+
+  private void countResult(Result result) {
+    if (result != Result.OK) {
+      oracle.countPath(RarePath.valueOf("RESULT_" + result));
+    }
+  }
+
+  private void traceDelivery(Delivery delivery) {
+    switch (delivery.message()) {
+      case Ping _,
+          StateNotice _,
+          Hello _,
+          Welcome _,
+          GetClusterState _,
+          ProbeNode _,
+          GetNodeReport _,
+          NodeReport _ -> {}
+      case ClusterStateResponse response ->
+          oracle.scheduler.writeTrace(
+              delivery.receiver(), "receives cluster state", response.state().version());
+      default -> oracle.scheduler.writeTrace(delivery);
+    }
+  }
+
+  private static Requests getRequests(SimulatedConnection connection) {
+    if (connection.getAttachment() instanceof Requests requests) {
+      return requests;
+    }
+    Requests requests = new Requests();
+    connection.setAttachment(requests);
+    return requests;
+  }
+}

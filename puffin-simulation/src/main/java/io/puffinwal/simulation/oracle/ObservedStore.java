@@ -1,0 +1,133 @@
+package io.puffinwal.simulation.oracle;
+
+import io.puffinwal.protocol.QuorumLogId;
+import io.puffinwal.protocol.RecordBatch;
+import io.puffinwal.protocol.ReplicaState;
+import io.puffinwal.storage.DiskMark;
+import io.puffinwal.storage.LogStore;
+import io.puffinwal.storage.StoreStatistics;
+import io.puffinwal.storage.StoredLog;
+import java.util.List;
+import java.util.UUID;
+import java.util.function.Consumer;
+
+/** Forwards every call to the production store, and reports its changes to a history. */
+final class ObservedStore implements LogStore {
+  private final DiskHistory history;
+  private final LogStore store;
+
+  ObservedStore(DiskHistory history, LogStore store) {
+    this.history = history;
+    this.store = store;
+  }
+
+  @Override
+  public void setListener(Listener listener) {
+    store.setListener(
+        new Listener() {
+          @Override
+          public void handleDurable() {
+            history.advanceDurability();
+            listener.handleDurable();
+          }
+
+          @Override
+          public void handleDamagedRecords(StoredLog log) {
+            history.countDamagedRecords(log);
+            listener.handleDamagedRecords(log);
+          }
+
+          @Override
+          public void handleFailure(Throwable cause) {
+            listener.handleFailure(cause);
+          }
+        });
+  }
+
+  @Override
+  public void beginIncarnation(long incarnation) {
+    store.beginIncarnation(incarnation);
+    history.beginIncarnation(store, incarnation);
+  }
+
+  @Override
+  public void write(StoredLog log, ReplicaState state, RecordBatch records) {
+    ReplicaState previous = log.getState();
+    store.write(log, state, records);
+    history.addWrite(log, previous, records, store.getWriteOffset());
+  }
+
+  @Override
+  public void updateCommit(StoredLog log, ReplicaState state) {
+    history.checkTransition(log.getId(), log.getState(), state);
+    store.updateCommit(log, state);
+  }
+
+  @Override
+  public void removeLog(StoredLog log) {
+    boolean isTombstone = log.getState().isDeleted();
+    store.removeLog(log);
+    history.addRemoval(log, isTombstone, store.getWriteOffset());
+  }
+
+  @Override
+  public UUID getClusterId() {
+    return store.getClusterId();
+  }
+
+  @Override
+  public String getNodeId() {
+    return store.getNodeId();
+  }
+
+  @Override
+  public boolean hasLostState() {
+    return store.hasLostState();
+  }
+
+  @Override
+  public DiskMark getDurableMark() {
+    return store.getDurableMark();
+  }
+
+  @Override
+  public List<StoredLog> listLogs() {
+    return store.listLogs();
+  }
+
+  @Override
+  public StoredLog createLog(QuorumLogId id) {
+    return store.createLog(id);
+  }
+
+  @Override
+  public void readRecords(
+      StoredLog log,
+      long startIndexInclusive,
+      long endIndexExclusive,
+      int maxBytes,
+      ReadPriority priority,
+      Consumer<RecordBatch> callback) {
+    store.readRecords(log, startIndexInclusive, endIndexExclusive, maxBytes, priority, callback);
+  }
+
+  @Override
+  public long getWriteOffset() {
+    return store.getWriteOffset();
+  }
+
+  @Override
+  public long getDurableOffset() {
+    return store.getDurableOffset();
+  }
+
+  @Override
+  public boolean isFull() {
+    return store.isFull();
+  }
+
+  @Override
+  public StoreStatistics getStatistics() {
+    return store.getStatistics();
+  }
+}

@@ -1,0 +1,110 @@
+package io.puffinwal.simulation.oracle;
+
+import io.puffinwal.protocol.QuorumLogId;
+import io.puffinwal.protocol.cluster.ClusterState;
+import io.puffinwal.simulation.runtime.Host;
+import io.puffinwal.simulation.runtime.Scheduler;
+import io.puffinwal.simulation.runtime.SimulatedNetwork;
+import io.puffinwal.simulation.runtime.Violation;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.EnumMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** The root of all checks of one simulation, and its counters of rare paths. */
+public final class Oracle {
+  final Scheduler scheduler;
+  final int zoneCount;
+  final int quorumSize;
+  private final Map<String, LogHistory> logByName = new LinkedHashMap<>();
+  private final Map<QuorumLogId, QuorumLogHistory> quorumLogById = new LinkedHashMap<>();
+  private final Map<Host, DiskHistory> diskByHost = new LinkedHashMap<>();
+  private final Map<RarePath, long[]> countByPath = new EnumMap<>(RarePath.class);
+  private final MembershipChecker membershipChecker = new MembershipChecker(this);
+
+  public Oracle(Scheduler scheduler, int zoneCount) {
+    this.scheduler = scheduler;
+    this.zoneCount = zoneCount;
+    quorumSize = zoneCount / 2 + 1;
+  }
+
+  public LogHistory getLog(String name) {
+    return logByName.computeIfAbsent(name, key -> new LogHistory(this, name));
+  }
+
+  public Collection<LogHistory> listLogs() {
+    return logByName.values();
+  }
+
+  /** Starts to track the disk of a new node. */
+  public DiskHistory addDisk(String nodeId, Host host) {
+    DiskHistory disk = new DiskHistory(this, nodeId, host);
+    diskByHost.put(host, disk);
+    return disk;
+  }
+
+  /** Returns the observer that checks and traces messages. */
+  public SimulatedNetwork.Observer createMessageChecker() {
+    return new MessageChecker(this);
+  }
+
+  /** Checks a cluster state that the metadata store has just accepted. */
+  public void checkClusterState(ClusterState state) {
+    membershipChecker.checkState(state);
+  }
+
+  public ClusterState getClusterState() {
+    return membershipChecker.getState();
+  }
+
+  public void countPath(RarePath path) {
+    countByPath.computeIfAbsent(path, key -> new long[1])[0]++;
+  }
+
+  public void countPathIf(boolean isReached, RarePath path) {
+    if (isReached) {
+      countPath(path);
+    }
+  }
+
+  public long getPathCount(RarePath path) {
+    long[] count = countByPath.get(path);
+    return count == null ? 0 : count[0];
+  }
+
+  DiskHistory getDisk(Host host) {
+    return Objects.requireNonNull(diskByHost.get(host));
+  }
+
+  /** Returns the disk of the machine that runs, or last ran, the node's latest incarnation. */
+  DiskHistory getLatestDisk(String nodeId) {
+    return diskByHost.values().stream()
+        .filter(disk -> disk.nodeId.equals(nodeId))
+        .max(Comparator.comparingLong(disk -> disk.incarnation))
+        .orElseThrow();
+  }
+
+  QuorumLogHistory getQuorumLog(QuorumLogId id) {
+    QuorumLogHistory history = quorumLogById.get(id);
+    if (history == null) {
+      history = new QuorumLogHistory(this, id);
+      quorumLogById.put(id, history);
+      membershipChecker.addQuorumLog(history);
+      countPathIf(id.ordinal() > 0, RarePath.SEGMENT_ROLLED);
+    }
+    return history;
+  }
+
+  /** Reports a violation unless {@code isValid}; the message is the values, joined by spaces. */
+  void require(boolean isValid, Violation.Invariant invariant, @Nullable Object... values) {
+    if (!isValid) {
+      scheduler.reportViolation(
+          invariant, Arrays.stream(values).map(String::valueOf).collect(Collectors.joining(" ")));
+    }
+  }
+}

@@ -1,0 +1,155 @@
+package io.puffinwal.simulation.oracle;
+
+import io.puffinwal.protocol.Position;
+import io.puffinwal.protocol.QuorumLogId;
+import io.puffinwal.protocol.RecordBatch;
+import io.puffinwal.protocol.ReplicaState;
+import io.puffinwal.protocol.message.Seal;
+import io.puffinwal.simulation.runtime.Violation.Invariant;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+
+/** Checks the commit positions of one directory or segment against its replicas' disks (R5). */
+final class QuorumLogHistory {
+  final QuorumLogId id;
+  private final Oracle oracle;
+
+  /** For each epoch and zone, the greatest end that was durable under that promise, plus 1. */
+  private final Map<Long, long[]> acknowledgedLimitsByEpoch = new HashMap<>();
+
+  private final NavigableMap<Long, Long> committedEndByEpoch = new TreeMap<>();
+  private final Map<Long, AppendHistory> appendByIndex = new HashMap<>();
+  private final Map<Position, byte[]> entryByPosition = new HashMap<>();
+  private final Map<Long, Object> writerByEpoch = new HashMap<>();
+  private final Map<Long, Long> firstOwnerByEpoch = new HashMap<>();
+  private Position commit = Position.ZERO;
+  boolean isDeleted;
+  boolean hasExpiredTombstone;
+
+  QuorumLogHistory(Oracle oracle, QuorumLogId id) {
+    this.oracle = oracle;
+    this.id = id;
+  }
+
+  /** Returns the greatest position that any process has treated as committed. */
+  Position getCommit() {
+    return commit;
+  }
+
+  AppendHistory getAppend(long index) {
+    return Objects.requireNonNull(appendByIndex.get(index));
+  }
+
+  boolean hasAppend(long index) {
+    return appendByIndex.containsKey(index);
+  }
+
+  void addDurableState(int zoneIndex, ReplicaState state) {
+    if (!state.isDeleted() && state.promisedEpoch() == state.position().epoch()) {
+      long[] limits =
+          acknowledgedLimitsByEpoch.computeIfAbsent(
+              state.promisedEpoch(), epoch -> new long[oracle.zoneCount]);
+      limits[zoneIndex] = Math.max(limits[zoneIndex], state.position().end() + 1);
+    }
+  }
+
+  /** Checks a position that {@code source} treats as committed. */
+  void checkCommit(Position position, Object source) {
+    // The empty prefix of a new segment is committed by its directory entry.
+    if (position.end() == 0 && position.epoch() <= id.epoch()) {
+      return;
+    }
+    Long knownEnd = committedEndByEpoch.get(position.epoch());
+    if (knownEnd != null && position.end() <= knownEnd) {
+      return;
+    }
+    int zoneCount = 0;
+    for (long limit : acknowledgedLimitsByEpoch.getOrDefault(position.epoch(), new long[0])) {
+      zoneCount += limit > position.end() ? 1 : 0;
+    }
+    oracle.require(
+        zoneCount >= oracle.quorumSize,
+        Invariant.QUORUM_COMMIT,
+        source,
+        "treats a position as committed that no majority acknowledged:",
+        id,
+        position);
+    Map.Entry<Long, Long> earlier = committedEndByEpoch.lowerEntry(position.epoch());
+    Map.Entry<Long, Long> later = committedEndByEpoch.higherEntry(position.epoch());
+    oracle.require(
+        (earlier == null || isExtension(earlier.getKey(), earlier.getValue(), position.end()))
+            && (later == null || isExtension(position.epoch(), position.end(), later.getValue())),
+        Invariant.QUORUM_COMMIT,
+        "Committed positions diverge:",
+        id,
+        position,
+        "and",
+        committedEndByEpoch);
+    committedEndByEpoch.put(position.epoch(), position.end());
+    commit = Position.max(commit, position);
+  }
+
+  /** Returns true if another opener has sent a seal for the same epoch. */
+  boolean addSealOwner(Seal seal) {
+    return firstOwnerByEpoch.computeIfAbsent(seal.epoch(), epoch -> seal.ownerId())
+        != seal.ownerId();
+  }
+
+  /** Checks that only one opener sends appends at {@code epoch}. */
+  void checkWriter(long epoch, Object writer) {
+    Object firstWriter = writerByEpoch.putIfAbsent(epoch, writer);
+    oracle.require(
+        firstWriter == null || firstWriter == writer,
+        Invariant.SINGLE_OWNER,
+        "Two processes append at one epoch:",
+        id,
+        epoch,
+        firstWriter,
+        writer);
+  }
+
+  /** Checks that a directory position has one entry, on every replica. */
+  void checkEntry(ReplicaState state) {
+    byte[] firstEntry = entryByPosition.putIfAbsent(state.position(), state.entry());
+    oracle.require(
+        firstEntry == null || Arrays.equals(firstEntry, state.entry()),
+        Invariant.RECORD_IDENTITY,
+        "Two directory entries at one position:",
+        id,
+        state.position());
+  }
+
+  /** Checks that {@code records} are a writer's own bytes, and learns where they are stored. */
+  void checkRecords(RecordBatch records) {
+    LogHistory log = oracle.getLog(id.name().toString());
+    long index = records.firstIndex();
+    for (byte[] payload : records.copyPayloads()) {
+      AppendHistory append = log.findAppend(id.epoch(), AppendHistory.readSequence(payload));
+      if (append != null && append.segment == null && !hasAppend(index)) {
+        append.segment = this;
+        append.index = index;
+        appendByIndex.put(index, append);
+      }
+      oracle.require(
+          append != null
+              && appendByIndex.get(index) == append
+              && Arrays.equals(append.payload, payload),
+          Invariant.RECORD_IDENTITY,
+          "A replica stores a foreign or misplaced record:",
+          id,
+          "index =",
+          index,
+          append);
+      index++;
+    }
+  }
+
+  /** Once a later epoch has committed its marker in a segment, the end is final (P3). */
+  private boolean isExtension(long epoch, long end, long laterEnd) {
+    return !id.isDirectory() && epoch > id.epoch() ? laterEnd == end : laterEnd >= end;
+  }
+}

@@ -1,0 +1,325 @@
+package io.puffinwal.simulation.runtime;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.puffinwal.protocol.message.Frames;
+import io.puffinwal.protocol.message.Message;
+import io.puffinwal.protocol.runtime.Connection;
+import io.puffinwal.protocol.runtime.ConnectionListener;
+import io.puffinwal.protocol.runtime.TrafficClass;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Objects;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One end of a connection. It carries encoded frames, in order unless a fault says otherwise, and
+ * overwrites each frame after its delivery, so a receiver that retains a batch sees garbage.
+ */
+public final class SimulatedConnection implements Connection {
+  private static final byte POISON = (byte) 0xdb;
+
+  /** An encoded frame, or the end of the stream if {@code bytes} is null. */
+  @SuppressWarnings("ArrayRecordComponent") // Never compared.
+  private record Frame(byte @Nullable [] bytes, long arrivalNanos) {}
+
+  private final SimulatedNetwork network;
+  private final Scheduler scheduler;
+  private final SimulatedProcess process;
+  private final TrafficClass trafficClass;
+  private final ArrayDeque<Frame> inboundFrames = new ArrayDeque<>();
+  private SimulatedConnection peer = this;
+  private @Nullable ConnectionListener listener;
+  private @Nullable Function<Connection, ConnectionListener> acceptor;
+  private @Nullable Object attachment;
+  private long inboundBytes;
+  private long lastSendNanos = -1;
+  private long lastArrivalNanos;
+  private boolean isArrivalPending;
+  private boolean isReadEnabled = true;
+  private boolean isClosed;
+  private boolean hasHandshake;
+  private boolean hasIrregularFrames;
+
+  private SimulatedConnection(
+      SimulatedNetwork network, SimulatedProcess process, TrafficClass trafficClass) {
+    this.network = network;
+    this.process = process;
+    this.trafficClass = trafficClass;
+    scheduler = network.scheduler;
+  }
+
+  static SimulatedConnection connect(
+      SimulatedNetwork network,
+      SimulatedProcess process,
+      String address,
+      TrafficClass trafficClass,
+      ConnectionListener listener) {
+    SimulatedConnection client = new SimulatedConnection(network, process, trafficClass);
+    client.listener = listener;
+    network.registerOpen(client);
+    SimulatedNetwork.Listener target = network.findListener(address);
+    if (target == null) {
+      client.closeLocally("connection refused");
+      return client;
+    }
+    SimulatedConnection server = new SimulatedConnection(network, target.process(), trafficClass);
+    server.acceptor = target.acceptor();
+    server.peer = client;
+    client.peer = server;
+    server.isClosed = !target.process().isAlive();
+    if (!server.isClosed) {
+      network.registerOpen(server);
+    }
+    return client;
+  }
+
+  public SimulatedProcess getProcess() {
+    return process;
+  }
+
+  public SimulatedProcess getPeerProcess() {
+    return peer.process;
+  }
+
+  public TrafficClass getTrafficClass() {
+    return trafficClass;
+  }
+
+  /** Returns the value that an observer has stored with this end. */
+  public @Nullable Object getAttachment() {
+    return attachment;
+  }
+
+  public void setAttachment(Object value) {
+    attachment = value;
+  }
+
+  @Override
+  public void send(long requestId, Message message) {
+    if (isClosed) {
+      return;
+    }
+    for (int index = 0; index < network.observers.size(); index++) {
+      network.observers.get(index).observeSend(this, requestId, message);
+    }
+    ByteBuf buffer = network.encodingBuffer.clear();
+    Frames.writeFrame(buffer, requestId, message);
+    transmitFrame(ByteBufUtil.getBytes(buffer));
+  }
+
+  @Override
+  public void sendFrames(ByteBuf frames) {
+    for (int offset = frames.readerIndex(); offset < frames.writerIndex() && !isClosed; ) {
+      int length = Frames.HEADER_BYTES + frames.getInt(offset);
+      transmitFrame(ByteBufUtil.getBytes(frames, offset, length));
+      offset += length;
+    }
+  }
+
+  @Override
+  public long getQueuedBytes() {
+    return Math.max(0, peer.inboundBytes - network.getProfile().socketBufferBytes());
+  }
+
+  @Override
+  public void setReadEnabled(boolean isEnabled) {
+    isReadEnabled = isEnabled;
+    scheduleNextArrival();
+  }
+
+  @Override
+  public @Nullable String getPrincipal() {
+    return null;
+  }
+
+  @Override
+  public void close() {
+    if (!isClosed) {
+      enqueueAtPeer(null, 0);
+      closeLocally("closed by this process");
+    }
+  }
+
+  boolean hasIrregularFrames() {
+    return hasIrregularFrames;
+  }
+
+  /** Closes this end and discards its unread frames. The peer learns it after a latency. */
+  void reset() {
+    if (!isClosed) {
+      scheduler.writeTrace("connection reset:", process, "-", peer.process, trafficClass);
+      discardInFlightSuffix();
+      enqueueAtPeer(null, 0);
+      closeLocally("connection reset");
+    }
+  }
+
+  /** Closes the end of a dead process. A suffix of the frames that it has sent is lost. */
+  void abandon(boolean isSilent) {
+    discardInFlightSuffix();
+    if (!isSilent) {
+      enqueueAtPeer(null, 0);
+    }
+    closeLocally("process died");
+  }
+
+  /** Delivers a delayed or repeated frame ahead of the queued ones. */
+  void replayFrame(byte[] bytes) {
+    process.execute(() -> deliverFrame(bytes, false));
+  }
+
+  private void discardInFlightSuffix() {
+    for (int count = network.random.nextInt(peer.inboundFrames.size() + 1); count > 0; count--) {
+      byte[] bytes = peer.inboundFrames.removeLast().bytes;
+      peer.inboundBytes -= bytes == null ? 0 : bytes.length;
+    }
+  }
+
+  private void closeLocally(String cause) {
+    if (isClosed) {
+      return;
+    }
+    isClosed = true;
+    network.registerClosed(this);
+    ConnectionListener closedListener = listener;
+    if (closedListener != null) {
+      process.execute(() -> closedListener.handleClose(cause));
+    }
+  }
+
+  private void transmitFrame(byte[] bytes) {
+    NetworkProfile profile = network.getProfile();
+    RandomSource random = network.random;
+    boolean isBetweenNodes =
+        process.getHost().isStorageNode() && peer.process.getHost().isStorageNode();
+    // The first frame is the handshake, which the transport never loses or reorders.
+    if (lastSendNanos < 0 || (profile.sparesPeers() && isBetweenNodes)) {
+      enqueueAtPeer(bytes, 0);
+      return;
+    }
+    if (random.drawChance(profile.resetProbability())) {
+      scheduler.schedule(
+          random.drawNanos(0.01, 5), random.nextBoolean() ? this::reset : peer::reset);
+    }
+    if (random.drawChance(profile.duplicationProbability())) {
+      transmitOutOfOrder(bytes.clone());
+    }
+    if (random.drawChance(profile.lossProbability())) {
+      hasIrregularFrames = true;
+      scheduler.writeTrace(process, ">", peer.process, "loses a frame");
+    } else if (random.drawChance(profile.reorderProbability())) {
+      transmitOutOfOrder(bytes);
+    } else {
+      enqueueAtPeer(
+          bytes, random.drawChance(profile.stallProbability()) ? network.drawDelayNanos() : 0);
+    }
+  }
+
+  private void transmitOutOfOrder(byte[] bytes) {
+    hasIrregularFrames = true;
+    scheduler.schedule(
+        network.drawDelayNanos(),
+        () -> {
+          if (!network.isBlocked(process.getHost(), peer.process.getHost())) {
+            peer.replayFrame(bytes);
+          }
+        });
+  }
+
+  private void enqueueAtPeer(byte @Nullable [] bytes, long stallNanos) {
+    long nowNanos = scheduler.getNowNanos();
+    // Frames that are sent at one instant share a flush, and arrive together.
+    if (nowNanos != lastSendNanos || stallNanos > 0) {
+      long latencyNanos = network.drawLatencyNanos(process.getHost(), peer.process.getHost());
+      lastArrivalNanos = Math.max(lastArrivalNanos, nowNanos + latencyNanos + stallNanos);
+      lastSendNanos = nowNanos;
+    }
+    peer.inboundFrames.add(new Frame(bytes, lastArrivalNanos));
+    peer.inboundBytes += bytes == null ? 0 : bytes.length;
+    peer.scheduleNextArrival();
+  }
+
+  private void scheduleNextArrival() {
+    Frame next = inboundFrames.peek();
+    if (next != null && !isArrivalPending && (isReadEnabled || isClosed)) {
+      scheduleArrival(next.arrivalNanos - scheduler.getNowNanos());
+    }
+  }
+
+  void scheduleArrival(long delayNanos) {
+    isArrivalPending = true;
+    scheduler.schedule(delayNanos, this::handleArrival);
+  }
+
+  private void handleArrival() {
+    if (network.isBlocked(peer.process.getHost(), process.getHost())) {
+      network.registerBlocked(this);
+    } else if (isClosed) {
+      // The operating system answers data for a closed socket with a reset.
+      boolean hasData = inboundBytes > 0;
+      inboundFrames.clear();
+      inboundBytes = 0;
+      isArrivalPending = false;
+      if (hasData && !peer.isClosed) {
+        enqueueAtPeer(null, 0);
+      }
+    } else if (process.isRunning()) {
+      readFrames();
+    } else {
+      process.execute(this::readFrames);
+    }
+  }
+
+  private void readFrames() {
+    // Frames that arrived together are delivered even if the first one disables reading.
+    boolean isReading = isReadEnabled;
+    long nowNanos = scheduler.getNowNanos();
+    while (isReading && !isClosed && process.isRunning()) {
+      Frame frame = inboundFrames.peek();
+      if (frame == null || frame.arrivalNanos > nowNanos) {
+        break;
+      }
+      inboundFrames.remove();
+      if (frame.bytes == null) {
+        closeLocally("connection closed by the peer");
+      } else {
+        inboundBytes -= frame.bytes.length;
+        deliverFrame(frame.bytes, true);
+      }
+    }
+    isArrivalPending = false;
+    scheduleNextArrival();
+  }
+
+  private void deliverFrame(byte[] bytes, boolean isInOrder) {
+    if (isClosed || !(isInOrder || hasHandshake)) {
+      return;
+    }
+    hasHandshake = true;
+    if (listener == null) {
+      listener = Objects.requireNonNull(acceptor).apply(this);
+    }
+    ConnectionListener receiver = listener;
+    ByteBuf buffer = Unpooled.wrappedBuffer(bytes);
+    scheduler.updateDigest(buffer.getLong(0));
+    Frames.readFrame(
+        buffer,
+        (requestId, message) -> {
+          Delivery delivery =
+              new Delivery(peer.process, process, this, requestId, message, bytes.length);
+          if (isInOrder && network.isDropped(delivery)) {
+            hasIrregularFrames = true;
+            scheduler.writeTrace("dropped:", delivery);
+            return;
+          }
+          for (int index = 0; index < network.observers.size(); index++) {
+            network.observers.get(index).observeDelivery(delivery);
+          }
+          receiver.handleMessage(requestId, message);
+        });
+    Arrays.fill(bytes, POISON);
+  }
+}

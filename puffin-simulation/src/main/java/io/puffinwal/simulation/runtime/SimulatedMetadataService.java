@@ -1,0 +1,222 @@
+package io.puffinwal.simulation.runtime;
+
+import io.puffinwal.server.metadata.MetadataStore;
+import io.puffinwal.server.metadata.MetadataStore.VersionedValue;
+import io.puffinwal.server.metadata.MetadataStore.WriteResult;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A linearizable versioned store with everything that {@link MetadataStore} allows to go wrong:
+ * outages, slow operations, writes with an unknown outcome that apply late or never, and watches
+ * that lag and skip values.
+ */
+public final class SimulatedMetadataService {
+  private static final VersionedValue ABSENT =
+      new VersionedValue(new byte[0], MetadataStore.ABSENT_VERSION);
+
+  /**
+   * Random faults of the operations.
+   *
+   * @param failureProbability of a failed read or a write with an unknown outcome
+   * @param delayProbability of a delay of a request, a response or a watch notification
+   */
+  public record Faults(double failureProbability, double delayProbability, long maxDelayNanos) {
+    public static final Faults NONE = new Faults(0, 0, 1_000_000);
+  }
+
+  private final Scheduler scheduler;
+  private final RandomSource random;
+  private final Map<String, VersionedValue> valueByKey = new HashMap<>();
+  private final List<Watch> watches = new ArrayList<>();
+  private final List<Predicate<Host>> outages = new ArrayList<>();
+  private final List<BiConsumer<String, byte[]>> writeObservers = new ArrayList<>();
+  private final Map<String, Long> attemptCountByKey = new HashMap<>();
+  private Faults faults = Faults.NONE;
+  private int droppedReplyCount;
+  private long ambiguousWriteCount;
+
+  public SimulatedMetadataService(Scheduler scheduler) {
+    this.scheduler = scheduler;
+    random = scheduler.getRandom().split();
+  }
+
+  public void setFaults(Faults newFaults) {
+    faults = newFaults;
+  }
+
+  /** Makes the next {@code count} successful writes report an unknown outcome. */
+  public void dropWriteReplies(int count) {
+    droppedReplyCount = count;
+  }
+
+  /** Returns the number of writes that were applied but reported an unknown outcome. */
+  public long getAmbiguousWriteCount() {
+    return ambiguousWriteCount;
+  }
+
+  public long getWriteAttemptCount(String key) {
+    return attemptCountByKey.getOrDefault(key, 0L);
+  }
+
+  /** Passes the key and value of every applied write to {@code observer}. */
+  public void addWriteObserver(BiConsumer<String, byte[]> observer) {
+    writeObservers.add(observer);
+  }
+
+  /** Makes the store unreachable from the {@code affectedHosts} until the returned task runs. */
+  public Runnable addOutage(Predicate<Host> affectedHosts) {
+    outages.add(affectedHosts);
+    return () -> {
+      outages.remove(affectedHosts);
+      watches.forEach(Watch::scheduleNotification);
+    };
+  }
+
+  public void heal() {
+    faults = Faults.NONE;
+    outages.clear();
+    watches.forEach(Watch::scheduleNotification);
+  }
+
+  public VersionedValue getValue(String key) {
+    return valueByKey.getOrDefault(key, ABSENT);
+  }
+
+  /** Writes at once and unconditionally, as an operator's successful compare-and-set does. */
+  public void putValue(String key, byte[] value) {
+    valueByKey.put(key, new VersionedValue(value, getValue(key).version() + 1));
+    writeObservers.forEach(observer -> observer.accept(key, value));
+    watches.removeIf(watch -> !watch.process.isAlive());
+    for (Watch watch : watches) {
+      if (watch.key.equals(key)) {
+        watch.scheduleNotification();
+      }
+    }
+  }
+
+  /** Returns the store as {@code process} uses it. */
+  public MetadataStore createClient(SimulatedProcess process) {
+    return new Client(process);
+  }
+
+  private boolean isReachable(SimulatedProcess process) {
+    return outages.stream().noneMatch(outage -> outage.test(process.getHost()));
+  }
+
+  private long drawLatencyNanos() {
+    return random.drawChance(faults.delayProbability)
+        ? random.drawLogUniform(1_000_000, faults.maxDelayNanos)
+        : random.nextLong(200_000, 2_000_000);
+  }
+
+  private long drawTimeoutNanos() {
+    return random.drawNanos(5, 1000);
+  }
+
+  private boolean applyWrite(String key, int expectedVersion, byte[] value) {
+    if (getValue(key).version() != expectedVersion) {
+      return false;
+    }
+    putValue(key, value);
+    return true;
+  }
+
+  private final class Client implements MetadataStore {
+    private final SimulatedProcess process;
+
+    Client(SimulatedProcess process) {
+      this.process = process;
+    }
+
+    @Override
+    public void read(String key, Consumer<@Nullable VersionedValue> callback) {
+      if (!isReachable(process) || random.drawChance(faults.failureProbability)) {
+        process.deliverAfter(drawTimeoutNanos(), () -> callback.accept(null));
+        return;
+      }
+      scheduler.schedule(
+          drawLatencyNanos(),
+          () -> {
+            VersionedValue value = getValue(key);
+            process.deliverAfter(drawLatencyNanos(), () -> callback.accept(value));
+          });
+    }
+
+    @Override
+    public void compareAndSet(
+        String key, int expectedVersion, byte[] value, Consumer<WriteResult> callback) {
+      attemptCountByKey.merge(key, 1L, Long::sum);
+      boolean isReachable = isReachable(process);
+      if (!isReachable || random.drawChance(faults.failureProbability)) {
+        process.deliverAfter(drawTimeoutNanos(), () -> callback.accept(WriteResult.UNKNOWN));
+        if (isReachable && random.drawChance(0.7)) {
+          // The write may apply after its caller has given up, or has died.
+          scheduler.schedule(
+              random.drawNanos(0.2, 3000),
+              () -> ambiguousWriteCount += applyWrite(key, expectedVersion, value) ? 1 : 0);
+        }
+        return;
+      }
+      scheduler.schedule(
+          drawLatencyNanos(),
+          () -> {
+            WriteResult result = getReply(applyWrite(key, expectedVersion, value));
+            process.deliverAfter(drawLatencyNanos(), () -> callback.accept(result));
+          });
+    }
+
+    private WriteResult getReply(boolean isApplied) {
+      if (isApplied && droppedReplyCount > 0) {
+        droppedReplyCount--;
+        ambiguousWriteCount++;
+        return WriteResult.UNKNOWN;
+      }
+      return isApplied ? WriteResult.SUCCESS : WriteResult.CONFLICT;
+    }
+
+    @Override
+    public void watch(String key, Consumer<VersionedValue> listener) {
+      Watch watch = new Watch(process, key, listener);
+      watches.add(watch);
+      watch.scheduleNotification();
+    }
+  }
+
+  /** At most one notification is in flight, so values arrive in order. */
+  private final class Watch {
+    private final SimulatedProcess process;
+    private final String key;
+    private final Consumer<VersionedValue> listener;
+    private int deliveredVersion = MetadataStore.ABSENT_VERSION;
+    private boolean isNotifying;
+
+    Watch(SimulatedProcess process, String key, Consumer<VersionedValue> listener) {
+      this.process = process;
+      this.key = key;
+      this.listener = listener;
+    }
+
+    void scheduleNotification() {
+      VersionedValue value = getValue(key);
+      if (isNotifying || value.version() <= deliveredVersion || !isReachable(process)) {
+        return;
+      }
+      isNotifying = true;
+      process.deliverAfter(
+          drawLatencyNanos(),
+          () -> {
+            isNotifying = false;
+            deliveredVersion = value.version();
+            listener.accept(value);
+            scheduleNotification();
+          });
+    }
+  }
+}

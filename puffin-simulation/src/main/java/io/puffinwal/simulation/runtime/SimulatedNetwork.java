@@ -1,0 +1,204 @@
+package io.puffinwal.simulation.runtime;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.puffinwal.protocol.message.Message;
+import io.puffinwal.protocol.runtime.Connection;
+import io.puffinwal.protocol.runtime.ConnectionListener;
+import io.puffinwal.protocol.runtime.Network;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BiPredicate;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Connects the processes of a simulation, and injects partitions and random faults. */
+public final class SimulatedNetwork {
+  private static final long LOCAL_LATENCY_NANOS = 30_000;
+
+  /** Sees the messages of all connections. */
+  public interface Observer {
+    /** Called when a process passes one message to {@link Connection#send}. */
+    default void observeSend(SimulatedConnection connection, long requestId, Message message) {}
+
+    /** Called before the receiver handles a message. */
+    default void observeDelivery(Delivery delivery) {}
+  }
+
+  record Listener(SimulatedProcess process, Function<Connection, ConnectionListener> acceptor) {}
+
+  final Scheduler scheduler;
+  final RandomSource random;
+  final List<Observer> observers = new ArrayList<>();
+  final ByteBuf encodingBuffer = Unpooled.buffer();
+  private final Map<String, Listener> listenerByAddress = new HashMap<>();
+  private final Set<SimulatedConnection> openConnections = new LinkedHashSet<>();
+  private final Set<SimulatedConnection> blockedConnections = new LinkedHashSet<>();
+  private final Set<Host> poweredOffHosts = new HashSet<>();
+  private final List<BiPredicate<Host, Host>> partitions = new ArrayList<>();
+  private final List<Predicate<Delivery>> dropFilters = new ArrayList<>();
+  private NetworkProfile profile;
+  private long delayEndNanos;
+
+  public SimulatedNetwork(Scheduler scheduler, NetworkProfile profile) {
+    this.scheduler = scheduler;
+    this.profile = profile;
+    random = scheduler.getRandom().split();
+  }
+
+  public NetworkProfile getProfile() {
+    return profile;
+  }
+
+  public void setProfile(NetworkProfile newProfile) {
+    profile = newProfile;
+  }
+
+  public void addObserver(Observer observer) {
+    observers.add(observer);
+  }
+
+  /** Returns the network as {@code process} uses it. */
+  public Network createEndpoint(SimulatedProcess process) {
+    return (address, trafficClass, listener) ->
+        SimulatedConnection.connect(this, process, address, trafficClass, listener);
+  }
+
+  /** Accepts connections to {@code address} for as long as {@code process} is alive. */
+  public void listen(
+      String address, SimulatedProcess process, Function<Connection, ConnectionListener> acceptor) {
+    listenerByAddress.put(address, new Listener(process, acceptor));
+  }
+
+  /**
+   * Silently holds all traffic from one host to another for which {@code isBlocked} is true, as TCP
+   * does, until the returned task runs.
+   */
+  public Runnable addPartition(BiPredicate<Host, Host> isBlocked) {
+    partitions.add(isBlocked);
+    return () -> {
+      partitions.remove(isBlocked);
+      retryBlockedConnections();
+    };
+  }
+
+  /** Drops the arriving messages that {@code filter} accepts until the returned task runs. */
+  public Runnable addDropFilter(Predicate<Delivery> filter) {
+    dropFilters.add(filter);
+    return () -> dropFilters.remove(filter);
+  }
+
+  /**
+   * Ends all faults. A connection that has lost, repeated or reordered a frame is reset, because a
+   * TCP connection that does so cannot stay open.
+   */
+  public void heal() {
+    profile = profile.withoutFaults();
+    partitions.clear();
+    dropFilters.clear();
+    retryBlockedConnections();
+    resetConnections(SimulatedConnection::hasIrregularFrames);
+  }
+
+  /** Resets the open connections that {@code filter} accepts, discarding their frames. */
+  public void resetConnections(Predicate<SimulatedConnection> filter) {
+    openConnections.stream().filter(filter).toList().forEach(SimulatedConnection::reset);
+  }
+
+  /** Kills {@code process}. Its peers see their connections close, unless the host loses power. */
+  public void killProcess(SimulatedProcess process, boolean isPowerLoss) {
+    process.kill();
+    if (isPowerLoss) {
+      poweredOffHosts.add(process.getHost());
+    }
+    for (SimulatedConnection connection : List.copyOf(openConnections)) {
+      if (connection.getProcess() == process) {
+        connection.abandon(isPowerLoss);
+      }
+    }
+  }
+
+  /** Lets {@code host} refuse traffic for its dead processes again, instead of ignoring it. */
+  public void restorePower(Host host) {
+    if (poweredOffHosts.remove(host)) {
+      retryBlockedConnections();
+    }
+  }
+
+  /** Returns the time until the last random delay of a frame ends. */
+  public Duration getRemainingDelay() {
+    return Duration.ofNanos(Math.max(0, delayEndNanos - scheduler.getNowNanos()));
+  }
+
+  /** Returns the number of open connections of each storage node. */
+  public Map<Host, Long> countConnectionsByNode() {
+    return openConnections.stream()
+        .map(end -> end.getProcess().getHost())
+        .filter(Host::isStorageNode)
+        .collect(Collectors.groupingBy(host -> host, Collectors.counting()));
+  }
+
+  public void stopListening(String address) {
+    listenerByAddress.remove(address);
+  }
+
+  /** Returns true if traffic from {@code source} does not reach {@code destination} now. */
+  public boolean isBlocked(Host source, Host destination) {
+    for (int index = 0; index < partitions.size(); index++) {
+      if (partitions.get(index).test(source, destination)) {
+        return true;
+      }
+    }
+    return !poweredOffHosts.isEmpty() && poweredOffHosts.contains(destination);
+  }
+
+  long drawLatencyNanos(Host source, Host destination) {
+    return LOCAL_LATENCY_NANOS
+        + (source.zoneIndex() == destination.zoneIndex() ? 0 : profile.zoneLatencyNanos())
+        + random.nextLong(profile.jitterNanos() + 1);
+  }
+
+  long drawDelayNanos() {
+    long delayNanos =
+        random.drawLogUniform(1_000_000, Math.max(1_000_000, profile.maxDelayNanos()));
+    delayEndNanos = Math.max(delayEndNanos, scheduler.getNowNanos() + delayNanos);
+    return delayNanos;
+  }
+
+  boolean isDropped(Delivery delivery) {
+    // A filter may remove itself.
+    return !dropFilters.isEmpty()
+        && List.copyOf(dropFilters).stream().anyMatch(filter -> filter.test(delivery));
+  }
+
+  /** Returns the latest listener on {@code address}, whose process may be dead. */
+  @Nullable Listener findListener(String address) {
+    return listenerByAddress.get(address);
+  }
+
+  void registerOpen(SimulatedConnection connection) {
+    openConnections.add(connection);
+  }
+
+  void registerClosed(SimulatedConnection connection) {
+    openConnections.remove(connection);
+  }
+
+  void registerBlocked(SimulatedConnection connection) {
+    blockedConnections.add(connection);
+  }
+
+  private void retryBlockedConnections() {
+    // Retransmission timers differ, so the connections resume in a random order.
+    blockedConnections.forEach(end -> end.scheduleArrival(random.drawNanos(0.1, 50)));
+    blockedConnections.clear();
+  }
+}

@@ -1,0 +1,213 @@
+package io.puffinwal.simulation.workload;
+
+import io.puffinwal.protocol.runtime.EventLoop;
+import io.puffinwal.simulation.oracle.AppendHistory;
+import io.puffinwal.simulation.oracle.LogHistory;
+import io.puffinwal.simulation.runtime.RandomSource;
+import io.puffinwal.simulation.runtime.Scheduler;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Makes random API calls from random clients, with a mix that is drawn once per seed. */
+public final class RandomWorkload {
+  private static final int MAX_STREAMS_PER_CLIENT = 3;
+  private static final int MAX_PENDING_CALLS_PER_CLIENT = 12;
+  private static final int MAX_PENDING_APPENDS = 80;
+
+  private enum Action {
+    APPEND(100),
+    OPEN(12),
+    RACE_OPENS(6),
+    TRUNCATE(12),
+    DELETE(1),
+    CLOSE_WRITER(1),
+    GET_RANGE(20),
+    READ(10),
+    REPLAY(3),
+    TAIL(3),
+    CANCEL_STREAM(1),
+    RESOLVE(10),
+    DESCRIBE(1),
+    LIST(1);
+
+    private final int maxWeight;
+
+    Action(int maxWeight) {
+      this.maxWeight = maxWeight;
+    }
+  }
+
+  private final Scheduler scheduler;
+  private final RandomSource random;
+  private final Supplier<List<SimulatedClient>> clients;
+  private final List<LogHistory> logs;
+  private final int[] weights;
+  private final int maxBurstCount;
+  private final int maxPayloadBytes;
+  private final double maxGapMillis;
+  private long remainingPayloadBytes;
+  private EventLoop.@Nullable Timer timer;
+
+  /** Creates a workload that appends about {@code payloadBudgetBytes} at most. */
+  public RandomWorkload(
+      Scheduler scheduler,
+      Supplier<List<SimulatedClient>> clients,
+      List<LogHistory> logs,
+      int maxPayloadBytes,
+      long payloadBudgetBytes) {
+    this.scheduler = scheduler;
+    this.clients = clients;
+    this.logs = logs;
+    this.maxPayloadBytes = maxPayloadBytes;
+    remainingPayloadBytes = payloadBudgetBytes;
+    random = scheduler.getRandom().split();
+    weights = Arrays.stream(Action.values()).mapToInt(this::drawWeight).toArray();
+    maxBurstCount = random.pickInt(1, 2, 4, 16);
+    maxGapMillis = random.pickInt(50, 100, 200);
+    scheduler.writeTrace("action weights:", List.of(Action.values()), Arrays.toString(weights));
+  }
+
+  public void start() {
+    timer =
+        scheduler.schedule(
+            random.drawNanos(0.05, maxGapMillis),
+            () -> {
+              start();
+              performAction(Action.values()[random.pickWeightedIndex(weights)]);
+            });
+  }
+
+  public void stop() {
+    if (timer != null) {
+      timer.cancel();
+    }
+  }
+
+  private int drawWeight(Action action) {
+    if (action == Action.APPEND) {
+      return random.nextInt(20, action.maxWeight);
+    }
+    return random.drawChance(0.25) ? 0 : (int) random.drawLogUniform(1, action.maxWeight);
+  }
+
+  private void performAction(Action action) {
+    List<SimulatedClient> running =
+        clients.get().stream().filter(client -> client.getProcess().isRunning()).toList();
+    if (running.isEmpty()) {
+      return;
+    }
+    SimulatedClient client = random.pickElement(running);
+    LogHistory log = random.pickElement(logs);
+    switch (action) {
+      case APPEND, TRUNCATE, DELETE, CLOSE_WRITER -> {
+        List<SimulatedWriter> writers =
+            running.stream()
+                .flatMap(other -> other.listWriters().stream())
+                .filter(writer -> writer.getLog() == log)
+                .toList();
+        if (!writers.isEmpty()) {
+          performWriterAction(action, random.pickElement(writers));
+        } else if (client.listPendingOperations().isEmpty() && random.drawChance(0.3)) {
+          client.openWriter(log, 0);
+        }
+      }
+      case RACE_OPENS -> {
+        long epoch = random.nextBoolean() ? 0 : log.getMaxSealEpoch() + 1;
+        for (int count = random.nextInt(2, 4); count > 0; count--) {
+          SimulatedClient opener = random.pickElement(running);
+          opener
+              .getProcess()
+              .schedule(random.drawNanos(0.01, 5), () -> openWriter(opener, log, epoch));
+        }
+      }
+      default -> {
+        if (client.listPendingOperations().size() < MAX_PENDING_CALLS_PER_CLIENT) {
+          performClientAction(action, client, log);
+        }
+      }
+    }
+  }
+
+  private static void openWriter(SimulatedClient client, LogHistory log, long epoch) {
+    if (!client.isClosed()
+        && client.listPendingOperations().size() < MAX_PENDING_CALLS_PER_CLIENT) {
+      client.openWriter(log, epoch);
+    }
+  }
+
+  private void performWriterAction(Action action, SimulatedWriter writer) {
+    switch (action) {
+      case APPEND -> {
+        for (int count = random.nextInt(1, maxBurstCount + 1);
+            count > 0
+                && remainingPayloadBytes > 0
+                && writer.getPendingCount() < MAX_PENDING_APPENDS;
+            count--) {
+          int sizeBytes = (int) random.drawLogUniform(8, maxPayloadBytes);
+          remainingPayloadBytes -= writer.appendRecord(sizeBytes) == null ? 0 : sizeBytes;
+        }
+      }
+      case TRUNCATE ->
+          writer.truncateLog(
+              Math.max(0, writer.getCommittedEndSequence() + 1 - random.drawLogUniform(1, 30)));
+      case DELETE -> writer.deleteLog();
+      default -> writer.close();
+    }
+  }
+
+  private void performClientAction(Action action, SimulatedClient client, LogHistory log) {
+    boolean hasStreamCapacity = client.listStreams().size() < MAX_STREAMS_PER_CLIENT;
+    long startSequence = drawSequence(log);
+    long endSequence = random.nextBoolean() ? Long.MAX_VALUE : startSequence + random.nextInt(20);
+    switch (action) {
+      case OPEN ->
+          client.openWriter(
+              log,
+              random.nextBoolean()
+                  ? 0
+                  : Math.max(1, log.getMaxSealEpoch() + random.nextInt(-1, 4)));
+      case GET_RANGE -> client.getRange(log);
+      case READ ->
+          client.readRecords(
+              log, startSequence, endSequence, (int) random.drawLogUniform(1, 1 << 16));
+      case REPLAY -> {
+        if (hasStreamCapacity) {
+          client.replayRecords(log, startSequence, endSequence);
+        }
+      }
+      case TAIL -> {
+        if (hasStreamCapacity) {
+          client.tailRecords(log, startSequence);
+        }
+      }
+      case CANCEL_STREAM -> {
+        if (!client.listStreams().isEmpty()) {
+          random.pickElement(client.listStreams()).cancel();
+        }
+      }
+      case RESOLVE -> {
+        List<AppendHistory> appends = log.listAcceptedAppends();
+        if (!appends.isEmpty()) {
+          client.resolveAppend(
+              appends.get(appends.size() - (int) random.drawLogUniform(1, appends.size())));
+        }
+      }
+      case DESCRIBE -> client.describeLog(log);
+      default -> client.listLogs();
+    }
+  }
+
+  /** Returns a sequence near the truncation point, near the end or between them. */
+  private long drawSequence(LogHistory log) {
+    LogHistory.Bounds bounds = log.getBounds();
+    long sequence =
+        switch (random.nextInt(3)) {
+          case 0 -> bounds.startSequence();
+          case 1 -> bounds.endSequence();
+          default -> random.nextLong(bounds.startSequence(), bounds.endSequence() + 1);
+        };
+    return Math.max(0, sequence + random.pickInt(0, 0, 0, -2, -1, 1));
+  }
+}

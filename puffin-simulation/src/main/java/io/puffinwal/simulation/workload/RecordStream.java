@@ -1,0 +1,125 @@
+package io.puffinwal.simulation.workload;
+
+import io.puffinwal.client.LogRecord;
+import io.puffinwal.simulation.oracle.LogHistory;
+import io.puffinwal.simulation.oracle.RarePath;
+import io.puffinwal.simulation.runtime.Violation.Invariant;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.Flow;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** The subscriber of a replay or of a tail. It checks each record and is sometimes slow. */
+public final class RecordStream implements Flow.Subscriber<List<LogRecord>> {
+  private final SimulatedClient client;
+  private final LogHistory log;
+  private final LogHistory.Bounds before;
+  private final long endSequence;
+  private final boolean isTail;
+  private Flow.@Nullable Subscription subscription;
+  private @Nullable Throwable failure;
+  private long nextSequence;
+  private boolean isDone;
+
+  RecordStream(
+      SimulatedClient client,
+      LogHistory log,
+      long startSequence,
+      long endSequence,
+      boolean isTail) {
+    this.client = client;
+    this.log = log;
+    this.endSequence = endSequence;
+    this.isTail = isTail;
+    before = log.getBounds();
+    nextSequence = startSequence;
+    client.scheduler.writeTrace(client.getProcess(), "starts", this);
+  }
+
+  public LogHistory getLog() {
+    return log;
+  }
+
+  public long getNextSequence() {
+    return nextSequence;
+  }
+
+  public boolean isTail() {
+    return isTail;
+  }
+
+  public boolean isDone() {
+    return isDone;
+  }
+
+  public @Nullable Throwable getFailure() {
+    return failure;
+  }
+
+  public void cancel() {
+    if (subscription != null) {
+      client.scheduler.writeTrace(client.getProcess(), "cancels", this);
+      isDone = true;
+      subscription.cancel();
+    }
+  }
+
+  @Override
+  public void onSubscribe(Flow.Subscription newSubscription) {
+    subscription = newSubscription;
+    newSubscription.request(1);
+  }
+
+  @Override
+  public void onNext(List<LogRecord> records) {
+    client.runCallback(
+        () -> {
+          client.scheduler.writeTrace(client.getProcess(), this, "receives", records.size());
+          client.oracle.countPath(isTail ? RarePath.RECORD_TAILED : RarePath.RECORD_READ);
+          log.checkRecords(nextSequence, records);
+          nextSequence += records.size();
+          if (records.isEmpty() || nextSequence > endSequence) {
+            client.scheduler.reportViolation(Invariant.SEQUENCE_ORDER, "Invalid page: " + this);
+          }
+          requestNextPage();
+        });
+  }
+
+  @Override
+  public void onError(Throwable cause) {
+    client.scheduler.writeTrace(client.getProcess(), this, "fails:", cause);
+    isDone = true;
+    failure = cause;
+    if (!client.checkReadFailure(log, before, nextSequence, cause)) {
+      client.checkGeneralFailure(toString(), cause);
+    }
+  }
+
+  @Override
+  public void onComplete() {
+    client.scheduler.writeTrace(client.getProcess(), this, "completes");
+    isDone = true;
+    if (isTail) {
+      client.scheduler.reportViolation(Invariant.NO_UNEXPECTED_ERROR, "Completed: " + this);
+    } else if (nextSequence < endSequence) {
+      log.checkEndOfLog(before, nextSequence);
+    }
+  }
+
+  private void requestNextPage() {
+    Flow.Subscription current = Objects.requireNonNull(subscription);
+    RandomGenerator random = client.getProcess().getRandom();
+    if (random.nextInt(8) == 0) {
+      client.getProcess().schedule(random.nextLong(100_000_000), () -> current.request(1));
+    } else {
+      current.request(1);
+    }
+  }
+
+  @Override
+  public String toString() {
+    return "%s(%s nextSequence=%d)"
+        .formatted(isTail ? "tail" : "replay", log.getName(), nextSequence);
+  }
+}

@@ -1,0 +1,192 @@
+package io.puffinwal.simulation.workload;
+
+import io.puffinwal.client.AppendOutcome;
+import io.puffinwal.client.AppendRejectedException;
+import io.puffinwal.client.BackpressureException;
+import io.puffinwal.client.ClosedException;
+import io.puffinwal.client.FencedException;
+import io.puffinwal.client.LogWriter;
+import io.puffinwal.client.OutcomeUnknownException;
+import io.puffinwal.client.PuffinException;
+import io.puffinwal.client.StorageFullException;
+import io.puffinwal.simulation.oracle.AppendHistory;
+import io.puffinwal.simulation.oracle.LogHistory;
+import io.puffinwal.simulation.oracle.RarePath;
+import io.puffinwal.simulation.runtime.Violation.Invariant;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A production writer, and the checks on the order and the outcomes of its appends. */
+public final class SimulatedWriter {
+  private final SimulatedClient client;
+  private final LogHistory log;
+  private final LogWriter writer;
+  private final ArrayDeque<AppendHistory> pendingAppends = new ArrayDeque<>();
+  private final List<AppendHistory> unknownAppends = new ArrayList<>();
+  private @Nullable PuffinException termination;
+  private boolean hasRejection;
+  private boolean isStopRequested;
+
+  @SuppressWarnings("FutureReturnValueIgnored") // The callback reports its own exceptions.
+  SimulatedWriter(SimulatedClient client, LogHistory log, LogWriter writer) {
+    this.client = client;
+    this.log = log;
+    this.writer = writer;
+    writer
+        .waitForTermination()
+        .thenAccept(cause -> client.runCallback(() -> checkTermination(cause)));
+  }
+
+  public SimulatedClient getClient() {
+    return client;
+  }
+
+  public LogHistory getLog() {
+    return log;
+  }
+
+  public long getEpoch() {
+    return writer.getEpoch();
+  }
+
+  public long getSettledEndSequence() {
+    return writer.getSettledEndSequence();
+  }
+
+  public long getCommittedEndSequence() {
+    return writer.getCommittedEndSequence();
+  }
+
+  public int getPendingCount() {
+    return pendingAppends.size();
+  }
+
+  /** Returns the appends that completed with an unknown outcome. */
+  public List<AppendHistory> listUnknownAppends() {
+    return unknownAppends;
+  }
+
+  public boolean isTerminated() {
+    return termination != null;
+  }
+
+  public boolean isFenced() {
+    return termination instanceof FencedException;
+  }
+
+  /** Appends a random payload. Returns null if the writer refuses it. */
+  public @Nullable AppendHistory appendRecord(int sizeBytes) {
+    byte[] payload =
+        AppendHistory.createPayload(
+            log.getNextSequence(getEpoch()), sizeBytes, client.getProcess().getRandom());
+    byte[] buffer = payload.clone();
+    long sequence;
+    try {
+      sequence =
+          writer.appendRecord(
+              buffer,
+              0,
+              buffer.length,
+              (outcomeSequence, failure) ->
+                  client.runCallback(() -> checkOutcome(outcomeSequence, failure)));
+    } catch (BackpressureException e) {
+      client.oracle.countPath(
+          e instanceof StorageFullException
+              ? RarePath.APPEND_STORAGE_FULL
+              : RarePath.APPEND_BACKPRESSURE);
+      return null;
+    } catch (AppendRejectedException e) {
+      return null;
+    }
+    Arrays.fill(buffer, (byte) 0);
+    AppendHistory append = log.addAppend(getEpoch(), sequence, payload);
+    client.scheduler.writeTrace(client.getProcess(), "appends", append);
+    pendingAppends.add(append);
+    return append;
+  }
+
+  public Operation<Long> truncateLog(long startSequence) {
+    log.addTruncationRequest(startSequence);
+    return client.trackCall(
+        "truncate " + this + " below " + startSequence,
+        writer.truncateLog(startSequence),
+        result -> {
+          client.oracle.countPath(RarePath.LOG_TRUNCATED);
+          log.proveStart(startSequence);
+          return startSequence;
+        },
+        this::isStopCause);
+  }
+
+  public Operation<Long> deleteLog() {
+    log.addDeletionRequest(getEpoch());
+    isStopRequested = true;
+    return client.trackCall(
+        "delete " + this,
+        writer.deleteLog(),
+        result -> {
+          log.proveDeletion(getEpoch());
+          return getEpoch();
+        },
+        this::isStopCause);
+  }
+
+  public void close() {
+    client.scheduler.writeTrace(client.getProcess(), "closes", this);
+    isStopRequested = true;
+    writer.close();
+  }
+
+  private boolean isStopCause(Throwable failure) {
+    return (failure instanceof FencedException && log.getMaxSealEpoch() > getEpoch())
+        || (failure instanceof ClosedException && (isStopRequested || client.isClosed()));
+  }
+
+  private void checkOutcome(long sequence, @Nullable PuffinException failure) {
+    AppendHistory append = pendingAppends.poll();
+    if (append == null || append.getSequence() != sequence || (hasRejection && failure == null)) {
+      client.scheduler.reportViolation(
+          Invariant.SEQUENCE_ORDER,
+          "Outcome out of order: %s sequence=%d expected=%s".formatted(this, sequence, append));
+      return;
+    }
+    client.scheduler.writeTrace(
+        client.getProcess(), "learns", append, failure == null ? "committed" : failure);
+    switch (failure) {
+      case null -> log.checkAcknowledged(append);
+      case AppendRejectedException _ -> {
+        hasRejection = true;
+        client.oracle.countPath(RarePath.APPEND_REJECTED);
+        log.checkOutcome(append, AppendOutcome.ABSENT);
+      }
+      case OutcomeUnknownException _ -> {
+        client.oracle.countPath(RarePath.APPEND_UNKNOWN);
+        unknownAppends.add(append);
+      }
+      default ->
+          client.scheduler.reportViolation(
+              Invariant.NO_UNEXPECTED_ERROR, "Append failed: " + append + " " + failure, failure);
+    }
+  }
+
+  private void checkTermination(PuffinException cause) {
+    client.scheduler.writeTrace(client.getProcess(), "writer stopped:", cause);
+    termination = cause;
+    if (!isStopCause(cause) || !pendingAppends.isEmpty()) {
+      client.scheduler.reportViolation(
+          Invariant.NO_UNEXPECTED_ERROR,
+          "Writer stopped: %s pendingCount=%d cause=%s"
+              .formatted(this, pendingAppends.size(), cause),
+          cause);
+    }
+  }
+
+  @Override
+  public String toString() {
+    return "writer(%s epoch=%d settledEnd=%d)"
+        .formatted(log.getName(), getEpoch(), getSettledEndSequence());
+  }
+}
