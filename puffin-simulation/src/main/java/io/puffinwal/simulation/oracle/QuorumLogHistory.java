@@ -103,7 +103,7 @@ final class QuorumLogHistory {
   void checkWriter(long epoch, Object writer) {
     Object firstWriter = writerByEpoch.putIfAbsent(epoch, writer);
     oracle.require(
-        firstWriter == null || firstWriter == writer,
+        firstWriter == null || firstWriter.equals(writer),
         Invariant.SINGLE_OWNER,
         "Two processes append at one epoch:",
         id,
@@ -150,6 +150,6 @@ final class QuorumLogHistory {
 
   /** Once a later epoch has committed its marker in a segment, the end is final (P3). */
   private boolean isExtension(long epoch, long end, long laterEnd) {
-    return !id.isDirectory() && epoch > id.epoch() ? laterEnd == end : laterEnd >= end;
+    return (!id.isDirectory() && epoch > id.epoch()) ? laterEnd == end : laterEnd >= end;
   }
 }
