@@ -9,5 +9,10 @@ import picocli.CommandLine.Command;
 @Command(
     name = "verify",
     description = "Check a cluster's guarantees from the outside, under load and faults.",
-    subcommands = {RecordCommand.class, FinalReadCommand.class, CheckCommand.class})
+    subcommands = {
+      RecordCommand.class,
+      FinalReadCommand.class,
+      CheckCommand.class,
+      FaultsCommand.class
+    })
 public final class VerifyCommand {}

@@ -1,6 +1,6 @@
 package io.puffinwal.cli.local;
 
-import io.puffinwal.cli.fault.ZoneProxy;
+import io.puffinwal.cli.proxy.ZoneProxy;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

@@ -2,7 +2,7 @@ package io.puffinwal.cli.local;
 
 import static java.util.stream.Collectors.joining;
 
-import io.puffinwal.cli.fault.ZoneProxy;
+import io.puffinwal.cli.proxy.ZoneProxy;
 import io.puffinwal.cli.zookeeper.EnsembleMember;
 import io.puffinwal.protocol.transport.TlsSettings;
 import io.puffinwal.server.metadata.ZooKeeperSettings;

@@ -1,4 +1,4 @@
-package io.puffinwal.cli.fault;
+package io.puffinwal.cli.proxy;
 
 import java.io.IOException;
 import java.net.Socket;

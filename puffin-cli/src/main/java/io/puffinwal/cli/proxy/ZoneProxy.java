@@ -1,4 +1,4 @@
-package io.puffinwal.cli.fault;
+package io.puffinwal.cli.proxy;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -61,7 +61,7 @@ public final class ZoneProxy implements AutoCloseable {
   private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
   private final Map<ZonePair, ZoneLink> links = new ConcurrentHashMap<>();
   private final List<ServerSocket> listeners = new ArrayList<>();
-  private final Set<Socket> acceptedSockets = ConcurrentHashMap.newKeySet();
+  private final Set<Socket> openSockets = ConcurrentHashMap.newKeySet();
   private final Duration zoneRoundTrip;
 
   private ZoneProxy(Duration zoneRoundTrip) {
@@ -112,9 +112,9 @@ public final class ZoneProxy implements AutoCloseable {
                 sourceZone == destinationZone ? Duration.ZERO : zoneRoundTrip.dividedBy(2)));
   }
 
-  /** Closes every current connection. Bytes that have not been forwarded yet may be lost. */
+  /** Closes every current connection. Bytes that have not been forwarded yet are lost. */
   public void closeConnections() throws IOException {
-    for (Socket socket : acceptedSockets) {
+    for (Socket socket : openSockets) {
       socket.close();
     }
   }
@@ -147,7 +147,7 @@ public final class ZoneProxy implements AutoCloseable {
     try {
       while (true) {
         Socket client = listener.accept();
-        acceptedSockets.add(client);
+        openSockets.add(client);
         executor.execute(() -> forwardConnection(client, route, sourceZone));
       }
     } catch (IOException | RejectedExecutionException exception) {
@@ -160,8 +160,10 @@ public final class ZoneProxy implements AutoCloseable {
   private void forwardConnection(Socket client, Route route, int sourceZone) {
     ZoneLink requestLink = getLink(sourceZone, route.zoneIndex());
     ZoneLink responseLink = getLink(route.zoneIndex(), sourceZone);
+    var server = new Socket();
+    openSockets.add(server);
     try (client;
-        var server = new Socket()) {
+        server) {
       // A TCP handshake needs both directions.
       requestLink.waitUntilUnblocked();
       responseLink.waitUntilUnblocked();
@@ -177,7 +179,8 @@ public final class ZoneProxy implements AutoCloseable {
     } catch (InterruptedException exception) {
       Thread.currentThread().interrupt();
     } finally {
-      acceptedSockets.remove(client);
+      openSockets.remove(client);
+      openSockets.remove(server);
     }
   }
 

@@ -1,4 +1,4 @@
-package io.puffinwal.cli.fault;
+package io.puffinwal.cli.proxy;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;

@@ -1,0 +1,209 @@
+package io.puffinwal.cli.fault;
+
+import io.puffinwal.cli.local.BackgroundProcess;
+import io.puffinwal.cli.local.LocalCluster;
+import io.puffinwal.cli.local.LocalClusterSpec;
+import io.puffinwal.cli.local.LocalNode;
+import io.puffinwal.cli.proxy.ZoneLink;
+import io.puffinwal.cli.proxy.ZoneProxy;
+import io.puffinwal.console.CommandException;
+import io.puffinwal.console.Polling;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * A local cluster behind a {@link ZoneProxy}, with the primitive faults. This JVM is in zone 0. Not
+ * thread-safe, except for {@link #close}.
+ */
+final class FaultCluster implements AutoCloseable {
+  private static final Duration HEALTH_TIMEOUT = Duration.ofMinutes(3);
+  private static final Duration STOP_TIMEOUT = Duration.ofSeconds(60);
+
+  private final LocalCluster cluster;
+  private final ZoneProxy proxy;
+  private final int zoneCount;
+
+  /** The nodes that were stopped on purpose. Any other node that is not running has crashed. */
+  private final Set<String> stoppedNodeIds = new HashSet<>();
+
+  private FaultCluster(LocalCluster cluster, Duration zoneRoundTrip) throws IOException {
+    this.cluster = cluster;
+    zoneCount = cluster.getLayout().getSpec().zoneCount();
+    proxy = ZoneProxy.start(cluster.getLayout().getRoutes(), zoneCount + 1, zoneRoundTrip);
+  }
+
+  /** Starts a new cluster in {@code directory}, and waits until it is healthy. */
+  static FaultCluster start(Path directory, LocalClusterSpec spec, Duration zoneRoundTrip)
+      throws IOException {
+    var faultCluster =
+        new FaultCluster(LocalCluster.create(directory, spec.withExternalProxy()), zoneRoundTrip);
+    try {
+      faultCluster.cluster.start();
+      faultCluster.waitUntilHealthy();
+      return faultCluster;
+    } catch (IOException | RuntimeException exception) {
+      faultCluster.close();
+      throw exception;
+    }
+  }
+
+  LocalCluster getCluster() {
+    return cluster;
+  }
+
+  ZoneProxy getProxy() {
+    return proxy;
+  }
+
+  int getZoneCount() {
+    return zoneCount;
+  }
+
+  /** Returns the index of an additional zone without nodes, for a client with its own links. */
+  int getClientZone() {
+    return zoneCount;
+  }
+
+  List<LocalNode> getNodes() {
+    return cluster.getNodes();
+  }
+
+  List<LocalNode> getZoneNodes(int zoneIndex) {
+    return getNodes().stream().filter(node -> node.zoneIndex() == zoneIndex).toList();
+  }
+
+  /** Returns the links in both directions between a zone and all other zones. */
+  List<ZoneLink> getZoneLinks(int zoneIndex) {
+    List<ZoneLink> links = new ArrayList<>();
+    for (int otherZone = 0; otherZone <= zoneCount; otherZone++) {
+      if (otherZone != zoneIndex) {
+        links.addAll(getLinksBetween(zoneIndex, otherZone));
+      }
+    }
+    return links;
+  }
+
+  List<ZoneLink> getLinksBetween(int firstZone, int secondZone) {
+    return List.of(proxy.getLink(firstZone, secondZone), proxy.getLink(secondZone, firstZone));
+  }
+
+  static void setBlocked(List<ZoneLink> links, boolean blocked) {
+    links.forEach(link -> link.setBlocked(blocked));
+  }
+
+  /** Sends SIGKILL to all {@code nodes} at once, and waits for their exit. */
+  void killNodes(List<LocalNode> nodes) {
+    verifyNoCrash();
+    nodes.forEach(node -> stoppedNodeIds.add(node.id()));
+    nodes.parallelStream().forEach(node -> node.process().kill());
+  }
+
+  /** Sends SIGTERM, and waits for the exit. */
+  void stopNode(LocalNode node) {
+    verifyNoCrash();
+    stoppedNodeIds.add(node.id());
+    BackgroundProcess process = node.process();
+    if (process.isRunning()) {
+      ProcessHandle.of(process.getPid()).ifPresent(ProcessHandle::destroy);
+    }
+    if (!Polling.waitUntil(() -> !process.isRunning(), STOP_TIMEOUT)) {
+      throw new CommandException(
+          "Node %s ignored SIGTERM for %s".formatted(node.id(), STOP_TIMEOUT));
+    }
+  }
+
+  /** Starts those {@code nodes} that were stopped, and does not wait for them. */
+  void startNodes(List<LocalNode> nodes) throws IOException {
+    for (LocalNode node : nodes) {
+      if (stoppedNodeIds.remove(node.id())) {
+        cluster.startNode(node);
+      }
+    }
+  }
+
+  void pauseNodes(List<LocalNode> nodes) throws IOException, InterruptedException {
+    for (LocalNode node : nodes) {
+      if (node.process().isRunning()) {
+        Signals.pauseProcess(node.process().getPid());
+      }
+    }
+  }
+
+  void resumeNodes(List<LocalNode> nodes) throws IOException, InterruptedException {
+    for (LocalNode node : nodes) {
+      if (node.process().isRunning()) {
+        Signals.resumeProcess(node.process().getPid());
+      }
+    }
+  }
+
+  /** Copies a running node's data directory, which it pauses meanwhile, for {@link #rollBack}. */
+  void saveSnapshot(LocalNode node) throws IOException, InterruptedException {
+    pauseNodes(List.of(node));
+    DataDirectories.replaceContents(node.dataDirectory(), getSnapshotDirectory());
+    resumeNodes(List.of(node));
+  }
+
+  /** Kills {@code node}, and restores the data directory of {@link #saveSnapshot}. */
+  void rollBack(LocalNode node) throws IOException {
+    killNodes(List.of(node));
+    DataDirectories.replaceContents(getSnapshotDirectory(), node.dataDirectory());
+    DataDirectories.deleteContents(getSnapshotDirectory());
+    Files.delete(getSnapshotDirectory());
+  }
+
+  /** Kills {@code nodes}, and empties their data directories. */
+  void wipeNodes(List<LocalNode> nodes) throws IOException {
+    killNodes(nodes);
+    for (LocalNode node : nodes) {
+      DataDirectories.deleteContents(node.dataDirectory());
+    }
+  }
+
+  void killZooKeepers() {
+    cluster.getZooKeepers().parallelStream().forEach(BackgroundProcess::kill);
+  }
+
+  /** Starts the ZooKeeper servers that are not running, and does not wait for them. */
+  void startZooKeepers() {
+    for (int zoneIndex = 0; zoneIndex < zoneCount; zoneIndex++) {
+      cluster.startZooKeeper(zoneIndex);
+    }
+  }
+
+  /** Waits until the cluster is healthy. Throws {@link CommandException} with the causes if not. */
+  void waitUntilHealthy() {
+    try {
+      cluster.waitUntilHealthy(HEALTH_TIMEOUT);
+    } finally {
+      // A crash explains an unhealthy cluster better than the causes do.
+      verifyNoCrash();
+    }
+  }
+
+  /** Throws {@link CommandException} if a node has exited by itself. */
+  void verifyNoCrash() {
+    for (LocalNode node : getNodes()) {
+      if (!stoppedNodeIds.contains(node.id()) && !node.process().isRunning()) {
+        throw new CommandException(
+            "Node %s exited by itself; see %s".formatted(node.id(), node.process().getLogFile()));
+      }
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    cluster.close();
+    proxy.close();
+  }
+
+  private Path getSnapshotDirectory() {
+    return cluster.getLayout().getDirectory().resolve("snapshot");
+  }
+}

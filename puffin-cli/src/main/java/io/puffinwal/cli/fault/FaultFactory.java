@@ -1,0 +1,179 @@
+package io.puffinwal.cli.fault;
+
+import io.puffinwal.bench.history.Event;
+import io.puffinwal.bench.history.HistoryEntry;
+import io.puffinwal.bench.history.HistoryWriter;
+import io.puffinwal.cli.local.LocalNode;
+import io.puffinwal.cli.proxy.ZoneLink;
+import io.puffinwal.cli.proxy.ZoneProxy;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/** Chooses a random target for a {@link FaultKind}. Not thread-safe. */
+record FaultFactory(
+    FaultCluster cluster,
+    RecorderProcesses recorders,
+    HistoryWriter history,
+    Consumer<String> progress,
+    SplittableRandom random) {
+  /** Far longer than the interval at which a node records its journal offset in ZooKeeper. */
+  private static final Duration ROLLBACK_DISTANCE = Duration.ofSeconds(3);
+
+  private static final Duration QUORUM_LOSS_DURATION = Duration.ofSeconds(2);
+  private static final int FLIPPED_BIT_COUNT = 3;
+  private static final int MAX_DELAY_MS = 400;
+
+  Fault createFault(FaultKind kind) {
+    int zone = random.nextInt(cluster.getZoneCount());
+    int otherZone = (zone + random.nextInt(1, cluster.getZoneCount())) % cluster.getZoneCount();
+    List<LocalNode> zoneNodes = cluster.getZoneNodes(zone);
+    LocalNode node = zoneNodes.get(random.nextInt(zoneNodes.size()));
+    String zoneName = kind + " zone=" + zone;
+    String pairName = zoneName + " otherZone=" + otherZone;
+    String nodeName = kind + " node=" + node.id();
+    return switch (kind) {
+      case WIPE_NODE -> createWipe(nodeName, List.of(node));
+      case WIPE_ZONE -> createWipe(zoneName, zoneNodes);
+      case ROLL_BACK_NODE -> createRestart(nodeName, List.of(node), () -> rollBack(node));
+      case CORRUPT_NODE -> createCorruption(nodeName, node);
+      case KILL_NODE -> createKill(nodeName, List.of(node));
+      case KILL_ZONE -> createKill(zoneName, zoneNodes);
+      case KILL_CLUSTER -> createClusterKill(kind.name());
+      case STOP_NODE -> createRestart(nodeName, List.of(node), () -> cluster.stopNode(node));
+      case PAUSE_NODE -> createPause(nodeName, List.of(node));
+      case PAUSE_ZONE -> createPause(zoneName, zoneNodes);
+      case PAUSE_MAJORITY ->
+          recordQuorumLoss(createPause(kind + " firstZone=" + zone, listMajorityNodes(zone)));
+      case ISOLATE_ZONE -> createBlock(zoneName, listIsolatingLinks(zone));
+      case ISOLATE_ALL_ZONES -> recordQuorumLoss(createBlock(kind.name(), listAllZoneLinks()));
+      case BLOCK_ZONE_PAIR -> createBlock(pairName, cluster.getLinksBetween(zone, otherZone));
+      case BLOCK_ONE_WAY ->
+          createBlock(pairName, List.of(cluster.getProxy().getLink(zone, otherZone)));
+      case DELAY_ZONE -> createDelay(zoneName, cluster.getZoneLinks(zone));
+      case CLOSE_CONNECTIONS ->
+          new Fault(
+              kind.name(),
+              cluster.getProxy()::closeConnections,
+              cluster.getProxy()::closeConnections);
+      case KILL_ZOOKEEPER_SERVER ->
+          new Fault(
+              zoneName,
+              cluster.getCluster().getZooKeepers().get(zone)::kill,
+              cluster::startZooKeepers);
+      case KILL_ZOOKEEPER_ENSEMBLE ->
+          new Fault(kind.name(), cluster::killZooKeepers, cluster::startZooKeepers);
+      case KILL_WRITER ->
+          new Fault(zoneName, () -> recorders.killRecorder(zone), recorders::startRecorders);
+      case PAUSE_WRITER ->
+          new Fault(
+              zoneName,
+              () -> Signals.pauseProcess(recorders.getPid(zone)),
+              () -> Signals.resumeProcess(recorders.getPid(zone)));
+    };
+  }
+
+  private Fault createRestart(String description, List<LocalNode> nodes, Fault.Action stop) {
+    return new Fault(description, stop, () -> cluster.startNodes(nodes));
+  }
+
+  private Fault createKill(String description, List<LocalNode> nodes) {
+    return createRestart(description, nodes, () -> cluster.killNodes(nodes));
+  }
+
+  private Fault createWipe(String description, List<LocalNode> nodes) {
+    return createRestart(description, nodes, () -> cluster.wipeNodes(nodes));
+  }
+
+  private Fault createClusterKill(String description) {
+    return new Fault(
+        description,
+        () -> {
+          cluster.killNodes(cluster.getNodes());
+          cluster.killZooKeepers();
+        },
+        () -> {
+          cluster.startNodes(cluster.getNodes());
+          cluster.startZooKeepers();
+        });
+  }
+
+  private Fault createCorruption(String description, LocalNode node) {
+    // The number of draws depends on the disk's contents, and must not change the schedule.
+    SplittableRandom offsetRandom = random.split();
+    return createRestart(
+        description,
+        List.of(node),
+        () -> {
+          cluster.killNodes(List.of(node));
+          for (int flip = 0; flip < FLIPPED_BIT_COUNT; flip++) {
+            progress.accept(
+                "flipped " + DataDirectories.flipRandomBit(node.dataDirectory(), offsetRandom));
+          }
+        });
+  }
+
+  private Fault createPause(String description, List<LocalNode> nodes) {
+    return new Fault(
+        description, () -> cluster.pauseNodes(nodes), () -> cluster.resumeNodes(nodes));
+  }
+
+  private Fault createBlock(String description, List<ZoneLink> links) {
+    return new Fault(
+        description,
+        () -> FaultCluster.setBlocked(links, true),
+        () -> FaultCluster.setBlocked(links, false));
+  }
+
+  private Fault createDelay(String description, List<ZoneLink> links) {
+    Duration delay = Duration.ofMillis(random.nextInt(5, MAX_DELAY_MS));
+    return new Fault(
+        description + " delayMs=" + delay.toMillis(),
+        () -> links.forEach(link -> link.setExtraDelay(delay)),
+        () -> links.forEach(link -> link.setExtraDelay(Duration.ZERO)));
+  }
+
+  /** Holds {@code fault} while no other fault starts or ends, and records that interval for P5. */
+  private Fault recordQuorumLoss(Fault fault) {
+    return new Fault(
+        fault.description(),
+        () -> {
+          fault.injection().runAction();
+          long startMicros = HistoryWriter.getTimeMicros();
+          Thread.sleep(QUORUM_LOSS_DURATION);
+          history.writeEvent(HistoryEntry.NO_LOG, startMicros, new Event.QuorumLost());
+        },
+        fault.removal());
+  }
+
+  private void rollBack(LocalNode node) throws IOException, InterruptedException {
+    cluster.saveSnapshot(node);
+    Thread.sleep(ROLLBACK_DISTANCE);
+    cluster.rollBack(node);
+  }
+
+  private List<LocalNode> listMajorityNodes(int firstZone) {
+    int zoneCount = cluster.getZoneCount();
+    return IntStream.rangeClosed(0, zoneCount / 2)
+        .mapToObj(offset -> cluster.getZoneNodes((firstZone + offset) % zoneCount))
+        .flatMap(List::stream)
+        .toList();
+  }
+
+  private List<ZoneLink> listIsolatingLinks(int zone) {
+    List<ZoneLink> links = new ArrayList<>(cluster.getZoneLinks(zone));
+    links.addAll(cluster.getLinksBetween(zone, ZoneProxy.ZOOKEEPER_ZONE));
+    return links;
+  }
+
+  private List<ZoneLink> listAllZoneLinks() {
+    return IntStream.range(0, cluster.getZoneCount())
+        .mapToObj(cluster::getZoneLinks)
+        .flatMap(List::stream)
+        .toList();
+  }
+}

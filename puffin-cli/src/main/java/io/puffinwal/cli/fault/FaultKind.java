@@ -1,0 +1,47 @@
+package io.puffinwal.cli.fault;
+
+/** The faults of {@code verify faults}. A round has at most one fault of each {@link Category}. */
+enum FaultKind {
+  WIPE_NODE(Category.DISK),
+  WIPE_ZONE(Category.DISK),
+  ROLL_BACK_NODE(Category.DISK),
+  CORRUPT_NODE(Category.DISK),
+  KILL_NODE(Category.PROCESS),
+  KILL_ZONE(Category.PROCESS),
+  KILL_CLUSTER(Category.PROCESS),
+  STOP_NODE(Category.PROCESS),
+  PAUSE_NODE(Category.PROCESS),
+  PAUSE_ZONE(Category.PROCESS),
+  PAUSE_MAJORITY(Category.PROCESS),
+  ISOLATE_ZONE(Category.NETWORK),
+  ISOLATE_ALL_ZONES(Category.NETWORK),
+  BLOCK_ZONE_PAIR(Category.NETWORK),
+  BLOCK_ONE_WAY(Category.NETWORK),
+  DELAY_ZONE(Category.NETWORK),
+  CLOSE_CONNECTIONS(Category.NETWORK),
+  KILL_ZOOKEEPER_SERVER(Category.ZOOKEEPER),
+  KILL_ZOOKEEPER_ENSEMBLE(Category.ZOOKEEPER),
+  KILL_WRITER(Category.WRITER),
+  PAUSE_WRITER(Category.WRITER);
+
+  /** What a fault acts on, with the probability that a round includes such a fault. */
+  enum Category {
+    DISK(0.35),
+    PROCESS(0.6),
+    NETWORK(0.6),
+    ZOOKEEPER(0.15),
+    WRITER(0.5);
+
+    final double probability;
+
+    Category(double probability) {
+      this.probability = probability;
+    }
+  }
+
+  final Category category;
+
+  FaultKind(Category category) {
+    this.category = category;
+  }
+}

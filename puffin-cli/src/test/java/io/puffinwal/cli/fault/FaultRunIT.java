@@ -1,0 +1,48 @@
+package io.puffinwal.cli.fault;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.puffinwal.bench.history.check.CheckReport;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class FaultRunIT extends ClusterFixture {
+  private static final int RECORDS_PER_SECOND = 9_000;
+
+  @Test
+  void keepsGuaranteesUnderRandomFaults() throws Exception {
+    CheckReport report = runFaults(1, 2, 5, 64, List.of(FaultKind.values()));
+
+    assertThat(report.passed()).as("%s", report).isTrue();
+  }
+
+  /** 72 writers contend for 12 logs, so every kill or pause interrupts opens. */
+  @Test
+  void agreesOnEveryLogWhenOpenersRaceAndCrash() throws Exception {
+    CheckReport report =
+        runFaults(2, 1, 4, 12, List.of(FaultKind.KILL_WRITER, FaultKind.PAUSE_WRITER));
+
+    assertThat(report.passed()).as("%s", report).isTrue();
+    assertThat(report.outcomeCounts()).containsKey("failed.open.FencedException");
+  }
+
+  private CheckReport runFaults(
+      long seed, int nodesPerZone, int roundCount, int logCount, List<FaultKind> kinds)
+      throws Exception {
+    return FaultRun.runFaults(
+        new FaultRun.Settings(
+            directory,
+            createSpec(nodesPerZone),
+            ZONE_ROUND_TRIP,
+            seed,
+            Duration.ofMinutes(10),
+            roundCount,
+            Duration.ofSeconds(5),
+            logCount,
+            RECORDS_PER_SECOND,
+            kinds),
+        message -> System.out.println(Instant.now() + " " + message));
+  }
+}

@@ -1,0 +1,85 @@
+package io.puffinwal.cli.fault;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.puffinwal.client.AppendOutcome;
+import io.puffinwal.client.LogRange;
+import io.puffinwal.client.LogRecord;
+import io.puffinwal.client.LogWriter;
+import io.puffinwal.console.Polling;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class WriterFaultIT extends ClusterFixture {
+  private static final String LOG = "payments";
+
+  @Test
+  void readsLastAcknowledgedRecordAfterWriterAndZoneAreKilled() throws Exception {
+    startCluster(1);
+    WriterProcess writer = startWriterProcess(LOG);
+    writer.commitAppends(100);
+
+    // Only zones 1 and 2 store the last records, and neither learns that they are committed.
+    FaultCluster.setBlocked(cluster.getZoneLinks(0), true);
+    writer.commitAppendsAndHalt(20);
+    cluster.killNodes(cluster.getZoneNodes(1));
+    cluster.getProxy().closeConnections();
+    FaultCluster.setBlocked(cluster.getZoneLinks(0), false);
+
+    assertThat(client.openReader(LOG).getRange().join())
+        .isEqualTo(new LogRange(writer.getEpoch(), 0, 120));
+    assertLogEquals(client, LOG, writer.getEpoch(), 120);
+  }
+
+  @Test
+  void reportsTrueOutcomesWhenPausedWriterWakesAfterTakeover() throws Exception {
+    startCluster(1);
+    int writerZone = cluster.getClientZone();
+    WriterProcess writer = startWriterProcess(LOG);
+    writer.commitAppends(100);
+
+    // Of 64 appends, 24 reach every zone, 20 reach zone 0 only, and 20 reach none.
+    for (int zone = 0; zone < 3; zone++) {
+      cluster.getProxy().getLink(zone, writerZone).setBlocked(true);
+    }
+    writer.sendAppends(24);
+    assertThat(Polling.waitUntil(() -> getEndSequence() == 124, OPERATION_TIMEOUT)).isTrue();
+    cluster.getProxy().getLink(writerZone, 1).setBlocked(true);
+    cluster.getProxy().getLink(writerZone, 2).setBlocked(true);
+    writer.sendAppends(20);
+    Thread.sleep(100);
+    cluster.getProxy().getLink(writerZone, 0).setBlocked(true);
+    writer.sendAppends(20);
+    Signals.pauseProcess(writer.getPid());
+
+    LogWriter successor = client.openWriter(LOG).join();
+    long settledEnd = successor.getSettledEndSequence();
+    appendRecords(successor, settledEnd, settledEnd + 10).getLast().join();
+    Thread.sleep(Duration.ofSeconds(20));
+    FaultCluster.setBlocked(cluster.getZoneLinks(writerZone), false);
+    Signals.resumeProcess(writer.getPid());
+
+    assertThat(settledEnd).isBetween(124L, 144L);
+    assertThat(writer.readOutcomes(64))
+        .isEqualTo(
+            LongStream.range(100, 164)
+                .mapToObj(n -> n + (n < settledEnd ? " committed" : " AppendRejectedException"))
+                .toList());
+    for (long sequence = 100; sequence < 164; sequence++) {
+      assertThat(client.resolveAppend(LOG, writer.getEpoch(), sequence).join())
+          .isEqualTo(sequence < settledEnd ? AppendOutcome.COMMITTED : AppendOutcome.ABSENT);
+    }
+    List<LogRecord> expectedRecords =
+        new ArrayList<>(createRecords(LOG, writer.getEpoch(), 0, settledEnd));
+    expectedRecords.addAll(createRecords(LOG, successor.getEpoch(), settledEnd, settledEnd + 10));
+    assertThat(client.openWriter(LOG).join().getSettledEndSequence()).isEqualTo(settledEnd + 10);
+    assertThat(readAllRecords(client, LOG)).isEqualTo(expectedRecords);
+  }
+
+  private long getEndSequence() {
+    return client.openReader(LOG).getRange().join().endSequenceExclusive();
+  }
+}
