@@ -144,7 +144,7 @@ public final class FaultInjector implements SimulatedNetwork.Observer {
             random.drawNanos(2, maxGapMillis),
             () -> {
               scheduleInjection();
-              Fault fault = Fault.values()[random.pickWeightedIndex(weights)];
+              Fault fault = random.pickWeighted(Fault.values(), weights);
               if (random.nextBoolean()) {
                 injectFault(fault, List.of());
               } else {

@@ -45,8 +45,8 @@ public final class RandomSource implements RandomGenerator {
     return values[nextInt(values.length)];
   }
 
-  /** Returns an index of {@code weights} with a probability proportional to its weight. */
-  public int pickWeightedIndex(int[] weights) {
+  /** Returns one of {@code values} with a probability proportional to its weight. */
+  public <T> T pickWeighted(T[] values, int[] weights) {
     int totalWeight = 0;
     for (int weight : weights) {
       totalWeight += weight;
@@ -55,6 +55,6 @@ public final class RandomSource implements RandomGenerator {
     for (int draw = nextInt(totalWeight); draw >= weights[index]; index++) {
       draw -= weights[index];
     }
-    return index;
+    return values[index];
   }
 }

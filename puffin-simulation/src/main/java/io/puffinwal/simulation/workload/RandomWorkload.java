@@ -75,7 +75,7 @@ public final class RandomWorkload {
             random.drawNanos(0.05, maxGapMillis),
             () -> {
               start();
-              performAction(Action.values()[random.pickWeightedIndex(weights)]);
+              performAction(random.pickWeighted(Action.values(), weights));
             });
   }
 
