@@ -5,11 +5,13 @@ import io.netty.buffer.Unpooled;
 import io.puffinwal.client.cluster.ClusterView;
 import io.puffinwal.client.cluster.Route;
 import io.puffinwal.client.cluster.Watcher;
+import io.puffinwal.client.placement.LagMonitor;
 import io.puffinwal.protocol.message.Frames;
 import io.puffinwal.protocol.message.Message;
 import io.puffinwal.protocol.rpc.NodeChannel;
 import io.puffinwal.protocol.runtime.EventLoop;
 import java.util.ArrayDeque;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -30,8 +32,11 @@ final class AppendScheduler implements Watcher {
   /** The time for which a commit position waits for an append that can carry it. */
   private static final long TIMER_DELAY_NANOS = 1_000_000;
 
+  private static final int MAX_LAG_SAMPLES_PER_TICK = 64;
+
   private final ClusterView cluster;
   private final EventLoop loop;
+  private final LagMonitor lagMonitor;
 
   private final MpscUnboundedArrayQueue<PendingAppend> submittedAppends =
       new MpscUnboundedArrayQueue<>(256);
@@ -50,7 +55,8 @@ final class AppendScheduler implements Watcher {
   private final ByteBuf frameBuffer = Unpooled.buffer(0);
   private boolean isTimerScheduled;
 
-  AppendScheduler(ClusterView cluster) {
+  AppendScheduler(ClusterView cluster, LagMonitor lagMonitor) {
+    this.lagMonitor = lagMonitor;
     this.cluster = cluster;
 
     loop = cluster.getLoop();
@@ -124,6 +130,11 @@ final class AppendScheduler implements Watcher {
 
   @Override
   public void handleTick() {
+    lagMonitor.checkSamples();
+    Iterator<SegmentAppender> newestFirst = watchedAppenders.descendingIterator();
+    for (int count = 0; count < MAX_LAG_SAMPLES_PER_TICK && newestFirst.hasNext(); count++) {
+      newestFirst.next().offerLagSamples(lagMonitor);
+    }
     for (int count = watchedAppenders.size(); count > 0; count--) {
       SegmentAppender appender = watchedAppenders.removeFirst();
       if (appender.handleTick()) {

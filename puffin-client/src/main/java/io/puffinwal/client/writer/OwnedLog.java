@@ -7,6 +7,7 @@ import io.puffinwal.client.FencedException;
 import io.puffinwal.client.PuffinException;
 import io.puffinwal.client.cluster.ClusterView;
 import io.puffinwal.client.cluster.Counters;
+import io.puffinwal.client.cluster.Route;
 import io.puffinwal.client.cluster.Scope;
 import io.puffinwal.client.directory.EpochHistory;
 import io.puffinwal.client.directory.Segment;
@@ -35,6 +36,9 @@ final class OwnedLog {
   private static final Logger LOG = LoggerFactory.getLogger(OwnedLog.class);
   private static final long FIRST_RESOLVE_DELAY_NANOS = 2_000_000;
   private static final long MAX_RESOLVE_DELAY_NANOS = 200_000_000;
+
+  /** Optional rolls must not grow the entry of a log that is never truncated without bound. */
+  private static final int MAX_SEGMENTS_FOR_MOVE = 1024;
 
   private final WriteService service;
   private final ClusterView cluster;
@@ -82,11 +86,25 @@ final class OwnedLog {
     return termination;
   }
 
-  /** Renews the era before it expires, and retries the cleanup of segments. */
+  /** Renews the era before it expires, and retries cleanups and moves. */
   void runMaintenance() {
     if (!scope.isEnded()) {
       lease.renew();
       directory.cleanSegments();
+      moveIfMisplaced();
+    }
+  }
+
+  /** Rolls if the placement prefers another partition and the directory can commit that. */
+  void moveIfMisplaced() {
+    int partition = appender.getRoute().getPartition();
+    int destination = service.getPlacement().chooseDestination(partition);
+    if (destination != partition
+        && directory.getCommittedEntry().segments().size() < MAX_SEGMENTS_FOR_MOVE) {
+      Route directoryRoute = cluster.getControlRoute(directoryId.partition());
+      if (directoryRoute.isQuorum(directoryRoute.getResponsiveZones())) {
+        rollSegment(destination);
+      }
     }
   }
 

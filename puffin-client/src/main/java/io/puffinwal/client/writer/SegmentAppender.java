@@ -9,6 +9,7 @@ import io.puffinwal.client.cluster.Counters;
 import io.puffinwal.client.cluster.Route;
 import io.puffinwal.client.cluster.Scope;
 import io.puffinwal.client.cluster.StreamTable;
+import io.puffinwal.client.placement.LagMonitor;
 import io.puffinwal.client.quorum.AppendCall;
 import io.puffinwal.client.quorum.EraLease;
 import io.puffinwal.protocol.Position;
@@ -152,6 +153,17 @@ final class SegmentAppender implements StreamTable.Handler {
     return isWatched;
   }
 
+  /** Offers the commit position as a sample for each voter that has not acknowledged it. */
+  void offerLagSamples(LagMonitor monitor) {
+    for (int zoneIndex = 0; zoneIndex < route.getZoneCount(); zoneIndex++) {
+      NodeChannel channel = route.getChannel(zoneIndex);
+      long index = commitIndex;
+      if (channel != null && !isClosed && isLagging(channel, index)) {
+        monitor.offerSample(channel.getNodeId(), () -> isClosed || !isLagging(channel, index));
+      }
+    }
+  }
+
   /** R17: counts the responses that were ahead of the old state, and catches up new voters. */
   void handleStateChange() {
     Membership previous = membership;
@@ -193,10 +205,12 @@ final class SegmentAppender implements StreamTable.Handler {
     }
     if (message instanceof AppendResponse response) {
       Position acknowledged = response.acknowledged();
-      if (acknowledged.epoch() == id.epoch() && acknowledged.end() > commitIndex) {
+      if (acknowledged.epoch() == id.epoch()) {
         tracker.recordAcknowledgement(
             zoneIndex, response.memberId(), response.generation(), acknowledged);
-        advanceCommit();
+        if (acknowledged.end() > commitIndex) {
+          advanceCommit();
+        }
       }
       handleResult(1 << zoneIndex, response);
     } else if (message instanceof Failure failure) {
@@ -335,6 +349,12 @@ final class SegmentAppender implements StreamTable.Handler {
         zoneMask,
         streamId,
         new Append(id, id.epoch(), getCommit(), lease.getConfirmedEra(), records));
+  }
+
+  private boolean isLagging(NodeChannel channel, long index) {
+    int zoneIndex = route.findZoneIndex(channel);
+    return zoneIndex >= 0
+        && tracker.getVoterAcknowledged(route.getMembership(), zoneIndex).end() < index;
   }
 
   private Position getCommit() {

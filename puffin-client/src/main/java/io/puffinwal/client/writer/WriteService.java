@@ -8,9 +8,12 @@ import io.puffinwal.client.cluster.LoopGate;
 import io.puffinwal.client.cluster.Scope;
 import io.puffinwal.client.cluster.TaskLimiter;
 import io.puffinwal.client.cluster.Watcher;
+import io.puffinwal.client.placement.AffinityPlacement;
+import io.puffinwal.client.placement.LagMonitor;
 import io.puffinwal.client.placement.Placement;
 import io.puffinwal.client.reader.ReadService;
 import io.puffinwal.protocol.LogName;
+import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -30,6 +33,11 @@ public final class WriteService implements Watcher {
   /** Each writer's maintenance runs about this often, which spreads the renewals of an era. */
   private static final int MAINTENANCE_PERIOD_TICKS = 100;
 
+  /** Limits the rolls to 10,000 per second, of which a few hundred are in progress at a time. */
+  private static final int MAX_MOVES_PER_BATCH = 50;
+
+  private static final long MOVE_BATCH_DELAY_NANOS = 5_000_000;
+
   private final ClusterView cluster;
   private final LoopGate gate;
   private final ReadService reads;
@@ -41,14 +49,21 @@ public final class WriteService implements Watcher {
   /** In the order of their next maintenance. */
   private final Set<OwnedLog> logs = new LinkedHashSet<>();
 
+  private final ArrayDeque<OwnedLog> logsToMove = new ArrayDeque<>();
+
   public WriteService(ClusterView cluster, LoopGate gate, ReadService reads) {
     this.cluster = cluster;
     this.gate = gate;
     this.reads = reads;
     budget = new MemoryBudget(cluster.getSettings().maxPendingBytes());
-    scheduler = new AppendScheduler(cluster);
+    LagMonitor lagMonitor = new LagMonitor(cluster);
+    scheduler = new AppendScheduler(cluster, lagMonitor);
     openLimiter = new TaskLimiter(cluster, MAX_RUNNING_OPENS, MAX_OPEN_HOLD_TICKS);
-    placement = new Placement();
+    placement =
+        switch (cluster.getSettings().placementPolicy()) {
+          case HASH -> Placement.HASH;
+          case AFFINITY -> new AffinityPlacement(cluster, lagMonitor, this::scheduleMoves);
+        };
     cluster.addWatcher(this);
   }
 
@@ -125,5 +140,23 @@ public final class WriteService implements Watcher {
   void removeLog(OwnedLog log) {
     logs.remove(log);
     cluster.getCounters().add(Counters.Name.ACTIVE_WRITERS, -1);
+  }
+
+  private void scheduleMoves() {
+    boolean isMoving = !logsToMove.isEmpty();
+    logsToMove.clear();
+    logsToMove.addAll(logs);
+    if (!isMoving) {
+      moveLogs();
+    }
+  }
+
+  private void moveLogs() {
+    for (int count = Math.min(MAX_MOVES_PER_BATCH, logsToMove.size()); count > 0; count--) {
+      logsToMove.removeFirst().moveIfMisplaced();
+    }
+    if (!logsToMove.isEmpty()) {
+      cluster.getLoop().schedule(MOVE_BATCH_DELAY_NANOS, this::moveLogs);
+    }
   }
 }

@@ -33,6 +33,8 @@ public enum MessageType {
   UNSUBSCRIBE(24, Right.CONNECT, in -> new Unsubscribe()),
   LIST_DIRECTORIES(25, Right.CONNECT, ListDirectories::decode),
   REPLICA_PAGE(26, Right.NONE, ReplicaPage::decode),
+  DECLARE_LOAD(27, Right.CONNECT, DeclareLoad::decode),
+  NODE_LOAD(28, Right.NONE, NodeLoad::decode),
 
   JOIN_READ(30, Right.PEER, JoinRead::decode),
   RELAY(31, Right.PEER, Relay::decode),

@@ -17,6 +17,7 @@ import io.puffinwal.server.read.SubscriptionService;
 import io.puffinwal.server.repair.RepairService;
 import io.puffinwal.server.replica.DurabilityQueue;
 import io.puffinwal.server.replica.ListingService;
+import io.puffinwal.server.replica.LoadService;
 import io.puffinwal.server.replica.NodeContext;
 import io.puffinwal.server.replica.ReplicaService;
 import io.puffinwal.server.replica.ReplicaTable;
@@ -137,6 +138,7 @@ public final class StorageNode {
             this::isOverloaded);
     new ReplicaService(context).registerHandlers(dispatcher);
     new ListingService(context).registerHandlers(dispatcher);
+    new LoadService(context).registerHandlers(dispatcher);
     ReadService reads = new ReadService(context);
     reads.registerHandlers(dispatcher);
     SubscriptionService subscriptions = new SubscriptionService(context, reads);

@@ -1,0 +1,27 @@
+package io.puffinwal.protocol.message;
+
+import io.netty.buffer.ByteBuf;
+import io.puffinwal.protocol.Wire;
+
+/**
+ * Answers {@link DeclareLoad}.
+ *
+ * @param otherKibPerSecond the sum of the loads that all other connections have declared
+ * @param isFull whether the node refuses new records
+ */
+public record NodeLoad(long otherKibPerSecond, boolean isFull) implements Message {
+  static NodeLoad decode(ByteBuf in) {
+    return new NodeLoad(Wire.readVarLong(in), in.readBoolean());
+  }
+
+  @Override
+  public MessageType getType() {
+    return MessageType.NODE_LOAD;
+  }
+
+  @Override
+  public void encode(ByteBuf out) {
+    Wire.writeVarLong(out, otherKibPerSecond);
+    out.writeBoolean(isFull);
+  }
+}

@@ -1,0 +1,43 @@
+package io.puffinwal.server.replica;
+
+import io.puffinwal.protocol.message.DeclareLoad;
+import io.puffinwal.protocol.message.MessageType;
+import io.puffinwal.protocol.message.NodeLoad;
+import io.puffinwal.server.session.Dispatcher;
+import io.puffinwal.server.session.Session;
+import io.puffinwal.storage.LogStore;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * Sums the append loads that writers declare, so that each can choose lightly loaded nodes. Unlike
+ * a measured rate, the sum shows a writer's move at once, so writers do not all pick the same node.
+ */
+public final class LoadService {
+  private final LogStore store;
+  private final Map<Session, Integer> loadBySession = new HashMap<>();
+  private long totalKibPerSecond;
+
+  public LoadService(NodeContext context) {
+    store = context.store();
+  }
+
+  public void registerHandlers(Dispatcher dispatcher) {
+    dispatcher.register(MessageType.DECLARE_LOAD, DeclareLoad.class, this::handleDeclareLoad);
+  }
+
+  private void handleDeclareLoad(Session session, long requestId, DeclareLoad request) {
+    Integer previous = loadBySession.put(session, request.kibPerSecond());
+    if (previous == null) {
+      session.addCloseListener(() -> removeSession(session));
+    }
+    long otherKibPerSecond = totalKibPerSecond - (previous == null ? 0 : previous);
+    totalKibPerSecond = otherKibPerSecond + request.kibPerSecond();
+    session.respond(requestId, new NodeLoad(otherKibPerSecond, store.isFull()));
+  }
+
+  private void removeSession(Session session) {
+    totalKibPerSecond -= loadBySession.getOrDefault(session, 0);
+    loadBySession.remove(session);
+  }
+}
