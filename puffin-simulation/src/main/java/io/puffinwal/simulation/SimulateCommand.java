@@ -64,7 +64,7 @@ public final class SimulateCommand implements Callable<Integer> {
       names = {"-h", "--help"},
       usageHelp = true,
       description = "Show this help.")
-  private boolean isHelpRequested;
+  boolean isHelpRequested;
 
   public static void main(String[] args) {
     System.exit(new CommandLine(new SimulateCommand()).execute(args));
