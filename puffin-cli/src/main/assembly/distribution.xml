@@ -10,6 +10,7 @@
       <outputDirectory/>
       <includes>
         <include>bin/puffin</include>
+        <include>examples/ledger/run</include>
       </includes>
       <fileMode>0755</fileMode>
     </fileSet>
@@ -21,6 +22,8 @@
         <include>conf/**</include>
         <include>deploy/**</include>
         <include>docs/**</include>
+        <include>examples/ledger/README.md</include>
+        <include>examples/ledger/src/main/**</include>
         <include>workloads/**</include>
         <include>README.md</include>
         <include>CHANGELOG.md</include>
