@@ -22,7 +22,7 @@ final class ArrivalSchedule {
     this.profile = profile;
     this.random = random;
     this.endNanos = endNanos;
-    logSampler = new WeightedSampler(rates, random);
+    logSampler = new WeightedSampler(rates);
     meanGapNanos = 1e9 / (Arrays.stream(rates).sum() * profile.getPeakFactor());
     nextNanos = drawTimeAfter(startNanos);
   }
@@ -35,7 +35,7 @@ final class ArrivalSchedule {
   /** Consumes the next append and returns the index of its log in {@code rates}. */
   int takeArrival() {
     nextNanos = drawTimeAfter(nextNanos);
-    return logSampler.drawIndex();
+    return logSampler.drawIndex(random);
   }
 
   private long drawTimeAfter(long previousNanos) {

@@ -35,8 +35,7 @@ final class ThreadContext {
     shedTimeoutNanos = workload.shedTimeout.toNanos();
     sizeRanges = workload.recordSizes.toArray(SizeRange[]::new);
     sizeSampler =
-        new WeightedSampler(
-            workload.recordSizes.stream().mapToDouble(SizeRange::weight).toArray(), random);
+        new WeightedSampler(workload.recordSizes.stream().mapToDouble(SizeRange::weight).toArray());
     long maxBytes = workload.recordSizes.stream().mapToLong(SizeRange::max).max().orElseThrow();
     payload = new byte[(int) maxBytes + PayloadCodec.PADDING_BYTES];
   }
@@ -46,7 +45,7 @@ final class ThreadContext {
   }
 
   int drawRecordSize() {
-    SizeRange range = sizeRanges[sizeSampler.drawIndex()];
+    SizeRange range = sizeRanges[sizeSampler.drawIndex(random)];
     return random.nextInt((int) range.min(), (int) range.max() + 1);
   }
 }
