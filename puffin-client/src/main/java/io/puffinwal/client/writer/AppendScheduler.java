@@ -89,7 +89,7 @@ final class AppendScheduler implements Watcher {
   /** Schedules the send task unless it is scheduled. Thread-safe. */
   void wakeLoop() {
     if (!isTaskScheduled.get() && isTaskScheduled.compareAndSet(false, true)) {
-      loop.execute(sendTask);
+      loop.executeBeforeFlush(sendTask);
     }
   }
 

@@ -5,13 +5,22 @@ import java.util.concurrent.Executor;
 import java.util.random.RandomGenerator;
 
 /**
- * The single thread of a state machine. Only {@link #execute} may be called from other threads. An
+ * The single thread of a state machine. Only tasks may be submitted from other threads. An
  * exception that escapes a task is a fatal error of the node or client.
  */
 public interface EventLoop extends Executor {
   /** A scheduled task. */
   interface Timer {
     void cancel();
+  }
+
+  /**
+   * Like {@link #execute}, for a task whose only urgent effect is to send messages. While a flush
+   * is being delayed anyway, the task may wait for it, which saves the caller a wakeup.
+   * Thread-safe.
+   */
+  default void executeBeforeFlush(Runnable task) {
+    execute(task);
   }
 
   /** Returns monotonic time. Only liveness may depend on it. */

@@ -34,7 +34,9 @@ final class IoLoop implements EventLoop {
   private final FlushScheduler flushScheduler;
   private final Consumer<Throwable> onFatalError;
   private volatile boolean isStopped;
+  private volatile boolean isFlushPending;
   private boolean hasFailed;
+  static final boolean LAZY = !Boolean.getBoolean("puffin.eager");
 
   IoLoop(
       String threadName,
@@ -88,6 +90,22 @@ final class IoLoop implements EventLoop {
       return;
     }
     tasks.offer(task);
+    wakeThread();
+  }
+
+  @Override
+  public void executeBeforeFlush(Runnable task) {
+    if (isStopped) {
+      return;
+    }
+    tasks.offer(task);
+    // The thread checks the queue after it clears the flag and before it blocks.
+    if (!isFlushPending || !LAZY) {
+      wakeThread();
+    }
+  }
+
+  private void wakeThread() {
     if (isWakeupRequired.get() && !isCurrentThread() && isWakeupRequired.getAndSet(false)) {
       nettyLoop.wakeup();
     }
@@ -143,6 +161,7 @@ final class IoLoop implements EventLoop {
         runTasks();
         if (!isStopped) {
           flushDelayNanos = flushScheduler.flushDue(System.nanoTime());
+          isFlushPending = flushDelayNanos != FlushScheduler.NOTHING_PENDING;
         }
       }
       if (!hasFailed) {

@@ -128,7 +128,10 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     closeWithCause("connection closed locally");
   }
 
-  /** Closes once. The channel and the listener follow in a task, outside the caller's stack. */
+  /**
+   * Closes once. The channel and the listener follow in a task, outside the caller's stack. A
+   * client learns of a TLS refusal as it does of a node's, by a {@link Failure}.
+   */
   void closeWithCause(String cause) {
     if (!isClosed) {
       isClosed = true;
@@ -136,6 +139,9 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
           () -> {
             closeChannel();
             if (listener != null) {
+              if (!isIncoming && cause.startsWith(ConnectionErrors.REFUSAL_PREFIX)) {
+                listener.handleMessage(0, new Failure(Failure.Code.PERMISSION_DENIED, cause));
+              }
               listener.handleClose(cause);
             }
           });

@@ -95,6 +95,11 @@ public final class NettyRuntime implements EventLoop, Network, AutoCloseable {
   }
 
   @Override
+  public void executeBeforeFlush(Runnable task) {
+    loop.executeBeforeFlush(task);
+  }
+
+  @Override
   public long getNanoTime() {
     return loop.getNanoTime();
   }

@@ -32,8 +32,9 @@ final class TlsHandshake {
             connection.establish(principal, null);
           } else {
             onFailure.accept(
-                "TLS handshake failed: the server is not a node: principal='%s' expectedPrefix='%s'"
-                    .formatted(principal, settings.nodePrincipalPrefix()));
+                ConnectionErrors.REFUSAL_PREFIX
+                    + "the server is not a node: principal='%s' expectedPrefix='%s'"
+                        .formatted(principal, settings.nodePrincipalPrefix()));
           }
         };
     addHandler(channel, handler, onAuthenticated, onFailure);
