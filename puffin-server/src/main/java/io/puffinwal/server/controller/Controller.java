@@ -51,6 +51,7 @@ final class Controller {
   private ClusterState lastState;
   private long tick;
   private long heartbeatTick;
+  private long heartbeatCount;
   private long eraStartTick;
   private long balanceTick;
   private long writeStartTick;
@@ -74,7 +75,7 @@ final class Controller {
 
   void start() {
     stateStore.addListener(this::handleState);
-    lastState.nodes().values().forEach(monitor::probeNode);
+
     loop.schedulePeriodically(ControllerSettings.TICK, this::advanceTick);
   }
 
@@ -89,6 +90,10 @@ final class Controller {
     if (!controllerId.isEmpty() && controllerId.equals(lastState.controllerNodeId())) {
       heartbeatTick = tick;
       monitor.recordHeartbeat(controllerId);
+      // By now that controller has published every silent node as DOWN.
+      if (++heartbeatCount == 2 * settings.getStallTicks()) {
+        monitor.recordRunningNodes(lastState);
+      }
     }
   }
 
@@ -102,18 +107,14 @@ final class Controller {
     }
     if (!state.controllerNodeId().equals(lastState.controllerNodeId())) {
       heartbeatTick = tick;
+      heartbeatCount = 0;
       detector = null;
       LOGGER.info(
           "Controller changed: previous={} current={}",
           lastState.controllerNodeId(),
           state.controllerNodeId());
     }
-    for (NodeInfo node : state.nodes().values()) {
-      NodeInfo previousNode = lastState.nodes().get(node.id());
-      if (previousNode != null && previousNode.incarnation() != node.incarnation()) {
-        monitor.recordStart(node.id());
-      }
-    }
+
     if (detector != null) {
       logChanges(lastState, state, detector);
     }

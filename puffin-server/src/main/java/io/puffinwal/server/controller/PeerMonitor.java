@@ -135,9 +135,11 @@ final class PeerMonitor {
     return Math.min(tick - Math.max(peer.firstTick, peer.heardTick), getContactTicks());
   }
 
-  /** Records that the node has started since this process did. */
-  void recordStart(String nodeId) {
-    seenNodeIds.add(nodeId);
+  /** Records that all nodes but those that {@code state} shows as down are running. */
+  void recordRunningNodes(ClusterState state) {
+    state.nodes().values().stream()
+        .filter(node -> node.condition() != NodeInfo.Condition.DOWN)
+        .forEach(node -> seenNodeIds.add(node.id()));
   }
 
   /**
