@@ -17,6 +17,8 @@ import java.util.UUID;
 import org.apache.zookeeper.server.NettyServerCnxnFactory;
 import org.apache.zookeeper.server.ServerCnxnFactory;
 import org.apache.zookeeper.server.ZooKeeperServer;
+import org.apache.zookeeper.server.auth.ProviderRegistry;
+import org.apache.zookeeper.server.auth.X509AuthenticationProvider;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -38,6 +40,8 @@ class ZooKeeperTlsTest {
         Map.of(
             ServerCnxnFactory.ZOOKEEPER_SERVER_CNXN_FACTORY,
             NettyServerCnxnFactory.class.getName(),
+            "zookeeper.authProvider.x509",
+            X509AuthenticationProvider.class.getName(),
             "zookeeper.ssl.keyStore.location",
             identity.certificateFile().toString(),
             "zookeeper.ssl.keyStore.type",
@@ -47,6 +51,7 @@ class ZooKeeperTlsTest {
             "zookeeper.ssl.trustStore.type",
             "PEM");
     serverProperties.forEach(System::setProperty);
+    ProviderRegistry.reset();
     server = ServerCnxnFactory.createFactory();
     server.configure(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, -1, true);
     server.startup(new ZooKeeperServer(directory.toFile(), directory.toFile(), 250));
