@@ -63,6 +63,17 @@ public record StoreSettings(
         Duration.ofMinutes(10));
   }
 
+  public StoreSettings withCapacityBytes(long newCapacityBytes) {
+    return new StoreSettings(
+        newCapacityBytes,
+        fileBytes,
+        cacheBytes,
+        checkpointBytes,
+        checkpointInterval,
+        indexFanout,
+        scrubInterval);
+  }
+
   public StoreSettings withFileBytes(int newFileBytes) {
     return new StoreSettings(
         capacityBytes,

@@ -57,8 +57,13 @@ public interface Disk extends AutoCloseable {
    */
   void read(List<Read> reads, IoClass ioClass, Runnable completion);
 
-  /** Atomically creates a file with {@code sizeBytes} written zeros. */
-  void createFile(String fileName, long sizeBytes, Completion completion);
+  /**
+   * Atomically creates a file that reads as {@code sizeBytes} zeros.
+   *
+   * @param isPreallocated true to write the zeros, which takes time but makes later writes faster;
+   *     one such operation runs at a time, and no other waits for it
+   */
+  void createFile(String fileName, long sizeBytes, boolean isPreallocated, Completion completion);
 
   /** Atomically renames a file, replacing any file named {@code newName}. */
   void renameFile(String oldName, String newName, Completion completion);

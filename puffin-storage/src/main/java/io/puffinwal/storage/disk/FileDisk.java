@@ -1,5 +1,11 @@
 package io.puffinwal.storage.disk;
 
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.DSYNC;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
+import static java.nio.file.StandardOpenOption.WRITE;
+
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -10,7 +16,6 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -30,12 +35,13 @@ import org.slf4j.LoggerFactory;
 public final class FileDisk implements Disk {
   private static final Logger LOGGER = LoggerFactory.getLogger(FileDisk.class);
   private static final int BLOCK_BYTES = ReadGroup.BLOCK_BYTES;
-  private static final int ZERO_FILL_BYTES = 256 << 10;
+  private static final int ZERO_FILL_BYTES = 1 << 20;
   private static final int READ_THREAD_COUNT =
       Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 2, 8);
   private static final OpenOption DIRECT = loadDirectOption();
   private static final String LOCK_FILE = "lock";
   private static final String TEMPORARY_FILE = "temporary";
+  private static final String PREALLOCATING_FILE = "preallocating";
 
   @FunctionalInterface
   private interface IoTask {
@@ -49,6 +55,7 @@ public final class FileDisk implements Disk {
   private final ExecutorService journalWriter = createThreads("journal", 1);
   private final ExecutorService maintenanceWriter = createThreads("archive", 1);
   private final ExecutorService fileManager = createThreads("files", 1);
+  private final ExecutorService preallocator = createThreads("preallocate", 1);
   private final ExecutorService tailReaders = createThreads("tail-read", READ_THREAD_COUNT);
   private final ExecutorService bulkReaders = createThreads("bulk-read", READ_THREAD_COUNT);
   private final ExecutorService maintenanceReaders = createThreads("scan", READ_THREAD_COUNT);
@@ -63,9 +70,7 @@ public final class FileDisk implements Disk {
 
   /** Locks the existing {@code directory}. Completions run on {@code loop}. */
   public static FileDisk open(Path directory, Executor loop) throws IOException {
-    FileChannel lockChannel =
-        FileChannel.open(
-            directory.resolve(LOCK_FILE), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+    FileChannel lockChannel = FileChannel.open(directory.resolve(LOCK_FILE), CREATE, WRITE);
     try {
       if (lockChannel.tryLock() == null) {
         throw new OverlappingFileLockException();
@@ -191,41 +196,46 @@ public final class FileDisk implements Disk {
   }
 
   @Override
-  public void createFile(String fileName, long sizeBytes, Completion completion) {
-    submit(
-        fileManager,
-        () -> {
-          try (FileChannel channel = createTemporaryFile()) {
-            for (long offset = 0; offset < sizeBytes; ) {
-              int length = (int) Math.min(ZERO_FILL_BYTES, sizeBytes - offset);
-              offset += channel.write(zeros.clear().limit(length));
-            }
-            channel.force(true);
-          }
-          moveFile(TEMPORARY_FILE, fileName);
-        },
-        completion);
+  public void createFile(
+      String fileName, long sizeBytes, boolean isPreallocated, Completion completion) {
+    if (isPreallocated) {
+      submit(preallocator, () -> createZeroFilledFile(fileName, sizeBytes), completion);
+    } else {
+      submit(
+          fileManager,
+          () -> createFileEndingWith(fileName, sizeBytes, ByteBuffer.allocate(1)),
+          completion);
+    }
   }
 
   @Override
   public void createFileBlocking(String fileName, byte[] content) throws IOException {
-    ByteBuffer buffer = allocateBuffer(content.length).put(content).flip();
-    try (FileChannel channel = createTemporaryFile()) {
-      while (buffer.hasRemaining()) {
-        channel.write(buffer);
+    createFileEndingWith(fileName, content.length, ByteBuffer.wrap(content));
+  }
+
+  private void createZeroFilledFile(String fileName, long sizeBytes) throws IOException {
+    try (FileChannel channel =
+        FileChannel.open(
+            directory.resolve(PREALLOCATING_FILE), CREATE, TRUNCATE_EXISTING, WRITE, DIRECT)) {
+      for (long offset = 0; offset < sizeBytes; ) {
+        offset +=
+            channel.write(zeros.clear().limit((int) Math.min(ZERO_FILL_BYTES, sizeBytes - offset)));
+      }
+      channel.force(true);
+    }
+    moveFile(PREALLOCATING_FILE, fileName);
+  }
+
+  private void createFileEndingWith(String fileName, long sizeBytes, ByteBuffer suffix)
+      throws IOException {
+    try (FileChannel channel =
+        FileChannel.open(directory.resolve(TEMPORARY_FILE), CREATE, TRUNCATE_EXISTING, WRITE)) {
+      while (suffix.hasRemaining()) {
+        channel.write(suffix, sizeBytes - suffix.remaining());
       }
       channel.force(true);
     }
     moveFile(TEMPORARY_FILE, fileName);
-  }
-
-  private FileChannel createTemporaryFile() throws IOException {
-    return FileChannel.open(
-        directory.resolve(TEMPORARY_FILE),
-        StandardOpenOption.CREATE,
-        StandardOpenOption.TRUNCATE_EXISTING,
-        StandardOpenOption.WRITE,
-        DIRECT);
   }
 
   @Override
@@ -263,7 +273,7 @@ public final class FileDisk implements Disk {
     try (Stream<Path> paths = Files.list(directory)) {
       return paths
           .map(path -> path.getFileName().toString())
-          .filter(name -> !name.equals(LOCK_FILE) && !name.equals(TEMPORARY_FILE))
+          .filter(name -> !List.of(LOCK_FILE, TEMPORARY_FILE, PREALLOCATING_FILE).contains(name))
           .sorted()
           .toList();
     }
@@ -282,6 +292,7 @@ public final class FileDisk implements Disk {
             journalWriter,
             maintenanceWriter,
             fileManager,
+            preallocator,
             tailReaders,
             bulkReaders,
             maintenanceReaders)
@@ -303,13 +314,7 @@ public final class FileDisk implements Disk {
     synchronized (channels) {
       channel = channels.get(fileName);
       if (channel == null) {
-        channel =
-            FileChannel.open(
-                directory.resolve(fileName),
-                StandardOpenOption.READ,
-                StandardOpenOption.WRITE,
-                StandardOpenOption.DSYNC,
-                DIRECT);
+        channel = FileChannel.open(directory.resolve(fileName), READ, WRITE, DSYNC, DIRECT);
         channels.put(fileName, channel);
       }
       return channel;

@@ -274,7 +274,8 @@ public final class MemoryDisk {
     }
 
     @Override
-    public void createFile(String fileName, long sizeBytes, Completion completion) {
+    public void createFile(
+        String fileName, long sizeBytes, boolean isPreallocated, Completion completion) {
       submit(() -> files.put(fileName, new byte[Math.toIntExact(sizeBytes)]), completion);
     }
 

@@ -1,6 +1,7 @@
 package io.puffinwal.storage.engine;
 
 import io.puffinwal.protocol.runtime.EventLoop;
+import io.puffinwal.protocol.text.Units;
 import io.puffinwal.storage.InspectionReport;
 import io.puffinwal.storage.StoreSettings;
 import io.puffinwal.storage.disk.FileDisk;
@@ -10,10 +11,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.UUID;
-import java.util.concurrent.Executor;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Blocking operations on a store in the file system. Each fails if the directory is in use. */
 public final class DataDirectory {
+  private static final Logger LOGGER = LoggerFactory.getLogger(DataDirectory.class);
+
   private DataDirectory() {}
 
   public static boolean isFormatted(Path directory) {
@@ -30,26 +35,52 @@ public final class DataDirectory {
     }
   }
 
-  /** See {@link JournalStore#open}. */
+  /**
+   * See {@link JournalStore#open}. Lowers the capacity to what the file system can hold now,
+   * because a full store refuses appends and recovers, whereas a failed write stops the node.
+   */
   public static JournalStore open(Path directory, EventLoop loop, StoreSettings settings)
       throws IOException {
-    return JournalStore.open(openFormattedDisk(directory, loop), loop, settings);
+    requireFormatted(directory);
+    StoreSettings limitedSettings = limitCapacity(directory, settings);
+    return JournalStore.open(FileDisk.open(directory, loop), loop, limitedSettings);
+  }
+
+  private static StoreSettings limitCapacity(Path directory, StoreSettings settings)
+      throws IOException {
+    long availableBytes = Files.getFileStore(directory).getUsableSpace();
+    try (Stream<Path> files = Files.list(directory)) {
+      availableBytes += files.mapToLong(file -> file.toFile().length()).sum();
+    }
+    long capacityBytes =
+        Math.max(
+            availableBytes - availableBytes / 50,
+            (long) StoreSettings.MIN_FILE_COUNT * settings.fileBytes());
+    if (capacityBytes >= settings.capacityBytes()) {
+      return settings;
+    }
+    LOGGER.warn(
+        "File system is too small for capacity={}: path={}. Using capacity={}.",
+        Units.formatByteSize(settings.capacityBytes()),
+        directory,
+        Units.formatByteSize(capacityBytes));
+    return settings.withCapacityBytes(capacityBytes);
   }
 
   /** Verifies the checksums of all state, index nodes and records. */
   public static InspectionReport inspect(Path directory) throws IOException {
-    try (FileDisk disk = openFormattedDisk(directory, Runnable::run)) {
+    requireFormatted(directory);
+    try (FileDisk disk = FileDisk.open(directory, Runnable::run)) {
       return Inspector.inspectDisk(disk);
     }
   }
 
-  private static FileDisk openFormattedDisk(Path directory, Executor loop) throws IOException {
+  private static void requireFormatted(Path directory) throws IOException {
     if (!isFormatted(directory)) {
       throw new IOException(
           "Data directory is not formatted: path=%s. Check the path and its mount, or format it."
               .formatted(directory));
     }
-    return FileDisk.open(directory, loop);
   }
 
   private static void createDurableDirectory(Path directory) throws IOException {

@@ -57,7 +57,7 @@ final class Maintenance {
     // A node that has written little prepares little.
     long writtenBytes = journalStream.getEndOffset() - initialJournalOffset;
     journalStream.prepareFiles(
-        Math.min(fileBytes + 4 * writtenBytes, SpacePolicy.LOOKAHEAD_FILE_COUNT * fileBytes));
+        Math.min(fileBytes + 16 * writtenBytes, SpacePolicy.LOOKAHEAD_FILE_COUNT * fileBytes));
     if (!isCheckpointing && (isCheckpointRequested || isCheckpointDue())) {
       startCheckpoint();
     }
@@ -67,7 +67,7 @@ final class Maintenance {
     long limitBytes = policy.getCheckpointBytes(context.streams().getUsedBytes());
     long discardedBytes = context.table().getDiscardedBytes() - checkpointDiscardedBytes;
     return context.journal().getWriteOffset() - checkpointWriteOffset >= limitBytes
-        || discardedBytes >= (isFull() ? context.settings().fileBytes() : 2 * limitBytes);
+        || discardedBytes >= (isFull() ? context.settings().fileBytes() : limitBytes);
   }
 
   private void handleTick() {

@@ -101,6 +101,7 @@ public final class ManifestFiles {
       disk.createFile(
           fileName,
           Manifest.SIZE_BYTES,
+          false,
           latch.createCompletion(() -> writeCopy(fileName, latch, onDurable)));
       return;
     }

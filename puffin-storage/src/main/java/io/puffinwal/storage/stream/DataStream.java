@@ -116,6 +116,7 @@ public final class DataStream {
       if (files.findFileName(fileNumber) == null) {
         pool.acquireFile(
             getId().getFileName(fileNumber),
+            fileNumber * fileBytes < getEndOffset(),
             () -> {
               files.addFile(fileNumber);
               continueWriting();

@@ -11,7 +11,7 @@ import java.util.List;
 public final class FilePool {
   private static final String FREE_PREFIX = "free-";
 
-  private record Request(String fileName, Runnable onReady) {}
+  private record Request(String fileName, boolean isNeededNow, Runnable onReady) {}
 
   private final Disk disk;
   private final FailureLatch latch;
@@ -21,6 +21,7 @@ public final class FilePool {
   private int pendingReleaseCount;
   private long releaseCount;
   private boolean isDeleting;
+  private boolean isPreallocating;
 
   FilePool(Disk disk, FailureLatch latch, int fileBytes, List<String> fileNames) {
     this.disk = disk;
@@ -42,8 +43,8 @@ public final class FilePool {
     }
   }
 
-  void acquireFile(String fileName, Runnable onReady) {
-    requests.add(new Request(fileName, onReady));
+  void acquireFile(String fileName, boolean isNeededNow, Runnable onReady) {
+    requests.add(new Request(fileName, isNeededNow, onReady));
     serveRequests();
   }
 
@@ -68,10 +69,21 @@ public final class FilePool {
     while (!requests.isEmpty() && (!freeFiles.isEmpty() || pendingReleaseCount == 0)) {
       Request request = requests.remove();
       Disk.Completion completion = latch.createCompletion(request.onReady());
-      if (freeFiles.isEmpty()) {
-        disk.createFile(request.fileName(), fileBytes, completion);
-      } else {
+      if (!freeFiles.isEmpty()) {
         disk.renameFile(freeFiles.remove(), request.fileName(), completion);
+      } else if (request.isNeededNow() || isPreallocating) {
+        // Slower writes to a sparse file are better than waiting for preallocation to catch up.
+        disk.createFile(request.fileName(), fileBytes, false, completion);
+      } else {
+        isPreallocating = true;
+        disk.createFile(
+            request.fileName(),
+            fileBytes,
+            true,
+            failure -> {
+              isPreallocating = false;
+              completion.complete(failure);
+            });
       }
     }
   }

@@ -1,0 +1,56 @@
+package io.puffinwal.storage.benchmark;
+
+import io.puffinwal.protocol.runtime.EventLoop;
+import io.puffinwal.storage.LogStore;
+import io.puffinwal.storage.StoredLog;
+import java.util.ArrayDeque;
+import java.util.List;
+
+/** Reads logs from start to end, in turns, with a bounded number of outstanding reads. */
+final class ReplayLoad {
+  private static final int READ_BYTES = 1 << 20;
+
+  private record Range(StoredLog log, long startIndex, long endIndex) {}
+
+  long readBytes;
+  private final EventLoop loop;
+  private final LogStore store;
+  private final ArrayDeque<Range> ranges = new ArrayDeque<>();
+  private int activeCount;
+
+  ReplayLoad(EventLoop loop, LogStore store, List<StoredLog> logs, int concurrency) {
+    this.loop = loop;
+    this.store = store;
+    for (StoredLog log : logs) {
+      ranges.add(new Range(log, log.getState().trimIndex(), log.getState().commit().end()));
+    }
+    for (activeCount = 0; activeCount < concurrency; activeCount++) {
+      loop.execute(this::readNextRange);
+    }
+  }
+
+  boolean isFinished() {
+    return activeCount == 0;
+  }
+
+  private void readNextRange() {
+    Range range = ranges.poll();
+    if (range == null) {
+      activeCount--;
+      return;
+    }
+    store.readRecords(
+        range.log(),
+        range.startIndex(),
+        range.endIndex(),
+        READ_BYTES,
+        LogStore.ReadPriority.BULK,
+        records -> {
+          readBytes += records.getSizeBytes();
+          if (records.count() > 0 && records.getEndIndex() < range.endIndex()) {
+            ranges.add(new Range(range.log(), records.getEndIndex(), range.endIndex()));
+          }
+          loop.schedule(0, this::readNextRange);
+        });
+  }
+}

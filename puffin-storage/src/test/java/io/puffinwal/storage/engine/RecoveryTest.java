@@ -1,0 +1,226 @@
+package io.puffinwal.storage.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.puffinwal.protocol.LogName;
+import io.puffinwal.protocol.Position;
+import io.puffinwal.protocol.QuorumLogId;
+import io.puffinwal.protocol.ReplicaState;
+import io.puffinwal.protocol.Wire;
+import io.puffinwal.storage.DiskMark;
+import io.puffinwal.storage.StoredLog;
+import io.puffinwal.storage.disk.MemoryDisk;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class RecoveryTest {
+  private static final String FIRST_FILE = "journal-000000000000";
+
+  private final StoreFixture fixture = new StoreFixture(1, StoreFixture.SMALL_SETTINGS, 200);
+
+  @Test
+  void keepsPromisesDirectoryEntriesAndTombstones() {
+    QuorumLogId directoryId = QuorumLogId.ofDirectory(LogName.of("name"), 8);
+    ReplicaState directory =
+        ReplicaState.EMPTY.withPromise(9, -5).withPosition(new Position(3, 4), new byte[] {1, 2});
+    fixture.writeState(fixture.getOrCreateLog(directoryId), directory);
+    fixture.appendRecords(fixture.getOrCreateLog(1), 3);
+    fixture.writeState(fixture.getOrCreateLog(1), ReplicaState.TOMBSTONE);
+    fixture.waitUntilDurable();
+
+    // The first restart replays the writes, the second a checkpoint.
+    for (int restart = 0; restart < 2; restart++) {
+      fixture.restartAfterPowerLoss();
+      fixture.loop.runFor(Duration.ofSeconds(1));
+
+      assertThat(fixture.getOrCreateLog(directoryId).getState()).isEqualTo(directory);
+      assertThat(fixture.getOrCreateLog(1).getState()).isEqualTo(ReplicaState.TOMBSTONE);
+      assertThat(fixture.countReadableRecords(fixture.getOrCreateLog(1))).isZero();
+    }
+  }
+
+  @Test
+  void discardsALastWriteThatIsTornAtAnyOffset() {
+    fixture.appendRecords(fixture.getOrCreateLog(0), 5);
+    fixture.waitUntilDurable();
+    byte[] before = fixture.disk.getContent(FIRST_FILE).clone();
+    fixture.appendRecords(fixture.getOrCreateLog(0), 5);
+    fixture.waitUntilDurable();
+    byte[] after = fixture.disk.getContent(FIRST_FILE).clone();
+    int endOffset = (int) fixture.store.getWriteOffset();
+    MemoryDisk.Snapshot complete = fixture.disk.createSnapshot();
+
+    for (int offset = Arrays.mismatch(before, after); offset < endOffset; offset++) {
+      for (boolean isPrefixWritten : new boolean[] {true, false}) {
+        fixture.disk.restoreSnapshot(complete);
+        byte[] content = fixture.disk.getContent(FIRST_FILE);
+        int lostStart = isPrefixWritten ? offset : 0;
+        int lostEnd = isPrefixWritten ? endOffset : offset + 1;
+        System.arraycopy(before, lostStart, content, lostStart, lostEnd - lostStart);
+
+        fixture.restartAfterPowerLoss();
+        assertThat(fixture.store.hasLostState()).isFalse();
+        fixture.appendRecords(fixture.getOrCreateLog(0), 1);
+        fixture.waitUntilDurable();
+        fixture.restartAfterPowerLoss();
+
+        assertThat(fixture.store.hasLostState()).isFalse();
+        assertThat(fixture.getOrCreateLog(0).getState().position().end()).isEqualTo(6);
+        assertThat(fixture.countReadableRecords(fixture.getOrCreateLog(0))).isEqualTo(6);
+      }
+    }
+  }
+
+  @Test
+  void handlesAFlippedBitAtEveryOffsetAsDamageOrIgnoresIt() {
+    for (int batch = 0; batch < 12; batch++) {
+      fixture.appendRecords(fixture.getOrCreateLog(batch % 2), 1);
+      fixture.waitUntilDurable();
+    }
+    fixture.loop.runFor(Duration.ofSeconds(1));
+    DiskMark mark = fixture.store.getDurableMark();
+    MemoryDisk.Snapshot intact = fixture.disk.createSnapshot();
+    int lostStateCount = 0;
+    int damagedRecordCount = 0;
+
+    for (String fileName : List.of(FIRST_FILE, "manifest-a", "manifest-b")) {
+      for (int offset = 0; offset < fixture.disk.getContent(fileName).length; offset++) {
+        fixture.disk.restoreSnapshot(intact);
+        fixture.disk.getContent(fileName)[offset] ^= (byte) (1 << (offset % 8));
+        fixture.openStore();
+        long readableCount =
+            fixture.store.listLogs().stream().mapToLong(fixture::countReadableRecords).sum();
+        if (fixture.store.hasLostState()) {
+          assertThat(fileName).isEqualTo(FIRST_FILE);
+          lostStateCount++;
+          continue;
+        }
+        assertThat(fixture.store.getDurableMark()).isEqualTo(mark);
+        assertThat(fixture.store.listLogs())
+            .extracting(StoredLog::getState)
+            .containsExactly(TestRecords.createState(0, 6), TestRecords.createState(0, 6));
+        assertThat(readableCount + fixture.store.getStatistics().damagedRecordCount())
+            .isEqualTo(12);
+        damagedRecordCount += readableCount < 12 ? 1 : 0;
+      }
+    }
+    assertThat(lostStateCount).isPositive();
+    assertThat(damagedRecordCount).isPositive();
+  }
+
+  @Test
+  void reportsLostStateUntilALaterIncarnationIsDurableAndAgainForNewDamage() {
+    ReplicaState firstSeal = ReplicaState.EMPTY.withPromise(5, 0x1122334455667788L);
+    ReplicaState secondSeal = ReplicaState.EMPTY.withPromise(6, 0x1122334455667799L);
+    fixture.writeState(fixture.getOrCreateLog(0), firstSeal);
+    fixture.waitUntilDurable();
+    fixture.appendRecords(fixture.getOrCreateLog(1), 4);
+    fixture.waitUntilDurable();
+    fixture.writeState(fixture.getOrCreateLog(2), secondSeal);
+    fixture.loop.runFor(Duration.ofSeconds(1));
+    fixture.damageBytes(Wire.encode(firstSeal::encode));
+
+    for (int attempt = 0; attempt < 2; attempt++) {
+      fixture.openStore();
+      assertThat(fixture.store.hasLostState()).isTrue();
+      assertThat(fixture.countReadableRecords(fixture.getOrCreateLog(1))).isEqualTo(4);
+    }
+    fixture.restartAfterPowerLoss();
+    fixture.openStore();
+    assertThat(fixture.store.hasLostState()).isFalse();
+
+    fixture.damageBytes(Wire.encode(secondSeal::encode));
+    fixture.openStore();
+    assertThat(fixture.store.hasLostState()).isTrue();
+  }
+
+  @Test
+  void reportsLostStateIfTheCheckpointIsUnreadable() {
+    fixture.appendRecords(fixture.getOrCreateLog(0), 4);
+    fixture.waitUntilDurable();
+    Arrays.fill(fixture.disk.getContent(FIRST_FILE), (byte) 0);
+
+    fixture.openStore();
+
+    assertThat(fixture.store.hasLostState()).isTrue();
+  }
+
+  @Test
+  void neverRestoresRecordsThatALaterEpochDiscarded() {
+    StoredLog log = fixture.getOrCreateLog(0);
+    ReplicaState uncommitted = TestRecords.createState(0, 20).withCommit(Position.ZERO);
+    fixture.store.write(log, uncommitted, fixture.records.createBatch(log.getId(), 0, 20));
+    fixture.writeState(
+        log, uncommitted.withPromise(2, 0).withPosition(new Position(2, 7), new byte[0]));
+    fixture.writeState(log, log.getState().withPosition(new Position(2, 20), new byte[0]));
+    fixture.waitUntilDurable();
+
+    fixture.restartAfterPowerLoss();
+
+    assertThat(fixture.getOrCreateLog(0).findMissingIndex(0)).isEqualTo(7);
+    assertThat(fixture.getOrCreateLog(0).findStoredIndex(7)).isEqualTo(Long.MAX_VALUE);
+  }
+
+  @Test
+  void stopsAtTheFirstFailedWrite() {
+    long durableOffset = fixture.store.getDurableOffset();
+    fixture.disk.failNextWrite();
+
+    for (int attempt = 0; attempt < 3; attempt++) {
+      fixture.appendRecords(fixture.getOrCreateLog(0), 1);
+      fixture.loop.runFor(Duration.ofSeconds(1));
+    }
+
+    assertThat(fixture.failures).singleElement().isInstanceOf(IOException.class);
+    assertThat(fixture.store.getDurableOffset()).isEqualTo(durableOffset);
+  }
+
+  @Test
+  void makesUnsyncedBytesDurableBeforeReportingThem() {
+    for (int end = 1; end <= 20; end++) {
+      fixture.disk.failNextWrite();
+      fixture.appendRecords(fixture.getOrCreateLog(0), 1);
+      fixture.loop.runFor(Duration.ofMillis(5));
+      fixture.openStore();
+      assertThat(fixture.getOrCreateLog(0).getState().position().end()).isEqualTo(end);
+
+      fixture.restartAfterPowerLoss();
+
+      assertThat(fixture.getOrCreateLog(0).getState().position().end()).isEqualTo(end);
+      fixture.loop.runFor(Duration.ofSeconds(1));
+    }
+  }
+
+  @Test
+  void modifiesNoFileBeforeAnIncarnationBegins() {
+    fixture.appendRecords(fixture.getOrCreateLog(0), 4);
+    fixture.loop.runFor(Duration.ofSeconds(1));
+    List<String> expectedFiles = describeFiles();
+
+    fixture.openStore();
+    fixture.countReadableRecords(fixture.getOrCreateLog(0));
+    fixture.loop.runFor(Duration.ofHours(2));
+
+    assertThat(describeFiles()).isEqualTo(expectedFiles);
+    assertThatThrownBy(() -> fixture.appendRecords(fixture.getOrCreateLog(0), 1))
+        .hasMessageContaining("beginIncarnation");
+  }
+
+  @Test
+  void refusesToOpenWithoutAnIntactManifest() {
+    fixture.disk.getContent("manifest-a")[100] ^= 1;
+    fixture.disk.getContent("manifest-b")[100] ^= 1;
+
+    assertThatThrownBy(fixture::openStore).hasMessageContaining("no intact manifest");
+  }
+
+  private List<String> describeFiles() {
+    return fixture.disk.listFiles().stream()
+        .map(name -> name + ":" + Arrays.hashCode(fixture.disk.getContent(name)))
+        .toList();
+  }
+}
