@@ -29,6 +29,7 @@ public final class RepairService {
   private final Backfiller backfiller;
   private final HistoryReleaser historyReleaser;
   private final TombstoneCollector tombstoneCollector;
+  private final OrphanCollector orphanCollector;
   private final int sliceCount;
   private int nextSlice;
 
@@ -45,6 +46,7 @@ public final class RepairService {
     tombstoneCollector =
         new TombstoneCollector(
             context, partition -> synchronizers.get(partition.getIndex()).isSynchronized());
+    orphanCollector = new OrphanCollector(context);
     sliceCount = Math.min(MAX_SLICE_COUNT, synchronizers.size());
   }
 
@@ -100,6 +102,9 @@ public final class RepairService {
       historyReleaser.scanPartition(partitions.get(index));
     }
     nextSlice = (nextSlice + 1) % sliceCount;
+    if (nextSlice == 0) {
+      orphanCollector.checkNextLogs();
+    }
     backfiller.copyMissingRecords();
     tombstoneCollector.removeExpiredTombstones();
   }

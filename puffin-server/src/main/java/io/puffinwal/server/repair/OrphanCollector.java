@@ -1,0 +1,135 @@
+package io.puffinwal.server.repair;
+
+import io.puffinwal.client.directory.DirectoryEntry;
+import io.puffinwal.client.directory.DirectoryEntryCodec;
+import io.puffinwal.client.directory.Segment;
+import io.puffinwal.protocol.LogName;
+import io.puffinwal.protocol.MalformedDataException;
+import io.puffinwal.protocol.QuorumLogId;
+import io.puffinwal.protocol.ReplicaState;
+import io.puffinwal.protocol.cluster.ClusterState;
+import io.puffinwal.protocol.message.GetStatus;
+import io.puffinwal.protocol.message.StatusResponse;
+import io.puffinwal.protocol.runtime.TrafficClass;
+import io.puffinwal.server.replica.NodeContext;
+import io.puffinwal.server.replica.Partition;
+import io.puffinwal.server.replica.Replica;
+import io.puffinwal.server.replica.ReplicaTable;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Deletes segments that their log's directory does not list and never will, because no owner would
+ * ever delete them. An opener creates one when it seals the segment of a directory entry that is
+ * later overwritten. A delayed trim, a peer's state or a relay creates one after the tombstone of a
+ * deleted segment has expired.
+ *
+ * <p>Any committed entry, however old, is sufficient proof: every later entry derives from it and
+ * adds only segments that follow its last one. The collector cycles through all voters' segments at
+ * a bounded rate, so it needs no state that survives a restart.
+ */
+final class OrphanCollector {
+  private static final int MAX_LOGS_PER_CALL = 64;
+  private static final int MAX_VISITS_PER_CALL = 1024;
+  private static final Duration TIMEOUT = Duration.ofSeconds(3);
+
+  private final NodeContext context;
+  private int partitionIndex;
+  private @Nullable QuorumLogId cursor;
+
+  OrphanCollector(NodeContext context) {
+    this.context = context;
+  }
+
+  /** Checks the segments of the next logs, and passes each partition at most once. */
+  void checkNextLogs() {
+    List<Partition> partitions = context.table().getPartitions();
+    Map<LogName, List<Replica>> segmentsByName = new LinkedHashMap<>();
+    for (int count = 0; count < partitions.size(); count++) {
+      if (!collectSegments(partitions.get(partitionIndex), segmentsByName)) {
+        break;
+      }
+      cursor = null;
+      partitionIndex = (partitionIndex + 1) % partitions.size();
+    }
+    segmentsByName.forEach(this::requestDirectory);
+  }
+
+  /** Adds the partition's segments after the cursor. Returns false if a limit stops it. */
+  private boolean collectSegments(Partition partition, Map<LogName, List<Replica>> segmentsByName) {
+    if (!partition.isVoter()) {
+      return true;
+    }
+    int visitCount = 0;
+    for (Replica replica : partition.getReplicasAfter(cursor)) {
+      if (segmentsByName.size() == MAX_LOGS_PER_CALL || visitCount++ == MAX_VISITS_PER_CALL) {
+        return false;
+      }
+      cursor = replica.getId();
+      if (!cursor.isDirectory() && !replica.getState().isDeleted()) {
+        segmentsByName.computeIfAbsent(cursor.name(), name -> new ArrayList<>()).add(replica);
+      }
+    }
+    return true;
+  }
+
+  private void requestDirectory(LogName name, List<Replica> segments) {
+    ClusterState state = context.cluster().getState();
+    QuorumLogId directoryId = state.getDirectoryId(name);
+    String nodeId =
+        state
+            .getMembership(directoryId.partition())
+            .members()
+            .get(context.table().getZoneIndex())
+            .nodeId();
+    if (nodeId.equals(context.table().getNodeId())) {
+      deleteOrphans(
+          ReplicaTable.getStateOrEmpty(context.table().findReplica(directoryId)), segments);
+      return;
+    }
+    context
+        .peers()
+        .getChannel(nodeId, TrafficClass.BULK)
+        .request(
+            new GetStatus(directoryId, 0),
+            TIMEOUT,
+            message -> {
+              if (message instanceof StatusResponse response) {
+                deleteOrphans(response.state(), segments);
+              }
+            });
+  }
+
+  private void deleteOrphans(ReplicaState directory, List<Replica> segments) {
+    if (directory.position().end() == 0 || !directory.commit().equals(directory.position())) {
+      return;
+    }
+    DirectoryEntry entry;
+    try {
+      entry = DirectoryEntryCodec.decode(directory.getEntryBatch().copyPayloads().getFirst());
+    } catch (MalformedDataException e) {
+      // A client of a later format, or a faulty one, wrote it. It proves nothing.
+      return;
+    }
+    for (Replica replica : segments) {
+      if (!replica.isRemoved()
+          && replica.getPartition().isVoter()
+          && isOrphan(replica.getId(), entry)) {
+        context.table().deleteIfPresent(replica.getId());
+      }
+    }
+  }
+
+  private static boolean isOrphan(QuorumLogId id, DirectoryEntry entry) {
+    Segment open = entry.findOpenSegment();
+    boolean mayBeAddedLater =
+        id.epoch() > entry.epoch()
+            || (id.epoch() == entry.epoch() && open != null && id.ordinal() > open.ordinal());
+    return !mayBeAddedLater
+        && entry.segments().stream().noneMatch(segment -> segment.getId(id.name()).equals(id));
+  }
+}
