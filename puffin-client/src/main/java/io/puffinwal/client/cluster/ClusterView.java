@@ -222,7 +222,11 @@ public final class ClusterView implements ChannelListener {
     List<String> nodeIds = List.copyOf(getState().nodes().keySet());
     String nodeId = nodeIds.get(loop.getRandom().nextInt(nodeIds.size()));
     if (endpointProbe == null
-        && requireNonNull(pool).listChannels().stream().noneMatch(NodeChannel::isResponsive)) {
+        && requireNonNull(pool).listChannels().stream()
+            // A channel counts as responsive until it is used, and only control channels are
+            // pinged.
+            .filter(channel -> channel.getTrafficClass() == TrafficClass.CONTROL)
+            .noneMatch(NodeChannel::isResponsive)) {
       startEndpointProbe();
     }
     getChannel(nodeId, TrafficClass.CONTROL).send(0, new Ping());
