@@ -33,6 +33,7 @@ final class RandomSettings {
   static void configureClient(RandomSource random, PuffinClientBuilder builder) {
     builder
         .setOperationTimeout(drawDuration(random, 300, 10_000))
+        .setReadAheadBytes((int) random.drawLogUniform(1024, 1 << 20))
         .setMaxInFlightAppendsPerLog(random.pickInt(1, 3, 64, 64))
         .setMaxPendingAppendsPerLog(random.pickInt(8, 4096, 4096))
         .setPlacementPolicy(

@@ -10,7 +10,10 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Removes drained and destroyed nodes as soon as the cluster's own safety check permits it. */
+/**
+ * Drains destroyed nodes, and removes drained ones as soon as the cluster's own safety check
+ * permits it.
+ */
 public final class Operator {
   private static final Duration RETRY_INTERVAL = Duration.ofMillis(400);
 
@@ -26,10 +29,7 @@ public final class Operator {
   /** Returns the nodes that have yet to be removed. */
   public List<SimulatedNode> listObsoleteNodes() {
     return cluster.listNodes().stream()
-        .filter(
-            node ->
-                node.isRetired()
-                    || cluster.getState().getNode(node.getId()).mode() == NodeInfo.Mode.DRAINING)
+        .filter(node -> node.isRetired() || isDraining(node))
         .toList();
   }
 
@@ -48,10 +48,16 @@ public final class Operator {
     for (SimulatedNode node : listObsoleteNodes()) {
       AdminClient admin = createAdminClient();
       admin.changeNode(
-          ChangeNode.of(ChangeNode.Operation.REMOVE, node.getId()),
+          ChangeNode.of(
+              isDraining(node) ? ChangeNode.Operation.REMOVE : ChangeNode.Operation.DRAIN,
+              node.getId()),
           state -> process.execute(admin::close),
           failure -> process.execute(admin::close));
     }
+  }
+
+  private boolean isDraining(SimulatedNode node) {
+    return cluster.getState().getNode(node.getId()).mode() == NodeInfo.Mode.DRAINING;
   }
 
   private AdminClient createAdminClient() {

@@ -3,7 +3,6 @@ package io.puffinwal.simulation.cluster;
 import io.puffinwal.server.access.AccessPolicy;
 import io.puffinwal.server.lifecycle.NodeRegistration;
 import io.puffinwal.server.lifecycle.RecordedMark;
-import io.puffinwal.server.metadata.NodeSupersededException;
 import io.puffinwal.server.node.NodeEnvironment;
 import io.puffinwal.server.node.NodeGauges;
 import io.puffinwal.server.node.StorageNode;
@@ -311,8 +310,7 @@ public final class SimulatedNode {
     } else if (cause instanceof IOException && injectedWriteFailureCount > 0) {
       injectedWriteFailureCount--;
       oracle.countPath(RarePath.NODE_STOPPED_ON_DISK_ERROR);
-    } else if (!(cause instanceof NodeSupersededException) || host.name().equals(id)) {
-      // Only a predecessor on another machine that was still starting can supersede a node.
+    } else {
       scheduler.reportViolation(Invariant.NO_UNEXPECTED_ERROR, host + " stopped: " + cause, cause);
     }
     crash();

@@ -114,9 +114,15 @@ final class NodeFaults {
         MemoryDisk.Snapshot snapshot = node.getDisk().createSnapshot();
         timer.scheduleEnd(random.drawNanos(1, 100), () -> rollBackSilently(node, snapshot), false);
       }
-      case REPLACED_MACHINE -> cluster.replaceMachine(node);
+      case REPLACED_MACHINE -> {
+        // Of two processes that start at once, either may supersede the other.
+        if (node.getGauges() == null) {
+          return false;
+        }
+        cluster.replaceMachine(node);
+      }
       case DESTROYED_NODE -> {
-        if (countUsableNodes(node) < 2) {
+        if (countUsableNodes(node) < 2 || node.getGauges() == null) {
           return false;
         }
         node.retire();

@@ -31,6 +31,7 @@ public final class DiskHistory {
 
   final String nodeId;
   long incarnation;
+  boolean isDamagedAfterIncarnation;
   private final Oracle oracle;
   private final Host host;
   private final ArrayDeque<Write> pendingWrites = new ArrayDeque<>();
@@ -120,6 +121,7 @@ public final class DiskHistory {
   /** Starts to follow the offsets of {@code currentStore}, whose incarnation has just begun. */
   void beginIncarnation(LogStore currentStore, long newIncarnation) {
     incarnation = newIncarnation;
+    isDamagedAfterIncarnation = false;
     store = currentStore;
     for (int count = pendingWrites.size(); count > 0; count--) {
       Write write = pendingWrites.remove();
@@ -203,7 +205,7 @@ public final class DiskHistory {
         previous,
         "to",
         state);
-    log.checkCommit(state.commit(), host);
+    log.checkStoredCommit(state.commit(), host);
   }
 
   /** Returns true if this disk belongs to a voter or to a last voter that joins may read. */
@@ -244,6 +246,7 @@ public final class DiskHistory {
 
   /** Continues from a damaged disk. The copies that the fault destroyed stay counted. */
   private void acceptDamagedContent() {
+    isDamagedAfterIncarnation = true;
     durableImages.clear();
     reportableStates.clear();
     latestImages.forEach((id, image) -> applyDurableImage(oracle.getQuorumLog(id), image));

@@ -169,7 +169,9 @@ public final class LogHistory {
   /** Checks a resolve that started at {@code before} and could not decide. */
   public void checkUndecided(Bounds before, AppendHistory append) {
     oracle.require(
-        before.epoch <= append.epoch && before.endSequence <= append.sequence,
+        before.epoch <= append.epoch
+            // R8: the promise of an unfinished open can make a committed tail unprovable.
+            && (before.endSequence <= append.sequence || maxSealEpoch > append.epoch),
         Invariant.STABLE_OUTCOME,
         "A decided append was resolved as unknown:",
         append,

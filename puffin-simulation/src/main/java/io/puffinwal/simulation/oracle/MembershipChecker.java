@@ -135,6 +135,10 @@ final class MembershipChecker {
   /** A new voter replaces acknowledgements of its predecessor, so it must hold what they proved. */
   private void checkJoin(String nodeId, List<CommittedPosition> commits) {
     DiskHistory disk = oracle.getLatestDisk(nodeId);
+    // The write of a join may apply after its process has died and a fault has struck the disk.
+    if (disk.isDamagedAfterIncarnation) {
+      return;
+    }
     for (CommittedPosition commit : commits) {
       QuorumLogId id = commit.log.id;
       ReplicaState durable = disk.getDurableState(id);

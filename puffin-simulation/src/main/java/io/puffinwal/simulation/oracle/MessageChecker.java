@@ -11,6 +11,7 @@ import io.puffinwal.protocol.message.CompleteTail;
 import io.puffinwal.protocol.message.Failure;
 import io.puffinwal.protocol.message.GetClusterState;
 import io.puffinwal.protocol.message.GetNodeReport;
+import io.puffinwal.protocol.message.GetStatus;
 import io.puffinwal.protocol.message.Hello;
 import io.puffinwal.protocol.message.Message;
 import io.puffinwal.protocol.message.NodeReport;
@@ -31,7 +32,9 @@ import io.puffinwal.simulation.runtime.SimulatedConnection;
 import io.puffinwal.simulation.runtime.SimulatedNetwork;
 import io.puffinwal.simulation.runtime.Violation.Invariant;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 
 /** Checks R1 on every response and R5 on every announced commit position, and traces messages. */
 final class MessageChecker implements SimulatedNetwork.Observer {
@@ -40,6 +43,9 @@ final class MessageChecker implements SimulatedNetwork.Observer {
   /** The quorum log of each request id of one connection. */
   private static final class Requests {
     private final Map<Long, QuorumLogId> idByRequestId = new HashMap<>();
+
+    /** The requests with a confirmed era, from whose responses a client derives a tail. */
+    private final Set<Long> tailRequestIds = new HashSet<>();
   }
 
   MessageChecker(Oracle oracle) {
@@ -67,6 +73,10 @@ final class MessageChecker implements SimulatedNetwork.Observer {
     }
     if (delivery.requestId() != 0) {
       getRequests(delivery.connection()).idByRequestId.put(delivery.requestId(), request.id());
+    }
+    if (request instanceof Seal
+        || (request instanceof GetStatus query && query.confirmedEra() != Long.MAX_VALUE)) {
+      getRequests(delivery.connection()).tailRequestIds.add(delivery.requestId());
     }
     QuorumLogHistory log = oracle.getQuorumLog(request.id());
     boolean isFromNode = delivery.sender().getHost().isStorageNode();
@@ -108,6 +118,9 @@ final class MessageChecker implements SimulatedNetwork.Observer {
         countResult(response.result());
         ReplicaState state = response.state();
         checkDurable(host, id, state.promisedEpoch(), state.position(), message);
+        if (requests.tailRequestIds.contains(requestId)) {
+          oracle.getQuorumLog(id).checkCommit(state.commit(), host);
+        }
       }
       case Records response -> {
         countResult(response.result());

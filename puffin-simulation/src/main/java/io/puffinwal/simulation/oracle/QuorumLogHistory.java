@@ -59,6 +59,20 @@ final class QuorumLogHistory {
 
   /** Checks a position that {@code source} treats as committed. */
   void checkCommit(Position position, Object source) {
+    checkCommit(position, source, false);
+  }
+
+  /**
+   * Checks a commit position inside a node. After a segment's tombstone has expired, nodes may
+   * recreate the segment from a stale minority and commit a tail that recovery did not include. The
+   * eras must hide that from every client, so such a position is not recorded and fails {@link
+   * #checkCommit} if a client receives or sends it.
+   */
+  void checkStoredCommit(Position position, Object source) {
+    checkCommit(position, source, hasExpiredTombstone);
+  }
+
+  private void checkCommit(Position position, Object source, boolean mayDiverge) {
     // The empty prefix of a new segment is committed by its directory entry.
     if (position.end() == 0 && position.epoch() <= id.epoch()) {
       return;
@@ -80,9 +94,14 @@ final class QuorumLogHistory {
         position);
     Map.Entry<Long, Long> earlier = committedEndByEpoch.lowerEntry(position.epoch());
     Map.Entry<Long, Long> later = committedEndByEpoch.higherEntry(position.epoch());
-    oracle.require(
+    boolean isConsistent =
         (earlier == null || isExtension(earlier.getKey(), earlier.getValue(), position.end()))
-            && (later == null || isExtension(position.epoch(), position.end(), later.getValue())),
+            && (later == null || isExtension(position.epoch(), position.end(), later.getValue()));
+    if (mayDiverge && !isConsistent) {
+      return;
+    }
+    oracle.require(
+        isConsistent,
         Invariant.QUORUM_COMMIT,
         "Committed positions diverge:",
         id,

@@ -20,6 +20,7 @@ public final class RandomWorkload {
     APPEND(100),
     OPEN(12),
     RACE_OPENS(6),
+    ROLL(15),
     TRUNCATE(12),
     DELETE(1),
     CLOSE_WRITER(1),
@@ -101,7 +102,7 @@ public final class RandomWorkload {
     SimulatedClient client = random.pickElement(running);
     LogHistory log = random.pickElement(logs);
     switch (action) {
-      case APPEND, TRUNCATE, DELETE, CLOSE_WRITER -> {
+      case APPEND, ROLL, TRUNCATE, DELETE, CLOSE_WRITER -> {
         List<SimulatedWriter> writers =
             running.stream()
                 .flatMap(other -> other.listWriters().stream())
@@ -152,6 +153,9 @@ public final class RandomWorkload {
       case TRUNCATE ->
           writer.truncateLog(
               Math.max(0, writer.getCommittedEndSequence() + 1 - random.drawLogUniform(1, 30)));
+      case ROLL ->
+          writer.rollSegment(
+              random.nextInt(writer.getClient().oracle.getClusterState().partitions().size()));
       case DELETE -> writer.deleteLog();
       default -> writer.close();
     }

@@ -9,6 +9,7 @@ import io.puffinwal.client.LogWriter;
 import io.puffinwal.client.OutcomeUnknownException;
 import io.puffinwal.client.PuffinException;
 import io.puffinwal.client.StorageFullException;
+import io.puffinwal.client.writer.WriterHandle;
 import io.puffinwal.simulation.oracle.AppendHistory;
 import io.puffinwal.simulation.oracle.LogHistory;
 import io.puffinwal.simulation.oracle.RarePath;
@@ -132,6 +133,12 @@ public final class SimulatedWriter {
           return getEpoch();
         },
         this::isStopCause);
+  }
+
+  /** Moves the log to {@code partition}, as the client does when a node is slow (R11). */
+  public void rollSegment(int partition) {
+    client.scheduler.writeTrace(client.getProcess(), "rolls", this, "to partition", partition);
+    ((WriterHandle) writer).rollSegment(partition);
   }
 
   public void close() {
