@@ -88,6 +88,13 @@ public final class PushSubscription implements StreamTable.Handler {
     }
   }
 
+  /** Ends the subscription if it was made on an earlier connection of {@code reconnected}. */
+  public void handleReconnect(NodeChannel reconnected) {
+    if (channel == reconnected) {
+      end();
+    }
+  }
+
   /** Ends the subscription without calling the listener. */
   public void cancel() {
     if (!isEnded) {

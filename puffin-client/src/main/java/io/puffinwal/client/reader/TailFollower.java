@@ -12,6 +12,7 @@ import io.puffinwal.protocol.Position;
 import io.puffinwal.protocol.QuorumLogId;
 import io.puffinwal.protocol.RecordBatch;
 import io.puffinwal.protocol.message.Subscribe;
+import io.puffinwal.protocol.rpc.NodeChannel;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -141,6 +142,16 @@ final class TailFollower implements Watcher {
     renewEra();
   }
 
+  @Override
+  public void handleReconnect(NodeChannel channel) {
+    if (directorySubscription != null) {
+      directorySubscription.handleReconnect(channel);
+    }
+    if (segmentSubscription != null) {
+      segmentSubscription.handleReconnect(channel);
+    }
+  }
+
   private void renewEra() {
     if (stream.getView().confirmedEra() >= cluster.getState().era()) {
       renewalTick = Long.MAX_VALUE;
@@ -195,7 +206,11 @@ final class TailFollower implements Watcher {
       }
       LogView view = stream.getView();
       Position position = new Position(entry.epoch(), records.getEndIndex());
-      if (position.isAfter(view.directoryCommit())) {
+      // A lagging replica may push an entry that precedes the view's unproven one.
+      boolean isOlder =
+          entry.epoch() < view.entry().epoch()
+              || entry.getKnownEndSequence() < view.entry().getKnownEndSequence();
+      if (position.isAfter(view.directoryCommit()) && !isOlder) {
         LogView newView = view.withCommittedEntry(entry, position);
         checkSubscribedSegment(newView);
         stream.setView(newView);

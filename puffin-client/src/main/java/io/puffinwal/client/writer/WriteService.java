@@ -51,6 +51,8 @@ public final class WriteService implements Watcher {
 
   private final ArrayDeque<OwnedLog> logsToMove = new ArrayDeque<>();
 
+  private int maintenanceCredit;
+
   public WriteService(ClusterView cluster, LoopGate gate, ReadService reads) {
     this.cluster = cluster;
     this.gate = gate;
@@ -103,9 +105,10 @@ public final class WriteService implements Watcher {
 
   @Override
   public void handleTick() {
-    for (int count = (logs.size() + MAINTENANCE_PERIOD_TICKS - 1) / MAINTENANCE_PERIOD_TICKS;
-        count > 0;
-        count--) {
+    maintenanceCredit += logs.size();
+    for (;
+        maintenanceCredit >= MAINTENANCE_PERIOD_TICKS;
+        maintenanceCredit -= MAINTENANCE_PERIOD_TICKS) {
       OwnedLog log = logs.iterator().next();
       logs.remove(log);
       logs.add(log);

@@ -1,0 +1,118 @@
+package io.puffinwal.client;
+
+import io.puffinwal.protocol.Position;
+import io.puffinwal.protocol.ReplicaState;
+import io.puffinwal.protocol.cluster.ClusterState;
+import io.puffinwal.protocol.cluster.Member;
+import io.puffinwal.protocol.cluster.Membership;
+import io.puffinwal.protocol.cluster.NodeInfo;
+import io.puffinwal.protocol.message.Append;
+import io.puffinwal.protocol.message.AppendResponse;
+import io.puffinwal.protocol.message.ClusterStateResponse;
+import io.puffinwal.protocol.message.Frames;
+import io.puffinwal.protocol.message.Message;
+import io.puffinwal.protocol.message.Result;
+import io.puffinwal.protocol.message.Seal;
+import io.puffinwal.protocol.message.StateNotice;
+import io.puffinwal.protocol.message.StatusResponse;
+import io.puffinwal.protocol.message.Welcome;
+import io.puffinwal.protocol.runtime.Connection;
+import io.puffinwal.protocol.runtime.ConnectionListener;
+import io.puffinwal.protocol.transport.NettyRuntime;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.function.UnaryOperator;
+
+/**
+ * Three nodes on loopback that grant every seal and acknowledge every append at once, and store
+ * nothing. It isolates the client's own behavior and cost from those of real nodes.
+ */
+final class StubCluster implements AutoCloseable {
+  private static final UUID CLUSTER_ID = new UUID(1, 1);
+  private static final List<String> ZONES = List.of("a", "b", "c");
+
+  private final List<NettyRuntime> runtimes = new ArrayList<>();
+  private final ClusterState state;
+  private volatile UnaryOperator<Message> responseFilter = response -> response;
+
+  StubCluster() throws IOException {
+    SortedMap<String, NodeInfo> nodes = new TreeMap<>();
+    List<Member> members = new ArrayList<>();
+    for (String zone : ZONES) {
+      NettyRuntime runtime = NettyRuntime.start("stub-" + zone, null, Throwable::printStackTrace);
+      runtimes.add(runtime);
+      int port =
+          runtime.listen("127.0.0.1:0", connection -> new StubSession(zone, connection)).getPort();
+      nodes.put(
+          zone,
+          new NodeInfo(
+              zone,
+              zone,
+              "127.0.0.1:" + port,
+              1,
+              NodeInfo.Mode.ACTIVE,
+              NodeInfo.Condition.HEALTHY));
+      members.add(new Member(zone, 1, Member.State.VOTER, zone));
+    }
+    state =
+        new ClusterState(
+            CLUSTER_ID, 1, 0, "", ZONES, nodes, List.of(new Membership(1, members, List.of())));
+  }
+
+  PuffinClientBuilder createBuilder() {
+    return PuffinClient.createBuilder(state.getNode("a").address());
+  }
+
+  /** Replaces each later response to a seal or an append; a null result drops the response. */
+  void setResponseFilter(UnaryOperator<Message> filter) {
+    responseFilter = filter;
+  }
+
+  @Override
+  public void close() {
+    runtimes.forEach(NettyRuntime::close);
+  }
+
+  private final class StubSession implements ConnectionListener {
+    private final String nodeId;
+    private final Connection connection;
+
+    StubSession(String nodeId, Connection connection) {
+      this.nodeId = nodeId;
+      this.connection = connection;
+    }
+
+    @Override
+    public void handleMessage(long requestId, Message message) {
+      Message response = createResponse(message);
+      if (response != null) {
+        connection.send(requestId, response);
+      }
+    }
+
+    @Override
+    public void handleClose(String cause) {}
+
+    private Message createResponse(Message request) {
+      if (request instanceof Append append) {
+        Position position = new Position(append.epoch(), append.records().getEndIndex());
+        return responseFilter.apply(new AppendResponse(Result.OK, 1, 1, append.epoch(), position));
+      }
+      if (request instanceof Seal seal) {
+        ReplicaState promised = ReplicaState.EMPTY.withPromise(seal.epoch(), seal.ownerId());
+        return responseFilter.apply(
+            new StatusResponse(Result.OK, 1, 1, 0, promised, Position.ZERO, 0));
+      }
+      return switch (request.getType()) {
+        case HELLO -> new Welcome(Frames.PROTOCOL_VERSION, CLUSTER_ID, nodeId);
+        case PING -> new StateNotice(state.version());
+        case GET_CLUSTER_STATE -> new ClusterStateResponse(state);
+        default -> null;
+      };
+    }
+  }
+}
