@@ -38,8 +38,8 @@ public interface LogReader {
 
   /**
    * Streams a range, and completes at {@code endSequenceExclusive} or at the end that the log had
-   * at subscription, whichever is lower. Fails with {@link UnavailableException} if the next record
-   * cannot be fetched within the operation timeout.
+   * at subscription, whichever is lower. Fails with {@link UnavailableException} if the nodes that
+   * hold the next record deliver nothing for the operation timeout.
    */
   Flow.Publisher<List<LogRecord>> replayRecords(
       long startSequenceInclusive, long endSequenceExclusive);

@@ -61,9 +61,9 @@ public interface PuffinClient extends AutoCloseable {
    * sequence}. Never fences. An answer never changes.
    *
    * @return the outcome; fails with {@link OutcomeUnknownException} while the append is not
-   *     committed and no later epoch has opened the log, with {@link OutcomeExpiredException} if
-   *     the epoch has no retained records and is not among the last 256, and with {@link
-   *     LogNotFoundException} if the log was never created
+   *     provably committed and no later epoch has finished opening the log, with {@link
+   *     OutcomeExpiredException} if the epoch has no retained records and is not among the last
+   *     256, and with {@link LogNotFoundException} if the log was never created
    */
   CompletableFuture<AppendOutcome> resolveAppend(String name, long epoch, long sequence);
 

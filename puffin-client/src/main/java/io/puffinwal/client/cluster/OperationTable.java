@@ -34,10 +34,20 @@ public final class OperationTable {
    */
   public Scope startOperation(String action, Object subject, Consumer<PuffinException> onFailure) {
     Scope scope = new Scope(onFailure);
-    long deadlineTick = tick + 1 + timeout.toNanos() / NodeChannel.TICK.toNanos();
-    operations.put(scope, new Operation(action, subject, deadlineTick));
+    addOperation(scope, action, subject);
     scope.addEndListener(() -> operations.remove(scope));
     return scope;
+  }
+
+  /**
+   * Restarts the timeout of the operation that {@code scope} belongs to, which has made progress.
+   */
+  public void restartTimeout(Scope scope) {
+    Scope root = scope.getRoot();
+    Operation operation = operations.remove(root);
+    if (operation != null) {
+      addOperation(root, operation.action, operation.subject);
+    }
   }
 
   void advanceTick() {
@@ -53,6 +63,11 @@ public final class OperationTable {
 
   void failAll(PuffinException cause) {
     List.copyOf(operations.keySet()).forEach(scope -> scope.fail(cause));
+  }
+
+  private void addOperation(Scope scope, String action, Object subject) {
+    long deadlineTick = tick + 1 + timeout.toNanos() / NodeChannel.TICK.toNanos();
+    operations.put(scope, new Operation(action, subject, deadlineTick));
   }
 
   private UnavailableException createTimeout(Operation operation, String problem) {

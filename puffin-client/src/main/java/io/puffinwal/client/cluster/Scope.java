@@ -70,6 +70,10 @@ public final class Scope {
     }
   }
 
+  Scope getRoot() {
+    return parent == null ? this : parent.getRoot();
+  }
+
   String getLastProblem() {
     return lastProblem;
   }

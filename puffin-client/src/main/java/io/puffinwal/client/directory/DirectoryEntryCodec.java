@@ -180,6 +180,16 @@ public final class DirectoryEntryCodec {
   private static void checkInvariants(DirectoryEntry entry) {
     List<Segment> segments = entry.segments();
     check(entry.isDeleted() || !segments.isEmpty(), "there is no open segment");
+    check(
+        entry.epochStartSequence() <= entry.getKnownEndSequence(),
+        "the epoch starts after the log's end");
+    check(
+        entry.history().ranges().stream()
+            .allMatch(
+                range ->
+                    range.epoch() < entry.epoch()
+                        && range.endSequence() <= entry.epochStartSequence()),
+        "a range does not precede the entry's epoch");
     long coveredEnd = entry.truncationPoint();
     for (int index = 0; index < segments.size(); index++) {
       Segment segment = segments.get(index);
@@ -189,6 +199,9 @@ public final class DirectoryEntryCodec {
       check(
           Math.max(segment.epoch(), segment.closingEpoch()) <= entry.epoch(),
           "a segment is from a later epoch");
+      check(
+          !isOpen || segment.endSequence() == segment.startSequence(),
+          "the open segment has an end");
       coveredEnd = Math.max(coveredEnd, segment.endSequence());
     }
   }

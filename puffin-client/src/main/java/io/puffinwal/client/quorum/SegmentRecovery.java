@@ -147,18 +147,20 @@ public final class SegmentRecovery extends QuorumCall<StatusResponse> {
       onFetched.accept(prefix);
       return;
     }
-    RecordFetcher.fetchFromAll(
-        cluster,
-        fetch,
-        new Read(id, prefix.getEndIndex(), end, Limits.MAX_TAIL_BYTES),
-        records -> {
-          prefix.data().writeBytes(records.data().duplicate());
-          int count = prefix.count() + records.count();
-          fetchRemainder(
-              fetch, new RecordBatch(prefix.firstIndex(), count, prefix.data()), onFetched);
-        },
-        // The directory showed all truncations of earlier epochs, so a later epoch did this one.
-        () -> failAsFenced(0));
+    new RecordFetcher(
+            cluster,
+            fetch,
+            new Read(id, prefix.getEndIndex(), end, Limits.MAX_TAIL_BYTES),
+            records -> {
+              prefix.data().writeBytes(records.data().duplicate());
+              int count = prefix.count() + records.count();
+              fetchRemainder(
+                  fetch, new RecordBatch(prefix.firstIndex(), count, prefix.data()), onFetched);
+            },
+            // The directory showed all truncations of earlier epochs, so a later epoch did this
+            // one.
+            () -> failAsFenced(0))
+        .startUrgentRead();
   }
 
   private void cancelFetch() {

@@ -94,11 +94,7 @@ final class PagePrefetcher {
   }
 
   private void startPage(Page page) {
-    Scope operation =
-        service
-            .getCluster()
-            .getOperations()
-            .startOperation("Reading records", name, stream::handleFailure);
+    Scope operation = new Scope(stream::handleFailure);
     page.operation = operation;
     service.fetchPage(
         operation,
@@ -107,10 +103,7 @@ final class PagePrefetcher {
         page.start,
         page.end,
         pageBytes,
-        records -> {
-          operation.end();
-          handleRecords(page, records);
-        },
+        records -> handleRecords(page, records),
         () -> handleDiscardedRecords(true));
   }
 

@@ -15,6 +15,7 @@ import io.puffinwal.client.cluster.TaskLimiter;
 import io.puffinwal.client.directory.DirectoryEntry;
 import io.puffinwal.client.directory.EpochHistory;
 import io.puffinwal.client.directory.Segment;
+import io.puffinwal.client.quorum.ReadWindow;
 import io.puffinwal.client.quorum.RecordFetcher;
 import io.puffinwal.protocol.LogName;
 import io.puffinwal.protocol.RecordBatch;
@@ -22,8 +23,10 @@ import io.puffinwal.protocol.message.Read;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -38,6 +41,7 @@ public final class ReadService {
   private final ClusterView cluster;
   private final TaskLimiter queryLimiter;
   private final TaskLimiter pageLimiter;
+  private final Map<String, ReadWindow> windowByNodeId = new HashMap<>();
   private final Set<RecordStream> streams = new LinkedHashSet<>();
 
   public ReadService(ClusterView cluster) {
@@ -123,7 +127,9 @@ public final class ReadService {
   }
 
   /**
-   * Reads a non-empty prefix of the committed range [start, end) of {@code segment}.
+   * Reads a non-empty prefix of the committed range [start, end) of {@code segment}, then ends
+   * {@code scope}. The timeout starts when it is the page's turn, and restarts while the nodes that
+   * it waits for deliver other pages.
    *
    * @param onDiscarded called instead of {@code onRecords} if the first record has been truncated
    */
@@ -139,19 +145,25 @@ public final class ReadService {
     long base = segment.startSequence();
     long limit = segment.isClosed() ? Math.min(end, segment.endSequence()) : end;
     Read read = new Read(segment.getId(name), start - base, limit - base, maxBytes);
-    Scope fetch = scope.createChild();
     Consumer<RecordBatch> onBatch =
         batch -> {
-          fetch.end();
+          scope.end();
           onRecords.accept(convertRecords(segment, batch));
         };
     Runnable onTruncated =
         () -> {
-          fetch.end();
+          scope.end();
           onDiscarded.run();
         };
     pageLimiter.submit(
-        fetch, () -> RecordFetcher.fetchFromNearest(cluster, fetch, read, onBatch, onTruncated));
+        scope,
+        () -> {
+          Scope operation =
+              cluster.getOperations().startOperation("Reading records", name, scope::fail);
+          scope.addEndListener(operation::end);
+          new RecordFetcher(cluster, operation, read, onBatch, onTruncated)
+              .startBulkRead(this::getWindow);
+        });
   }
 
   List<LogRecord> convertRecords(Segment segment, RecordBatch batch) {
@@ -195,7 +207,14 @@ public final class ReadService {
               retryLater(retry);
             } else {
               fetchPage(
-                  scope, name, segment, start, limit, maxBytes, onRecords, () -> retryLater(retry));
+                  scope.createChild(),
+                  name,
+                  segment,
+                  start,
+                  limit,
+                  maxBytes,
+                  onRecords,
+                  () -> retryLater(retry));
             }
           }
         });
@@ -255,6 +274,10 @@ public final class ReadService {
             onView.accept(view);
           }
         });
+  }
+
+  private ReadWindow getWindow(String nodeId) {
+    return windowByNodeId.computeIfAbsent(nodeId, key -> new ReadWindow(cluster, nodeId));
   }
 
   private Scope startOperation(String action, Object subject, CompletableFuture<?> future) {
