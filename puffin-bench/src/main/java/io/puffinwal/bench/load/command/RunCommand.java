@@ -3,7 +3,6 @@ package io.puffinwal.bench.load.command;
 import io.puffinwal.bench.load.driver.LogDriver;
 import io.puffinwal.bench.load.driver.PuffinDriver;
 import io.puffinwal.client.PlacementPolicy;
-import io.puffinwal.client.PuffinClient;
 import io.puffinwal.client.PuffinClientBuilder;
 import io.puffinwal.console.ClientOptions;
 import java.util.concurrent.Callable;
@@ -54,8 +53,7 @@ final class RunCommand implements Callable<Integer> {
   }
 
   private LogDriver connectDriver() {
-    PuffinClientBuilder builder =
-        PuffinClient.createBuilder(client.getEndpoints()).setOperationTimeout(client.getTimeout());
+    PuffinClientBuilder builder = client.createClientBuilder();
     if (zone != null) {
       builder.setZone(zone);
     }

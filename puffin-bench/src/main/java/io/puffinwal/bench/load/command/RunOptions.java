@@ -131,7 +131,9 @@ public final class RunOptions {
   Workload loadWorkload() {
     Workload workload =
         workloadFile == null ? new Workload() : WorkloadFile.readWorkload(workloadFile);
-    overrides.forEach((key, value) -> WorkloadFile.overrideKey(workload, key, value));
+    for (var override : overrides.entrySet()) {
+      workload = WorkloadFile.overrideKey(workload, override.getKey(), override.getValue());
+    }
     workload.logs = Objects.requireNonNullElse(logCount, workload.logs);
     workload.rate = Objects.requireNonNullElse(rate, workload.rate);
     workload.duration = Objects.requireNonNullElse(duration, workload.duration);

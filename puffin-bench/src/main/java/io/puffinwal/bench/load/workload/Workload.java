@@ -1,8 +1,8 @@
 package io.puffinwal.bench.load.workload;
 
-import com.fasterxml.jackson.annotation.JsonMerge;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
+import com.fasterxml.jackson.databind.annotation.JsonSerialize;
 import java.time.Duration;
 import java.util.List;
 
@@ -36,18 +36,22 @@ public final class Workload {
 
   public List<RatePoint> rateCurve = List.of();
   public List<MassTakeover> massTakeovers = List.of();
-  @JsonMerge public Popularity popularity = new Popularity();
-  @JsonMerge public Bursts bursts = new Bursts();
-  @JsonMerge public Truncation truncation = new Truncation();
-  @JsonMerge public Tailing tailing = new Tailing();
-  @JsonMerge public Takeovers takeovers = new Takeovers();
-  @JsonMerge public FinalCheck finalCheck = new FinalCheck();
+  public Popularity popularity = new Popularity();
+  public Bursts bursts = new Bursts();
+  public Truncation truncation = new Truncation();
+  public Tailing tailing = new Tailing();
+  public Takeovers takeovers = new Takeovers();
+  public FinalCheck finalCheck = new FinalCheck();
 
   /** Record sizes drawn uniformly from {@code min} to {@code max} bytes, both inclusive. */
   public record SizeRange(
-      @JsonProperty(required = true) @JsonDeserialize(using = WorkloadFile.SizeParser.class)
+      @JsonProperty(required = true)
+          @JsonDeserialize(using = WorkloadFile.SizeParser.class)
+          @JsonSerialize(using = WorkloadFile.SizeFormatter.class)
           long min,
-      @JsonProperty(required = true) @JsonDeserialize(using = WorkloadFile.SizeParser.class)
+      @JsonProperty(required = true)
+          @JsonDeserialize(using = WorkloadFile.SizeParser.class)
+          @JsonSerialize(using = WorkloadFile.SizeFormatter.class)
           long max,
       @JsonProperty(required = true) double weight) {}
 

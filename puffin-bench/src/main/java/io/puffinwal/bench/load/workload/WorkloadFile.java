@@ -12,15 +12,19 @@ import com.fasterxml.jackson.databind.JsonDeserializer;
 import com.fasterxml.jackson.databind.JsonMappingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.JsonSerializer;
+import com.fasterxml.jackson.databind.MapperFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.SerializerProvider;
 import com.fasterxml.jackson.databind.exc.InvalidFormatException;
 import com.fasterxml.jackson.databind.exc.InvalidNullException;
+import com.fasterxml.jackson.databind.exc.MismatchedInputException;
 import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
 import com.fasterxml.jackson.databind.module.SimpleModule;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
 import io.puffinwal.protocol.text.Units;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -40,6 +44,7 @@ public final class WorkloadFile {
           .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
           .enable(DeserializationFeature.FAIL_ON_NUMBERS_FOR_ENUMS)
           .enable(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES)
+          .enable(MapperFeature.ACCEPT_CASE_INSENSITIVE_ENUMS)
           .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT)
           .defaultSetterInfo(JsonSetter.Value.construct(Nulls.FAIL, Nulls.FAIL))
           .build();
@@ -49,7 +54,7 @@ public final class WorkloadFile {
   /** Returns the defaults overridden by the keys in {@code file}, without checking ranges. */
   public static Workload readWorkload(Path file) {
     try {
-      return YAML.readerForUpdating(new Workload()).readValue(Files.readString(file));
+      return YAML.readValue(Files.readString(file), Workload.class);
     } catch (JsonProcessingException exception) {
       int line = exception.getLocation() == null ? 1 : exception.getLocation().getLineNr();
       throw new WorkloadException(
@@ -60,19 +65,24 @@ public final class WorkloadFile {
     }
   }
 
-  /** Sets a dotted {@code key}, such as {@code tailing.logFraction}, to a YAML {@code value}. */
-  public static void overrideKey(Workload workload, String key, String value) {
+  /**
+   * Returns a copy with a dotted {@code key}, such as {@code tailing.logFraction}, set to a YAML
+   * {@code value}.
+   */
+  public static Workload overrideKey(Workload workload, String key, String value) {
+    ObjectNode root = YAML.valueToTree(workload);
+    List<String> names = List.of(key.split("\\.", -1));
+    ObjectNode section = root;
+    for (String name : names.subList(0, names.size() - 1)) {
+      section =
+          section.get(name) instanceof ObjectNode existing ? existing : section.putObject(name);
+    }
     try {
-      JsonNode tree = YAML.readTree(value);
-      for (String name : List.of(key.split("\\.", -1)).reversed()) {
-        tree = YAML.createObjectNode().set(name, tree);
-      }
-      YAML.readerForUpdating(workload).readValue(tree);
+      section.set(names.getLast(), YAML.readTree(value));
+      return YAML.treeToValue(root, Workload.class);
     } catch (JsonProcessingException exception) {
       throw new WorkloadException(
           "--set %s=%s: %s".formatted(key, value, describeError(exception)));
-    } catch (IOException exception) {
-      throw new IllegalStateException(exception);
     }
   }
 
@@ -82,8 +92,11 @@ public final class WorkloadFile {
   }
 
   private static String describeError(JsonProcessingException exception) {
-    if (!(exception instanceof JsonMappingException mapping) || mapping.getPath().isEmpty()) {
+    if (!(exception instanceof JsonMappingException mapping)) {
       return exception.getOriginalMessage().strip();
+    }
+    if (mapping.getPath().isEmpty()) {
+      return "expected one YAML document of keys and values, such as 'logs: 1000'";
     }
     String key =
         mapping.getPath().stream()
@@ -104,8 +117,17 @@ public final class WorkloadFile {
       case InvalidFormatException invalid ->
           "%s is '%s'; expected %s"
               .formatted(key, invalid.getValue(), describeType(invalid.getTargetType()));
+      case MismatchedInputException mismatch when isWrongStructure(mismatch) ->
+          "%s has the wrong form; expected %s"
+              .formatted(key, describeType(mismatch.getTargetType()));
       default -> key + ": " + mapping.getOriginalMessage().strip();
     };
+  }
+
+  /** The same exception type also reports a missing key, with a message that is clear as it is. */
+  private static boolean isWrongStructure(MismatchedInputException exception) {
+    return exception.getTargetType() != null
+        && exception.getOriginalMessage().startsWith("Cannot ");
   }
 
   private static String describeType(Class<?> type) {
@@ -114,6 +136,12 @@ public final class WorkloadFile {
     }
     if (type == boolean.class) {
       return "true or false";
+    }
+    if (List.class.isAssignableFrom(type)) {
+      return "a list";
+    }
+    if (!type.isPrimitive()) {
+      return type == String.class ? "text" : "a section of keys and values";
     }
     return type == double.class ? "a number such as 0.25" : "a whole number such as 40000";
   }
@@ -135,6 +163,15 @@ public final class WorkloadFile {
     }
   }
 
+  /** Writes an exact size that {@link SizeParser} accepts. */
+  static final class SizeFormatter extends JsonSerializer<Long> {
+    @Override
+    public void serialize(Long value, JsonGenerator generator, SerializerProvider provider)
+        throws IOException {
+      generator.writeString(value + "B");
+    }
+  }
+
   private static final class DurationParser extends JsonDeserializer<Duration> {
     @Override
     public Duration deserialize(JsonParser parser, DeserializationContext context)
@@ -147,9 +184,9 @@ public final class WorkloadFile {
     @Override
     public void serialize(Duration value, JsonGenerator generator, SerializerProvider provider)
         throws IOException {
-      // Units.formatDuration would round 100s to 1.7m.
+      // Units.formatDuration rounds, and this text is parsed again.
       generator.writeString(
-          value.toNanosPart() == 0 ? value.toSeconds() + "s" : Units.formatDuration(value));
+          BigDecimal.valueOf(value.toNanos(), 9).stripTrailingZeros().toPlainString() + "s");
     }
   }
 }

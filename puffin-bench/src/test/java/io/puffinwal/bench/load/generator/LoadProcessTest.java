@@ -169,7 +169,7 @@ class LoadProcessTest {
     workload.warmUp = Duration.ZERO;
     for (String override : overrides) {
       String[] keyAndValue = override.split("=", 2);
-      WorkloadFile.overrideKey(workload, keyAndValue[0], keyAndValue[1]);
+      workload = WorkloadFile.overrideKey(workload, keyAndValue[0], keyAndValue[1]);
     }
     WorkloadValidator.validateWorkload(workload);
     driver = new InMemoryDriver(fault);

@@ -16,7 +16,7 @@ import org.junit.jupiter.api.Test;
 class LoadShapeTest {
   private static final long NANOS_PER_SECOND = 1_000_000_000;
 
-  private final Workload workload = new Workload();
+  private Workload workload = new Workload();
 
   @Test
   void defaultRecordSizesAverageOneKibibyte() {
@@ -57,8 +57,11 @@ class LoadShapeTest {
 
   @Test
   void arrivalsFollowTheCurveTheBurstsAndTheLogRates() {
-    WorkloadFile.overrideKey(workload, "rateCurve", "[{at: 0s, factor: 0}, {at: 2s, factor: 1}]");
-    WorkloadFile.overrideKey(workload, "bursts", "{factor: 2, period: 4s, duration: 1s}");
+    workload =
+        WorkloadFile.overrideKey(
+            workload, "rateCurve", "[{at: 0s, factor: 0}, {at: 2s, factor: 1}]");
+    workload =
+        WorkloadFile.overrideKey(workload, "bursts", "{factor: 2, period: 4s, duration: 1s}");
     var arrivals =
         new ArrivalSchedule(
             new double[] {75_000, 0, 25_000},
@@ -85,7 +88,7 @@ class LoadShapeTest {
   @Test
   void planMovesEachLogFromItsCurrentOwnerToLiveProcess() {
     workload.takeovers.rate = 500;
-    WorkloadFile.overrideKey(workload, "massTakeovers", "[{at: 10s, lostZoneIndex: 2}]");
+    workload = WorkloadFile.overrideKey(workload, "massTakeovers", "[{at: 10s, lostZoneIndex: 2}]");
 
     var plan = new RunPlan(workload, 12);
 
@@ -106,7 +109,7 @@ class LoadShapeTest {
 
   @Test
   void zoneLossNeedsProcessInEachZone() {
-    WorkloadFile.overrideKey(workload, "massTakeovers", "[{lostZoneIndex: 0}]");
+    workload = WorkloadFile.overrideKey(workload, "massTakeovers", "[{lostZoneIndex: 0}]");
 
     assertThatThrownBy(() -> new RunPlan(workload, 1)).hasMessageContaining("--processes");
   }

@@ -47,7 +47,7 @@ class WorkloadFileTest {
   void overrideKeepsTheOtherKeysOfItsSection() throws IOException {
     Workload workload = loadWorkload("takeovers: {rate: 5, replay: none}");
 
-    WorkloadFile.overrideKey(workload, "takeovers.rate", "7");
+    workload = WorkloadFile.overrideKey(workload, "takeovers.rate", "7");
 
     assertThat(workload.takeovers.rate).isEqualTo(7);
     assertThat(workload.takeovers.replay).isEqualTo(Workload.Replay.NONE);
@@ -61,6 +61,8 @@ class WorkloadFileTest {
           """
           tailing: {fraction: 1}                         | line 2: unknown key tailing.fraction; expected one of [logFraction, sameProcess]
           rate: 200,000                                  | line 2: rate is '200,000'; expected a whole number
+          tailing: 0.25                                  | line 2: tailing has the wrong form; expected a section
+          rateCurve: {at: 1s, factor: 1}                 | line 2: rateCurve has the wrong form; expected a list
           rate: 1.5                                      | line 2: rate is '1.5'; expected a whole number
           rate:                                          | line 2: rate
           duration: 20                                   | line 2: duration: invalid duration '20'
@@ -77,6 +79,12 @@ class WorkloadFileTest {
     assertThatThrownBy(() -> loadWorkload("seed: 1\n" + secondLine))
         .isInstanceOf(WorkloadException.class)
         .hasMessageContaining(expectedMessage);
+  }
+
+  @Test
+  void refusesFileThatIsNotKeysAndValues() {
+    assertThatThrownBy(() -> loadWorkload("logs=1000"))
+        .hasMessageContaining("such as 'logs: 1000'");
   }
 
   private Workload loadWorkload(String text) throws IOException {
