@@ -28,6 +28,12 @@ final class NodeChanges {
 
   static ClusterState drainNode(ClusterState state, String nodeId) {
     NodeInfo node = requireNode(state, nodeId);
+    requireOtherActiveNode(state, node);
+    return state.withNode(node.withMode(NodeInfo.Mode.DRAINING));
+  }
+
+  private static void requireOtherActiveNode(ClusterState state, NodeInfo node) {
+    String nodeId = node.id();
     if (state.nodes().values().stream()
         .noneMatch(
             other ->
@@ -38,7 +44,6 @@ final class NodeChanges {
           "Node %s is the last active node of zone %s. Add a node to that zone first."
               .formatted(nodeId, node.zone()));
     }
-    return state.withNode(node.withMode(NodeInfo.Mode.DRAINING));
   }
 
   static ClusterState undrainNode(ClusterState state, String nodeId) {
@@ -62,6 +67,7 @@ final class NodeChanges {
                   + "Wait until the cluster is healthy.")
               .formatted(nodeId, progress.historyPartitionCount()));
     }
+    requireOtherActiveNode(state, state.getNode(nodeId));
     List<Membership> partitions = new ArrayList<>();
     for (int partition = 0; partition < state.partitions().size(); partition++) {
       Membership membership = state.getMembership(partition);

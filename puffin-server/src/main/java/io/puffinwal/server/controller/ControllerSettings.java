@@ -38,7 +38,7 @@ public record ControllerSettings(
   }
 
   static long toTicks(Duration duration) {
-    return Math.max(1, duration.dividedBy(TICK));
+    return Math.max(1, duration.toNanos() / TICK.toNanos());
   }
 
   /** Returns the stall timeout, extended if necessary so that an indirect probe fits in it. */
