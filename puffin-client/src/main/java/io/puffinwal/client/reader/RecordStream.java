@@ -42,6 +42,12 @@ final class RecordStream implements Flow.Subscription {
   private @Nullable LogView view;
   private @Nullable Scope runningQuery;
 
+  /**
+   * Set by a timeout until records arrive. A page of a deleted segment whose tombstone has expired
+   * never does.
+   */
+  private boolean isStalled;
+
   RecordStream(
       LoopGate gate,
       ReadService service,
@@ -99,6 +105,7 @@ final class RecordStream implements Flow.Subscription {
   /** A tail that has found its log outlasts timeouts; any other failure ends the stream. */
   void handleFailure(PuffinException cause) {
     if (follower != null && view != null && cause instanceof UnavailableException) {
+      isStalled = true;
       prefetcher.reset();
       refreshView();
     } else {
@@ -142,6 +149,7 @@ final class RecordStream implements Flow.Subscription {
 
   /** Appends the records at {@link #getNextSequence}. The caller then calls {@link #advance}. */
   void addRecords(List<LogRecord> records) {
+    isStalled = false;
     nextSequence += records.size();
     readyPages.add(records);
   }
@@ -189,7 +197,7 @@ final class RecordStream implements Flow.Subscription {
     long sequence = nextSequence < endSequence ? nextSequence : Long.MAX_VALUE;
     PuffinException failure = result.findReadFailure(name, sequence);
     // Pushes or pages that are on their way may still deliver records that are truncated by now.
-    boolean isReceiving = prefetcher.isFetching() && !result.isDeleted();
+    boolean isReceiving = prefetcher.isFetching() && !result.isDeleted() && !isStalled;
     if (failure != null
         && !isReceiving
         && (follower == null || !follower.mayStillReceive(result))) {
