@@ -51,11 +51,11 @@ public final class ProgressChecker {
     // No seal from the time of the faults may arrive after the final takeover.
     scheduler.runFor(cluster.getNetwork().getRemainingDelay().plus(POLL_INTERVAL.multipliedBy(2)));
     waitUntilResolved(this::findPendingCall);
-    waitUntilResolved(
-        () -> cluster.hasAllVoters() ? null : "A partition lacks voters: " + cluster.getState());
     SimulatedClient client =
         cluster.startClient(0, builder -> builder.setOperationTimeout(TIMEOUT.dividedBy(2)));
     if (!mayBeFull) {
+      waitUntilResolved(
+          () -> cluster.hasAllVoters() ? null : "A partition lacks voters: " + cluster.getState());
       checkSurvivingWriters(client);
     }
     List<SimulatedWriter> owners =

@@ -96,14 +96,17 @@ final class MembershipChecker {
       Member after = next.members().get(zoneIndex);
       boolean isSameMember =
           before.memberId() == after.memberId() && before.nodeId().equals(after.nodeId());
-      boolean isJoin = !before.isVoter() && after.isVoter();
+      // One write may contain a join and the removal of the new voter.
+      boolean isJoin = !isSameMember;
       oracle.require(
-          (isJoin ? after.memberId() > before.memberId() : isSameMember)
-              && next.generation()
-                  >= previous.generation() + (before.state() == after.state() ? 0 : 1)
-              && (isJoin
-                  || before.state() != Member.State.LOST
-                  || after.state() == Member.State.LOST),
+          isJoin
+              ? !before.isVoter()
+                  && after.memberId() > previous.generation()
+                  && after.memberId() <= next.generation()
+              : before.state() == after.state()
+                  || (next.generation() > previous.generation()
+                      && !after.isVoter()
+                      && before.state() != Member.State.LOST),
           Invariant.MEMBERSHIP,
           "Invalid change of partition",
           partition,
@@ -119,7 +122,8 @@ final class MembershipChecker {
         checkJoin(
             after.nodeId(),
             commitsByVacancy.getOrDefault(List.of(partition, zoneIndex), List.of()));
-      } else if (before.isVoter() && !after.isVoter()) {
+      }
+      if ((before.isVoter() || isJoin) && !after.isVoter()) {
         commitsByVacancy.put(List.of(partition, zoneIndex), listCommits(partition));
       }
     }

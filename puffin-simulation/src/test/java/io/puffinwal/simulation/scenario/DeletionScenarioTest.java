@@ -1,0 +1,145 @@
+package io.puffinwal.simulation.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.puffinwal.client.AppendOutcome;
+import io.puffinwal.client.FencedException;
+import io.puffinwal.client.LogNotFoundException;
+import io.puffinwal.client.LogRange;
+import io.puffinwal.protocol.message.MessageType;
+import io.puffinwal.simulation.oracle.AppendHistory;
+import io.puffinwal.simulation.oracle.RarePath;
+import io.puffinwal.simulation.runtime.Delivery;
+import io.puffinwal.simulation.workload.Operation;
+import io.puffinwal.simulation.workload.SimulatedClient;
+import io.puffinwal.simulation.workload.SimulatedWriter;
+import java.time.Duration;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.RepeatedTest;
+
+/** Processes and messages that outlive a segment, or even its tombstone (R14, R15). */
+class DeletionScenarioTest extends Scenario {
+  @RepeatedTest(SEED_COUNT)
+  void writerThatWakesAfterItsTombstoneHasExpiredIsFenced() {
+    startCluster(1);
+    SimulatedWriter oldWriter = openWriter();
+    // Its next append has index 0, which a replica without the segment would accept.
+    HeldMessages oldAppends =
+        holdMessages(matchSender(oldWriter.getClient()).and(matchType(MessageType.APPEND)));
+    AppendHistory append = sendRecords(oldWriter, 1).getFirst();
+    runMillis(5);
+    oldWriter.getClient().getProcess().pause();
+    deleteEarlierSegmentsAndWaitForExpiry();
+
+    oldAppends.release();
+    oldWriter.getClient().getProcess().resume();
+    waitUntil(oldWriter::isFenced);
+
+    assertThat(append.getOutcome()).isEqualTo(AppendOutcome.ABSENT);
+    assertThat(countPath(RarePath.REQUEST_AFTER_TOMBSTONE_EXPIRY)).isPositive();
+    assertThat(countPath(RarePath.RESULT_EXPIRED_ERA)).isPositive();
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void openerThatWakesAfterTheTombstoneHasExpiredIsFenced() {
+    startCluster(1);
+    commitRecords(openWriter(), 3);
+    SimulatedClient opener =
+        cluster.startClient(ZONE_A, builder -> builder.setOperationTimeout(Duration.ofHours(1)));
+    HeldMessages seals =
+        holdMessages(matchSender(opener).and(matchSegmentRequests(MessageType.SEAL)));
+    Operation<SimulatedWriter> open = opener.openWriter(log, 0);
+    waitUntil(() -> seals.getCount() == 3);
+    opener.getProcess().pause();
+    deleteEarlierSegmentsAndWaitForExpiry();
+
+    seals.release();
+    opener.getProcess().resume();
+    waitUntil(open::isDone);
+
+    assertThat(open.getFailure()).isInstanceOf(FencedException.class);
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void readerThatWakesAfterTheTombstoneHasExpiredDoesNotReportAnEmptyLog() {
+    startCluster(1);
+    commitRecords(openWriter(), 3);
+    SimulatedClient reader =
+        cluster.startClient(ZONE_A, builder -> builder.setOperationTimeout(Duration.ofHours(1)));
+    HeldMessages queries =
+        holdMessages(matchSender(reader).and(matchSegmentRequests(MessageType.GET_STATUS)));
+    Operation<LogRange> range = reader.getRange(log);
+    waitUntil(() -> queries.getCount() == 3);
+    reader.getProcess().pause();
+    deleteEarlierSegmentsAndWaitForExpiry();
+
+    queries.release();
+    reader.getProcess().resume();
+
+    assertThat(waitForValue(range).endSequenceExclusive()).isEqualTo(4);
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void repairThatIsDelayedPastDeletionRecreatesNothing() {
+    startCluster(1);
+    SimulatedWriter writer = openWriter();
+    dropMessages(
+        matchSender(writer.getClient())
+            .and(matchSegmentRequests(MessageType.APPEND))
+            .and(matchReceiverZones(ZONE_C)));
+    HeldMessages copies =
+        holdMessages(matchType(MessageType.RECORDS).and(matchReceiverZones(ZONE_C)));
+    HeldMessages summaries = recordMessages(matchType(MessageType.SYNCHRONIZE));
+    AppendHistory append = commitRecords(writer, 5).getFirst();
+    waitUntil(() -> copies.getCount() > 0);
+    waitForValue(writer.deleteLog());
+    waitUntil(() -> findReplica(getVoter(ZONE_C), append).getState().isDeleted());
+
+    copies.release();
+    summaries.release();
+
+    assertThat(cluster.listNodes()).noneMatch(node -> storesRecord(node, append));
+    Operation<LogRange> range = startClient().getRange(log);
+    waitUntil(range::isDone);
+    assertThat(range.getFailure()).isInstanceOf(LogNotFoundException.class);
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void previousOwnersDelayedCleanupKeepsTheRecoveredRecords() {
+    startCluster(1);
+    commitRecords(openWriter(), 2);
+    SimulatedWriter oldWriter = openWriter();
+    commitRecords(oldWriter, 6);
+    Predicate<Delivery> isFromOldWriter = matchSender(oldWriter.getClient());
+    HeldMessages cleanup =
+        holdMessages(
+            isFromOldWriter.and(matchType(MessageType.TRIM).or(matchType(MessageType.DELETE))));
+    waitForValue(oldWriter.truncateLog(4));
+    waitUntil(() -> cleanup.getCount() > 0);
+    HeldMessages deletion = holdMessages(isFromOldWriter.and(matchType(MessageType.APPEND)));
+    Operation<Long> delete = oldWriter.deleteLog();
+    runMillis(10);
+    commitRecords(openWriter(), 2);
+
+    cleanup.release();
+    deletion.release();
+    waitUntil(delete::isDone);
+
+    assertThat(delete.getFailure()).isInstanceOf(FencedException.class);
+    assertThat(waitForValue(startClient().getRange(log)).startSequenceInclusive()).isEqualTo(4);
+    assertThat(replayLog()).isEqualTo(10);
+  }
+
+  private void deleteEarlierSegmentsAndWaitForExpiry() {
+    SimulatedWriter successor = openWriter();
+    commitRecords(successor, 1);
+    waitForValue(successor.truncateLog(successor.getCommittedEndSequence()));
+    runMillis(60_000);
+    assertThat(countPath(RarePath.TOMBSTONE_EXPIRED)).isGreaterThanOrEqualTo(3);
+    assertThat(cluster.listNodes())
+        .flatMap(node -> node.getStore().listLogs())
+        .allMatch(
+            stored ->
+                stored.getId().isDirectory() || stored.getId().epoch() == successor.getEpoch());
+  }
+}

@@ -1,0 +1,156 @@
+package io.puffinwal.simulation.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.puffinwal.protocol.message.Hello;
+import io.puffinwal.protocol.message.Message;
+import io.puffinwal.protocol.rpc.NodeChannel;
+import io.puffinwal.simulation.cluster.ClusterSettings;
+import io.puffinwal.simulation.cluster.SimulatedNode;
+import io.puffinwal.simulation.oracle.AppendHistory;
+import io.puffinwal.simulation.oracle.LogHistory;
+import io.puffinwal.simulation.oracle.RarePath;
+import io.puffinwal.simulation.runtime.SimulatedConnection;
+import io.puffinwal.simulation.runtime.SimulatedNetwork;
+import io.puffinwal.simulation.workload.Operation;
+import io.puffinwal.simulation.workload.SimulatedClient;
+import io.puffinwal.simulation.workload.SimulatedWriter;
+import io.puffinwal.storage.StoreSettings;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.RepeatedTest;
+
+/** Overload and slow nodes. The benchmarks measure the same cases in real time. */
+class LoadScenarioTest extends Scenario {
+  @RepeatedTest(1)
+  void massTakeoverAndLiveAppendsBothProgressOnSaturatedDisks() {
+    expectsProgress = false;
+    startCluster(createLargeSettings(1).withPartitionCount(16));
+    SimulatedClient oldOwner = startClient();
+    List<LogHistory> logs =
+        IntStream.range(0, 13_000)
+            .mapToObj(index -> cluster.getOracle().getLog("shard" + index))
+            .toList();
+    List<SimulatedWriter> oldWriters = openAll(oldOwner, logs);
+    SimulatedWriter liveWriter = openWriter();
+    cluster.listNodes().forEach(node -> node.setDiskLatency(Duration.ofMillis(100)));
+    oldWriters.forEach(writer -> writer.appendRecord(1000));
+    runMillis(20);
+    killClient(oldOwner);
+
+    SimulatedClient successor = startClient();
+    List<Operation<SimulatedWriter>> opens =
+        logs.stream().map(shard -> successor.openWriter(shard, 0)).toList();
+    int liveCommitCount = 0;
+    for (; !successor.listPendingOperations().isEmpty(); liveCommitCount++) {
+      commitRecords(liveWriter, 1);
+    }
+
+    assertThat(opens).allMatch(Operation::isSuccessful);
+    assertThat(liveCommitCount).isGreaterThan(1);
+  }
+
+  @RepeatedTest(1)
+  void stalledReplicaDelaysNoAppendAndItsQueueIsBounded() {
+    startCluster(createLargeSettings(1));
+    SimulatedWriter writer = openWriter();
+    List<SimulatedConnection> connections = new ArrayList<>();
+    network.addObserver(
+        new SimulatedNetwork.Observer() {
+          @Override
+          public void observeSend(SimulatedConnection connection, long requestId, Message message) {
+            if (message instanceof Hello
+                && connection.getProcess() == writer.getClient().getProcess()) {
+              connections.add(connection);
+            }
+          }
+        });
+    network.resetConnections(end -> end.getProcess() == writer.getClient().getProcess());
+    runMillis(1000);
+    getVoter(ZONE_C).getProcess().pause();
+
+    for (int round = 0; round < 400; round++) {
+      writer.appendRecord(100_000);
+      assertThat(measureDuration(() -> commitRecords(writer, 1))).isLessThan(Duration.ofMillis(15));
+    }
+
+    assertThat(writer.getClient().getMetrics().pendingBytes()).isLessThan(1 << 20);
+    assertThat(connections)
+        .isNotEmpty()
+        .allMatch(end -> end.getQueuedBytes() < NodeChannel.MAX_QUEUED_BYTES + (1 << 20));
+  }
+
+  @RepeatedTest(1)
+  void overloadCausesBackpressureAndBoundsTheJournalBacklog() {
+    startCluster(createLargeSettings(1));
+    SimulatedClient client =
+        cluster.startClient(ZONE_A, builder -> builder.setMaxPendingBytes(32 << 20));
+    List<SimulatedWriter> writers =
+        openAll(
+            client,
+            IntStream.range(0, 16)
+                .mapToObj(index -> cluster.getOracle().getLog("shard" + index))
+                .toList());
+    cluster.listNodes().forEach(node -> node.setDiskLatency(Duration.ofMillis(400)));
+
+    for (int round = 0; round < 200; round++) {
+      writers.forEach(writer -> writer.appendRecord(20_000));
+      runMillis(1);
+      assertThat(cluster.listNodes())
+          .allMatch(node -> node.getGauges().journalBacklogBytes() < 16 << 20);
+    }
+
+    assertThat(countPath(RarePath.APPEND_BACKPRESSURE)).isPositive();
+    assertThat(client.getMetrics().pendingBytes()).isLessThanOrEqualTo(32 << 20);
+    waitUntil(() -> writers.stream().allMatch(writer -> writer.getPendingCount() == 0));
+    assertThat(writers).noneMatch(SimulatedWriter::isTerminated);
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void destroyedNodeIsReplacedAndRepairedWithoutDelayingAnAppend() {
+    startCluster(createLargeSettings(2));
+    SimulatedWriter writer = openWriter();
+    AppendHistory first = commitRecords(writer, 2000).getFirst();
+    SimulatedNode spare = getSpare(ZONE_B);
+    getVoter(ZONE_B).retire();
+    getVoter(ZONE_B).losePower();
+
+    for (int round = 0; round < 3000 && !storesRecord(spare, first); round++) {
+      assertThat(measureDuration(() -> commitRecords(writer, 1))).isLessThan(Duration.ofMillis(15));
+      runMillis(10);
+    }
+
+    assertThat(storesRecord(spare, first)).isTrue();
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void fullClusterRestartsTakesOverTruncatesAndResumes() {
+    startCluster(createSettings(1).withStore(StoreSettings.createDefault(256 << 10)));
+    SimulatedWriter writer = openWriter();
+    for (int round = 0; round < 2000 && countPath(RarePath.APPEND_STORAGE_FULL) == 0; round++) {
+      writer.appendRecord(500);
+      runMillis(10);
+    }
+    assertThat(countPath(RarePath.APPEND_STORAGE_FULL)).isPositive();
+    killClient(writer.getClient());
+    cluster.listNodes().forEach(SimulatedNode::losePower);
+    cluster.listNodes().forEach(SimulatedNode::start);
+
+    SimulatedWriter successor = openWriter();
+    waitForValue(successor.truncateLog(successor.getSettledEndSequence() - 10));
+
+    commitRecords(successor, 10);
+  }
+
+  private static ClusterSettings createLargeSettings(int nodesPerZone) {
+    return createSettings(nodesPerZone).withStore(StoreSettings.createDefault(256 << 20));
+  }
+
+  private List<SimulatedWriter> openAll(SimulatedClient client, List<LogHistory> logs) {
+    List<Operation<SimulatedWriter>> opens =
+        logs.stream().map(shard -> client.openWriter(shard, 0)).toList();
+    return opens.stream().map(this::waitForValue).toList();
+  }
+}
