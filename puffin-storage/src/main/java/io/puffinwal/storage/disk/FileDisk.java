@@ -36,8 +36,10 @@ public final class FileDisk implements Disk {
   private static final Logger LOGGER = LoggerFactory.getLogger(FileDisk.class);
   private static final int BLOCK_BYTES = ReadGroup.BLOCK_BYTES;
   private static final int ZERO_FILL_BYTES = 1 << 20;
-  private static final int READ_THREAD_COUNT =
-      Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 2, 8);
+
+  /** The device queue depth of each read class; a deeper queue delays group commits. */
+  private static final int READ_THREAD_COUNT = 8;
+
   private static final OpenOption DIRECT = loadDirectOption();
   private static final String LOCK_FILE = "lock";
   private static final String TEMPORARY_FILE = "temporary";

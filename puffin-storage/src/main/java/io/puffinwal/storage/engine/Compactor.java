@@ -16,7 +16,7 @@ import java.util.List;
  * cannot stop it. The next checkpoint releases the prefix.
  */
 final class Compactor {
-  private static final int WORKER_COUNT = 8;
+  private static final int WORKER_COUNT = 32;
   private static final int READ_BYTES = 256 << 10;
   private static final int FLUSH_BYTES = 512 << 10;
   private static final int STEP_LOG_COUNT = 32;

@@ -60,16 +60,15 @@ final class SpacePolicy {
             ? usedBytes / 32 + settings.fileBytes()
             : liveBytes * 2 / 5
                 + Math.min(settings.capacityBytes() / 4, MAX_TOLERATED_GARBAGE_BYTES);
-    if (journalGarbageBytes + archiveGarbageBytes <= toleratedBytes) {
+    long garbageBytes = journalGarbageBytes + archiveGarbageBytes;
+    if (garbageBytes <= toleratedBytes) {
       return StreamPrefix.EMPTY;
     }
     StreamUsage usage =
         journalGarbageBytes >= archiveGarbageBytes ? checkpoint.journal() : checkpoint.archive();
-    long[] fileNumbers = usage.listClosedFiles();
-    long passBytes = Math.min(maxPassBytes, getCompactionLimitBytes() - usedBytes);
-    int fileCount =
-        Math.clamp(passBytes / settings.fileBytes(), 1, Math.ceilDiv(fileNumbers.length, 4));
-    return new StreamPrefix(
-        usage.getStream().getId(), (fileNumbers[fileCount - 1] + 1) * settings.fileBytes());
+    // The newer half of the garbage lies among records that are likely to be trimmed soon.
+    return usage.selectPrefix(
+        Math.min(garbageBytes - toleratedBytes * 3 / 4, usage.getGarbageBytes() / 2),
+        Math.min(maxPassBytes, getCompactionLimitBytes() - usedBytes));
   }
 }

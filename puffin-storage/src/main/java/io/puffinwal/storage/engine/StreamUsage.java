@@ -1,36 +1,34 @@
 package io.puffinwal.storage.engine;
 
 import io.puffinwal.storage.index.Extent;
+import io.puffinwal.storage.index.StreamPrefix;
 import io.puffinwal.storage.stream.DataStream;
 import java.util.Arrays;
 import java.util.BitSet;
 
-/** The files of one stream that a checkpoint depends on: a mark phase, then a sweep. */
+/** How a checkpoint's snapshots use the closed files of one stream: a mark phase, then a sweep. */
 final class StreamUsage {
   private final DataStream stream;
   private final int fileBytes;
   private final int fileShift;
-  private final long startOffset;
-  private final long firstFileNumber;
+
+  /** Ascending. The other arrays and sets are indexed by position in this one. */
+  private final long[] fileNumbers;
+
   private final BitSet referencedFiles = new BitSet();
+
+  /** An extent counts for its first file, so the sum over a prefix of files is an upper bound. */
+  private final long[] fileLiveBytes;
+
   private long liveBytes;
 
-  /** Files that end after {@code startOffset} are retained whether referenced or not. */
+  /** Files that end at or below {@code startOffset} are closed; all others are retained. */
   StreamUsage(DataStream stream, int fileBytes, long startOffset) {
     this.stream = stream;
     this.fileBytes = fileBytes;
-    this.startOffset = startOffset;
     fileShift = Integer.numberOfTrailingZeros(fileBytes);
-    // Files from the durable offset on may not exist yet.
-    long durableOffset = stream.getDurableOffset();
-    firstFileNumber =
-        Arrays.stream(stream.listFilesBelow(durableOffset))
-            .min()
-            .orElse(durableOffset >>> fileShift);
-  }
-
-  DataStream getStream() {
-    return stream;
+    fileNumbers = stream.listFilesBelow(startOffset);
+    fileLiveBytes = new long[fileNumbers.length];
   }
 
   long getLiveBytes() {
@@ -40,25 +38,61 @@ final class StreamUsage {
   /** Marks every file from the extent's lowest offset to its own end. */
   void addExtent(Extent extent) {
     liveBytes += extent.getRecordBytes();
-    long first = Math.max(extent.getLowOffset() >>> fileShift, firstFileNumber);
-    long last = Math.min(extent.offset() + extent.length() - 1, startOffset) >>> fileShift;
-    if (first <= last) {
-      referencedFiles.set((int) (first - firstFileNumber), (int) (last - firstFileNumber) + 1);
+    int from = findPosition(extent.getLowOffset() >>> fileShift);
+    int to = findPosition(((extent.offset() + extent.length() - 1) >>> fileShift) + 1);
+    if (from < to) {
+      referencedFiles.set(from, to);
+      fileLiveBytes[from] += extent.getRecordBytes();
     }
   }
 
+  /** Returns the position of the first closed file at or after {@code fileNumber}. */
+  private int findPosition(long fileNumber) {
+    int count = fileNumbers.length;
+    if (count == 0 || fileNumber > fileNumbers[count - 1]) {
+      return count;
+    }
+    // The newest files, which most extents are in, usually have consecutive numbers.
+    int position = (int) Math.max(0, count - 1 - (fileNumbers[count - 1] - fileNumber));
+    if (fileNumbers[position] != fileNumber) {
+      position = Arrays.binarySearch(fileNumbers, fileNumber);
+    }
+    return position >= 0 ? position : -position - 1;
+  }
+
   void releaseUnreferencedFiles() {
-    stream.releaseFilesBelow(
-        startOffset, fileNumber -> referencedFiles.get((int) (fileNumber - firstFileNumber)));
+    for (int position = 0; position < fileNumbers.length; position++) {
+      if (!referencedFiles.get(position)) {
+        stream.releaseFile(fileNumbers[position]);
+      }
+    }
   }
 
-  /** Returns the files that precede the checkpoint; compaction may empty them. */
-  long[] listClosedFiles() {
-    return stream.listFilesBelow(startOffset);
-  }
-
-  /** Returns a lower bound of the dead bytes in those files. */
+  /** Returns an estimate of the dead bytes in the referenced files. */
   long getGarbageBytes() {
-    return Math.max(0, (long) listClosedFiles().length * fileBytes - liveBytes);
+    long closedLiveBytes = Arrays.stream(fileLiveBytes).sum();
+    return Math.max(0, (long) referencedFiles.cardinality() * fileBytes - closedLiveBytes);
+  }
+
+  /**
+   * Returns the shortest prefix that has {@code garbageBytes} of garbage, or else the longest that
+   * has at most {@code maxLiveBytes} of live records. It has at least one referenced file.
+   */
+  StreamPrefix selectPrefix(long garbageBytes, long maxLiveBytes) {
+    long prefixBytes = 0;
+    long prefixLiveBytes = 0;
+    long endOffset = 0;
+    for (int position : referencedFiles.stream().toArray()) {
+      prefixBytes += fileBytes;
+      prefixLiveBytes += fileLiveBytes[position];
+      if (endOffset > 0 && Math.min(prefixBytes, prefixLiveBytes) > maxLiveBytes) {
+        break;
+      }
+      endOffset = (fileNumbers[position] + 1) << fileShift;
+      if (prefixBytes - prefixLiveBytes >= garbageBytes) {
+        break;
+      }
+    }
+    return new StreamPrefix(stream.getId(), endOffset);
   }
 }

@@ -7,7 +7,6 @@ import io.puffinwal.storage.disk.Disk.Read;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.List;
-import java.util.function.LongPredicate;
 import java.util.zip.CRC32C;
 
 /**
@@ -180,13 +179,9 @@ public final class DataStream {
     return files.getFileNumbers().headSet(offset / fileBytes).toLongArray();
   }
 
-  /** Releases the files that end at or below {@code offset}, except the referenced ones. */
-  public void releaseFilesBelow(long offset, LongPredicate isReferenced) {
-    for (long fileNumber : listFilesBelow(offset)) {
-      if (!isReferenced.test(fileNumber)) {
-        releasedBytes += fileBytes;
-        pool.releaseFile(files.removeFile(fileNumber));
-      }
-    }
+  /** Returns a durable file that nothing refers to any more to the pool. */
+  public void releaseFile(long fileNumber) {
+    releasedBytes += fileBytes;
+    pool.releaseFile(files.removeFile(fileNumber));
   }
 }

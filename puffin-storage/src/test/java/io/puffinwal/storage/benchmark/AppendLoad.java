@@ -17,12 +17,14 @@ import java.util.function.IntToLongFunction;
 import org.HdrHistogram.Histogram;
 
 /**
- * Open-loop appends of one 1 KB record and one commit update each, to Zipf-distributed logs.
+ * Open-loop appends of 1 KB records, with one commit update per write, to Zipf-distributed logs.
  * Latency runs from the scheduled time to durability. Used only on the event loop.
  */
 final class AppendLoad implements LogStore.Listener {
   static final int PAYLOAD_BYTES = 1000;
   private static final int GROUP_SIZE = 32;
+  private static final int RECORDS_PER_WRITE = Integer.getInteger("recordsPerWrite", 1);
+  private static final int WRITE_COUNT = GROUP_SIZE / RECORDS_PER_WRITE;
   private static final long TICK_NANOS = 100_000;
   private static final long MAX_PENDING_BYTES = 64 << 20;
 
@@ -119,20 +121,24 @@ final class AppendLoad implements LogStore.Listener {
   private void appendGroup() {
     long startNanos = System.nanoTime();
     frame.clear();
-    for (int i = 0; i < GROUP_SIZE; i++) {
-      int logNumber = skewedLogNumbers[(int) (recordCount++ % skewedLogNumbers.length)];
+    for (int i = 0; i < WRITE_COUNT; i++) {
+      int logNumber = skewedLogNumbers[(int) (recordCount % skewedLogNumbers.length)];
       StoredLog log = logs[logNumber];
-      long index = endIndexes[logNumber]++;
+      long index = endIndexes[logNumber];
       int offset = frame.writerIndex();
-      RecordBatch.writeRecord(frame, log.getId(), index, payload);
-      Position position = new Position(1, index + 1);
+      for (int count = 0; count < RECORDS_PER_WRITE; count++, recordCount++) {
+        RecordBatch.writeRecord(frame, log.getId(), endIndexes[logNumber]++, payload);
+      }
+      Position position = new Position(1, endIndexes[logNumber]);
       groupLogs[i] = log;
-      groupRecords[i] = new RecordBatch(index, 1, frame.slice(offset, PAYLOAD_BYTES + 8));
+      groupRecords[i] =
+          new RecordBatch(
+              index, RECORDS_PER_WRITE, frame.slice(offset, frame.writerIndex() - offset));
       groupStates[2 * i] = log.getState().withPosition(position, log.getState().entry());
       groupStates[2 * i + 1] = groupStates[2 * i].withCommit(position);
     }
     generatorNanos += System.nanoTime() - startNanos;
-    for (int i = 0; i < GROUP_SIZE; i++) {
+    for (int i = 0; i < WRITE_COUNT; i++) {
       store.write(groupLogs[i], groupStates[2 * i], groupRecords[i]);
       store.updateCommit(groupLogs[i], groupStates[2 * i + 1]);
     }
