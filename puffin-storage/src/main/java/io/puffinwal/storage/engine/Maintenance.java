@@ -21,7 +21,6 @@ final class Maintenance {
   private long checkpointDiscardedBytes;
   private long checkpointIdleWriteOffset;
   private long tickWriteOffset;
-  private long rewrittenOffset;
   private long intervalStartNanos;
   private long intervalWriteOffset;
 
@@ -61,18 +60,6 @@ final class Maintenance {
         Math.min(fileBytes + 16 * writtenBytes, SpacePolicy.LOOKAHEAD_FILE_COUNT * fileBytes));
     if (!isCheckpointing && (isCheckpointRequested || isCheckpointDue())) {
       startCheckpoint();
-    }
-    rewriteCachedRecords();
-  }
-
-  /** Sorts new records into the archive while they are still cached. */
-  private void rewriteCachedRecords() {
-    long endOffset = journalStream.getDurableOffset() & -context.settings().fileBytes();
-    if (!isCompacting && endOffset - rewrittenOffset >= context.settings().cacheBytes() / 2) {
-      rewrittenOffset = endOffset;
-      isCompacting = true;
-      StreamPrefix prefix = new StreamPrefix(journalStream.getId(), endOffset);
-      new Compactor(context, loader, prefix, () -> isCompacting = false).startPass();
     }
   }
 
@@ -120,7 +107,7 @@ final class Maintenance {
     isCheckpointing = false;
     policy.setSnapshotBytes(result.snapshotBytes());
     // Measurements that were taken during a pass still include the prefix that it empties.
-    if (!overlapsPass && !isCompacting) {
+    if (!overlapsPass) {
       StreamPrefix prefix = policy.selectPrefix(result, context.streams().getUsedBytes());
       if (!prefix.equals(StreamPrefix.EMPTY)) {
         isCompacting = true;
