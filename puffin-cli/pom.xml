@@ -54,6 +54,10 @@
       </plugin>
       <plugin>
         <artifactId>maven-failsafe-plugin</artifactId>
+        <configuration>
+          <!-- Each test class starts its own clusters: one class at a time per eight cores. -->
+          <forkCount>0.125C</forkCount>
+        </configuration>
         <executions>
           <execution>
             <goals>

@@ -53,6 +53,10 @@ final class RecordedWriter implements AutoCloseable {
     return stopped;
   }
 
+  long getNextSequence() {
+    return nextSequence;
+  }
+
   /** Offers {@code recordCount} appends, and does not wait for their outcomes. */
   void appendBurst(int recordCount) {
     long burstEnd = nextSequence + recordCount;

@@ -11,7 +11,11 @@ final class WriterWorker {
   private static final int MAX_BURST_RECORDS = 96;
   private static final double MEAN_BURST_RECORDS = (1 + MAX_BURST_RECORDS) / 2.0;
   private static final int MAX_PENDING_RECORDS = 256;
-  private static final int MAX_RETAINED_RECORDS = 5_000;
+  private static final int MAX_RETAINED_RECORDS = 2_000;
+
+  /** A log that is never truncated becomes idle at this length, which bounds a run's disk space. */
+  private static final int MAX_PERMANENT_RECORDS = 8_000;
+
   private static final int TRUNCATION_INTERVAL_BURSTS = 20;
   private static final long RACE_INTERVAL_MS = 500;
   private static final double SHORT_OWNERSHIP_MS = 1_500;
@@ -48,6 +52,11 @@ final class WriterWorker {
       long settledEnd = writer.get().getSettledEndSequence();
       log.resolveAppend(previousRange.get().epoch(), Math.max(0, settledEnd - random.nextInt(2)));
     }
+    if (LogSet.isPermanent(logIndex)
+        && writer.get().getSettledEndSequence() > MAX_PERMANENT_RECORDS) {
+      writer.get().close();
+      return;
+    }
     try (var recordedWriter = new RecordedWriter(log, writer.get())) {
       long durationMs = drawExponential(longOwnership ? LONG_OWNERSHIP_MS : SHORT_OWNERSHIP_MS);
       appendRecords(recordedWriter, durationMs, LogSet.isPermanent(logIndex));
@@ -69,7 +78,8 @@ final class WriterWorker {
   private void appendRecords(RecordedWriter writer, long durationMs, boolean permanent)
       throws InterruptedException {
     long deadlineNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(durationMs);
-    while (!writer.isStopped() && System.nanoTime() < deadlineNanos) {
+    long maxEnd = permanent ? MAX_PERMANENT_RECORDS : Long.MAX_VALUE;
+    while (!writer.isStopped() && System.nanoTime() < deadlineNanos && writer.getNextSequence() < maxEnd) {
       writer.appendBurst(1 + random.nextInt(MAX_BURST_RECORDS));
       if (!permanent && drawOneIn(TRUNCATION_INTERVAL_BURSTS)) {
         writer.truncateLog(drawOneIn(4) ? 0 : random.nextInt(MAX_RETAINED_RECORDS));
