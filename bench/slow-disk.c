@@ -6,21 +6,22 @@
 #include <limits.h>
 #include <stdio.h>
 #include <stdlib.h>
+#include <sys/uio.h>
 #include <unistd.h>
 
 #define DELAY_MICROS 50000
 
-static ssize_t (*original_pwrite)(int, const void *, size_t, off64_t);
+static ssize_t (*original_writev)(int, const struct iovec *, int);
 static char flag_path[PATH_MAX];
 
 __attribute__((constructor)) static void initialize_library(void) {
-  original_pwrite = dlsym(RTLD_NEXT, "pwrite64");
+  original_writev = dlsym(RTLD_NEXT, "writev");
   snprintf(flag_path, sizeof flag_path, "%s/%d", getenv("SLOW_DISK_DIRECTORY"), getpid());
 }
 
-ssize_t pwrite64(int descriptor, const void *buffer, size_t length, off64_t offset) {
+ssize_t writev(int descriptor, const struct iovec *buffers, int buffer_count) {
   if ((fcntl(descriptor, F_GETFL) & O_DSYNC) && access(flag_path, F_OK) == 0) {
     usleep(DELAY_MICROS);
   }
-  return original_pwrite(descriptor, buffer, length, offset);
+  return original_writev(descriptor, buffers, buffer_count);
 }

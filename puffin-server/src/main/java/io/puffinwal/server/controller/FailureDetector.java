@@ -23,6 +23,12 @@ final class FailureDetector {
   /** At most one in this many nodes of a zone, but at least one, is replaced without delay. */
   private static final int EVICTION_LIMIT_DIVISOR = 3;
 
+  /** Slowness of less than this multiple of the limit must last for several stall timeouts. */
+  private static final int SEVERE_SLOWNESS_FACTOR = 2;
+
+  private static final int MILD_SLOWNESS_STALL_COUNT = 8;
+  private static final int MAX_SEVERITY_DOUBLING_COUNT = 4;
+
   private static final double MAX_RECEIVER_SPACE_FRACTION = 0.75;
 
   /** What is remembered about a node between ticks. */
@@ -32,6 +38,8 @@ final class FailureDetector {
     boolean isSuspect;
     long healthyTicks;
     long fullTicks;
+    long slowTicks;
+    double severity;
 
     /** Ticks since the node went down or, if later, since a node of its zone returned. */
     long downTicks;
@@ -143,6 +151,8 @@ final class FailureDetector {
     long silentTicks = monitor.getSilentTicks(nodeId);
     Optional<String> slowness = slowNodes.describeSlowness(nodeId);
     observation.fullTicks = report != null && report.isFull() ? observation.fullTicks + 1 : 0;
+    observation.slowTicks = slowness.isPresent() ? observation.slowTicks + 1 : 0;
+    observation.severity = slowNodes.computeSeverity(nodeId);
     observation.isSuspect = report == null || silentTicks >= PeerMonitor.SUSPECT_TICKS;
     if (silentTicks >= settings.getStallTicks()) {
       observation.condition = NodeInfo.Condition.DOWN;
@@ -151,13 +161,16 @@ final class FailureDetector {
     } else if (observation.fullTicks >= settings.getStallTicks()) {
       observation.condition = NodeInfo.Condition.FULL;
       observation.evidence = "it refuses new records";
-    } else if (slowness.isPresent()) {
+    } else if (slowness.isPresent()
+        && (observation.severity >= SEVERE_SLOWNESS_FACTOR
+            || observation.slowTicks >= MILD_SLOWNESS_STALL_COUNT * settings.getStallTicks())) {
       observation.condition = NodeInfo.Condition.SLOW;
       observation.evidence = slowness.get();
     } else {
       observation.condition = NodeInfo.Condition.HEALTHY;
       observation.evidence = "it responds normally";
-      observation.isSuspect |= observation.fullTicks > 0 || slowNodes.isRecentlySlow(nodeId);
+      observation.isSuspect |=
+          observation.fullTicks > 0 || slowness.isPresent() || slowNodes.isRecentlySlow(nodeId);
     }
     observation.healthyTicks = isImpaired(observation) ? 0 : observation.healthyTicks + 1;
   }
@@ -188,6 +201,13 @@ final class FailureDetector {
   }
 
   private boolean isEvictable(String nodeId, Observation observation, boolean isWithinLimit) {
+    // When slowness moves from node to node, the cause is load, and a substitute makes it worse.
+    // Each other node that has been slow recently therefore doubles the severity that is required.
+    if (observation.condition == NodeInfo.Condition.SLOW
+        && observation.severity
+            < 1 << Math.min(MAX_SEVERITY_DOUBLING_COUNT, probation.countOtherSlowNodes(nodeId))) {
+      return false;
+    }
     long restartTicks = ControllerSettings.toTicks(settings.restartTimeout());
     boolean isStarting =
         observation.isExpectedBack || monitor.isPossiblyStarting(nodeId, restartTicks);

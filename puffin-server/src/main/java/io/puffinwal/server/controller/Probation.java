@@ -16,20 +16,26 @@ final class Probation {
   /** Failures are forgotten after a healthy period of this multiple of the current delay. */
   private static final int RESET_FACTOR = 8;
 
+  /** A slow node counts as recent for this multiple of the recovery delay. */
+  private static final int RECENT_SLOWNESS_FACTOR = 12;
+
   private static final class History {
     int failureCount;
     long healthyTicks;
     boolean isFailed;
+    long lastSlowTick = -1;
   }
 
   private final long baseDelayTicks;
   private final Map<String, History> historyByNodeId = new HashMap<>();
+  private long tick;
 
   Probation(ControllerSettings settings) {
     baseDelayTicks = ControllerSettings.toTicks(settings.recoveryDelay());
   }
 
   void advanceTick(ClusterState state) {
+    tick++;
     historyByNodeId.keySet().retainAll(state.nodes().keySet());
     for (NodeInfo node : state.nodes().values()) {
       History history = historyByNodeId.computeIfAbsent(node.id(), key -> new History());
@@ -39,6 +45,9 @@ final class Probation {
         history.failureCount++;
       }
       history.isFailed = isFailed;
+      if (node.condition() == NodeInfo.Condition.SLOW) {
+        history.lastSlowTick = tick;
+      }
       history.healthyTicks = isFailed ? 0 : history.healthyTicks + 1;
       if (history.healthyTicks > RESET_FACTOR * computeDelayTicks(history)) {
         history.failureCount = 0;
@@ -49,6 +58,15 @@ final class Probation {
   boolean isOnProbation(String nodeId) {
     History history = historyByNodeId.get(nodeId);
     return history != null && history.healthyTicks < computeDelayTicks(history);
+  }
+
+  /** Returns the number of nodes other than {@code nodeId} that have been slow recently. */
+  long countOtherSlowNodes(String nodeId) {
+    long oldestTick = Math.max(0, tick - RECENT_SLOWNESS_FACTOR * baseDelayTicks);
+    return historyByNodeId.entrySet().stream()
+        .filter(
+            entry -> !entry.getKey().equals(nodeId) && entry.getValue().lastSlowTick >= oldestTick)
+        .count();
   }
 
   /** Forgets all failures, at an operator's request. */

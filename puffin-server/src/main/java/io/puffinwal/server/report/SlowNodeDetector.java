@@ -18,7 +18,7 @@ public final class SlowNodeDetector {
   public static final Duration DEFAULT_SLOW_SYNC_THRESHOLD = Duration.ofMillis(10);
 
   /** A disk is slow at this multiple of the cluster's median fsync latency. */
-  private static final int MEDIAN_FACTOR = 4;
+  private static final int MEDIAN_FACTOR = 8;
 
   /**
    * Writers' lag includes the network and batching, so its threshold is this multiple of a disk's.
@@ -74,6 +74,15 @@ public final class SlowNodeDetector {
         .map(
             lagMillis ->
                 "writers see its acknowledgements " + lagMillis + " ms after the quorum's");
+  }
+
+  /** Returns the node's sustained slowness as a multiple of the limit; above 1 it is slow. */
+  public double computeSeverity(String nodeId) {
+    NodeReport report = reportByNodeId.get(nodeId);
+    long syncMicros = report == null ? 0 : report.sustainedSyncLatencyMicros();
+    long lagMicros = TimeUnit.MILLISECONDS.toMicros(lagMillisByNodeId.getOrDefault(nodeId, 0));
+    return Math.max((double) syncMicros, (double) lagMicros / LAG_FACTOR)
+        / Math.max(1, syncLimitMicros);
   }
 
   /** Returns true if the node's disk is slow now, however briefly. */

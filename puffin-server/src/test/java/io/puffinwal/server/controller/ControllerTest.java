@@ -79,7 +79,7 @@ class ControllerTest {
         .loop
         .schedulePeriodically(
             Duration.ofMillis(200),
-            () -> cluster.deliverMessage("b1", new ReportSlowNode("c2", 80)));
+            () -> cluster.deliverMessage("b1", new ReportSlowNode("c2", 120)));
     waitUntilReplaced("c2");
   }
 
@@ -138,6 +138,33 @@ class ControllerTest {
     assertThat(listAssignments()).isEqualTo(initialAssignments);
     assertThat(cluster.getState().nodes().values())
         .allMatch(node -> node.condition() == NodeInfo.Condition.HEALTHY);
+  }
+
+  @Test
+  void replacesMildlySlowNodeOnlyIfItStaysSlow() {
+    cluster.getNode("b2").store.syncLatency = Duration.ofMillis(15);
+    runSeconds(5);
+    assertThat(listAssignments()).isEqualTo(initialAssignments);
+    runSeconds(2);
+    assertThat(cluster.countPartitions("b2")).isZero();
+  }
+
+  @Test
+  void stopsReplacingWhenSlownessMovesBetweenNodes() {
+    List<String> replacedIds = new ArrayList<>();
+    for (String nodeId : cluster.getState().nodes().keySet()) {
+      cluster.getNode(nodeId).store.syncLatency = Duration.ofMillis(30);
+      runSeconds(3);
+      cluster.getNode(nodeId).store.syncLatency = Duration.ofMillis(1);
+      if (cluster.countPartitions(nodeId) == 0) {
+        replacedIds.add(nodeId);
+      }
+    }
+    assertThat(replacedIds).hasSizeLessThanOrEqualTo(2);
+
+    runSeconds(10);
+    cluster.getNode("c1").store.syncLatency = Duration.ofMillis(400);
+    waitUntilReplaced("c1");
   }
 
   @Test
