@@ -8,6 +8,9 @@ import io.puffinwal.storage.stream.DataStream;
 final class Maintenance {
   private static final long TICK_NANOS = 100_000_000;
 
+  /** With small records, the time and memory of a restart follow the writes, not the bytes. */
+  private static final long MAX_REPLAYED_WRITE_COUNT = 2_000_000;
+
   private final StoreContext context;
   private final ManifestFiles manifestFiles;
   private final ExtentLoader loader;
@@ -18,6 +21,7 @@ final class Maintenance {
   private boolean isCheckpointRequested = true;
   private boolean isCompacting;
   private long checkpointWriteOffset;
+  private long checkpointWriteCount;
   private long checkpointDiscardedBytes;
   private long checkpointIdleWriteOffset;
   private long tickWriteOffset;
@@ -67,6 +71,7 @@ final class Maintenance {
     long limitBytes = policy.getCheckpointBytes(context.streams().getUsedBytes());
     long discardedBytes = context.table().getDiscardedBytes() - checkpointDiscardedBytes;
     return context.journal().getWriteOffset() - checkpointWriteOffset >= limitBytes
+        || context.journal().getWriteCount() - checkpointWriteCount >= MAX_REPLAYED_WRITE_COUNT
         || discardedBytes >= (isFull() ? context.settings().fileBytes() : limitBytes);
   }
 
@@ -92,6 +97,7 @@ final class Maintenance {
     isCheckpointing = true;
     isCheckpointRequested = false;
     checkpointWriteOffset = context.journal().getWriteOffset();
+    checkpointWriteCount = context.journal().getWriteCount();
     checkpointDiscardedBytes = context.table().getDiscardedBytes();
     checkpointIdleWriteOffset = idleWriteOffset;
     boolean overlapsPass = isCompacting;

@@ -44,6 +44,7 @@ public final class JournalWriter {
   private long windowStartNanos;
   private long windowBytes;
   private boolean isRateHigh;
+  private long writeCount;
   private long syncCount;
   private long syncNanos;
 
@@ -69,6 +70,11 @@ public final class JournalWriter {
 
   public long getWriteOffset() {
     return writeOffset;
+  }
+
+  /** Returns the number of {@link #finishWrite} calls. */
+  public long getWriteCount() {
+    return writeCount;
   }
 
   public long getSyncCount() {
@@ -110,6 +116,7 @@ public final class JournalWriter {
 
   /** Advances the write offset past everything in the open batch, and returns it. */
   public long finishWrite() {
+    writeCount++;
     writeOffset = stream.getEndOffset() + entries.writerIndex();
     if (isDelayed && writeOffset - batchOffset >= TARGET_BATCH_BYTES) {
       isDelayed = false;

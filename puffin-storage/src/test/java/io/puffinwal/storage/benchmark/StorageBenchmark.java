@@ -109,7 +109,8 @@ public final class StorageBenchmark {
   private void measureIdleMemory() throws InterruptedException {
     Thread.sleep(SETTINGS.checkpointInterval().multipliedBy(2).plusSeconds(3));
     runOnLoop(store::close);
-    load = null;
+    // The previous load refers to every log.
+    load = new AppendLoad(loop, store, 0, ZIPF);
     long storeBytes = measureHeapBytes();
     store.listLogs().forEach(store::removeLog);
     System.out.printf("heapBytesPerLog=%d%n", (storeBytes - measureHeapBytes()) / LOG_COUNT);
