@@ -31,12 +31,11 @@ final class LedgerOwner implements LogOwner, AddCallback {
   }
 
   @Override
-  public boolean appendRecord(byte[] payload, int length, AppendListener listener) {
+  public void appendRecord(byte[] payload, int length, AppendListener listener) {
     ledger.asyncAddEntry(
         ByteBufAllocator.DEFAULT.directBuffer(length).writeBytes(payload, 0, length),
         this,
         listener);
-    return true;
   }
 
   @Override

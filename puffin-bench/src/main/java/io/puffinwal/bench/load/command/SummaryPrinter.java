@@ -12,6 +12,7 @@ import io.puffinwal.console.Table;
 import java.io.IOException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Path;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Prints the result of a run as a table or as JSON. */
@@ -108,6 +109,12 @@ final class SummaryPrinter {
                 summary.finalCheckSeconds(),
                 summary.finalCheckMegabytesPerSecond()));
     table.addRow("Failed records", "%,d".formatted(summary.failedCount()));
+    for (String cause : List.of("refused", "shed", "error", "timed_out")) {
+      addNonzeroCount(
+          table,
+          "  " + cause.replace('_', ' '),
+          summary.totals().getOrDefault(cause + "_records", 0L));
+    }
     addNonzeroCount(table, "Fenced records", summary.fencedCount());
     addNonzeroCount(table, "Failed operations", summary.operationFailureCount());
     addNonzeroCount(table, "Unverified logs", summary.unverifiedLogCount());

@@ -25,9 +25,10 @@ public interface LogOwner {
   /**
    * Appends a copy of the first {@code length} bytes of {@code payload}.
    *
-   * @return false if the client's queue is full; the listener is then not called
+   * @throws AppendRefusedException if the record was not accepted; the listener is then not called
    */
-  boolean appendRecord(byte[] payload, int length, AppendListener listener);
+  void appendRecord(byte[] payload, int length, AppendListener listener)
+      throws AppendRefusedException;
 
   CompletableFuture<Void> truncateBelow(long sequence);
 

@@ -106,7 +106,8 @@ public final class PuffinDriver implements LogDriver {
     }
 
     @Override
-    public boolean appendRecord(byte[] payload, int length, AppendListener listener) {
+    public void appendRecord(byte[] payload, int length, AppendListener listener)
+        throws AppendRefusedException {
       try {
         writer.appendRecord(
             payload,
@@ -120,11 +121,10 @@ public final class PuffinDriver implements LogDriver {
               }
             });
       } catch (BackpressureException refusal) {
-        return false;
+        throw new AppendRefusedException(String.valueOf(refusal.getMessage()));
       } catch (AppendRejectedException rejection) {
         listener.onFailed(rejection, true);
       }
-      return true;
     }
 
     @Override

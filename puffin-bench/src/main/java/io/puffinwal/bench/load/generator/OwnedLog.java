@@ -1,5 +1,6 @@
 package io.puffinwal.bench.load.generator;
 
+import io.puffinwal.bench.load.driver.AppendRefusedException;
 import io.puffinwal.bench.load.driver.LogOwner;
 import io.puffinwal.bench.load.result.Counter;
 import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
@@ -15,6 +16,9 @@ final class OwnedLog {
   /** Covers the clock offset between machines: a successor can fence before the local release. */
   private static final long CLOCK_TOLERANCE_NANOS = Duration.ofSeconds(1).toNanos();
 
+  private static final long REFUSAL_DELAY_NANOS = Duration.ofMillis(10).toNanos();
+
+  /** The scheduled time of an ambiguous record, which has no latency. */
   private static final long UNMEASURED = Long.MIN_VALUE;
 
   private final ThreadContext thread;
@@ -124,6 +128,10 @@ final class OwnedLog {
       }
       accounting.recordScheduled(nowNanos);
       if (!sendRecord(current, nowNanos)) {
+        if (current.inFlightCount == 0) {
+          // No acknowledgement will restart this loop.
+          thread.loop.scheduleTask(nowNanos + REFUSAL_DELAY_NANOS, this::fillWindow);
+        }
         return;
       }
     }
@@ -173,9 +181,12 @@ final class OwnedLog {
     // An acknowledgement is worth a wake-up only if a record may be waiting for its window slot.
     boolean urgent = thread.workload.closedLoop || getBacklogSize() > 0;
     var append = new PendingAppend(current, scheduledNanos, length, urgent);
-    if (!current.writer.appendRecord(thread.payload, length, append)) {
+    try {
+      current.writer.appendRecord(thread.payload, length, append);
+    } catch (AppendRefusedException refusal) {
       if (scheduledNanos != UNMEASURED) {
-        accounting.recordFailed(scheduledNanos, Counter.REFUSED_RECORDS);
+        accounting.recordFailed(scheduledNanos);
+        thread.run.reportFailure(Counter.REFUSED_RECORDS, "append", logIndex, refusal);
       }
       return false;
     }

@@ -5,7 +5,7 @@ public enum Counter {
   /** Counted in the second of the acknowledgement, so that overload lowers the rate. */
   ACKED_RECORDS,
   ACKED_BYTES,
-  /** The client's queue was full. */
+  /** The client did not accept the record. */
   REFUSED_RECORDS,
   /** Not sent within {@code shedTimeout}. */
   SHED_RECORDS,

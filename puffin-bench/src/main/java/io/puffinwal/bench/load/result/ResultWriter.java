@@ -11,8 +11,9 @@ import java.nio.file.StandardOpenOption;
 import java.util.Map;
 import java.util.Queue;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Collects one process's measurements and appends them to its result file. Thread-safe; only {@link
@@ -21,16 +22,15 @@ import java.util.concurrent.atomic.AtomicInteger;
 public final class ResultWriter implements Closeable {
   static final String FILE_GLOB = "process-*.jsonl";
 
-  /** Limits the descriptions of each kind in a file. The counters are always complete. */
-  private static final int MAX_MESSAGE_COUNT = 10;
+  /** Limits the descriptions per counter in a file. The counters are always complete. */
+  private static final int MAX_MESSAGE_COUNT = 3;
 
   private static final ObjectWriter JSON = new ObjectMapper().writerFor(ResultLine.class);
 
   private final Writer output;
   private final Queue<ResultLine> pendingLines = new ConcurrentLinkedQueue<>();
   private final Queue<MeasurementBuffer> buffers = new ConcurrentLinkedQueue<>();
-  private final AtomicInteger violationMessageCount = new AtomicInteger();
-  private final AtomicInteger failureMessageCount = new AtomicInteger();
+  private final Map<Counter, AtomicLong> reportCounts = new ConcurrentHashMap<>();
 
   @SuppressWarnings("ThreadLocalUsage") // The buffers belong to this file.
   private final ThreadLocal<MeasurementBuffer> threadBuffer =
@@ -66,25 +66,30 @@ public final class ResultWriter implements Closeable {
 
   /** Counts a wrong answer from the service. */
   public void reportViolation(long timeNanos, String description) {
-    getThreadBuffer().addCount(Counter.VIOLATIONS, timeNanos, 1);
-    if (violationMessageCount.getAndIncrement() < MAX_MESSAGE_COUNT) {
+    if (countReport(Counter.VIOLATIONS, timeNanos)) {
       addLine(new ResultLine.Message(true, description));
     }
   }
 
   public boolean hasViolations() {
-    return violationMessageCount.get() > 0;
+    return reportCounts.containsKey(Counter.VIOLATIONS);
   }
 
   /** Adds one to {@code counter} for an operation on {@code logName} that returned an error. */
   public void reportFailure(
       Counter counter, long timeNanos, String operation, String logName, Throwable cause) {
-    getThreadBuffer().addCount(counter, timeNanos, 1);
-    if (failureMessageCount.getAndIncrement() < MAX_MESSAGE_COUNT) {
+    if (countReport(counter, timeNanos)) {
       addLine(
           new ResultLine.Message(
               false, "%s of %s failed: %s".formatted(operation, logName, cause)));
     }
+  }
+
+  /** Returns true if the report's description is to be written too. */
+  private boolean countReport(Counter counter, long timeNanos) {
+    getThreadBuffer().addCount(counter, timeNanos, 1);
+    return reportCounts.computeIfAbsent(counter, _ -> new AtomicLong()).getAndIncrement()
+        < MAX_MESSAGE_COUNT;
   }
 
   public synchronized void flushResults() throws IOException {

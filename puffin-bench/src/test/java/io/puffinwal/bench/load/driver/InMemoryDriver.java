@@ -143,11 +143,12 @@ public final class InMemoryDriver implements LogDriver {
     }
 
     @Override
-    public boolean appendRecord(byte[] payload, int length, AppendListener listener) {
+    public void appendRecord(byte[] payload, int length, AppendListener listener)
+        throws AppendRefusedException {
       synchronized (InMemoryDriver.this) {
         attemptCount++;
         if (fault == Fault.REFUSE_APPENDS && attemptCount % 10 == 0) {
-          return false;
+          throw new AppendRefusedException("injected refusal");
         }
         if (log.epoch != epoch || (fault == Fault.FAIL_FIRST_WRITER && isAfterFirstRecord())) {
           listener.onFailed(new IllegalStateException("fenced"), true);
@@ -155,7 +156,6 @@ public final class InMemoryDriver implements LogDriver {
           storeRecord(Arrays.copyOf(payload, length));
           listener.onCommitted(nextSequence++);
         }
-        return true;
       }
     }
 

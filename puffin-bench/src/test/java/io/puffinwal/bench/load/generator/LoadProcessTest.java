@@ -103,6 +103,15 @@ class LoadProcessTest {
   }
 
   @Test
+  void closedLoopContinuesAfterRefusal() throws Exception {
+    Summary summary =
+        runWorkload(Fault.REFUSE_APPENDS, 1, "logs=1", "closedLoop=true", "maxInFlightPerLog=1");
+
+    assertThat(summary.failures()).anyMatch(message -> message.contains("injected refusal"));
+    assertThat(driver.getAppendAttemptCount()).isGreaterThan(10);
+  }
+
+  @Test
   void keepsSchedulingWhileTheServiceStalls() throws Exception {
     Summary summary =
         runWorkload(
