@@ -1,5 +1,7 @@
 package io.puffinwal.cli.fault;
 
+import io.puffinwal.cli.admin.AdminConnection;
+import io.puffinwal.cli.admin.HealthSummary;
 import io.puffinwal.cli.local.BackgroundProcess;
 import io.puffinwal.cli.local.LocalCluster;
 import io.puffinwal.cli.local.LocalClusterSpec;
@@ -16,13 +18,17 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A local cluster behind a {@link ZoneProxy}, with the primitive faults. This JVM is in zone 0. Not
  * thread-safe, except for {@link #close}.
  */
 final class FaultCluster implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(FaultCluster.class);
   private static final Duration HEALTH_TIMEOUT = Duration.ofMinutes(3);
+  private static final Duration HEALTH_REPORT_INTERVAL = Duration.ofSeconds(5);
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(60);
 
   private final LocalCluster cluster;
@@ -179,11 +185,22 @@ final class FaultCluster implements AutoCloseable {
 
   /** Waits until the cluster is healthy. Throws {@link CommandException} with the causes if not. */
   void waitUntilHealthy() {
-    try {
-      cluster.waitUntilHealthy(HEALTH_TIMEOUT);
-    } finally {
-      // A crash explains an unhealthy cluster better than the causes do.
-      verifyNoCrash();
+    long deadlineNanos = System.nanoTime() + HEALTH_TIMEOUT.toNanos();
+    try (AdminConnection connection = cluster.connectAdmin()) {
+      while (true) {
+        HealthSummary summary =
+            HealthSummary.waitUntilHealthy(connection.getAdmin(), HEALTH_REPORT_INTERVAL);
+        verifyNoCrash();
+        if (summary.healthy()) {
+          return;
+        }
+        String causes = summary.formatText().strip();
+        if (System.nanoTime() > deadlineNanos) {
+          throw new CommandException(
+              "After %s the cluster is %s".formatted(HEALTH_TIMEOUT, causes));
+        }
+        LOG.info("The cluster is still {}", causes);
+      }
     }
   }
 

@@ -79,7 +79,9 @@ final class WriterWorker {
       throws InterruptedException {
     long deadlineNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(durationMs);
     long maxEnd = permanent ? MAX_PERMANENT_RECORDS : Long.MAX_VALUE;
-    while (!writer.isStopped() && System.nanoTime() < deadlineNanos && writer.getNextSequence() < maxEnd) {
+    while (!writer.isStopped()
+        && System.nanoTime() < deadlineNanos
+        && writer.getNextSequence() < maxEnd) {
       writer.appendBurst(1 + random.nextInt(MAX_BURST_RECORDS));
       if (!permanent && drawOneIn(TRUNCATION_INTERVAL_BURSTS)) {
         writer.truncateLog(drawOneIn(4) ? 0 : random.nextInt(MAX_RETAINED_RECORDS));

@@ -1,0 +1,50 @@
+package io.puffinwal.cli.fault;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.puffinwal.console.Polling;
+import io.puffinwal.server.admin.ClusterAdmin;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+class ControlPlaneIT extends SteadyLoadFixture {
+  @Test
+  void replacesKilledController() throws Exception {
+    startLoad(2);
+    ClusterAdmin admin = connectAdmin();
+    assertThat(Polling.waitUntil(() -> !getControllerId(admin).isEmpty(), OPERATION_TIMEOUT))
+        .isTrue();
+    String controllerId = getControllerId(admin);
+
+    cluster.killNodes(
+        cluster.getNodes().stream().filter(node -> node.id().equals(controllerId)).toList());
+    load.waitForProgress();
+    takeOverIdleLog(client);
+
+    // Only a new controller can give the dead node's partitions to the other node of its zone.
+    cluster.waitUntilHealthy();
+    assertThat(getControllerId(admin)).isNotEmpty().isNotEqualTo(controllerId);
+    verifyAllRecords();
+  }
+
+  @Test
+  void servesAppendsReadsAndTakeoversDuringZooKeeperOutage() throws Exception {
+    startLoad(2);
+
+    cluster.killZooKeepers();
+    // Longer than a ZooKeeper session.
+    Thread.sleep(Duration.ofSeconds(8));
+    load.waitForProgress();
+    cluster.killNodes(cluster.getZoneNodes(1));
+    takeOverIdleLog(createClient(OPERATION_TIMEOUT));
+    verifyAllRecords();
+
+    cluster.startZooKeepers();
+    cluster.startNodes(cluster.getZoneNodes(1));
+    cluster.waitUntilHealthy();
+  }
+
+  private static String getControllerId(ClusterAdmin admin) {
+    return admin.getClusterState().controllerNodeId();
+  }
+}
