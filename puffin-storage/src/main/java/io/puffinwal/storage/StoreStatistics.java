@@ -7,8 +7,8 @@ package io.puffinwal.storage;
  * @param liveBytes encoded size of the retained records
  * @param writtenBytes all bytes written to the disk since the start
  * @param syncCount group commits since the start
- * @param syncNanos their total duration
- * @param pendingSyncNanos the age of the oldest write that is not durable yet, or 0
+ * @param syncNanos their total duration at the device, without event loop delays
+ * @param pendingSyncNanos the age of the group commit that the device is working on, or 0
  * @param damagedRecordCount records found damaged since the start
  */
 public record StoreStatistics(

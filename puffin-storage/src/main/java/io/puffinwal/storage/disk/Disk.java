@@ -41,6 +41,9 @@ public interface Disk extends AutoCloseable {
   /** Returns the alignment of write offsets, write lengths and file sizes; a power of two. */
   int getBlockBytes();
 
+  /** Returns the timings of the {@link IoClass#JOURNAL} writes. */
+  WriteTimer.Timings getJournalTimings();
+
   /** Returns a zeroed buffer that {@link #write} accepts. */
   ByteBuffer allocateBuffer(int sizeBytes);
 

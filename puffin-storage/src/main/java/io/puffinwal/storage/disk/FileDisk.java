@@ -62,6 +62,7 @@ public final class FileDisk implements Disk {
   private final ExecutorService bulkReaders = createThreads("bulk-read", READ_THREAD_COUNT);
   private final ExecutorService maintenanceReaders = createThreads("scan", READ_THREAD_COUNT);
   private final ByteBuffer zeros = allocateAlignedBuffer(ZERO_FILL_BYTES);
+  private final WriteTimer journalTimer = new WriteTimer(System::nanoTime);
   private volatile boolean isClosed;
 
   private FileDisk(Path directory, Executor loop, FileChannel lockChannel) {
@@ -120,6 +121,11 @@ public final class FileDisk implements Disk {
   }
 
   @Override
+  public WriteTimer.Timings getJournalTimings() {
+    return journalTimer.getTimings();
+  }
+
+  @Override
   public ByteBuffer allocateBuffer(int sizeBytes) {
     return allocateAlignedBuffer(sizeBytes);
   }
@@ -127,15 +133,25 @@ public final class FileDisk implements Disk {
   @Override
   public void write(
       String fileName, long offset, ByteBuffer[] buffers, IoClass ioClass, Completion completion) {
+    if (ioClass != IoClass.JOURNAL) {
+      submit(maintenanceWriter, () -> writeFully(fileName, offset, buffers), completion);
+      return;
+    }
     submit(
-        ioClass == IoClass.JOURNAL ? journalWriter : maintenanceWriter,
+        journalWriter,
         () -> {
-          FileChannel channel = getChannel(fileName).position(offset);
-          while (buffers[buffers.length - 1].hasRemaining()) {
-            channel.write(buffers);
-          }
+          journalTimer.startWrite();
+          writeFully(fileName, offset, buffers);
+          journalTimer.finishWrite();
         },
         completion);
+  }
+
+  private void writeFully(String fileName, long offset, ByteBuffer[] buffers) throws IOException {
+    FileChannel channel = getChannel(fileName).position(offset);
+    while (buffers[buffers.length - 1].hasRemaining()) {
+      channel.write(buffers);
+    }
   }
 
   @Override

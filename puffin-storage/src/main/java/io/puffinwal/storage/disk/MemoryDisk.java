@@ -212,14 +212,21 @@ public final class MemoryDisk {
 
   private final class Handle implements Disk {
     private final EventLoop loop;
+    private final WriteTimer journalTimer;
 
     Handle(EventLoop loop) {
       this.loop = loop;
+      journalTimer = new WriteTimer(loop::getNanoTime);
     }
 
     @Override
     public int getBlockBytes() {
       return blockBytes;
+    }
+
+    @Override
+    public WriteTimer.Timings getJournalTimings() {
+      return journalTimer.getTimings();
     }
 
     @Override
@@ -254,9 +261,15 @@ public final class MemoryDisk {
         submit(() -> failWrite(write), completion);
         return;
       }
+      if (ioClass == IoClass.JOURNAL) {
+        journalTimer.startWrite();
+      }
       submit(
           write,
           failure -> {
+            if (ioClass == IoClass.JOURNAL) {
+              journalTimer.finishWrite();
+            }
             undoWrites.removeIf(undo -> undo.fileName.equals(fileName));
             completion.complete(failure);
           });

@@ -11,6 +11,7 @@ import io.puffinwal.storage.StoreStatistics;
 import io.puffinwal.storage.StoredLog;
 import io.puffinwal.storage.disk.Disk;
 import io.puffinwal.storage.disk.Disk.IoClass;
+import io.puffinwal.storage.disk.WriteTimer;
 import io.puffinwal.storage.journal.JournalEntries;
 import io.puffinwal.storage.journal.JournalWriter;
 import io.puffinwal.storage.journal.Manifest;
@@ -221,14 +222,15 @@ public final class JournalStore implements LogStore, AutoCloseable {
 
   @Override
   public StoreStatistics getStatistics() {
+    WriteTimer.Timings timings = disk.getJournalTimings();
     return new StoreStatistics(
         context.settings().capacityBytes(),
         streams.getUsedBytes(),
         table.getLiveBytes(),
         streams.journal().getWrittenBytes() + streams.archive().getWrittenBytes(),
-        journal.getSyncCount(),
-        journal.getSyncNanos(),
-        journal.getPendingNanos(),
+        timings.writeCount(),
+        timings.totalNanos(),
+        timings.pendingNanos(),
         damagedRecordCount);
   }
 

@@ -61,7 +61,9 @@ final class Maintenance {
     // A node that has written little prepares little.
     long writtenBytes = journalStream.getEndOffset() - initialJournalOffset;
     journalStream.prepareFiles(
-        Math.min(fileBytes + 16 * writtenBytes, SpacePolicy.LOOKAHEAD_FILE_COUNT * fileBytes));
+        Math.min(fileBytes + 16 * writtenBytes, SpacePolicy.LOOKAHEAD_FILE_COUNT * fileBytes),
+        // Under load, preallocation doubles the disk traffic and raises the tail latency.
+        !context.journal().isRateHigh());
     if (!isCheckpointing && (isCheckpointRequested || isCheckpointDue())) {
       startCheckpoint();
     }

@@ -39,14 +39,11 @@ public final class JournalWriter {
   private long batchOpenNanos;
   private boolean isDelayed;
   private boolean isWriting;
-  private long writingBatchOpenNanos;
   private boolean isLastBatchEmpty = true;
   private long windowStartNanos;
   private long windowBytes;
   private boolean isRateHigh;
   private long writeCount;
-  private long syncCount;
-  private long syncNanos;
 
   /** {@code onDurable} runs whenever the durable mark has advanced. */
   public JournalWriter(
@@ -77,20 +74,9 @@ public final class JournalWriter {
     return writeCount;
   }
 
-  public long getSyncCount() {
-    return syncCount;
-  }
-
-  public long getSyncNanos() {
-    return syncNanos;
-  }
-
-  /** Returns the age of the oldest batch that is not durable, or 0. */
-  public long getPendingNanos() {
-    if (isWriting) {
-      return loop.getNanoTime() - writingBatchOpenNanos;
-    }
-    return batchOffset == NO_BATCH ? 0 : loop.getNanoTime() - batchOpenNanos;
+  /** Returns true if the recent write rate is at least about 40 MB/s. */
+  public boolean isRateHigh() {
+    return isRateHigh;
   }
 
   /**
@@ -160,7 +146,7 @@ public final class JournalWriter {
       loop.schedule(remainingNanos, () -> endDelay(delayedOffset));
     } else {
       windowBytes += batchBytes;
-      writeBatch(nowNanos);
+      writeBatch();
     }
   }
 
@@ -171,7 +157,7 @@ public final class JournalWriter {
     }
   }
 
-  private void writeBatch(long startNanos) {
+  private void writeBatch() {
     DiskMark mark = new DiskMark(incarnation, writeOffset);
     long dataOffset = batchOffset + BatchHeader.SIZE_BYTES;
     int entryBytes = entries.writerIndex();
@@ -191,14 +177,11 @@ public final class JournalWriter {
     batchOffset = NO_BATCH;
     isWriting = true;
     isLastBatchEmpty = entryBytes == 0;
-    writingBatchOpenNanos = batchOpenNanos;
-    stream.flush(() -> finishBatch(mark, startNanos, callbacks));
+    stream.flush(() -> finishBatch(mark, callbacks));
   }
 
-  private void finishBatch(DiskMark mark, long startNanos, List<Runnable> callbacks) {
+  private void finishBatch(DiskMark mark, List<Runnable> callbacks) {
     isWriting = false;
-    syncCount++;
-    syncNanos += loop.getNanoTime() - startNanos;
     boolean hasAdvanced = !mark.equals(durableMark);
     durableMark = mark;
     // The disk works on the next batch while the responses for this one are sent.

@@ -104,18 +104,18 @@ public final class DataStream {
   public void flush(Runnable onDurable) {
     appendZeros((int) -getEndOffset() & (disk.getBlockBytes() - 1));
     flushes.add(new Flush(getEndOffset(), onDurable));
-    prepareFiles(0);
+    prepareFiles(0, false);
     continueWriting();
   }
 
   /** Requests the files up to {@code lookaheadBytes} after the end offset. */
-  public void prepareFiles(long lookaheadBytes) {
+  public void prepareFiles(long lookaheadBytes, boolean isPreallocationAllowed) {
     while (nextFileNumber * fileBytes < getEndOffset() + lookaheadBytes) {
       long fileNumber = nextFileNumber++;
       if (files.findFileName(fileNumber) == null) {
         pool.acquireFile(
             getId().getFileName(fileNumber),
-            fileNumber * fileBytes < getEndOffset(),
+            isPreallocationAllowed,
             () -> {
               files.addFile(fileNumber);
               continueWriting();

@@ -5,13 +5,13 @@ import java.util.ArrayDeque;
 import java.util.List;
 
 /**
- * Supplies fully written files, because overwriting is about three times faster than extending.
- * Released files are renamed and reused without being erased.
+ * Supplies data files. Overwriting is faster than filling a sparse file, so released files are
+ * renamed and reused without being erased, and new ones are preallocated when that costs nothing.
  */
 public final class FilePool {
   private static final String FREE_PREFIX = "free-";
 
-  private record Request(String fileName, boolean isNeededNow, Runnable onReady) {}
+  private record Request(String fileName, boolean isPreallocationAllowed, Runnable onReady) {}
 
   private final Disk disk;
   private final FailureLatch latch;
@@ -43,8 +43,8 @@ public final class FilePool {
     }
   }
 
-  void acquireFile(String fileName, boolean isNeededNow, Runnable onReady) {
-    requests.add(new Request(fileName, isNeededNow, onReady));
+  void acquireFile(String fileName, boolean isPreallocationAllowed, Runnable onReady) {
+    requests.add(new Request(fileName, isPreallocationAllowed, onReady));
     serveRequests();
   }
 
@@ -71,7 +71,7 @@ public final class FilePool {
       Disk.Completion completion = latch.createCompletion(request.onReady());
       if (!freeFiles.isEmpty()) {
         disk.renameFile(freeFiles.remove(), request.fileName(), completion);
-      } else if (request.isNeededNow() || isPreallocating) {
+      } else if (!request.isPreallocationAllowed() || isPreallocating) {
         // Slower writes to a sparse file are better than waiting for preallocation to catch up.
         disk.createFile(request.fileName(), fileBytes, false, completion);
       } else {

@@ -22,7 +22,12 @@ final class ReplayLoad {
     this.loop = loop;
     this.store = store;
     for (StoredLog log : logs) {
-      ranges.add(new Range(log, log.getState().trimIndex(), log.getState().commit().end()));
+      // One log is split into ranges, as a client's prefetching does.
+      long endIndex = log.getState().commit().end();
+      long rangeLength = logs.size() == 1 ? endIndex / concurrency + 1 : endIndex;
+      for (long index = log.getState().trimIndex(); index < endIndex; index += rangeLength) {
+        ranges.add(new Range(log, index, Math.min(endIndex, index + rangeLength)));
+      }
     }
     for (activeCount = 0; activeCount < concurrency; activeCount++) {
       loop.execute(this::readNextRange);

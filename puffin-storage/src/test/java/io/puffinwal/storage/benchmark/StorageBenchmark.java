@@ -118,7 +118,10 @@ public final class StorageBenchmark {
 
   private void measureReplay() throws InterruptedException {
     List<StoredLog> logs = Arrays.asList(load.logs);
-    measureReplay("first log", logs.subList(0, 1), 1);
+    measureReplay("first log", logs.subList(0, 1), 4);
+    if (LOG_COUNT == 1) {
+      return;
+    }
     runOnLoop(() -> load.startAppends(Long.MAX_VALUE, RATE));
     measureReplay(
         "a third of the logs, with appends",

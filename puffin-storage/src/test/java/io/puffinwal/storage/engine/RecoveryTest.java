@@ -166,6 +166,20 @@ class RecoveryTest {
   }
 
   @Test
+  void reportsTheAgeAndDurationOfASlowWrite() {
+    long initialNanos = fixture.store.getStatistics().syncNanos();
+    fixture.disk.setLatency(Duration.ofMillis(30), Duration.ofMillis(30));
+    fixture.appendRecords(fixture.getOrCreateLog(0), 1);
+
+    fixture.loop.runFor(Duration.ofMillis(20));
+    assertThat(fixture.store.getStatistics().pendingSyncNanos()).isEqualTo(20_000_000);
+    fixture.waitUntilDurable();
+
+    assertThat(fixture.store.getStatistics().pendingSyncNanos()).isZero();
+    assertThat(fixture.store.getStatistics().syncNanos() - initialNanos).isEqualTo(30_000_000);
+  }
+
+  @Test
   void stopsAtTheFirstFailedWrite() {
     long durableOffset = fixture.store.getDurableOffset();
     fixture.disk.failNextWrite();
