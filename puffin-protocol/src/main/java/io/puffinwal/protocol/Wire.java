@@ -50,11 +50,16 @@ public final class Wire {
       throw new IllegalArgumentException("Cannot encode a negative integer: value=" + value);
     }
     long remaining = value;
-    while (remaining >= 0x80) {
-      out.writeByte((int) remaining | 0x80);
-      remaining >>>= 7;
+    // Every call to the buffer is virtual and bounds-checked, so each writes two bytes if it can.
+    while (remaining >= 0x4000) {
+      out.writeShort(0x8080 | ((int) remaining << 8) | (((int) remaining >>> 7) & 0x7f));
+      remaining >>>= 14;
     }
-    out.writeByte((int) remaining);
+    if (remaining >= 0x80) {
+      out.writeShort(0x8000 | ((int) remaining << 8) | ((int) remaining >>> 7));
+    } else {
+      out.writeByte((int) remaining);
+    }
   }
 
   /** Reads a value in [0, Long.MAX_VALUE]. */

@@ -1,26 +1,38 @@
 package io.puffinwal.protocol.transport;
 
 /**
- * Limits the rate of socket writes by delaying flushes. Not thread-safe.
+ * Limits the rate of socket writes by delaying flushes. Not thread-safe. The measurements are in
+ * journal/transport-batching.md.
  *
- * <p>A token bucket admits a burst of writes without delay, so an idle loop never waits. Once it is
- * empty, each write postpones the next flush, by at most {@link #MAX_DELAY_NANOS} per flush. A
- * delay during which no frame was added means that the senders are waiting for responses, and
- * delaying them saves nothing; the bucket is then refilled with a doubled burst.
+ * <p>A token bucket admits a burst of flushes without delay, so an idle loop never waits. Once it
+ * is empty, flushes are one {@link #computeIntervalNanos interval} apart. A delay during which no
+ * frame was added means that the senders are waiting for responses, and delaying them saves
+ * nothing; the bucket is then refilled with a doubled burst.
  */
 final class FlushPacer {
-  static final long WRITE_COST_NANOS = Long.getLong("puffin.writeCost", 200_000);
-  static final long MAX_DELAY_NANOS = Long.getLong("puffin.maxDelay", 1_000_000);
-  static final int MIN_BURST_WRITES = 32;
-  private static final int MAX_BURST_WRITES = 2048;
+  static final int MIN_BURST_FLUSHES = 10;
+  private static final int MAX_BURST_FLUSHES = 640;
+  private static final long INTERVAL_PER_WRITE_NANOS = 200_000;
+  private static final long MAX_WRITE_INTERVAL_NANOS = 1_000_000;
+  private static final long MAX_ROUND_TRIP_INTERVAL_NANOS = 2_000_000;
 
   private long nextFlushNanos;
-  private int burstWrites = MIN_BURST_WRITES;
+  private int burstFlushes = MIN_BURST_FLUSHES;
   private boolean isDelaying;
   private long frameCountAtDelay;
 
   FlushPacer(long nowNanos) {
-    nextFlushNanos = nowNanos - burstWrites * WRITE_COST_NANOS;
+    nextFlushNanos = nowNanos - burstFlushes * MAX_ROUND_TRIP_INTERVAL_NANOS;
+  }
+
+  /**
+   * Returns the time that a flush of {@code writeCount} connections is charged. It is one round
+   * trip, so that the wait is small beside the network's, but enough to amortize the system calls.
+   */
+  static long computeIntervalNanos(int writeCount, long roundTripNanos) {
+    return Math.max(
+        Math.min(writeCount * INTERVAL_PER_WRITE_NANOS, MAX_WRITE_INTERVAL_NANOS),
+        Math.min(roundTripNanos, MAX_ROUND_TRIP_INTERVAL_NANOS));
   }
 
   /**
@@ -37,18 +49,18 @@ final class FlushPacer {
     return delayNanos;
   }
 
-  /** Charges a flush of {@code writeCount} connections. */
-  void recordFlush(long nowNanos, int writeCount, long frameCount) {
+  /** Charges a flush for which {@link #getDelayNanos} has returned 0. */
+  void recordFlush(long nowNanos, long intervalNanos, long frameCount) {
     boolean wasDelayUseless = isDelaying && frameCount == frameCountAtDelay;
     if (isDelaying) {
-      burstWrites =
-          wasDelayUseless ? Math.min(MAX_BURST_WRITES, burstWrites * 2) : MIN_BURST_WRITES;
+      burstFlushes =
+          wasDelayUseless ? Math.min(MAX_BURST_FLUSHES, burstFlushes * 2) : MIN_BURST_FLUSHES;
       isDelaying = false;
     }
-    long fullBucketNanos = nowNanos - burstWrites * WRITE_COST_NANOS;
+    long fullBucketNanos = nowNanos - burstFlushes * intervalNanos;
     if (wasDelayUseless || nextFlushNanos - fullBucketNanos < 0) {
       nextFlushNanos = fullBucketNanos;
     }
-    nextFlushNanos += Math.min(MAX_DELAY_NANOS, writeCount * WRITE_COST_NANOS);
+    nextFlushNanos += intervalNanos;
   }
 }

@@ -1,43 +1,36 @@
 package io.puffinwal.protocol.transport;
 
-import java.util.ArrayDeque;
+import io.puffinwal.protocol.runtime.TrafficClass;
+import java.util.List;
 
 /**
- * Decides which connections write at the end of a loop iteration, and how much. Used only on the
- * loop.
+ * Decides which connections write at the end of a loop iteration. Used only on the loop.
  *
- * <p>Latency-sensitive connections flush together, when {@link FlushPacer} allows it. Bulk
- * connections take turns within a byte budget per iteration, which bounds the time that their
- * copying and encryption add to an append.
+ * <ul>
+ *   <li>Acknowledgements of appends never wait: the writers' batches and the group commit already
+ *       limit their number of writes.
+ *   <li>Appends and control traffic are paced separately, so that a takeover does not wait for the
+ *       interval of a busy writer.
+ *   <li>Bulk connections share a byte budget per iteration, which bounds the time that their
+ *       copying and encryption add to an append.
+ * </ul>
  */
 final class FlushScheduler {
-  static final long NOTHING_PENDING = Long.MAX_VALUE;
-
-  /** A queue of this size gains nothing from waiting for more frames. */
-  static final int FULL_BATCH_BYTES = 256 << 10;
-
-  private static final int MAX_WRITE_BYTES = 1 << 20;
   private static final int BULK_BYTES_PER_ITERATION = 256 << 10;
 
-  /** The bytes charged for a bulk write's fixed cost. */
-  private static final int BULK_WRITE_OVERHEAD_BYTES = 8 << 10;
-
-  private final ArrayDeque<NettyConnection> pacedConnections = new ArrayDeque<>();
-  private final ArrayDeque<NettyConnection> bulkConnections = new ArrayDeque<>();
-  private final FlushPacer pacer = new FlushPacer(System.nanoTime());
-  private long frameCount;
-  private boolean hasFullBatch;
+  private final FlushQueue acknowledgements = new FlushQueue();
+  private final FlushQueue appends = new FlushQueue();
+  private final FlushQueue control = new FlushQueue();
+  private final FlushQueue bulk = new FlushQueue();
   private int bulkReadBudgetBytes = BULK_BYTES_PER_ITERATION;
+  private boolean isAppendFlushPending;
 
-  /** Registers a connection that has queued bytes, can write and is not registered yet. */
-  void addConnection(NettyConnection connection) {
-    (connection.isBulk() ? bulkConnections : pacedConnections).add(connection);
-  }
-
-  /** Notes that a registered, latency-sensitive connection now has {@code queuedBytes}. */
-  void recordFrame(long queuedBytes) {
-    frameCount++;
-    hasFullBatch |= queuedBytes >= FULL_BATCH_BYTES;
+  FlushQueue selectQueue(TrafficClass trafficClass, boolean isIncoming) {
+    return switch (trafficClass) {
+      case APPEND -> isIncoming ? acknowledgements : appends;
+      case CONTROL -> control;
+      case BULK -> bulk;
+    };
   }
 
   /** Returns the bytes that bulk connections may still read in this iteration; may be negative. */
@@ -49,37 +42,22 @@ final class FlushScheduler {
     bulkReadBudgetBytes -= byteCount;
   }
 
-  /** Ends an iteration. Returns the time until the next flush, or {@link #NOTHING_PENDING}. */
+  /** Returns true if the last iteration left appends waiting for a flush. */
+  boolean isAppendFlushPending() {
+    return isAppendFlushPending;
+  }
+
+  /** Ends an iteration. Returns the time until the next, or {@link FlushQueue#NOTHING_PENDING}. */
   long flushDue(long nowNanos) {
     bulkReadBudgetBytes = BULK_BYTES_PER_ITERATION;
-    long delayNanos = NOTHING_PENDING;
-    if (!pacedConnections.isEmpty()) {
-      delayNanos = hasFullBatch ? 0 : pacer.getDelayNanos(nowNanos, frameCount);
-      if (delayNanos == 0) {
-        // A flush that was forced by its size is not charged: it would delay later small ones.
-        pacer.recordFlush(nowNanos, hasFullBatch ? 0 : pacedConnections.size(), frameCount);
-        hasFullBatch = false;
-        flushConnections(pacedConnections);
-        delayNanos = pacedConnections.isEmpty() ? NOTHING_PENDING : 0;
-      }
-    }
-    int budgetBytes = BULK_BYTES_PER_ITERATION;
-    while (budgetBytes > 0 && !bulkConnections.isEmpty()) {
-      budgetBytes -=
-          bulkConnections.remove().flush(BULK_BYTES_PER_ITERATION) + BULK_WRITE_OVERHEAD_BYTES;
-    }
-    return bulkConnections.isEmpty() ? delayNanos : 0;
+    long delayNanos = appends.flushPaced(nowNanos);
+    isAppendFlushPending = delayNanos != FlushQueue.NOTHING_PENDING;
+    delayNanos = Math.min(delayNanos, acknowledgements.flushNow());
+    delayNanos = Math.min(delayNanos, control.flushPaced(nowNanos));
+    return Math.min(delayNanos, bulk.flushInTurn(BULK_BYTES_PER_ITERATION));
   }
 
   void flushAll() {
-    flushConnections(pacedConnections);
-    flushConnections(bulkConnections);
-  }
-
-  /** Flushes each connection once; one with bytes left over registers again. */
-  private static void flushConnections(ArrayDeque<NettyConnection> connections) {
-    for (int count = connections.size(); count > 0; count--) {
-      connections.remove().flush(MAX_WRITE_BYTES);
-    }
+    List.of(appends, acknowledgements, control, bulk).forEach(FlushQueue::flushNow);
   }
 }

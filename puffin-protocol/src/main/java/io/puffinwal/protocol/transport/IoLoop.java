@@ -36,7 +36,6 @@ final class IoLoop implements EventLoop {
   private volatile boolean isStopped;
   private volatile boolean isFlushPending;
   private boolean hasFailed;
-  static final boolean LAZY = !Boolean.getBoolean("puffin.eager");
 
   IoLoop(
       String threadName,
@@ -100,7 +99,7 @@ final class IoLoop implements EventLoop {
     }
     tasks.offer(task);
     // The thread checks the queue after it clears the flag and before it blocks.
-    if (!isFlushPending || !LAZY) {
+    if (!isFlushPending) {
       wakeThread();
     }
   }
@@ -149,11 +148,11 @@ final class IoLoop implements EventLoop {
 
   private void runUntilStopped() {
     try {
-      long flushDelayNanos = FlushScheduler.NOTHING_PENDING;
+      long flushDelayNanos = FlushQueue.NOTHING_PENDING;
       while (!isStopped) {
         // For Netty, a negative timeout polls and 0 blocks indefinitely.
         long timeoutNanos =
-            flushDelayNanos == FlushScheduler.NOTHING_PENDING
+            flushDelayNanos == FlushQueue.NOTHING_PENDING
                 ? 0
                 : flushDelayNanos == 0 ? -1 : flushDelayNanos;
         nettyLoop.run(timeoutNanos, TASK_SLICE_NANOS);
@@ -161,7 +160,7 @@ final class IoLoop implements EventLoop {
         runTasks();
         if (!isStopped) {
           flushDelayNanos = flushScheduler.flushDue(System.nanoTime());
-          isFlushPending = flushDelayNanos != FlushScheduler.NOTHING_PENDING;
+          isFlushPending = flushScheduler.isAppendFlushPending();
         }
       }
       if (!hasFailed) {

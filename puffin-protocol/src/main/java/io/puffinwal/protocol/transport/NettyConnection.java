@@ -7,6 +7,7 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.epoll.EpollSocketChannel;
 import io.puffinwal.protocol.MalformedDataException;
 import io.puffinwal.protocol.message.Failure;
 import io.puffinwal.protocol.message.Hello;
@@ -35,6 +36,8 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   private @Nullable ConnectionListener listener;
   private @Nullable Channel channel;
   private @Nullable String principal;
+  private FlushQueue flushQueue;
+  private long roundTripNanos;
   private boolean isBulk;
   private boolean isEstablished;
   private boolean isReadEnabled = true;
@@ -54,6 +57,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     this.isIncoming = isIncoming;
     sendQueue = new SendQueue(allocator);
     frameReader = new FrameReader(allocator, this::deliverMessage);
+    flushQueue = flushScheduler.selectQueue(TrafficClass.CONTROL, isIncoming);
     statistics.connectionCount++;
   }
 
@@ -63,10 +67,16 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
 
   void setTrafficClass(TrafficClass trafficClass) {
     isBulk = trafficClass == TrafficClass.BULK;
+    flushQueue = flushScheduler.selectQueue(trafficClass, isIncoming);
   }
 
   boolean isBulk() {
     return isBulk;
+  }
+
+  /** Returns the kernel's measurement of the TCP handshake, or 0 if it is unavailable. */
+  long getRoundTripNanos() {
+    return roundTripNanos;
   }
 
   boolean isClosed() {
@@ -175,6 +185,14 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   }
 
   @Override
+  public void channelActive(ChannelHandlerContext context) {
+    // Later samples include delayed acknowledgements, and would grow with the flush interval.
+    if (context.channel() instanceof EpollSocketChannel socket && socket.isOpen()) {
+      roundTripNanos = socket.tcpInfo().rtt() * 1000;
+    }
+  }
+
+  @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
     ByteBuf in = (ByteBuf) message;
     try {
@@ -225,15 +243,15 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   private void handleQueued(long byteCount) {
     statistics.queuedBytes += byteCount;
     scheduleFlush();
-    if (isFlushScheduled && !isBulk) {
-      flushScheduler.recordFrame(sendQueue.getSizeBytes());
+    if (isFlushScheduled) {
+      flushQueue.recordFrame(sendQueue.getSizeBytes());
     }
   }
 
   private void scheduleFlush() {
     if (!isFlushScheduled && isEstablished && inFlightBytes == 0 && sendQueue.getSizeBytes() > 0) {
       isFlushScheduled = true;
-      flushScheduler.addConnection(this);
+      flushQueue.addConnection(this);
     }
   }
 

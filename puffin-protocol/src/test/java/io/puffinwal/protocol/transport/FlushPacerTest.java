@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Runs in simulated time. */
 class FlushPacerTest {
@@ -17,28 +17,29 @@ class FlushPacerTest {
     for (long frameCount = 1; frameCount < 1000; frameCount++) {
       long nowNanos = frameCount * 2_000_000;
       assertThat(pacer.getDelayNanos(nowNanos, frameCount)).isZero();
-      pacer.recordFlush(nowNanos, 3, frameCount);
+      pacer.recordFlush(nowNanos, 600_000, frameCount);
     }
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 3, 40})
-  void boundsWriteRateAndDelayUnderLoad(int connectionCount) {
+  @CsvSource({"1, 40, 200", "3, 40, 600", "40, 40, 1000", "3, 1500, 1500", "3, 80000, 2000"})
+  void boundsWriteRateAndDelayUnderLoad(
+      int connectionCount, long roundTripMicros, long expectedIntervalMicros) {
+    long intervalNanos = FlushPacer.computeIntervalNanos(connectionCount, roundTripMicros * 1000);
+    assertThat(intervalNanos).isEqualTo(expectedIntervalMicros * 1000);
     long flushCount = 0;
     long frameCount = 0;
     for (long nowNanos = 0; nowNanos < SECOND_NANOS; nowNanos += 10_000) {
       long delayNanos = pacer.getDelayNanos(nowNanos, ++frameCount);
-      assertThat(delayNanos).isLessThanOrEqualTo(FlushPacer.MAX_DELAY_NANOS);
+      assertThat(delayNanos).isLessThanOrEqualTo(intervalNanos);
       if (delayNanos == 0) {
-        pacer.recordFlush(nowNanos, connectionCount, frameCount);
+        pacer.recordFlush(nowNanos, intervalNanos, frameCount);
         flushCount++;
       }
     }
 
-    long intervalNanos =
-        Math.min(FlushPacer.MAX_DELAY_NANOS, connectionCount * FlushPacer.WRITE_COST_NANOS);
     assertThat(flushCount - SECOND_NANOS / intervalNanos)
-        .isBetween(0L, FlushPacer.MIN_BURST_WRITES + 1L);
+        .isBetween(0L, FlushPacer.MIN_BURST_FLUSHES + 1L);
   }
 
   @Test
@@ -49,7 +50,7 @@ class FlushPacerTest {
       long delayNanos = pacer.getDelayNanos(nowNanos, frameCount);
       delayedCount += delayNanos > 0 ? 1 : 0;
       nowNanos += delayNanos;
-      pacer.recordFlush(nowNanos, 3, frameCount);
+      pacer.recordFlush(nowNanos, 600_000, frameCount);
       nowNanos += 150_000;
     }
 
