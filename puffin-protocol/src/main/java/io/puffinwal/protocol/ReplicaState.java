@@ -12,22 +12,10 @@ import org.jspecify.annotations.Nullable;
  * <p>Invariants: {@code commit <= position}, {@code position.epoch <= promisedEpoch} and {@code
  * trimIndex <= commit.end <= position.end}.
  *
- * @param ownerId the opener that holds {@code promisedEpoch}, or {@link #NO_OWNER}
- * @param commit the greatest position known to be committed
- * @param trimIndex records below this index are discarded
- * @param isDeleted true for a segment's tombstone, which overrides all other state (R15)
- * @param entry a directory's encoded record at {@code position.end - 1}; each entry is a snapshot,
- *     so no earlier one is kept. Empty for a segment and for a directory without entries.
+ * <p>The positions are stored as their fields. Every append reads a state that is no longer in the
+ * processor's cache, and each further object would be a further miss.
  */
-@SuppressWarnings("ArrayRecordComponent") // The array is never modified; equals compares content.
-public record ReplicaState(
-    long promisedEpoch,
-    long ownerId,
-    Position position,
-    Position commit,
-    long trimIndex,
-    boolean isDeleted,
-    byte[] entry) {
+public final class ReplicaState {
   public static final long NO_OWNER = 0;
   private static final byte[] NO_ENTRY = {};
 
@@ -41,6 +29,64 @@ public record ReplicaState(
   private static final int DELETED = 1;
   private static final int HAS_OWNER = 2;
   private static final int HAS_ENTRY = 4;
+
+  private final long promisedEpoch;
+  private final long ownerId;
+  private final long positionEpoch;
+  private final long positionEnd;
+  private final long commitEpoch;
+  private final long commitEnd;
+  private final long trimIndex;
+  private final boolean isDeleted;
+  private final byte[] entry;
+
+  public ReplicaState(long promisedEpoch, long ownerId, Position position, Position commit, long trimIndex, boolean isDeleted, byte[] entry) {
+    this.promisedEpoch = promisedEpoch;
+    this.ownerId = ownerId;
+    positionEpoch = position.epoch();
+    positionEnd = position.end();
+    commitEpoch = commit.epoch();
+    commitEnd = commit.end();
+    this.trimIndex = trimIndex;
+    this.isDeleted = isDeleted;
+    this.entry = entry;
+  }
+
+  public long promisedEpoch() {
+    return promisedEpoch;
+  }
+
+  /** Returns the opener that holds the promised epoch, or {@link #NO_OWNER}. */
+  public long ownerId() {
+    return ownerId;
+  }
+
+  public Position position() {
+    return new Position(positionEpoch, positionEnd);
+  }
+
+  /** Returns the greatest position known to be committed. */
+  public Position commit() {
+    return new Position(commitEpoch, commitEnd);
+  }
+
+  /** Returns the index below which records are discarded. */
+  public long trimIndex() {
+    return trimIndex;
+  }
+
+  /** Returns true for a segment's tombstone, which overrides all other state (R15). */
+  public boolean isDeleted() {
+    return isDeleted;
+  }
+
+  /**
+   * Returns a directory's last record, encoded; each is a snapshot, so no earlier one is kept. Empty
+   * for a segment and for a directory without entries. The caller must not modify it.
+   */
+  public byte[] entry() {
+    return entry;
+  }
 
   public static ReplicaState decode(ByteBuf in) {
     int flags = in.readUnsignedByte();
@@ -67,8 +113,8 @@ public record ReplicaState(
     if (ownerId != NO_OWNER) {
       out.writeLong(ownerId);
     }
-    position.encode(out);
-    commit.encode(out);
+    position().encode(out);
+    commit().encode(out);
     Wire.writeVarLong(out, trimIndex);
     if (entry.length > 0) {
       Wire.writeBytes(out, entry);
@@ -78,27 +124,27 @@ public record ReplicaState(
   /** Returns a directory's entry as a batch of one record, or an empty batch if it has none. */
   public RecordBatch getEntryBatch() {
     return entry.length == 0
-        ? RecordBatch.createEmpty(position.end())
-        : new RecordBatch(position.end() - 1, 1, Unpooled.wrappedBuffer(entry));
+        ? RecordBatch.createEmpty(positionEnd)
+        : new RecordBatch(positionEnd - 1, 1, Unpooled.wrappedBuffer(entry));
   }
 
   public ReplicaState withPromise(long epoch, long newOwnerId) {
-    return new ReplicaState(epoch, newOwnerId, position, commit, trimIndex, isDeleted, entry);
+    return new ReplicaState(epoch, newOwnerId, position(), commit(), trimIndex, isDeleted, entry);
   }
 
   public ReplicaState withPosition(Position newPosition, byte[] newEntry) {
     return new ReplicaState(
-        promisedEpoch, ownerId, newPosition, commit, trimIndex, isDeleted, newEntry);
+        promisedEpoch, ownerId, newPosition, commit(), trimIndex, isDeleted, newEntry);
   }
 
   public ReplicaState withCommit(Position newCommit) {
     return new ReplicaState(
-        promisedEpoch, ownerId, position, newCommit, trimIndex, isDeleted, entry);
+        promisedEpoch, ownerId, position(), newCommit, trimIndex, isDeleted, entry);
   }
 
   public ReplicaState withTrimIndex(long newTrimIndex) {
     return new ReplicaState(
-        promisedEpoch, ownerId, position, commit, newTrimIndex, isDeleted, entry);
+        promisedEpoch, ownerId, position(), commit(), newTrimIndex, isDeleted, entry);
   }
 
   @Override
@@ -106,8 +152,8 @@ public record ReplicaState(
     return other instanceof ReplicaState state
         && promisedEpoch == state.promisedEpoch
         && ownerId == state.ownerId
-        && position.equals(state.position)
-        && commit.equals(state.commit)
+        && positionEpoch == state.positionEpoch && positionEnd == state.positionEnd
+        && commitEpoch == state.commitEpoch && commitEnd == state.commitEnd
         && trimIndex == state.trimIndex
         && isDeleted == state.isDeleted
         && Arrays.equals(entry, state.entry);
@@ -115,7 +161,7 @@ public record ReplicaState(
 
   @Override
   public int hashCode() {
-    return Objects.hash(promisedEpoch, position, commit, trimIndex);
+    return Objects.hash(promisedEpoch, position(), commit(), trimIndex);
   }
 
   @Override
@@ -123,6 +169,6 @@ public record ReplicaState(
     return isDeleted
         ? "tombstone"
         : "promisedEpoch=%d position=%s commit=%s trimIndex=%d"
-            .formatted(promisedEpoch, position, commit, trimIndex);
+            .formatted(promisedEpoch, position(), commit(), trimIndex);
   }
 }
