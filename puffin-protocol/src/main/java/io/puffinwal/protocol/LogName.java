@@ -1,5 +1,8 @@
 package io.puffinwal.protocol;
 
+import java.nio.ByteOrder;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -9,7 +12,9 @@ import org.jspecify.annotations.Nullable;
 
 /** An immutable log name: 1 to 255 bytes of UTF-8 without control characters. */
 public final class LogName implements Comparable<LogName> {
-  private final byte[] bytes;
+  private static final VarHandle WORDS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
+private final byte[] bytes;
   private final long hash;
 
   private LogName(byte[] bytes) {
@@ -65,6 +70,24 @@ public final class LogName implements Comparable<LogName> {
   public boolean startsWith(byte[] prefix) {
     return prefix.length <= bytes.length
         && Arrays.equals(bytes, 0, prefix.length, prefix, 0, prefix.length);
+  }
+
+  /** Returns the length in UTF-8. */
+  public int getLength() {
+    return bytes.length;
+  }
+
+  /** Returns the eight bytes from {@code 8 * wordIndex}, little-endian and padded with zeros. */
+  public long getWord(int wordIndex) {
+    int offset = wordIndex * Long.BYTES;
+    if (offset + Long.BYTES <= bytes.length) {
+      return (long) WORDS.get(bytes, offset);
+    }
+    long word = 0;
+    for (int index = bytes.length - 1; index >= offset; index--) {
+      word = word << 8 | (bytes[index] & 0xff);
+    }
+    return word;
   }
 
   /** Orders names by their UTF-8 bytes. */

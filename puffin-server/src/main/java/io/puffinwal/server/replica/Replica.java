@@ -8,7 +8,7 @@ import io.puffinwal.storage.StoredLog;
 import org.jspecify.annotations.Nullable;
 
 /** One quorum log on this node. All changes go through {@link ReplicaTable}. */
-public final class Replica {
+public final class Replica extends ReplicaIndex.Entry {
   private final StoredLog log;
   private final Partition partition;
 
@@ -25,13 +25,12 @@ public final class Replica {
   boolean hasChangedSinceScan;
 
   Replica(StoredLog log, Partition partition) {
-    this.log = log;
+    super(log.getId());
+this.log = log;
     this.partition = partition;
   }
 
-  public QuorumLogId getId() {
-    return log.getId();
-  }
+  
 
   public StoredLog getLog() {
     return log;

@@ -33,7 +33,7 @@ public final class ReplicaTable {
   private final String nodeId;
   private final int zoneIndex;
   private final List<Partition> partitions = new ArrayList<>();
-  private final Map<QuorumLogId, Replica> replicasById = new HashMap<>();
+  private final ReplicaIndex replicasById = new ReplicaIndex();
   private List<Replica> newTombstones = new ArrayList<>();
   private @Nullable Observer observer;
   private long era;
@@ -86,7 +86,7 @@ public final class ReplicaTable {
   }
 
   public @Nullable Replica findReplica(QuorumLogId id) {
-    return replicasById.get(id);
+    return replicasById.find(id);
   }
 
   public static ReplicaState getStateOrEmpty(@Nullable Replica replica) {
@@ -94,7 +94,7 @@ public final class ReplicaTable {
   }
 
   public int getReplicaCount() {
-    return replicasById.size();
+    return replicasById.getSize();
   }
 
   /** Returns the greatest era known from the metadata store or from a peer. */
@@ -188,7 +188,7 @@ public final class ReplicaTable {
   /** Forgets {@code replica}, including its promise or tombstone. */
   public void remove(Replica replica) {
     replica.isRemoved = true;
-    replicasById.remove(replica.getId());
+    replicasById.remove(replica);
     replica.getPartition().replicas.remove(replica.getId());
     setMissingCount(replica, 0);
     store.removeLog(replica.getLog());
@@ -213,7 +213,7 @@ public final class ReplicaTable {
     Partition partition = getPartition(log.getId().partition());
     Replica replica = new Replica(log, partition);
     replica.isObserved = observer != null && observer.isObserved(log.getId());
-    replicasById.put(log.getId(), replica);
+    replicasById.add(replica);
     partition.replicas.put(log.getId(), replica);
     return replica;
   }
