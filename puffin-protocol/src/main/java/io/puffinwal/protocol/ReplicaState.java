@@ -40,7 +40,14 @@ public final class ReplicaState {
   private final boolean isDeleted;
   private final byte[] entry;
 
-  public ReplicaState(long promisedEpoch, long ownerId, Position position, Position commit, long trimIndex, boolean isDeleted, byte[] entry) {
+  public ReplicaState(
+      long promisedEpoch,
+      long ownerId,
+      Position position,
+      Position commit,
+      long trimIndex,
+      boolean isDeleted,
+      byte[] entry) {
     this.promisedEpoch = promisedEpoch;
     this.ownerId = ownerId;
     positionEpoch = position.epoch();
@@ -81,8 +88,8 @@ public final class ReplicaState {
   }
 
   /**
-   * Returns a directory's last record, encoded; each is a snapshot, so no earlier one is kept. Empty
-   * for a segment and for a directory without entries. The caller must not modify it.
+   * Returns a directory's last record, encoded; each is a snapshot, so no earlier one is kept.
+   * Empty for a segment and for a directory without entries. The caller must not modify it.
    */
   public byte[] entry() {
     return entry;
@@ -152,8 +159,10 @@ public final class ReplicaState {
     return other instanceof ReplicaState state
         && promisedEpoch == state.promisedEpoch
         && ownerId == state.ownerId
-        && positionEpoch == state.positionEpoch && positionEnd == state.positionEnd
-        && commitEpoch == state.commitEpoch && commitEnd == state.commitEnd
+        && positionEpoch == state.positionEpoch
+        && positionEnd == state.positionEnd
+        && commitEpoch == state.commitEpoch
+        && commitEnd == state.commitEnd
         && trimIndex == state.trimIndex
         && isDeleted == state.isDeleted
         && Arrays.equals(entry, state.entry);

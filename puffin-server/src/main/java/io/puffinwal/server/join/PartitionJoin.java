@@ -33,7 +33,7 @@ final class PartitionJoin {
     void handleResult(PartitionJoin join, boolean isDurable);
   }
 
-  private static final int MAX_TAIL_FETCH_COUNT = 16;
+  private static final int MAX_TAIL_FETCH_COUNT = 64;
   private static final int MAX_MERGES_PER_TASK = 512;
 
   private final NodeContext context;

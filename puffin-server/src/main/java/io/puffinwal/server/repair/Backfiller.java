@@ -68,7 +68,7 @@ final class Backfiller {
   /** Queues the incomplete replicas, at most twice per scan interval, and starts copying. */
   void copyMissingRecords() {
     long nowNanos = context.loop().getNanoTime();
-    if (nowNanos - nextPassNanos < 0) {
+    if (nowNanos - nextPassNanos < 0 || table.getMissingRecordCount() == 0) {
       return;
     }
     nextPassNanos = nowNanos + settings.scanInterval().toNanos() / 2;

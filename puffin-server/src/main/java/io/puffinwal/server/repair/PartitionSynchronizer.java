@@ -14,6 +14,7 @@ import io.puffinwal.server.replica.Partition;
 import io.puffinwal.server.replica.Replica;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -39,6 +40,11 @@ final class PartitionSynchronizer {
   private final TailCompleter tailCompleter;
   private final RequestWindow window;
 
+  /**
+   * The partitions in which every zone has a voter that has received this node's quiet replicas.
+   */
+  private final BitSet synchronizedPartitions;
+
   /** The other voters; empty unless this node votes. */
   private List<Peer> peers = List.of();
 
@@ -46,11 +52,16 @@ final class PartitionSynchronizer {
   private long voterSinceNanos;
 
   PartitionSynchronizer(
-      NodeContext context, Partition partition, TailCompleter tailCompleter, RequestWindow window) {
+      NodeContext context,
+      Partition partition,
+      TailCompleter tailCompleter,
+      RequestWindow window,
+      BitSet synchronizedPartitions) {
     this.context = context;
     this.partition = partition;
     this.tailCompleter = tailCompleter;
     this.window = window;
+    this.synchronizedPartitions = synchronizedPartitions;
   }
 
   Partition getPartition() {
@@ -59,12 +70,6 @@ final class PartitionSynchronizer {
 
   long getVoterSinceNanos() {
     return voterSinceNanos;
-  }
-
-  /** Returns true if every zone has a voter that has received this node's quiet replicas. */
-  boolean isSynchronized() {
-    return peers.size() == partition.getMembership().members().size() - 1
-        && peers.stream().allMatch(Peer::isSynchronized);
   }
 
   /** Returns the number of other zones whose voter last reported that it holds every record. */
@@ -91,12 +96,21 @@ final class PartitionSynchronizer {
       ownMemberId = memberId;
       voterSinceNanos = context.loop().getNanoTime();
     }
+    publishSynchronized();
   }
 
   void scanReplicas() {
     List<Replica> quietReplicas = partition.takeQuietReplicas();
     quietReplicas.forEach(tailCompleter::completeTail);
     peers.forEach(peer -> peer.scan(quietReplicas));
+    publishSynchronized();
+  }
+
+  private void publishSynchronized() {
+    synchronizedPartitions.set(
+        partition.getIndex(),
+        peers.size() == partition.getMembership().members().size() - 1
+            && peers.stream().allMatch(Peer::isSynchronized));
   }
 
   private final class Peer {
@@ -120,7 +134,7 @@ final class PartitionSynchronizer {
     }
 
     boolean isSynchronized() {
-      return !needsAllReplicas && suspectScanCount == 0 && getChannel().isResponsive();
+      return !needsAllReplicas && suspectScanCount == 0;
     }
 
     void scan(List<Replica> quietReplicas) {
@@ -176,6 +190,7 @@ final class PartitionSynchronizer {
                 // The pass is complete unless it was restarted while this page was in flight.
                 handleResponse(
                     response, isFullPass && isLastPage && Objects.equals(cursor, sentCursor));
+                publishSynchronized();
                 window.release(member.nodeId());
               });
       return true;

@@ -16,6 +16,7 @@ import io.puffinwal.server.replica.ReplicaTable;
 import io.puffinwal.server.session.Dispatcher;
 import io.puffinwal.server.session.Session;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 
 /** Runs the background tasks of all partitions, spread evenly over the scan interval. */
@@ -30,8 +31,12 @@ public final class RepairService {
   private final HistoryReleaser historyReleaser;
   private final TombstoneCollector tombstoneCollector;
   private final OrphanCollector orphanCollector;
+  private final BitSet synchronizedPartitions = new BitSet();
   private final int sliceCount;
   private int nextSlice;
+  private int voterCount;
+  private int joiningCount;
+  private int historyCount;
 
   public RepairService(NodeContext context, RepairSettings settings) {
     this.context = context;
@@ -39,13 +44,15 @@ public final class RepairService {
     tailCompleter = new TailCompleter(context);
     RequestWindow window = new RequestWindow();
     for (Partition partition : context.table().getPartitions()) {
-      synchronizers.add(new PartitionSynchronizer(context, partition, tailCompleter, window));
+      synchronizers.add(
+          new PartitionSynchronizer(
+              context, partition, tailCompleter, window, synchronizedPartitions));
     }
     backfiller = new Backfiller(context, settings, synchronizers);
     historyReleaser = new HistoryReleaser(context);
     tombstoneCollector =
         new TombstoneCollector(
-            context, partition -> synchronizers.get(partition.getIndex()).isSynchronized());
+            context, partition -> synchronizedPartitions.get(partition.getIndex()));
     orphanCollector = new OrphanCollector(context);
     sliceCount = Math.min(MAX_SLICE_COUNT, synchronizers.size());
   }
@@ -64,33 +71,30 @@ public final class RepairService {
         .schedulePeriodically(settings.scanInterval().dividedBy(sliceCount), this::scanSlice);
   }
 
+  /** Returns the current status, in constant time because the controller polls it. */
   public RepairStatus getStatus() {
-    int voterCount = 0;
-    int joiningCount = 0;
-    int unsynchronizedCount = 0;
-    long missingRecordCount = 0;
-    int historyCount = 0;
+    return new RepairStatus(
+        voterCount,
+        joiningCount,
+        voterCount - synchronizedPartitions.cardinality(),
+        context.table().getMissingRecordCount(),
+        historyCount,
+        backfiller.getRepairedBytes());
+  }
+
+  private void handleClusterState() {
+    voterCount = 0;
+    joiningCount = 0;
+    historyCount = 0;
     for (Partition partition : context.table().getPartitions()) {
       if (partition.isVoter()) {
         voterCount++;
-        unsynchronizedCount += synchronizers.get(partition.getIndex()).isSynchronized() ? 0 : 1;
-        missingRecordCount += partition.getMissingRecordCount();
       } else if (partition.isJoinTarget()) {
         joiningCount++;
       } else if (partition.getMembership().involvesNode(context.table().getNodeId())) {
         historyCount++;
       }
     }
-    return new RepairStatus(
-        voterCount,
-        joiningCount,
-        unsynchronizedCount,
-        missingRecordCount,
-        historyCount,
-        backfiller.getRepairedBytes());
-  }
-
-  private void handleClusterState() {
     synchronizers.forEach(PartitionSynchronizer::updateMembership);
     tombstoneCollector.stampTombstones();
   }

@@ -1,7 +1,6 @@
 package io.puffinwal.server.replica;
 
 import io.puffinwal.protocol.Position;
-import io.puffinwal.protocol.QuorumLogId;
 import io.puffinwal.protocol.ReplicaState;
 import io.puffinwal.protocol.message.ReplicaSummary;
 import io.puffinwal.storage.StoredLog;
@@ -26,11 +25,9 @@ public final class Replica extends ReplicaIndex.Entry {
 
   Replica(StoredLog log, Partition partition) {
     super(log.getId());
-this.log = log;
+    this.log = log;
     this.partition = partition;
   }
-
-  
 
   public StoredLog getLog() {
     return log;

@@ -7,8 +7,9 @@ import java.util.HashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds a replica by its id with two cache misses, the slot and the replica, where a {@link HashMap}
- * takes seven to reach the name's bytes. It is a hash table whose chains run through the replicas.
+ * Finds a replica by its id with two cache misses, the slot and the replica, where a {@link
+ * HashMap} takes seven to reach the name's bytes. It is a hash table whose chains run through the
+ * replicas.
  */
 final class ReplicaIndex {
   /** The key of one replica, inline, and its link in the table. */

@@ -12,9 +12,7 @@ import io.puffinwal.storage.LogStore;
 import io.puffinwal.storage.StoredLog;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +35,7 @@ public final class ReplicaTable {
   private List<Replica> newTombstones = new ArrayList<>();
   private @Nullable Observer observer;
   private long era;
+  private long missingRecordCount;
 
   public ReplicaTable(LogStore store, ClusterState state) {
     this.store = store;
@@ -97,6 +96,11 @@ public final class ReplicaTable {
     return replicasById.getSize();
   }
 
+  /** Returns the number of retained records that this node's voters lack. */
+  public long getMissingRecordCount() {
+    return missingRecordCount;
+  }
+
   /** Returns the greatest era known from the metadata store or from a peer. */
   public long getEra() {
     return era;
@@ -117,8 +121,10 @@ public final class ReplicaTable {
 
   public void updateClusterState(ClusterState state) {
     raiseEra(state.era());
+    missingRecordCount = 0;
     for (Partition partition : partitions) {
       partition.updateMembership(state.getMembership(partition.getIndex()));
+      missingRecordCount += partition.isVoter() ? partition.missingRecordCount : 0;
     }
   }
 
@@ -226,16 +232,18 @@ public final class ReplicaTable {
         && state.isDeleted() == previous.isDeleted();
   }
 
-  private static void updateMissingCount(Replica replica) {
+  private void updateMissingCount(Replica replica) {
     setMissingCount(replica, replica.countMissingRecords());
   }
 
-  private static void setMissingCount(Replica replica, long count) {
+  private void setMissingCount(Replica replica, long count) {
     if (count == replica.missingRecordCount) {
       return;
     }
     Partition partition = replica.getPartition();
-    partition.missingRecordCount += count - replica.missingRecordCount;
+    long change = count - replica.missingRecordCount;
+    partition.missingRecordCount += change;
+    missingRecordCount += partition.isVoter() ? change : 0;
     replica.missingRecordCount = count;
     if (count > 0) {
       partition.incompleteReplicas.add(replica);

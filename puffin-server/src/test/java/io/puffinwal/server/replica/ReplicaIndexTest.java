@@ -1,5 +1,7 @@
 package io.puffinwal.server.replica;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.puffinwal.protocol.LogName;
 import io.puffinwal.protocol.QuorumLogId;
 import io.puffinwal.protocol.ReplicaState;
@@ -10,8 +12,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
-
-import static org.assertj.core.api.Assertions.assertThat;
 
 class ReplicaIndexTest {
   private final Partition partition =
@@ -24,7 +24,8 @@ class ReplicaIndexTest {
     SplittableRandom random = new SplittableRandom(1);
     for (int step = 0; step < 200_000; step++) {
       LogName name = LogName.of("x".repeat(random.nextInt(40)) + random.nextInt(30));
-      QuorumLogId id = new QuorumLogId(name, random.nextInt(3), random.nextInt(3), random.nextInt(2));
+      QuorumLogId id =
+          new QuorumLogId(name, random.nextInt(3), random.nextInt(3), random.nextInt(2));
       Replica replica = expected.remove(id);
       assertThat(index.find(id)).as("step=%d id=%s", step, id).isSameAs(replica);
       if (replica == null) {
