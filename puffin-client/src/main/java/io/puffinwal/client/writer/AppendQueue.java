@@ -139,7 +139,7 @@ final class AppendQueue {
     for (long sequence = startSequence; sequence < endSequence; sequence++) {
       PendingAppend append = removeFirst();
       inFlightBytes -= append.getEncodedBytes();
-      counters.add(Counters.Name.COMMITTED_PAYLOAD_BYTES, append.payload.length);
+      counters.add(Counters.Name.COMMITTED_PAYLOAD_BYTES, append.payloadBytes);
       reportOutcome(append, sequence, null);
     }
     while (commitWaiters != null
@@ -235,7 +235,7 @@ final class AppendQueue {
     last = first == null ? null : last;
     // A dead node in the old generation would otherwise keep its successors reachable.
     append.next = null;
-    budget.release(PendingAppend.getMemoryBytes(append.payload.length));
+    budget.release(PendingAppend.getMemoryBytes(append.payloadBytes));
     return append;
   }
 

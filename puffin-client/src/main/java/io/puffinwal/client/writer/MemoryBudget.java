@@ -1,7 +1,7 @@
 package io.puffinwal.client.writer;
 
 import java.util.ArrayDeque;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.atomic.LongAdder;
 
 /**
@@ -9,13 +9,16 @@ import java.util.concurrent.atomic.LongAdder;
  * releases. The two totals are separate, so neither side writes the other's cache line per record.
  */
 final class MemoryBudget {
+  // Indexes of the two totals, 128 bytes from each other and from other objects.
+  private static final int RESERVED = 16;
+  private static final int RELEASED = 32;
+
   private final long limitBytes;
-  private final AtomicLong reservedBytes = new AtomicLong();
+  private final AtomicLongArray totals = new AtomicLongArray(RELEASED + 17);
   private final LongAdder refusalCount = new LongAdder();
   private final ArrayDeque<AppendQueue> waitingQueues = new ArrayDeque<>();
-  private final AtomicLong releasedBytes = new AtomicLong();
 
-  /** A lower bound of {@link #releasedBytes}, refreshed only when it seems insufficient. */
+  /** A lower bound of the released total, refreshed only when it seems insufficient. */
   private volatile long cachedReleasedBytes;
 
   MemoryBudget(long limitBytes) {
@@ -24,15 +27,15 @@ final class MemoryBudget {
 
   boolean tryReserve(int byteCount) {
     while (true) {
-      long reserved = reservedBytes.get();
+      long reserved = totals.get(RESERVED);
       if (reserved + byteCount - cachedReleasedBytes > limitBytes) {
-        long released = releasedBytes.get();
+        long released = totals.get(RELEASED);
         cachedReleasedBytes = released;
         if (reserved + byteCount - released > limitBytes) {
           return false;
         }
       }
-      if (reservedBytes.compareAndSet(reserved, reserved + byteCount)) {
+      if (totals.compareAndSet(RESERVED, reserved, reserved + byteCount)) {
         return true;
       }
     }
@@ -43,8 +46,8 @@ final class MemoryBudget {
   }
 
   long getUsedBytes() {
-    long released = releasedBytes.get();
-    return reservedBytes.get() - released;
+    long released = totals.get(RELEASED);
+    return totals.get(RESERVED) - released;
   }
 
   void countRefusal() {
@@ -57,7 +60,7 @@ final class MemoryBudget {
 
   /** Runs on the event loop. */
   void release(int byteCount) {
-    releasedBytes.setRelease(releasedBytes.getPlain() + byteCount);
+    totals.setRelease(RELEASED, totals.getPlain(RELEASED) + byteCount);
   }
 
   /** Runs on the event loop. */

@@ -12,12 +12,17 @@ final class PendingAppend {
   final AppendQueue queue;
   final byte[] payload;
   final AppendCallback callback;
+
+  /** A copy of the array's length, which saves a cache miss when the append completes. */
+  final int payloadBytes;
+
   @Nullable PendingAppend next;
 
   PendingAppend(AppendQueue queue, byte[] payload, AppendCallback callback) {
     this.queue = queue;
     this.payload = payload;
     this.callback = callback;
+    payloadBytes = payload.length;
   }
 
   static int getMemoryBytes(int payloadBytes) {
@@ -25,6 +30,6 @@ final class PendingAppend {
   }
 
   int getEncodedBytes() {
-    return RecordBatch.RECORD_HEADER_BYTES + payload.length;
+    return RecordBatch.RECORD_HEADER_BYTES + payloadBytes;
   }
 }

@@ -205,7 +205,7 @@ public final class WriterHandle implements LogWriter {
           new QueueFullException(
               name, "maxPendingAppendsPerLog", settings.maxPendingAppendsPerLog()));
     }
-    if (!service.getBudget().tryReserve(PendingAppend.getMemoryBytes(append.payload.length))) {
+    if (!service.getBudget().tryReserve(PendingAppend.getMemoryBytes(append.payloadBytes))) {
       throw countRefusal(
           new QueueFullException(name, "maxPendingBytesPerIoThread", settings.maxPendingBytes()));
     }
