@@ -106,8 +106,17 @@ public final class AffinityPlacement implements Placement, Watcher {
     boolean isDue = tick >= nextSurveyTick || (isImpaired() && tick >= nextImpairedSurveyTick);
     if (isDue && !isSurveying && hasWriters() && tick >= lastMoveTick + movePauseTicks) {
       isSurveying = true;
-      LoadSurvey.start(cluster, preferredPartition, this::createDeclaration, this::handleSurvey);
+      // Processes that start together tick together, and would all choose the same idle nodes.
+      cluster
+          .getLoop()
+          .schedule(
+              cluster.getLoop().getRandom().nextLong(NodeChannel.TICK.toNanos()),
+              this::startSurvey);
     }
+  }
+
+  private void startSurvey() {
+    LoadSurvey.start(cluster, preferredPartition, this::createDeclaration, this::handleSurvey);
   }
 
   private boolean hasWriters() {

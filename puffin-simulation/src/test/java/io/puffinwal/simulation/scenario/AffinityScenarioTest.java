@@ -1,0 +1,162 @@
+package io.puffinwal.simulation.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.puffinwal.client.PlacementPolicy;
+import io.puffinwal.protocol.message.Append;
+import io.puffinwal.protocol.message.MessageType;
+import io.puffinwal.simulation.cluster.SimulatedNode;
+import io.puffinwal.simulation.workload.Operation;
+import io.puffinwal.simulation.workload.SimulatedClient;
+import io.puffinwal.simulation.workload.SimulatedWriter;
+import io.puffinwal.storage.StoreSettings;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.RepeatedTest;
+
+/** Where writers place their segments, and when they move them. */
+class AffinityScenarioTest extends Scenario {
+  private static final int LOGS_PER_CLIENT = 8;
+
+  private final List<SimulatedClient> clients = new ArrayList<>();
+
+  @RepeatedTest(1)
+  void hundredWritersUseOneNodePerZoneAndSpreadOver36Nodes() {
+    startWriters(12, 100, 1024, PlacementPolicy.AFFINITY);
+    runMillis(4000);
+
+    assertThat(countRolls()).isLessThan(200 * LOGS_PER_CLIENT);
+    assertThat(observeNodesByClient().values()).allMatch(nodeIds -> nodeIds.size() == 3);
+    assertThat(countClientsByNode().values()).hasSize(36).allMatch(count -> count <= 10);
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void fourWritersUseAll9NodesAndThenStay() {
+    startWriters(3, 4, 256, PlacementPolicy.AFFINITY);
+    runMillis(10_000);
+    long rollCount = countRolls();
+    runMillis(20_000);
+
+    assertThat(countClientsByNode().values()).hasSize(9).allMatch(count -> count <= 2);
+    assertThat(countRolls()).isEqualTo(rollCount);
+  }
+
+  @RepeatedTest(1)
+  void hashPlacementUsesManyNodesAndNeverRolls() {
+    startWriters(3, 4, 256, PlacementPolicy.HASH);
+    runMillis(5000);
+
+    assertThat(observeNodesByClient().values()).allMatch(nodeIds -> nodeIds.size() > 3);
+    assertThat(countRolls()).isZero();
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void writerLeavesANodeThatOnlyItSeesAsSlow() {
+    startWriters(3, 1, 64, PlacementPolicy.AFFINITY);
+    SimulatedNode node = findUsedNode();
+    dropMessages(matchType(MessageType.REPORT_SLOW_NODE));
+    dropMessages(
+        matchType(MessageType.APPEND_RESPONSE)
+            .and(delivery -> delivery.sender() == node.getProcess()));
+
+    waitUntil(() -> countRolls() == LOGS_PER_CLIENT);
+
+    assertThat(countClientsByNode()).hasSize(3).doesNotContainKey(node.getId());
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void shortStallsMoveNothing() {
+    startWriters(3, 1, 64, PlacementPolicy.AFFINITY);
+    SimulatedNode node = findUsedNode();
+
+    for (int round = 0; round < 10; round++) {
+      node.getProcess().pause();
+      runMillis(300);
+      node.getProcess().resume();
+      runMillis(1000);
+    }
+
+    assertThat(countRolls()).isZero();
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void zoneOutageMovesNothing() {
+    startWriters(3, 4, 256, PlacementPolicy.AFFINITY);
+    runMillis(10_000);
+    long rollCount = countRolls();
+
+    isolateZone(ZONE_C);
+    runMillis(20_000);
+
+    assertThat(countRolls()).isEqualTo(rollCount);
+    assertThat(clients).allMatch(client -> client.getMetrics().pendingBytes() < 1000);
+  }
+
+  private void startWriters(
+      int nodesPerZone, int clientCount, int partitionCount, PlacementPolicy policy) {
+    expectsProgress = false;
+    startCluster(
+        createSettings(nodesPerZone)
+            .withPartitionCount(partitionCount)
+            .withStore(StoreSettings.createDefault(64 << 20).withFileBytes(64 << 10)));
+    List<Operation<SimulatedWriter>> opens = new ArrayList<>();
+    for (int index = 0; index < clientCount; index++) {
+      SimulatedClient client =
+          cluster.startClient(index % 3, builder -> builder.setPlacementPolicy(policy));
+      clients.add(client);
+      for (int count = 0; count < LOGS_PER_CLIENT; count++) {
+        opens.add(client.openWriter(cluster.getOracle().getLog("shard" + opens.size()), 0));
+      }
+    }
+    opens.forEach(this::waitForValue);
+    clients.forEach(this::startAppending);
+  }
+
+  private void startAppending(SimulatedClient client) {
+    client
+        .getProcess()
+        .schedulePeriodically(
+            Duration.ofMillis(25),
+            () -> scheduler.getRandom().pickElement(client.listWriters()).appendRecord(16));
+  }
+
+  /** Runs for one second, and returns the nodes that each client sent records to. */
+  private Map<String, Set<String>> observeNodesByClient() {
+    Map<String, Set<String>> nodesByClient = new LinkedHashMap<>();
+    Runnable stopObserving =
+        dropMessages(
+            delivery -> {
+              if (delivery.message() instanceof Append append && !append.id().isDirectory()) {
+                nodesByClient
+                    .computeIfAbsent(delivery.sender().getHost().name(), key -> new TreeSet<>())
+                    .add(delivery.receiver().getHost().name());
+              }
+              return false;
+            });
+    runMillis(1000);
+    stopObserving.run();
+    assertThat(nodesByClient).hasSameSizeAs(clients);
+    return nodesByClient;
+  }
+
+  private Map<String, Long> countClientsByNode() {
+    return observeNodesByClient().values().stream()
+        .flatMap(Set::stream)
+        .collect(Collectors.groupingBy(Function.identity(), Collectors.counting()));
+  }
+
+  private SimulatedNode findUsedNode() {
+    return cluster.getNode(new TreeSet<>(countClientsByNode().keySet()).last());
+  }
+
+  private long countRolls() {
+    return clients.stream().mapToLong(client -> client.getMetrics().rollCount()).sum();
+  }
+}
