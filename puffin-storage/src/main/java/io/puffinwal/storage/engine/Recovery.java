@@ -57,7 +57,7 @@ record Recovery(
         manifestFiles.getManifest().fileBytes(),
         cacheBytes,
         scan.endOffset(),
-        manifestFiles.getArchiveResumeOffset());
+        manifestFiles.getManifest().checkpoint().archiveEndOffset());
   }
 
   /**

@@ -8,6 +8,7 @@ import io.puffinwal.storage.DiskMark;
 import io.puffinwal.storage.stream.DataStream;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Group commit. Everything added while one batch is being written forms the next, and a batch is
@@ -37,7 +38,7 @@ public final class JournalWriter {
   private long writeOffset;
   private long batchOffset = NO_BATCH;
   private long batchOpenNanos;
-  private boolean isDelayed;
+  private EventLoop.@Nullable Timer delayTimer;
   private boolean isWriting;
   private boolean isLastBatchEmpty = true;
   private long windowStartNanos;
@@ -104,8 +105,9 @@ public final class JournalWriter {
   public long finishWrite() {
     writeCount++;
     writeOffset = stream.getEndOffset() + entries.writerIndex();
-    if (isDelayed && writeOffset - batchOffset >= TARGET_BATCH_BYTES) {
-      isDelayed = false;
+    if (delayTimer != null && writeOffset - batchOffset >= TARGET_BATCH_BYTES) {
+      delayTimer.cancel();
+      delayTimer = null;
       loop.execute(this::writeBatchOrDelay);
     }
     return writeOffset;
@@ -128,7 +130,7 @@ public final class JournalWriter {
   }
 
   private void writeBatchOrDelay() {
-    if (isWriting || isDelayed || batchOffset == NO_BATCH) {
+    if (isWriting || delayTimer != null || batchOffset == NO_BATCH) {
       return;
     }
     long nowNanos = loop.getNanoTime();
@@ -141,20 +143,16 @@ public final class JournalWriter {
     long batchBytes = stream.getEndOffset() + entries.writerIndex() - batchOffset;
     long remainingNanos = batchOpenNanos + MAX_DELAY_NANOS - nowNanos;
     if (isRateHigh && batchBytes < TARGET_BATCH_BYTES && remainingNanos > 0) {
-      isDelayed = true;
-      long delayedOffset = batchOffset;
-      loop.schedule(remainingNanos, () -> endDelay(delayedOffset));
+      delayTimer = loop.schedule(remainingNanos, this::endDelay);
     } else {
       windowBytes += batchBytes;
       writeBatch();
     }
   }
 
-  private void endDelay(long delayedOffset) {
-    if (batchOffset == delayedOffset) {
-      isDelayed = false;
-      writeBatchOrDelay();
-    }
+  private void endDelay() {
+    delayTimer = null;
+    writeBatchOrDelay();
   }
 
   private void writeBatch() {

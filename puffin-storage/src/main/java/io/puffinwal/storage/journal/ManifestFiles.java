@@ -10,9 +10,8 @@ import java.util.Comparator;
 import java.util.List;
 
 /**
- * The two copies of the manifest. They are overwritten one after the other, and files are released
- * only after both, so either copy alone opens the directory. If they differ the older one is used,
- * because the newer one could be the only copy and be damaged later.
+ * The two copies of the manifest. They are overwritten one after the other, the one in use last,
+ * and files are released only after both. So either copy alone opens the directory.
  */
 public final class ManifestFiles {
   public static final List<String> FILE_NAMES = List.of("manifest-a", "manifest-b");
@@ -29,10 +28,10 @@ public final class ManifestFiles {
     this.disk = disk;
     this.intactCopies = intactCopies;
     this.missingFiles = missingFiles;
-    Copy oldest = intactCopies.getFirst();
-    manifest = oldest.manifest();
+    Copy newest = intactCopies.getLast();
+    manifest = newest.manifest();
     writeOrder =
-        oldest.fileName().equals(FILE_NAMES.getLast()) ? FILE_NAMES : FILE_NAMES.reversed();
+        newest.fileName().equals(FILE_NAMES.getLast()) ? FILE_NAMES : FILE_NAMES.reversed();
   }
 
   /** Creates both copies. Blocks. */
@@ -78,14 +77,6 @@ public final class ManifestFiles {
   /** Returns true if one copy was damaged or missing when the directory was opened. */
   public boolean hasDamagedCopy() {
     return intactCopies.size() < FILE_NAMES.size();
-  }
-
-  /** Returns the offset at which the archive can continue without invalidating either copy. */
-  public long getArchiveResumeOffset() {
-    return intactCopies.stream()
-        .mapToLong(copy -> copy.manifest().checkpoint().archiveEndOffset())
-        .max()
-        .orElseThrow();
   }
 
   /** Records {@code checkpoint} in both copies. */

@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.zip.CRC32C;
 
 /**
- * An append-only sequence of bytes whose offsets are never reused. Appended bytes are readable at
+ * An append-only sequence of bytes, stored in files of equal size. Appended bytes are readable at
  * once. One write is in progress at a time, so they become durable in order.
  */
 public final class DataStream {

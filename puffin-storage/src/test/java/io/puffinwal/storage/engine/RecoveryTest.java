@@ -55,12 +55,15 @@ class RecoveryTest {
     MemoryDisk.Snapshot complete = fixture.disk.createSnapshot();
 
     for (int offset = Arrays.mismatch(before, after); offset < endOffset; offset++) {
-      for (boolean isPrefixWritten : new boolean[] {true, false}) {
+      // The lost range is the suffix, the prefix or the rest of one block.
+      int blockEnd = (offset | (StoreFixture.BLOCK_BYTES - 1)) + 1;
+      for (int[] lost : new int[][] {{offset, endOffset}, {0, offset + 1}, {offset, blockEnd}}) {
         fixture.disk.restoreSnapshot(complete);
         byte[] content = fixture.disk.getContent(FIRST_FILE);
-        int lostStart = isPrefixWritten ? offset : 0;
-        int lostEnd = isPrefixWritten ? endOffset : offset + 1;
-        System.arraycopy(before, lostStart, content, lostStart, lostEnd - lostStart);
+        System.arraycopy(before, lost[0], content, lost[0], lost[1] - lost[0]);
+        if (Arrays.equals(content, after)) {
+          continue;
+        }
 
         fixture.restartAfterPowerLoss();
         assertThat(fixture.store.hasLostState()).isFalse();

@@ -2,11 +2,12 @@ package io.puffinwal.storage.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.puffinwal.storage.LogStore.ReadPriority;
 import io.puffinwal.storage.StoreStatistics;
 import io.puffinwal.storage.StoredLog;
 import io.puffinwal.storage.disk.Disk;
-import java.lang.reflect.Proxy;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -82,31 +83,62 @@ class SpaceTest {
 
   @Test
   void releasesNoRelocatedRecordWhileTheArchiveWriteIsStalled() {
-    int[] stalledWriteCount = {0};
-    fixture.decorateDisk =
-        disk ->
-            (Disk)
-                Proxy.newProxyInstance(
-                    getClass().getClassLoader(),
-                    new Class<?>[] {Disk.class},
-                    (_, method, arguments) -> {
-                      if (method.getName().equals("write")
-                          && ((String) arguments[0]).startsWith("archive-")) {
-                        stalledWriteCount[0]++;
-                        return null;
-                      }
-                      return method.invoke(disk, arguments);
-                    });
-    fixture.restartAfterPowerLoss();
+    fixture.isStalled =
+        (method, arguments) ->
+            method.equals("write") && arguments.getFirst().toString().startsWith("archive-");
     IntStream.range(0, 100).forEach(_ -> appendToAllLogs());
     listLogs().subList(1, LOG_COUNT).forEach(this::trimWholeLog);
-    fixture.loop.runUntil(() -> stalledWriteCount[0] > 0);
+    fixture.loop.runUntil(() -> !fixture.stalledCalls.isEmpty());
     IntStream.range(0, 50).forEach(_ -> appendToAllLogs());
 
-    fixture.decorateDisk = disk -> disk;
+    fixture.isStalled = (_, _) -> false;
     fixture.restartAfterPowerLoss();
 
     assertAllRecordsAreReadable();
+  }
+
+  @Test
+  void repeatsAReadWhoseFileWasReleasedMeanwhile() throws Exception {
+    IntStream.range(0, 100).forEach(_ -> appendToAllLogs());
+    List<Integer> recordCounts = new ArrayList<>();
+    fixture.isStalled = (_, arguments) -> arguments.contains(Disk.IoClass.BULK);
+    fixture.store.readRecords(
+        listLogs().getFirst(),
+        0,
+        100,
+        1 << 20,
+        ReadPriority.BULK,
+        records -> recordCounts.add(records.count()));
+    fixture.isStalled = (_, _) -> false;
+    listLogs().subList(1, LOG_COUNT).forEach(this::trimWholeLog);
+    fixture.loop.runFor(Duration.ofSeconds(10));
+    assertThat(fixture.listFiles("journal-")).doesNotContain("journal-000000000000");
+
+    fixture.stalledCalls.getFirst().call();
+    fixture.loop.runFor(Duration.ofSeconds(1));
+
+    assertThat(recordCounts).containsExactly(100);
+    assertThat(fixture.damagedLogIds).isEmpty();
+  }
+
+  @Test
+  void opensFromEitherManifestAfterACrashBetweenTheirWrites() {
+    fixture.isStalled =
+        (method, arguments) -> method.equals("write") && arguments.contains("manifest-b");
+    IntStream.range(0, 100).forEach(_ -> appendToAllLogs());
+    assertThat(fixture.disk.getContent("manifest-a"))
+        .isNotEqualTo(fixture.disk.getContent("manifest-b"));
+    fixture.isStalled = (_, _) -> false;
+    var snapshot = fixture.disk.createSnapshot();
+
+    for (String fileName : List.of("manifest-a", "manifest-b")) {
+      fixture.disk.restoreSnapshot(snapshot);
+      fixture.disk.getContent(fileName)[0] ^= 1;
+      fixture.restartAfterPowerLoss();
+
+      assertThat(fixture.store.hasLostState()).isFalse();
+      assertAllRecordsAreReadable();
+    }
   }
 
   @Test

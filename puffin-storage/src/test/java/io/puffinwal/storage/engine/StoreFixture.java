@@ -14,12 +14,14 @@ import io.puffinwal.storage.disk.Disk;
 import io.puffinwal.storage.disk.MemoryDisk;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.UUID;
-import java.util.function.UnaryOperator;
+import java.util.concurrent.Callable;
+import java.util.function.BiPredicate;
 
 /** A formatted in-memory disk and the store that is currently open on it. */
 final class StoreFixture implements LogStore.Listener {
@@ -35,7 +37,11 @@ final class StoreFixture implements LogStore.Listener {
   final TestRecords records;
   final List<Throwable> failures = new ArrayList<>();
   final List<QuorumLogId> damagedLogIds = new ArrayList<>();
-  UnaryOperator<Disk> decorateDisk = UnaryOperator.identity();
+
+  /** Selects the disk calls, by method name and arguments, that go to {@link #stalledCalls}. */
+  BiPredicate<String, List<Object>> isStalled = (_, _) -> false;
+
+  final List<Callable<Object>> stalledCalls = new ArrayList<>();
   ManualLoop loop;
   JournalStore store;
   private long incarnation;
@@ -60,11 +66,25 @@ final class StoreFixture implements LogStore.Listener {
   void openStore() {
     loop = new ManualLoop(random);
     try {
-      store = JournalStore.open(decorateDisk.apply(disk.open(loop)), loop, settings);
+      store = JournalStore.open(interceptCalls(disk.open(loop)), loop, settings);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
     store.setListener(this);
+  }
+
+  private Disk interceptCalls(Disk target) {
+    return (Disk)
+        Proxy.newProxyInstance(
+            Disk.class.getClassLoader(),
+            new Class<?>[] {Disk.class},
+            (_, method, arguments) -> {
+              if (arguments != null && isStalled.test(method.getName(), List.of(arguments))) {
+                stalledCalls.add(() -> method.invoke(target, arguments));
+                return null;
+              }
+              return method.invoke(target, arguments);
+            });
   }
 
   void beginIncarnation() {
