@@ -8,12 +8,14 @@ import io.puffinwal.protocol.MalformedDataException;
 import io.puffinwal.protocol.QuorumLogId;
 import io.puffinwal.protocol.ReplicaState;
 import io.puffinwal.protocol.cluster.ClusterState;
+import io.puffinwal.protocol.cluster.Member;
 import io.puffinwal.protocol.message.GetStatus;
 import io.puffinwal.protocol.message.StatusResponse;
 import io.puffinwal.protocol.runtime.TrafficClass;
 import io.puffinwal.server.replica.NodeContext;
 import io.puffinwal.server.replica.Partition;
 import io.puffinwal.server.replica.Replica;
+import io.puffinwal.server.replica.ReplicaRules;
 import io.puffinwal.server.replica.ReplicaTable;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -26,11 +28,12 @@ import org.jspecify.annotations.Nullable;
  * Deletes segments that their log's directory does not list and never will, because no owner would
  * ever delete them. An opener creates one when it seals the segment of a directory entry that is
  * later overwritten. A delayed trim, a peer's state or a relay creates one after the tombstone of a
- * deleted segment has expired.
+ * deleted segment has expired. It also applies the truncations that no owner tells a former member
+ * about; otherwise one that is full could never take over from a dead voter.
  *
  * <p>Any committed entry, however old, is sufficient proof: every later entry derives from it and
- * adds only segments that follow its last one. The collector cycles through all voters' segments at
- * a bounded rate, so it needs no state that survives a restart.
+ * adds only segments that follow its last one. The collector cycles through all segments at a
+ * bounded rate, so it needs no state that survives a restart.
  */
 final class OrphanCollector {
   private static final int MAX_LOGS_PER_CALL = 64;
@@ -61,9 +64,7 @@ final class OrphanCollector {
 
   /** Adds the partition's segments after the cursor. Returns false if a limit stops it. */
   private boolean collectSegments(Partition partition, Map<LogName, List<Replica>> segmentsByName) {
-    if (!partition.isVoter()) {
-      return true;
-    }
+
     int visitCount = 0;
     for (Replica replica : partition.getReplicasAfter(cursor)) {
       if (segmentsByName.size() == MAX_LOGS_PER_CALL || visitCount++ == MAX_VISITS_PER_CALL) {
@@ -80,12 +81,9 @@ final class OrphanCollector {
   private void requestDirectory(LogName name, List<Replica> segments) {
     ClusterState state = context.cluster().getState();
     QuorumLogId directoryId = state.getDirectoryId(name);
-    String nodeId =
-        state
-            .getMembership(directoryId.partition())
-            .members()
-            .get(context.table().getZoneIndex())
-            .nodeId();
+    List<Member> members = state.getMembership(directoryId.partition()).members();
+    // A random zone in each cycle, because any one may be down.
+    String nodeId = members.get(context.loop().getRandom().nextInt(members.size())).nodeId();
     if (nodeId.equals(context.table().getNodeId())) {
       deleteOrphans(
           ReplicaTable.getStateOrEmpty(context.table().findReplica(directoryId)), segments);
@@ -116,20 +114,24 @@ final class OrphanCollector {
       return;
     }
     for (Replica replica : segments) {
-      if (!replica.isRemoved()
-          && replica.getPartition().isVoter()
-          && isOrphan(replica.getId(), entry)) {
-        context.table().deleteIfPresent(replica.getId());
+      if (!replica.isRemoved()) {
+        context.table().update(replica.getId(), own -> applyEntry(replica.getId(), own, entry));
       }
     }
   }
 
-  private static boolean isOrphan(QuorumLogId id, DirectoryEntry entry) {
+  private static ReplicaState applyEntry(QuorumLogId id, ReplicaState own, DirectoryEntry entry) {
+    for (Segment segment : entry.segments()) {
+      if (segment.getId(id.name()).equals(id)) {
+        return segment.isObsolete(entry.truncationPoint())
+            ? ReplicaState.TOMBSTONE
+            : ReplicaRules.applyTrim(own, entry.truncationPoint() - segment.startSequence());
+      }
+    }
     Segment open = entry.findOpenSegment();
     boolean mayBeAddedLater =
         id.epoch() > entry.epoch()
             || (id.epoch() == entry.epoch() && open != null && id.ordinal() > open.ordinal());
-    return !mayBeAddedLater
-        && entry.segments().stream().noneMatch(segment -> segment.getId(id.name()).equals(id));
+    return mayBeAddedLater ? own : ReplicaState.TOMBSTONE;
   }
 }
