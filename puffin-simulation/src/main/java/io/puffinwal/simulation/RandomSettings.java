@@ -15,18 +15,17 @@ import java.time.Duration;
 final class RandomSettings {
   private RandomSettings() {}
 
-  /** {@code mayFillDisks} selects the smallest capacity that a store allows. */
-  static ClusterSettings drawClusterSettings(RandomSource random, boolean mayFillDisks) {
+  static ClusterSettings drawClusterSettings(RandomSource random, SeedProfile profile) {
     int zoneCount = random.pickInt(3, 3, 3, 3, 5);
-    boolean sparesPeers = !mayFillDisks && random.drawChance(0.06);
+    boolean sparesPeers = profile == SeedProfile.COMMON && random.drawChance(0.06);
     return new ClusterSettings(
         zoneCount,
         zoneCount == 3 ? random.pickInt(1, 1, 2, 2, 3) : random.pickInt(1, 1, 1, 2, 2, 3),
-        random.pickInt(1, 2, 3, 4),
+        profile == SeedProfile.MANY_LOGS ? 1 : random.pickInt(1, 2, 3, 4),
         random.pickInt(64, 128, 512),
         sparesPeers || random.nextBoolean() ? 0 : random.nextDouble(0.5),
-        drawStoreSettings(random, mayFillDisks),
-        drawNodeSettings(random),
+        drawStoreSettings(random, profile),
+        drawNodeSettings(random, profile),
         drawNetworkProfile(random, sparesPeers));
   }
 
@@ -40,7 +39,13 @@ final class RandomSettings {
             random.drawChance(0.8) ? PlacementPolicy.AFFINITY : PlacementPolicy.HASH);
   }
 
-  private static StoreSettings drawStoreSettings(RandomSource random, boolean mayFillDisks) {
+  private static StoreSettings drawStoreSettings(RandomSource random, SeedProfile profile) {
+    if (profile == SeedProfile.LARGE_RECORDS || profile == SeedProfile.MANY_LOGS) {
+      return StoreSettings.createDefault(256 << 20)
+          .withFileBytes(256 << 10)
+          .withCacheBytes(1 << 20);
+    }
+    boolean mayFillDisks = profile == SeedProfile.FULL_DISKS;
     int fileBytes = mayFillDisks ? 4096 : random.pickInt(4096, 8192, 16_384, 32_768);
     return new StoreSettings(
         mayFillDisks ? random.pickInt(32, 48, 64) * fileBytes : 4 << 20,
@@ -52,13 +57,14 @@ final class RandomSettings {
         drawDuration(random, 1000, 20_000));
   }
 
-  private static NodeSettings drawNodeSettings(RandomSource random) {
+  private static NodeSettings drawNodeSettings(RandomSource random, SeedProfile profile) {
     return new NodeSettings(
         "",
         drawDuration(random, 200, 1000),
         new RepairSettings(
             drawDuration(random, 100, 1000),
-            random.drawLogUniform(256 << 10, 64 << 20),
+            random.drawLogUniform(
+                profile == SeedProfile.LARGE_RECORDS ? 8 << 20 : 256 << 10, 64 << 20),
             drawDuration(random, 100, 3000)),
         new ControllerSettings(
             drawDuration(random, 150, 1500),

@@ -2,6 +2,7 @@ package io.puffinwal.simulation;
 
 import io.puffinwal.simulation.cluster.ClusterSettings;
 import io.puffinwal.simulation.cluster.SimulatedCluster;
+import io.puffinwal.simulation.cluster.SimulatedNode;
 import io.puffinwal.simulation.fault.Fault;
 import io.puffinwal.simulation.fault.FaultInjector;
 import io.puffinwal.simulation.oracle.LogHistory;
@@ -11,6 +12,7 @@ import io.puffinwal.simulation.runtime.RandomSource;
 import io.puffinwal.simulation.runtime.Scheduler;
 import io.puffinwal.simulation.runtime.Violation;
 import io.puffinwal.simulation.workload.RandomWorkload;
+import io.puffinwal.simulation.workload.SimulatedClient;
 import java.time.Duration;
 import java.util.EnumMap;
 import java.util.List;
@@ -39,14 +41,14 @@ public final class Simulation {
   private final Scheduler scheduler;
   private final RandomSource random;
   private final SimulatedCluster cluster;
-  private final boolean mayFillDisks;
+  private final SeedProfile profile;
 
   private Simulation(long seed, @Nullable Consumer<String> traceOutput) {
     scheduler = new Scheduler(seed, traceOutput);
     random = scheduler.getRandom().split();
-    mayFillDisks = random.drawChance(0.08);
-    ClusterSettings settings = RandomSettings.drawClusterSettings(random, mayFillDisks);
-    scheduler.writeTrace(settings);
+    profile = SeedProfile.drawProfile(random);
+    ClusterSettings settings = RandomSettings.drawClusterSettings(random, profile);
+    scheduler.writeTrace(profile, settings);
     cluster = new SimulatedCluster(scheduler, settings);
   }
 
@@ -74,14 +76,15 @@ public final class Simulation {
     for (int count = random.nextInt(2, 5); count > 0; count--) {
       startClient();
     }
+    createIdleLogs();
     RandomWorkload workload =
         new RandomWorkload(
             scheduler,
             cluster::listClients,
             logs,
-            mayFillDisks ? 16_000 : random.pickInt(16, 200, 2000, 20_000),
-            mayFillDisks ? 600_000 : 300_000);
-    ProgressChecker progress = new ProgressChecker(cluster, mayFillDisks);
+            profile.drawMaxPayloadBytes(random),
+            profile.getPayloadBudgetBytes());
+    ProgressChecker progress = new ProgressChecker(cluster, profile == SeedProfile.FULL_DISKS);
     int roundCount = random.pickInt(1, 1, 1, 2);
     for (int round = 0; round < roundCount; round++) {
       workload.start();
@@ -94,6 +97,15 @@ public final class Simulation {
     }
   }
 
+  private void createIdleLogs() {
+    SimulatedClient client = cluster.listClients().getFirst();
+    for (int index = 0; index < profile.getIdleLogCount(); index++) {
+      client.openWriter(cluster.getOracle().getLog("idle" + index), 0);
+    }
+    scheduler.runUntil(() -> client.listPendingOperations().isEmpty(), Duration.ofSeconds(1));
+    client.listWriters().forEach(writer -> writer.appendRecord(8));
+  }
+
   private void startClient() {
     cluster.startClient(
         random.nextInt(cluster.getSettings().zoneCount()),
@@ -104,6 +116,12 @@ public final class Simulation {
     Oracle oracle = cluster.getOracle();
     oracle.countPathIf(
         cluster.getMetadata().getAmbiguousWriteCount() > 0, RarePath.AMBIGUOUS_METADATA_WRITE);
+    for (SimulatedNode node : cluster.listNodes()) {
+      List<String> fileNames = node.getDisk().listFiles();
+      oracle.countPathIf(
+          fileNames.stream().anyMatch(name -> name.startsWith("archive")),
+          RarePath.ARCHIVE_WRITTEN);
+    }
     Map<RarePath, Long> pathCounts = new EnumMap<>(RarePath.class);
     for (RarePath path : RarePath.values()) {
       pathCounts.put(path, oracle.getPathCount(path));

@@ -287,6 +287,7 @@ public final class SimulatedNode {
       }
       oracle.countPath(RarePath.ROLLBACK_UNDETECTED);
     }
+    history.setMustDeclareLoss(isDetected);
     lastDurableMark = mark;
     isDamaged = false;
     acceptsUndetectedRollback = false;

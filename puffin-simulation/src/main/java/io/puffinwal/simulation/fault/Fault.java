@@ -22,6 +22,10 @@ public enum Fault {
   ADDED_NODE(Scope.NODE),
   DRAINED_NODE(Scope.NODE),
   MOVED_VOTER(Scope.NODE),
+  /**
+   * A move that some nodes and the clients learn about late, so that old members keep answering.
+   */
+  HIDDEN_VOTER_MOVE(Scope.NODE),
   FALSE_SLOW_CONDITION(Scope.NODE),
   EARLY_ERA(Scope.NODE),
   NODE_ISOLATION(Scope.NODE),

@@ -133,7 +133,8 @@ public final class FaultInjector implements SimulatedNetwork.Observer {
     }
     return switch (fault) {
       case CLUSTER_POWER_LOSS, ZONE_POWER_LOSS, ADDED_NODE, DESTROYED_NODE, SWAPPED_ADDRESSES -> 1;
-      case MOVED_VOTER, CLIENT_PAUSE, BIT_FLIP -> (int) random.drawLogUniform(2, 30);
+      case MOVED_VOTER, HIDDEN_VOTER_MOVE, CLIENT_PAUSE, BIT_FLIP ->
+          (int) random.drawLogUniform(2, 30);
       default -> (int) random.drawLogUniform(1, 10);
     };
   }

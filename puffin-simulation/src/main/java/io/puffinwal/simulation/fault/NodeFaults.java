@@ -1,8 +1,10 @@
 package io.puffinwal.simulation.fault;
 
 import io.puffinwal.protocol.cluster.NodeInfo;
+import io.puffinwal.protocol.message.ClusterStateResponse;
 import io.puffinwal.simulation.cluster.SimulatedCluster;
 import io.puffinwal.simulation.cluster.SimulatedNode;
+import io.puffinwal.simulation.runtime.Host;
 import io.puffinwal.simulation.runtime.RandomSource;
 import io.puffinwal.storage.disk.MemoryDisk;
 import java.time.Duration;
@@ -72,6 +74,7 @@ final class NodeFaults {
       }
       case MOVED_VOTER ->
           cluster.moveVoter(random.nextInt(cluster.getSettings().partitionCount()), node);
+      case HIDDEN_VOTER_MOVE -> moveVotersUnnoticed(node);
       case FALSE_SLOW_CONDITION ->
           cluster.changeState(
               state ->
@@ -131,6 +134,22 @@ final class NodeFaults {
       default -> throw new IllegalArgumentException("Unhandled fault: " + fault);
     }
     return true;
+  }
+
+  private void moveVotersUnnoticed(SimulatedNode target) {
+    List<Host> staleHosts =
+        cluster.listNodes().stream()
+            .filter(node -> !node.equals(target) && random.drawChance(0.7))
+            .map(SimulatedNode::getHost)
+            .toList();
+    timer.scheduleRecovery(cluster.getMetadata().addOutage(staleHosts::contains));
+    timer.scheduleRecovery(
+        cluster
+            .getNetwork()
+            .addDropFilter(delivery -> delivery.message() instanceof ClusterStateResponse));
+    for (int partition = 0; partition < cluster.getSettings().partitionCount(); partition++) {
+      cluster.moveVoter(partition, target);
+    }
   }
 
   private void rollBackSilently(SimulatedNode node, MemoryDisk.Snapshot snapshot) {

@@ -6,6 +6,8 @@ import io.puffinwal.protocol.RecordBatch;
 import io.puffinwal.protocol.ReplicaState;
 import io.puffinwal.protocol.cluster.ClusterState;
 import io.puffinwal.protocol.cluster.Member;
+import io.puffinwal.protocol.cluster.Membership;
+import io.puffinwal.protocol.message.QuorumLogRequest;
 import io.puffinwal.simulation.runtime.Host;
 import io.puffinwal.simulation.runtime.Violation.Invariant;
 import io.puffinwal.storage.LogStore;
@@ -14,6 +16,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -32,13 +35,19 @@ public final class DiskHistory {
   final String nodeId;
   long incarnation;
   boolean isDamagedAfterIncarnation;
+
+  /** The seal or append of a client that the node is executing, if any. */
+  @Nullable QuorumLogRequest clientRequest;
+
   private final Oracle oracle;
   private final Host host;
   private final ArrayDeque<Write> pendingWrites = new ArrayDeque<>();
   private final Map<QuorumLogId, ReplicaImage> durableImages = new LinkedHashMap<>();
   private final Map<QuorumLogId, ReplicaState> reportableStates = new HashMap<>();
   private Map<QuorumLogId, ReplicaImage> latestImages = new LinkedHashMap<>();
+  private final Set<QuorumLogId> expiredTombstoneIds = new HashSet<>();
   private @Nullable LogStore store;
+  private boolean mustDeclareLoss;
 
   DiskHistory(Oracle oracle, String nodeId, Host host) {
     this.nodeId = nodeId;
@@ -87,6 +96,11 @@ public final class DiskHistory {
     return hasAllState;
   }
 
+  /** Sets whether the opened store is damaged or behind its recorded mark (R20). */
+  public void setMustDeclareLoss(boolean isRequired) {
+    mustDeclareLoss = isRequired;
+  }
+
   /** Returns a view of {@code openedStore} that checks and records every write. */
   public LogStore observeStore(LogStore openedStore) {
     return new ObservedStore(this, openedStore);
@@ -122,6 +136,23 @@ public final class DiskHistory {
   void beginIncarnation(LogStore currentStore, long newIncarnation) {
     incarnation = newIncarnation;
     isDamagedAfterIncarnation = false;
+    ClusterState state = oracle.getClusterState();
+    boolean isLatest =
+        state.nodes().containsKey(nodeId) && state.getNode(nodeId).incarnation() == incarnation;
+    for (Membership membership : state.partitions()) {
+      Member member = membership.members().get(host.zoneIndex());
+      oracle.require(
+          !isLatest
+              || !member.nodeId().equals(nodeId)
+              || member.state() == Member.State.LOST
+              || (!mustDeclareLoss && !member.isVoter()),
+          Invariant.MEMBERSHIP,
+          host,
+          "restarts with a trusted member:",
+          member,
+          "hasLostData =",
+          mustDeclareLoss);
+    }
     store = currentStore;
     for (int count = pendingWrites.size(); count > 0; count--) {
       Write write = pendingWrites.remove();
@@ -133,6 +164,14 @@ public final class DiskHistory {
     QuorumLogHistory log = oracle.getQuorumLog(storedLog.getId());
     ReplicaState state = storedLog.getState();
     oracle.scheduler.writeTrace(host, "writes", log.id, state, records);
+    oracle.require(
+        clientRequest == null
+            || !clientRequest.id().equals(log.id)
+            || !expiredTombstoneIds.contains(log.id),
+        Invariant.TOMBSTONE,
+        host,
+        "accepts a request after the segment's tombstone has expired:",
+        clientRequest);
     checkTransition(log, previous, state);
     if (log.id.isDirectory()) {
       log.checkEntry(state);
@@ -167,6 +206,15 @@ public final class DiskHistory {
         host,
         "is a member and forgets",
         log.id);
+    if (wasTombstone && holdsProtocolState(log.id)) {
+      expiredTombstoneIds.add(log.id);
+      oracle.require(
+          oracle.getClusterState().era() >= log.deletionEra + 2,
+          Invariant.TOMBSTONE,
+          host,
+          "forgets a tombstone before its era has expired:",
+          log.id);
+    }
     log.hasExpiredTombstone |= wasTombstone;
     latestImages.remove(log.id);
     pendingWrites.add(new Write(endOffset, log, ReplicaImage.ABSENT));
@@ -183,6 +231,7 @@ public final class DiskHistory {
 
   private void checkTransition(QuorumLogHistory log, ReplicaState previous, ReplicaState state) {
     if (state.isDeleted()) {
+      log.deletionEra = log.isDeleted ? log.deletionEra : oracle.getClusterState().era();
       log.isDeleted = true;
       oracle.require(!log.id.isDirectory(), Invariant.TOMBSTONE, host, "deletes", log.id);
       return;
@@ -222,7 +271,7 @@ public final class DiskHistory {
         image.equals(ReplicaImage.ABSENT)
             ? durableImages.remove(log.id)
             : durableImages.put(log.id, image);
-    log.addDurableState(host.zoneIndex(), image.state());
+    log.addDurableState(nodeId, host.zoneIndex(), image.state());
     if (!image.state().isDeleted()) {
       reportableStates.merge(log.id, image.state(), DiskHistory::mergeMaximum);
     }

@@ -7,6 +7,7 @@ import io.puffinwal.protocol.cluster.ClusterState;
 import io.puffinwal.protocol.cluster.Member;
 import io.puffinwal.protocol.cluster.Membership;
 import io.puffinwal.protocol.cluster.NodeInfo;
+import io.puffinwal.protocol.message.Seal;
 import io.puffinwal.simulation.runtime.Violation.Invariant;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -119,6 +120,7 @@ final class MembershipChecker {
           RarePath.MEMBER_LOST);
       if (isJoin) {
         oracle.countPathIf(!before.nodeId().equals(after.nodeId()), RarePath.VOTER_REPLACED);
+        logsByPartition.getOrDefault(partition, List.of()).forEach(log -> checkOwners(log, next));
         checkJoin(
             after.nodeId(),
             commitsByVacancy.getOrDefault(List.of(partition, zoneIndex), List.of()));
@@ -159,6 +161,29 @@ final class MembershipChecker {
       oracle.countPathIf(
           !id.isDirectory() && durable.commit().end() < durable.position().end(),
           RarePath.JOIN_COPIED_TAIL);
+    }
+  }
+
+  /** R18: no join may give the loser of an epoch the grants of a majority. */
+  private void checkOwners(QuorumLogHistory directory, Membership membership) {
+    Seal winner = directory.winningSeal;
+    if (winner == null) {
+      return;
+    }
+    Map<Long, Integer> grantCountByLoser = new HashMap<>();
+    for (Member member : membership.members()) {
+      ReplicaState state = oracle.getLatestDisk(member.nodeId()).getDurableState(directory.id);
+      if (member.state() != Member.State.LOST
+          && state.promisedEpoch() == winner.epoch()
+          && state.ownerId() != winner.ownerId()
+          && state.ownerId() != ReplicaState.NO_OWNER) {
+        oracle.require(
+            grantCountByLoser.merge(state.ownerId(), 1, Integer::sum) < oracle.quorumSize,
+            Invariant.SINGLE_OWNER,
+            "A majority grants a won epoch to another opener:",
+            directory.id,
+            winner.epoch());
+      }
     }
   }
 

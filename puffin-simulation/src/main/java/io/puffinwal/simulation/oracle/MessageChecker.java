@@ -13,6 +13,7 @@ import io.puffinwal.protocol.message.GetClusterState;
 import io.puffinwal.protocol.message.GetNodeReport;
 import io.puffinwal.protocol.message.GetStatus;
 import io.puffinwal.protocol.message.Hello;
+import io.puffinwal.protocol.message.JoinRead;
 import io.puffinwal.protocol.message.Message;
 import io.puffinwal.protocol.message.NodeReport;
 import io.puffinwal.protocol.message.Ping;
@@ -62,6 +63,9 @@ final class MessageChecker implements SimulatedNetwork.Observer {
       oracle.countPathIf(
           failure.code() == Failure.Code.WRONG_IDENTITY, RarePath.WRONG_NODE_REACHED);
     }
+    oracle.countPathIf(
+        message instanceof JoinRead read && !read.after().isEmpty(),
+        RarePath.JOIN_READ_SEVERAL_PAGES);
     if (message instanceof Relay relay) {
       oracle.countPath(RarePath.TAIL_RELAYED);
       getRequests(delivery.connection())
@@ -82,17 +86,27 @@ final class MessageChecker implements SimulatedNetwork.Observer {
     boolean isFromNode = delivery.sender().getHost().isStorageNode();
     oracle.countPathIf(
         log.hasExpiredTombstone && !isFromNode, RarePath.REQUEST_AFTER_TOMBSTONE_EXPIRY);
+    if (request instanceof Append || request instanceof Seal) {
+      oracle.getDisk(delivery.receiver().getHost()).clientRequest = request;
+    }
     switch (request) {
       case Append append -> {
         log.checkCommit(append.commit(), delivery.sender());
         log.checkWriter(append.epoch(), delivery.sender());
       }
 
-      case Seal seal -> oracle.countPathIf(log.addSealOwner(seal), RarePath.EQUAL_EPOCH_SEALS);
+      case Seal seal -> observeSeal(log, seal);
       case Commit commit -> log.checkCommit(commit.commit(), delivery.sender());
       case Trim trim -> log.checkCommit(trim.commit(), delivery.sender());
       case CompleteTail _ -> oracle.countPath(RarePath.TAIL_COMPLETION_REQUESTED);
       default -> {}
+    }
+  }
+
+  @Override
+  public void observeHandled(Delivery delivery) {
+    if (delivery.message() instanceof QuorumLogRequest) {
+      oracle.getDisk(delivery.receiver().getHost()).clientRequest = null;
     }
   }
 
@@ -134,6 +148,26 @@ final class MessageChecker implements SimulatedNetwork.Observer {
             RarePath.READ_FROM_FORMER_MEMBER);
       }
       default -> {}
+    }
+  }
+
+  private void observeSeal(QuorumLogHistory log, Seal seal) {
+    if (seal.id().isDirectory()) {
+      oracle.countPathIf(log.addSealOwner(seal) && seal.epoch() > 1, RarePath.EQUAL_EPOCH_SEALS);
+      return;
+    }
+    QuorumLogHistory directory =
+        oracle.getQuorumLog(oracle.getClusterState().getDirectoryId(seal.id().name()));
+    Seal winner = directory.winningSeal;
+    if (winner == null || winner.epoch() < seal.epoch()) {
+      directory.winningSeal = seal;
+    } else {
+      oracle.require(
+          winner.epoch() > seal.epoch() || winner.ownerId() == seal.ownerId(),
+          Invariant.SINGLE_OWNER,
+          "Two openers have won one epoch:",
+          winner,
+          seal);
     }
   }
 

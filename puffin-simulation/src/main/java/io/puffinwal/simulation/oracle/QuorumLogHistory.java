@@ -4,6 +4,7 @@ import io.puffinwal.protocol.Position;
 import io.puffinwal.protocol.QuorumLogId;
 import io.puffinwal.protocol.RecordBatch;
 import io.puffinwal.protocol.ReplicaState;
+import io.puffinwal.protocol.cluster.Member;
 import io.puffinwal.protocol.message.Seal;
 import io.puffinwal.simulation.runtime.Violation.Invariant;
 import java.util.Arrays;
@@ -12,6 +13,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** Checks the commit positions of one directory or segment against its replicas' disks (R5). */
 final class QuorumLogHistory {
@@ -26,9 +28,18 @@ final class QuorumLogHistory {
   private final Map<Position, byte[]> entryByPosition = new HashMap<>();
   private final Map<Long, Object> writerByEpoch = new HashMap<>();
   private final Map<Long, Long> firstOwnerByEpoch = new HashMap<>();
+  private final Map<String, Position> maxPositionByNodeId = new HashMap<>();
   private Position commit = Position.ZERO;
   boolean isDeleted;
   boolean hasExpiredTombstone;
+
+  /** The era in which the first tombstone was written. */
+  long deletionEra;
+
+  /**
+   * For a directory, the greatest seal whose opener has proceeded as if a quorum had granted it.
+   */
+  @Nullable Seal winningSeal;
 
   QuorumLogHistory(Oracle oracle, QuorumLogId id) {
     this.oracle = oracle;
@@ -48,7 +59,8 @@ final class QuorumLogHistory {
     return appendByIndex.containsKey(index);
   }
 
-  void addDurableState(int zoneIndex, ReplicaState state) {
+  void addDurableState(String nodeId, int zoneIndex, ReplicaState state) {
+    maxPositionByNodeId.merge(nodeId, state.position(), Position::max);
     if (!state.isDeleted() && state.promisedEpoch() == state.position().epoch()) {
       long[] limits =
           acknowledgedLimitsByEpoch.computeIfAbsent(
@@ -108,8 +120,29 @@ final class QuorumLogHistory {
         position,
         "and",
         committedEndByEpoch);
+    checkCurrentMembers(position, source);
     committedEndByEpoch.put(position.epoch(), position.end());
     commit = Position.max(commit, position);
+  }
+
+  /**
+   * R17, R18: however stale the counted responses were, the latest members must hold their result.
+   */
+  private void checkCurrentMembers(Position position, Object source) {
+    int holderCount = 0;
+    for (Member member : oracle.getClusterState().getMembership(id.partition()).members()) {
+      holderCount +=
+          position.isAfter(maxPositionByNodeId.getOrDefault(member.nodeId(), Position.ZERO))
+              ? 0
+              : 1;
+    }
+    oracle.require(
+        isDeleted || holderCount >= oracle.quorumSize,
+        Invariant.QUORUM_COMMIT,
+        source,
+        "treats a position as committed that a majority of the current members lacks:",
+        id,
+        position);
   }
 
   /** Returns true if another opener has sent a seal for the same epoch. */

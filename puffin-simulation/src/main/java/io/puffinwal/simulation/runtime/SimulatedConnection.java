@@ -319,6 +319,9 @@ public final class SimulatedConnection implements Connection {
             network.observers.get(index).observeDelivery(delivery);
           }
           receiver.handleMessage(requestId, message);
+          for (int index = 0; index < network.observers.size(); index++) {
+            network.observers.get(index).observeHandled(delivery);
+          }
         });
     Arrays.fill(bytes, POISON);
   }

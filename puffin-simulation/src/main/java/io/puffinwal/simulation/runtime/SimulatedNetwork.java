@@ -31,6 +31,9 @@ public final class SimulatedNetwork {
 
     /** Called before the receiver handles a message. */
     default void observeDelivery(Delivery delivery) {}
+
+    /** Called after the receiver has handled it. */
+    default void observeHandled(Delivery delivery) {}
   }
 
   record Listener(SimulatedProcess process, Function<Connection, ConnectionListener> acceptor) {}

@@ -146,7 +146,8 @@ public final class RandomWorkload {
                 && remainingPayloadBytes > 0
                 && writer.getPendingCount() < MAX_PENDING_APPENDS;
             count--) {
-          int sizeBytes = (int) random.drawLogUniform(8, maxPayloadBytes);
+          int sizeBytes =
+              (int) random.drawLogUniform(Math.max(8, maxPayloadBytes >> 10), maxPayloadBytes);
           remainingPayloadBytes -= writer.appendRecord(sizeBytes) == null ? 0 : sizeBytes;
         }
       }
