@@ -55,6 +55,7 @@ record FaultFactory(
       case BLOCK_ONE_WAY ->
           createBlock(pairName, List.of(cluster.getProxy().getLink(zone, otherZone)));
       case DELAY_ZONE -> createDelay(zoneName, cluster.getZoneLinks(zone));
+      case DELAY_LINKS -> createUnequalDelays(kind.name(), listAllZoneLinks());
       case CLOSE_CONNECTIONS ->
           new Fault(
               kind.name(),
@@ -134,6 +135,20 @@ record FaultFactory(
     return new Fault(
         description + " delayMs=" + delay.toMillis(),
         () -> links.forEach(link -> link.setExtraDelay(delay)),
+        () -> links.forEach(link -> link.setExtraDelay(Duration.ZERO)));
+  }
+
+  /** Gives each link its own delay, so that the replicas of a log differ at every moment. */
+  private Fault createUnequalDelays(String description, List<ZoneLink> links) {
+    SplittableRandom delayRandom = random.split();
+    return new Fault(
+        description,
+        () -> {
+          for (ZoneLink link : links) {
+            double delayMs = MAX_DELAY_MS * Math.pow(delayRandom.nextDouble(), 3);
+            link.setExtraDelay(Duration.ofMillis((long) delayMs));
+          }
+        },
         () -> links.forEach(link -> link.setExtraDelay(Duration.ZERO)));
   }
 

@@ -18,20 +18,18 @@ class WriterFaultIT extends ClusterFixture {
 
   @Test
   void readsLastAcknowledgedRecordAfterWriterAndZoneAreKilled() throws Exception {
-    startCluster(1);
-    WriterProcess writer = startWriterProcess(LOG);
-    writer.commitAppends(100);
+    long epoch = commitRecordsThenKillWriterAndZone();
 
-    // Only zones 1 and 2 store the last records, and neither learns that they are committed.
-    FaultCluster.setBlocked(cluster.getZoneLinks(0), true);
-    writer.commitAppendsAndHalt(20);
-    cluster.killNodes(cluster.getZoneNodes(1));
-    cluster.getProxy().closeConnections();
-    FaultCluster.setBlocked(cluster.getZoneLinks(0), false);
+    assertThat(client.openReader(LOG).getRange().join()).isEqualTo(new LogRange(epoch, 0, 120));
+    assertLogEquals(client, LOG, epoch, 120);
+  }
 
-    assertThat(client.openReader(LOG).getRange().join())
-        .isEqualTo(new LogRange(writer.getEpoch(), 0, 120));
-    assertLogEquals(client, LOG, writer.getEpoch(), 120);
+  @Test
+  void recoversLastAcknowledgedRecordAfterWriterAndZoneAreKilled() throws Exception {
+    long epoch = commitRecordsThenKillWriterAndZone();
+
+    assertThat(client.openWriter(LOG).join().getSettledEndSequence()).isEqualTo(120);
+    assertLogEquals(client, LOG, epoch, 120);
   }
 
   @Test
@@ -77,6 +75,23 @@ class WriterFaultIT extends ClusterFixture {
     expectedRecords.addAll(createRecords(LOG, successor.getEpoch(), settledEnd, settledEnd + 10));
     assertThat(client.openWriter(LOG).join().getSettledEndSequence()).isEqualTo(settledEnd + 10);
     assertThat(readAllRecords(client, LOG)).isEqualTo(expectedRecords);
+  }
+
+  /** Leaves records 100 to 119 in zone 2 only, with no commit position. Returns their epoch. */
+  private long commitRecordsThenKillWriterAndZone() throws Exception {
+    startCluster(1);
+    WriterProcess writer = startWriterProcess(LOG);
+    writer.commitAppends(100);
+    cluster.waitUntilHealthy();
+
+    FaultCluster.setBlocked(cluster.getZoneLinks(0), true);
+    FaultCluster.setBlocked(cluster.getLinksBetween(1, 2), true);
+    writer.commitAppendsAndHalt(20);
+    cluster.killNodes(cluster.getZoneNodes(1));
+    cluster.getProxy().closeConnections();
+    FaultCluster.setBlocked(cluster.getZoneLinks(0), false);
+    FaultCluster.setBlocked(cluster.getLinksBetween(1, 2), false);
+    return writer.getEpoch();
   }
 
   private long getEndSequence() {
