@@ -129,7 +129,7 @@ final class PuffinClientTest {
     try (PuffinClient client = cluster.createBuilder().build()) {
       LogWriter writer = client.openWriter("log").join();
       cluster.setResponseFilter(
-          response -> new AppendResponse(Result.FULL, 1, 1, 1, Position.ZERO));
+          response -> new AppendResponse(Result.FULL, 1, 1, 1, Position.ZERO, false));
       CompletableFuture<Long> append = writer.appendRecord(PAYLOAD);
       while (writer.waitForCapacity(0).isDone()) {
         Thread.sleep(1);
@@ -149,7 +149,7 @@ final class PuffinClientTest {
     try (PuffinClient client = cluster.createBuilder().build()) {
       LogWriter writer = client.openWriter("log").join();
       cluster.setResponseFilter(
-          response -> new AppendResponse(Result.OK, 1, 2, 1, new Position(1, 1)));
+          response -> new AppendResponse(Result.OK, 1, 2, 1, new Position(1, 1), false));
       CompletableFuture<Long> append = writer.appendRecord(PAYLOAD);
       while (client.getMetrics().retransmissionCount() == 0) {
         Thread.sleep(1);
@@ -210,7 +210,7 @@ final class PuffinClientTest {
     try (PuffinClient client = cluster.createBuilder().build()) {
       LogWriter writer = client.openWriter("log").join();
       cluster.setResponseFilter(
-          response -> new AppendResponse(Result.OK, 1, 1, 1, new Position(1, 1000)));
+          response -> new AppendResponse(Result.OK, 1, 1, 1, new Position(1, 1000), false));
 
       assertThatThrownBy(writer.appendRecord(PAYLOAD)::join)
           .cause()

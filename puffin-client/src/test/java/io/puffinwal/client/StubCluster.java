@@ -100,7 +100,8 @@ final class StubCluster implements AutoCloseable {
     private Message createResponse(Message request) {
       if (request instanceof Append append) {
         Position position = new Position(append.epoch(), append.records().getEndIndex());
-        return responseFilter.apply(new AppendResponse(Result.OK, 1, 1, append.epoch(), position));
+        return responseFilter.apply(
+            new AppendResponse(Result.OK, 1, 1, append.epoch(), position, false));
       }
       if (request instanceof Seal seal) {
         ReplicaState promised = ReplicaState.EMPTY.withPromise(seal.epoch(), seal.ownerId());

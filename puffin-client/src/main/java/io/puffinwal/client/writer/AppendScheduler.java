@@ -20,7 +20,7 @@ import org.jctools.queues.MpscUnboundedArrayQueue;
 
 /**
  * Moves appends from application threads to the network for all logs of one event loop, with one
- * queue, one pair of buffers and one timer. Only {@link #submit} is thread-safe.
+ * queue, one task and one pair of buffers. Only {@link #submit} is thread-safe.
  */
 final class AppendScheduler implements Watcher {
   /** Bounds the time for which one task keeps the event loop from reading acknowledgements. */
@@ -29,8 +29,7 @@ final class AppendScheduler implements Watcher {
   /** A log waits while a quorum's send queues are longer, so that no append is dropped. */
   private static final int WRITABLE_BYTES = NodeChannel.MAX_QUEUED_BYTES / 4;
 
-  /** The time for which a commit position waits for an append that can carry it. */
-  private static final long TIMER_DELAY_NANOS = 1_000_000;
+  private static final long RESUME_DELAY_NANOS = 1_000_000;
 
   private static final int MAX_LAG_SAMPLES_PER_TICK = 64;
 
@@ -42,24 +41,25 @@ final class AppendScheduler implements Watcher {
       new MpscUnboundedArrayQueue<>(256);
   private final AtomicBoolean isTaskScheduled = new AtomicBoolean();
   private final Runnable sendTask = this::runSendTask;
-  private final Runnable timerTask = this::runTimerTask;
+
   private final ArrayDeque<SegmentAppender> readyAppenders = new ArrayDeque<>();
   private final Map<Route, ArrayDeque<SegmentAppender>> blockedAppendersByRoute =
       new LinkedHashMap<>();
-  private final ArrayDeque<SegmentAppender> announcingAppenders = new ArrayDeque<>();
+  private final CommitAnnouncer announcer;
 
   /** Includes every appender that has records in flight. */
   private final ArrayDeque<SegmentAppender> watchedAppenders = new ArrayDeque<>();
 
   private final ByteBuf recordBuffer = Unpooled.buffer(0);
   private final ByteBuf frameBuffer = Unpooled.buffer(0);
-  private boolean isTimerScheduled;
+  private boolean isResumeScheduled;
 
   AppendScheduler(ClusterView cluster, LagMonitor lagMonitor) {
     this.lagMonitor = lagMonitor;
     this.cluster = cluster;
 
     loop = cluster.getLoop();
+    announcer = new CommitAnnouncer(loop);
     cluster.addWatcher(this);
   }
 
@@ -103,9 +103,8 @@ final class AppendScheduler implements Watcher {
     wakeLoop();
   }
 
-  void scheduleAnnouncement(SegmentAppender appender) {
-    announcingAppenders.add(appender);
-    scheduleTimer();
+  CommitAnnouncer getAnnouncer() {
+    return announcer;
   }
 
   void watchAppender(SegmentAppender appender) {
@@ -185,7 +184,7 @@ final class AppendScheduler implements Watcher {
     if (isCongested(route)
         || (!blockedAppendersByRoute.isEmpty() && blockedAppendersByRoute.containsKey(route))) {
       blockedAppendersByRoute.computeIfAbsent(route, key -> new ArrayDeque<>()).add(appender);
-      scheduleTimer();
+      scheduleResume();
     } else {
       appender.sendRecords();
     }
@@ -197,24 +196,15 @@ final class AppendScheduler implements Watcher {
     return !route.isQuorum(writableZones) && (route.getResponsiveZones() & ~writableZones) != 0;
   }
 
-  private void scheduleTimer() {
-    if (!isTimerScheduled) {
-      isTimerScheduled = true;
-      loop.schedule(TIMER_DELAY_NANOS, timerTask);
-    }
-  }
-
-  private void runTimerTask() {
-    isTimerScheduled = false;
-    if (!blockedAppendersByRoute.isEmpty()) {
-      resumeBlockedAppenders();
-    }
-    while (!announcingAppenders.isEmpty()) {
-      announcingAppenders.removeFirst().announceCommit();
+  private void scheduleResume() {
+    if (!isResumeScheduled) {
+      isResumeScheduled = true;
+      loop.schedule(RESUME_DELAY_NANOS, this::resumeBlockedAppenders);
     }
   }
 
   private void resumeBlockedAppenders() {
+    isResumeScheduled = false;
     blockedAppendersByRoute.forEach(
         (route, appenders) -> {
           while (!appenders.isEmpty() && !isCongested(route)) {
@@ -223,7 +213,7 @@ final class AppendScheduler implements Watcher {
         });
     blockedAppendersByRoute.values().removeIf(ArrayDeque::isEmpty);
     if (!blockedAppendersByRoute.isEmpty()) {
-      scheduleTimer();
+      scheduleResume();
     }
   }
 }

@@ -45,12 +45,15 @@ final class SegmentAppender implements StreamTable.Handler {
   private final Route route;
   private final CommitTracker tracker;
   private final long streamId;
+  private final CommitAnnouncer.Entry announcement = new CommitAnnouncer.Entry(this);
 
   /** The membership that the records in flight were last evaluated under. */
   private Membership membership;
 
   private long commitIndex;
-  private long announcedIndex;
+  private int unannouncedZones;
+  private int subscribedZones;
+
   private int resendZones;
 
   /** Zones that were sent the tail after a GAP, and whose further GAPs are about older appends. */
@@ -63,7 +66,7 @@ final class SegmentAppender implements StreamTable.Handler {
   private int resendTicks = FIRST_RESEND_TICKS;
   private @Nullable Runnable onDrained;
   private boolean isSendRequested;
-  private boolean isAnnounceRequested;
+
   private boolean isWatched;
   private boolean isClosed;
 
@@ -107,7 +110,7 @@ final class SegmentAppender implements StreamTable.Handler {
 
   /** Announces the last commit position and ignores all further responses. */
   void close() {
-    announceCommit();
+    announceCommit(-1);
     isClosed = true;
     cluster.getStreams().unregister(streamId);
   }
@@ -130,12 +133,15 @@ final class SegmentAppender implements StreamTable.Handler {
     }
   }
 
-  /** Sends the commit position, unless an append has carried it already. */
-  void announceCommit() {
-    isAnnounceRequested = false;
-    if (announcedIndex < commitIndex && !isClosed) {
-      announcedIndex = commitIndex;
-      scheduler.sendFrame(route, -1, 0, new Commit(id, getCommit()));
+  long getCommitIndex() {
+    return commitIndex;
+  }
+
+  /** Sends the commit position to the zones in {@code zoneMask} that have not received it. */
+  void announceCommit(int zoneMask) {
+    if ((unannouncedZones & zoneMask) != 0 && !isClosed) {
+      scheduler.sendFrame(route, unannouncedZones & zoneMask, 0, new Commit(id, getCommit()));
+      unannouncedZones &= ~zoneMask;
     }
   }
 
@@ -204,6 +210,9 @@ final class SegmentAppender implements StreamTable.Handler {
       return;
     }
     if (message instanceof AppendResponse response) {
+      int zoneBit = 1 << zoneIndex;
+      subscribedZones =
+          response.hasSubscribers() ? subscribedZones | zoneBit : subscribedZones & ~zoneBit;
       Position acknowledged = response.acknowledged();
       if (acknowledged.epoch() == id.epoch()) {
         tracker.recordAcknowledgement(
@@ -212,7 +221,10 @@ final class SegmentAppender implements StreamTable.Handler {
           advanceCommit();
         }
       }
-      handleResult(1 << zoneIndex, response);
+      if (response.hasSubscribers() && (unannouncedZones & zoneBit) != 0) {
+        scheduler.getAnnouncer().announceSoon(announcement, zoneBit);
+      }
+      handleResult(zoneBit, response);
     } else if (message instanceof Failure failure) {
       handleFailure(1 << zoneIndex, failure);
     }
@@ -278,12 +290,15 @@ final class SegmentAppender implements StreamTable.Handler {
     if (newCommitIndex <= commitIndex) {
       return;
     }
+    // After a takeover or a roll, readers may subscribe just after the first append's response.
+    int urgentZones = commitIndex == 0 ? -1 : subscribedZones;
     commitIndex = newCommitIndex;
     stalledTicks = 0;
     resendTicks = FIRST_RESEND_TICKS;
-    if (!isAnnounceRequested) {
-      isAnnounceRequested = true;
-      scheduler.scheduleAnnouncement(this);
+    unannouncedZones = (1 << route.getZoneCount()) - 1;
+    scheduler.getAnnouncer().announceWhenIdle(announcement);
+    if (urgentZones != 0) {
+      scheduler.getAnnouncer().announceSoon(announcement, urgentZones);
     }
     queue.setStorageFull(false);
     queue.commitAppends(startSequence + commitIndex);
@@ -310,7 +325,7 @@ final class SegmentAppender implements StreamTable.Handler {
     if (count == 0) {
       return;
     }
-    announcedIndex = commitIndex;
+    unannouncedZones = 0;
     sendAppend(-1, new RecordBatch(firstIndex, count, records));
     if (!isWatched) {
       isWatched = true;

@@ -7,9 +7,16 @@ import io.puffinwal.protocol.Wire;
 /**
  * A replica's durable state after an {@link Append}. {@code acknowledged} (R5) is valid with every
  * result; it is zero if the node did not look at the replica.
+ *
+ * @param hasSubscribers whether a reader waits at this replica for the commit position
  */
 public record AppendResponse(
-    Result result, long memberId, long generation, long promisedEpoch, Position acknowledged)
+    Result result,
+    long memberId,
+    long generation,
+    long promisedEpoch,
+    Position acknowledged,
+    boolean hasSubscribers)
     implements Message {
   static AppendResponse decode(ByteBuf in) {
     return new AppendResponse(
@@ -17,7 +24,8 @@ public record AppendResponse(
         Wire.readVarLong(in),
         Wire.readVarLong(in),
         Wire.readVarLong(in),
-        Position.decode(in));
+        Position.decode(in),
+        in.readBoolean());
   }
 
   @Override
@@ -32,5 +40,6 @@ public record AppendResponse(
     Wire.writeVarLong(out, generation);
     Wire.writeVarLong(out, promisedEpoch);
     acknowledged.encode(out);
+    out.writeBoolean(hasSubscribers);
   }
 }

@@ -116,7 +116,8 @@ public final class ReplicaService {
         partition.getMemberId(),
         partition.getGeneration(),
         ReplicaTable.getStateOrEmpty(replica).promisedEpoch(),
-        replica == null ? Position.ZERO : replica.getAcknowledged());
+        replica == null ? Position.ZERO : replica.getAcknowledged(),
+        replica != null && replica.isObserved);
   }
 
   private void handleCommit(Session session, long requestId, Commit commit) {
