@@ -10,9 +10,11 @@ import io.puffinwal.protocol.cluster.ClusterState;
 import io.puffinwal.protocol.cluster.Member;
 import io.puffinwal.protocol.cluster.NodeInfo;
 import io.puffinwal.protocol.message.DeclareLoad;
+import io.puffinwal.protocol.message.Message;
 import io.puffinwal.protocol.message.NodeLoad;
 import io.puffinwal.protocol.rpc.NodeChannel;
 import io.puffinwal.protocol.runtime.TrafficClass;
+import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -42,8 +44,11 @@ public final class AffinityPlacement implements Placement, Watcher {
   /** A shorter impairment is a stall, or a replacement of a voter that ends by itself. */
   private static final int IMPAIRED_TICKS = TICKS_PER_SECOND / 2;
 
-  /** Bounds the pause between moves, which doubles so that a slow zone causes few of them. */
+  /** Bounds the pause between moves for health, which doubles so that a slow zone causes few. */
   private static final int MAX_MOVE_PAUSE_TICKS = 30 * TICKS_PER_SECOND;
+
+  private static final Duration DECLARATION_TIMEOUT = Duration.ofSeconds(1);
+  private static final int SURVEY_STEP_PERCENT = 3;
 
   private final ClusterView cluster;
   private final LagMonitor lagMonitor;
@@ -56,8 +61,9 @@ public final class AffinityPlacement implements Placement, Watcher {
   private int surveyIntervalTicks = MIN_SURVEY_INTERVAL_TICKS;
   private long nextSurveyTick;
   private long nextImpairedSurveyTick;
+  private int nextSurveyPercent = PartitionRanking.LOW_SPACE_PERCENT;
   private int movePauseTicks;
-  private long lastMoveTick;
+  private long lastHealthMoveTick = Long.MIN_VALUE;
   private boolean isSurveying;
 
   /** Creates a placement that calls {@code onMove} after it has changed its preferred partition. */
@@ -104,7 +110,7 @@ public final class AffinityPlacement implements Placement, Watcher {
     }
     impairedTicks = findImpairedZones(preferredPartition) == 0 ? 0 : impairedTicks + 1;
     boolean isDue = tick >= nextSurveyTick || (isImpaired() && tick >= nextImpairedSurveyTick);
-    if (isDue && !isSurveying && hasWriters() && tick >= lastMoveTick + movePauseTicks) {
+    if (isDue && !isSurveying && hasWriters()) {
       isSurveying = true;
       // Processes that start together tick together, and would all choose the same idle nodes.
       cluster
@@ -155,28 +161,36 @@ public final class AffinityPlacement implements Placement, Watcher {
     loadByNodeId.entrySet().removeIf(node -> node.getValue().isFull() || !isHealthy(node.getKey()));
     ClusterState state = cluster.getState();
     int firstPartition = cluster.getLoop().getRandom().nextInt(state.partitions().size());
-    PartitionRanking.Score current =
-        PartitionRanking.computeScore(state, preferredPartition, loadByNodeId);
-    PartitionRanking.Score best = PartitionRanking.findBest(state, firstPartition, loadByNodeId);
-    if ((isImpaired() && best.impairedCount() < current.impairedCount())
-        || PartitionRanking.improvesBalance(
-            current, best, getOwnKibPerSecond(), state.zones().size())) {
+    PartitionRanking ranking = new PartitionRanking(state, loadByNodeId, getOwnKibPerSecond());
+    PartitionRanking.Score current = ranking.computeScore(preferredPartition);
+    PartitionRanking.Score best = ranking.findBest(firstPartition);
+    long tick = cluster.getTick();
+    boolean isHealthier =
+        isImpaired()
+            && best.impairedCount() < current.impairedCount()
+            && tick >= lastHealthMoveTick + movePauseTicks;
+    if (isHealthier) {
+      boolean isRepeated = tick < lastHealthMoveTick + 2L * MAX_MOVE_PAUSE_TICKS;
+      movePauseTicks =
+          isRepeated ? Math.min(MAX_MOVE_PAUSE_TICKS, 2 * movePauseTicks + TICKS_PER_SECOND) : 0;
+      lastHealthMoveTick = tick;
+    }
+    if (isHealthier || ranking.improvesBalance(current, best)) {
       LOG.debug("Moving segments to another partition: from={} to={}", current, best);
       moveTo(best.partition());
     } else {
       surveyIntervalTicks = Math.min(MAX_SURVEY_INTERVAL_TICKS, 2 * surveyIntervalTicks);
     }
-    nextImpairedSurveyTick = cluster.getTick() + MIN_SURVEY_INTERVAL_TICKS;
+    nextImpairedSurveyTick = tick + MIN_SURVEY_INTERVAL_TICKS;
     scheduleSurvey();
   }
 
   private void moveTo(int partition) {
-    boolean isRecent = cluster.getTick() - lastMoveTick < 2L * MAX_MOVE_PAUSE_TICKS;
-    movePauseTicks = isRecent ? Math.min(MAX_MOVE_PAUSE_TICKS, 2 * movePauseTicks + 1) : 0;
-    lastMoveTick = cluster.getTick();
+
     surveyIntervalTicks = MIN_SURVEY_INTERVAL_TICKS;
     preferredPartition = partition;
     impairedTicks = 0;
+    nextSurveyPercent = PartitionRanking.LOW_SPACE_PERCENT;
     declareLoad();
     onMove.run();
   }
@@ -206,7 +220,17 @@ public final class AffinityPlacement implements Placement, Watcher {
     declaredNodeIds = listVoters(preferredPartition);
     nodeIds.addAll(declaredNodeIds);
     for (String nodeId : nodeIds) {
-      cluster.getChannel(nodeId, TrafficClass.CONTROL).send(0, createDeclaration(nodeId));
+      cluster
+          .getChannel(nodeId, TrafficClass.CONTROL)
+          .request(createDeclaration(nodeId), DECLARATION_TIMEOUT, this::checkFreeSpace);
+    }
+  }
+
+  /** Brings the next survey forward while a node in use is filling up. */
+  private void checkFreeSpace(Message response) {
+    if (response instanceof NodeLoad load && load.livePercent() >= nextSurveyPercent) {
+      nextSurveyPercent = load.livePercent() + SURVEY_STEP_PERCENT;
+      nextSurveyTick = cluster.getTick();
     }
   }
 

@@ -42,13 +42,15 @@ final class PartitionRankingTest {
           nodeId,
           new NodeLoad(
               nodeId.equals(state.getMembership(0).members().get(0).nodeId()) ? 1_000_000 : 0,
+              0,
               false));
     }
-    PartitionRanking.Score current = PartitionRanking.computeScore(state, 0, loads);
-    PartitionRanking.Score best = PartitionRanking.findBest(state, 0, loads);
+    PartitionRanking ranking = new PartitionRanking(state, loads, 1024);
+    PartitionRanking.Score current = ranking.computeScore(0);
+    PartitionRanking.Score best = ranking.findBest(0);
 
     assertThat(best.impairedCount()).isEqualTo(current.impairedCount()).isEqualTo(1);
-    assertThat(PartitionRanking.improvesBalance(current, best, 1024, 3)).isFalse();
+    assertThat(ranking.improvesBalance(current, best)).isFalse();
   }
 
   /** Starts all writers in one partition, and moves them in turn until none gains from a move. */
@@ -65,11 +67,11 @@ final class PartitionRankingTest {
         Map<String, NodeLoad> loads = new HashMap<>();
         countByNodeId.forEach(
             (nodeId, count) ->
-                loads.put(nodeId, new NodeLoad((long) count * WRITER_KIB_PER_SECOND, false)));
-        PartitionRanking.Score current =
-            PartitionRanking.computeScore(state, partitionByWriter[writer], loads);
-        PartitionRanking.Score best = PartitionRanking.findBest(state, writer, loads);
-        if (PartitionRanking.improvesBalance(current, best, WRITER_KIB_PER_SECOND, ZONES.size())) {
+                loads.put(nodeId, new NodeLoad((long) count * WRITER_KIB_PER_SECOND, 0, false)));
+        PartitionRanking ranking = new PartitionRanking(state, loads, WRITER_KIB_PER_SECOND);
+        PartitionRanking.Score current = ranking.computeScore(partitionByWriter[writer]);
+        PartitionRanking.Score best = ranking.findBest(writer);
+        if (ranking.improvesBalance(current, best)) {
           partitionByWriter[writer] = best.partition();
           hasMoved = true;
         }

@@ -7,11 +7,12 @@ import io.puffinwal.protocol.Wire;
  * Answers {@link DeclareLoad}.
  *
  * @param otherKibPerSecond the sum of the loads that all other connections have declared
+ * @param livePercent the retained records' share of the node's capacity
  * @param isFull whether the node refuses new records
  */
-public record NodeLoad(long otherKibPerSecond, boolean isFull) implements Message {
+public record NodeLoad(long otherKibPerSecond, int livePercent, boolean isFull) implements Message {
   static NodeLoad decode(ByteBuf in) {
-    return new NodeLoad(Wire.readVarLong(in), in.readBoolean());
+    return new NodeLoad(Wire.readVarLong(in), Wire.readVarInt(in), in.readBoolean());
   }
 
   @Override
@@ -22,6 +23,7 @@ public record NodeLoad(long otherKibPerSecond, boolean isFull) implements Messag
   @Override
   public void encode(ByteBuf out) {
     Wire.writeVarLong(out, otherKibPerSecond);
+    Wire.writeVarLong(out, livePercent);
     out.writeBoolean(isFull);
   }
 }

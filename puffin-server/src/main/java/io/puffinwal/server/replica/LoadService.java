@@ -6,6 +6,7 @@ import io.puffinwal.protocol.message.NodeLoad;
 import io.puffinwal.server.session.Dispatcher;
 import io.puffinwal.server.session.Session;
 import io.puffinwal.storage.LogStore;
+import io.puffinwal.storage.StoreStatistics;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -33,7 +34,9 @@ public final class LoadService {
     }
     long otherKibPerSecond = totalKibPerSecond - (previous == null ? 0 : previous);
     totalKibPerSecond = otherKibPerSecond + request.kibPerSecond();
-    session.respond(requestId, new NodeLoad(otherKibPerSecond, store.isFull()));
+    StoreStatistics statistics = store.getStatistics();
+    int livePercent = (int) (100 * statistics.liveBytes() / statistics.capacityBytes());
+    session.respond(requestId, new NodeLoad(otherKibPerSecond, livePercent, store.isFull()));
   }
 
   private void removeSession(Session session) {

@@ -99,6 +99,22 @@ class AffinityScenarioTest extends Scenario {
     assertThat(clients).allMatch(client -> client.getMetrics().pendingBytes() < 1000);
   }
 
+  @RepeatedTest(1)
+  void loneWriterLeavesNodesBeforeTheyAreFull() {
+    startWriters(3, 1, 64, PlacementPolicy.AFFINITY);
+    SimulatedWriter writer = clients.getFirst().listWriters().getFirst();
+
+    // 80 MB exceeds one node's capacity.
+    for (int count = 0; count < 800; count++) {
+      assertThat(writer.appendRecord(100_000)).isNotNull();
+      runMillis(25);
+    }
+
+    assertThat(cluster.listNodes()).noneMatch(node -> node.getStore().isFull());
+    assertThat(cluster.getState().partitions())
+        .allMatch(membership -> membership.formerNodeIds().isEmpty());
+  }
+
   private void startWriters(
       int nodesPerZone, int clientCount, int partitionCount, PlacementPolicy policy) {
     expectsProgress = false;
