@@ -165,6 +165,8 @@ final class ZooKeeperStartCommand implements Callable<Integer> {
     properties.setProperty("client.certReload", "true");
     properties.setProperty("sslQuorum", "true");
     properties.setProperty("sslQuorumReloadCertFiles", "true");
+    // A peer connects from any of its addresses. Its certificate already grants all access.
+    properties.setProperty("ssl.quorum.clientHostnameVerification", "false");
     for (String prefix : List.of("ssl.", "ssl.quorum.")) {
       properties.setProperty(
           prefix + "keyStore.location", tls.keyStoreFile().toAbsolutePath().toString());
