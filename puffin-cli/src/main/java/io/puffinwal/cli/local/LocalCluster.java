@@ -27,6 +27,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * ZooKeeper servers and storage nodes as separate processes on loopback. All state is in the
@@ -49,6 +50,7 @@ public final class LocalCluster implements AutoCloseable {
   private final List<BackgroundProcess> zooKeepers;
   private final BackgroundProcess proxy;
   private final Path clusterIdFile;
+  private @Nullable PortReservation portReservation;
   private boolean detached;
 
   private LocalCluster(Path directory, LocalClusterSpec spec) {
@@ -65,15 +67,15 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Selects the ports and stores {@code spec} in {@code directory}. Starts nothing. */
   public static LocalCluster create(Path directory, LocalClusterSpec spec) throws IOException {
-    if (spec.basePort() == 0) {
-      return create(directory, spec.withBasePort(PortRanges.findFreeRange(spec.countPorts())));
-    }
-    PortRanges.requireFreeRange(spec.basePort(), spec.countPorts());
-    var cluster = new LocalCluster(Files.createDirectories(directory), spec);
+    var ports = PortReservation.reserveRange(spec.basePort(), spec.countPorts());
+    var cluster =
+        new LocalCluster(
+            Files.createDirectories(directory), spec.withBasePort(ports.getBasePort()));
+    cluster.portReservation = ports;
     if (spec.tls()) {
       LocalFiles.writeSharedCertificates(cluster.layout);
     }
-    LocalFiles.writeSpec(directory, spec);
+    LocalFiles.writeSpec(directory, cluster.layout.getSpec());
     return cluster;
   }
 
@@ -215,6 +217,9 @@ public final class LocalCluster implements AutoCloseable {
     getNodes().forEach(node -> node.process().kill());
     zooKeepers.forEach(BackgroundProcess::kill);
     proxy.kill();
+    if (portReservation != null) {
+      portReservation.close();
+    }
   }
 
   BackgroundProcess getProxy() {

@@ -102,8 +102,9 @@ final class LocalStartCommand implements Callable<Integer> {
               .formatted(directory, stored, requested));
     }
     if (!requested.equals(stored)) {
-      PortRanges.requireFreeRange(
-          stored.basePort() + stored.countPorts(), requested.countPorts() - stored.countPorts());
+      PortReservation.reserveRange(
+              stored.basePort() + stored.countPorts(), requested.countPorts() - stored.countPorts())
+          .close();
       LocalFiles.writeSpec(directory, requested);
       // The proxy restarts with routes to the new nodes.
       LocalCluster.open(directory).getProxy().kill();
