@@ -25,6 +25,7 @@
     <maven.compiler.release>25</maven.compiler.release>
     <!-- The repository root, which holds bin/ and conf/. -->
     <puffin.home>${maven.multiModuleProjectDirectory}</puffin.home>
+    <surefire.failIfNoSpecifiedTests>false</surefire.failIfNoSpecifiedTests>
     <argLine>"@${puffin.home}/conf/jvm/common.options" -Xmx2g</argLine>
     <errorprone.options>-Xplugin:ErrorProne -XepDisableWarningsInGeneratedCode</errorprone.options>
   </properties>

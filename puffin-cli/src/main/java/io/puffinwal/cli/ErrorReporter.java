@@ -8,6 +8,7 @@ import io.puffinwal.server.metadata.ClusterOperationException;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
+import java.nio.file.FileSystemException;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import org.jspecify.annotations.Nullable;
@@ -55,11 +56,11 @@ final class ErrorReporter {
       case IllegalArgumentException e -> printError(stderr, e.getMessage(), ExitCodes.USAGE);
       // The consumer of stdout, such as "head", has exited and needs no diagnostic.
       case IOException e when "Broken pipe".equals(e.getMessage()) -> ExitCodes.FAILURE;
-      case IOException e ->
+      // The message of this type is only a path.
+      case FileSystemException e ->
           printError(
-              stderr,
-              e.getMessage() + " (" + e.getClass().getSimpleName() + ")",
-              ExitCodes.FAILURE);
+              stderr, e.getClass().getSimpleName() + ": " + e.getMessage(), ExitCodes.FAILURE);
+      case IOException e -> printError(stderr, e.getMessage(), ExitCodes.FAILURE);
       default -> {
         stderr.print("error: ");
         exception.printStackTrace(stderr);

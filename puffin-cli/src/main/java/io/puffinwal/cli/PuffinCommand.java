@@ -11,6 +11,7 @@ import io.puffinwal.cli.node.NodeCommand;
 import io.puffinwal.cli.zookeeper.ZooKeeperCommand;
 import io.puffinwal.console.UnitConverters;
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
 import picocli.AutoComplete;
 import picocli.CommandLine;
@@ -26,22 +27,23 @@ import picocli.CommandLine.Spec;
     name = "puffin",
     description = "Puffin WAL: durable, ordered appends that survive the loss of a zone.",
     versionProvider = PuffinCommand.VersionProvider.class,
-    subcommands = {
-      DemoCommand.class,
-      LocalCommand.class,
-      LogCommand.class,
-      ClusterCommand.class,
-      NodeCommand.class,
-      ZooKeeperCommand.class,
-      CertificateCommand.class,
-      VerifyCommand.class,
-      BenchCommand.class,
-    },
     footer = {
       "%nExit codes: 0 success, 1 failure, 2 usage error, 3 outcome unknown.",
       "To get started, run: puffin demo"
     })
 public final class PuffinCommand {
+  private static final List<Class<?>> SUBCOMMANDS =
+      List.of(
+          DemoCommand.class,
+          LocalCommand.class,
+          LogCommand.class,
+          ClusterCommand.class,
+          NodeCommand.class,
+          ZooKeeperCommand.class,
+          CertificateCommand.class,
+          VerifyCommand.class,
+          BenchCommand.class);
+
   @Spec private CommandSpec command;
 
   @Option(
@@ -63,12 +65,22 @@ public final class PuffinCommand {
   }
 
   public static void main(String[] arguments) {
-    System.exit(createCommandLine().execute(arguments));
+    System.exit(createCommandLine(arguments).execute(arguments));
   }
 
-  static CommandLine createCommandLine() {
-    return new CommandLine(new PuffinCommand())
-        .registerConverter(Duration.class, new UnitConverters.TimeSpan())
+  /**
+   * Returns the parser for {@code arguments}. Building a subcommand's model takes reflection, which
+   * dominates startup, so it omits the others if the first argument names one.
+   */
+  static CommandLine createCommandLine(String... arguments) {
+    String name = arguments.length == 0 ? "" : arguments[0];
+    List<Class<?>> matches =
+        SUBCOMMANDS.stream()
+            .filter(type -> type.getAnnotation(Command.class).name().equals(name))
+            .toList();
+    var root = new CommandLine(new PuffinCommand());
+    (matches.isEmpty() ? SUBCOMMANDS : matches).forEach(root::addSubcommand);
+    return root.registerConverter(Duration.class, new UnitConverters.TimeSpan())
         .setCaseInsensitiveEnumValuesAllowed(true)
         // A log name may start with '@'.
         .setExpandAtFiles(false)

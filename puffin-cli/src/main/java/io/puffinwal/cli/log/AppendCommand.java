@@ -27,7 +27,7 @@ final class AppendCommand extends SingleLogCommand {
   @Option(
       names = "--max-in-flight",
       paramLabel = "COUNT",
-      defaultValue = "64",
+      defaultValue = "1024",
       description = "Appends that may be sent but uncommitted. Default: ${DEFAULT-VALUE}.")
   private int maxInFlightCount;
 
