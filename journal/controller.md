@@ -1,0 +1,62 @@
+# The controller: fast substitution without churn
+
+## Problem
+
+A slow, stalled, full or dead voter must be replaced within 2 s, also when it is the controller itself. Stalls of
+300 ms, restarts, zone outages and general overload must move nothing, because each move costs a join and a copy.
+
+## Election
+
+| Option | Assessment |
+|---|---|
+| Ephemeral znode (Curator's `LeaderLatch`) | A stalled controller keeps its role for a session timeout, which alone exceeds the 2 s. A controller that reaches ZooKeeper but no node keeps it forever. Not built |
+| **A field of the cluster state, claimed by compare-and-set after 600 ms without a heartbeat** (chosen) | Every decision is computed inside a compare-and-set on a state that names the node, so a deposed controller changes nothing |
+
+In simulated time (1 ms links, joins that take no time) a stalled node is replaced after 0.74 s, a stalled controller
+after 0.76 s, and a stalled controller of 300 nodes after 0.73 s.
+
+## What each mechanism gains
+
+Each row removes one mechanism. The production controller ran in the simulated cluster of `ControllerTest`, with
+3 x 3 nodes and 1,024 partitions.
+
+| Mechanism | Scenario | With | Without |
+|---|---|---|---|
+| A silent node is also probed through a witness in each other zone | The link between the controller's zone and one other zone is cut for 60 s | 0 takeovers | 109 |
+| Silence counts only while a majority of zones is heard | The controller is cut off from all nodes for 60 s, but reaches ZooKeeper | 1 takeover | 109 |
+| A node that is expected back gets the restart timeout | Rolling restart, 6 s per node | 0 moves | 5,634 |
+| The same | A zone returns one node every 4 s | 0 moves | 682 |
+| A node that has just been slow is no substitute, and counts toward the zone's limit | A zone's disks turn slow 100 ms apart | 0 moves | 342 |
+| The recovery delay doubles with each failure | A node stalls for 2 s every 30 s, 20 times | 1,705 moves | 13,640 |
+
+Timeouts count the node's own 100 ms ticks, so a controller that wakes from a pause has seen no silence.
+
+## Crash or restart
+
+Within 2 s a crash cannot be told from the start of a restart. The first idea was to wait longer when connections
+close, but a killed process closes them too. A clean shutdown now vacates the node's voters, and only that gets the
+restart timeout. A crashed node is replaced even if it returns in 3 s. Its partitions come back after the recovery
+delay, and because substitutes leave history where it is for a while, little is copied.
+
+## Choosing substitutes
+
+Writers with affinity load a few partitions, so equal partition counts do not mean equal load. A substitute's cost is
+its partition count plus its write rate, each relative to the zone's mean. Nodes report no rate per partition, so each
+moved partition is charged its source's mean. Balancing would undo that choice, so while a node is out it moves
+partitions only to nodes below an even share. The gain of the load term has not been measured on a real cluster.
+
+## Bugs
+
+| Symptom | Cause | Found by | Fix |
+|---|---|---|---|
+| On nine CPU-saturated 4-core VMs, one node after another was declared slow (fsync 13-17 ms, median 2.3 ms), and partitions moved for the whole run. On one machine, a node that had just restarted lost 342 partitions at 10.4 ms | The limit was max(10 ms, 4 x median) for 0.7 s, on a latency that included the event loop's delay. Each substitution added load. The zone limit counted only nodes that were slow at the same time | Load runs | Latency is taken on the disk thread. The limit is 8 x median, and slowness under twice the limit must last 5.6 s. Each other node that was slow in the last 2 minutes doubles the severity that a move requires |
+| A rolling restart moved partitions | The restart timeout applied per vacancy. The node rejoined before the controller had reconnected, and was evicted as a silent voter | `movesNothingInRollingRestart` | The timeout applies to the node until it answers |
+| After a change of controller, a stalled node was replaced only after 10 s | A node that the process had never heard counted as still starting, and followers hear few nodes | `replacesControllerThatCannotReachMetadataStore` | That rule applies only in a process's first 10 s, and not to nodes that a working controller has left published as running |
+| 300 idle nodes sent 224,544 messages/s | The first fix of the previous bug probed every node at startup. That left a connection between every pair, each with a keep-alive ping per second | Counting messages in simulation | No probe at startup: 52,240 messages/s |
+
+## Not solved
+
+- If two zones of a partition both have slow voters, neither is replaced, since a working voter is removed only while
+  all others are healthy. Writers have to move their segments away.
+- An idle disk gives no evidence, so a replaced node's recovery is tested by giving it partitions: 1, then 2, then 4.
+- Balancing evens out partition counts, not stored bytes.
