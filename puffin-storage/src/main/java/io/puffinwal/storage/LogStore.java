@@ -98,5 +98,8 @@ public interface LogStore {
    */
   boolean isFull();
 
+  /** Writes an empty batch, so that the statistics show the latency of an otherwise idle disk. */
+  void probeDisk();
+
   StoreStatistics getStatistics();
 }

@@ -2,6 +2,7 @@ package io.puffinwal.server.report;
 
 import io.puffinwal.protocol.cluster.ClusterState;
 import io.puffinwal.protocol.cluster.Membership;
+import io.puffinwal.protocol.cluster.NodeInfo;
 import io.puffinwal.protocol.message.NodeReport;
 import io.puffinwal.protocol.message.ReportSlowNode;
 import io.puffinwal.protocol.runtime.EventLoop;
@@ -107,6 +108,12 @@ public final class NodeReporter {
     double elapsedSeconds = Math.max(SAMPLE_INTERVAL.toNanos(), nowNanos - lastSampleNanos) / 1e9;
     double rate = (statistics.writtenBytes() - lastStatistics.writtenBytes()) / elapsedSeconds;
     writtenBytesPerSecond += RATE_WEIGHT * (rate - writtenBytesPerSecond);
+    // A replaced node has no load, and would look recovered without measurements.
+    if (statistics.syncCount() == lastStatistics.syncCount()
+        && !store.isFull()
+        && state.getNode(store.getNodeId()).condition() == NodeInfo.Condition.SLOW) {
+      store.probeDisk();
+    }
     lastStatistics = statistics;
     lastSampleNanos = nowNanos;
   }

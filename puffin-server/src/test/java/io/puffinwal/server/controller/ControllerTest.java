@@ -62,6 +62,21 @@ class ControllerTest {
   }
 
   @Test
+  void returnsNoPartitionToIdleDiskUntilItRecovers() {
+    VirtualCluster.Node node = cluster.getNode("b2");
+    node.store.syncLatency = SLOW_SYNC;
+    waitUntilReplaced("b2");
+    node.store.isIdle = true;
+    runSeconds(60);
+    assertThat(getCondition("b2")).isEqualTo(NodeInfo.Condition.SLOW);
+    assertThat(cluster.countPartitions("b2")).isZero();
+
+    node.store.syncLatency = Duration.ofMillis(1);
+    runSeconds(25);
+    assertThat(listAssignments()).isEqualTo(initialAssignments);
+  }
+
+  @Test
   void replacesFullNode() {
     cluster.getNode("c1").store.isFull = true;
     waitUntilReplaced("c1");

@@ -127,6 +127,11 @@ final class ObservedStore implements LogStore {
   }
 
   @Override
+  public void probeDisk() {
+    store.probeDisk();
+  }
+
+  @Override
   public StoreStatistics getStatistics() {
     return store.getStatistics();
   }

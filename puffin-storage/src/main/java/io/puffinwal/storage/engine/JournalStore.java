@@ -221,6 +221,11 @@ public final class JournalStore implements LogStore, AutoCloseable {
   }
 
   @Override
+  public void probeDisk() {
+    journal.openBatch();
+  }
+
+  @Override
   public StoreStatistics getStatistics() {
     WriteTimer.Timings timings = disk.getJournalTimings();
     return new StoreStatistics(
