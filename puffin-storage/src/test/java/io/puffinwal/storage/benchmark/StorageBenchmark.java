@@ -29,7 +29,8 @@ public final class StorageBenchmark {
   private static final double ZIPF = Double.parseDouble(System.getProperty("zipf", "0.8"));
   private static final long WRITE_BYTES = getSizeProperty("write", "8GiB");
   private static final StoreSettings SETTINGS =
-      StoreSettings.createDefault(getSizeProperty("capacity", "8GiB"));
+      StoreSettings.createDefault(getSizeProperty("capacity", "8GiB"))
+          .withCacheBytes(getSizeProperty("cache", "256MiB"));
 
   private final Path directory;
   private final CompletableFuture<Object> failure = new CompletableFuture<>();
