@@ -145,8 +145,8 @@ public final class ProgressChecker {
   private @Nullable String findPendingAppend() {
     for (SimulatedClient client : cluster.listClients()) {
       for (SimulatedWriter writer : client.listWriters()) {
-        if (writer.getPendingCount() > 0) {
-          return client.getProcess() + " has pending appends: " + writer;
+        if (writer.getPendingCount() + writer.getPendingWaitCount() > 0) {
+          return client.getProcess() + " has pending appends or waits: " + writer;
         }
       }
     }

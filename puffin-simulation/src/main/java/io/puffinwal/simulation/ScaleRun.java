@@ -1,5 +1,6 @@
 package io.puffinwal.simulation;
 
+import io.puffinwal.protocol.cluster.Membership;
 import io.puffinwal.server.lifecycle.InitialClusterState;
 import io.puffinwal.server.metadata.StoredClusterState;
 import io.puffinwal.simulation.cluster.ClusterSettings;
@@ -32,10 +33,9 @@ final class ScaleRun {
   private final Scheduler scheduler;
   private final SimulatedCluster cluster;
   private final TrafficMeter meter;
-  private final PrintWriter out;
+  private final PrintWriter out; private final PrintWriter progressOut;
 
-  ScaleRun(long seed, int nodesPerZone, PrintWriter out) {
-    this.out = out;
+  ScaleRun(long seed, int nodesPerZone, PrintWriter out, PrintWriter progressOut) { this.out = out; this.progressOut = progressOut;
     scheduler = new Scheduler(seed, null);
     cluster =
         new SimulatedCluster(
@@ -47,7 +47,7 @@ final class ScaleRun {
     cluster.getNetwork().addObserver(meter);
   }
 
-  void runPhases(int writerCount) {
+  void runPhases(int writerCount) { reportProgress();
     waitUntil(cluster::hasAllVoters, "all voters");
     meter.printPhase(out, "start of all nodes at once");
     scheduler.runFor(Duration.ofSeconds(3));
@@ -78,6 +78,11 @@ final class ScaleRun {
     out.printf(
         "cluster state: %d bytes%n",
         cluster.getMetadata().getValue(StoredClusterState.KEY).value().length);
+  }
+
+  private void reportProgress() {
+    progressOut.printf("simulatedMillis=%d stateVersion=%d attemptCount=%d voterCount=%d%n", scheduler.getNowNanos() / 1_000_000, cluster.getState().version(), cluster.getMetadata().getWriteAttemptCount(StoredClusterState.KEY), cluster.getState().partitions().stream().mapToInt(Membership::countVoters).sum());
+    scheduler.schedule(200_000_000, this::reportProgress);
   }
 
   private void loseAndRestoreZone() {

@@ -113,7 +113,7 @@ public final class SimulateCommand implements Callable<Integer> {
           "--scale needs a multiple of 3 of at least 6 nodes, and at least 3 writers: values=%d, %d"
               .formatted(nodeCount, writerCount));
     }
-    new ScaleRun(firstSeed, nodeCount / 3, out).runPhases(writerCount);
+    new ScaleRun(firstSeed, nodeCount / 3, out, spec.commandLine().getErr()).runPhases(writerCount);
   }
 
   private static int traceSeed(long seed, PrintWriter out) {

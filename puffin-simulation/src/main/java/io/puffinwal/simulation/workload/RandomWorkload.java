@@ -22,7 +22,7 @@ public final class RandomWorkload {
     RACE_OPENS(6),
     ROLL(15),
     TRUNCATE(12),
-    DELETE(1),
+    WAIT_FOR_COMMIT(3), DELETE(1),
     CLOSE_WRITER(1),
     GET_RANGE(20),
     READ(10),
@@ -102,7 +102,7 @@ public final class RandomWorkload {
     SimulatedClient client = random.pickElement(running);
     LogHistory log = random.pickElement(logs);
     switch (action) {
-      case APPEND, ROLL, TRUNCATE, DELETE, CLOSE_WRITER -> {
+      case APPEND, ROLL, TRUNCATE, WAIT_FOR_COMMIT, DELETE, CLOSE_WRITER -> {
         List<SimulatedWriter> writers =
             running.stream()
                 .flatMap(other -> other.listWriters().stream())
@@ -148,7 +148,8 @@ public final class RandomWorkload {
             count--) {
           int sizeBytes =
               (int) random.drawLogUniform(Math.max(8, maxPayloadBytes >> 10), maxPayloadBytes);
-          remainingPayloadBytes -= writer.appendRecord(sizeBytes) == null ? 0 : sizeBytes;
+          if (writer.appendRecord(sizeBytes) == null) { writer.waitForCapacity(sizeBytes); return; }
+ remainingPayloadBytes -= sizeBytes;
         }
       }
       case TRUNCATE ->
@@ -157,7 +158,7 @@ public final class RandomWorkload {
       case ROLL ->
           writer.rollSegment(
               random.nextInt(writer.getClient().oracle.getClusterState().partitions().size()));
-      case DELETE -> writer.deleteLog();
+      case WAIT_FOR_COMMIT -> writer.waitForCommit(); case DELETE -> writer.deleteLog();
       default -> writer.close();
     }
   }

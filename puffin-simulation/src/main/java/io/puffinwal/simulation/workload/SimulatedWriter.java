@@ -1,5 +1,7 @@
 package io.puffinwal.simulation.workload;
 
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import io.puffinwal.client.AppendOutcome;
 import io.puffinwal.client.AppendRejectedException;
 import io.puffinwal.client.BackpressureException;
@@ -28,7 +30,7 @@ public final class SimulatedWriter {
   private final ArrayDeque<AppendHistory> pendingAppends = new ArrayDeque<>();
   private final List<AppendHistory> unknownAppends = new ArrayList<>();
   private @Nullable PuffinException termination;
-  private boolean hasRejection;
+  private int pendingWaitCount; private boolean hasRejection;
   private boolean isStopRequested;
 
   @SuppressWarnings("FutureReturnValueIgnored") // The callback reports its own exceptions.
@@ -64,6 +66,9 @@ public final class SimulatedWriter {
   public int getPendingCount() {
     return pendingAppends.size();
   }
+
+  /** Returns the number of incomplete waits for a commit or for capacity, which have no timeout. */
+  public int getPendingWaitCount() { return pendingWaitCount; }
 
   /** Returns the appends that completed with an unknown outcome. */
   public List<AppendHistory> listUnknownAppends() {
@@ -109,6 +114,17 @@ public final class SimulatedWriter {
     return append;
   }
 
+  /** Checks that the wait succeeds exactly if every append accepted so far is acknowledged. */
+  public void waitForCommit() {
+    List<AppendHistory> awaited = List.copyOf(pendingAppends);
+    boolean hadFailure = hasRejection || !unknownAppends.isEmpty();
+    trackWait(writer.waitForCommit(), isSuccess -> isSuccess == (!hadFailure && awaited.stream().allMatch(AppendHistory::isAcknowledged)));
+  }
+
+  public void waitForCapacity(int sizeBytes) {
+    trackWait(writer.waitForCapacity(sizeBytes), isSuccess -> isSuccess);
+  }
+
   public Operation<Long> truncateLog(long startSequence) {
     log.addTruncationRequest(startSequence);
     return client.trackCall(
@@ -145,6 +161,18 @@ public final class SimulatedWriter {
     client.scheduler.writeTrace(client.getProcess(), "closes", this);
     isStopRequested = true;
     writer.close();
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // The callback cannot throw.
+  private void trackWait(CompletableFuture<Void> future, Predicate<Boolean> isExpectedResult) {
+    pendingWaitCount++;
+    future.whenComplete(
+        (result, failure) -> {
+          pendingWaitCount--;
+          if (!isExpectedResult.test(failure == null) && !client.isClosed()) {
+            client.scheduler.reportViolation(Invariant.STABLE_OUTCOME, "A wait of " + this + " contradicts its appends: failure=" + failure);
+          }
+        });
   }
 
   private boolean isStopCause(Throwable failure) {

@@ -1,5 +1,8 @@
 package io.puffinwal.simulation.scenario;
 
+import io.puffinwal.client.OutcomeExpiredException;
+import java.util.ArrayList;
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.puffinwal.client.AppendOutcome;
@@ -128,6 +131,41 @@ class DeletionScenarioTest extends Scenario {
     assertThat(delete.getFailure()).isInstanceOf(FencedException.class);
     assertThat(waitForValue(startClient().getRange(log)).startSequenceInclusive()).isEqualTo(4);
     assertThat(replayLog()).isEqualTo(10);
+  }
+
+  @RepeatedTest(1)
+  void outcomeOfATruncatedEpochExpiresExplicitlyAfter256LaterOnes() {
+    startCluster(1);
+    SimulatedClient client = startClient();
+    List<AppendHistory> appends = new ArrayList<>();
+    for (int count = 0; count < 260; count++) {
+      SimulatedWriter writer = waitForValue(client.openWriter(log, 0));
+      appends.addAll(commitRecords(writer, 1));
+      waitForValue(writer.truncateLog(writer.getCommittedEndSequence()));
+    }
+
+    Operation<AppendOutcome> oldest = client.resolveAppend(appends.getFirst());
+    waitUntil(oldest::isDone);
+
+    assertThat(oldest.getFailure()).isInstanceOf(OutcomeExpiredException.class);
+    assertThat(waitForValue(client.resolveAppend(appends.get(4)))).isEqualTo(AppendOutcome.COMMITTED);
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void segmentThatATrimRecreatesAfterTombstoneExpiryIsCollected() {
+    startCluster(1);
+    SimulatedWriter writer = openWriter();
+    AppendHistory append = commitRecords(writer, 4).getLast();
+    HeldMessages trims = holdMessages(matchSender(writer.getClient()).and(matchType(MessageType.TRIM)));
+    waitForValue(writer.truncateLog(2));
+    waitUntil(() -> trims.getCount() == 3);
+    writer.getClient().getProcess().pause();
+    deleteEarlierSegmentsAndWaitForExpiry();
+
+    trims.release();
+    assertThat(cluster.listNodes()).anyMatch(node -> findReplica(node, append) != null);
+
+    waitUntil(() -> cluster.listNodes().stream().allMatch(node -> findReplica(node, append) == null));
   }
 
   private void deleteEarlierSegmentsAndWaitForExpiry() {

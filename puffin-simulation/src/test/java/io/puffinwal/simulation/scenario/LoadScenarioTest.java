@@ -49,7 +49,7 @@ class LoadScenarioTest extends Scenario {
     }
 
     assertThat(opens).allMatch(Operation::isSuccessful);
-    assertThat(liveCommitCount).isGreaterThan(1);
+    assertThat(liveCommitCount).isGreaterThan(1); assertThat(waitForValue(successor.listLogs())).hasSize(13_001);
   }
 
   @RepeatedTest(1)
