@@ -33,7 +33,8 @@ final class RandomSettings {
     builder
         .setOperationTimeout(drawDuration(random, 300, 10_000))
         .setReadAheadBytes((int) random.drawLogUniform(1024, 1 << 20))
-        .setMaxPendingBytes(random.pickInt(4 << 20, 256 << 20)) .setMaxInFlightAppendsPerLog(random.pickInt(1, 3, 64, 64))
+        .setMaxPendingBytes(random.pickInt(4 << 20, 256 << 20))
+        .setMaxInFlightAppendsPerLog(random.pickInt(1, 3, 64, 64))
         .setMaxPendingAppendsPerLog(random.pickInt(8, 4096, 4096))
         .setPlacementPolicy(
             random.drawChance(0.8) ? PlacementPolicy.AFFINITY : PlacementPolicy.HASH);

@@ -33,9 +33,12 @@ final class ScaleRun {
   private final Scheduler scheduler;
   private final SimulatedCluster cluster;
   private final TrafficMeter meter;
-  private final PrintWriter out; private final PrintWriter progressOut;
+  private final PrintWriter out;
+  private final PrintWriter progressOut;
 
-  ScaleRun(long seed, int nodesPerZone, PrintWriter out, PrintWriter progressOut) { this.out = out; this.progressOut = progressOut;
+  ScaleRun(long seed, int nodesPerZone, PrintWriter out, PrintWriter progressOut) {
+    this.out = out;
+    this.progressOut = progressOut;
     scheduler = new Scheduler(seed, null);
     cluster =
         new SimulatedCluster(
@@ -47,7 +50,8 @@ final class ScaleRun {
     cluster.getNetwork().addObserver(meter);
   }
 
-  void runPhases(int writerCount) { reportProgress();
+  void runPhases(int writerCount) {
+    reportProgress();
     waitUntil(cluster::hasAllVoters, "all voters");
     meter.printPhase(out, "start of all nodes at once");
     scheduler.runFor(Duration.ofSeconds(3));
@@ -81,7 +85,12 @@ final class ScaleRun {
   }
 
   private void reportProgress() {
-    progressOut.printf("simulatedMillis=%d stateVersion=%d attemptCount=%d voterCount=%d%n", scheduler.getNowNanos() / 1_000_000, cluster.getState().version(), cluster.getMetadata().getWriteAttemptCount(StoredClusterState.KEY), cluster.getState().partitions().stream().mapToInt(Membership::countVoters).sum());
+    progressOut.printf(
+        "simulatedMillis=%d stateVersion=%d attemptCount=%d voterCount=%d%n",
+        scheduler.getNowNanos() / 1_000_000,
+        cluster.getState().version(),
+        cluster.getMetadata().getWriteAttemptCount(StoredClusterState.KEY),
+        cluster.getState().partitions().stream().mapToInt(Membership::countVoters).sum());
     scheduler.schedule(200_000_000, this::reportProgress);
   }
 

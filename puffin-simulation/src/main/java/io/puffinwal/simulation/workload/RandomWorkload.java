@@ -22,7 +22,8 @@ public final class RandomWorkload {
     RACE_OPENS(6),
     ROLL(15),
     TRUNCATE(12),
-    WAIT_FOR_COMMIT(3), DELETE(1),
+    WAIT_FOR_COMMIT(3),
+    DELETE(1),
     CLOSE_WRITER(1),
     GET_RANGE(20),
     READ(10),
@@ -148,8 +149,11 @@ public final class RandomWorkload {
             count--) {
           int sizeBytes =
               (int) random.drawLogUniform(Math.max(8, maxPayloadBytes >> 10), maxPayloadBytes);
-          if (writer.appendRecord(sizeBytes) == null) { writer.waitForCapacity(sizeBytes); return; }
- remainingPayloadBytes -= sizeBytes;
+          if (writer.appendRecord(sizeBytes) == null) {
+            writer.waitForCapacity(sizeBytes);
+            return;
+          }
+          remainingPayloadBytes -= sizeBytes;
         }
       }
       case TRUNCATE ->
@@ -158,7 +162,8 @@ public final class RandomWorkload {
       case ROLL ->
           writer.rollSegment(
               random.nextInt(writer.getClient().oracle.getClusterState().partitions().size()));
-      case WAIT_FOR_COMMIT -> writer.waitForCommit(); case DELETE -> writer.deleteLog();
+      case WAIT_FOR_COMMIT -> writer.waitForCommit();
+      case DELETE -> writer.deleteLog();
       default -> writer.close();
     }
   }

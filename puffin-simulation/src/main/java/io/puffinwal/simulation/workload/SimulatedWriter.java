@@ -1,7 +1,5 @@
 package io.puffinwal.simulation.workload;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Predicate;
 import io.puffinwal.client.AppendOutcome;
 import io.puffinwal.client.AppendRejectedException;
 import io.puffinwal.client.BackpressureException;
@@ -20,6 +18,8 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** A production writer, and the checks on the order and the outcomes of its appends. */
@@ -30,7 +30,8 @@ public final class SimulatedWriter {
   private final ArrayDeque<AppendHistory> pendingAppends = new ArrayDeque<>();
   private final List<AppendHistory> unknownAppends = new ArrayList<>();
   private @Nullable PuffinException termination;
-  private int pendingWaitCount; private boolean hasRejection;
+  private int pendingWaitCount;
+  private boolean hasRejection;
   private boolean isStopRequested;
 
   @SuppressWarnings("FutureReturnValueIgnored") // The callback reports its own exceptions.
@@ -68,7 +69,9 @@ public final class SimulatedWriter {
   }
 
   /** Returns the number of incomplete waits for a commit or for capacity, which have no timeout. */
-  public int getPendingWaitCount() { return pendingWaitCount; }
+  public int getPendingWaitCount() {
+    return pendingWaitCount;
+  }
 
   /** Returns the appends that completed with an unknown outcome. */
   public List<AppendHistory> listUnknownAppends() {
@@ -118,7 +121,10 @@ public final class SimulatedWriter {
   public void waitForCommit() {
     List<AppendHistory> awaited = List.copyOf(pendingAppends);
     boolean hadFailure = hasRejection || !unknownAppends.isEmpty();
-    trackWait(writer.waitForCommit(), isSuccess -> isSuccess == (!hadFailure && awaited.stream().allMatch(AppendHistory::isAcknowledged)));
+    trackWait(
+        writer.waitForCommit(),
+        isSuccess ->
+            isSuccess == (!hadFailure && awaited.stream().allMatch(AppendHistory::isAcknowledged)));
   }
 
   public void waitForCapacity(int sizeBytes) {
@@ -170,7 +176,9 @@ public final class SimulatedWriter {
         (result, failure) -> {
           pendingWaitCount--;
           if (!isExpectedResult.test(failure == null) && !client.isClosed()) {
-            client.scheduler.reportViolation(Invariant.STABLE_OUTCOME, "A wait of " + this + " contradicts its appends: failure=" + failure);
+            client.scheduler.reportViolation(
+                Invariant.STABLE_OUTCOME,
+                "A wait of " + this + " contradicts its appends: failure=" + failure);
           }
         });
   }

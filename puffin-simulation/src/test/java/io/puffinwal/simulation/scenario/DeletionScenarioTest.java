@@ -1,14 +1,12 @@
 package io.puffinwal.simulation.scenario;
 
-import io.puffinwal.client.OutcomeExpiredException;
-import java.util.ArrayList;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.puffinwal.client.AppendOutcome;
 import io.puffinwal.client.FencedException;
 import io.puffinwal.client.LogNotFoundException;
 import io.puffinwal.client.LogRange;
+import io.puffinwal.client.OutcomeExpiredException;
 import io.puffinwal.protocol.message.MessageType;
 import io.puffinwal.simulation.oracle.AppendHistory;
 import io.puffinwal.simulation.oracle.RarePath;
@@ -17,6 +15,8 @@ import io.puffinwal.simulation.workload.Operation;
 import io.puffinwal.simulation.workload.SimulatedClient;
 import io.puffinwal.simulation.workload.SimulatedWriter;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.RepeatedTest;
 
@@ -148,7 +148,8 @@ class DeletionScenarioTest extends Scenario {
     waitUntil(oldest::isDone);
 
     assertThat(oldest.getFailure()).isInstanceOf(OutcomeExpiredException.class);
-    assertThat(waitForValue(client.resolveAppend(appends.get(4)))).isEqualTo(AppendOutcome.COMMITTED);
+    assertThat(waitForValue(client.resolveAppend(appends.get(4))))
+        .isEqualTo(AppendOutcome.COMMITTED);
   }
 
   @RepeatedTest(SEED_COUNT)
@@ -156,7 +157,8 @@ class DeletionScenarioTest extends Scenario {
     startCluster(1);
     SimulatedWriter writer = openWriter();
     AppendHistory append = commitRecords(writer, 4).getLast();
-    HeldMessages trims = holdMessages(matchSender(writer.getClient()).and(matchType(MessageType.TRIM)));
+    HeldMessages trims =
+        holdMessages(matchSender(writer.getClient()).and(matchType(MessageType.TRIM)));
     waitForValue(writer.truncateLog(2));
     waitUntil(() -> trims.getCount() == 3);
     writer.getClient().getProcess().pause();
@@ -165,7 +167,8 @@ class DeletionScenarioTest extends Scenario {
     trims.release();
     assertThat(cluster.listNodes()).anyMatch(node -> findReplica(node, append) != null);
 
-    waitUntil(() -> cluster.listNodes().stream().allMatch(node -> findReplica(node, append) == null));
+    waitUntil(
+        () -> cluster.listNodes().stream().allMatch(node -> findReplica(node, append) == null));
   }
 
   private void deleteEarlierSegmentsAndWaitForExpiry() {

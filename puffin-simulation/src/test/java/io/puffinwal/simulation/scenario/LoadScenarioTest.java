@@ -49,7 +49,8 @@ class LoadScenarioTest extends Scenario {
     }
 
     assertThat(opens).allMatch(Operation::isSuccessful);
-    assertThat(liveCommitCount).isGreaterThan(1); assertThat(waitForValue(successor.listLogs())).hasSize(13_001);
+    assertThat(liveCommitCount).isGreaterThan(1);
+    assertThat(waitForValue(successor.listLogs())).hasSize(13_001);
   }
 
   @RepeatedTest(1)
