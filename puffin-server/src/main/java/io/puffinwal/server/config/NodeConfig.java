@@ -6,6 +6,7 @@ import io.puffinwal.server.metadata.ZooKeeperSettings;
 import io.puffinwal.server.node.NodeSettings;
 import io.puffinwal.storage.StoreSettings;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -25,4 +26,5 @@ public record NodeConfig(
     ZooKeeperSettings zooKeeper,
     @Nullable TlsSettings tls,
     List<AccessRule> accessRules,
-    NodeSettings node) {}
+    NodeSettings node,
+    Duration warmUpDuration) {}

@@ -28,6 +28,7 @@ public final class NodeConfigLoader {
           "listenAddress",
           "advertisedAddress",
           "allowPlaintext",
+          "warmUpDuration",
           "admin.address",
           "admin.useTls",
           "storage.directory",
@@ -50,6 +51,7 @@ public final class NodeConfigLoader {
           "controller.recoveryDelay");
 
   private static final List<String> RULE_KEYS = List.of("principal", "right", "logPrefix");
+  private static final Duration DEFAULT_WARM_UP_DURATION = Duration.ofSeconds(2);
   private static final String DEFAULT_LISTEN_ADDRESS = "127.0.0.1:7400";
   private static final String DEFAULT_ADMIN_ADDRESS = "127.0.0.1:7401";
 
@@ -97,7 +99,8 @@ public final class NodeConfigLoader {
         readZooKeeper(),
         tls,
         readAccessRules(tls),
-        readNodeSettings(listenAddress));
+        readNodeSettings(listenAddress),
+        root.findValue("warmUpDuration", Units::parseDuration).orElse(DEFAULT_WARM_UP_DURATION));
   }
 
   private @Nullable TlsSettings readTls() {

@@ -8,12 +8,15 @@ import io.puffinwal.protocol.transport.TlsSettings;
 import io.puffinwal.server.access.AccessPolicy;
 import io.puffinwal.server.access.RuleAccessPolicy;
 import io.puffinwal.server.config.NodeConfig;
+import io.puffinwal.server.metadata.ClusterOperationException;
+import io.puffinwal.server.metadata.NodeSupersededException;
 import io.puffinwal.server.metadata.ZooKeeperMetadataStore;
 import io.puffinwal.server.metrics.NodeCollector;
 import io.puffinwal.server.metrics.RequestMetrics;
 import io.puffinwal.server.node.NodeEnvironment;
 import io.puffinwal.server.node.NodeGauges;
 import io.puffinwal.server.node.StorageNode;
+import io.puffinwal.server.warmup.WarmUp;
 import io.puffinwal.storage.engine.DataDirectory;
 import io.puffinwal.storage.engine.JournalStore;
 import java.io.IOException;
@@ -53,9 +56,7 @@ public final class NodeServer implements AutoCloseable {
 
   private NodeServer(NodeConfig config) {
     this.config = config;
-    runtime =
-        NettyRuntime.start(
-            "puffin-node", config.tls(), cause -> termination.complete(Optional.of(cause)));
+    runtime = NettyRuntime.start("puffin-node", config.tls(), this::handleFatalError);
   }
 
   /**
@@ -84,7 +85,14 @@ public final class NodeServer implements AutoCloseable {
    */
   public static Optional<Throwable> runUntilShutdown(NodeConfig config) throws IOException {
     NodeServer server = start(config);
-    Runtime.getRuntime().addShutdownHook(new Thread(server::close, "puffin-shutdown"));
+    // After a fatal error nothing is left to record, and closing could block on a failed disk.
+    Runnable stop =
+        () -> {
+          if (!server.termination.isDone()) {
+            server.close();
+          }
+        };
+    Runtime.getRuntime().addShutdownHook(new Thread(stop, "puffin-shutdown"));
     return server.awaitTermination();
   }
 
@@ -126,6 +134,8 @@ public final class NodeServer implements AutoCloseable {
             config.adminAddress(),
             config.isAdminTlsEnabled() ? tls : null,
             new AdminRoutes(runtime, new AdminView())));
+    CompletableFuture<Void> warmUp =
+        CompletableFuture.runAsync(this::runWarmUp, Thread::startVirtualThread);
     JournalStore store = openStore();
     ZooKeeperMetadataStore metadataStore = ZooKeeperMetadataStore.open(config.zooKeeper(), runtime);
     resources.push(metadataStore);
@@ -141,6 +151,7 @@ public final class NodeServer implements AutoCloseable {
                 config.node(),
                 metrics,
                 runtime::reportFatalError));
+    warmUp.join();
     // Binding first keeps a process that cannot serve from superseding one that does.
     runtime.listen(config.listenAddress(), node::acceptConnection);
     runtime.execute(
@@ -155,6 +166,27 @@ public final class NodeServer implements AutoCloseable {
         config.node().advertisedAddress(),
         config.adminAddress(),
         tls != null);
+  }
+
+  private void handleFatalError(Throwable cause) {
+    // These two carry a complete message for the operator; any other needs its stack trace.
+    if (!(cause instanceof ClusterOperationException || cause instanceof NodeSupersededException)) {
+      LOGGER.error("Node {} has failed", config.nodeId(), cause);
+    }
+    termination.complete(Optional.of(cause));
+  }
+
+  /** Overlaps with opening the store. A node that failed to warm up is slower but correct. */
+  private void runWarmUp() {
+    if (config.warmUpDuration().isZero()) {
+      return;
+    }
+    try {
+      long recordCount = WarmUp.exerciseRequestPaths(config.warmUpDuration());
+      LOGGER.info("Warmed up in memory: recordCount={}", recordCount);
+    } catch (IOException | RuntimeException e) {
+      LOGGER.warn("The warm-up ended early", e);
+    }
   }
 
   private AccessPolicy createAccessPolicy(TlsContexts tls) {
@@ -197,7 +229,7 @@ public final class NodeServer implements AutoCloseable {
     @Override
     public Optional<String> findUnreadyCause() {
       if (components == null) {
-        return Optional.of("opening the data directory");
+        return Optional.of("opening the data directory and warming up");
       }
       if (components.node.isReady()) {
         return Optional.empty();

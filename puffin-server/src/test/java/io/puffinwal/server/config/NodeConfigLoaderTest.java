@@ -56,6 +56,13 @@ class NodeConfigLoaderTest {
   }
 
   @Test
+  void documentsEveryKey() throws IOException {
+    String manual = Files.readString(HOME.resolve("docs/configuration.md"));
+
+    assertThat(NodeConfigLoader.KEYS).allMatch(key -> manual.contains("| `" + key + "` |"));
+  }
+
+  @Test
   void overridesFileFromEnvironment() throws IOException {
     NodeConfig config =
         loadConfig(

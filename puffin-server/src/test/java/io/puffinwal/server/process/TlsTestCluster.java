@@ -117,6 +117,7 @@ final class TlsTestCluster implements AutoCloseable {
     return """
       nodeId: %1$s
       listenAddress: 127.0.0.1:%2$d
+      warmUpDuration: 0
       admin.address: 127.0.0.1:%3$d
       storage: {directory: %1$s, capacity: 64MiB}
       zookeeper.connectString: %4$s

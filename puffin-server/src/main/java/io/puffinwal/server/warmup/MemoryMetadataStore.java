@@ -1,0 +1,48 @@
+package io.puffinwal.server.warmup;
+
+import io.puffinwal.server.metadata.MetadataStore;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The metadata store of nodes that share one event loop. */
+final class MemoryMetadataStore implements MetadataStore {
+  private static final VersionedValue ABSENT = new VersionedValue(new byte[0], ABSENT_VERSION);
+
+  private final Executor loop;
+  private final Map<String, VersionedValue> values = new HashMap<>();
+  private final Map<String, List<Consumer<VersionedValue>>> listenersByKey = new HashMap<>();
+
+  MemoryMetadataStore(Executor loop) {
+    this.loop = loop;
+  }
+
+  @Override
+  public void read(String key, Consumer<@Nullable VersionedValue> callback) {
+    loop.execute(() -> callback.accept(values.getOrDefault(key, ABSENT)));
+  }
+
+  @Override
+  public void compareAndSet(
+      String key, int expectedVersion, byte[] value, Consumer<WriteResult> callback) {
+    if (values.getOrDefault(key, ABSENT).version() != expectedVersion) {
+      loop.execute(() -> callback.accept(WriteResult.CONFLICT));
+      return;
+    }
+    values.put(key, new VersionedValue(value, expectedVersion + 1));
+    loop.execute(() -> callback.accept(WriteResult.SUCCESS));
+    listenersByKey.getOrDefault(key, List.of()).forEach(listener -> read(key, listener));
+  }
+
+  @Override
+  public void watch(String key, Consumer<VersionedValue> listener) {
+    listenersByKey.computeIfAbsent(key, _ -> new ArrayList<>()).add(listener);
+    if (values.containsKey(key)) {
+      read(key, listener);
+    }
+  }
+}

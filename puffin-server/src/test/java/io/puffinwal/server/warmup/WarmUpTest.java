@@ -1,0 +1,30 @@
+package io.puffinwal.server.warmup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+class WarmUpTest {
+  /** A node only logs a failed warm-up, so nothing else would reveal that it has broken. */
+  @Test
+  @Timeout(300)
+  void commitsRecordsWithoutError() throws Exception {
+    long recordCount = 0;
+    for (int seconds = 2; recordCount < 10_000; seconds *= 2) {
+      recordCount = WarmUp.exerciseRequestPaths(Duration.ofSeconds(seconds));
+    }
+
+    assertThat(Thread.getAllStackTraces().keySet())
+        .noneMatch(thread -> thread.getName().equals("puffin-warm-up") && isRunning(thread));
+  }
+
+  private static boolean isRunning(Thread thread) {
+    try {
+      return !thread.join(Duration.ofMinutes(1));
+    } catch (InterruptedException e) {
+      throw new AssertionError(e);
+    }
+  }
+}
