@@ -202,6 +202,8 @@ public final class DirectoryEntryCodec {
       check(
           !isOpen || segment.endSequence() == segment.startSequence(),
           "the open segment has an end");
+      check(
+          segment.endSequence() <= entry.getKnownEndSequence(), "a segment exceeds the log's end");
       coveredEnd = Math.max(coveredEnd, segment.endSequence());
     }
   }

@@ -121,7 +121,10 @@ final class AppendScheduler implements Watcher {
     Frames.writeFrame(frameBuffer.clear(), streamId, message);
     for (int zoneIndex = 0; zoneIndex < route.getZoneCount(); zoneIndex++) {
       NodeChannel channel = route.getChannel(zoneIndex);
-      if (channel != null && (zoneMask & (1 << zoneIndex)) != 0) {
+      // A disconnected voter gets the records in flight when it reconnects.
+      if (channel != null
+          && (zoneMask & (1 << zoneIndex)) != 0
+          && channel.getLastFailure() == null) {
         channel.sendFrames(frameBuffer);
       }
     }
@@ -192,8 +195,16 @@ final class AppendScheduler implements Watcher {
 
   /** Returns true if long send queues, and not just missing voters, prevent a quorum. */
   private static boolean isCongested(Route route) {
-    int writableZones = getWritableZones(route);
-    return !route.isQuorum(writableZones) && (route.getResponsiveZones() & ~writableZones) != 0;
+    if (route.isQuorum(getWritableZones(route))) {
+      return false;
+    }
+    for (int zoneIndex = 0; zoneIndex < route.getZoneCount(); zoneIndex++) {
+      NodeChannel channel = route.getChannel(zoneIndex);
+      if (channel != null && channel.getQueuedBytes() > WRITABLE_BYTES) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private void scheduleResume() {
