@@ -55,9 +55,10 @@ public final class DemoCommand implements Callable<Integer> {
   }
 
   private void removeCluster(LocalCluster cluster) {
+    boolean keepsFiles = hasFailed;
     cluster.close();
     Path directory = cluster.getLayout().getDirectory();
-    if (hasFailed) {
+    if (keepsFiles) {
       System.err.println("The cluster's logs and data remain in " + directory);
       return;
     }

@@ -16,6 +16,7 @@ import io.puffinwal.server.config.NodeConfig;
 import io.puffinwal.server.config.NodeConfigLoader;
 import io.puffinwal.server.lifecycle.ClusterBootstrap;
 import io.puffinwal.server.lifecycle.NodeRegistration;
+import io.puffinwal.server.metadata.ClusterOperationException;
 import io.puffinwal.server.metadata.ZooKeeperSettings;
 import io.puffinwal.storage.engine.DataDirectory;
 import java.io.IOException;
@@ -52,6 +53,7 @@ public final class LocalCluster implements AutoCloseable {
   private final Path clusterIdFile;
   private @Nullable PortReservation portReservation;
   private boolean detached;
+  private boolean closed;
 
   private LocalCluster(Path directory, LocalClusterSpec spec) {
     Path root = directory.toAbsolutePath().normalize();
@@ -211,9 +213,10 @@ public final class LocalCluster implements AutoCloseable {
     close();
   }
 
-  /** Kills every process. The data stays. */
+  /** Kills every process. The data stays; {@link #open} the directory again to restart. */
   @Override
-  public void close() {
+  public synchronized void close() {
+    closed = true;
     getNodes().forEach(node -> node.process().kill());
     zooKeepers.forEach(BackgroundProcess::kill);
     proxy.kill();
@@ -253,6 +256,10 @@ public final class LocalCluster implements AutoCloseable {
         }
       }
       return registeredNodes;
+    } catch (ClusterOperationException e) {
+      // The log of a server that has exited is a better diagnostic than the timeout.
+      zooKeepers.forEach(BackgroundProcess::requireRunning);
+      throw e;
     }
   }
 
@@ -260,8 +267,11 @@ public final class LocalCluster implements AutoCloseable {
     return new NodeRegistration(node.id(), node.zone(), node.address());
   }
 
-  private void startProcess(
+  private synchronized void startProcess(
       BackgroundProcess process, Profile profile, List<String> jvmOptions, List<String> arguments) {
+    if (closed) {
+      throw new CommandException("the local cluster is closed; cannot start " + process.getName());
+    }
     process.start(JavaCommand.buildCommand(profile, jvmOptions, arguments), detached);
   }
 }
