@@ -4,6 +4,7 @@ import io.puffinwal.bench.bookkeeper.ChainStore.Link;
 import io.puffinwal.bench.load.driver.LogDriver.RecordSink;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import org.apache.bookkeeper.client.BKException.BKNoSuchEntryException;
 import org.apache.bookkeeper.client.BKException.BKNoSuchLedgerExistsException;
 import org.apache.bookkeeper.client.BookKeeper;
 import org.apache.bookkeeper.client.api.LedgerEntry;
@@ -105,10 +106,11 @@ final class ChainFollower {
                 }
               }
             })
-        // Bookies do not know a ledger until its first entry arrives.
+        // The polled bookie may not have received the entry, or any entry of this ledger.
         .exceptionallyCompose(
             failure ->
                 failure.getCause() instanceof BKNoSuchLedgerExistsException
+                        || failure.getCause() instanceof BKNoSuchEntryException
                     ? createDelay()
                     : CompletableFuture.failedFuture(failure));
   }
