@@ -55,6 +55,19 @@ the log and its writer, and 16% are in generating the payload.
 drawing 64 indexes at a time without branches gave 1.01 us against 1.00 us (load average 35). It was
 reverted.
 
+## First runs against Puffin WAL
+
+Three nodes and the writers on 16 cores of the shared VM, at a load average of 65-96. They locate
+bottlenecks and are not performance figures. None had a violation.
+
+| Run | Acknowledged | Observation |
+|---|---|---|
+| 200,000/s, one process, three runs | 156,000-159,000/s | The client's one I/O thread was 95% busy, the node loops 50% |
+| The same with two I/O threads | 183,000/s | p50 148 ms |
+| The same with four processes | 188,000/s | p50 174 ms |
+| 13,334 takeovers under 50,000/s | 50,000/s | All writable in 1.9 s; p99 of the unmoved logs 487 ms |
+| 400,000 logs at 20,000/s | 20,000/s | Opened in 31 s |
+
 ## Bugs
 
 | Symptom | Cause | Found by | Fix |
