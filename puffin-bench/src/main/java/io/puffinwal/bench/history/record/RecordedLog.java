@@ -10,7 +10,9 @@ import io.puffinwal.client.LogReader;
 import io.puffinwal.client.LogWriter;
 import io.puffinwal.client.PuffinClient;
 import io.puffinwal.client.PuffinException;
+import io.puffinwal.client.RequestRefusedException;
 import io.puffinwal.client.TruncatedException;
+import io.puffinwal.client.UnavailableException;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.Optional;
@@ -20,6 +22,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Blocking operations on one log that write their results to the history. Thread-safe.
@@ -27,6 +31,8 @@ import java.util.function.Supplier;
  * @param timeout the client's operation timeout
  */
 record RecordedLog(String name, PuffinClient client, HistoryWriter history, Duration timeout) {
+  private static final Logger LOG = LoggerFactory.getLogger(RecordedLog.class);
+
   /** A future that is incomplete after this many operation timeouts is recorded as a failure. */
   private static final int TIMEOUT_FACTOR = 3;
 
@@ -72,12 +78,22 @@ record RecordedLog(String name, PuffinClient client, HistoryWriter history, Dura
     return result;
   }
 
-  /** Returns the non-null result of {@code future}, or writes its failure. */
+  /**
+   * Returns the non-null result of {@code future}, or writes its failure.
+   *
+   * @throws RequestRefusedException which ends the recorder, because no retry can succeed
+   */
   <T> Optional<T> waitForResult(String operationName, long startMicros, CompletableFuture<T> future)
       throws InterruptedException {
     try {
       return Optional.of(future.get(timeout.toMillis() * TIMEOUT_FACTOR, TimeUnit.MILLISECONDS));
     } catch (ExecutionException exception) {
+      if (exception.getCause() instanceof RequestRefusedException refusal) {
+        throw refusal;
+      }
+      if (exception.getCause() instanceof UnavailableException unavailable) {
+        LOG.warn("{}", unavailable.getMessage());
+      }
       writeFailure(operationName, startMicros, Objects.requireNonNull(exception.getCause()));
     } catch (TimeoutException exception) {
       writeFailure(operationName, startMicros, exception);
