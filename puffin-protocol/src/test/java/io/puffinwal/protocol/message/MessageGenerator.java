@@ -1,6 +1,7 @@
 package io.puffinwal.protocol.message;
 
 import io.puffinwal.protocol.LogName;
+import io.puffinwal.protocol.Position;
 import io.puffinwal.protocol.QuorumLogId;
 import io.puffinwal.protocol.RecordBatch;
 import io.puffinwal.protocol.ReplicaState;
@@ -64,7 +65,15 @@ final class MessageGenerator {
           generateLong() / 4,
           generateList(0, this::generateBytes));
     } else if (valueClass == ReplicaState.class) {
-      ReplicaState state = generateRecord(ReplicaState.class);
+      ReplicaState state =
+          new ReplicaState(
+              generateLong(),
+              generateLong(),
+              generateRecord(Position.class),
+              generateRecord(Position.class),
+              generateLong(),
+              random.nextBoolean(),
+              generateBytes());
       return state.isDeleted() ? ReplicaState.TOMBSTONE : state;
     } else if (valueClass == ClusterState.class) {
       return generateClusterState();
