@@ -25,6 +25,21 @@ symbolic links, which watchers miss. A rotation can be seen half done, so a key 
 pair is used. The admin endpoint runs on Netty so that it shares the same context; the JDK's HTTPS server keeps the one
 that it was started with.
 
+## Cost
+
+BoringSSL encrypts the transport's large buffers on the I/O thread; certificate checks run on helper threads. In the
+transport alone, TLS adds 0.5 us per 1 KB record on a node and 0.6 us in the client (see transport-batching.md).
+
+On a local cluster of three nodes, `bench run --logs 4000 --set closedLoop=true --set maxInFlightPerLog=2` is bound by
+the client's one I/O thread. The machine had a load average of 70 to 80.
+
+| | Records/s | Client CPU per record | Three nodes' CPU per record |
+|---|---|---|---|
+| Plaintext, three runs | 216,000 to 230,000 | 5.9 to 6.4 us | 13.1 to 16.5 us |
+| TLS, one run | 176,000 | 8.1 us | 21.2 us |
+
+That is 76 to 81% of the plaintext rate, against a target of 75%.
+
 ## Bugs
 
 | Symptom | Cause | Found by | Fix |
