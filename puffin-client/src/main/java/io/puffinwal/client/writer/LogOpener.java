@@ -68,13 +68,17 @@ final class LogOpener {
     new Attempt(Math.max(1, requestedEpoch)).start();
   }
 
-  /** The first retry is the normal path; later ones mean contention and wait a random time. */
+  /**
+   * Every second retry waits a random time, which ends a race between openers. The promise may be
+   * stale by then, so that attempt serves as a probe and the next one follows at once.
+   */
   private void retryAbove(long promise) {
-    if (attemptCount++ == 0) {
+    if (attemptCount++ % 2 == 0) {
       new Attempt(promise + 1).start();
       return;
     }
-    long maxDelayNanos = BACKOFF_UNIT_NANOS << Math.min(attemptCount - 1, MAX_BACKOFF_DOUBLINGS);
+    operation.recordProblem("concurrent opens keep raising the epoch: promisedEpoch=" + promise);
+    long maxDelayNanos = BACKOFF_UNIT_NANOS << Math.min(attemptCount / 2, MAX_BACKOFF_DOUBLINGS);
     cluster
         .getLoop()
         .schedule(
