@@ -33,14 +33,15 @@ public final class AppendBenchmark {
               .toList();
       LogWriter[] writers = opens.stream().map(CompletableFuture::join).toArray(LogWriter[]::new);
       for (int second = 0; second < secondCount; second++) {
+        long startNanos = System.nanoTime();
         long loopNanos = getCpuNanos("puffin-client-0");
         long producerNanos = getCpuNanos("main");
         long committedCount = client.getMetrics().committedAppendCount();
         appendForOneSecond(writers, recordsPerSecond, burstIntervalNanos);
         committedCount = client.getMetrics().committedAppendCount() - committedCount;
         System.out.printf(
-            "records=%d loopMicrosPerRecord=%.2f producerMicrosPerRecord=%.2f%n",
-            committedCount,
+            "recordsPerSecond=%.0f loopMicrosPerRecord=%.2f producerMicrosPerRecord=%.2f%n",
+            committedCount * 1e9 / (System.nanoTime() - startNanos),
             (getCpuNanos("puffin-client-0") - loopNanos) / 1e3 / committedCount,
             (getCpuNanos("main") - producerNanos) / 1e3 / committedCount);
       }

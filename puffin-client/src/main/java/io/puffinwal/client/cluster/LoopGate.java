@@ -5,6 +5,7 @@ import io.puffinwal.protocol.runtime.EventLoop;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 
 /**
@@ -12,9 +13,13 @@ import java.util.function.Consumer;
  * in order and before the closing task, so no future is left pending. Thread-safe.
  */
 public final class LoopGate {
+  /** Thousands of queued calls, as in a mass takeover, must not run ahead of live appends. */
+  private static final int MAX_TASKS_PER_BATCH = 16;
+
   private final EventLoop loop;
   private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
-  private final Runnable taskRunner = this::runNextTask;
+  private final Runnable batchRunner = this::runBatch;
+  private final AtomicBoolean isBatchScheduled = new AtomicBoolean();
   private boolean isClosed;
 
   public LoopGate(EventLoop loop) {
@@ -63,8 +68,24 @@ public final class LoopGate {
       isClosed = isLast;
       tasks.add(task);
     }
-    loop.execute(taskRunner);
+    scheduleBatch();
     return true;
+  }
+
+  private void scheduleBatch() {
+    if (isBatchScheduled.compareAndSet(false, true)) {
+      loop.execute(batchRunner);
+    }
+  }
+
+  private void runBatch() {
+    for (int count = 0; count < MAX_TASKS_PER_BATCH; count++) {
+      runNextTask();
+    }
+    isBatchScheduled.set(false);
+    if (!tasks.isEmpty()) {
+      scheduleBatch();
+    }
   }
 
   private void runNextTask() {

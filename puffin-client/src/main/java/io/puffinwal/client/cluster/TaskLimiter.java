@@ -1,5 +1,6 @@
 package io.puffinwal.client.cluster;
 
+import io.puffinwal.protocol.runtime.EventLoop;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -8,23 +9,39 @@ import java.util.Map;
  * Bounds the number of concurrent operations of one kind, so that thousands of them do not delay
  * the live appends on the same event loop. Starts them in order. Not thread-safe.
  *
+ * <p>Round trips across zones need many concurrent operations, but on a busy loop each one
+ * lengthens every iteration. So while operations wait, the limit rises as long as a timer fires on
+ * time, and falls when it is late.
+ *
  * <p>An operation gives up its permit when its scope ends, or after {@code maxHoldTicks}:
  * operations that wait for an unavailable partition must not block the others.
  */
 public final class TaskLimiter implements Watcher {
+  private static final long ADJUSTMENT_INTERVAL_NANOS = 2_000_000;
+  private static final long MAX_TIMER_LATENESS_NANOS = 1_000_000;
+
+  /** The lowest limit, and the step by which it rises, is this fraction of the highest. */
+  private static final int MIN_LIMIT_DIVISOR = 8;
+
   private record Task(Scope scope, Runnable body) {}
 
-  private final int maxRunningCount;
+  private final EventLoop loop;
+  private final int minLimit;
+  private final int maxLimit;
   private final int maxHoldTicks;
   private final ArrayDeque<Task> waitingTasks = new ArrayDeque<>();
   private final Map<Scope, Long> startTickByScope = new LinkedHashMap<>();
+  private int limit;
   private long tick;
   private boolean isStarting;
+  private boolean isAdjustmentScheduled;
 
-  public TaskLimiter(ClusterView cluster, int maxRunningCount, int maxHoldTicks) {
-    this.maxRunningCount = maxRunningCount;
+  public TaskLimiter(EventLoop loop, int maxLimit, int maxHoldTicks) {
+    this.loop = loop;
+    this.maxLimit = maxLimit;
     this.maxHoldTicks = maxHoldTicks;
-    cluster.addWatcher(this);
+    minLimit = maxLimit / MIN_LIMIT_DIVISOR;
+    limit = minLimit;
   }
 
   /** Runs {@code body} once a permit is free, unless {@code scope} has ended by then. */
@@ -37,6 +54,9 @@ public final class TaskLimiter implements Watcher {
   public void handleTick() {
     tick++;
     startTickByScope.values().removeIf(startTick -> tick - startTick > maxHoldTicks);
+    if (startTickByScope.isEmpty() && waitingTasks.isEmpty()) {
+      limit = minLimit;
+    }
     startTasks();
   }
 
@@ -45,7 +65,7 @@ public final class TaskLimiter implements Watcher {
       return;
     }
     isStarting = true;
-    while (startTickByScope.size() < maxRunningCount && !waitingTasks.isEmpty()) {
+    while (startTickByScope.size() < limit && !waitingTasks.isEmpty()) {
       Task task = waitingTasks.removeFirst();
       if (!task.scope.isEnded()) {
         startTickByScope.put(task.scope, tick);
@@ -54,6 +74,20 @@ public final class TaskLimiter implements Watcher {
       }
     }
     isStarting = false;
+    if (!waitingTasks.isEmpty() && !isAdjustmentScheduled) {
+      isAdjustmentScheduled = true;
+      long dueNanos = loop.getNanoTime() + ADJUSTMENT_INTERVAL_NANOS;
+      loop.schedule(ADJUSTMENT_INTERVAL_NANOS, () -> adjustLimit(loop.getNanoTime() - dueNanos));
+    }
+  }
+
+  private void adjustLimit(long latenessNanos) {
+    isAdjustmentScheduled = false;
+    limit =
+        latenessNanos > MAX_TIMER_LATENESS_NANOS
+            ? Math.max(minLimit, limit / 2)
+            : Math.min(maxLimit, limit + minLimit);
+    startTasks();
   }
 
   private void releasePermit(Scope scope) {

@@ -46,8 +46,10 @@ public final class ReadService {
 
   public ReadService(ClusterView cluster) {
     this.cluster = cluster;
-    queryLimiter = new TaskLimiter(cluster, MAX_RUNNING_QUERIES, MAX_QUERY_HOLD_TICKS);
-    pageLimiter = new TaskLimiter(cluster, MAX_RUNNING_PAGE_READS, MAX_PAGE_HOLD_TICKS);
+    queryLimiter = new TaskLimiter(cluster.getLoop(), MAX_RUNNING_QUERIES, MAX_QUERY_HOLD_TICKS);
+    pageLimiter = new TaskLimiter(cluster.getLoop(), MAX_RUNNING_PAGE_READS, MAX_PAGE_HOLD_TICKS);
+    cluster.addWatcher(queryLimiter);
+    cluster.addWatcher(pageLimiter);
   }
 
   /** R13. */

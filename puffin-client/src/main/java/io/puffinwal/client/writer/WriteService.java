@@ -60,7 +60,8 @@ public final class WriteService implements Watcher {
     budget = new MemoryBudget(cluster.getSettings().maxPendingBytes());
     LagMonitor lagMonitor = new LagMonitor(cluster);
     scheduler = new AppendScheduler(cluster, lagMonitor);
-    openLimiter = new TaskLimiter(cluster, MAX_RUNNING_OPENS, MAX_OPEN_HOLD_TICKS);
+    openLimiter = new TaskLimiter(cluster.getLoop(), MAX_RUNNING_OPENS, MAX_OPEN_HOLD_TICKS);
+    cluster.addWatcher(openLimiter);
     placement =
         switch (cluster.getSettings().placementPolicy()) {
           case HASH -> Placement.HASH;
