@@ -43,6 +43,9 @@ public final class ClusterView implements ChannelListener {
   /** A fetch that takes longer is repeated on another node. */
   private static final int FETCH_HEDGE_TICKS = 2;
 
+  /** Version checks use this many nodes, evenly spaced in the node list. */
+  private static final int PINGED_NODE_COUNT = 9;
+
   private record WaitingTask(Scope scope, Runnable body) {}
 
   private final EventLoop loop;
@@ -63,6 +66,7 @@ public final class ClusterView implements ChannelListener {
   private @Nullable NodePool pool;
   private long tick;
   private long nextFetchTick;
+  private int sampleOffset;
   private boolean isStateSuspect;
   private boolean isClosed;
 
@@ -75,6 +79,7 @@ public final class ClusterView implements ChannelListener {
 
   /** Starts the tick and fetches the first state. Must run on the event loop. */
   public void start() {
+    sampleOffset = loop.getRandom().nextInt(1 << 30);
     ticker = loop.schedulePeriodically(NodeChannel.TICK, this::advanceTick);
     startEndpointProbe();
   }
@@ -103,8 +108,12 @@ public final class ClusterView implements ChannelListener {
     return tick;
   }
 
-  public boolean hasState() {
-    return state != null;
+  /**
+   * Returns a random number that never changes. Samples of nodes start from it, because each node
+   * that is ever contacted keeps a connection.
+   */
+  public int getSampleOffset() {
+    return sampleOffset;
   }
 
   /** Returns the latest known state. Valid only after {@link #runWhenReady}. */
@@ -220,7 +229,8 @@ public final class ClusterView implements ChannelListener {
   /** Pings a random node, which may be the only one left of those that the known state names. */
   private void checkStateVersion() {
     List<String> nodeIds = List.copyOf(getState().nodes().keySet());
-    String nodeId = nodeIds.get(loop.getRandom().nextInt(nodeIds.size()));
+    int offset = loop.getRandom().nextInt(PINGED_NODE_COUNT) * nodeIds.size() / PINGED_NODE_COUNT;
+    String nodeId = nodeIds.get((sampleOffset + offset) % nodeIds.size());
     if (endpointProbe == null
         && requireNonNull(pool).listChannels().stream()
             // A channel counts as responsive until it is used, and only control channels are

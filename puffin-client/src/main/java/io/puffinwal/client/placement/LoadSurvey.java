@@ -14,12 +14,12 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
-/** Asks a random sample of nodes for their load, once. Not thread-safe. */
+/** Asks this client's sample of nodes for their load, once. Not thread-safe. */
 final class LoadSurvey {
   private static final Duration REQUEST_TIMEOUT = Duration.ofMillis(150);
 
   /** Bounds the connections and messages per survey in a large cluster. */
-  private static final int MAX_NODES_PER_ZONE = 16;
+  private static final int MAX_NODES_PER_ZONE = 12;
 
   private final Map<String, NodeLoad> loadByNodeId = new HashMap<>();
   private int pendingCount;
@@ -27,7 +27,7 @@ final class LoadSurvey {
   private LoadSurvey() {}
 
   /**
-   * Surveys the members of {@code currentPartition} and of random other partitions.
+   * Surveys the members of {@code currentPartition} and of the client's sample of partitions.
    *
    * @param requestByNodeId returns the load that this client declares to a node
    * @param onComplete receives the loads of the nodes that answered in time
@@ -60,7 +60,7 @@ final class LoadSurvey {
   private static Set<String> sampleNodes(ClusterView cluster, int currentPartition) {
     List<Membership> partitions = cluster.getState().partitions();
     int maxNodeCount = MAX_NODES_PER_ZONE * cluster.getState().zones().size();
-    int firstPartition = cluster.getLoop().getRandom().nextInt(partitions.size());
+    int firstPartition = cluster.getSampleOffset() % partitions.size();
     Set<String> nodeIds = new LinkedHashSet<>();
     partitions.get(currentPartition).members().forEach(member -> nodeIds.add(member.nodeId()));
     for (int offset = 0; offset < partitions.size() && nodeIds.size() < maxNodeCount; offset++) {
