@@ -1,0 +1,62 @@
+# Writer affinity
+
+## Problem
+
+The mean log gets 30 records a second, so batches must span logs. If segments are placed by hash, each of 100 writers
+talks to all 36 nodes, and a network write carries about one record. Frames per second then bind long before bytes do.
+
+## Decision
+
+Each I/O thread keeps all its segments in one partition, which is one node per zone. What remains is to spread 100 such
+choices evenly without a coordinator.
+
+| Option | Result |
+|---|---|
+| Hash placement | Kept as `PlacementPolicy.HASH` for comparison. In the simulator every writer uses more than three nodes, against exactly three with affinity |
+| A random partition, never changed | This is the starting point below; most writers then find a better one |
+| Choose by a node's measured write rate | Not built. It is zero while writers open their logs, and shows a move only a second later, so writers would follow each other |
+| The controller assigns partitions | Not built. It adds state per client, and stops without the controller |
+| **Writers declare their load to nodes, and move when that evens it out (chosen)** | Below |
+
+A node sums what its connections declare, which changes at the moment of a move. A writer surveys up to 36 nodes at random
+times, every 1 to 16 s, and moves if it gains at least half its own load. Each such move lowers the sum of the squared
+loads, so moving ends. No open waits for a survey: the first partition is that of the first log's directory.
+
+Simulated, 100 equal writers starting together on 36 nodes with 1,024 partitions (`AffinityScenarioTest`, one seed):
+
+| Survey times | Moves | Settled after | Writers per node |
+|---|---|---|---|
+| A random 50 ms tick | 541 | 6 s | 8 or 9 |
+| Also a random time within the tick | 89 | 2 s | 8 or 9 |
+
+The first row was a wrong guess. Processes that start together tick together, so several surveyed in the same instant and
+all chose the same idle nodes. Four writers on nine nodes settle at one or two per node, and stay.
+
+## Health
+
+Once per tick the writer notes a committed append that a voter has not acknowledged, and looks again at the next tick, so
+the append path does no timing. Half a second of lag makes a node slow. In five seeds a writer had moved all its logs 0.6
+to 1.4 s after a node's acknowledgements stopped; ten stalls of 300 ms moved nothing.
+
+A move needs a partition with strictly fewer impaired voters, and a node that does not answer the survey is impaired. So a
+zone outage moves nothing, without any rule about zones. The pause between such moves doubles up to 30 s, for a zone whose
+nodes are all slow.
+
+## Space
+
+The first version ignored free space. One heavy writer filled one node per zone while six stayed empty, and its appends
+failed for about 7 s. A roll cannot help by then, because it must first commit the records that the full nodes refuse.
+
+Treating a nearly full node as impaired would send every writer of a well-filled cluster to one new node. Space is a cost
+instead: each 15% of capacity above 40% counts like one more writer. A lone writer now stores more than a node's capacity
+with no refusal and no membership change.
+
+## Connections
+
+Surveys first drew a fresh sample each time, and a contacted node stays connected. With 300 nodes and 1,000 writers in the
+simulator, connections per node grew from 128 to 678 within 3 s. Each client now keeps one sample.
+
+## Open
+
+One I/O thread cannot use more than one node per zone. The comparison with hash placement here counts messages'
+destinations in simulation; it has no latency figures.
