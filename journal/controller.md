@@ -62,3 +62,8 @@ partitions only to nodes below an even share. The gain of the load term has not 
 - A probe is one small write, so a disk that is slow only under load looks recovered. Partitions therefore return
   gradually (1, 2, 4 and so on), and the recovery delay doubles.
 - Balancing evens out partition counts, not stored bytes.
+- With affinity and one writer, a fault in the loaded node is much more expensive than with hash placement (slow disk:
+  2.36 s and a worst p99 of 1,794 ms, against 1.56 s and 60 ms, at different commits). Two unconfirmed causes: one join
+  carries the tails of all 40,000 segments, and the writer starts to move all its logs after 0.5 s, just before the
+  substitution would have made that unnecessary. A stalled node took 1.94 s when it was the loaded one, and 0.92 and
+  0.90 s in two runs that stalled a fixed node; detection is 0.7 s of that.
