@@ -51,6 +51,7 @@ partitions only to nodes below an even share. The gain of the load term has not 
 |---|---|---|---|
 | On nine CPU-saturated 4-core VMs, one node after another was declared slow (fsync 13-17 ms, median 2.3 ms), and partitions moved for the whole run. On one machine, a node that had just restarted lost 342 partitions at 10.4 ms | The limit was max(10 ms, 4 x median) for 0.7 s, on a latency that included the event loop's delay. Each substitution added load. The zone limit counted only nodes that were slow at the same time | Load runs | Latency is taken on the disk thread. The limit is 8 x median, and slowness under twice the limit must last 5.6 s. Each other node that was slow in the last 2 minutes doubles the severity that a move requires |
 | A disk that was still slow was published as healthy 10 s after its replacement, and received partitions again | Without load it made no fsync, and its samples expired | `bench/run-healing slow-disk` | A node that is published as slow writes an empty batch whenever it is idle |
+| A node's removal was refused just after its drain had completed | Removal surveys the voters again, and a CPU-starved one probably missed that survey | `ReplacementIT` on 2 loaded cores | `ClusterAdmin` retries such refusals until its timeout |
 | A rolling restart moved partitions | The restart timeout applied per vacancy. The node rejoined before the controller had reconnected, and was evicted as a silent voter | `movesNothingInRollingRestart` | The timeout applies to the node until it answers |
 | After a change of controller, a stalled node was replaced only after 10 s | A node that the process had never heard counted as still starting, and followers hear few nodes | `replacesControllerThatCannotReachMetadataStore` | That rule applies only in a process's first 10 s, and not to nodes that a working controller has left published as running |
 | 300 idle nodes sent 224,544 messages/s | The first fix of the previous bug probed every node at startup. That left a connection between every pair, each with a keep-alive ping per second | Counting messages in simulation | No probe at startup: 52,240 messages/s |

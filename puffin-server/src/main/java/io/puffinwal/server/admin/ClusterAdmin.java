@@ -65,11 +65,23 @@ public final class ClusterAdmin implements AutoCloseable {
   }
 
   /**
-   * Unregisters a running or destroyed node. Refused until {@link #getDrainProgress} is complete.
+   * Unregisters a running or destroyed node. Refused at once while the node is a member of a
+   * partition. Other refusals are retried, because one missed report makes the check inconclusive.
    */
   public void removeNode(String nodeId) {
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
     NodeChanges.requireNode(getClusterState(), nodeId);
-    changeNode(ChangeNode.of(ChangeNode.Operation.REMOVE, nodeId));
+    while (true) {
+      try {
+        changeNode(ChangeNode.of(ChangeNode.Operation.REMOVE, nodeId));
+        return;
+      } catch (ClusterOperationException e) {
+        if (e.isOutcomeUnknown() || System.nanoTime() - deadlineNanos >= 0 || isMember(nodeId)) {
+          throw e;
+        }
+        LockSupport.parkNanos(RETRY_DELAY.toNanos());
+      }
+    }
   }
 
   /** Ends the recovery delays of all nodes; the controller balances partitions continuously. */
@@ -91,6 +103,12 @@ public final class ClusterAdmin implements AutoCloseable {
   @Override
   public void close() {
     loop.execute(client::close);
+  }
+
+  private boolean isMember(String nodeId) {
+    return getClusterState().partitions().stream()
+        .flatMap(membership -> membership.members().stream())
+        .anyMatch(member -> member.nodeId().equals(nodeId) || member.targetNodeId().equals(nodeId));
   }
 
   private void changeNode(ChangeNode change) {
