@@ -1,0 +1,43 @@
+# Bugs that the simulator found
+
+None broke P1-P5 as a client can observe them. Seeds reproduce only on the commit where they failed, because any change to
+the code or the simulator shifts the random choices.
+
+| Seed | Symptom | Cause | Fix |
+|---|---|---|---|
+| 19 (10 of the first 160) | A node stopped with `IndexOutOfBoundsException` after a checkpoint | A file that was still being created when the checkpoint began was missing from its mark phase | The storage engine accounts for such files (dc1cad3) |
+| 128 | An empty segment stayed on all nodes forever | An opener seals the open segment of the donor's directory entry. If that entry never commits and is overwritten, no entry lists the segment, so nobody deletes it | `OrphanCollector` |
+| 327, 936, 781 | A deleted segment reappeared on all nodes and stayed | A delayed trim, a peer's state or a join recreated it after the tombstone had expired. Eras protect clients from a recreated segment, but nothing removed it | `OrphanCollector` |
+| 78 | Health, the release of a former member and the removal of a node never completed | The same, with missing records that no node could supply | `OrphanCollector` |
+| 115 | Nodes committed position (57,3) of a segment that epoch 58 had settled as empty | One node accepted the fenced writer's first append. The others expired their tombstones and then accepted its relay | `OrphanCollector`; see below |
+| 696, 724 | A client never recovered after all three nodes had exchanged addresses | It probes its endpoints only when no channel is responsive, and an unused append channel counts as responsive | Only control channels count |
+| 799 | A drain never finished | A delayed removal took the zone's last active node while the other one was draining | Removal applies the same check as drain |
+| 9144 | A tail subscription hung forever instead of reporting a truncation | Its page was in a deleted segment whose tombstone had expired, so nodes answered `NOT_STORED`. While a page is pending, the stream ignores queries that report the truncation, and every tick restarted the page | After a timeout the stream accepts the query's result |
+| 1624, 2942 | A dead voter was never replaced, although the log had been truncated | The only substitute was a full former member. Former members receive no trims, and release their records only when every voter confirms, the dead one included | `OrphanCollector` also applies truncations on former members |
+
+## Orphaned segments
+
+The first run of 1,000 seeds ended with a leftover segment in 29. Options:
+
+| Option | Result |
+|---|---|
+| Commit the directory's marker before sealing the segment; give `Trim` an era | Not built. It removes two sources, but a peer's state, a relay, a join and a first append on a node with a stale era remain |
+| Keep a tombstone until every peer has confirmed | Already in place for responsive voters. It cannot cover messages in flight or former members |
+| Compare every segment with a committed directory entry in the background | Built. It handles every source with one rule and costs at most 64 status requests per node and second. No leftover since |
+
+The case of seed 115 can still occur inside the nodes until the collector runs. It is invisible to clients: a node that learns
+such a commit has raised its era first, so it refuses every client that could take the segment for current. The oracle
+therefore tolerates a diverging commit position only inside a node and only after the segment's tombstone has expired. It
+gained a check that no client sends one, and that no response to a seal or a tail query contains one.
+
+## Failures that were the simulator's own
+
+| Symptom | Correction |
+|---|---|
+| Clients were refused with "Expected HELLO" | The network lost or reordered the first frame of a connection, which TCP cannot do |
+| A response seemed to report state that was not on disk | The state, its tombstone and the tombstone's removal had become durable in one group commit. The check uses the greatest state that has been durable |
+| A resolve reported "unknown" for an acknowledged record | Allowed by R8 while an unfinished open prevents the proof. The check still applies without a later seal |
+| A member joined with an empty disk | Its compare-and-set applied after the process had died and the disk had been wiped |
+| An invalid membership change | One batched write contained a join and the removal of the new voter |
+| A destroyed node kept a partition, or a vacancy stayed open | The controller gives a node at most twice its even share, and nothing while it is full. The simulated operator now drains destroyed nodes, and seeds that fill disks truncate first |
+| An old process superseded its replacement | Of two processes that start at once either may win. Machines are replaced only while their process serves |
