@@ -281,11 +281,16 @@ public final class ClusterView implements ChannelListener {
   }
 
   private void startEndpointProbe() {
+    // The configured endpoints may be gone, while the known addresses now lead to other nodes.
+    Set<String> addresses = new LinkedHashSet<>(settings.endpoints());
+    if (state != null) {
+      state.nodes().values().forEach(node -> addresses.add(node.address()));
+    }
     endpointProbe =
         new EndpointProbe(
             loop,
             network,
-            settings.endpoints(),
+            List.copyOf(addresses),
             state == null ? Hello.ANY_CLUSTER : state.clusterId(),
             newState -> {
               stopEndpointProbe();
