@@ -11,6 +11,7 @@ the code or the simulator shifts the random choices.
 | 78 | Health, the release of a former member and the removal of a node never completed | The same, with missing records that no node could supply | `OrphanCollector` |
 | 115 | Nodes committed position (57,3) of a segment that epoch 58 had settled as empty | One node accepted the fenced writer's first append. The others expired their tombstones and then accepted its relay | `OrphanCollector`; see below |
 | 696, 724 | A client never recovered after all three nodes had exchanged addresses | It probes its endpoints only when no channel is responsive, and an unused append channel counts as responsive | Only control channels count |
+| 116905 | The same, after the client's configured endpoints had also been replaced | The probe asked only the configured endpoints | It also asks the addresses of the known cluster state, whichever node answers there |
 | 799 | A drain never finished | A delayed removal took the zone's last active node while the other one was draining | Removal applies the same check as drain |
 | 9144 | A tail subscription hung forever instead of reporting a truncation | Its page was in a deleted segment whose tombstone had expired, so nodes answered `NOT_STORED`. While a page is pending, the stream ignores queries that report the truncation, and every tick restarted the page | After a timeout the stream accepts the query's result |
 | 1624, 2942 | A dead voter was never replaced, although the log had been truncated | The only substitute was a full former member. Former members receive no trims, and release their records only when every voter confirms, the dead one included | `OrphanCollector` also applies truncations on former members |
