@@ -38,7 +38,9 @@ the client's one I/O thread. The machine had a load average of 70 to 80.
 | Plaintext, three runs | 216,000 to 230,000 | 5.9 to 6.4 us | 13.1 to 16.5 us |
 | TLS, one run | 176,000 | 8.1 us | 21.2 us |
 
-That is 76 to 81% of the plaintext rate, against a target of 75%.
+That is 76 to 81% of the plaintext rate, against a target of 75%. A run on a later commit reached 218,000 records/s
+with TLS, without a plaintext run beside it. In its profile, BoringSSL and its copies were 15% of the client's I/O thread
+and 8% of a node's.
 
 ## Bugs
 

@@ -12,7 +12,7 @@ package io.puffinwal.protocol.transport;
 final class FlushPacer {
   static final int MIN_BURST_FLUSHES = 10;
   private static final int MAX_BURST_FLUSHES = 640;
-  private static final long INTERVAL_PER_WRITE_NANOS = 200_000;
+  private static final long INTERVAL_PER_WRITE_NANOS = 350_000;
   private static final long MAX_WRITE_INTERVAL_NANOS = 1_000_000;
   private static final long MAX_ROUND_TRIP_INTERVAL_NANOS = 2_000_000;
 
