@@ -13,7 +13,6 @@ import java.util.concurrent.Callable;
 import org.apache.zookeeper.server.DatadirCleanupManager;
 import org.apache.zookeeper.server.NettyServerCnxnFactory;
 import org.apache.zookeeper.server.quorum.QuorumPeerConfig;
-import org.apache.zookeeper.server.quorum.QuorumPeerMain;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -96,7 +95,7 @@ final class ZooKeeperStartCommand implements Callable<Integer> {
             RETAINED_SNAPSHOT_COUNT,
             PURGE_INTERVAL_HOURS)
         .start();
-    new QuorumPeerMain().runFromConfig(config);
+    new DurableQuorumPeerMain(directory).runFromConfig(config);
     throw new CommandException("the ZooKeeper server stopped unexpectedly: id=" + id);
   }
 

@@ -1,0 +1,60 @@
+package io.puffinwal.cli.zookeeper;
+
+import io.puffinwal.storage.disk.FileDisk;
+import java.io.File;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.concurrent.ConcurrentHashMap;
+import javax.security.sasl.SaslException;
+import org.apache.zookeeper.server.DataTree;
+import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
+import org.apache.zookeeper.server.quorum.QuorumPeer;
+import org.apache.zookeeper.server.quorum.QuorumPeerMain;
+
+/**
+ * A ZooKeeper server that writes every snapshot atomically and durably.
+ *
+ * <p>ZooKeeper itself syncs only a snapshot that it receives from a leader, and a new leader
+ * rewrites its latest one in place. After a power loss a server can thus have no valid snapshot,
+ * and then it refuses to start.
+ */
+final class DurableQuorumPeerMain extends QuorumPeerMain {
+  private final Path directory;
+
+  DurableQuorumPeerMain(Path directory) {
+    this.directory = directory.toAbsolutePath();
+  }
+
+  @Override
+  protected QuorumPeer getQuorumPeer() throws SaslException {
+    return new QuorumPeer() {
+      @Override
+      public void setTxnFactory(FileTxnSnapLog ignored) {
+        try {
+          super.setTxnFactory(new DurableSnapLog(directory));
+        } catch (IOException e) {
+          throw new UncheckedIOException(e);
+        }
+      }
+    };
+  }
+
+  private static final class DurableSnapLog extends FileTxnSnapLog {
+    private final Path directory;
+
+    DurableSnapLog(Path directory) throws IOException {
+      super(directory.toFile(), directory.toFile());
+      this.directory = directory;
+    }
+
+    @Override
+    public File save(DataTree tree, ConcurrentHashMap<Long, Integer> sessions, boolean syncSnap)
+        throws IOException {
+      File snapshot = super.save(tree, sessions, /* syncSnap= */ true);
+      FileDisk.syncDirectory(getSnapDir().toPath());
+      FileDisk.syncDirectory(directory);
+      return snapshot;
+    }
+  }
+}
