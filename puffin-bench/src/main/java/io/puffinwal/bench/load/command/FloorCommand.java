@@ -23,7 +23,7 @@ import picocli.CommandLine.Option;
     name = "floor",
     description =
         "Measures a bare TCP round trip and a synced direct-I/O write. An append needs one of each.",
-    footer = "%nExample:%n  puffin bench floor --directory /var/lib/puffin --peer node1:7999")
+    footer = "%nExample:%n  puffin bench floor --directory /var/lib/puffin --peer host-b1:7999")
 final class FloorCommand implements Runnable {
   record Floor(Percentiles roundTripMs, Percentiles syncedWriteMs, long writeBytes) {}
 
