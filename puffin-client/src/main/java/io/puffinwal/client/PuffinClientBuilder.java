@@ -26,7 +26,9 @@ public final class PuffinClientBuilder {
   private int maxPendingAppendsPerLog = 4096;
   private long maxPendingBytes = 256L << 20;
   private int readAheadBytes = 4 << 20;
-  private int ioThreadCount = 1;
+  private int ioThreadCount =
+      Math.min(4, Math.max(1, Runtime.getRuntime().availableProcessors() / 4));
+  private int initialIoThreadCount = 1;
   private PlacementPolicy placementPolicy = PlacementPolicy.AFFINITY;
   private @Nullable TlsSettings tls;
 
@@ -73,8 +75,8 @@ public final class PuffinClientBuilder {
 
   /**
    * Sets the heap memory that the pending appends of all logs may use. A further append throws
-   * {@link QueueFullException}. Default: 256 MiB; minimum: 4 MiB. Each I/O thread gets an equal
-   * share, but at least the minimum.
+   * {@link QueueFullException}. Default: 256 MiB; minimum: 4 MiB. Each I/O thread in use gets an
+   * equal share, but at least the minimum.
    */
   public PuffinClientBuilder setMaxPendingBytes(long byteCount) {
     checkMinimum("maxPendingBytes", byteCount, Limits.MAX_TAIL_BYTES);
@@ -93,12 +95,14 @@ public final class PuffinClientBuilder {
   }
 
   /**
-   * Sets the number of I/O threads. Each has its own connections and serves the logs whose names
-   * hash to it. Default: 1; raise it above about 300,000 appends per second.
+   * Sets the number of I/O threads. Each has its own connections. Default: one per 2,000 open
+   * writers or streams, up to a quarter of the processors and at most 4. Set it if fewer logs need
+   * more than about 150,000 appends per second.
    */
   public PuffinClientBuilder setIoThreadCount(int count) {
     checkMinimum("ioThreadCount", count, 1);
     ioThreadCount = count;
+    initialIoThreadCount = count;
     return this;
   }
 
@@ -127,7 +131,7 @@ public final class PuffinClientBuilder {
    * @throws IllegalArgumentException if a TLS file is unreadable or invalid
    */
   public PuffinClient build() {
-    return ThreadedClient.start(ioThreadCount, tls, createSettings(ioThreadCount));
+    return ThreadedClient.start(ioThreadCount, initialIoThreadCount, tls, createSettings());
   }
 
   /**
@@ -135,17 +139,17 @@ public final class PuffinClientBuilder {
    * and the TLS files do not apply, and {@link PuffinClient#close} does not wait.
    */
   public PuffinClient build(EventLoop loop, Network network) {
-    return new ClientCore(List.of(new ClientCore.Transport(loop, network)), createSettings(1));
+    return new ClientCore(List.of(new ClientCore.Transport(loop, network)), 1, createSettings());
   }
 
-  private ClientSettings createSettings(int loopCount) {
+  private ClientSettings createSettings() {
     return new ClientSettings(
         endpoints,
         zone,
         operationTimeout,
         maxInFlightAppendsPerLog,
         maxPendingAppendsPerLog,
-        Math.max(Limits.MAX_TAIL_BYTES, maxPendingBytes / loopCount),
+        maxPendingBytes,
         readAheadBytes,
         placementPolicy);
   }

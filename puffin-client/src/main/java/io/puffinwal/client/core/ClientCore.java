@@ -17,10 +17,11 @@ import io.puffinwal.protocol.runtime.Network;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 
 /**
- * Implements {@link PuffinClient} on one or more event loops that the caller owns. Each log belongs
- * to the loop that its name hashes to. It starts no threads and never blocks. Thread-safe.
+ * Implements {@link PuffinClient} on one or more event loops that the caller owns. {@link
+ * ShardPool} assigns logs to loops. It starts no threads and never blocks. Thread-safe.
  */
 public class ClientCore implements PuffinClient {
   /** Leaves room for the epochs of later opens. */
@@ -29,17 +30,13 @@ public class ClientCore implements PuffinClient {
   /** An event loop and its network. */
   public record Transport(EventLoop loop, Network network) {}
 
-  private final List<ClientShard> shards;
+  private final ShardPool pool;
   private final CompletableFuture<Void> closed = new CompletableFuture<>();
-  private final AtomicInteger openShardCount;
+  private final AtomicInteger closedShardCount = new AtomicInteger();
 
-  /** Starts one shard on each transport. The memory limit in {@code settings} applies to each. */
-  public ClientCore(List<Transport> transports, ClientSettings settings) {
-    shards =
-        transports.stream()
-            .map(transport -> ClientShard.start(transport.loop, transport.network, settings))
-            .toList();
-    openShardCount = new AtomicInteger(shards.size());
+  /** Uses the first {@code initialCount} transports at once, and the others on demand. */
+  public ClientCore(List<Transport> transports, int initialCount, ClientSettings settings) {
+    pool = new ShardPool(transports, initialCount, settings);
   }
 
   @Override
@@ -56,7 +53,7 @@ public class ClientCore implements PuffinClient {
   @Override
   public LogReader openReader(String name) {
     LogName logName = LogName.of(name);
-    ClientShard shard = getShard(logName);
+    ClientShard shard = pool.selectReaderShard(logName);
     return new ReaderHandle(shard.gate(), shard.reads(), logName);
   }
 
@@ -67,7 +64,7 @@ public class ClientCore implements PuffinClient {
       throw new IllegalArgumentException("sequence must be at least 0: value=" + sequence);
     }
     LogName logName = LogName.of(name);
-    ClientShard shard = getShard(logName);
+    ClientShard shard = pool.selectReaderShard(logName);
     return shard
         .gate()
         .submit(future -> shard.reads().resolveAppend(logName, epoch, sequence, future));
@@ -78,14 +75,14 @@ public class ClientCore implements PuffinClient {
     if (!prefix.isEmpty()) {
       LogName.of(prefix);
     }
-    ClientShard shard = shards.get(0);
+    ClientShard shard = pool.getShards().get(0);
     return shard.gate().submit(future -> shard.reads().listLogs(prefix, future));
   }
 
   @Override
   public CompletableFuture<LogDescription> describeLog(String name) {
     LogName logName = LogName.of(name);
-    ClientShard shard = getShard(logName);
+    ClientShard shard = pool.selectReaderShard(logName);
     return shard.gate().submit(future -> shard.reads().describeLog(logName, future));
   }
 
@@ -96,7 +93,7 @@ public class ClientCore implements PuffinClient {
         sumCounter(Counters.Name.COMMITTED_PAYLOAD_BYTES),
         sumCounter(Counters.Name.REJECTED_APPENDS),
         sumCounter(Counters.Name.UNKNOWN_APPENDS),
-        shards.stream().mapToLong(shard -> shard.writes().getBackpressureCount()).sum(),
+        pool.getShards().stream().mapToLong(shard -> shard.writes().getBackpressureCount()).sum(),
         sumCounter(Counters.Name.RETRANSMISSIONS),
         sumCounter(Counters.Name.OPENED_WRITERS),
         sumCounter(Counters.Name.FENCED_WRITERS),
@@ -104,7 +101,7 @@ public class ClientCore implements PuffinClient {
         sumCounter(Counters.Name.READ_RECORDS),
         sumCounter(Counters.Name.CHECKSUM_FAILURES),
         sumCounter(Counters.Name.ACTIVE_WRITERS),
-        shards.stream().mapToLong(shard -> shard.writes().getPendingBytes()).sum());
+        pool.getShards().stream().mapToLong(shard -> shard.writes().getPendingBytes()).sum());
   }
 
   @Override
@@ -114,11 +111,12 @@ public class ClientCore implements PuffinClient {
 
   /** Returns a future that completes when every shard has failed its pending operations. */
   CompletableFuture<Void> closeShards(PuffinException cause) {
+    List<ClientShard> shards = pool.freezeShards();
     for (ClientShard shard : shards) {
       shard.close(
           cause,
           () -> {
-            if (openShardCount.decrementAndGet() == 0) {
+            if (closedShardCount.incrementAndGet() == shards.size()) {
               closed.complete(null);
             }
           });
@@ -126,22 +124,21 @@ public class ClientCore implements PuffinClient {
     return closed;
   }
 
-  final LoopGate getGate(int shardIndex) {
-    return shards.get(shardIndex).gate();
+  /** Runs the queued tasks of the shard, if it has started, after its loop has failed. */
+  final void runRemainingTasks(int shardIndex, Consumer<RuntimeException> onError) {
+    if (shardIndex < pool.getShards().size()) {
+      pool.getShards().get(shardIndex).gate().runRemainingTasks(onError);
+    }
   }
 
   private CompletableFuture<LogWriter> submitOpen(LogName name, long epoch) {
-    ClientShard shard = getShard(name);
-    return shard.gate().submit(future -> shard.writes().openWriter(name, epoch, future));
-  }
-
-  /** Uses the hash's high bits, because its low bits select the directory's partition. */
-  private ClientShard getShard(LogName name) {
-    return shards.get(Math.floorMod(name.getStableHash() >>> 32, shards.size()));
+    return pool.selectWriterShard().openWriter(name, epoch);
   }
 
   private long sumCounter(Counters.Name name) {
-    return shards.stream().mapToLong(shard -> shard.cluster().getCounters().get(name)).sum();
+    return pool.getShards().stream()
+        .mapToLong(shard -> shard.cluster().getCounters().get(name))
+        .sum();
   }
 
   private static void checkEpoch(long epoch) {

@@ -20,18 +20,22 @@ public final class ThreadedClient extends ClientCore {
 
   private final List<NettyRuntime> runtimes;
 
-  private ThreadedClient(List<NettyRuntime> runtimes, ClientSettings settings) {
-    super(runtimes.stream().map(runtime -> new Transport(runtime, runtime)).toList(), settings);
+  private ThreadedClient(List<NettyRuntime> runtimes, int initialCount, ClientSettings settings) {
+    super(
+        runtimes.stream().map(runtime -> new Transport(runtime, runtime)).toList(),
+        initialCount,
+        settings);
     this.runtimes = runtimes;
   }
 
   /**
-   * Starts {@code threadCount} threads.
+   * Starts {@code threadCount} threads. All but {@code initialCount} stay idle, without
+   * connections, until the client has many logs.
    *
    * @throws IllegalArgumentException if a TLS file is unreadable or invalid
    */
   public static ThreadedClient start(
-      int threadCount, @Nullable TlsSettings tls, ClientSettings settings) {
+      int threadCount, int initialCount, @Nullable TlsSettings tls, ClientSettings settings) {
     CompletableFuture<ThreadedClient> started = new CompletableFuture<>();
     List<NettyRuntime> runtimes = new ArrayList<>();
     try {
@@ -45,7 +49,7 @@ public final class ThreadedClient extends ClientCore {
       runtimes.forEach(NettyRuntime::close);
       throw e;
     }
-    started.complete(new ThreadedClient(runtimes, settings));
+    started.complete(new ThreadedClient(runtimes, initialCount, settings));
     return started.join();
   }
 
@@ -66,6 +70,6 @@ public final class ThreadedClient extends ClientCore {
   private void handleFatalError(int shardIndex, Throwable cause) {
     LOG.error("Client stopped after an internal error", cause);
     closeShards(new ClosedException("Client stopped after an internal error: " + cause)).isDone();
-    getGate(shardIndex).runRemainingTasks(error -> LOG.error("Error while stopping", error));
+    runRemainingTasks(shardIndex, error -> LOG.error("Error while stopping", error));
   }
 }

@@ -43,6 +43,7 @@ public final class ReadService {
   private final TaskLimiter pageLimiter;
   private final Map<String, ReadWindow> windowByNodeId = new HashMap<>();
   private final Set<RecordStream> streams = new LinkedHashSet<>();
+  private volatile int streamCount;
 
   public ReadService(ClusterView cluster) {
     this.cluster = cluster;
@@ -87,6 +88,11 @@ public final class ReadService {
         scope, () -> new LogLister(cluster, scope, queryLimiter, prefix, future).start());
   }
 
+  /** Thread-safe. */
+  public int getStreamCount() {
+    return streamCount;
+  }
+
   /** Fails all streams with {@code cause}. */
   public void close(PuffinException cause) {
     List.copyOf(streams).forEach(stream -> stream.fail(cause));
@@ -98,10 +104,12 @@ public final class ReadService {
 
   void addStream(RecordStream stream) {
     streams.add(stream);
+    streamCount = streams.size();
   }
 
   void removeStream(RecordStream stream) {
     streams.remove(stream);
+    streamCount = streams.size();
   }
 
   void getRange(LogName name, CompletableFuture<LogRange> future) {

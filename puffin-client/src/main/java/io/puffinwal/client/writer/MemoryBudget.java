@@ -13,7 +13,7 @@ final class MemoryBudget {
   private static final int RESERVED = 16;
   private static final int RELEASED = 32;
 
-  private final long limitBytes;
+  private volatile long limitBytes;
   private final AtomicLongArray totals = new AtomicLongArray(RELEASED + 17);
   private final LongAdder refusalCount = new LongAdder();
   private final ArrayDeque<AppendQueue> waitingQueues = new ArrayDeque<>();
@@ -23,6 +23,15 @@ final class MemoryBudget {
 
   MemoryBudget(long limitBytes) {
     this.limitBytes = limitBytes;
+  }
+
+  long getLimitBytes() {
+    return limitBytes;
+  }
+
+  /** A limit below the used bytes refuses reservations until enough are released. */
+  void setLimitBytes(long byteCount) {
+    limitBytes = byteCount;
   }
 
   boolean tryReserve(int byteCount) {

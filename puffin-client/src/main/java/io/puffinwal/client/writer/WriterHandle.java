@@ -207,7 +207,8 @@ public final class WriterHandle implements LogWriter {
     }
     if (!service.getBudget().tryReserve(PendingAppend.getMemoryBytes(append.payloadBytes))) {
       throw countRefusal(
-          new QueueFullException(name, "maxPendingBytesPerIoThread", settings.maxPendingBytes()));
+          new QueueFullException(
+              name, "maxPendingBytesPerIoThread", service.getBudget().getLimitBytes()));
     }
     service.getScheduler().submit(append);
     return nextSequence++;

@@ -86,7 +86,7 @@ public final class RunOptions {
   @Option(
       names = "--threads",
       paramLabel = "COUNT",
-      description = "Generator threads per process. Default: one per 250,000 records/s.")
+      description = "Generator threads per process. Default: one per 100,000 records/s.")
   int threadCount = 0;
 
   @Option(

@@ -26,7 +26,7 @@ import java.util.stream.IntStream;
 /** One process's part of a run: {@link #openLogs}, then {@link #runLoad}. Not thread-safe. */
 public final class LoadProcess {
   private static final long NANOS_PER_SECOND = 1_000_000_000;
-  private static final int RECORDS_PER_SECOND_PER_THREAD = 250_000;
+  private static final int RECORDS_PER_SECOND_PER_THREAD = 100_000;
   private static final int BULK_CONCURRENCY = 512;
 
   /** Lets the acknowledgements of a second arrive before that second is written. */
