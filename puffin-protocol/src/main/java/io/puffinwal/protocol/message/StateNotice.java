@@ -3,7 +3,10 @@ package io.puffinwal.protocol.message;
 import io.netty.buffer.ByteBuf;
 import io.puffinwal.protocol.Wire;
 
-/** Names the version of a node's cluster state. Also sent unasked whenever it changes. */
+/**
+ * Names the version of a node's cluster state. Also sent unasked after the handshake, and on append
+ * connections whenever it changes.
+ */
 public record StateNotice(long version) implements Message {
   static StateNotice decode(ByteBuf in) {
     return new StateNotice(Wire.readVarLong(in));

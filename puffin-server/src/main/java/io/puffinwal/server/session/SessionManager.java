@@ -62,7 +62,7 @@ public final class SessionManager {
         MessageType.GET_CLUSTER_STATE,
         (session, requestId, request) ->
             session.respond(requestId, new ClusterStateResponse(cluster.getState())));
-    cluster.addListener(state -> sessions.forEach(ServerSession::announceState));
+    cluster.addListener(state -> announceToWriters());
   }
 
   public ConnectionListener acceptConnection(Connection connection) {
@@ -71,6 +71,19 @@ public final class SessionManager {
 
   public int getSessionCount() {
     return sessions.size();
+  }
+
+  /**
+   * A writer must know a new generation before it can count its acknowledgements. Other clients
+   * learn the version from their pings, and peers from the metadata store; telling them all would
+   * cost nodes x connections messages per change.
+   */
+  private void announceToWriters() {
+    for (ServerSession session : sessions) {
+      if (session.trafficClass == TrafficClass.APPEND) {
+        session.announceState();
+      }
+    }
   }
 
   private void pause(ServerSession session) {
@@ -168,7 +181,7 @@ public final class SessionManager {
     }
 
     void announceState() {
-      if (trafficClass != TrafficClass.BULK && isWritable()) {
+      if (isWritable()) {
         connection.send(0, new StateNotice(cluster.getState().version()));
       }
     }
