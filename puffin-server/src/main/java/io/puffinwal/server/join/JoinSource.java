@@ -4,6 +4,7 @@ import io.puffinwal.protocol.Limits;
 import io.puffinwal.protocol.QuorumLogId;
 import io.puffinwal.protocol.RecordBatch;
 import io.puffinwal.protocol.ReplicaState;
+import io.puffinwal.protocol.cluster.CommitTracker;
 import io.puffinwal.protocol.cluster.Member;
 import io.puffinwal.protocol.message.JoinRead;
 import io.puffinwal.protocol.message.Message;
@@ -42,6 +43,7 @@ final class JoinSource {
   private final Runnable onStatusChange;
   private final Map<QuorumLogId, ReplicaState> states = new LinkedHashMap<>();
   private Status status = Status.READING;
+  private long responseGeneration;
 
   JoinSource(
       NodeContext context,
@@ -67,6 +69,15 @@ final class JoinSource {
 
   Map<QuorumLogId, ReplicaState> getStates() {
     return states;
+  }
+
+  /** Records what the source has acknowledged of {@code id} (R5), as it would tell a reader. */
+  void recordAcknowledgement(QuorumLogId id, int zoneIndex, CommitTracker tracker) {
+    ReplicaState state = states.get(id);
+    if (state != null && state.promisedEpoch() == state.position().epoch()) {
+      tracker.recordAcknowledgement(
+          zoneIndex, member.memberId(), responseGeneration, state.position());
+    }
   }
 
   /** Stops using this source, and stops reading from it. */
@@ -106,6 +117,7 @@ final class JoinSource {
       if (status != Status.READING) {
         return;
       }
+      responseGeneration = Math.max(responseGeneration, page.generation());
       page.replicas().forEach(summary -> states.put(summary.id(), summary.state()));
       if (page.hasMore()) {
         requestPage(List.of(page.replicas().getLast().id()));

@@ -4,6 +4,7 @@ import io.puffinwal.protocol.Position;
 import io.puffinwal.protocol.QuorumLogId;
 import io.puffinwal.protocol.RecordBatch;
 import io.puffinwal.protocol.ReplicaState;
+import io.puffinwal.protocol.cluster.CommitTracker;
 import io.puffinwal.protocol.cluster.Member;
 import io.puffinwal.protocol.cluster.Membership;
 import io.puffinwal.server.replica.NodeContext;
@@ -173,9 +174,14 @@ final class PartitionJoin {
     private ReplicaState computeMergedState(QuorumLogId id) {
       ReplicaState own = ReplicaTable.getStateOrEmpty(table.findReplica(id));
       ReplicaState merged = isOwnSource ? own : ReplicaState.EMPTY;
+      CommitTracker tracker = new CommitTracker(membership.members().size());
       for (JoinSource source : completeSources) {
         merged = ReplicaRules.mergeSources(merged, getSourceState(source, id));
+        source.recordAcknowledgement(id, membership.members().indexOf(source.getMember()), tracker);
       }
+      // Commit notices lag, so most tails are committed although no source knows it. Proving that
+      // here leaves them to background repair, and the join fetches only records still in flight.
+      merged = ReplicaRules.applyCommit(id, merged, tracker.computeCommit(membership));
       return ReplicaRules.applyPeerState(id, merged, own);
     }
 
