@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -42,6 +43,9 @@ public final class DemoCommand implements Callable<Integer> {
     LocalCluster cluster =
         LocalCluster.create(
             directory, LocalClusterSpec.createDefault().withNodeCapacityBytes(NODE_CAPACITY_BYTES));
+    // The optimizing compiler would use a third of the demo's CPU time for no gain in so short a
+    // run.
+    cluster.setNodeJvmOptions(List.of("-XX:TieredStopAtLevel=1"));
     // A hook also runs after Ctrl-C.
     Runtime.getRuntime().addShutdownHook(new Thread(() -> removeCluster(cluster)));
     try {

@@ -28,6 +28,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,6 +53,7 @@ public final class LocalCluster implements AutoCloseable {
   private final BackgroundProcess proxy;
   private final Path clusterIdFile;
   private @Nullable PortReservation portReservation;
+  private List<String> nodeJvmOptions = List.of();
   private boolean detached;
   private boolean closed;
 
@@ -116,6 +118,11 @@ public final class LocalCluster implements AutoCloseable {
         ? builder
         : builder.setTlsFiles(
             tls.certificateFile(), tls.privateKeyFile(), tls.trustedCertificatesFile());
+  }
+
+  /** Sets additional JVM options for the nodes that start from now on. */
+  public void setNodeJvmOptions(List<String> options) {
+    nodeJvmOptions = List.copyOf(options);
   }
 
   public AdminConnection connectAdmin() {
@@ -188,7 +195,8 @@ public final class LocalCluster implements AutoCloseable {
     startProcess(
         node.process(),
         Profile.SERVER,
-        layout.createZoneOptions(node.zoneIndex()),
+        Stream.concat(layout.createZoneOptions(node.zoneIndex()).stream(), nodeJvmOptions.stream())
+            .toList(),
         List.of("node", "start", "--config", node.configFile().toString()));
     LocalFiles.writeManifest(layout);
     return true;

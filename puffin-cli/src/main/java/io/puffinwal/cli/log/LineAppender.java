@@ -114,7 +114,7 @@ final class LineAppender {
       Throwable cause = outcome.exceptionNow();
       String reason =
           timedOut
-              ? "No majority of zones acknowledged it within --timeout %s."
+              ? "No majority of zones acknowledged it within --timeout %s; 'cluster health' names the cause."
                   .formatted(Units.formatDuration(timeout))
               : String.valueOf(cause.getMessage());
       throw createFailure(cause, lineNumber, reason);

@@ -1,0 +1,70 @@
+# Command line, launcher and packaging
+
+Timings are from a 32-core machine that other work kept at a load average of 45-105, with a three-node local cluster.
+They are noisy and pessimistic; compare only rows of one table, and prefer CPU time.
+
+## Bulk input: the in-flight window
+
+`log append` first used the library's default of 64 appends in flight. Its CPU time was under half of its wall time on
+small records, so it was waiting for round trips.
+
+| In flight | 300,000 lines of 1,000 B | 1,000,000 lines of 1-7 B |
+|---|---|---|
+| 64 | 7.1 s | 24.9 s (an earlier run) |
+| **1,024** | 2.9 s | 3.1 s |
+| 4,096 | 3.3 s | 2.7 s |
+
+The library keeps 64 to bound the appends that an application must resolve. The command reports only its first
+unacknowledged line, so a wider window costs its user nothing. `log read` returns either log in about 2 s, startup included.
+
+## Small input: JVM startup
+
+A one-record command took about 1 s, nearly all of it class loading and picocli's reflection over every subcommand.
+
+| Option | User CPU of a `log read` that times out at once | CPU to create |
+|---|---|---|
+| No archive | 1.23 s | |
+| **Dynamic class archive** (`-XX:ArchiveClassesAtExit`) | 0.92 s | 4.0 s |
+| Static class archive from a class list | 0.88 s | 6.6 s |
+| JDK 25 ahead-of-time cache | 0.92 s | 8.0 s |
+
+Against a cluster, the dynamic archive took `log append` from 0.90 s to 0.73 s, `log read` from 0.98 s to 0.77 s and
+`cluster health -o json` from 1.01 s to 0.68 s. `bin/puffin` creates it once per build or installation.
+
+- Wrong guess: the ahead-of-time cache would win. picocli is compiled to an old class file version, which that cache and the
+  dynamic archive both skip, and it is the largest remaining cost.
+- Building only the named subcommand's model: a usage error under `log` takes 0.72 s of user CPU, and `--version`, which
+  builds all, 0.94 s. The gain was within the noise in the runs against a cluster.
+- Turning off Netty's JFR events and picocli's SQL and time converters: no measurable gain; not adopted.
+- `-XX:+AutoCreateSharedArchive` needs no training run, but charges the dump to whichever command comes first, which may be
+  an urgent takeover. Not measured.
+
+## The demo on two cores
+
+| Nodes' compiler | Wall time | CPU time |
+|---|---|---|
+| Default (C1 and C2) | 36.8 s | 64.2 s |
+| **C1 only** | 27.3 s | 41.3 s |
+
+Measured with `taskset -c 0,1 bin/puffin demo`; the option was applied to every process of the demo, and the others
+already use it. Only the demo's nodes run that way.
+
+## Decisions
+
+| Decision | Reason |
+|---|---|
+| `log append` counts its timeout in 100 ms ticks | With a deadline, a process resumed after 20 s would report "unknown" just before the fencing gave it the true outcomes |
+| `log truncate` checks its argument before it opens the log | A mistyped value must not fence a live writer |
+| ZooKeeper votes with an empty directory only under `--bootstrap` | By default a server with a replaced disk could form a majority with a stale peer and roll the membership back |
+| The launcher runs copies of the jars | A rebuild would otherwise rewrite jars under running nodes |
+| A pid file holds a random marker from the command line | A pid alone matches a reused pid, and a zombie in a container without an init process |
+| `local start` returns with a warning if a join is blocked | "A returns empty while B is unreachable" must be a state that a script can set up |
+| The ledger example numbers each payer's payments | A killed owner cannot report its (epoch, sequence), so `resolveAppend` alone cannot make resubmission safe. A counter per account keeps the snapshot bounded, unlike a set of payment IDs |
+
+## Bugs
+
+| Symptom | Cause | How found | Fix |
+|---|---|---|---|
+| A TLS ensemble never elected a leader | ZooKeeper checks a connecting peer's source address against its certificate, and the source was another address of the host | Following docs/operations.md with one loopback address per zone; `local start --tls` uses a single address and passed | Peers verify only the server's name. A trusted certificate already grants all access |
+| JVM warnings could appear among the records of `log read` | The JVM logs to stdout by default | Warnings from the class archive experiments | `conf/jvm/common.options` sends them to stderr |
+| Parallel test clusters could select overlapping ports | A range was checked, and bound only seconds later | Review; never observed | The range stays bound on a second loopback address as a reservation |
