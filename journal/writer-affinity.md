@@ -42,6 +42,11 @@ A move needs a partition with strictly fewer impaired voters, and a node that do
 zone outage moves nothing, without any rule about zones. The pause between such moves doubles up to 30 s, for a zone whose
 nodes are all slow.
 
+One writer of 40,000 logs had a p99 of 150 to 900 ms for 2 to 3 s after a node stalled, against 83 ms for 1 s with hash
+placement. The suspected cause, not profiled, is that it rolled 10,000 logs a second just before the controller's
+replacement made that unnecessary. Rolls are now limited to 2,000 a second, and a writer with many logs waits up to 3 s.
+The gain has not been measured.
+
 ## Space
 
 The first version ignored free space. One heavy writer filled one node per zone while six stayed empty, and its appends

@@ -47,6 +47,11 @@ public final class AffinityPlacement implements Placement, Watcher {
   /** Bounds the pause between moves for health, which doubles so that a slow zone causes few. */
   private static final int MAX_MOVE_PAUSE_TICKS = 30 * TICKS_PER_SECOND;
 
+  /** The more logs a move has to roll, the longer the controller gets to replace the voter. */
+  private static final int WRITERS_PER_EXTRA_TICK = 200;
+
+  private static final int MAX_EXTRA_IMPAIRED_TICKS = 5 * TICKS_PER_SECOND / 2;
+
   private static final Duration DECLARATION_TIMEOUT = Duration.ofSeconds(1);
   private static final int SURVEY_STEP_PERCENT = 3;
 
@@ -131,8 +136,11 @@ public final class AffinityPlacement implements Placement, Watcher {
 
   /** The lag monitor has already waited before it calls a node slow. */
   private boolean isImpaired() {
-    return impairedTicks >= IMPAIRED_TICKS
-        || listVoters(preferredPartition).stream().anyMatch(lagMonitor::isSlow);
+    long writerCount = cluster.getCounters().get(Counters.Name.ACTIVE_WRITERS);
+    long ticks =
+        impairedTicks - Math.min(MAX_EXTRA_IMPAIRED_TICKS, writerCount / WRITERS_PER_EXTRA_TICK);
+    return ticks >= IMPAIRED_TICKS
+        || (ticks >= 0 && listVoters(preferredPartition).stream().anyMatch(lagMonitor::isSlow));
   }
 
   private int findImpairedZones(int partition) {

@@ -86,12 +86,11 @@ final class OwnedLog {
     return termination;
   }
 
-  /** Renews the era before it expires, and retries cleanups and moves. */
+  /** Renews the era before it expires, and retries the cleanup of segments. */
   void runMaintenance() {
     if (!scope.isEnded()) {
       lease.renew();
       directory.cleanSegments();
-      moveIfMisplaced();
     }
   }
 

@@ -33,8 +33,8 @@ public final class WriteService implements Watcher {
   /** Each writer's maintenance runs about this often, which spreads the renewals of an era. */
   private static final int MAINTENANCE_PERIOD_TICKS = 100;
 
-  /** Limits the rolls to 10,000 per second, of which a few hundred are in progress at a time. */
-  private static final int MAX_MOVES_PER_BATCH = 50;
+  /** Limits the rolls to 2,000 per second, because each one costs as much as many appends. */
+  private static final int MAX_MOVES_PER_BATCH = 10;
 
   private static final long MOVE_BATCH_DELAY_NANOS = 5_000_000;
 
@@ -119,6 +119,9 @@ public final class WriteService implements Watcher {
       logs.remove(log);
       logs.add(log);
       log.runMaintenance();
+      if (logsToMove.isEmpty()) {
+        log.moveIfMisplaced();
+      }
     }
   }
 
