@@ -66,5 +66,5 @@ already use it. Only the demo's nodes run that way.
 | Symptom | Cause | How found | Fix |
 |---|---|---|---|
 | A TLS ensemble never elected a leader | ZooKeeper checks a connecting peer's source address against its certificate, and the source was another address of the host | Following docs/operations.md with one loopback address per zone; `local start --tls` uses a single address and passed | Peers verify only the server's name. A trusted certificate already grants all access |
-| JVM warnings could appear among the records of `log read` | The JVM logs to stdout by default | Warnings from the class archive experiments | `conf/jvm/common.options` sends them to stderr |
+| JVM warnings could appear among the records of `log read` | The JVM logs to stdout by default | Review; never observed | `conf/jvm/common.options` sends them to stderr |
 | Parallel test clusters could select overlapping ports | A range was checked, and bound only seconds later | Review; never observed | The range stays bound on a second loopback address as a reservation |
