@@ -42,3 +42,13 @@ gained a check that no client sends one, and that no response to a seal or a tai
 | An invalid membership change | One batched write contained a join and the removal of the new voter |
 | A destroyed node kept a partition, or a vacancy stayed open | The controller gives a node at most twice its even share, and nothing while it is full. The simulated operator now drains destroyed nodes, and seeds that fill disks truncate first |
 | An old process superseded its replacement | Of two processes that start at once either may win. Machines are replaced only while their process serves |
+| Seed 136382: a joiner's directory commit position decreased | It was no member yet. It had dropped a source and merged again from an earlier, equally valid majority; the commit dated from after its fence. The check still applies to members and to all segments |
+
+## Runs
+
+| Commit | Seeds | Result |
+|---|---|---|
+| cd52eb2 | 100,000-139,999 (1.17 billion events, 100 simulated hours) | Two failures, 116905 and 136382 above. Each passes with its correction |
+| 4bf0fb9 | 0-7,999 | No failure. Every fault and rare path was reached |
+
+The second run took 627 s of CPU including the Maven build and 400 repeated seeds, about 75 ms per seed.

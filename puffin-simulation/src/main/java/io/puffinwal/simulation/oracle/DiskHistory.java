@@ -245,7 +245,9 @@ public final class DiskHistory {
             && ((state.promisedEpoch() >= previous.promisedEpoch()
                     && !previous.position().isAfter(state.position()))
                 || !holdsProtocolState(log.id))
-            && !previous.commit().isAfter(state.commit()),
+            // A joiner that changes its sources cannot keep a directory's commit without its entry.
+            && (!previous.commit().isAfter(state.commit())
+                || (log.id.isDirectory() && !holdsProtocolState(log.id))),
         Invariant.REPLICA_STATE,
         host,
         "changes",
