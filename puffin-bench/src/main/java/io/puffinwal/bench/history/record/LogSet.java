@@ -36,6 +36,6 @@ public record LogSet(
 
   /** Returns whether the log is never truncated, so that the final read covers all its records. */
   static boolean isPermanent(int logIndex) {
-    return logIndex % PERMANENT_LOG_INTERVAL == PERMANENT_LOG_INTERVAL - 1;
+    return logIndex % PERMANENT_LOG_INTERVAL == PERMANENT_LOG_INTERVAL / 4;
   }
 }
