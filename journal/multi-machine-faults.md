@@ -1,0 +1,89 @@
+# Faults on separate machines
+
+## Problem
+
+`kill -9` keeps the page cache and the simulator models ZooKeeper as durable, so neither tests a real power loss.
+These runs drop unsynced writes, partition real networks and destroy machines.
+
+## Setup
+
+Twelve virtual machines (AMD EPYC, 4 GiB per core) in three zones, with no added latency. Each zone has one 1-core
+ZooKeeper server, two 4-core nodes with 7 GiB each, and one 4-core client. Settings are those of `conf/node.yaml`, with
+mutual TLS on every connection and 1,024 partitions. Each client runs these two commands, the second in a loop:
+
+```sh
+puffin verify record --run NAME --history DIRECTORY --duration 30m --rate 4000
+puffin bench run --zone ZONE --logs 1000 --rate 8000 --duration 100s --warm-up 2s
+```
+
+That offers 24,000 records/s of background load and at most 12,000 of recorded load; about 8,400 recorded appends/s
+committed. The histories are on a volume that keeps unsynced writes. Random faults last 1-5 s and are 1-1.5 s apart on
+average, so many begin before the previous one's recovery has ended. Each disk loss waited for `cluster health`.
+
+## Results
+
+| | Run 1, b69ac91 | Run 2, 4ad682f |
+|---|---|---|
+| Duration, faults | 8 min, 77 | 7 min, 100 |
+| Result | **Failed: needed a manual repair of ZooKeeper** | Passed, unattended |
+| `verify check` violations | 0 | 0 |
+| Appends committed / rejected / unknown | 3,652,265 / 362,095 / 76,791 | 3,577,228 / 345,009 / 73,331 |
+| Takeovers | 17,602 | 16,622 |
+| Resolved as committed / absent | 11,713 / 27,240 | 11,333 / 26,418 |
+| Records read by range / tailing / final read | 4,255,175 / 2,419,860 / 339,433 | 4,155,454 / 2,423,398 / 347,415 |
+| Tail queries, truncations, deletions | 67,139, 1,981, 1,392 | 66,327, 1,955, 1,399 |
+| Longest interval without a commit | 49.2 s | 8.3 s (includes an 8 s loss of the majority) |
+| Completed `bench` runs, their violations | 8, 0 | 8, 0 |
+| Nodes that exited by themselves | 0 | 0 |
+
+Run 1 was ended early, once its bug had a fix. Run 2 is the only run of the fixed code. Both ended with a successful
+`cluster health`. In run 2, appends that spanned a 20 s pause ended as 1,799 committed and 866 rejected.
+
+| Fault in run 2 | Count |
+|---|---|
+| Power loss: one node / one ZooKeeper server / one zone with its client | 10 / 9 / 4 |
+| Power loss: all ZooKeeper servers / all nodes / all twelve machines | 1 / 1 / 1 |
+| Silent partition of a zone, 4 s / one-way, 3 s | 10 / 6 |
+| All three zones isolated for 8 s, passed as `--quorum-lost` | 1 |
+| Disk limited to 30 operations/s and 2 MiB/s, 3-6 s | 8 |
+| Node paused for 3 s | 12 |
+| `kill -9` of a node / of a recorder | 22 / 9 |
+| Recorder paused for 20 s while the others take over its logs (F2) | 3 |
+| Disk wiped / machine destroyed and replaced | 2 / 1 |
+
+## What went wrong
+
+1. **Two ZooKeeper servers did not start after a power loss** (run 1), 75 s and 200 s after the bootstrap: all their
+   snapshots had 0 bytes. Restarted nodes could not vote, and 528 partitions had no majority. The run continued after
+   one server was emptied, the other was started with `snapshot.trust.empty`, and a snapshot was synced by hand. The
+   first diagnosis, a short window after the bootstrap, was wrong: later snapshots were unsynced too.
+   [The fix](zookeeper-snapshots.md) held in run 2, where every machine lost power 21 s after the bootstrap.
+2. **ZooKeeper elections were slow after an outage** (run 1). An emptied server joined 25 s after a leader existed, and
+   two intact servers formed no quorum in the 17 s between a heal and the next fault. The probable cause is the
+   exponential backoff of election notifications, up to `zookeeper.fastleader.maxNotificationInterval`, 60 s by default.
+   No lower value was tested.
+3. **Nodes log an ERROR for an expected event**: ZooKeeper's client prints `ClientCnxnSocketNetty - Unexpected
+   throwable` on a connection reset or an expired session, 44 times in run 2. The nodes logged no other ERROR.
+4. **The checker passed run 1 despite the outage**, because it checks progress only inside `--stable` intervals. Read
+   `longestCommitGapMs` and the process exits as well.
+
+## Installation from the manual
+
+On b69ac91, the certificates, ZooKeeper, `cluster init`, the nodes, the ledger example and a disk replacement under load
+all worked at the first attempt. The replacement took about 9 s from the stop to `healthy`, on an almost empty node. The
+processes ran as root from a copied build, so the archive, the `puffin` user and the systemd units were not tested. The
+manual lacked the keys to adapt in `node.yaml`, the example's TLS command line, the rights that `verify` and `bench`
+need, and the condition under which an emptied ZooKeeper server can join. It now has them.
+
+## Not exercised
+
+| Promise or fault | Gap |
+|---|---|
+| P1, "on disk in a majority" | Checked only indirectly, by reads after power losses and disk losses |
+| P4, expired epochs | Logs averaged about 80 epochs; the limit is 256 |
+| P5 | One interval per run, with every zone isolated. Two zones connected only to each other still form a majority |
+| PROGRESS | No `--stable` interval. The longest outage of all ZooKeeper servers in run 2 was 5 s plus their restart |
+| TAIL and EPOCH across recorders | Only to within the 100 ms clock error. No clock was stepped |
+| An idle writer learns that it is fenced; readers never fence | No dedicated check |
+| F1 and F3 | Safety only, on 256 recorded logs: no takeover of 13,000 logs, and no latency limit |
+| Fault model | No torn blocks, bit flips, rollbacks, full disks, failed fsyncs, packet loss, duplication or reordering; no five-zone cluster, node addition, decommissioning or certificate reload |
