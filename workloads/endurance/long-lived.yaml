@@ -1,0 +1,10 @@
+description: Records that are truncated after 10 to 20 s; 5% of the logs never truncate.
+logs: 4000
+rate: 5000
+duration: 210s
+popularity:
+  zipfExponent: 0
+truncation:
+  logFraction: 0.95
+  interval: 10s
+  retention: 10s
