@@ -9,11 +9,11 @@ import io.puffinwal.storage.index.StreamPrefix;
 import io.puffinwal.storage.stream.DataStream;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.Consumer;
 
 /**
- * One compaction pass: moves every live record in a stream prefix to the archive, log by log. It
- * follows the index and never scans a file, so its cost follows the live bytes and a damaged file
- * cannot stop it. The next checkpoint releases the prefix.
+ * Moves every live record in a stream prefix to the archive, log by log. It follows the index and
+ * never scans a file, so its cost follows the live bytes and a damaged file cannot stop it.
  */
 final class Compactor {
   private static final int WORKER_COUNT = 32;
@@ -25,20 +25,27 @@ final class Compactor {
   private final StoreContext context;
   private final ExtentLoader loader;
   private final StreamPrefix prefix;
-  private final Runnable onComplete;
   private final Iterator<IndexedLog> logs;
+  private final Consumer<IndexedLog> onLogComplete;
+  private final Runnable onComplete;
   private int activeWorkerCount = WORKER_COUNT;
 
-  Compactor(StoreContext context, ExtentLoader loader, StreamPrefix prefix, Runnable onComplete) {
+  Compactor(
+      StoreContext context,
+      ExtentLoader loader,
+      StreamPrefix prefix,
+      List<IndexedLog> logs,
+      Consumer<IndexedLog> onLogComplete,
+      Runnable onComplete) {
     this.context = context;
     this.loader = loader;
     this.prefix = prefix;
+    this.logs = logs.iterator();
+    this.onLogComplete = onLogComplete;
     this.onComplete = onComplete;
-    logs = context.table().listLogs().iterator();
   }
 
-  void startPass() {
-    context.writer().setCompactingPrefix(prefix);
+  void startWorkers() {
     for (int worker = 0; worker < WORKER_COUNT; worker++) {
       context.scheduleStep(StoreContext.STEP_DELAY_NANOS, () -> compactNextLog(0));
     }
@@ -49,7 +56,6 @@ final class Compactor {
     for (int count = 0; count < STEP_LOG_COUNT; count++) {
       if (!logs.hasNext()) {
         if (--activeWorkerCount == 0) {
-          context.writer().setCompactingPrefix(StreamPrefix.EMPTY);
           onComplete.run();
         }
         return;
@@ -59,6 +65,7 @@ final class Compactor {
         compactLog(log, loadCount);
         return;
       }
+      onLogComplete.accept(log);
     }
     context.scheduleStep(StoreContext.STEP_DELAY_NANOS, () -> compactNextLog(0));
   }
@@ -79,6 +86,7 @@ final class Compactor {
     int position = findFirstOverlap(log);
     if (position == log.getExtentCount()) {
       context.writer().foldIndex(log);
+      onLogComplete.accept(log);
       compactNextLog(loadCount);
       return;
     }

@@ -2,17 +2,20 @@ package io.puffinwal.storage.engine;
 
 import io.puffinwal.storage.disk.Disk.Read;
 import io.puffinwal.storage.index.Extent;
+import io.puffinwal.storage.stream.StreamId;
 import io.puffinwal.storage.stream.Streams;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Fetches the unverified bytes of extents from the cache or the disk. */
 final class ExtentLoader {
   private final Streams streams;
   private final boolean isCacheAllowed;
   private final BiConsumer<List<Read>, Runnable> readFromDisk;
+  private @Nullable ReadAheadBuffer readAhead;
   private long diskReadCount;
 
   ExtentLoader(
@@ -20,6 +23,16 @@ final class ExtentLoader {
     this.streams = streams;
     this.isCacheAllowed = isCacheAllowed;
     this.readFromDisk = readFromDisk;
+  }
+
+  /** Returns a new, empty buffer that this loader consults until {@link #stopReadAhead}. */
+  ReadAheadBuffer startReadAhead(StreamId stream) {
+    readAhead = new ReadAheadBuffer(streams.getStream(stream), readFromDisk);
+    return readAhead;
+  }
+
+  void stopReadAhead() {
+    readAhead = null;
   }
 
   long getDiskReadCount() {
@@ -44,10 +57,12 @@ final class ExtentLoader {
     List<Read> reads = new ArrayList<>();
     int contentOffset = 0;
     for (Extent extent : extents) {
-      streams
-          .getStream(extent.stream())
-          .addReads(
-              extent.offset(), extent.length(), content, contentOffset, isCacheAllowed, reads);
+      if (readAhead == null || !readAhead.copyExtent(extent, content, contentOffset)) {
+        streams
+            .getStream(extent.stream())
+            .addReads(
+                extent.offset(), extent.length(), content, contentOffset, isCacheAllowed, reads);
+      }
       contentOffset += extent.length();
     }
     if (reads.isEmpty()) {

@@ -116,10 +116,12 @@ final class Maintenance {
     policy.setSnapshotBytes(result.snapshotBytes());
     // Measurements that were taken during a pass still include the prefix that it empties.
     if (!overlapsPass) {
-      StreamPrefix prefix = policy.selectPrefix(result, context.streams().getUsedBytes());
+      long usedBytes = context.streams().getUsedBytes();
+      StreamPrefix prefix = policy.selectPrefix(result, usedBytes);
       if (!prefix.equals(StreamPrefix.EMPTY)) {
         isCompacting = true;
-        new Compactor(context, loader, prefix, this::finishPass).startPass();
+        new CompactionPass(context, loader, prefix, this::finishPass)
+            .startPass(policy.selectReadAheadBytes(result, prefix, usedBytes));
       }
     }
   }

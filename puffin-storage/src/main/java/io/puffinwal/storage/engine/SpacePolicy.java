@@ -2,6 +2,7 @@ package io.puffinwal.storage.engine;
 
 import io.puffinwal.storage.StoreSettings;
 import io.puffinwal.storage.index.StreamPrefix;
+import io.puffinwal.storage.stream.StreamId;
 
 /** Decides when the store is full, and what compaction empties next. */
 final class SpacePolicy {
@@ -9,6 +10,10 @@ final class SpacePolicy {
   static final int LOOKAHEAD_FILE_COUNT = 3;
 
   private static final long MAX_TOLERATED_GARBAGE_BYTES = 4L << 30;
+  private static final long MAX_READ_AHEAD_BYTES = 64 << 20;
+
+  /** Up to this distance between chunks, reading all bytes is faster than a request per chunk. */
+  private static final long MAX_SEQUENTIAL_SPACING_BYTES = 24 << 10;
 
   private final StoreSettings settings;
 
@@ -48,6 +53,20 @@ final class SpacePolicy {
     return isNearlyFull(usedBytes)
         ? Math.max(settings.checkpointBytes() / 4, 2 * snapshotBytes)
         : Math.max(settings.checkpointBytes(), 8 * snapshotBytes);
+  }
+
+  /**
+   * Returns the buffer size for reading {@code prefix} sequentially, or 0 to read only its live
+   * chunks. A sequential pass sorts only one buffer at a time, which makes later replay slower, so
+   * it is used only when space is short. See journal/compaction.md.
+   */
+  long selectReadAheadBytes(Checkpointer.Result checkpoint, StreamPrefix prefix, long usedBytes) {
+    StreamUsage usage =
+        prefix.stream() == StreamId.JOURNAL ? checkpoint.journal() : checkpoint.archive();
+    boolean isSequential =
+        usedBytes >= getFullBytes() * 2 / 3
+            && usage.estimateChunkSpacingBytes(prefix) <= MAX_SEQUENTIAL_SPACING_BYTES;
+    return isSequential ? Math.min(MAX_READ_AHEAD_BYTES, settings.capacityBytes() / 16) : 0;
   }
 
   /** Returns the prefix to compact after {@code checkpoint}, which may be empty. */

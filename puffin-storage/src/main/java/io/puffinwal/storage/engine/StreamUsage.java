@@ -20,6 +20,9 @@ final class StreamUsage {
   /** An extent counts for its first file, so the sum over a prefix of files is an upper bound. */
   private final long[] fileLiveBytes;
 
+  /** An estimate of the chunks per file, attributed like the live bytes. */
+  private final long[] fileChunkCounts;
+
   private long liveBytes;
 
   /** Files that end at or below {@code startOffset} are closed; all others are retained. */
@@ -29,6 +32,7 @@ final class StreamUsage {
     fileShift = Integer.numberOfTrailingZeros(fileBytes);
     fileNumbers = stream.listFilesBelow(startOffset);
     fileLiveBytes = new long[fileNumbers.length];
+    fileChunkCounts = new long[fileNumbers.length];
   }
 
   long getLiveBytes() {
@@ -43,6 +47,9 @@ final class StreamUsage {
     if (from < to) {
       referencedFiles.set(from, to);
       fileLiveBytes[from] += extent.getRecordBytes();
+      // The default fanout is 2^5.
+      fileChunkCounts[from] +=
+          Math.min(extent.getRecordCount(), 1L << Math.min(5 * extent.level(), Integer.SIZE));
     }
   }
 
@@ -66,6 +73,13 @@ final class StreamUsage {
         stream.releaseFile(fileNumbers[position]);
       }
     }
+  }
+
+  /** Returns an estimate of the mean distance between the live chunks of {@code prefix}. */
+  long estimateChunkSpacingBytes(StreamPrefix prefix) {
+    int fileCount = findPosition(prefix.endOffset() >>> fileShift);
+    long chunkCount = Arrays.stream(fileChunkCounts, 0, fileCount).sum();
+    return (long) referencedFiles.get(0, fileCount).cardinality() * fileBytes / (chunkCount + 1);
   }
 
   /** Returns an estimate of the dead bytes in the referenced files. */

@@ -2,7 +2,7 @@ package io.puffinwal.storage.index;
 
 import io.puffinwal.storage.stream.StreamId;
 
-/** The bytes of {@code stream} below {@code endOffset}, which is a file boundary. */
+/** The bytes of {@code stream} below {@code endOffset}. */
 public record StreamPrefix(StreamId stream, long endOffset) {
   public static final StreamPrefix EMPTY = new StreamPrefix(StreamId.JOURNAL, 0);
 
