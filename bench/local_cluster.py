@@ -68,7 +68,7 @@ class Cluster:
         try:
             url = self.nodes[node_id]["adminUrl"] + "/metrics"
             with urllib.request.urlopen(url, timeout=2) as response:
-                match = re.search(rf"^{name} (\S+)", response.read().decode(), re.MULTILINE)
+                match = re.search(rf"(?m)^{re.escape(name)} (\S+)", response.read().decode())
         except OSError:
             return None
         return float(match[1]) if match else None

@@ -13,7 +13,7 @@ import java.util.function.Consumer;
 
 /**
  * Moves every live record in a stream prefix to the archive, log by log. It follows the index and
- * never scans a file, so its cost follows the live bytes and a damaged file cannot stop it.
+ * never parses a file, so a damaged file cannot stop it.
  */
 final class Compactor {
   private static final int WORKER_COUNT = 32;

@@ -10,6 +10,10 @@ final class SpacePolicy {
   static final int LOOKAHEAD_FILE_COUNT = 3;
 
   private static final long MAX_TOLERATED_GARBAGE_BYTES = 4L << 30;
+
+  /** Space for the appends that arrive during a compaction pass and the checkpoint after it. */
+  private static final long MAX_HEADROOM_BYTES = 2L << 30;
+
   private static final long MAX_READ_AHEAD_BYTES = 64 << 20;
 
   /** Up to this distance between chunks, reading all bytes is faster than a request per chunk. */
@@ -69,16 +73,25 @@ final class SpacePolicy {
     return isSequential ? Math.min(MAX_READ_AHEAD_BYTES, settings.capacityBytes() / 16) : 0;
   }
 
+  /** Returns the garbage above which compaction starts. */
+  private long computeToleratedBytes(long liveBytes, long usedBytes) {
+    long minBytes = usedBytes / 32 + settings.fileBytes();
+    if (isNearlyFull(usedBytes)) {
+      return minBytes;
+    }
+    long quarterBytes = settings.capacityBytes() / 4;
+    long boundBytes = liveBytes * 2 / 5 + Math.min(quarterBytes, MAX_TOLERATED_GARBAGE_BYTES);
+    long spareBytes = getFullBytes() - liveBytes;
+    long headroomBytes = Math.min(Math.min(quarterBytes, MAX_HEADROOM_BYTES), spareBytes * 2 / 3);
+    return Math.min(boundBytes, Math.max(minBytes, spareBytes - headroomBytes));
+  }
+
   /** Returns the prefix to compact after {@code checkpoint}, which may be empty. */
   StreamPrefix selectPrefix(Checkpointer.Result checkpoint, long usedBytes) {
     long journalGarbageBytes = checkpoint.journal().getGarbageBytes();
     long archiveGarbageBytes = checkpoint.archive().getGarbageBytes();
     long liveBytes = checkpoint.journal().getLiveBytes() + checkpoint.archive().getLiveBytes();
-    long toleratedBytes =
-        isNearlyFull(usedBytes)
-            ? usedBytes / 32 + settings.fileBytes()
-            : liveBytes * 2 / 5
-                + Math.min(settings.capacityBytes() / 4, MAX_TOLERATED_GARBAGE_BYTES);
+    long toleratedBytes = computeToleratedBytes(liveBytes, usedBytes);
     long garbageBytes = journalGarbageBytes + archiveGarbageBytes;
     if (garbageBytes <= toleratedBytes) {
       return StreamPrefix.EMPTY;
