@@ -75,6 +75,7 @@ public final class FileDisk implements Disk {
   public static FileDisk open(Path directory, Executor loop) throws IOException {
     FileChannel lockChannel = FileChannel.open(directory.resolve(LOCK_FILE), CREATE, WRITE);
     try {
+      requireDirectIo(directory);
       if (lockChannel.tryLock() == null) {
         throw new OverlappingFileLockException();
       }
@@ -83,8 +84,33 @@ public final class FileDisk implements Disk {
       lockChannel.close();
       throw new IOException(
           "Data directory is in use: path=%s. Stop the process that uses it.".formatted(directory));
+    } catch (IOException e) {
+      lockChannel.close();
+      throw e;
     }
     return new FileDisk(directory, loop, lockChannel);
+  }
+
+  /** Must precede the lock, which closing any descriptor of the lock file releases. */
+  private static void requireDirectIo(Path directory) throws IOException {
+    try {
+      FileChannel.open(directory.resolve(LOCK_FILE), READ, DIRECT).close();
+    } catch (IOException | UnsupportedOperationException e) {
+      throw new IOException(
+          "File system does not support O_DIRECT: path=%s cause=%s. Use ext4 or XFS."
+              .formatted(directory, e),
+          e);
+    }
+    requireBlockSize(directory, Files.getFileStore(directory).getBlockSize());
+  }
+
+  /** The JDK refuses direct I/O that is not aligned to this size, which would look like damage. */
+  static void requireBlockSize(Path directory, long fileSystemBlockBytes) throws IOException {
+    if (BLOCK_BYTES % fileSystemBlockBytes != 0) {
+      throw new IOException(
+          "File system block size is too large: path=%s blockBytes=%d limit=%d. Use ext4 or XFS."
+              .formatted(directory, fileSystemBlockBytes, BLOCK_BYTES));
+    }
   }
 
   /** Makes the entries of {@code directory} durable. */
