@@ -33,6 +33,16 @@ class OperationsIT {
   }
 
   @Test
+  void appendSaysThatTheClusterIsFull() throws Exception {
+    runner.startCluster("");
+    String lines = ("x".repeat(1 << 20) + "\n").repeat(256);
+
+    CommandRunner.Result result = runner.runCommand("log append large --timeout 20s", lines);
+
+    assertThat(result.stderr()).containsIgnoringCase("storage nodes are full");
+  }
+
+  @Test
   void reportsDeadNodeAndReplacesItsDisk() throws Exception {
     JsonNode firstManifest = startClusterWithRecords("");
     LocalNode node = openCluster().getNodes().get(1);

@@ -71,6 +71,9 @@ public interface LogWriter extends AutoCloseable {
    */
   CompletableFuture<Void> waitForCapacity(int payloadBytes);
 
+  /** Returns true while pending appends cannot commit because the log's replicas have no space. */
+  boolean isStorageFull();
+
   /**
    * Returns a future that completes when every append accepted so far is committed, and otherwise
    * fails like the first append that is not. Has no timeout.

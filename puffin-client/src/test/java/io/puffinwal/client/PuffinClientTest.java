@@ -137,6 +137,7 @@ final class PuffinClientTest {
 
       assertThatThrownBy(() -> writer.appendRecord(PAYLOAD).join())
           .isInstanceOf(StorageFullException.class);
+      assertThat(writer.isStorageFull()).isTrue();
       cluster.setResponseFilter(response -> response);
       writer.waitForCapacity(0).join();
       assertThat(append.join()).isZero();

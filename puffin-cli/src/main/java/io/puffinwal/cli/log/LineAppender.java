@@ -103,8 +103,8 @@ final class LineAppender {
 
   private long waitForSequence(CompletableFuture<Long> outcome, long lineNumber)
       throws InterruptedException {
-    boolean timedOut = !waitForCompletion(outcome);
-    if (timedOut) {
+    String timeoutReason = waitForCompletion(outcome) ? null : explainTimeout();
+    if (timeoutReason != null) {
       // Closing completes every pending append as unknown or rejected.
       writer.close();
     }
@@ -112,13 +112,18 @@ final class LineAppender {
       return outcome.get();
     } catch (ExecutionException e) {
       Throwable cause = outcome.exceptionNow();
-      String reason =
-          timedOut
-              ? "No majority of zones acknowledged it within --timeout %s; 'cluster health' names the cause."
-                  .formatted(Units.formatDuration(timeout))
-              : String.valueOf(cause.getMessage());
+      String reason = timeoutReason != null ? timeoutReason : String.valueOf(cause.getMessage());
       throw createFailure(cause, lineNumber, reason);
     }
+  }
+
+  private String explainTimeout() {
+    String cause =
+        writer.isStorageFull()
+            ? "the storage nodes are full. Truncate logs or add nodes"
+            : "'cluster health' names the cause";
+    return "No majority of zones acknowledged it within --timeout %s; %s."
+        .formatted(Units.formatDuration(timeout), cause);
   }
 
   private static CommandException createFailure(Throwable cause, long lineNumber, String reason) {

@@ -117,6 +117,11 @@ public final class WriterHandle implements LogWriter {
   }
 
   @Override
+  public boolean isStorageFull() {
+    return queue.isStorageFull();
+  }
+
+  @Override
   public CompletableFuture<Void> waitForCommit() {
     long endSequence = getNextSequence();
     CompletableFuture<Void> future = new CompletableFuture<>();
