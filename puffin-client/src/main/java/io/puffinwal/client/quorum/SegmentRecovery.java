@@ -1,12 +1,12 @@
 package io.puffinwal.client.quorum;
 
-import io.netty.buffer.Unpooled;
 import io.puffinwal.client.FencedException;
 import io.puffinwal.client.cluster.ClusterView;
 import io.puffinwal.client.cluster.Scope;
 import io.puffinwal.protocol.Limits;
 import io.puffinwal.protocol.Position;
 import io.puffinwal.protocol.QuorumLogId;
+import io.puffinwal.protocol.RangeCollector;
 import io.puffinwal.protocol.RecordBatch;
 import io.puffinwal.protocol.ReplicaState;
 import io.puffinwal.protocol.message.Append;
@@ -138,29 +138,27 @@ public final class SegmentRecovery extends QuorumCall<StatusResponse> {
 
   private void fetchTail(long startIndex, Consumer<RecordBatch> onFetched) {
     cancelFetch();
-    fetchScope = scope.createChild();
-    fetchRemainder(fetchScope, new RecordBatch(startIndex, 0, Unpooled.buffer(0)), onFetched);
+    Scope fetch = scope.createChild();
+    fetchScope = fetch;
+    RangeCollector.collectRange(
+        (readStart, readEnd, callback) -> fetchRecords(fetch, readStart, readEnd, callback),
+        startIndex,
+        end,
+        records -> {
+          if (records != null) {
+            onFetched.accept(records);
+          } else {
+            scope.recordProblem("the uncommitted tail exceeds its size limit: segment=" + id);
+          }
+        });
   }
 
-  private void fetchRemainder(Scope fetch, RecordBatch prefix, Consumer<RecordBatch> onFetched) {
-    if (prefix.getEndIndex() == end) {
-      onFetched.accept(prefix);
-      return;
-    }
-    new RecordFetcher(
-            cluster,
-            fetch,
-            new Read(id, prefix.getEndIndex(), end, Limits.MAX_TAIL_BYTES),
-            records -> {
-              prefix.data().writeBytes(records.data().duplicate());
-              int count = prefix.count() + records.count();
-              fetchRemainder(
-                  fetch, new RecordBatch(prefix.firstIndex(), count, prefix.data()), onFetched);
-            },
-            // The directory showed all truncations of earlier epochs, so a later epoch did this
-            // one.
-            () -> failAsFenced(0))
-        .startUrgentRead();
+  private void fetchRecords(
+      Scope fetch, long startIndex, long endIndex, Consumer<RecordBatch> onRecords) {
+    Read read = new Read(id, startIndex, endIndex, Limits.MAX_TAIL_BYTES);
+    // The directory showed all truncations of earlier epochs, so only a later one can discard
+    // these.
+    new RecordFetcher(cluster, fetch, read, onRecords, () -> failAsFenced(0)).startUrgentRead();
   }
 
   private void cancelFetch() {

@@ -2,6 +2,7 @@ package io.puffinwal.server.repair;
 
 import io.puffinwal.protocol.Limits;
 import io.puffinwal.protocol.Position;
+import io.puffinwal.protocol.RangeCollector;
 import io.puffinwal.protocol.RecordBatch;
 import io.puffinwal.protocol.ReplicaState;
 import io.puffinwal.protocol.cluster.CommitTracker;
@@ -15,7 +16,6 @@ import io.puffinwal.protocol.rpc.NodeChannel;
 import io.puffinwal.protocol.runtime.TrafficClass;
 import io.puffinwal.server.replica.NodeContext;
 import io.puffinwal.server.replica.Partition;
-import io.puffinwal.server.replica.RangeCollector;
 import io.puffinwal.server.replica.Replica;
 import io.puffinwal.server.replica.ReplicaRules;
 import io.puffinwal.server.replica.ReplicaTable;

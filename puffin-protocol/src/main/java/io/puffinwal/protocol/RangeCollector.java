@@ -1,9 +1,7 @@
-package io.puffinwal.server.replica;
+package io.puffinwal.protocol;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
-import io.puffinwal.protocol.Limits;
-import io.puffinwal.protocol.RecordBatch;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
