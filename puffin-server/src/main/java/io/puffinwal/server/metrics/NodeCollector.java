@@ -94,7 +94,7 @@ public final class NodeCollector {
         "journal_backlog_bytes", "Bytes written but not durable", gauges.journalBacklogBytes());
   }
 
-  private static void collectRepair(SnapshotBuilder builder, RepairStatus repair) {
+  private void collectRepair(SnapshotBuilder builder, RepairStatus repair) {
     builder.addGauge("voters", "Partitions in which the node votes", repair.voterCount());
     builder.addGauge("joining_partitions", "Partitions yet to join", repair.joiningCount());
     builder.addGauge(
@@ -107,6 +107,8 @@ public final class NodeCollector {
         "under_replicated_records",
         "Retained records that the node has yet to copy",
         repair.missingRecordCount());
+    builder.addGauge(
+        "under_replicated_bytes", "Their estimated size", requests.estimateMissingBytes(repair));
     builder.addCounter("repaired_bytes", "Record bytes copied from peers", repair.repairedBytes());
   }
 

@@ -9,6 +9,8 @@ import io.prometheus.metrics.core.metrics.Histogram;
 import io.puffinwal.protocol.message.Failure;
 import io.puffinwal.protocol.message.Result;
 import io.puffinwal.server.replica.NodeMetrics;
+import io.puffinwal.server.replica.RepairStatus;
+import io.puffinwal.storage.StoreStatistics;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.Objects;
@@ -16,14 +18,11 @@ import java.util.Objects;
 /** Accumulates a node's events. Used only on its loop, so per-append counters are plain fields. */
 public final class RequestMetrics implements NodeMetrics {
   private final Histogram appendLatency =
-      Histogram.builder()
-          .name(PREFIX + "append_latency_seconds")
-          .help("Longest time from request to durability among the responses of a group commit")
-          .classicOnly()
-          .classicUpperBounds(
-              0.00025, 0.0005, 0.001, 0.002, 0.004, 0.0075, 0.015, 0.03, 0.06, 0.125, 0.25, 1, 5)
-          .withoutExemplars()
-          .build();
+      createLatencyHistogram(
+          "append_latency_seconds",
+          "Longest time from request to durability among the responses of a group commit");
+  private final Histogram syncLatency =
+      createLatencyHistogram("fsync_latency_seconds", "Duration of a synchronous journal write");
   private final Histogram groupCommitSize =
       Histogram.builder()
           .name(PREFIX + "group_commit_responses")
@@ -41,6 +40,8 @@ public final class RequestMetrics implements NodeMetrics {
   private long appendedRecordCount;
   private long appendedBytes;
   private long readBytes;
+  private long syncCount;
+  private long syncNanos;
 
   public RequestMetrics() {
     for (Result result : Result.values()) {
@@ -66,6 +67,17 @@ public final class RequestMetrics implements NodeMetrics {
     appendLatency.observe(maxLatencyNanos / 1e9);
   }
 
+  /** A group commit that spans two files makes two writes; each counts with their mean. */
+  @Override
+  public void recordSyncs(StoreStatistics statistics) {
+    long newCount = statistics.syncCount() - syncCount;
+    for (long index = 0; index < newCount; index++) {
+      syncLatency.observe((statistics.syncNanos() - syncNanos) / 1e9 / newCount);
+    }
+    syncCount = statistics.syncCount();
+    syncNanos = statistics.syncNanos();
+  }
+
   @Override
   public void recordResult(Result result) {
     if (result != Result.OK) {
@@ -83,15 +95,35 @@ public final class RequestMetrics implements NodeMetrics {
     readBytes += sizeBytes;
   }
 
+  /** Returns the missing records times the mean size of those stored since the start, or 0. */
+  double estimateMissingBytes(RepairStatus repair) {
+    long recordCount = appendedRecordCount + repair.repairedRecordCount();
+    double meanRecordBytes =
+        (double) (appendedBytes + repair.repairedBytes()) / Math.max(1, recordCount);
+    return meanRecordBytes * repair.missingRecordCount();
+  }
+
   void collect(SnapshotBuilder builder) {
     builder.addCounter("append_requests", "Append requests", appendCount);
     builder.addCounter("appended_records", "Records stored by appends", appendedRecordCount);
     builder.addCounter("appended_bytes", "Record bytes stored by appends", appendedBytes);
     builder.addCounter("read_bytes", "Record bytes sent to readers and peers", readBytes);
     builder.addSnapshot(appendLatency.collect());
+    builder.addSnapshot(syncLatency.collect());
     builder.addSnapshot(groupCommitSize.collect());
     builder.addSnapshot(rejections.collect());
     builder.addSnapshot(failures.collect());
+  }
+
+  private static Histogram createLatencyHistogram(String name, String help) {
+    return Histogram.builder()
+        .name(PREFIX + name)
+        .help(help)
+        .classicOnly()
+        .classicUpperBounds(
+            0.00025, 0.0005, 0.001, 0.002, 0.004, 0.0075, 0.015, 0.03, 0.06, 0.125, 0.25, 1, 5)
+        .withoutExemplars()
+        .build();
   }
 
   private static Counter createCounter(String name, String help, String label) {

@@ -169,6 +169,7 @@ public final class StorageNode {
     @Override
     public void handleDurable() {
       durability.handleDurable();
+      environment.metrics().recordSyncs(environment.store().getStatistics());
     }
 
     @Override

@@ -50,6 +50,7 @@ final class Backfiller {
 
   private boolean isThrottled;
   private long repairedBytes;
+  private long repairedRecordCount;
 
   Backfiller(
       NodeContext context, RepairSettings settings, List<PartitionSynchronizer> synchronizers) {
@@ -63,6 +64,10 @@ final class Backfiller {
 
   long getRepairedBytes() {
     return repairedBytes;
+  }
+
+  long getRepairedRecordCount() {
+    return repairedRecordCount;
   }
 
   /** Queues the incomplete replicas, at most twice per scan interval, and starts copying. */
@@ -138,7 +143,6 @@ final class Backfiller {
       nextReadNanos = earliestNanos;
     }
     nextReadNanos += TimeUnit.SECONDS.toNanos(sizeBytes) / settings.bytesPerSecond();
-    repairedBytes += sizeBytes;
   }
 
   /** Returns the nodes that may hold the partition's records, those of this zone first. */
@@ -236,6 +240,8 @@ final class Backfiller {
           if (records.isIntact(id)) {
             ReplicaState state = replica.getState();
             chargeRateLimit(records.getSizeBytes());
+            repairedBytes += records.getSizeBytes();
+            repairedRecordCount += records.count();
             table.store(
                 id, replica, state, records.slice(state.trimIndex(), state.position().end()));
           }

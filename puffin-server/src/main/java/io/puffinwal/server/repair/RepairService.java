@@ -79,7 +79,8 @@ public final class RepairService {
         voterCount - synchronizedPartitions.cardinality(),
         context.table().getMissingRecordCount(),
         historyCount,
-        backfiller.getRepairedBytes());
+        backfiller.getRepairedBytes(),
+        backfiller.getRepairedRecordCount());
   }
 
   private void handleClusterState() {

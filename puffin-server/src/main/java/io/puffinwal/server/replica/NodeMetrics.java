@@ -2,6 +2,7 @@ package io.puffinwal.server.replica;
 
 import io.puffinwal.protocol.message.Failure;
 import io.puffinwal.protocol.message.Result;
+import io.puffinwal.storage.StoreStatistics;
 
 /** Receives a node's events on its event loop. Implementations must be cheap. */
 public interface NodeMetrics {
@@ -12,6 +13,9 @@ public interface NodeMetrics {
 
   /** Reports the responses that one group commit released, and the longest wait among them. */
   default void recordGroupCommit(int responseCount, long maxLatencyNanos) {}
+
+  /** Reports the store's totals after a group commit. */
+  default void recordSyncs(StoreStatistics statistics) {}
 
   /** Counts a response whose result is not OK, such as FENCED or FULL. */
   default void recordResult(Result result) {}

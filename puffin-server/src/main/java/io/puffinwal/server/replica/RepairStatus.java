@@ -9,6 +9,7 @@ package io.puffinwal.server.replica;
  * @param missingRecordCount retained records that its voters have yet to copy
  * @param historyPartitionCount partitions whose records it holds as a former member
  * @param repairedBytes record bytes copied from peers since the start
+ * @param repairedRecordCount the number of those records
  */
 public record RepairStatus(
     int voterCount,
@@ -16,4 +17,5 @@ public record RepairStatus(
     int unsynchronizedCount,
     long missingRecordCount,
     int historyPartitionCount,
-    long repairedBytes) {}
+    long repairedBytes,
+    long repairedRecordCount) {}

@@ -41,7 +41,7 @@ class AdminClientTest {
     cluster.getNode("a1").loop.pause();
     cluster.getNode("b1").store.syncLatency = Duration.ofMillis(80);
     cluster.getNode("b2").store.isFull = true;
-    cluster.getNode("c1").repairStatus = new RepairStatus(32, 0, 0, 17, 0, 0);
+    cluster.getNode("c1").repairStatus = new RepairStatus(32, 0, 0, 17, 0, 0, 0);
     cluster.time.runFor(Duration.ofSeconds(2));
     assertThat(checkHealth().causes())
         .extracting(HealthCause::description)
@@ -78,7 +78,7 @@ class AdminClientTest {
   @Test
   void detectsStateDeliveredBetweenTwoReports() {
     ClusterSurvey settled = waitForResult(client::surveyCluster);
-    cluster.getNode("a1").repairStatus = new RepairStatus(32, 0, 1, 0, 0, 0);
+    cluster.getNode("a1").repairStatus = new RepairStatus(32, 0, 1, 0, 0, 0, 0);
     ClusterSurvey undelivered = waitForResult(client::surveyCluster);
     var survey =
         new ClusterSurvey(settled.state(), undelivered.reports(), settled.reports(), Map.of());
@@ -113,11 +113,11 @@ class AdminClientTest {
   @Test
   void removesDestroyedNodeOnlyWhenItsRecordsAreInEveryZone() {
     cluster.getNode("b2").loop.pause();
-    cluster.getNode("b1").repairStatus = new RepairStatus(64, 0, 0, 5, 0, 0);
+    cluster.getNode("b1").repairStatus = new RepairStatus(64, 0, 0, 5, 0, 0, 0);
     cluster.time.runFor(Duration.ofSeconds(3));
     assertThat(expectRefusal(ChangeNode.of(Operation.REMOVE, "b2"))).contains("32 partitions");
 
-    cluster.getNode("b1").repairStatus = new RepairStatus(64, 0, 0, 0, 0, 0);
+    cluster.getNode("b1").repairStatus = new RepairStatus(64, 0, 0, 0, 0, 0, 0);
     changeNode(ChangeNode.of(Operation.REMOVE, "b2"));
     assertThat(cluster.getState().nodes()).doesNotContainKey("b2");
   }
