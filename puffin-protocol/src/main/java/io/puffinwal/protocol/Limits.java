@@ -17,6 +17,9 @@ public final class Limits {
   /** Maximum size of one frame, header included. */
   public static final int MAX_FRAME_BYTES = 8 << 20;
 
+  /** Maximum number of records in one quorum log; sums of indexes cannot overflow. */
+  public static final long MAX_RECORD_COUNT = 1L << 60;
+
   /** Maximum number of partitions; keeps the cluster state within one ZooKeeper request. */
   public static final int MAX_PARTITION_COUNT = 4096;
 

@@ -33,7 +33,7 @@ public enum MessageType {
   UNSUBSCRIBE(24, Right.CONNECT, in -> new Unsubscribe()),
   LIST_DIRECTORIES(25, Right.CONNECT, ListDirectories::decode),
   REPLICA_PAGE(26, Right.NONE, ReplicaPage::decode),
-  DECLARE_LOAD(27, Right.CONNECT, DeclareLoad::decode),
+  DECLARE_LOAD(27, Right.WRITE_ANY, DeclareLoad::decode),
   NODE_LOAD(28, Right.NONE, NodeLoad::decode),
 
   JOIN_READ(30, Right.PEER, JoinRead::decode),
@@ -42,7 +42,7 @@ public enum MessageType {
   SYNCHRONIZE_RESPONSE(33, Right.NONE, SynchronizeResponse::decode),
 
   // Codes 40-59: node reports and administration.
-  REPORT_SLOW_NODE(40, Right.CONNECT, ReportSlowNode::decode),
+  REPORT_SLOW_NODE(40, Right.WRITE_ANY, ReportSlowNode::decode),
   GET_NODE_REPORT(41, Right.CONNECT, in -> new GetNodeReport()),
   PROBE_NODE(42, Right.PEER, ProbeNode::decode),
   NODE_REPORT(43, Right.NONE, NodeReport::decode),
@@ -57,6 +57,8 @@ public enum MessageType {
     CONNECT,
     READ,
     WRITE,
+    /** WRITE on at least one prefix. */
+    WRITE_ANY,
     ADMIN,
     PEER
   }

@@ -34,6 +34,7 @@ public final class RuleAccessPolicy implements AccessPolicy {
           case CONNECT -> readPrefixes.length > 0;
           case READ -> matchesPrefix(readPrefixes, name);
           case WRITE -> matchesPrefix(writePrefixes, name);
+          case WRITE_ANY -> writePrefixes.length > 0;
           case ADMIN -> matchesPrefix(adminPrefixes, name);
           case PEER, NONE -> false;
         };

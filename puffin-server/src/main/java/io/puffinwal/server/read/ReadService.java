@@ -61,6 +61,10 @@ public final class ReadService {
     submitRead(session, read, priority, response -> session.respond(requestId, response));
   }
 
+  int getQueuedCount(Session session) {
+    return tailScheduler.getQueuedCount(session) + bulkScheduler.getQueuedCount(session);
+  }
+
   /** Queues {@code read}. The response is valid only during the callback. */
   void submitRead(
       Session session, Read read, LogStore.ReadPriority priority, Consumer<Records> callback) {

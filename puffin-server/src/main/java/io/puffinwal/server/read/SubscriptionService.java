@@ -3,6 +3,7 @@ package io.puffinwal.server.read;
 import io.puffinwal.protocol.QuorumLogId;
 import io.puffinwal.protocol.RecordBatch;
 import io.puffinwal.protocol.ReplicaState;
+import io.puffinwal.protocol.message.Failure;
 import io.puffinwal.protocol.message.GrantCredit;
 import io.puffinwal.protocol.message.MessageType;
 import io.puffinwal.protocol.message.Read;
@@ -19,9 +20,11 @@ import io.puffinwal.storage.LogStore;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Pushes committed records to tailing readers as the commit position advances. */
@@ -54,8 +57,7 @@ public final class SubscriptionService implements ReplicaTable.Observer {
   private final ReplicaTable table;
   private final ReadService reads;
 
-  /** The lists are immutable, so a push may end a subscription while its list is iterated. */
-  private final Map<QuorumLogId, List<Subscription>> subscriptionsByLog = new HashMap<>();
+  private final Map<QuorumLogId, Set<Subscription>> subscriptionsByLog = new HashMap<>();
 
   private final Map<Session, Map<Long, Subscription>> subscriptionsBySession =
       new LinkedHashMap<>();
@@ -80,7 +82,9 @@ public final class SubscriptionService implements ReplicaTable.Observer {
 
   @Override
   public void handleProgress(Replica replica) {
-    for (Subscription subscription : subscriptionsByLog.getOrDefault(replica.getId(), List.of())) {
+    Set<Subscription> subscriptions = subscriptionsByLog.getOrDefault(replica.getId(), Set.of());
+    // A push may end its subscription, so the loop runs over a copy.
+    for (Subscription subscription : subscriptions.toArray(Subscription[]::new)) {
       pushRecords(subscription, replica);
     }
   }
@@ -94,12 +98,19 @@ public final class SubscriptionService implements ReplicaTable.Observer {
       throw new InvalidRequestException(
           "Too many subscriptions on one connection: limit=" + MAX_SUBSCRIPTIONS_PER_SESSION);
     }
+    // The read of an ended subscription stays queued until the session is writable.
+    if (reads.getQueuedCount(session) >= MAX_SUBSCRIPTIONS_PER_SESSION) {
+      session.respond(
+          requestId,
+          Failure.ofUnavailable("Too many queued reads: limit=" + MAX_SUBSCRIPTIONS_PER_SESSION));
+      return;
+    }
     Subscription subscription = new Subscription(session, requestId, request);
     sessionSubscriptions.put(requestId, subscription);
-    List<Subscription> subscriptions =
-        new ArrayList<>(subscriptionsByLog.getOrDefault(request.id(), List.of()));
-    subscriptions.add(subscription);
-    setSubscriptions(request.id(), subscriptions);
+    subscriptionsByLog
+        .computeIfAbsent(request.id(), id -> LinkedHashSet.newLinkedHashSet(1))
+        .add(subscription);
+    updateObserved(request.id());
     pushRecords(subscription, table.findReplica(request.id()));
   }
 
@@ -217,18 +228,18 @@ public final class SubscriptionService implements ReplicaTable.Observer {
     subscription.isEnded = true;
     Objects.requireNonNull(subscriptionsBySession.get(subscription.session))
         .remove(subscription.requestId);
-    List<Subscription> remaining =
-        new ArrayList<>(subscriptionsByLog.getOrDefault(subscription.id, List.of()));
+    Set<Subscription> remaining = Objects.requireNonNull(subscriptionsByLog.get(subscription.id));
     remaining.remove(subscription);
-    setSubscriptions(subscription.id, remaining);
+    if (remaining.isEmpty()) {
+      subscriptionsByLog.remove(subscription.id);
+      updateObserved(subscription.id);
+    }
   }
 
-  private void setSubscriptions(QuorumLogId id, List<Subscription> subscriptions) {
-    subscriptionsByLog.compute(
-        id, (key, previous) -> subscriptions.isEmpty() ? null : List.copyOf(subscriptions));
+  private void updateObserved(QuorumLogId id) {
     Replica replica = table.findReplica(id);
     if (replica != null) {
-      replica.setObserved(!subscriptions.isEmpty());
+      replica.setObserved(isObserved(id));
     }
   }
 }

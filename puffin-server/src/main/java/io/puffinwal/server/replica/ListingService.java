@@ -11,7 +11,7 @@ import io.puffinwal.protocol.message.Result;
 import io.puffinwal.server.session.Dispatcher;
 import io.puffinwal.server.session.InvalidRequestException;
 import io.puffinwal.server.session.Session;
-import java.util.Collection;
+import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.stream.Stream;
@@ -39,25 +39,26 @@ public final class ListingService {
   private void handleJoinRead(Session session, long requestId, JoinRead request) {
     Partition partition = table.getPartition(request.partition());
     if (!partition.isJoinSource() || partition.getMemberId() != request.memberId()) {
-      respondWithPage(session, requestId, Result.NOT_VOTER, partition, List.of());
+      respondWithPage(session, requestId, Result.NOT_VOTER, partition, Collections.emptyIterator());
       return;
     }
     partition.raiseGeneration(request.generation());
     QuorumLogId afterId = request.after().isEmpty() ? null : request.after().getFirst();
-    respondWithPage(session, requestId, Result.OK, partition, partition.getReplicasAfter(afterId));
+    respondWithPage(
+        session, requestId, Result.OK, partition, partition.getReplicasAfter(afterId).iterator());
   }
 
   private void handleListDirectories(Session session, long requestId, ListDirectories request) {
     Partition partition = table.getPartition(request.partition());
     if (!partition.isVoter()) {
-      respondWithPage(session, requestId, Result.NOT_VOTER, partition, List.of());
+      respondWithPage(session, requestId, Result.NOT_VOTER, partition, Collections.emptyIterator());
       return;
     }
     QuorumLogId afterId = request.afterName().isEmpty() ? null : createDirectoryId(request);
     Stream<Replica> directories =
         partition.getReplicasAfter(afterId).stream()
             .filter(replica -> isListed(replica.getId(), request.prefix(), session));
-    respondWithPage(session, requestId, Result.OK, partition, directories.toList());
+    respondWithPage(session, requestId, Result.OK, partition, directories.iterator());
   }
 
   private static QuorumLogId createDirectoryId(ListDirectories request) {
@@ -79,17 +80,16 @@ public final class ListingService {
       long requestId,
       Result result,
       Partition partition,
-      Collection<Replica> replicas) {
-    Iterator<Replica> iterator = replicas.iterator();
+      Iterator<Replica> replicas) {
     List<ReplicaSummary> summaries =
-        Partition.takePage(iterator).stream().map(Replica::createSummary).toList();
+        Partition.takePage(replicas).stream().map(Replica::createSummary).toList();
     ReplicaPage page =
         new ReplicaPage(
             result,
             partition.getMemberId(),
             partition.getGeneration(),
             summaries,
-            iterator.hasNext());
+            replicas.hasNext());
     durability.runWhenDurable(() -> session.respond(requestId, page));
   }
 }

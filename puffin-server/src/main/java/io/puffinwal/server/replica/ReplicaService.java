@@ -29,12 +29,14 @@ public final class ReplicaService {
   private final LogStore store;
   private final DurabilityQueue durability;
   private final NodeMetrics metrics;
+  private final int partitionCount;
 
   public ReplicaService(NodeContext context) {
     table = context.table();
     store = context.store();
     durability = context.durability();
     metrics = context.metrics();
+    partitionCount = table.getPartitions().size();
   }
 
   public void registerHandlers(Dispatcher dispatcher) {
@@ -73,6 +75,7 @@ public final class ReplicaService {
       session.respond(requestId, createAppendResponse(admission, partition, null));
       return;
     }
+    RequestValidator.validateId(append, partitionCount);
     RequestValidator.validateAppend(append);
     Replica existing = table.findReplica(id);
     ReplicaState previous = ReplicaTable.getStateOrEmpty(existing);
@@ -134,6 +137,7 @@ public final class ReplicaService {
   }
 
   private void handleSeal(Session session, long requestId, Seal seal) {
+    RequestValidator.validateId(seal, partitionCount);
     RequestValidator.validateSeal(seal);
     executeTransition(
         session,

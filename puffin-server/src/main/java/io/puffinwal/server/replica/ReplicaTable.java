@@ -27,6 +27,9 @@ public final class ReplicaTable {
     void handleProgress(Replica replica);
   }
 
+  /** The most that one replica adds to a sum of missing records, so that no sum overflows. */
+  private static final long MAX_SUMMED_MISSING_COUNT = 1L << 32;
+
   private final LogStore store;
   private final String nodeId;
   private final int zoneIndex;
@@ -241,7 +244,9 @@ public final class ReplicaTable {
       return;
     }
     Partition partition = replica.getPartition();
-    long change = count - replica.missingRecordCount;
+    long change =
+        Math.min(count, MAX_SUMMED_MISSING_COUNT)
+            - Math.min(replica.missingRecordCount, MAX_SUMMED_MISSING_COUNT);
     partition.missingRecordCount += change;
     missingRecordCount += partition.isVoter() ? change : 0;
     replica.missingRecordCount = count;

@@ -1,5 +1,6 @@
 package io.puffinwal.server.replica;
 
+import io.puffinwal.protocol.Limits;
 import io.puffinwal.protocol.Position;
 import io.puffinwal.protocol.QuorumLogId;
 import io.puffinwal.protocol.RecordBatch;
@@ -28,16 +29,27 @@ final class RequestValidator {
         "commit is beyond the appended position",
         append);
     check(!id.isDirectory() || records.count() == 1, "a directory takes one record", append);
+    check(records.getEndIndex() <= Limits.MAX_RECORD_COUNT, "index is too large", append);
     check(records.isIntact(id), "record checksum mismatch", append);
   }
 
   static void validateCommit(QuorumLogRequest request, ReplicaState state, Position commit) {
+    check(commit.end() <= Limits.MAX_RECORD_COUNT, "commit is too large", request);
     boolean isInsideLog = !commit.isAfter(state.position());
     check(
         !commit.isAfter(state.commit())
             || (commit.end() >= state.commit().end()
                 && (!isInsideLog || commit.end() <= state.position().end())),
         "commit contradicts the replica's log",
+        request);
+  }
+
+  /** A listing pages by name, so a name must have only one directory. */
+  static void validateId(QuorumLogRequest request, int partitionCount) {
+    QuorumLogId id = request.id();
+    check(
+        !id.isDirectory() || id.equals(QuorumLogId.ofDirectory(id.name(), partitionCount)),
+        "not the directory of this name",
         request);
   }
 

@@ -7,6 +7,7 @@ import io.puffinwal.protocol.message.Hello;
 import io.puffinwal.protocol.message.Message;
 import io.puffinwal.protocol.message.MessageType;
 import io.puffinwal.protocol.message.Ping;
+import io.puffinwal.protocol.message.Records;
 import io.puffinwal.protocol.message.StateNotice;
 import io.puffinwal.protocol.message.Welcome;
 import io.puffinwal.protocol.runtime.Connection;
@@ -32,6 +33,15 @@ public final class SessionManager {
   /** A session with more unsent response bytes is not read. */
   private static final int MAX_QUEUED_BYTES = 16 << 20;
 
+  /**
+   * Pausing does not stop the requests that were already read, and their responses can be far
+   * larger. Above this size they get a failure. Records are exempt, because their reads are
+   * bounded.
+   */
+  private static final int MAX_RESPONSE_QUEUE_BYTES = 64 << 20;
+
+  private static final Failure QUEUE_FULL =
+      Failure.ofUnavailable("Too many unread responses: limitBytes=" + MAX_RESPONSE_QUEUE_BYTES);
   private static final Duration RESUME_CHECK_DELAY = Duration.ofMillis(1);
   private static final Duration HANDSHAKE_TIMEOUT = Duration.ofSeconds(30);
 
@@ -201,7 +211,10 @@ public final class SessionManager {
     @Override
     public void respond(long requestId, Message response) {
       if (requestId != 0 && !isClosed) {
-        connection.send(requestId, response);
+        boolean isRefused =
+            connection.getQueuedBytes() > MAX_RESPONSE_QUEUE_BYTES
+                && !(response instanceof Records);
+        connection.send(requestId, isRefused ? QUEUE_FULL : response);
       }
     }
 

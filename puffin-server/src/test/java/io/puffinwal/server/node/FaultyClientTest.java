@@ -1,0 +1,242 @@
+package io.puffinwal.server.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.puffinwal.protocol.LogName;
+import io.puffinwal.protocol.Position;
+import io.puffinwal.protocol.QuorumLogId;
+import io.puffinwal.protocol.RecordBatch;
+import io.puffinwal.protocol.message.Append;
+import io.puffinwal.protocol.message.AppendResponse;
+import io.puffinwal.protocol.message.Commit;
+import io.puffinwal.protocol.message.CompleteTail;
+import io.puffinwal.protocol.message.DeclareLoad;
+import io.puffinwal.protocol.message.Delete;
+import io.puffinwal.protocol.message.Failure;
+import io.puffinwal.protocol.message.GetNodeReport;
+import io.puffinwal.protocol.message.GetStatus;
+import io.puffinwal.protocol.message.ListDirectories;
+import io.puffinwal.protocol.message.Message;
+import io.puffinwal.protocol.message.NodeLoad;
+import io.puffinwal.protocol.message.NodeReport;
+import io.puffinwal.protocol.message.Read;
+import io.puffinwal.protocol.message.ReportSlowNode;
+import io.puffinwal.protocol.message.Seal;
+import io.puffinwal.protocol.message.Subscribe;
+import io.puffinwal.protocol.message.Trim;
+import io.puffinwal.protocol.transport.TlsSettings;
+import io.puffinwal.server.access.AccessPolicy;
+import io.puffinwal.server.access.AccessRule;
+import io.puffinwal.server.access.RuleAccessPolicy;
+import io.puffinwal.server.fixture.RawClient;
+import io.puffinwal.server.fixture.StorageCluster;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Well-formed requests that no correct client sends must neither stop nor stall a node. */
+@Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class FaultyClientTest {
+  private static final long ANY_ERA = Long.MAX_VALUE;
+  private static final LogName NAME = LogName.of("ledger/1");
+  private static final QuorumLogId SEGMENT_ID = new QuorumLogId(NAME, 0, 1, 0);
+  private static final QuorumLogId DIRECTORY_ID =
+      QuorumLogId.ofDirectory(NAME, StorageCluster.PARTITION_COUNT);
+  private static final long[] LARGE_VALUES = {
+    1L << 32, (1L << 60) - 1, 1L << 60, Long.MAX_VALUE / 2, Long.MAX_VALUE
+  };
+  private static final AccessPolicy CLIENT_POLICY =
+      new RuleAccessPolicy(
+          new TlsSettings(Path.of("unused"), Path.of("unused"), Path.of("unused")),
+          List.of(
+              new AccessRule("writer", AccessRule.Level.WRITE, "ledger/"),
+              new AccessRule("reader", AccessRule.Level.READ, "ledger/")));
+
+  @Test
+  void reportsAfterCommitsOfHugeSegments() throws IOException {
+    StorageCluster cluster = startCluster(1);
+    RawClient writer = new RawClient(cluster.getNode("a1"), "writer");
+    for (int ordinal = 0; ordinal < 100; ordinal++) {
+      for (long end : LARGE_VALUES) {
+        writer.sendRequest(
+            2, new Trim(new QuorumLogId(NAME, 0, 1, ordinal), new Position(1, end), 0));
+        writer.sendRequest(4, new GetNodeReport());
+        assertThat(((NodeReport) writer.getLastResponse()).missingRecordCount()).isPositive();
+      }
+    }
+  }
+
+  @Test
+  void refusesIndexesThatPeersCannotDecode() throws IOException {
+    RawClient writer = new RawClient(startCluster(1).getNode("a1"), "writer");
+
+    writer.sendRequest(2, new Trim(SEGMENT_ID, new Position(1, Long.MAX_VALUE), Long.MAX_VALUE));
+
+    assertFailure(writer, Failure.Code.INVALID_REQUEST);
+  }
+
+  @Test
+  void refusesASecondDirectoryOfOneName() throws IOException {
+    RawClient writer = new RawClient(startCluster(1).getNode("a1"), "writer");
+
+    writer.sendRequest(
+        2, new Seal(new QuorumLogId(NAME, DIRECTORY_ID.partition(), 0, 1), 1, 1, ANY_ERA));
+
+    assertFailure(writer, Failure.Code.INVALID_REQUEST);
+  }
+
+  @Test
+  void acceptsPlacementAdviceOnlyFromWriters() throws IOException {
+    StorageNode node = startCluster(1).getNode("a1");
+    for (Message advice : List.of(new DeclareLoad(1000), new ReportSlowNode("b1", 1000))) {
+      RawClient reader = new RawClient(node, "reader");
+      reader.sendRequest(2, advice);
+      assertFailure(reader, Failure.Code.PERMISSION_DENIED);
+    }
+
+    RawClient writer = new RawClient(node, "writer");
+    writer.sendRequest(2, new DeclareLoad(1));
+    assertThat(writer.getLastResponse()).isEqualTo(new NodeLoad(0, 0, false));
+  }
+
+  @Test
+  void boundsTheResponsesToOneSocketRead() throws IOException {
+    StorageCluster cluster = startCluster(1);
+    RecordBatch entry = RecordBatch.create(DIRECTORY_ID, 0, List.of(new byte[1 << 20]));
+    new RawClient(cluster.getNode("a1"), "writer")
+        .sendRequest(2, new Append(DIRECTORY_ID, 1, Position.ZERO, ANY_ERA, entry));
+    cluster.time.runFor(Duration.ofMillis(100));
+    RawClient reader = new RawClient(cluster.getNode("a1"), "reader");
+
+    for (int count = 0; count < 200; count++) {
+      reader.sendRequest(2, new GetStatus(DIRECTORY_ID, ANY_ERA));
+    }
+
+    assertThat(reader.getQueuedBytes()).isLessThan(70 << 20);
+    assertFailure(reader, Failure.Code.UNAVAILABLE);
+  }
+
+  /** With a cost per subscription that grows with their number, this exceeds the timeout. */
+  @Test
+  void servesManySubscriptionsToOneSegment() throws IOException {
+    StorageCluster cluster = startCluster(1);
+    RawClient reader = new RawClient(cluster.getNode("a1"), "reader");
+    for (long requestId = 1; requestId <= 400_000; requestId++) {
+      reader.sendRequest(requestId, new Subscribe(SEGMENT_ID, 0, ANY_ERA, 1));
+    }
+    reader.close();
+
+    RawClient writer = new RawClient(cluster.getNode("a1"), "writer");
+    writer.sendRequest(2, createFirstAppend());
+    cluster.time.runFor(Duration.ofMillis(100));
+    assertThat(((AppendResponse) writer.getLastResponse()).hasSubscribers()).isFalse();
+  }
+
+  @Test
+  void boundsTheReadsOfReplacedSubscriptions() throws IOException {
+    StorageNode node = startCluster(1).getNode("a1");
+    new RawClient(node, "writer").sendRequest(2, createFirstAppend());
+    RawClient reader = new RawClient(node, "reader");
+
+    for (int count = 0; count <= 1 << 20; count++) {
+      reader.sendRequest(1, new Subscribe(SEGMENT_ID, 0, ANY_ERA, 1));
+    }
+
+    assertFailure(reader, Failure.Code.UNAVAILABLE);
+  }
+
+  @ParameterizedTest
+  @MethodSource("generateSeeds")
+  void restartsAfterRandomRequests(long seed) throws IOException {
+    StorageCluster cluster = startCluster(seed);
+    RandomGenerator random = new SplittableRandom(seed);
+    for (String restartedNodeId : StorageCluster.NODE_IDS) {
+      for (int count = 0; count < 600; count++) {
+        StorageNode node = cluster.getNode(StorageCluster.NODE_IDS.get(random.nextInt(3)));
+        new RawClient(node, "writer").sendRequest(1, generateRequest(random));
+        cluster.time.runFor(Duration.ofMillis(random.nextInt(100) == 0 ? 2000 : random.nextInt(3)));
+      }
+      cluster.restartNode(restartedNodeId);
+    }
+
+    for (String nodeId : StorageCluster.NODE_IDS) {
+      assertThat(cluster.getNode(nodeId).getGauges().repair().voterCount())
+          .isEqualTo(StorageCluster.PARTITION_COUNT);
+    }
+  }
+
+  static LongStream generateSeeds() {
+    return LongStream.range(0, Long.getLong("server.seedCount", 20));
+  }
+
+  private static Message generateRequest(RandomGenerator random) {
+    QuorumLogId id =
+        random.nextInt(5) == 0
+            ? QuorumLogId.ofDirectory(
+                LogName.of("ledger/" + random.nextInt(3)), StorageCluster.PARTITION_COUNT)
+            : new QuorumLogId(NAME, random.nextInt(3), random.nextInt(3), random.nextInt(4));
+    Position commit =
+        random.nextInt(3) == 0
+            ? Position.ZERO
+            : new Position(generateValue(random), generateValue(random));
+    return switch (random.nextInt(20)) {
+      case 0 -> new Seal(id, generateValue(random), random.nextInt(3), ANY_ERA);
+      case 1, 2 -> new Commit(id, commit);
+      case 3, 4 -> new Trim(id, commit, generateValue(random));
+      case 5 -> random.nextInt(10) == 0 ? new Delete(id) : new GetStatus(id, ANY_ERA);
+      case 6 -> new CompleteTail(id);
+      case 7 -> new Read(id, generateValue(random), generateValue(random), random.nextInt(100));
+      case 8 -> new Subscribe(id, generateValue(random), ANY_ERA, random.nextInt(100));
+      case 9 -> new ListDirectories(id.partition(), "", random.nextBoolean() ? "" : "ledger/1");
+      case 10 -> random.nextBoolean() ? new GetNodeReport() : new DeclareLoad(Integer.MAX_VALUE);
+      default -> {
+        List<byte[]> payloads =
+            Collections.nCopies(random.nextInt(4), new byte[random.nextInt(20)]);
+        long firstIndex = random.nextBoolean() ? commit.end() : generateValue(random);
+        yield new Append(
+            id,
+            random.nextBoolean() ? id.epoch() : generateValue(random),
+            commit,
+            ANY_ERA,
+            RecordBatch.create(id, Math.min(firstIndex, Long.MAX_VALUE / 2), payloads));
+      }
+    };
+  }
+
+  private static long generateValue(RandomGenerator random) {
+    return random.nextInt(30) == 0
+        ? LARGE_VALUES[random.nextInt(LARGE_VALUES.length)]
+        : random.nextInt(6);
+  }
+
+  private static Append createFirstAppend() {
+    return new Append(
+        SEGMENT_ID,
+        1,
+        new Position(1, 1),
+        ANY_ERA,
+        RecordBatch.create(SEGMENT_ID, 0, List.of(new byte[1])));
+  }
+
+  private static StorageCluster startCluster(long seed) throws IOException {
+    return new StorageCluster(
+        seed,
+        principal ->
+            (principal == null ? AccessPolicy.ALLOW_ALL : CLIENT_POLICY).getRights(principal));
+  }
+
+  private static void assertFailure(RawClient client, Failure.Code expectedCode) {
+    assertThat(client.getLastResponse())
+        .isInstanceOfSatisfying(
+            Failure.class, failure -> assertThat(failure.code()).isEqualTo(expectedCode));
+  }
+}
