@@ -110,7 +110,7 @@ public final class ReplicaRules {
         promiser.promisedEpoch(),
         isOwnerContested ? ReplicaState.NO_OWNER : promiser.ownerId(),
         donor.position(),
-        Position.max(left.commit(), right.commit()),
+        mergeCommits(left.commit(), right.commit()),
         Math.max(left.trimIndex(), right.trimIndex()),
         false,
         donor.entry());
@@ -122,13 +122,24 @@ public final class ReplicaRules {
    * cannot overwrite a committed prefix that arrived by repair.
    */
   private static ReplicaState skipToCommit(ReplicaState state, Position commit, byte[] entry) {
-    if (state.isDeleted() || !commit.isAfter(state.commit())) {
+    if (state.isDeleted()
+        || !commit.isAfter(state.commit())
+        || commit.end() < state.commit().end()) {
       return state;
     }
     if (commit.isAfter(state.position())) {
       return raisePromise(state, commit.epoch()).withPosition(commit, entry).withCommit(commit);
     }
     return state.withCommit(commit);
+  }
+
+  /**
+   * Returns the later of two commit positions, which also has the greater end unless a faulty
+   * writer announced them. The end must never decrease even then: a replica may lack the records
+   * below its commit position, and a join cannot finish without those above it.
+   */
+  private static Position mergeCommits(Position left, Position right) {
+    return new Position(Math.max(left.epoch(), right.epoch()), Math.max(left.end(), right.end()));
   }
 
   private static ReplicaState raisePromise(ReplicaState state, long epoch) {

@@ -175,7 +175,7 @@ class FaultyClientTest {
   }
 
   static LongStream generateSeeds() {
-    return LongStream.range(0, Long.getLong("server.seedCount", 20));
+    return LongStream.range(0, Long.getLong("server.seedCount", 70));
   }
 
   private static Message generateRequest(RandomGenerator random) {
