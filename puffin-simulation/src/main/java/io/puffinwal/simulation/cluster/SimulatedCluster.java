@@ -108,11 +108,6 @@ public final class SimulatedCluster {
     return clients;
   }
 
-  /** Returns every address that a node has had. */
-  public List<String> listAddresses() {
-    return addresses;
-  }
-
   /** Starts a client process on a new machine. */
   public SimulatedClient startClient(int zoneIndex, Consumer<PuffinClientBuilder> configuration) {
     SimulatedProcess process = createProcess(new Host("client" + clientCount++, zoneIndex, false));

@@ -80,10 +80,6 @@ public final class SimulatedConnection implements Connection {
     return process;
   }
 
-  public SimulatedProcess getPeerProcess() {
-    return peer.process;
-  }
-
   public TrafficClass getTrafficClass() {
     return trafficClass;
   }
