@@ -13,7 +13,6 @@ import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
-import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
@@ -34,13 +33,12 @@ import org.slf4j.LoggerFactory;
  */
 public final class FileDisk implements Disk {
   private static final Logger LOGGER = LoggerFactory.getLogger(FileDisk.class);
-  private static final int BLOCK_BYTES = ReadGroup.BLOCK_BYTES;
+
   private static final int ZERO_FILL_BYTES = 1 << 20;
 
   /** The device queue depth of each read class; a deeper queue delays group commits. */
   private static final int READ_THREAD_COUNT = 8;
 
-  private static final OpenOption DIRECT = loadDirectOption();
   private static final String LOCK_FILE = "lock";
   private static final String TEMPORARY_FILE = "temporary";
   private static final String PREALLOCATING_FILE = "preallocating";
@@ -61,7 +59,7 @@ public final class FileDisk implements Disk {
   private final ExecutorService tailReaders = createThreads("tail-read", READ_THREAD_COUNT);
   private final ExecutorService bulkReaders = createThreads("bulk-read", READ_THREAD_COUNT);
   private final ExecutorService maintenanceReaders = createThreads("scan", READ_THREAD_COUNT);
-  private final ByteBuffer zeros = allocateAlignedBuffer(ZERO_FILL_BYTES);
+  private final ByteBuffer zeros = DirectIo.allocateAlignedBuffer(ZERO_FILL_BYTES);
   private final WriteTimer journalTimer = new WriteTimer(System::nanoTime);
   private volatile boolean isClosed;
 
@@ -75,7 +73,8 @@ public final class FileDisk implements Disk {
   public static FileDisk open(Path directory, Executor loop) throws IOException {
     FileChannel lockChannel = FileChannel.open(directory.resolve(LOCK_FILE), CREATE, WRITE);
     try {
-      requireDirectIo(directory);
+      // This precedes the lock, which closing any descriptor of the file releases.
+      DirectIo.requireSupport(directory.resolve(LOCK_FILE));
       if (lockChannel.tryLock() == null) {
         throw new OverlappingFileLockException();
       }
@@ -91,48 +90,10 @@ public final class FileDisk implements Disk {
     return new FileDisk(directory, loop, lockChannel);
   }
 
-  /** Must precede the lock, which closing any descriptor of the lock file releases. */
-  private static void requireDirectIo(Path directory) throws IOException {
-    try {
-      FileChannel.open(directory.resolve(LOCK_FILE), READ, DIRECT).close();
-    } catch (IOException | UnsupportedOperationException e) {
-      throw new IOException(
-          "File system does not support O_DIRECT: path=%s cause=%s. Use ext4 or XFS."
-              .formatted(directory, e),
-          e);
-    }
-    requireBlockSize(directory, Files.getFileStore(directory).getBlockSize());
-  }
-
-  /** The JDK refuses direct I/O that is not aligned to this size, which would look like damage. */
-  static void requireBlockSize(Path directory, long fileSystemBlockBytes) throws IOException {
-    if (BLOCK_BYTES % fileSystemBlockBytes != 0) {
-      throw new IOException(
-          "File system block size is too large: path=%s blockBytes=%d limit=%d. Use ext4 or XFS."
-              .formatted(directory, fileSystemBlockBytes, BLOCK_BYTES));
-    }
-  }
-
   /** Makes the entries of {@code directory} durable. */
   public static void syncDirectory(Path directory) throws IOException {
     try (FileChannel channel = FileChannel.open(directory)) {
       channel.force(true);
-    }
-  }
-
-  static ByteBuffer allocateAlignedBuffer(int sizeBytes) {
-    return ByteBuffer.allocateDirect(sizeBytes + BLOCK_BYTES)
-        .alignedSlice(BLOCK_BYTES)
-        .slice(0, sizeBytes);
-  }
-
-  /** Naming the JDK class in source causes a compiler warning that cannot be suppressed. */
-  private static OpenOption loadDirectOption() {
-    try {
-      return (OpenOption)
-          Class.forName("com.sun.nio.file.ExtendedOpenOption").getField("DIRECT").get(null);
-    } catch (ReflectiveOperationException e) {
-      throw new LinkageError("Direct I/O needs the jdk.unsupported module", e);
     }
   }
 
@@ -143,7 +104,7 @@ public final class FileDisk implements Disk {
 
   @Override
   public int getBlockBytes() {
-    return BLOCK_BYTES;
+    return DirectIo.BLOCK_BYTES;
   }
 
   @Override
@@ -153,7 +114,7 @@ public final class FileDisk implements Disk {
 
   @Override
   public ByteBuffer allocateBuffer(int sizeBytes) {
-    return allocateAlignedBuffer(sizeBytes);
+    return DirectIo.allocateAlignedBuffer(sizeBytes);
   }
 
   @Override
@@ -260,7 +221,11 @@ public final class FileDisk implements Disk {
   private void createZeroFilledFile(String fileName, long sizeBytes) throws IOException {
     try (FileChannel channel =
         FileChannel.open(
-            directory.resolve(PREALLOCATING_FILE), CREATE, TRUNCATE_EXISTING, WRITE, DIRECT)) {
+            directory.resolve(PREALLOCATING_FILE),
+            CREATE,
+            TRUNCATE_EXISTING,
+            WRITE,
+            DirectIo.OPTION)) {
       for (long offset = 0; offset < sizeBytes; ) {
         offset +=
             channel.write(zeros.clear().limit((int) Math.min(ZERO_FILL_BYTES, sizeBytes - offset)));
@@ -358,7 +323,8 @@ public final class FileDisk implements Disk {
     synchronized (channels) {
       channel = channels.get(fileName);
       if (channel == null) {
-        channel = FileChannel.open(directory.resolve(fileName), READ, WRITE, DSYNC, DIRECT);
+        channel =
+            FileChannel.open(directory.resolve(fileName), READ, WRITE, DSYNC, DirectIo.OPTION);
         channels.put(fileName, channel);
       }
       return channel;

@@ -1,5 +1,7 @@
 package io.puffinwal.storage.disk;
 
+import static io.puffinwal.storage.disk.DirectIo.BLOCK_BYTES;
+
 import io.puffinwal.storage.disk.Disk.Read;
 import java.io.EOFException;
 import java.io.IOException;
@@ -10,14 +12,13 @@ import java.util.List;
 
 /** Nearby, ascending reads of one file that share aligned direct I/O requests. */
 final class ReadGroup {
-  static final int BLOCK_BYTES = 4096;
 
   /** Transferring a gap up to this size costs less than another request. */
   private static final int MAX_GAP_BYTES = 32 << 10;
 
   private static final int BUFFER_BYTES = 256 << 10;
   private static final ThreadLocal<ByteBuffer> BUFFER =
-      ThreadLocal.withInitial(() -> FileDisk.allocateAlignedBuffer(BUFFER_BYTES));
+      ThreadLocal.withInitial(() -> DirectIo.allocateAlignedBuffer(BUFFER_BYTES));
 
   private final List<Read> reads;
 

@@ -22,10 +22,10 @@ class FileDiskTest {
 
   @Test
   void refusesBlocksAboveTheWriteAlignment() throws IOException {
-    FileDisk.requireBlockSize(directory, 512);
-    FileDisk.requireBlockSize(directory, 4096);
+    DirectIo.requireBlockSize(directory, 512);
+    DirectIo.requireBlockSize(directory, 4096);
 
-    assertThatThrownBy(() -> FileDisk.requireBlockSize(directory, 128 << 10))
+    assertThatThrownBy(() -> DirectIo.requireBlockSize(directory, 128 << 10))
         .hasMessageContaining("blockBytes=131072 limit=4096");
   }
 }
