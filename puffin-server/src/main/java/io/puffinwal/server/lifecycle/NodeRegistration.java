@@ -2,7 +2,9 @@ package io.puffinwal.server.lifecycle;
 
 import io.puffinwal.protocol.cluster.ClusterState;
 import io.puffinwal.protocol.cluster.NodeInfo;
+import io.puffinwal.protocol.transport.Addresses;
 import io.puffinwal.server.metadata.ClusterOperationException;
+import java.net.InetSocketAddress;
 import java.util.regex.Pattern;
 
 /**
@@ -13,18 +15,15 @@ import java.util.regex.Pattern;
  */
 public record NodeRegistration(String id, String zone, String address) {
   private static final Pattern NAME_PATTERN = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,62}");
-  private static final Pattern ADDRESS_PATTERN = Pattern.compile("[^\\s,/]{1,255}:([0-9]{1,5})");
-  private static final int MAX_PORT = 65535;
+  private static final int MAX_HOST_LENGTH = 255;
 
   public NodeRegistration {
     validateName("node id", id);
     validateName("zone", zone);
-    var matcher = ADDRESS_PATTERN.matcher(address);
-    int port = matcher.matches() ? Integer.parseInt(matcher.group(1)) : 0;
-    if (port < 1 || port > MAX_PORT) {
+    if (!isValidAddress(address)) {
       throw new ClusterOperationException(
-          "Invalid address '%s' of node %s: expected HOST:PORT with a port from 1 to %d"
-              .formatted(address, id, MAX_PORT));
+          "Invalid address '%s' of node %s: expected HOST:PORT or [IPV6]:PORT with a port from 1 to 65535"
+              .formatted(address, id));
     }
   }
 
@@ -61,6 +60,15 @@ public record NodeRegistration(String id, String zone, String address) {
     }
     // A node that has not started is no target for placement.
     return state.withNode(toNodeInfo().withCondition(NodeInfo.Condition.DOWN));
+  }
+
+  private static boolean isValidAddress(String address) {
+    try {
+      InetSocketAddress parsed = Addresses.parse(address);
+      return parsed.getPort() > 0 && parsed.getHostString().length() <= MAX_HOST_LENGTH;
+    } catch (IllegalArgumentException _) {
+      return false;
+    }
   }
 
   private static void validateName(String kind, String name) {

@@ -60,4 +60,11 @@ class InitialClusterStateTest {
     assertThatThrownBy(() -> InitialClusterState.create(ClusterStates.CLUSTER_ID, nodes, 8))
         .hasMessageContaining("a1 is listed twice");
   }
+
+  @Test
+  void refusesAnAddressThatClientsCannotParse() {
+    assertThatThrownBy(() -> new NodeRegistration("a1", "a", "::1:7400"))
+        .hasMessageContaining("[IPV6]:PORT");
+    assertThat(new NodeRegistration("a1", "a", "[::1]:7400").address()).isEqualTo("[::1]:7400");
+  }
 }
