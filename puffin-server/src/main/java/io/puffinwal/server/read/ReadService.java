@@ -77,6 +77,9 @@ public final class ReadService {
                     priority,
                     response -> {
                       metrics.recordRead(response.records().getSizeBytes());
+                      if (response.result() != Result.OK) {
+                        metrics.recordResult(response.result());
+                      }
                       callback.accept(response);
                       onComplete.accept(response.records().getSizeBytes());
                     }));

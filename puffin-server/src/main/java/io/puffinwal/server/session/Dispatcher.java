@@ -59,8 +59,12 @@ public final class Dispatcher {
     }
   }
 
-  private void refuse(Session session, long requestId, Failure.Code code, String description) {
+  void countFailure(Failure.Code code) {
     onFailure.accept(code);
+  }
+
+  private void refuse(Session session, long requestId, Failure.Code code, String description) {
+    countFailure(code);
     session.respond(requestId, new Failure(code, description));
   }
 }

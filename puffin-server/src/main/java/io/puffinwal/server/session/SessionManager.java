@@ -186,6 +186,7 @@ public final class SessionManager {
 
     private void refuse(Failure.Code code, String description) {
       isClosed = true;
+      dispatcher.countFailure(code);
       connection.send(0, new Failure(code, description));
       connection.close();
     }

@@ -21,6 +21,7 @@ import io.puffinwal.protocol.message.NodeLoad;
 import io.puffinwal.protocol.message.NodeReport;
 import io.puffinwal.protocol.message.Read;
 import io.puffinwal.protocol.message.ReportSlowNode;
+import io.puffinwal.protocol.message.Result;
 import io.puffinwal.protocol.message.Seal;
 import io.puffinwal.protocol.message.Subscribe;
 import io.puffinwal.protocol.message.Trim;
@@ -30,9 +31,11 @@ import io.puffinwal.server.access.AccessRule;
 import io.puffinwal.server.access.RuleAccessPolicy;
 import io.puffinwal.server.fixture.RawClient;
 import io.puffinwal.server.fixture.StorageCluster;
+import io.puffinwal.server.replica.NodeMetrics;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -154,6 +157,31 @@ class FaultyClientTest {
     assertFailure(reader, Failure.Code.UNAVAILABLE);
   }
 
+  @Test
+  void countsRefusedHandshakesAndReads() throws IOException {
+    List<Enum<?>> refusals = new ArrayList<>();
+    StorageCluster cluster =
+        startCluster(
+            1,
+            new NodeMetrics() {
+              @Override
+              public void recordResult(Result result) {
+                refusals.add(result);
+              }
+
+              @Override
+              public void recordFailure(Failure.Code code) {
+                refusals.add(code);
+              }
+            });
+
+    new RawClient(cluster.getNode("a1"), "unknown").close();
+    new RawClient(cluster.getNode("a1"), "reader").sendRequest(2, new Read(SEGMENT_ID, 0, 1, 1));
+    cluster.time.runFor(Duration.ofMillis(10));
+
+    assertThat(refusals).containsExactly(Failure.Code.PERMISSION_DENIED, Result.NOT_STORED);
+  }
+
   @ParameterizedTest
   @MethodSource("generateSeeds")
   void restartsAfterRandomRequests(long seed) throws IOException {
@@ -228,10 +256,15 @@ class FaultyClientTest {
   }
 
   private static StorageCluster startCluster(long seed) throws IOException {
+    return startCluster(seed, NodeMetrics.NONE);
+  }
+
+  private static StorageCluster startCluster(long seed, NodeMetrics metrics) throws IOException {
     return new StorageCluster(
         seed,
         principal ->
-            (principal == null ? AccessPolicy.ALLOW_ALL : CLIENT_POLICY).getRights(principal));
+            (principal == null ? AccessPolicy.ALLOW_ALL : CLIENT_POLICY).getRights(principal),
+        metrics);
   }
 
   private static void assertFailure(RawClient client, Failure.Code expectedCode) {
