@@ -1,7 +1,7 @@
 # The history checker and the fault runner
 
 The simulator cannot see bugs in sockets, disks, threads, ZooKeeper or process startup. This checker
-tests the real thing. It was written from the requirements and the client's Javadoc before a cluster
+tests the real thing. It was written from the promises P1-P5 and the client's Javadoc before a cluster
 existed, and its `check` package depends on no other part of the project.
 
 ## Checking without a search

@@ -1,6 +1,6 @@
 # Known failures of comparable systems, and their tests
 
-One row for each entry of the design's list. Scenario tests are in `puffin-simulation` (package `scenario`): they script the
+Each row is a failure that a comparable system has had. Scenario tests are in `puffin-simulation` (package `scenario`): they script the
 trigger against the production client, nodes and storage engine, mostly with five seeds, under the full oracle. Unless a test
 leaves the cluster unavailable on purpose or has 13,000 logs, it ends with the simulator's progress checks. Storage tests are in
 `puffin-storage`, and `*IT` tests use real processes.

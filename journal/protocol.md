@@ -52,7 +52,7 @@ epoch for it.
 
 ## Every restart rejoins
 
-The design kept member ids across a clean shutdown and rejoined only after a crash. We rejoin always: it is one code
+The first plan kept member ids across a clean shutdown and rejoined only after a crash. We rejoin always: it is one code
 path, and it is exercised by every start. It also removes two pieces of durable state. A node reads the metadata store
 before it answers, so its generation is at least any that it had promised. The acknowledged position belongs to one
 member id, so it need not survive either.

@@ -1,0 +1,69 @@
+# Final review of the code
+
+A reading of the finished code, with no part in writing it, for three things: mismatches with the libraries and the
+operating system, wrong answers, and well-formed requests that harm a node or another log. It found no wrong answer, and
+the eleven faults below.
+
+## Dependencies
+
+| Dependency | Read against | Result |
+|---|---|---|
+| ZooKeeper: ambiguous writes, stale reads | Programmer's Guide, "Consistency Guarantees" | No mismatch. Only `BADVERSION`, `NODEEXISTS` and `NONODE` count as not applied; after any other failure the key's version is raised before a change completes |
+| Curator: session expiry | Source of `CuratorCacheImpl`, at an earlier revision than the one in use | No mismatch. The cache reads the znode again whenever its watch is reset, and nothing is ephemeral |
+| ZooKeeper: request size | The 1 MB default of `jute.maxbuffer`, and the encoding of the cluster state | Partitions are limited, nodes are not. By calculation the limit is about 2,000 nodes with the longest names. Documented, not enforced |
+| JDK 25: direct I/O | Source of `FileChannelImpl`, `IOUtil` and `UnixFileDispatcherImpl` | **Fault 1**. Short writes are continued or stop the node; a short read counts as damage; each create, rename and delete syncs the directory |
+| Netty: ownership and writability | Every allocation, slice, release and write of `NettyConnection`, `FrameReader` and `SendQueue`; Netty's own source was not opened | No leak or use after release. Pausing a connection does not stop frames that were already read: **fault 5** |
+
+## Faults
+
+Faults 2-8 are in `FaultyClientTest`, whose cases failed before their fixes. It runs three complete nodes in simulated
+time and sends them requests that no correct client sends. The simulator has only correct clients and the fuzzers cover
+only decoders, so nothing had tested the layer between them.
+
+| # | Symptom | Cause | Found by | Fix |
+|---|---|---|---|---|
+| 1 | A file system without `O_DIRECT` could be formatted, and failed only at the start. With blocks above 4 KiB, the JDK refuses each read, which would be reported as two damaged manifests | Formatting used no direct I/O, and a failed read counts as damage | Reading; no such file system was at hand | Opening a directory checks both (`FileDiskTest`) |
+| 2 | A client with `write` could stop a node with two requests | Commit positions near 2^63 overflowed the sum of missing records, and a negative number cannot be encoded in the node's report | Reading; then 4 of 20 random seeds | Indexes are limited to 2^60, and a replica adds at most 2^32 to a sum |
+| 3 | A client with `write` could block every join of a partition, and so the restart of its nodes | It gave different replicas contradictory commit positions. Their exchange lowered a commit position's end, which left a gap in the uncommitted tail that no source could supply | Random requests only: 7 of 1,000 seeds, 0 after the fix | The end never decreases. Correct commit positions grow in both epoch and end, so nothing changes for them; 1,000 simulator seeds pass |
+| 4 | A client with `read` could stall a node: 400,000 subscriptions to one segment exceeded a 20 s timeout | Each subscription and each removal copied the segment's whole list | Reading | A set |
+| 5 | A client with `read` could exhaust direct memory: 200 small status requests queued 200 MiB | One socket read holds thousands of requests, and all were answered before the pause took effect | Reading | Above 64 MiB, responses become retryable failures |
+| 6 | A client with `read` could exhaust the heap | Replacing a subscription left its read queued, and only plain reads were counted against the limit | Reading | Subscriptions are refused at 2^20 queued reads |
+| 7 | A name could have many directories, which a listing by name cannot page through | The ordinal and partition of a directory's id were not validated | Reading | Refused |
+| 8 | A client with `read` could influence placement | `DeclareLoad` and `ReportSlowNode` needed only the right to connect | Known | They need `write` on some prefix |
+| 9 | Four documented label values of the refusal counters never rose | Refused handshakes and reads were not counted | Comparing docs/monitoring.md with the code | Counted |
+| 10 | `node add` accepted an address that no client can parse, such as `::1:7400` | A second address pattern | Looking for repeated logic | One parser |
+| 11 | `log append` on a full cluster reported only a timeout | A pending append carries no reason | Known | `LogWriter.isStorageFull` (`OperationsIT`) |
+
+Each page of a listing also scanned the rest of its partition; it now stops at the end of the page. The metrics gained
+an fsync latency histogram and an estimate of under-replicated bytes.
+
+```sh
+mvn test -pl puffin-server -am -Dtest=FaultyClientTest -Dserver.seedCount=1000 -Dsurefire.failIfNoSpecifiedTests=false
+```
+
+## Left open
+
+docs/security.md states these limits. They come from reading, and were not reproduced.
+
+- A faulty writer can block joins with an uncommitted tail above 6 MiB, because nodes do not enforce the 4 MiB limit.
+  The index knows only mean record sizes, and a check on an estimate could refuse a correct writer.
+- It can announce records that it never sent. The partition then stays under-replicated, and keeps its former members.
+- Its invalid directory entry fails every listing that includes the log.
+- There are no quotas. Directory entries and markers are accepted by a full node.
+
+## Readers
+
+`TailFollower`, `RecordStream`, `PagePrefetcher`, `LogQuery`, `TailQuery` and `RecordFetcher` were traced for a view that
+moves backwards, an unproven directory entry, a push that overtakes a query, truncation during a read and a subscriber
+without demand. A stream delivers only records below a proven commit position, and holds at most its credit or its pages.
+
+## Structure
+
+| Finding | Action |
+|---|---|
+| Segment recovery and the server each assembled a tail from partial reads | One `RangeCollector`, in `puffin-protocol` |
+| `FileDisk` and `ReadGroup` referred to each other for alignment | `DirectIo` |
+| Two unused methods, by a count of identifiers over all modules | Removed |
+| A duplicate detector's 200 longest matches | Annotations, field lists and signatures; none is repeated logic |
+| Package cycles: the client's public package and its implementation; `protocol.message` and `protocol.runtime`, through `TrafficClass` | Kept. The first is a builder that creates its implementation; the second is one enum |
+| `ReplicaIndex` is a hand-written hash table | Kept: it exists to save cache misses per append, which a library map cannot |
