@@ -14,8 +14,10 @@ public final class JavaCommand {
   public enum Profile {
     /** Minimal startup time. */
     COMMAND("command.options"),
-    /** Storage nodes and load generators. */
+    /** Storage nodes. */
     SERVER("server.options"),
+    /** Load generators and other processes whose pauses no quorum hides. */
+    LOAD("load.options"),
     ZOOKEEPER("zookeeper.options");
 
     private final String fileName;
