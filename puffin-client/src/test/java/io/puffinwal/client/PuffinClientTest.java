@@ -61,6 +61,33 @@ final class PuffinClientTest {
   }
 
   @Test
+  void distributesWritersOverTheConfiguredIoThreads() {
+    try (PuffinClient client = cluster.createBuilder().setIoThreadCount(3).build()) {
+      List<LogWriter> writers =
+          IntStream.range(0, 3).mapToObj(index -> client.openWriter("log" + index).join()).toList();
+
+      assertThat(writers.stream().map(PuffinClientTest::getCallbackThread)).doesNotHaveDuplicates();
+    }
+  }
+
+  @Test
+  void usesOneIoThreadForFewWritersByDefault() {
+    try (PuffinClient client = cluster.createBuilder().build()) {
+      List<LogWriter> writers =
+          IntStream.range(0, 8).mapToObj(index -> client.openWriter("log" + index).join()).toList();
+
+      assertThat(writers.stream().map(PuffinClientTest::getCallbackThread).distinct()).hasSize(1);
+    }
+  }
+
+  private static Thread getCallbackThread(LogWriter writer) {
+    CompletableFuture<Thread> thread = new CompletableFuture<>();
+    writer.appendRecord(
+        PAYLOAD, 0, PAYLOAD.length, (sequence, failure) -> thread.complete(Thread.currentThread()));
+    return thread.join();
+  }
+
+  @Test
   void refusesAppendsAtTheQueueLimitAndResumesAfterRetransmission() {
     try (PuffinClient client = cluster.createBuilder().setMaxPendingAppendsPerLog(2).build()) {
       LogWriter writer = client.openWriter("log").join();
