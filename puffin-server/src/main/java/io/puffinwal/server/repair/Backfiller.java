@@ -36,6 +36,12 @@ final class Backfiller {
   private static final Duration TIMEOUT = Duration.ofSeconds(5);
   private static final Duration THROTTLE_DELAY = Duration.ofMillis(2);
 
+  /** A timer that is this late shows that live requests saturate the event loop. */
+  private static final long OVERLOAD_LATENESS_NANOS = 2_000_000;
+
+  /** After such a timer, only one copy runs at a time for this long. */
+  private static final long OVERLOAD_HOLD_NANOS = 20_000_000;
+
   private final NodeContext context;
   private final ReplicaTable table;
   private final RepairSettings settings;
@@ -49,6 +55,8 @@ final class Backfiller {
   private long nextReadNanos;
 
   private boolean isThrottled;
+  private boolean isProbeScheduled;
+  private long overloadEndNanos;
   private long repairedBytes;
   private long repairedRecordCount;
 
@@ -60,6 +68,7 @@ final class Backfiller {
     table = context.table();
     nextPassNanos = context.loop().getNanoTime();
     nextReadNanos = nextPassNanos;
+    overloadEndNanos = nextPassNanos;
   }
 
   long getRepairedBytes() {
@@ -119,7 +128,10 @@ final class Backfiller {
   }
 
   private void startWaitingCopies() {
-    while (!isThrottled && runningCount < MAX_RUNNING_COUNT && !waitingCopies.isEmpty()) {
+    scheduleOverloadProbe();
+    int maxRunningCount =
+        context.loop().getNanoTime() - overloadEndNanos < 0 ? 1 : MAX_RUNNING_COUNT;
+    while (!isThrottled && runningCount < maxRunningCount && !waitingCopies.isEmpty()) {
       if (context.loop().getNanoTime() - nextReadNanos < 0
           || context.durability().getBacklogBytes() > MAX_JOURNAL_BACKLOG_BYTES) {
         isThrottled = true;
@@ -134,6 +146,24 @@ final class Backfiller {
         return;
       }
       waitingCopies.removeFirst().readNextRange();
+    }
+  }
+
+  /** A node that lags for lack of CPU time would miss further appends while it copies. */
+  private void scheduleOverloadProbe() {
+    if (isProbeScheduled || waitingCopies.isEmpty()) {
+      return;
+    }
+    isProbeScheduled = true;
+    long dueNanos = context.loop().getNanoTime() + THROTTLE_DELAY.toNanos();
+    context.loop().schedule(THROTTLE_DELAY.toNanos(), () -> handleOverloadProbe(dueNanos));
+  }
+
+  private void handleOverloadProbe(long dueNanos) {
+    isProbeScheduled = false;
+    long nowNanos = context.loop().getNanoTime();
+    if (nowNanos - dueNanos >= OVERLOAD_LATENESS_NANOS) {
+      overloadEndNanos = nowNanos + OVERLOAD_HOLD_NANOS;
     }
   }
 
