@@ -20,4 +20,12 @@ public interface StoredLog {
 
   /** Returns the first stored index at or after {@code startIndex}, or Long.MAX_VALUE. */
   long findStoredIndex(long startIndex);
+
+  /**
+   * Reads the memory that the next write modifies, to load it into the CPU cache. The caller uses
+   * the result, which has no meaning, so that the compiler keeps the reads.
+   */
+  default long prefetchIndex() {
+    return 0;
+  }
 }

@@ -15,6 +15,7 @@ import io.puffinwal.protocol.message.Message;
 import io.puffinwal.protocol.runtime.Connection;
 import io.puffinwal.protocol.runtime.ConnectionListener;
 import io.puffinwal.protocol.runtime.TrafficClass;
+import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -56,7 +57,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     this.statistics = statistics;
     this.isIncoming = isIncoming;
     sendQueue = new SendQueue(allocator);
-    frameReader = new FrameReader(allocator, this::deliverMessage);
+    frameReader = new FrameReader(allocator, this::prefetchState, this::deliverMessage);
     flushQueue = flushScheduler.selectQueue(TrafficClass.CONTROL, isIncoming);
     statistics.connectionCount++;
   }
@@ -224,6 +225,12 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
     closeWithCause(ConnectionErrors.describeError(cause));
+  }
+
+  private void prefetchState(List<Message> messages) {
+    if (listener != null) {
+      listener.prefetchState(messages);
+    }
   }
 
   private void deliverMessage(long requestId, Message message) {

@@ -120,6 +120,7 @@ public final class RepairService {
     table.raiseEra(request.era());
     List<QuorumLogId> deletedIds = new ArrayList<>();
     if (partition.isVoter()) {
+      table.prefetchReplicas(request.replicas().stream().map(ReplicaSummary::id).toList());
       for (ReplicaSummary peer : request.replicas()) {
         Replica replica = table.findReplica(peer.id());
         if (replica != null && replica.getState().isDeleted()) {

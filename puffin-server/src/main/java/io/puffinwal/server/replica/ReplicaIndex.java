@@ -4,6 +4,7 @@ import io.puffinwal.protocol.LogName;
 import io.puffinwal.protocol.QuorumLogId;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -76,6 +77,29 @@ final class ReplicaIndex {
       replica = asEntry(replica).next;
     }
     return replica;
+  }
+
+  /**
+   * Returns for each id its replica in most cases, otherwise another one or null. The lookups are
+   * interleaved, so that their cache misses overlap.
+   */
+  @Nullable Replica[] findCandidates(List<QuorumLogId> ids) {
+    int[] hashes = new int[ids.size()];
+    for (int index = 0; index < hashes.length; index++) {
+      hashes[index] = ids.get(index).hashCode();
+    }
+    @Nullable Replica[] candidates = new Replica[hashes.length];
+    for (int index = 0; index < hashes.length; index++) {
+      @Nullable Replica[] table = tables[getTableIndex(hashes[index])];
+      candidates[index] = table[hashes[index] & (table.length - 1)];
+    }
+    for (int index = 0; index < hashes.length; index++) {
+      Replica candidate = candidates[index];
+      if (candidate != null && asEntry(candidate).hash != hashes[index]) {
+        candidates[index] = asEntry(candidate).next;
+      }
+    }
+    return candidates;
   }
 
   /** Adds a replica whose id is not in the index. */

@@ -40,6 +40,7 @@ public final class ReplicaService {
   }
 
   public void registerHandlers(Dispatcher dispatcher) {
+    dispatcher.setPrefetcher(table::prefetchReplicas);
     dispatcher.register(MessageType.APPEND, Append.class, this::handleAppend);
     dispatcher.register(MessageType.COMMIT, Commit.class, this::handleCommit);
     dispatcher.register(MessageType.RELAY, Relay.class, this::handleRelay);

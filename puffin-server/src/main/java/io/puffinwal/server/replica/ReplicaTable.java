@@ -35,6 +35,7 @@ public final class ReplicaTable {
   private final int zoneIndex;
   private final List<Partition> partitions = new ArrayList<>();
   private final ReplicaIndex replicasById = new ReplicaIndex();
+  private final ReplicaPrefetcher prefetcher = new ReplicaPrefetcher(replicasById);
   private List<Replica> newTombstones = new ArrayList<>();
   private @Nullable Observer observer;
   private long era;
@@ -89,6 +90,11 @@ public final class ReplicaTable {
 
   public @Nullable Replica findReplica(QuorumLogId id) {
     return replicasById.find(id);
+  }
+
+  /** Makes the next use of each replica in {@code ids} faster, and has no other effect. */
+  public void prefetchReplicas(List<QuorumLogId> ids) {
+    prefetcher.prefetchReplicas(ids);
   }
 
   public static ReplicaState getStateOrEmpty(@Nullable Replica replica) {
@@ -162,7 +168,8 @@ public final class ReplicaTable {
       boolean hasSkipped =
           state.position().end() > previous.position().end()
               && (records.count() == 0 || records.firstIndex() > previous.position().end());
-      if (hasSkipped || replica.missingRecordCount > 0) {
+      if (hasSkipped
+          || (replica.missingRecordCount > 0 && !isContiguousAppend(previous, state, records))) {
         updateMissingCount(replica);
       }
       if (state.isDeleted()) {
@@ -233,6 +240,15 @@ public final class ReplicaTable {
         && state.ownerId() == previous.ownerId()
         && state.trimIndex() == previous.trimIndex()
         && state.isDeleted() == previous.isDeleted();
+  }
+
+  /** Such a write changes no gap, and a recount would cost time in proportion to the extents. */
+  private static boolean isContiguousAppend(
+      ReplicaState previous, ReplicaState state, RecordBatch records) {
+    return records.count() > 0
+        && records.firstIndex() == previous.position().end()
+        && records.getEndIndex() == state.position().end()
+        && state.trimIndex() == previous.trimIndex();
   }
 
   private void updateMissingCount(Replica replica) {

@@ -1,11 +1,14 @@
 package io.puffinwal.server.session;
 
 import io.puffinwal.protocol.LogName;
+import io.puffinwal.protocol.QuorumLogId;
 import io.puffinwal.protocol.message.Failure;
 import io.puffinwal.protocol.message.Message;
 import io.puffinwal.protocol.message.MessageType;
 import io.puffinwal.protocol.message.QuorumLogRequest;
+import java.util.ArrayList;
 import java.util.EnumMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 
@@ -18,6 +21,7 @@ public final class Dispatcher {
 
   private final Map<MessageType, RequestHandler> handlers = new EnumMap<>(MessageType.class);
   private final Consumer<Failure.Code> onFailure;
+  private Consumer<List<QuorumLogId>> prefetcher = _ -> {};
 
   public Dispatcher(Consumer<Failure.Code> onFailure) {
     this.onFailure = onFailure;
@@ -35,6 +39,21 @@ public final class Dispatcher {
         type,
         (session, requestId, request) ->
             handler.handleRequest(session, requestId, requestClass.cast(request)));
+  }
+
+  /** Sets the receiver of the ids that the next requests of a session refer to. */
+  public void setPrefetcher(Consumer<List<QuorumLogId>> newPrefetcher) {
+    prefetcher = newPrefetcher;
+  }
+
+  void prefetchState(List<Message> requests) {
+    List<QuorumLogId> ids = new ArrayList<>(requests.size());
+    for (Message request : requests) {
+      if (request instanceof QuorumLogRequest logRequest) {
+        ids.add(logRequest.id());
+      }
+    }
+    prefetcher.accept(ids);
   }
 
   void dispatch(Session session, long requestId, Message request) {

@@ -153,6 +153,13 @@ public final class SessionManager {
       }
     }
 
+    @Override
+    public void prefetchState(List<Message> messages) {
+      if (isAccepted) {
+        dispatcher.prefetchState(messages);
+      }
+    }
+
     private void handleHello(Message message) {
       rights = accessPolicy.getRights(connection.getPrincipal());
       UUID clusterId = cluster.getState().clusterId();

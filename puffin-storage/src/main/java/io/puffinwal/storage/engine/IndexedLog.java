@@ -49,6 +49,11 @@ final class IndexedLog extends ExtentList implements StoredLog {
     return lastWriteOffset;
   }
 
+  @Override
+  public long prefetchIndex() {
+    return readNextWord() + id.epoch();
+  }
+
   boolean isRemoved() {
     return slot == REMOVED;
   }

@@ -26,6 +26,11 @@ public class ExtentList {
     return size;
   }
 
+  /** Reads the word that the next appended extent overwrites. */
+  protected final long readNextWord() {
+    return size * STRIDE < words.length ? words[size * STRIDE] : 0;
+  }
+
   public final Extent getExtent(int position) {
     int base = position * STRIDE;
     long address = words[base + 1];

@@ -1,0 +1,46 @@
+package io.puffinwal.server.replica;
+
+import io.puffinwal.protocol.QuorumLogId;
+import io.puffinwal.protocol.ReplicaState;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Loads the state of several replicas into the CPU cache. An append follows a chain of about seven
+ * dependent cache misses. Each loop here reads one link of the chain for every replica, so the CPU
+ * overlaps the misses. It changes no state. Not thread-safe. The measurements are in
+ * journal/single-machine-speed.md.
+ */
+final class ReplicaPrefetcher {
+  private final ReplicaIndex index;
+
+  /** Keeps the compiler from eliminating the loads. */
+  @SuppressWarnings("UnusedVariable")
+  private long loadedSum;
+
+  ReplicaPrefetcher(ReplicaIndex index) {
+    this.index = index;
+  }
+
+  void prefetchReplicas(List<QuorumLogId> ids) {
+    @Nullable Replica[] replicas = index.findCandidates(ids);
+    long sum = 0;
+    for (Replica replica : replicas) {
+      if (replica != null) {
+        sum += replica.missingRecordCount + replica.getLog().getLastWriteOffset();
+      }
+    }
+    for (Replica replica : replicas) {
+      if (replica != null) {
+        sum += replica.getLog().prefetchIndex() + replica.getState().promisedEpoch();
+      }
+    }
+    for (Replica replica : replicas) {
+      if (replica != null) {
+        ReplicaState state = replica.getState();
+        sum += state.position().end() + state.commit().end();
+      }
+    }
+    loadedSum = sum;
+  }
+}
