@@ -9,10 +9,10 @@ the eleven faults below.
 | Dependency | Read against | Result |
 |---|---|---|
 | ZooKeeper: ambiguous writes, stale reads | Programmer's Guide, "Consistency Guarantees" | No mismatch. Only `BADVERSION`, `NODEEXISTS` and `NONODE` count as not applied; after any other failure the key's version is raised before a change completes |
-| Curator: session expiry | Source of `CuratorCacheImpl`, at an earlier revision than the one in use | No mismatch. The cache reads the znode again whenever its watch is reset, and nothing is ephemeral |
+| Curator: session expiry | Source of `CuratorCacheImpl` and `PersistentWatcher`, 5.9.0 | No mismatch. The cache reads the znode again whenever its watch is reset, and nothing is ephemeral |
 | ZooKeeper: request size | The 1 MB default of `jute.maxbuffer`, and the encoding of the cluster state | Partitions are limited, nodes are not. By calculation the limit is about 2,000 nodes with the longest names. Documented, not enforced |
 | JDK 25: direct I/O | Source of `FileChannelImpl`, `IOUtil` and `UnixFileDispatcherImpl` | **Fault 1**. Short writes are continued or stop the node; a short read counts as damage; each create, rename and delete syncs the directory |
-| Netty: ownership and writability | Every allocation, slice, release and write of `NettyConnection`, `FrameReader` and `SendQueue`; Netty's own source was not opened | No leak or use after release. Pausing a connection does not stop frames that were already read: **fault 5** |
+| Netty: ownership and writability | Source of `AbstractChannel`, 4.2.21; of `SslHandler` and `AbstractEpollChannel` only in other versions | No leak or use after release in `NettyConnection`, `FrameReader` or `SendQueue`: a failed write releases its buffer. Pausing a connection stops neither the frames that were already read nor the rest of a half-closed socket's buffer: **fault 5** |
 
 ## Faults
 
@@ -64,6 +64,6 @@ without demand. A stream delivers only records below a proven commit position, a
 | Segment recovery and the server each assembled a tail from partial reads | One `RangeCollector`, in `puffin-protocol` |
 | `FileDisk` and `ReadGroup` referred to each other for alignment | `DirectIo` |
 | Two unused methods, by a count of identifiers over all modules | Removed |
-| A duplicate detector's 200 longest matches | Annotations, field lists and signatures; none is repeated logic |
+| A duplicate detector's first 200 matches, 14 of them textual | Kept. The samples that were opened are annotations and parameter lists |
 | Package cycles: the client's public package and its implementation; `protocol.message` and `protocol.runtime`, through `TrafficClass` | Kept. The first is a builder that creates its implementation; the second is one enum |
 | `ReplicaIndex` is a hand-written hash table | Kept: it exists to save cache misses per append, which a library map cannot |
