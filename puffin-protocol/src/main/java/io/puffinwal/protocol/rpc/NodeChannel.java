@@ -121,7 +121,7 @@ public final class NodeChannel {
 
   /** Sends {@code message} with an odd stream id or 0. Returns false if it was not queued. */
   public boolean send(long streamId, Message message) {
-    Connection connection = prepareToSend();
+    Connection connection = prepareToSend(/* expectsResponse= */ streamId != 0);
     if (connection != null) {
       connection.send(streamId, message);
     }
@@ -130,7 +130,7 @@ public final class NodeChannel {
 
   /** Sends frames that were encoded once for several nodes. Returns false if not queued. */
   public boolean sendFrames(ByteBuf frames) {
-    Connection connection = prepareToSend();
+    Connection connection = prepareToSend(/* expectsResponse= */ true);
     if (connection != null) {
       connection.sendFrames(frames);
     }
@@ -171,12 +171,12 @@ public final class NodeChannel {
     disconnect(createFailure("channel is closed"));
   }
 
-  private @Nullable Connection prepareToSend() {
+  private @Nullable Connection prepareToSend(boolean expectsResponse) {
     connect();
     if (session == null || session.connection.getQueuedBytes() > MAX_QUEUED_BYTES) {
       return null;
     }
-    session.hasSentSinceReceive = true;
+    session.isAwaitingResponse |= expectsResponse;
     return session.connection;
   }
 
@@ -207,7 +207,7 @@ public final class NodeChannel {
   private final class Session implements ConnectionListener {
     private final Connection connection;
     private boolean isVerified;
-    private boolean hasSentSinceReceive;
+    private boolean isAwaitingResponse;
     private int silentTicks;
 
     /** Ticks since the unanswered ping or hello was sent, or -1. */
@@ -224,7 +224,7 @@ public final class NodeChannel {
         disconnect(createFailure("no response for " + TICK.toMillis() * pingAgeTicks + " ms"));
       } else if (pingAgeTicks >= 0) {
         pingAgeTicks++;
-      } else if (++silentTicks >= (hasSentSinceReceive ? BUSY_PING_TICKS : IDLE_PING_TICKS)) {
+      } else if (++silentTicks >= (isAwaitingResponse ? BUSY_PING_TICKS : IDLE_PING_TICKS)) {
         connection.send(0, new Ping());
         pingAgeTicks = 0;
       }
@@ -245,7 +245,7 @@ public final class NodeChannel {
       }
       silentTicks = 0;
       pingAgeTicks = -1;
-      hasSentSinceReceive = false;
+      isAwaitingResponse = false;
       if (requestId == 0 || (requestId & 1) != 0) {
         listener.handleStreamMessage(NodeChannel.this, requestId, message);
         return;
