@@ -33,6 +33,9 @@ final class Backfiller {
   /** Copying pauses while the journal is this far behind, because live appends wait behind it. */
   private static final int MAX_JOURNAL_BACKLOG_BYTES = 2 << 20;
 
+  /** Repair keeps this fraction of the configured rate under any live load. */
+  private static final int MIN_RATE_DIVISOR = 8;
+
   private static final Duration TIMEOUT = Duration.ofSeconds(5);
   private static final Duration THROTTLE_DELAY = Duration.ofMillis(2);
 
@@ -58,6 +61,12 @@ final class Backfiller {
   private boolean isProbeScheduled;
   private long overloadEndNanos;
   private long repairedBytes;
+  private long allowedBytesPerSecond;
+  private long rateSampleNanos;
+
+  /** The journal's growth without the repaired bytes, at {@link #rateSampleNanos}. */
+  private long rateSampleLiveBytes;
+
   private long repairedRecordCount;
 
   Backfiller(
@@ -69,6 +78,9 @@ final class Backfiller {
     nextPassNanos = context.loop().getNanoTime();
     nextReadNanos = nextPassNanos;
     overloadEndNanos = nextPassNanos;
+    rateSampleNanos = nextPassNanos;
+    rateSampleLiveBytes = context.store().getWriteOffset();
+    allowedBytesPerSecond = settings.bytesPerSecond();
   }
 
   long getRepairedBytes() {
@@ -82,6 +94,7 @@ final class Backfiller {
   /** Queues the incomplete replicas, at most twice per scan interval, and starts copying. */
   void copyMissingRecords() {
     long nowNanos = context.loop().getNanoTime();
+    updateAllowedRate(nowNanos);
     if (nowNanos - nextPassNanos < 0 || table.getMissingRecordCount() == 0) {
       return;
     }
@@ -93,6 +106,26 @@ final class Backfiller {
       }
     }
     startWaitingCopies();
+  }
+
+  /**
+   * Gives repair only what live appends leave of the configured rate. Otherwise repair saturates a
+   * busy node, which is then replaced as slow, and its substitute needs repair in turn.
+   */
+  private void updateAllowedRate(long nowNanos) {
+    long elapsedNanos = nowNanos - rateSampleNanos;
+    if (elapsedNanos < settings.scanInterval().toNanos() / 4) {
+      return;
+    }
+    long liveBytes = context.store().getWriteOffset() - repairedBytes;
+    long liveBytesPerSecond =
+        (long) (Math.max(0, liveBytes - rateSampleLiveBytes) * 1e9 / elapsedNanos);
+    allowedBytesPerSecond =
+        Math.max(
+            Math.ceilDiv(settings.bytesPerSecond(), MIN_RATE_DIVISOR),
+            settings.bytesPerSecond() - liveBytesPerSecond);
+    rateSampleNanos = nowNanos;
+    rateSampleLiveBytes = liveBytes;
   }
 
   private void queuePartition(PartitionSynchronizer synchronizer, long nowNanos) {
@@ -123,8 +156,7 @@ final class Backfiller {
         .anyMatch(
             node ->
                 state.getZoneIndex(node.id()) == table.getZoneIndex()
-                    && node.mode() == NodeInfo.Mode.ACTIVE
-                    && node.condition() != NodeInfo.Condition.HEALTHY);
+                    && node.mode() == NodeInfo.Mode.ACTIVE);
   }
 
   private void startWaitingCopies() {
@@ -172,7 +204,7 @@ final class Backfiller {
     if (nextReadNanos - earliestNanos < 0) {
       nextReadNanos = earliestNanos;
     }
-    nextReadNanos += TimeUnit.SECONDS.toNanos(sizeBytes) / settings.bytesPerSecond();
+    nextReadNanos += TimeUnit.SECONDS.toNanos(sizeBytes) / allowedBytesPerSecond;
   }
 
   /** Returns the nodes that may hold the partition's records, those of this zone first. */
