@@ -14,7 +14,7 @@ final class FlushPacer {
   private static final int MAX_BURST_FLUSHES = 640;
   private static final long INTERVAL_PER_WRITE_NANOS = 350_000;
   private static final long MAX_WRITE_INTERVAL_NANOS = 1_000_000;
-  private static final long MAX_ROUND_TRIP_INTERVAL_NANOS = 2_000_000;
+  private static final long MAX_ROUND_TRIP_INTERVAL_NANOS = 2_500_000;
 
   private long nextFlushNanos;
   private int burstFlushes = MIN_BURST_FLUSHES;
@@ -26,13 +26,14 @@ final class FlushPacer {
   }
 
   /**
-   * Returns the time that a flush of {@code writeCount} connections is charged. It is one round
-   * trip, so that the wait is small beside the network's, but enough to amortize the system calls.
+   * Returns the time that a flush of {@code writeCount} connections is charged. It grows with the
+   * round trip, so that the mean wait stays near the network's own delay, and with {@code
+   * writeCount}, because each write costs a packet.
    */
   static long computeIntervalNanos(int writeCount, long roundTripNanos) {
-    return Math.max(
-        Math.min(writeCount * INTERVAL_PER_WRITE_NANOS, MAX_WRITE_INTERVAL_NANOS),
-        Math.min(roundTripNanos, MAX_ROUND_TRIP_INTERVAL_NANOS));
+    long networkNanos = Math.min(2 * roundTripNanos, MAX_ROUND_TRIP_INTERVAL_NANOS);
+    long maxWriteNanos = Math.max(MAX_WRITE_INTERVAL_NANOS, 2 * networkNanos);
+    return Math.max(Math.min(writeCount * INTERVAL_PER_WRITE_NANOS, maxWriteNanos), networkNanos);
   }
 
   /**

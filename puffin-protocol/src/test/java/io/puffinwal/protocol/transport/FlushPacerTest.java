@@ -22,7 +22,14 @@ class FlushPacerTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1, 40, 350", "3, 40, 1000", "40, 40, 1000", "3, 1500, 1500", "3, 80000, 2000"})
+  @CsvSource({
+    "1, 40, 350",
+    "3, 40, 1000",
+    "40, 40, 1000",
+    "3, 1000, 2000",
+    "3, 80000, 2500",
+    "40, 1500, 5000"
+  })
   void boundsWriteRateAndDelayUnderLoad(
       int connectionCount, long roundTripMicros, long expectedIntervalMicros) {
     long intervalNanos = FlushPacer.computeIntervalNanos(connectionCount, roundTripMicros * 1000);
