@@ -43,7 +43,7 @@ lookup of the replica alone 23%: any L2 miss costs 156 ns on this machine.
 | After every iteration | Not used: at 11,000 records/s per writer that is up to 33,000 writes/s |
 | 200 us per write, at most 1 ms, for all connections (first version) | 5,200 writes/s at 100,000 records/s, p50 0.8 ms on loopback. Too short between VMs: with 9 nodes and 27 writers at half load, p50 6.3 and p99 23 ms |
 | 700 us per write, at most 2 ms | The same VMs, with a slower generator tick too: p50 5.4 and p99 16.5 ms. Wasteful on loopback |
-| **350 us per write up to 1 ms, but at least one round trip up to 2 ms** | Chosen. Bare TCP between those VMs had p99 8-20 ms at a 0.5 ms interval, 5-17 at 1 ms, and 4-8 at both 2 and 3 ms |
+| 350 us per write up to 1 ms, but at least one round trip up to 2 ms | Still too many writes on 36 nodes; [cluster-scale.md](cluster-scale.md) has the chosen rule. Bare TCP between those VMs had p99 8-20 ms at a 0.5 ms interval, 5-17 at 1 ms, and 4-8 at both 2 and 3 ms |
 
 The cost per write was then compared on loopback, with three nodes at 40,000 records/s on 2,000 logs, two runs each:
 

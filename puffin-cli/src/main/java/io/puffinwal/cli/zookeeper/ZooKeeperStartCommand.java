@@ -145,6 +145,9 @@ final class ZooKeeperStartCommand implements Callable<Integer> {
     properties.setProperty("tickTime", "250");
     properties.setProperty("syncLimit", "8");
     properties.setProperty("initLimit", "60");
+    // By default, votes are resent at intervals of up to 60 s, which prolongs an outage after it
+    // ends.
+    properties.setProperty("fastleader.maxNotificationInterval", "1000");
     properties.setProperty("minSessionTimeout", "1000");
     properties.setProperty("maxSessionTimeout", "60000");
     properties.setProperty("maxClientCnxns", "0");
