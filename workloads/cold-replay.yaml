@@ -1,0 +1,13 @@
+# Of the 3 GB written before the takeover, only the last 256 MiB are in a node's cache.
+description: New owners replay 13,334 untruncated logs from the disk while appends continue.
+logs: 40000
+rate: 100000
+duration: 60s
+truncation:
+  logFraction: 0
+massTakeovers:
+  - at: 25s
+    logFraction: 0.33335
+    replay: background
+finalCheck:
+  logFraction: 0.01
