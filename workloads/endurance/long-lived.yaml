@@ -1,7 +1,7 @@
 description: Records that are truncated after 10 to 20 s; 5% of the logs never truncate.
 logs: 4000
-rate: 5000
-duration: 210s
+rate: 6000
+duration: 160s
 popularity:
   zipfExponent: 0
 truncation:
