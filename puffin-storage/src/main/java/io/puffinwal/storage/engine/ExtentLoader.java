@@ -15,6 +15,10 @@ final class ExtentLoader {
   private final Streams streams;
   private final boolean isCacheAllowed;
   private final BiConsumer<List<Read>, Runnable> readFromDisk;
+
+  /** Kept between passes, because allocating them for each one makes the heap grow. */
+  private final List<byte[]> readAheadPages = new ArrayList<>();
+
   private @Nullable ReadAheadBuffer readAhead;
   private long diskReadCount;
 
@@ -27,7 +31,7 @@ final class ExtentLoader {
 
   /** Returns a new, empty buffer that this loader consults until {@link #stopReadAhead}. */
   ReadAheadBuffer startReadAhead(StreamId stream) {
-    readAhead = new ReadAheadBuffer(streams.getStream(stream), readFromDisk);
+    readAhead = new ReadAheadBuffer(streams.getStream(stream), readFromDisk, readAheadPages);
     return readAhead;
   }
 

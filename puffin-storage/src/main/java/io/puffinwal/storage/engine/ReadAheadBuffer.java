@@ -20,11 +20,14 @@ final class ReadAheadBuffer {
 
   private final DataStream stream;
   private final BiConsumer<List<Read>, Runnable> readFromDisk;
-  private final List<byte[]> pages = new ArrayList<>();
+  private final List<byte[]> pages;
   private long startOffset;
   private long endOffset;
 
-  ReadAheadBuffer(DataStream stream, BiConsumer<List<Read>, Runnable> readFromDisk) {
+  /** Overwrites the arrays in {@code pages}, and adds more as needed. */
+  ReadAheadBuffer(
+      DataStream stream, BiConsumer<List<Read>, Runnable> readFromDisk, List<byte[]> pages) {
+    this.pages = pages;
     this.stream = stream;
     this.readFromDisk = readFromDisk;
   }
