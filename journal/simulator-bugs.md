@@ -52,3 +52,13 @@ gained a check that no client sends one, and that no response to a seal or a tai
 | 4bf0fb9 | 0-7,999 | No failure. Every fault and rare path was reached |
 
 The second run took 627 s of CPU including the Maven build and 400 repeated seeds, about 75 ms per seed.
+
+## The first 104,400 seeds on the finished code
+
+Four seeds failed `PROGRESS`, and one of the fixed set failed `MEMBERSHIP`. All five were outside the stated fault model, so
+the production code did not change.
+
+| Seeds | What happened | Correction |
+|---|---|---|
+| 1032319, 1066556, 1068713, 1095183 | While a client was paused or cut off, every node moved to an address that it had never heard of | When faults stop, and only for such a client, one endpoint is pointed at a running node |
+| 7948 | A disk was emptied, then rolled back to a copy taken exactly at its recorded mark, before the node had reached the metadata store. Another zone was unreachable. That is the limit of R21, which the simulator avoids by emptying such a disk; but it compared the copy with the emptied disk and saw no loss | A loss counts until the node has declared it |

@@ -17,10 +17,14 @@ import io.puffinwal.simulation.runtime.SimulatedProcess;
 import io.puffinwal.simulation.workload.SimulatedClient;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /** All machines of one simulation. Creating it formats and starts the nodes. */
 public final class SimulatedCluster {
@@ -35,6 +39,7 @@ public final class SimulatedCluster {
   private final List<SimulatedNode> nodes = new ArrayList<>();
   private final List<SimulatedClient> clients = new ArrayList<>();
   private final List<String> addresses = new ArrayList<>();
+  private final Map<Host, List<String>> endpointsByHost = new HashMap<>();
   private final int[] nodeCountByZone;
   private int clientCount;
 
@@ -113,6 +118,7 @@ public final class SimulatedCluster {
     SimulatedProcess process = createProcess(new Host("client" + clientCount++, zoneIndex, false));
     List<String> endpoints = new ArrayList<>(addresses);
     Collections.shuffle(endpoints, scheduler.getRandom());
+    endpointsByHost.put(process.getHost(), endpoints);
     PuffinClientBuilder builder =
         PuffinClient.createBuilder(String.join(",", endpoints)).setZone(getZoneName(zoneIndex));
     configuration.accept(builder);
@@ -120,6 +126,29 @@ public final class SimulatedCluster {
         new SimulatedClient(
             scheduler, oracle, process, builder.build(process, network.createEndpoint(process))));
     return clients.getLast();
+  }
+
+  /**
+   * Points an endpoint of {@code client} at a running node, but only if every node has left both
+   * its endpoints and the addresses in {@code knownState}. No client could find the cluster then.
+   */
+  public void restoreEndpoint(SimulatedClient client, @Nullable ClusterState knownState) {
+    List<String> endpoints =
+        Objects.requireNonNull(endpointsByHost.get(client.getProcess().getHost()));
+    List<String> knownAddresses = new ArrayList<>(endpoints);
+    if (knownState != null) {
+      knownState.nodes().values().forEach(node -> knownAddresses.add(node.address()));
+    }
+    List<String> liveAddresses =
+        nodes.stream()
+            .filter(node -> node.isUp() && !node.isRetired())
+            .map(SimulatedNode::getAddress)
+            .toList();
+    if (Collections.disjoint(knownAddresses, liveAddresses)) {
+      scheduler.writeTrace(
+          "endpoint", endpoints.getFirst(), "now leads to", liveAddresses.getFirst());
+      network.addAlias(endpoints.getFirst(), liveAddresses.getFirst());
+    }
   }
 
   /** Registers and starts a further node. */

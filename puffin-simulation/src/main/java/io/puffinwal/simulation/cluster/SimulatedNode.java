@@ -46,6 +46,10 @@ public final class SimulatedNode {
   private boolean isDamaged;
   private boolean hasFlippedBits;
   private boolean acceptsUndetectedRollback;
+
+  /** The recorded owner when a start last found a loss; declaring the loss changes the owner. */
+  private long ownerIncarnationAtLoss = -1;
+
   private int injectedWriteFailureCount;
   private boolean isRetired;
 
@@ -71,6 +75,10 @@ public final class SimulatedNode {
 
   public MemoryDisk getDisk() {
     return disk;
+  }
+
+  String getAddress() {
+    return address;
   }
 
   public boolean isUp() {
@@ -266,13 +274,18 @@ public final class SimulatedNode {
       return openEmptyStore(process);
     }
     DiskMark mark = store.getDurableMark();
-    boolean isDetected =
-        store.hasLostState()
-            || mark.compareTo(
-                    RecordedMark.decode(cluster.getMetadata().getValue(RecordedMark.getKey(id)))
-                        .mark())
-                < 0;
-    boolean hasAllState = history.checkRecovery(store, isDamaged || hasFlippedBits);
+    RecordedMark recorded =
+        RecordedMark.decode(cluster.getMetadata().getValue(RecordedMark.getKey(id)));
+    boolean isDetected = store.hasLostState() || mark.compareTo(recorded.mark()) < 0;
+    // The history expects only what the previous start found. If that start lost state and never
+    // declared it, a rollback to an older copy hides the loss without having undone it.
+    boolean hidesUndeclaredLoss =
+        isDamaged && recorded.ownerIncarnation() == ownerIncarnationAtLoss;
+    boolean hasAllState =
+        history.checkRecovery(store, isDamaged || hasFlippedBits) && !hidesUndeclaredLoss;
+    if (isDetected) {
+      ownerIncarnationAtLoss = recorded.ownerIncarnation();
+    }
     Oracle oracle = cluster.getOracle();
     oracle.countPathIf(store.hasLostState(), RarePath.DAMAGED_STATE_FOUND);
     oracle.countPathIf(

@@ -1,5 +1,7 @@
 package io.puffinwal.simulation.fault;
 
+import io.puffinwal.protocol.cluster.ClusterState;
+import io.puffinwal.protocol.message.ClusterStateResponse;
 import io.puffinwal.protocol.message.MessageType;
 import io.puffinwal.protocol.runtime.EventLoop;
 import io.puffinwal.simulation.cluster.SimulatedCluster;
@@ -13,10 +15,13 @@ import io.puffinwal.simulation.runtime.SimulatedNetwork;
 import io.puffinwal.simulation.runtime.SimulatedProcess;
 import io.puffinwal.simulation.workload.SimulatedClient;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.BinaryOperator;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -45,6 +50,7 @@ public final class FaultInjector implements SimulatedNetwork.Observer {
           MessageType.CLUSTER_STATE_RESPONSE);
 
   private final SimulatedCluster cluster;
+  private final Map<Host, ClusterState> latestStateByHost = new HashMap<>();
   private final Scheduler scheduler;
   private final RandomSource random;
   private final FaultTimer timer;
@@ -104,10 +110,19 @@ public final class FaultInjector implements SimulatedNetwork.Observer {
     cluster.getNetwork().heal();
     cluster.getMetadata().heal();
     cluster.listNodes().forEach(SimulatedNode::start);
+    for (SimulatedClient client : cluster.listClients()) {
+      cluster.restoreEndpoint(client, latestStateByHost.get(client.getProcess().getHost()));
+    }
   }
 
   @Override
   public void observeDelivery(Delivery delivery) {
+    if (delivery.message() instanceof ClusterStateResponse response) {
+      latestStateByHost.merge(
+          delivery.receiver().getHost(),
+          response.state(),
+          BinaryOperator.maxBy(Comparator.comparingLong(ClusterState::version)));
+    }
     Fault fault = armedFaults.remove(delivery.message().getType());
     if (fault != null) {
       Host sender = delivery.sender().getHost();

@@ -13,6 +13,7 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
@@ -79,6 +80,13 @@ public final class SimulatedNetwork {
   public void listen(
       String address, SimulatedProcess process, Function<Connection, ConnectionListener> acceptor) {
     listenerByAddress.put(address, new Listener(process, acceptor));
+  }
+
+  /**
+   * Makes {@code alias} lead to the process that listens on {@code address}, as a DNS change does.
+   */
+  public void addAlias(String alias, String address) {
+    listenerByAddress.put(alias, Objects.requireNonNull(listenerByAddress.get(address)));
   }
 
   /**
