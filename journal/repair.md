@@ -27,3 +27,11 @@ The first plan compared ranges log by log between the former member and every vo
 segment that a voter does not know was deleted long ago or not yet copied. That is unnecessary. The successor in the
 same zone joined after the former member left, so its positions cover everything that was committed there, and it
 counts its own gaps. One answer of "no missing records" from each voter is enough.
+
+## What a join fetches
+
+A join first fetched every tail above the greatest commit position of its sources. Once commit notices became lazy, about
+half of a busy partition's segments had such a tail. With affinity one partition can hold 40,000 segments, and on saturated
+cores a returning zone took 23 s to vote. Two voters that hold a position under its own epoch's promise have committed it, so
+the join now applies the reader's rule to its sources and fetches only records still in flight. The change was not timed by
+itself; [the current figures](../docs/membership.md) include it.

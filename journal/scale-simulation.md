@@ -30,7 +30,8 @@ collapse near 16,000 frames/s per node on 4-core machines, although one flush ca
 2. Nodes send notices to their peers, which watch the metadata store and ignore them.
 3. Each joining node writes its own change.
 
-Not built: closing unused client connections, a minimum interval between notices, and deltas in place of the whole state.
+Since then, clients keep one sample of nodes and notices go only to append connections, which addresses the first two; the run
+was not repeated. Not built: a minimum interval between notices, and deltas in place of the whole state.
 
 The next limits are the busiest idle node, whose 12,500 messages/s grow linearly with the node count because the controller
 probes every node, and the single compare-and-set key, where 85% of the attempts conflict when 300 nodes start at once.
