@@ -55,8 +55,10 @@ The second run took 627 s of CPU including the Maven build and 400 repeated seed
 
 ## The first 104,400 seeds on the finished code
 
-Four seeds failed `PROGRESS`, and one of the fixed set failed `MEMBERSHIP`. All five were outside the stated fault model, so
-the production code did not change.
+Four seeds failed `PROGRESS`, and one of the fixed set failed `MEMBERSHIP`. No system could have avoided these five, so
+the production code did not change. The last was a documented limit; the limit behind the other four was missing from the
+guarantees and has been added. An independent check found the first correction too weak, because it changed the endpoint for
+every client; it now applies to one client and ends when faults resume.
 
 | Seeds | What happened | Correction |
 |---|---|---|

@@ -147,7 +147,8 @@ public final class SimulatedCluster {
     if (Collections.disjoint(knownAddresses, liveAddresses)) {
       scheduler.writeTrace(
           "endpoint", endpoints.getFirst(), "now leads to", liveAddresses.getFirst());
-      network.addAlias(endpoints.getFirst(), liveAddresses.getFirst());
+      network.addAlias(
+          client.getProcess().getHost(), endpoints.getFirst(), liveAddresses.getFirst());
     }
   }
 

@@ -95,6 +95,7 @@ public final class FaultInjector implements SimulatedNetwork.Observer {
 
   public void start() {
 
+    cluster.getNetwork().clearAliases();
     cluster.getNetwork().setProfile(cluster.getSettings().network());
     cluster.getMetadata().setFaults(metadataFaults);
     nodeFaults.chooseUnreliableZones();

@@ -60,7 +60,7 @@ public final class SimulatedConnection implements Connection {
     SimulatedConnection client = new SimulatedConnection(network, process, trafficClass);
     client.listener = listener;
     network.registerOpen(client);
-    SimulatedNetwork.Listener target = network.findListener(address);
+    SimulatedNetwork.Listener target = network.findListener(process.getHost(), address);
     if (target == null) {
       client.closeLocally("connection refused");
       return client;

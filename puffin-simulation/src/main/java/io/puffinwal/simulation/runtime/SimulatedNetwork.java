@@ -13,7 +13,6 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
@@ -44,6 +43,7 @@ public final class SimulatedNetwork {
   final List<Observer> observers = new ArrayList<>();
   final ByteBuf encodingBuffer = Unpooled.buffer();
   private final Map<String, Listener> listenerByAddress = new HashMap<>();
+  private final Map<Host, Map<String, String>> aliasesByHost = new HashMap<>();
   private final Set<SimulatedConnection> openConnections = new LinkedHashSet<>();
   private final Set<SimulatedConnection> blockedConnections = new LinkedHashSet<>();
   private final Set<Host> poweredOffHosts = new HashSet<>();
@@ -82,11 +82,13 @@ public final class SimulatedNetwork {
     listenerByAddress.put(address, new Listener(process, acceptor));
   }
 
-  /**
-   * Makes {@code alias} lead to the process that listens on {@code address}, as a DNS change does.
-   */
-  public void addAlias(String alias, String address) {
-    listenerByAddress.put(alias, Objects.requireNonNull(listenerByAddress.get(address)));
+  /** Makes {@code alias} resolve to {@code address} on {@code host} alone, as a hosts file does. */
+  public void addAlias(Host host, String alias, String address) {
+    aliasesByHost.put(host, Map.of(alias, address));
+  }
+
+  public void clearAliases() {
+    aliasesByHost.clear();
   }
 
   /**
@@ -191,8 +193,9 @@ public final class SimulatedNetwork {
   }
 
   /** Returns the latest listener on {@code address}, whose process may be dead. */
-  @Nullable Listener findListener(String address) {
-    return listenerByAddress.get(address);
+  @Nullable Listener findListener(Host source, String address) {
+    return listenerByAddress.get(
+        aliasesByHost.getOrDefault(source, Map.of()).getOrDefault(address, address));
   }
 
   void registerOpen(SimulatedConnection connection) {
