@@ -1,8 +1,8 @@
-# Of the 3 GB written before the takeover, only the last 256 MiB are in a node's cache.
+# Of the 1 GB written before the takeover, only the last 256 MiB are in a node's cache.
 description: New owners replay 13,334 untruncated logs from the disk while appends continue.
 logs: 40000
-rate: 100000
-duration: 60s
+rate: 40000
+duration: 50s
 truncation:
   logFraction: 0
 massTakeovers:

@@ -1,6 +1,6 @@
-description: Stores 10 GB in 40,000 logs.
+description: Stores 9 GB in 40,000 logs.
 logs: 40000
-rate: 100000
+rate: 85000
 duration: 100s
 warmUp: 2s
 truncation:
