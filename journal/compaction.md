@@ -65,7 +65,38 @@ compaction. The device is the limit, and a deeper queue only delays group commit
 so garbage overshot its bound in `SpaceTest` (613,760 bytes used against 587,735 allowed). Trimmed
 bytes now count like written ones.
 
-## Not tried
+## Sequential passes
 
-Reading a dense prefix sequentially into a buffer would lift compaction's limit of one request per
-live chunk. It matters when more than about 40,000 single records per second outlive their files.
+One request per live chunk limited compaction to 30,000 to 40,000 records per second. The chunks of
+a dense prefix are a few KiB apart, and the disk delivers 890 MB/s to one sequential reader, which
+is 25 KB in the time of one random request. A pass can now load up to 64 MiB of the prefix, compact
+that part from memory by the same index walk, and continue with the next.
+
+The cost is order: a log's records are then contiguous only within one buffer. A pass is therefore
+sequential only if the node is two thirds full and the chunks are at most 24 KiB apart. The effect
+on later replay was not measured.
+
+`bin/bench-storage mixed DIRECTORY -Dcapacity=1536MiB -Dwrite=9GiB -DwindowSeconds=5`, 400,000
+records/s, one run each, back to back, at a load average that fell from 50 to 23:
+
+| | Refused of 9.7 million | Disk bytes per byte after the first window |
+|---|---|---|
+| One request per chunk | 729,120 | 1.13-1.15 |
+| Sequential | 0 | 1.14-1.15 |
+| Sequential, with the headroom below | 23,648 | 1.12-1.14 |
+
+## Headroom
+
+On a 512 MiB node with 180 MiB live, compaction started at about 380 MiB and refusals at 441 MiB:
+about one second of appends apart. Tolerated garbage now leaves a quarter of the capacity free, at
+most 2 GiB and at most two thirds of the space that is not live.
+
+**Its own gain is unproven.** The third row above is no better than the second. Two simultaneous
+70 s cluster runs failed 330,000 appends without it and 221,000 with it, but at a load average of
+80, where the writers also shed records, and the script did not yet count refusals separately. With
+both changes and a quiet machine, 20 capacities passed with no refusal. The price on so small a node
+is that records of 1 to 3 s are copied before they expire: 2.14 disk bytes per byte, against 1.33 in
+a run at 50,000 records/s before both changes, which failed 5% of its appends at a load of 55.
+
+**A buffer per pass.** The first version allocated its buffer for every pass, and the node's
+resident memory rose to 2.45 GB in that run. The pages are now kept.

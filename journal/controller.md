@@ -63,8 +63,19 @@ partitions only to nodes below an even share. The gain of the load term has not 
 - A probe is one small write, so a disk that is slow only under load looks recovered. Partitions therefore return
   gradually (1, 2, 4 and so on), and the recovery delay doubles.
 - Balancing evens out partition counts, not stored bytes.
-- With affinity and one writer, a fault in the loaded node is much more expensive than with hash placement (slow disk:
-  2.36 s and a worst p99 of 1,794 ms, against 1.56 s and 60 ms, at different commits). Two unconfirmed causes: one join
-  carries the tails of all 40,000 segments, and the writer starts to move all its logs after 0.5 s, just before the
-  substitution would have made that unnecessary. A stalled node took 1.94 s when it was the loaded one, and 0.92 and
-  0.90 s in two runs that stalled a fixed node; detection is 0.7 s of that.
+
+## Faults in the node that an affinity writer loads
+
+With one writer, all 40,000 segments are in one partition. Two changes were made together, so their separate gains are
+unknown: a join proves commits instead of fetching every tail, and a writer with many logs waits longer before it rolls
+them, and rolls more slowly.
+
+| Scenario | Before, load average 85-125 | After, load average about 60 |
+|---|---|---|
+| `slow-disk` | Healed in 2.36 s; worst p99 1,794 ms | 1.19 s; 16 ms |
+| `zone-return` | Voted after 23 s; 22,370 failed appends at 20,000/s | 0.97 s; none at 40,000/s |
+| `replace-nodes` | 126,618 failed appends at 20,000/s | None at 40,000/s; the run was cut off in its final check |
+
+The load average does not say whether a VM is quiet. At a load of 21, a run without any fault had a median latency of
+31 ms, minutes after one with a slow disk had 1.7 ms. The hypervisor was withholding 15% to 30% of the CPU time when it
+was checked two minutes later. `bench/run-healing` now reports that share.

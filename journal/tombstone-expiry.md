@@ -42,3 +42,20 @@ deletions. In return a tombstone names one segment, so an empty segment can be d
 
 Expiry also waits until the partition's voters have exchanged their state. Safety does not need that; it keeps a
 voter that missed the tombstone from keeping the segment forever.
+
+## A million takeovers
+
+`bench/run-endurance takeovers`: 1,020,025 takeovers of 40,000 logs in 340 s, at load averages of 22 to 80.
+
+| Seconds | 30 | 60 | 120 | 180 | 240 | 300 | 330 |
+|---|---|---|---|---|---|---|---|
+| Replicas, thousands | 147 | 239 | 306 | 402 | 348 | 297 | 291 |
+| Live heap, MB | 100 | 139 | 178 | 240 | 275 | 195 | 182 |
+| Data directory, MB | 319 | 570 | 621 | 688 | 822 | 856 | 856 |
+
+The plateau is about 70 s of deletions. The peak coincides with the machine's overload; its cause was not isolated.
+
+The first attempt looked like a leak: 364,000 replicas after 120 s, and live bytes equal to appended bytes. The workload
+was at fault. Each of its 10,000 logs moved every 3.3 s, and the generator's owners truncate only what they have held
+for 3 s, so nothing was truncated. It does show the cost of a takeover of an untruncated log: one segment, about 600
+bytes of node heap, for as long as its records are retained.
