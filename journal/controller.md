@@ -79,3 +79,7 @@ them, and rolls more slowly.
 The load average does not say whether a VM is quiet. At a load of 21, a run without any fault had a median latency of
 31 ms, minutes after one with a slow disk had 1.7 ms. The hypervisor was withholding 15% to 30% of the CPU time when it
 was checked two minutes later. `bench/run-healing` now reports that share.
+
+**A returning zone still misses the latency target.** Three runs had a worst p99 of 29, 261 and 336 ms, the second with
+heavy steal. In the third, the p99 was 14 to 43 ms while three JVMs started on the cluster's cores, and 424 ms in one
+second at about the end of the join and the start of backfill. The cause of that second was not isolated.
