@@ -31,7 +31,8 @@ compact object headers and request huge pages.
 | Shenandoah without generations, the same | 142 | 6,488 | 0.70 | 12.6 | 2,120 |
 | G1, 5 ms goal, heap not pre-touched | 4.1 | 213 | 0.70 | 166 | 606 |
 
-ZGC stays: its loop is 10 to 20% slower than with the collectors that get huge pages and compressed pointers, but it alone
+Nodes later changed to G1 ([single-machine-speed.md](single-machine-speed.md)). At this point
+ZGC stayed: its loop is 10 to 20% slower than with the collectors that get huge pages and compressed pointers, but it alone
 kept every node pause under 2 ms. G1 had 56 pauses above that, and was not run to completion with a pre-touched heap.
 Shenandoah without generations collected continuously on two cores; with them, it exceeded the soft limit threefold. The
 options of the second row were not measured one by one.
