@@ -36,7 +36,7 @@ average, so many begin before the previous one's recovery has ended. Each disk l
 | Completed `bench` runs, their violations | 8, 0 | 8, 0 |
 | Nodes that exited by themselves | 0 | 0 |
 
-Run 1 was ended early, once its bug had a fix. Run 2 is the only run of the fixed code. Both ended with a successful
+Run 1 was ended early, once its bug had a fix. Both ended with a successful
 `cluster health`. In run 2, appends that spanned a 20 s pause ended as 1,799 committed and 866 rejected.
 
 | Fault in run 2 | Count |
@@ -75,7 +75,7 @@ processes ran as root from a copied build, so the archive, the `puffin` user and
 manual lacked the keys to adapt in `node.yaml`, the example's TLS command line, the rights that `verify` and `bench`
 need, and the condition under which an emptied ZooKeeper server can join. It now has them.
 
-## Not exercised
+## Not exercised in runs 1 and 2
 
 | Promise or fault | Gap |
 |---|---|
@@ -87,3 +87,33 @@ need, and the condition under which an emptied ZooKeeper server can join. It now
 | An idle writer learns that it is fenced; readers never fence | No dedicated check |
 | F1 and F3 | Safety only, on 256 recorded logs: no takeover of 13,000 logs, and no latency limit |
 | Fault model | No torn blocks, bit flips, rollbacks, full disks, failed fsyncs, packet loss, duplication or reordering; no five-zone cluster, node addition, decommissioning or certificate reload |
+
+## Run 3: independent repetition on 06803cb
+
+One run of 8 min, with the setup, the load and the 100 faults of run 2, then 20 s without faults, passed as `--stable`.
+`verify check` found **0 violations** in 3,990,896 committed, 362,479 rejected and 82,073 unknown appends. No node or
+ZooKeeper server exited by itself, the nodes logged no ERROR except that of item 3 above (49 times), the 9 completed
+`bench` runs had 0 violations, and the cluster became healthy unattended.
+
+| Promise | Result | Evidence |
+|---|---|---|
+| P1, P2 | Held | 4,801,166 records read by range, 2,600,428 by tailing, 357,112 in the final read of all 256 logs |
+| P3, EPOCH, F2 | Held | 18,276 takeovers. Appends that spanned a 20 s pause: 1,247 committed, 292 rejected |
+| P4 | Held | 12,437 appends resolved as committed, 28,528 as absent |
+| P5 | Held | No append or open that started during the 8 s isolation of all zones succeeded during it |
+| APPEND_ORDER, TAIL, TRUNCATION | Held | 71,360 tail queries, 2,146 truncations, 1,597 deletions |
+| PROGRESS | Held in the stable interval | 218,315 commits, the slowest in 208 ms, and no timeout (10 s). The run's 3 timeouts all spanned a recorder's own pause |
+
+Two observations are not violations, but their causes are unconfirmed:
+
+1. **`cluster health --wait 30s` failed once**, after the power loss of all nodes that followed the two disk wipes: one
+   node had yet to copy 109,713 records. The controller was moving partitions to balance that node's zone until 6 s
+   before the timeout, which probably created the backlog. The next two health checks passed.
+2. **Overlapping faults stopped all recorded commits for 2.2-4.4 s, six times.** Each time, one zone was unreachable or
+   had a slow disk while nodes of another were restarting or reconnecting. In two of them (3.0 s and 4.4 s), two zones
+   each had a running, reachable node, and `bench` stalled too. Probable causes: TCP retransmission backoff after a
+   healed partition, and partitions with two of three members down. The longer intervals without a commit were the
+   isolation of all zones (8.3 s) and the two power losses of all nodes (6.0 s and 5.5 s).
+
+Not exercised: every gap of the previous table remains, except the `--stable` interval. One log had 2,109 epochs, but no
+resolution returned "expired". The throughput and p99 targets were not measured.
