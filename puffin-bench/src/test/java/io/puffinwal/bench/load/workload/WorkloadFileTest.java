@@ -20,8 +20,8 @@ class WorkloadFileTest {
   @TempDir Path directory;
 
   static List<Path> listShippedWorkloads() throws IOException {
-    try (Stream<Path> files = Files.list(Path.of(System.getProperty("puffin.home"), "workloads"))) {
-      return files.toList();
+    try (Stream<Path> files = Files.walk(Path.of(System.getProperty("puffin.home"), "workloads"))) {
+      return files.filter(Files::isRegularFile).toList();
     }
   }
 
