@@ -64,3 +64,12 @@ every client; it now applies to one client and ends when faults resume.
 |---|---|---|
 | 1032319, 1066556, 1068713, 1095183 | While a client was paused or cut off, every node moved to an address that it had never heard of | When faults stop, and only for such a client, one endpoint is pointed at a running node |
 | 7948 | A disk was emptied, then rolled back to a copy taken exactly at its recorded mark, before the node had reached the metadata store. Another zone was unreachable. That is the limit of R21, which the simulator avoids by emptying such a disk; but it compared the copy with the emptied disk and saw no loss | A loss counts until the node has declared it |
+
+## A replay that never ended
+
+Seed 2014745, in the next 100,000. A truncation had committed and been applied, but its commit notice was lost, the nodes
+restarted, and an opener died after its seal. Nobody could prove the entry, so the replay kept using the older truncation
+point, asked for a trimmed record, and queried again, forever and without a timeout. After discarded records a replay now
+requires a committed entry, and fails retryably like a tail query if it cannot get one.
+
+With that fix, seeds 2000000-2100449 and the fixed set pass.

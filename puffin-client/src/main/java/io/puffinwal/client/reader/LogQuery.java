@@ -38,6 +38,10 @@ public final class LogQuery {
           false, startSequence, endSequence, Math.min(startSequence, endSequence - 1) + 1);
     }
 
+    Goal withProof(boolean isRequired) {
+      return new Goal(isRequired, readSequence, sufficientEnd, sufficientEndIfBlocked);
+    }
+
     static Goal ofTail(long startSequence) {
       return new Goal(false, startSequence, Long.MAX_VALUE, 0);
     }

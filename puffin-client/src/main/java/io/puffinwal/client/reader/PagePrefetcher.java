@@ -127,7 +127,7 @@ final class PagePrefetcher {
   private void handleDiscardedRecords(boolean isBlocking) {
     if (isBlocking) {
       reset();
-      service.retryLater(stream::refreshView);
+      service.retryLater(stream::handleDiscardedRecords);
     }
   }
 }

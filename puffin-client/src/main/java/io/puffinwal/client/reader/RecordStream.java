@@ -48,6 +48,12 @@ final class RecordStream implements Flow.Subscription {
    */
   private boolean isStalled;
 
+  /**
+   * Set by discarded records until others arrive. Only a committed entry can explain them, so a
+   * replay then waits for one, and times out if an unfinished open prevents the proof.
+   */
+  private boolean needsCommittedEntry;
+
   RecordStream(
       LoopGate gate,
       ReadService service,
@@ -113,6 +119,12 @@ final class RecordStream implements Flow.Subscription {
     }
   }
 
+  /** Finds out why records that the view lists are gone. */
+  void handleDiscardedRecords() {
+    needsCommittedEntry = true;
+    refreshView();
+  }
+
   /** Queries the log again, unless a query is running. */
   void refreshView() {
     if (runningQuery != null || scope.isEnded()) {
@@ -130,7 +142,7 @@ final class RecordStream implements Flow.Subscription {
         query,
         name,
         follower == null
-            ? LogQuery.Goal.ofRead(nextSequence, endSequence)
+            ? LogQuery.Goal.ofRead(nextSequence, endSequence).withProof(needsCommittedEntry)
             : LogQuery.Goal.ofTail(nextSequence),
         result -> {
           query.end();
@@ -150,6 +162,7 @@ final class RecordStream implements Flow.Subscription {
   /** Appends the records at {@link #getNextSequence}. The caller then calls {@link #advance}. */
   void addRecords(List<LogRecord> records) {
     isStalled = false;
+    needsCommittedEntry = false;
     nextSequence += records.size();
     readyPages.add(records);
   }
