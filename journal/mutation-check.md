@@ -63,3 +63,9 @@ second rare event. The answer was to check the state that makes the loss possibl
 Two mutations fail on a side effect before they lose data: `DELETE_LAST_SEGMENT` fences a writer that has no successor, and
 `EMPTY_SEGMENT_ENDS_AT_ZERO` produces an entry that cannot be encoded. `TRIM_BEFORE_ENTRY_COMMITS` shows as a retained record
 that no reader can fetch.
+
+## One that was not caught
+
+Removing R4's promise check from `ReplicaRules.applyAppend` passed 200 seeds, and the history checker missed it too. The
+probable reason is that R5 masks it: a replica does not acknowledge a position below its promise, so the fenced writer still
+commits nothing. That argument has not been checked with more seeds. `ReplicaRulesTest` asserts the refusal directly.
