@@ -117,3 +117,17 @@ Two observations are not violations, but their causes are unconfirmed:
 
 Not exercised: every gap of the previous table remains, except the `--stable` interval. One log had 2,109 epochs, but no
 resolution returned "expired". The throughput and p99 targets were not measured.
+
+## Run 4: independent repetition on 6fed497
+
+One run of 8 min, with the setup, the load, the 100 faults and the 20 s `--stable` interval of run 3. `verify check`
+found **0 violations** of P1-P5, EPOCH, APPEND_ORDER, TAIL, TRUNCATION and PROGRESS in 4,132,577 committed, 398,591
+rejected and 78,585 unknown appends, 19,221 takeovers, 43,182 resolutions, 74,802 tail queries, 2,277 truncations,
+1,543 deletions and 8,354,378 records read, including a final read of all 256 logs. The longest interval without a
+commit was 7.3 s. All 3 append timeouts spanned a recorder's own pause. No node or ZooKeeper server exited by itself,
+the nodes logged no ERROR except that of item 3 above (44 times), and the 9 completed `bench` runs had 0 violations.
+
+**`cluster health --wait 30s` failed twice** (once in run 3) with `RECORDS_MISSING`: 36,451 records after fault 7 and
+163,375 after fault 94. The controller was moving partitions during both waits, but the cause is unconfirmed. After the
+second failure, the last 6 faults were delayed until an extra health check passed, 43 s after fault 94. The final
+health check passed. The gaps of run 3 remain, and no fault targeted the replay timeout that 6fed497 adds.
