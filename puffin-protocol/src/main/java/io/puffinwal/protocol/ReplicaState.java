@@ -72,6 +72,11 @@ public final class ReplicaState {
     return new Position(positionEpoch, positionEnd);
   }
 
+  /** R5: returns true if the replica acknowledges its position, whose epoch it has promised. */
+  public boolean isPositionAcknowledged() {
+    return promisedEpoch == positionEpoch && !isDeleted;
+  }
+
   /** Returns the greatest position known to be committed. */
   public Position commit() {
     return new Position(commitEpoch, commitEnd);

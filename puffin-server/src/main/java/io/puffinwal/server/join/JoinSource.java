@@ -74,7 +74,7 @@ final class JoinSource {
   /** Records what the source has acknowledged of {@code id} (R5), as it would tell a reader. */
   void recordAcknowledgement(QuorumLogId id, int zoneIndex, CommitTracker tracker) {
     ReplicaState state = states.get(id);
-    if (state != null && state.promisedEpoch() == state.position().epoch()) {
+    if (state != null && state.isPositionAcknowledged()) {
       tracker.recordAcknowledgement(
           zoneIndex, member.memberId(), responseGeneration, state.position());
     }

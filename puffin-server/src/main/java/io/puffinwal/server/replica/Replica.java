@@ -44,9 +44,7 @@ public final class Replica extends ReplicaIndex.Entry {
   /** R5: the greatest position that this member held while promised to that position's epoch. */
   public Position getAcknowledged() {
     ReplicaState state = log.getState();
-    return state.promisedEpoch() == state.position().epoch() && !state.isDeleted()
-        ? state.position()
-        : earlierAcknowledged;
+    return state.isPositionAcknowledged() ? state.position() : earlierAcknowledged;
   }
 
   public long getMissingRecordCount() {
