@@ -8,6 +8,7 @@ import java.net.InetSocketAddress;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -35,8 +36,18 @@ final class RunCommand implements Callable<Integer> {
       description = "Overrides a client setting. Repeatable.")
   private Map<String, String> overrides = new LinkedHashMap<>();
 
+  @Option(
+      names = "--zone",
+      paramLabel = "ZONE",
+      description = "Zone of this machine, whose bookies readers prefer.")
+  private @Nullable String zone;
+
   @Override
   public Integer call() throws InterruptedException {
+    if (zone != null) {
+      overrides.put(OnePerZonePolicy.CLIENT_ZONE_PROPERTY, zone);
+      overrides.putIfAbsent("reorderReadSequenceEnabled", "true");
+    }
     return new BenchmarkRunner(
             command, options, "bookkeeper", () -> new BookKeeperDriver(zooKeeper, overrides))
         .runBenchmark(output);

@@ -1,38 +1,34 @@
 package io.puffinwal.bench.load.floor;
 
 import io.puffinwal.bench.load.result.Percentiles;
-import java.io.EOFException;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.net.Socket;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 
-/** Times bare TCP round trips to an {@link EchoServer}. */
+/** Times bare TCP round trips to an {@link EchoServer}, back to back. */
 public final class NetworkProbe {
   private static final int MESSAGE_BYTES = 1024;
-  private static final int TIMEOUT_MILLIS = 10_000;
+  private static final Duration RESPONSE_TIMEOUT = Duration.ofSeconds(10);
 
   private NetworkProbe() {}
 
   public static Percentiles measureRoundTrips(InetSocketAddress peer, Duration duration)
       throws IOException {
-    try (var socket = new Socket()) {
-      socket.setTcpNoDelay(true);
-      socket.setSoTimeout(TIMEOUT_MILLIS);
-      socket.connect(peer, TIMEOUT_MILLIS);
-      byte[] message = new byte[MESSAGE_BYTES];
+    var connection = new EchoConnection(peer, MESSAGE_BYTES, MESSAGE_BYTES);
+    CompletableFuture.delayedExecutor(
+            duration.plus(RESPONSE_TIMEOUT).toNanos(), TimeUnit.NANOSECONDS)
+        .execute(connection::close);
+    try (connection) {
       return OperationTimer.timeOperations(
           duration,
           _ -> {
-            socket.getOutputStream().write(message);
-            if (socket.getInputStream().readNBytes(message, 0, MESSAGE_BYTES) < MESSAGE_BYTES) {
-              throw new EOFException("the peer closed the connection");
-            }
+            connection.sendRequest();
+            connection.receiveResponse();
           });
     } catch (IOException exception) {
-      throw new IOException(
-          "Round trip to %s failed: %s. Is 'bench echo' running there?".formatted(peer, exception),
-          exception);
+      throw EchoConnection.describeFailure(peer, exception);
     }
   }
 }

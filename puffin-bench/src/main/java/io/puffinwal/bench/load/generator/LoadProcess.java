@@ -29,6 +29,9 @@ public final class LoadProcess {
   private static final int RECORDS_PER_SECOND_PER_THREAD = 100_000;
   private static final int BULK_CONCURRENCY = 512;
 
+  /** The initial opens of all processes queue at the service together, on cold JVMs. */
+  private static final Duration OPEN_TIMEOUT = Duration.ofMinutes(2);
+
   /** Lets the acknowledgements of a second arrive before that second is written. */
   private static final long FLUSH_DELAY_NANOS = Duration.ofMillis(200).toNanos();
 
@@ -80,19 +83,21 @@ public final class LoadProcess {
     statusPrinter.accept("Opening %,d logs".formatted(workload.logs));
     long startNanoTime = System.nanoTime();
     var firstFailure = new AtomicReference<IOException>();
-    bulk.applyToAll(
-        logs,
-        logIndex ->
-            firstFailure.get() != null
-                ? CompletableFuture.completedFuture(null)
-                : driver
-                    .openWriter(logNames.getName(logIndex))
-                    .thenAccept(writer -> initialWriters.put(logIndex, writer)),
-        (logIndex, cause) ->
-            firstFailure.compareAndSet(
-                null,
-                new IOException(
-                    "Cannot open log %s: %s".formatted(logNames.getName(logIndex), cause), cause)));
+    new BulkOperation(BULK_CONCURRENCY, OPEN_TIMEOUT)
+        .applyToAll(
+            logs,
+            logIndex ->
+                firstFailure.get() != null
+                    ? CompletableFuture.completedFuture(null)
+                    : driver
+                        .openWriter(logNames.getName(logIndex))
+                        .thenAccept(writer -> initialWriters.put(logIndex, writer)),
+            (logIndex, cause) ->
+                firstFailure.compareAndSet(
+                    null,
+                    new IOException(
+                        "Cannot open log %s: %s".formatted(logNames.getName(logIndex), cause),
+                        cause)));
     if (firstFailure.get() != null) {
       throw firstFailure.get();
     }

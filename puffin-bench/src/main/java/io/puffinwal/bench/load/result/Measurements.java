@@ -7,7 +7,7 @@ import org.HdrHistogram.Histogram;
 /** The histograms, in microseconds, and counters of one interval. Not thread-safe. */
 public final class Measurements {
   /** Stands for infinite latency in a histogram: about 12 days, above any allowed timeout. */
-  static final long INFINITE_MICROS = 1L << 40;
+  public static final long INFINITE_MICROS = 1L << 40;
 
   /** Percentiles are rounded up by less than 1%. */
   private static final int SIGNIFICANT_DIGITS = 2;

@@ -88,6 +88,19 @@ class BenchmarkRunnerTest {
     assertThat(directory).isEmptyDirectory();
   }
 
+  @Test
+  void loadedFloorReportsEveryScheduledWrite() throws IOException {
+    JsonNode floor =
+        executeCommand(
+            new FloorCommand(),
+            ExitCodes.SUCCESS,
+            List.of("--byte-rate=1MB", "--interval=2ms", "--warm-up=20ms", "--duration=100ms"));
+
+    assertThat(floor.at("/writeBytes").asInt()).isEqualTo(2000);
+    assertThat(floor.at("/quorumMs/count").asInt()).isEqualTo(50);
+    assertThat(floor.at("/peerMs")).hasSize(3);
+  }
+
   private static JsonNode runBenchmark(int expectedExitCode, String... flags) throws IOException {
     List<String> arguments =
         new ArrayList<>(List.of("--logs=10", "--rate=1000", "--duration=1s", "--warm-up=1s"));
