@@ -15,7 +15,8 @@ import java.util.List;
  * @param sustainedSyncLatencyMicros a latency that has lasted longer than a short stall, or 0
  * @param unsynchronizedCount partitions whose state it has not yet delivered to every other voter
  * @param missingRecordCount retained records that its voters have yet to copy
- * @param slowPeers the nodes that writers have continuously reported to this node as slow
+ * @param slowPeers the nodes that writers have continuously reported to this node as slow: one
+ *     entry for each reporting host, at most two per node
  */
 public record NodeReport(
     long generationSum,

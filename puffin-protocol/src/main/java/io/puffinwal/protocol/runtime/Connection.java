@@ -25,6 +25,9 @@ public interface Connection {
   /** Returns the authenticated name of the other end, or null on a plaintext connection. */
   @Nullable String getPrincipal();
 
+  /** Returns the host at the other end of an accepted connection. */
+  String getRemoteHost();
+
   /** Flushes what it can and closes. {@link ConnectionListener#handleClose} follows. */
   void close();
 }

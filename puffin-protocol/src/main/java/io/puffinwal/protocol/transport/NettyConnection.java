@@ -15,6 +15,7 @@ import io.puffinwal.protocol.message.Message;
 import io.puffinwal.protocol.runtime.Connection;
 import io.puffinwal.protocol.runtime.ConnectionListener;
 import io.puffinwal.protocol.runtime.TrafficClass;
+import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -127,6 +128,13 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     if (channel != null && isEstablished && !isClosed) {
       channel.config().setAutoRead(isEnabled);
     }
+  }
+
+  @Override
+  public String getRemoteHost() {
+    return channel != null && channel.remoteAddress() instanceof InetSocketAddress address
+        ? address.getHostString()
+        : "";
   }
 
   @Override

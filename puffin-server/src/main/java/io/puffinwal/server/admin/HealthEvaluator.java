@@ -178,7 +178,8 @@ public final class HealthEvaluator {
                   .formatted(subject, report.usedBytes(), report.capacityBytes())));
     }
     slowNodes
-        .describeSlowness(status.node().id())
+        .describeSlowDisk(status.node().id())
+        .or(() -> slowNodes.describeLag(status.node().id(), 0))
         .ifPresent(
             evidence ->
                 findings.add(

@@ -41,7 +41,8 @@ public final class ControlPlane {
 
     registry.accept(
         MessageType.REPORT_SLOW_NODE,
-        (session, requestId, request) -> reporter.recordComplaint((ReportSlowNode) request));
+        (session, requestId, request) ->
+            reporter.recordComplaint(session.getRemoteHost(), (ReportSlowNode) request));
     registry.accept(
         MessageType.GET_NODE_REPORT,
         (session, requestId, request) ->

@@ -32,6 +32,9 @@ public record ControllerSettings(
   /** The controller counts these instead of elapsed time, so its own pause expires nothing. */
   static final Duration TICK = Duration.ofMillis(100);
 
+  private static final int MILD_SLOWNESS_STALL_COUNT = 8;
+  private static final int RECENT_SLOWNESS_RECOVERY_COUNT = 12;
+
   public ControllerSettings withEraInterval(Duration newEraInterval) {
     return new ControllerSettings(
         newEraInterval, stallTimeout, restartTimeout, slowSyncThreshold, recoveryDelay);
@@ -39,6 +42,16 @@ public record ControllerSettings(
 
   static long toTicks(Duration duration) {
     return Math.max(1, duration.toNanos() / TICK.toNanos());
+  }
+
+  /** Returns how long a node must lag, or its disk be mildly slow, before it is replaced. */
+  long getMildSlownessTicks() {
+    return MILD_SLOWNESS_STALL_COUNT * getStallTicks();
+  }
+
+  /** Returns how long one node's slowness suggests that load is the cause of another's. */
+  long getRecentSlownessTicks() {
+    return RECENT_SLOWNESS_RECOVERY_COUNT * toTicks(recoveryDelay);
   }
 
   /** Returns the stall timeout, extended if necessary so that an indirect probe fits in it. */

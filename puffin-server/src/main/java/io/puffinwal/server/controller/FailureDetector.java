@@ -26,7 +26,6 @@ final class FailureDetector {
   /** Slowness of less than this multiple of the limit must last for several stall timeouts. */
   private static final int SEVERE_SLOWNESS_FACTOR = 2;
 
-  private static final int MILD_SLOWNESS_STALL_COUNT = 8;
   private static final int MAX_SEVERITY_DOUBLING_COUNT = 4;
 
   private static final double MAX_RECEIVER_SPACE_FRACTION = 0.75;
@@ -40,6 +39,9 @@ final class FailureDetector {
     long fullTicks;
     long slowTicks;
     double severity;
+
+    /** True if the node is slow for a reason that a substitute would not inherit. */
+    boolean isSlownessLocal;
 
     /** Ticks since the node went down or, if later, since a node of its zone returned. */
     long downTicks;
@@ -56,6 +58,7 @@ final class FailureDetector {
   private final ControllerSettings settings;
   private final PeerMonitor monitor;
   private final Probation probation;
+  private final LagDetector lagDetector;
   private final Map<String, Observation> observationByNodeId = new HashMap<>();
   private Map<String, NodeAssessment> assessments = new TreeMap<>();
 
@@ -63,6 +66,7 @@ final class FailureDetector {
     this.settings = settings;
     this.monitor = monitor;
     this.probation = probation;
+    lagDetector = new LagDetector(settings, monitor);
   }
 
   /** Returns the assessments of the last tick. */
@@ -85,6 +89,7 @@ final class FailureDetector {
       }
     }
     SlowNodeDetector slowNodes = new SlowNodeDetector(reports, settings.slowSyncThreshold());
+    lagDetector.advanceTick(reports, slowNodes);
     Set<String> rejoiningNodeIds =
         reports.size() == state.nodes().size() ? Set.of() : findRejoiningNodeIds(state);
     assessments = new TreeMap<>();
@@ -124,7 +129,7 @@ final class FailureDetector {
       Observation observation = getObservation(node.id());
       boolean wasDown = observation.condition == NodeInfo.Condition.DOWN;
       NodeReport report = reports.get(node.id());
-      observeNode(node.id(), observation, report, slowNodes);
+      observeNode(node, observation, report, slowNodes);
       hasNodeReturned |= wasDown && report != null;
     }
     for (NodeInfo node : nodes) {
@@ -144,15 +149,18 @@ final class FailureDetector {
   }
 
   private void observeNode(
-      String nodeId,
+      NodeInfo node,
       Observation observation,
       @Nullable NodeReport report,
       SlowNodeDetector slowNodes) {
+    String nodeId = node.id();
     long silentTicks = monitor.getSilentTicks(nodeId);
-    Optional<String> slowness = slowNodes.describeSlowness(nodeId);
+    Optional<String> slowDisk = slowNodes.describeSlowDisk(nodeId);
+    Optional<String> lagFault = lagDetector.describeFault(nodeId);
     observation.fullTicks = report != null && report.isFull() ? observation.fullTicks + 1 : 0;
-    observation.slowTicks = slowness.isPresent() ? observation.slowTicks + 1 : 0;
+    observation.slowTicks = slowDisk.isPresent() ? observation.slowTicks + 1 : 0;
     observation.severity = slowNodes.computeSeverity(nodeId);
+    observation.isSlownessLocal = lagFault.isPresent() || isDiskFaulty(nodeId, observation);
     observation.isSuspect = report == null || silentTicks >= PeerMonitor.SUSPECT_TICKS;
     if (silentTicks >= settings.getStallTicks()) {
       observation.condition = NodeInfo.Condition.DOWN;
@@ -161,18 +169,31 @@ final class FailureDetector {
     } else if (observation.fullTicks >= settings.getStallTicks()) {
       observation.condition = NodeInfo.Condition.FULL;
       observation.evidence = "it refuses new records";
-    } else if (slowness.isPresent()
-        && (observation.severity >= SEVERE_SLOWNESS_FACTOR
-            || observation.slowTicks >= MILD_SLOWNESS_STALL_COUNT * settings.getStallTicks())) {
+    } else if (observation.isSlownessLocal
+        || (slowDisk.isPresent() && node.condition() == NodeInfo.Condition.SLOW)) {
+      // Writers leave a node that is published as slow, so publishing needs a replacement's
+      // evidence.
       observation.condition = NodeInfo.Condition.SLOW;
-      observation.evidence = slowness.get();
+      observation.evidence = slowDisk.or(() -> lagFault).orElseThrow();
     } else {
       observation.condition = NodeInfo.Condition.HEALTHY;
       observation.evidence = "it responds normally";
       observation.isSuspect |=
-          observation.fullTicks > 0 || slowness.isPresent() || slowNodes.isRecentlySlow(nodeId);
+          observation.fullTicks > 0 || slowDisk.isPresent() || slowNodes.isRecentlySlow(nodeId);
     }
     observation.healthyTicks = isImpaired(observation) ? 0 : observation.healthyTicks + 1;
+  }
+
+  /**
+   * When slowness moves from node to node, the cause is load, and a substitute makes it worse. Each
+   * other node that has been slow recently therefore doubles the severity that is required.
+   */
+  private boolean isDiskFaulty(String nodeId, Observation observation) {
+    return observation.slowTicks > 0
+        && (observation.severity >= SEVERE_SLOWNESS_FACTOR
+            || observation.slowTicks >= settings.getMildSlownessTicks())
+        && observation.severity
+            >= 1 << Math.min(MAX_SEVERITY_DOUBLING_COUNT, probation.countOtherSlowNodes(nodeId));
   }
 
   private void assessZone(List<NodeInfo> nodes) {
@@ -196,16 +217,14 @@ final class FailureDetector {
               probation.isOnProbation(node.id()),
               report != null
                   && report.liveBytes() < MAX_RECEIVER_SPACE_FRACTION * report.capacityBytes(),
+              lagDetector.isLagging(node.id()),
+              observation.severity,
               report == null ? 0 : report.writtenBytesPerSecond()));
     }
   }
 
   private boolean isEvictable(String nodeId, Observation observation, boolean isWithinLimit) {
-    // When slowness moves from node to node, the cause is load, and a substitute makes it worse.
-    // Each other node that has been slow recently therefore doubles the severity that is required.
-    if (observation.condition == NodeInfo.Condition.SLOW
-        && observation.severity
-            < 1 << Math.min(MAX_SEVERITY_DOUBLING_COUNT, probation.countOtherSlowNodes(nodeId))) {
+    if (observation.condition == NodeInfo.Condition.SLOW && !observation.isSlownessLocal) {
       return false;
     }
     long restartTicks = ControllerSettings.toTicks(settings.restartTimeout());

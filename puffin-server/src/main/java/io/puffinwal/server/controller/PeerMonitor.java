@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -42,6 +43,7 @@ final class PeerMonitor {
     long heardTick = -1;
     long directlyHeardTick = -1;
     long reportProbeTick = -1;
+    long directLatencyNanos;
     @Nullable NodeReport report;
 
     Peer(long firstTick) {
@@ -160,6 +162,11 @@ final class PeerMonitor {
     return getPeer(nodeId).reportProbeTick;
   }
 
+  /** Returns the round-trip time of the last direct probe that the node answered, or 0. */
+  long getProbeLatencyMicros(String nodeId) {
+    return TimeUnit.NANOSECONDS.toMicros(getPeer(nodeId).directLatencyNanos);
+  }
+
   /** Keeps a witness while it answers; otherwise tries another node of the zone. */
   private void chooseWitness(ClusterState state, String zone) {
     String witnessId = witnessIdByZone.get(zone);
@@ -200,13 +207,18 @@ final class PeerMonitor {
 
   private void sendProbe(String recipientId, String nodeId, Peer peer) {
     long probeTick = tick;
+    long startNanos = loop.getNanoTime();
     pool.getChannel(recipientId, TrafficClass.CONTROL)
         .request(
             new ProbeNode(nodeId, activeControllerId),
             PROBE_TIMEOUT,
             response -> {
               if (response instanceof NodeReport report) {
-                recordReport(nodeId, peer, report, probeTick, recipientId.equals(nodeId));
+                boolean isDirect = recipientId.equals(nodeId);
+                if (isDirect) {
+                  peer.directLatencyNanos = loop.getNanoTime() - startNanos;
+                }
+                recordReport(nodeId, peer, report, probeTick, isDirect);
               }
             });
   }

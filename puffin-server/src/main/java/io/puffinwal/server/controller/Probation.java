@@ -16,9 +16,6 @@ final class Probation {
   /** Failures are forgotten after a healthy period of this multiple of the current delay. */
   private static final int RESET_FACTOR = 8;
 
-  /** A slow node counts as recent for this multiple of the recovery delay. */
-  private static final int RECENT_SLOWNESS_FACTOR = 12;
-
   private static final class History {
     int failureCount;
     long healthyTicks;
@@ -27,11 +24,13 @@ final class Probation {
   }
 
   private final long baseDelayTicks;
+  private final long recentSlownessTicks;
   private final Map<String, History> historyByNodeId = new HashMap<>();
   private long tick;
 
   Probation(ControllerSettings settings) {
     baseDelayTicks = ControllerSettings.toTicks(settings.recoveryDelay());
+    recentSlownessTicks = settings.getRecentSlownessTicks();
   }
 
   void advanceTick(ClusterState state) {
@@ -62,7 +61,7 @@ final class Probation {
 
   /** Returns the number of nodes other than {@code nodeId} that have been slow recently. */
   long countOtherSlowNodes(String nodeId) {
-    long oldestTick = Math.max(0, tick - RECENT_SLOWNESS_FACTOR * baseDelayTicks);
+    long oldestTick = Math.max(0, tick - recentSlownessTicks);
     return historyByNodeId.entrySet().stream()
         .filter(
             entry -> !entry.getKey().equals(nodeId) && entry.getValue().lastSlowTick >= oldestTick)

@@ -10,6 +10,8 @@ import io.puffinwal.protocol.cluster.NodeInfo;
  * @param isEvictable true if the node is unhealthy and its partitions may be given to substitutes
  * @param isOnProbation true if the node has recovered too recently to receive partitions back
  * @param hasFreeSpace true if the node has room for other nodes' records
+ * @param isLagging true if writers have just had to wait for the node, whatever the cause
+ * @param diskSeverity the sustained fsync latency as a multiple of the limit for a slow disk
  */
 public record NodeAssessment(
     NodeInfo.Condition condition,
@@ -17,10 +19,12 @@ public record NodeAssessment(
     boolean isEvictable,
     boolean isOnProbation,
     boolean hasFreeSpace,
+    boolean isLagging,
+    double diskSeverity,
     long writtenBytesPerSecond) {
   /** A node about which there is no observation. */
   public static final NodeAssessment UNKNOWN =
-      new NodeAssessment(NodeInfo.Condition.HEALTHY, true, false, false, false, 0);
+      new NodeAssessment(NodeInfo.Condition.HEALTHY, true, false, false, false, false, 0, 0);
 
   public boolean isHealthy() {
     return condition == NodeInfo.Condition.HEALTHY && !isSuspect;

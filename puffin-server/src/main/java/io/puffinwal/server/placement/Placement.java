@@ -16,8 +16,9 @@ import java.util.function.Predicate;
  * Chooses the partitions that move to another node of their zone. Pure functions, which return
  * their argument if nothing moves. A move only vacates a zone and names the node that is to join.
  *
- * <p>A voter that still answers is removed only while every other zone of the partition has a
- * healthy voter. One that is down is removed only if the other zones can serve the join.
+ * <p>A voter that still answers is removed only while every other zone of the partition has a voter
+ * that is healthy or no slower. One that is down is removed only if the other zones can serve the
+ * join.
  */
 public final class Placement {
   /** The most partitions that one call of {@link #balancePartitions} moves in one zone. */
@@ -101,9 +102,7 @@ public final class Placement {
                     && (!isFull || target.assessment.hasFreeSpace()));
     for (int partition : List.copyOf(node.partitions)) {
       if (!plan.getMember(partition).isVoter()
-          || (isDown
-              ? plan.canOtherZonesServeJoin(partition)
-              : plan.areOtherZonesHealthy(partition))) {
+          || (isDown ? plan.canOtherZonesServeJoin(partition) : plan.canSpareVoter(partition))) {
         plan.findSubstitute(partition, isImprovement)
             .ifPresent(target -> plan.movePartition(partition, target));
       }
@@ -125,7 +124,7 @@ public final class Placement {
         continue;
       }
       for (int partition : node.partitions) {
-        if (!plan.getMember(partition).isVoter() || plan.areOtherZonesHealthy(partition)) {
+        if (!plan.getMember(partition).isVoter() || plan.canSpareVoter(partition)) {
           Optional<ZonePlan.Node> target = plan.findSubstitute(partition, candidate -> true);
           target.ifPresent(substitute -> plan.movePartition(partition, substitute));
           return target.isPresent();
@@ -144,6 +143,7 @@ public final class Placement {
         node ->
             node.isAvailable()
                 && !node.assessment.isOnProbation()
+                && !node.assessment.isLagging()
                 && node.assessment.hasFreeSpace();
     boolean isZoneComplete =
         plan.listNodes().stream().allMatch(node -> node.isDraining() || isEligible.test(node));
@@ -180,7 +180,7 @@ public final class Placement {
         for (int partition : donor.partitions) {
           if ((!requiresHistory || plan.holdsHistory(receiver, partition))
               && plan.getMember(partition).isVoter()
-              && plan.areOtherZonesHealthy(partition)) {
+              && plan.canSpareVoter(partition)) {
             plan.movePartition(partition, receiver);
             return true;
           }

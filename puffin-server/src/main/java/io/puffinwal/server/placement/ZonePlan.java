@@ -21,6 +21,15 @@ final class ZonePlan {
    */
   private static final int MAX_SHARE_FACTOR = 2;
 
+  /**
+   * A lagging node counts as a quarter more loaded. Excluding it would concentrate a failed node's
+   * load on the few others of a busy zone.
+   */
+  private static final double LAG_COST = 0.5;
+
+  /** Disks whose latencies differ by less than this factor count as equally slow. */
+  private static final int SEVERITY_TOLERANCE_FACTOR = 2;
+
   /** A node of the zone and the partitions that it votes in or is to join. */
   static final class Node {
     final NodeInfo info;
@@ -105,10 +114,15 @@ final class ZonePlan {
         || partitions.get(partition).formerNodeIds().contains(node.info.id());
   }
 
-  /** Returns true if all other zones have healthy voters, so that a working voter can be spared. */
-  boolean areOtherZonesHealthy(int partition) {
+  /**
+   * Returns true if commits do not get slower without the zone's working voter: every other zone
+   * has a voter that is healthy or, if this one is slow, at most about as slow.
+   */
+  boolean canSpareVoter(int partition) {
+    NodeAssessment own = getAssessment(getMember(partition).nodeId());
     return countOtherZones(
-            partition, member -> member.isVoter() && getAssessment(member.nodeId()).isHealthy())
+            partition,
+            member -> member.isVoter() && isAtLeastAsFast(getAssessment(member.nodeId()), own))
         == partitions.get(partition).members().size() - 1;
   }
 
@@ -155,7 +169,17 @@ final class ZonePlan {
   private double computeCost(Node node) {
     double loadCost =
         meanBytesPerSecond == 0 ? 0 : node.estimatedBytesPerSecond / meanBytesPerSecond;
-    return node.partitions.size() / evenShare + loadCost;
+    return node.partitions.size() / evenShare
+        + loadCost
+        + (node.assessment.isLagging() ? LAG_COST : 0);
+  }
+
+  private static boolean isAtLeastAsFast(NodeAssessment other, NodeAssessment own) {
+    return other.isHealthy()
+        || (own.condition() == NodeInfo.Condition.SLOW
+            && other.condition() == NodeInfo.Condition.SLOW
+            && other.isResponsive()
+            && other.diskSeverity() <= SEVERITY_TOLERANCE_FACTOR * own.diskSeverity());
   }
 
   private int countOtherZones(int partition, Predicate<Member> filter) {

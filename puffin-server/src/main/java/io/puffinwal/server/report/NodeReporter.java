@@ -71,9 +71,9 @@ public final class NodeReporter {
   }
 
   /** Records a writer's report, unless it names an unregistered node. */
-  public void recordComplaint(ReportSlowNode report) {
+  public void recordComplaint(String writerHost, ReportSlowNode report) {
     if (state.nodes().containsKey(report.nodeId())) {
-      complaints.addReport(report, loop.getNanoTime());
+      complaints.addReport(writerHost, report, loop.getNanoTime());
     }
   }
 

@@ -3,6 +3,7 @@ package io.puffinwal.server.report;
 import io.puffinwal.protocol.message.NodeReport;
 import io.puffinwal.protocol.message.ReportSlowNode;
 import java.time.Duration;
+import java.util.IntSummaryStatistics;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
@@ -10,8 +11,8 @@ import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Recognizes slow nodes in one set of reports. Slowness is relative to the rest of the cluster, so
- * an overload of all nodes singles out none. Immutable.
+ * Recognizes slow disks and lagging nodes in one set of reports. The limits are relative to the
+ * cluster's median fsync latency, so an overload of all disks singles out none. Immutable.
  */
 public final class SlowNodeDetector {
   /** The fsync latency below which no disk counts as slow, unless configured otherwise. */
@@ -25,8 +26,11 @@ public final class SlowNodeDetector {
    */
   private static final int LAG_FACTOR = 5;
 
+  /** One observer cannot tell a lagging node from its own network path or its own overload. */
+  static final int REQUIRED_OBSERVER_COUNT = 2;
+
   private final Map<String, NodeReport> reportByNodeId;
-  private final Map<String, Integer> lagMillisByNodeId = new TreeMap<>();
+  private final Map<String, IntSummaryStatistics> lagMillisByNodeId = new TreeMap<>();
   private final long medianSyncMicros;
   private final long syncLimitMicros;
 
@@ -46,21 +50,19 @@ public final class SlowNodeDetector {
 
     for (NodeReport report : reportByNodeId.values()) {
       for (ReportSlowNode complaint : report.slowPeers()) {
-        if (reportByNodeId.containsKey(complaint.nodeId())
-            && TimeUnit.MILLISECONDS.toMicros(complaint.lagMillis())
-                >= LAG_FACTOR * syncLimitMicros) {
-          lagMillisByNodeId.merge(complaint.nodeId(), complaint.lagMillis(), Math::max);
+        if (isLag(TimeUnit.MILLISECONDS.toMicros(complaint.lagMillis()))) {
+          lagMillisByNodeId
+              .computeIfAbsent(complaint.nodeId(), key -> new IntSummaryStatistics())
+              .accept(complaint.lagMillis());
         }
       }
     }
-    // Complaints about more than a third of the nodes indicate overload or a faulty writer.
-    if (lagMillisByNodeId.size() > Math.max(1, reportByNodeId.size() / 3)) {
-      lagMillisByNodeId.clear();
-    }
   }
 
-  /** Returns the evidence that the node has been slow for longer than a short stall, if any. */
-  public Optional<String> describeSlowness(String nodeId) {
+  /**
+   * Returns the evidence that the node's disk has been slow for longer than a short stall, if any.
+   */
+  public Optional<String> describeSlowDisk(String nodeId) {
     NodeReport report = reportByNodeId.get(nodeId);
     if (report != null && report.sustainedSyncLatencyMicros() > syncLimitMicros) {
       return Optional.of(
@@ -70,24 +72,38 @@ public final class SlowNodeDetector {
               report.sustainedSyncLatencyMicros() / 1e3,
               medianSyncMicros / 1e3));
     }
-    return Optional.ofNullable(lagMillisByNodeId.get(nodeId))
-        .map(
-            lagMillis ->
-                "writers see its acknowledgements " + lagMillis + " ms after the quorum's");
+    return Optional.empty();
   }
 
-  /** Returns the node's sustained slowness as a multiple of the limit; above 1 it is slow. */
+  /**
+   * Returns the evidence that the node lags, if independent observers agree. Each writer host is
+   * one, and the caller is one if its own request took {@code probeLatencyMicros}, a lag too.
+   */
+  public Optional<String> describeLag(String nodeId, long probeLatencyMicros) {
+    int probeCount = isLag(probeLatencyMicros) ? 1 : 0;
+    return Optional.ofNullable(lagMillisByNodeId.get(nodeId))
+        .filter(lagMillis -> lagMillis.getCount() + probeCount >= REQUIRED_OBSERVER_COUNT)
+        .map(
+            lagMillis ->
+                "writers see its acknowledgements "
+                    + lagMillis.getMax()
+                    + " ms after the quorum's");
+  }
+
+  /** Returns the sustained fsync latency as a multiple of the limit; above 1 it is slow. */
   public double computeSeverity(String nodeId) {
     NodeReport report = reportByNodeId.get(nodeId);
     long syncMicros = report == null ? 0 : report.sustainedSyncLatencyMicros();
-    long lagMicros = TimeUnit.MILLISECONDS.toMicros(lagMillisByNodeId.getOrDefault(nodeId, 0));
-    return Math.max((double) syncMicros, (double) lagMicros / LAG_FACTOR)
-        / Math.max(1, syncLimitMicros);
+    return (double) syncMicros / Math.max(1, syncLimitMicros);
   }
 
   /** Returns true if the node's disk is slow now, however briefly. */
   public boolean isRecentlySlow(String nodeId) {
     NodeReport report = reportByNodeId.get(nodeId);
     return report != null && report.syncLatencyMicros() > syncLimitMicros;
+  }
+
+  private boolean isLag(long latencyMicros) {
+    return latencyMicros >= LAG_FACTOR * syncLimitMicros;
   }
 }

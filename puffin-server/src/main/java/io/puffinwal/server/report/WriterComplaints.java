@@ -2,11 +2,17 @@ package io.puffinwal.server.report;
 
 import io.puffinwal.protocol.message.ReportSlowNode;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
-/** Keeps the {@link ReportSlowNode} messages that have lasted, one per node. Not thread-safe. */
+/**
+ * Keeps the {@link ReportSlowNode} messages that have lasted, one per node and writer host. Writers
+ * on one host share their network path and their CPUs, so they count as one. Not thread-safe.
+ */
 final class WriterComplaints {
   /** Writers repeat a report about every 200 ms while the lag lasts. */
   private static final long MAX_GAP_NANOS = Duration.ofMillis(500).toNanos();
@@ -14,30 +20,38 @@ final class WriterComplaints {
   private record Complaint(long firstNanos, long lastNanos, ReportSlowNode latest) {}
 
   private final long minDurationNanos;
-  private final Map<String, Complaint> complaintByNodeId = new TreeMap<>();
+  private final Map<String, Map<String, Complaint>> complaintsByNodeId = new TreeMap<>();
 
   WriterComplaints(Duration minDuration) {
     minDurationNanos = minDuration.toNanos();
   }
 
-  void addReport(ReportSlowNode report, long nowNanos) {
-    removeExpired(nowNanos);
-    Complaint previous = complaintByNodeId.get(report.nodeId());
-    long firstNanos = previous == null ? nowNanos : previous.firstNanos();
-    complaintByNodeId.put(report.nodeId(), new Complaint(firstNanos, nowNanos, report));
+  void addReport(String writerHost, ReportSlowNode report, long nowNanos) {
+    Map<String, Complaint> complaintByHost =
+        complaintsByNodeId.computeIfAbsent(report.nodeId(), key -> new HashMap<>());
+    Complaint previous = complaintByHost.get(writerHost);
+    long firstNanos =
+        previous == null || isExpired(previous, nowNanos) ? nowNanos : previous.firstNanos();
+    complaintByHost.put(writerHost, new Complaint(firstNanos, nowNanos, report));
   }
 
+  /** Returns for each node the greatest lags, from as many hosts as confirm a lag. */
   List<ReportSlowNode> listSustained(long nowNanos) {
-    removeExpired(nowNanos);
-    return complaintByNodeId.values().stream()
-        .filter(complaint -> complaint.lastNanos() - complaint.firstNanos() >= minDurationNanos)
-        .map(Complaint::latest)
-        .toList();
+    List<ReportSlowNode> reports = new ArrayList<>();
+    for (Map<String, Complaint> complaintByHost : complaintsByNodeId.values()) {
+      complaintByHost.values().removeIf(complaint -> isExpired(complaint, nowNanos));
+      complaintByHost.values().stream()
+          .filter(complaint -> complaint.lastNanos() - complaint.firstNanos() >= minDurationNanos)
+          .map(Complaint::latest)
+          .sorted(Comparator.comparingInt(ReportSlowNode::lagMillis).reversed())
+          .limit(SlowNodeDetector.REQUIRED_OBSERVER_COUNT)
+          .forEach(reports::add);
+    }
+    complaintsByNodeId.values().removeIf(Map::isEmpty);
+    return reports;
   }
 
-  private void removeExpired(long nowNanos) {
-    complaintByNodeId
-        .values()
-        .removeIf(complaint -> nowNanos - complaint.lastNanos() > MAX_GAP_NANOS);
+  private static boolean isExpired(Complaint complaint, long nowNanos) {
+    return nowNanos - complaint.lastNanos() > MAX_GAP_NANOS;
   }
 }

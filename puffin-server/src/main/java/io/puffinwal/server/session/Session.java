@@ -11,6 +11,8 @@ public interface Session {
 
   TrafficClass getTrafficClass();
 
+  String getRemoteHost();
+
   AccessPolicy.Rights getRights();
 
   /** Returns true while the other end keeps up with the responses. */

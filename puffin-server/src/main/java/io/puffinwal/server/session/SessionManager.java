@@ -232,6 +232,11 @@ public final class SessionManager {
     }
 
     @Override
+    public String getRemoteHost() {
+      return connection.getRemoteHost();
+    }
+
+    @Override
     public AccessPolicy.Rights getRights() {
       return rights;
     }

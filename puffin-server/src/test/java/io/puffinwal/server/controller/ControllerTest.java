@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.puffinwal.protocol.cluster.ClusterState;
 import io.puffinwal.protocol.cluster.NodeInfo;
-import io.puffinwal.protocol.message.ReportSlowNode;
 import io.puffinwal.server.fixture.ClusterStates;
 import io.puffinwal.server.fixture.VirtualCluster;
 import java.time.Duration;
@@ -84,18 +83,25 @@ class ControllerTest {
   }
 
   @Test
-  void replacesNodeThatWritersReportContinuously() {
-    cluster.deliverMessage("b1", new ReportSlowNode("c2", 300));
-    runSeconds(3);
-    assertThat(listAssignments()).isEqualTo(initialAssignments);
+  void replacesBothSlowVotersOfPartition() {
+    cluster.getNode("a2").store.syncLatency = SLOW_SYNC;
+    cluster.getNode("b2").store.syncLatency = SLOW_SYNC;
 
-    cluster
-        .getNode("b1")
-        .loop
-        .schedulePeriodically(
-            Duration.ofMillis(200),
-            () -> cluster.deliverMessage("b1", new ReportSlowNode("c2", 120)));
-    waitUntilReplaced("c2");
+    cluster.time.runUntil(
+        () ->
+            cluster.countPartitions("a2") + cluster.countPartitions("b2") == 0
+                && cluster.hasAllVoters(),
+        Duration.ofSeconds(2));
+  }
+
+  @Test
+  void keepsSlowVoterWhileOtherZoneIsMuchSlower() {
+    ZONE_B.forEach(nodeId -> cluster.getNode(nodeId).store.syncLatency = Duration.ofSeconds(2));
+    cluster.getNode("a2").store.syncLatency = Duration.ofMillis(200);
+    runSeconds(20);
+
+    assertThat(getCondition("a2")).isEqualTo(NodeInfo.Condition.SLOW);
+    assertThat(listAssignments()).isEqualTo(initialAssignments);
   }
 
   @Test

@@ -127,6 +127,11 @@ public final class SimulatedConnection implements Connection {
   }
 
   @Override
+  public String getRemoteHost() {
+    return peer.process.getHost().toString();
+  }
+
+  @Override
   public @Nullable String getPrincipal() {
     return null;
   }
