@@ -15,7 +15,6 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -23,6 +22,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.IntSupplier;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -36,8 +36,11 @@ public final class FileDisk implements Disk {
 
   private static final int ZERO_FILL_BYTES = 1 << 20;
 
-  /** The device queue depth of each read class; a deeper queue delays group commits. */
+  /** The device queue depth of tail and maintenance reads; a deeper one delays group commits. */
   private static final int READ_THREAD_COUNT = 8;
+
+  private static final int MAX_BULK_THREAD_COUNT =
+      ReadThrottle.MAX_BUDGET_BYTES / ReadGroup.MIN_COST_BYTES;
 
   private static final String LOCK_FILE = "lock";
   private static final String TEMPORARY_FILE = "temporary";
@@ -57,8 +60,13 @@ public final class FileDisk implements Disk {
   private final ExecutorService fileManager = createThreads("files", 1);
   private final ExecutorService preallocator = createThreads("preallocate", 1);
   private final ExecutorService tailReaders = createThreads("tail-read", READ_THREAD_COUNT);
-  private final ExecutorService bulkReaders = createThreads("bulk-read", READ_THREAD_COUNT);
+  private final ExecutorService bulkReaders = createThreads("bulk-read", MAX_BULK_THREAD_COUNT);
   private final ExecutorService maintenanceReaders = createThreads("scan", READ_THREAD_COUNT);
+  private final ReadThrottle throttle = new ReadThrottle(System::nanoTime);
+  private final ReadQueue tailQueue = createQueue(tailReaders, () -> ReadThrottle.MAX_BUDGET_BYTES);
+  private final ReadQueue bulkQueue = createQueue(bulkReaders, throttle::getBudgetBytes);
+  private final ReadQueue maintenanceQueue =
+      createQueue(maintenanceReaders, () -> ReadThrottle.MAX_BUDGET_BYTES);
   private final ByteBuffer zeros = DirectIo.allocateAlignedBuffer(ZERO_FILL_BYTES);
   private final WriteTimer journalTimer = new WriteTimer(System::nanoTime);
   private volatile boolean isClosed;
@@ -102,6 +110,10 @@ public final class FileDisk implements Disk {
         threadCount, Thread.ofPlatform().daemon().name("puffin-disk-" + name + "-", 0).factory());
   }
 
+  private ReadQueue createQueue(Executor threads, IntSupplier budgetBytes) {
+    return new ReadQueue(threads, budgetBytes, this::readGroup);
+  }
+
   @Override
   public int getBlockBytes() {
     return DirectIo.BLOCK_BYTES;
@@ -127,9 +139,10 @@ public final class FileDisk implements Disk {
     submit(
         journalWriter,
         () -> {
+          boolean wasReading = bulkQueue.isReading();
           journalTimer.startWrite();
           writeFully(fileName, offset, buffers);
-          journalTimer.finishWrite();
+          throttle.recordWrite(journalTimer.finishWrite(), wasReading || bulkQueue.isReading());
         },
         completion);
   }
@@ -146,13 +159,13 @@ public final class FileDisk implements Disk {
     if (isClosed) {
       return;
     }
-    ExecutorService readers =
+    ReadQueue queue =
         switch (ioClass) {
-          case JOURNAL, TAIL -> tailReaders;
-          case BULK -> bulkReaders;
-          case MAINTENANCE -> maintenanceReaders;
+          case JOURNAL, TAIL -> tailQueue;
+          case BULK -> bulkQueue;
+          case MAINTENANCE -> maintenanceQueue;
         };
-    CompletableFuture<Void> result = startReads(reads, readers);
+    CompletableFuture<Void> result = queue.submitGroups(ReadGroup.groupReads(reads));
     var _ =
         result.whenComplete(
             (_, _) ->
@@ -165,19 +178,7 @@ public final class FileDisk implements Disk {
 
   @Override
   public void readBlocking(List<Read> reads) {
-    startReads(reads, bulkReaders).join();
-  }
-
-  private CompletableFuture<Void> startReads(List<Read> reads, Executor readers) {
-    List<ReadGroup> groups = ReadGroup.groupReads(reads);
-    int taskCount = Math.min(groups.size(), READ_THREAD_COUNT);
-    List<CompletableFuture<Void>> tasks = new ArrayList<>();
-    for (int task = 0; task < taskCount; task++) {
-      List<ReadGroup> share =
-          groups.subList(groups.size() * task / taskCount, groups.size() * (task + 1) / taskCount);
-      tasks.add(CompletableFuture.runAsync(() -> share.forEach(this::readGroup), readers));
-    }
-    return CompletableFuture.allOf(tasks.toArray(CompletableFuture[]::new));
+    bulkQueue.submitGroups(ReadGroup.groupReads(reads)).join();
   }
 
   private void readGroup(ReadGroup group) {
@@ -297,6 +298,7 @@ public final class FileDisk implements Disk {
   @Override
   public void close() {
     isClosed = true;
+    List.of(tailQueue, bulkQueue, maintenanceQueue).forEach(ReadQueue::clearGroups);
     Stream.of(
             journalWriter,
             maintenanceWriter,

@@ -16,6 +16,11 @@ final class ReadGroup {
   /** Transferring a gap up to this size costs less than another request. */
   private static final int MAX_GAP_BYTES = 32 << 10;
 
+  /** A request occupies the device as long as transferring this many more bytes would. */
+  private static final int REQUEST_COST_BYTES = 32 << 10;
+
+  static final int MIN_COST_BYTES = REQUEST_COST_BYTES + BLOCK_BYTES;
+
   private static final int BUFFER_BYTES = 256 << 10;
   private static final ThreadLocal<ByteBuffer> BUFFER =
       ThreadLocal.withInitial(() -> DirectIo.allocateAlignedBuffer(BUFFER_BYTES));
@@ -52,6 +57,12 @@ final class ReadGroup {
 
   String getFileName() {
     return reads.getFirst().fileName();
+  }
+
+  /** Returns the device time of this group's largest request, as a number of bytes. */
+  int getCostBytes() {
+    long spanBytes = getEndOffset(reads.getLast()) - reads.getFirst().fileOffset();
+    return REQUEST_COST_BYTES + Math.clamp(spanBytes, BLOCK_BYTES, BUFFER_BYTES);
   }
 
   void readFrom(FileChannel channel) throws IOException {

@@ -25,10 +25,13 @@ public final class WriteTimer {
     isWriting = true;
   }
 
-  synchronized void finishWrite() {
+  /** Returns the duration of the write. */
+  synchronized long finishWrite() {
+    long durationNanos = clock.getAsLong() - startNanos;
     writeCount++;
-    totalNanos += clock.getAsLong() - startNanos;
+    totalNanos += durationNanos;
     isWriting = false;
+    return durationNanos;
   }
 
   synchronized Timings getTimings() {

@@ -128,6 +128,7 @@ final class Compactor {
               && current.stream() == node.stream()) {
             replaceWithChildren(log, current, content);
           }
+          loader.releaseContent(content);
           compactLog(log, loadCount + 1);
         });
   }

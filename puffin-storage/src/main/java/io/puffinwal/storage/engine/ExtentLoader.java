@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 /** Fetches the unverified bytes of extents from the cache or the disk. */
 final class ExtentLoader {
   private final Streams streams;
+  private final BufferPool buffers;
   private final boolean isCacheAllowed;
   private final BiConsumer<List<Read>, Runnable> readFromDisk;
 
@@ -23,8 +24,12 @@ final class ExtentLoader {
   private long diskReadCount;
 
   ExtentLoader(
-      Streams streams, boolean isCacheAllowed, BiConsumer<List<Read>, Runnable> readFromDisk) {
+      Streams streams,
+      BufferPool buffers,
+      boolean isCacheAllowed,
+      BiConsumer<List<Read>, Runnable> readFromDisk) {
     this.streams = streams;
+    this.buffers = buffers;
     this.isCacheAllowed = isCacheAllowed;
     this.readFromDisk = readFromDisk;
   }
@@ -50,14 +55,15 @@ final class ExtentLoader {
 
   /**
    * Passes the concatenated chunks or nodes to {@code callback}, during this call if all are
-   * cached. Unreadable bytes are zero.
+   * cached. Unreadable bytes are zero. The array may be longer, and the receiver should pass it to
+   * {@link #releaseContent} when it no longer needs it.
    */
   void loadExtents(List<Extent> extents, Consumer<byte[]> callback) {
     int totalLength = 0;
     for (Extent extent : extents) {
       totalLength += extent.length();
     }
-    byte[] content = new byte[totalLength];
+    byte[] content = buffers.acquireBuffer(totalLength);
     List<Read> reads = new ArrayList<>();
     int contentOffset = 0;
     for (Extent extent : extents) {
@@ -75,5 +81,9 @@ final class ExtentLoader {
       diskReadCount += reads.size();
       readFromDisk.accept(reads, () -> callback.accept(content));
     }
+  }
+
+  void releaseContent(byte[] content) {
+    buffers.releaseBuffer(content);
   }
 }

@@ -27,6 +27,7 @@ public final class Inspector {
     loader =
         new ExtentLoader(
             recovery.openStreams(disk, new FailureLatch(cause -> {}), 0),
+            new BufferPool(),
             false,
             (reads, completion) -> {
               disk.readBlocking(reads);

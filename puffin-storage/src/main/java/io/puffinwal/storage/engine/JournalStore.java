@@ -39,6 +39,7 @@ public final class JournalStore implements LogStore, AutoCloseable {
   private final Recovery recovery;
   private final LogTable table;
   private final FailureLatch latch = new FailureLatch(cause -> getListener().handleFailure(cause));
+  private final BufferPool buffers = new BufferPool();
   private final Streams streams;
   private final JournalWriter journal;
   private final LogWriter writer;
@@ -259,7 +260,10 @@ public final class JournalStore implements LogStore, AutoCloseable {
 
   private ExtentLoader createLoader(IoClass ioClass, boolean isCacheAllowed) {
     return new ExtentLoader(
-        streams, isCacheAllowed, (reads, completion) -> disk.read(reads, ioClass, completion));
+        streams,
+        buffers,
+        isCacheAllowed,
+        (reads, completion) -> disk.read(reads, ioClass, completion));
   }
 
   private IndexedLog requireWritable(StoredLog storedLog) {

@@ -64,6 +64,7 @@ final class RecordRead {
     }
     if (plan.extents.isEmpty()) {
       finishRead();
+      parts.forEach(part -> loader.releaseContent(part.array()));
     } else {
       version = loader.getVersion(log);
       loadPlan(plan);
@@ -95,6 +96,7 @@ final class RecordRead {
             ExtentCodec.decodeNode(
                 log.getId(), extent, Unpooled.wrappedBuffer(content, offset, extent.length()));
       } catch (MalformedDataException e) {
+        loader.releaseContent(content);
         reportDamage(extent.firstIndex(), extent.endIndex());
         startRound();
         return;
@@ -105,6 +107,7 @@ final class RecordRead {
         break;
       }
     }
+    loader.releaseContent(content);
     loadPlan(plan);
   }
 
@@ -140,7 +143,11 @@ final class RecordRead {
         offset += recordBytes;
       }
     }
-    parts.add(data.writerIndex(collectedBytes));
+    if (collectedBytes > 0) {
+      parts.add(data.writerIndex(collectedBytes));
+    } else {
+      loader.releaseContent(content);
+    }
     startRound();
   }
 
@@ -165,7 +172,9 @@ final class RecordRead {
       return;
     }
     ByteBuf data =
-        parts.size() == 1 ? parts.getFirst() : Unpooled.copiedBuffer(parts.toArray(ByteBuf[]::new));
+        parts.size() == 1
+            ? parts.getFirst()
+            : Unpooled.wrappedBuffer(parts.toArray(ByteBuf[]::new));
     // Records may have been discarded while the disk was being read.
     callback.accept(
         new RecordBatch(startIndex, (int) (nextIndex - startIndex), data)

@@ -1,0 +1,90 @@
+package io.puffinwal.storage.disk;
+
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import java.util.function.IntSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Starts the read groups of one I/O class in order, while the cost of the running ones is within a
+ * budget. One group may always run. Thread-safe.
+ */
+final class ReadQueue {
+  private record Task(ReadGroup group, AtomicInteger pendingCount, CompletableFuture<Void> done) {}
+
+  private final Executor threads;
+  private final IntSupplier budgetBytes;
+  private final Consumer<ReadGroup> readGroup;
+  private final ArrayDeque<Task> tasks = new ArrayDeque<>();
+  private volatile int runningCostBytes;
+
+  /** {@code budgetBytes} bounds the sum of {@link ReadGroup#getCostBytes}, and may vary. */
+  ReadQueue(Executor threads, IntSupplier budgetBytes, Consumer<ReadGroup> readGroup) {
+    this.threads = threads;
+    this.budgetBytes = budgetBytes;
+    this.readGroup = readGroup;
+  }
+
+  boolean isReading() {
+    return runningCostBytes > 0;
+  }
+
+  /** The future completes after the last group, or with the first exception. */
+  CompletableFuture<Void> submitGroups(List<ReadGroup> groups) {
+    if (groups.isEmpty()) {
+      return CompletableFuture.completedFuture(null);
+    }
+    CompletableFuture<Void> done = new CompletableFuture<>();
+    AtomicInteger pendingCount = new AtomicInteger(groups.size());
+    synchronized (this) {
+      groups.forEach(group -> tasks.add(new Task(group, pendingCount, done)));
+    }
+    // The caller is an event loop, so it wakes one thread, which wakes the others.
+    startWorker();
+    return done;
+  }
+
+  /** Drops the groups that have not started. Their futures never complete. */
+  synchronized void clearGroups() {
+    tasks.clear();
+  }
+
+  /** Returns false if no group may start. */
+  private synchronized boolean startWorker() {
+    Task task = takeTask(0);
+    if (task != null) {
+      threads.execute(() -> runTasks(task));
+    }
+    return task != null;
+  }
+
+  /** A worker continues with the next group itself, which saves a wakeup per request. */
+  private void runTasks(Task firstTask) {
+    for (Task task = firstTask; task != null; ) {
+      while (startWorker()) {}
+      try {
+        readGroup.accept(task.group);
+      } catch (RuntimeException | Error e) {
+        task.done.completeExceptionally(e);
+      }
+      if (task.pendingCount.decrementAndGet() == 0) {
+        task.done.complete(null);
+      }
+      task = takeTask(task.group.getCostBytes());
+    }
+  }
+
+  private synchronized @Nullable Task takeTask(int finishedCostBytes) {
+    int costBytes = runningCostBytes - finishedCostBytes;
+    Task task = tasks.peek();
+    boolean fitsBudget =
+        task != null
+            && (costBytes == 0 || costBytes + task.group.getCostBytes() <= budgetBytes.getAsInt());
+    runningCostBytes = fitsBudget ? costBytes + tasks.remove().group.getCostBytes() : costBytes;
+    return fitsBudget ? task : null;
+  }
+}

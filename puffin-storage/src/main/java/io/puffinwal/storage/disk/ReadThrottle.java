@@ -1,0 +1,60 @@
+package io.puffinwal.storage.disk;
+
+import java.util.function.LongSupplier;
+
+/**
+ * Sizes the budget of bulk reads so that they add about 1 ms to a group commit, which queues behind
+ * them at the device. The reference is the mean duration of the writes that overlapped no bulk
+ * read. See journal/replay.md. One thread records writes; any thread may read the budget.
+ */
+final class ReadThrottle {
+  /** Four large requests, or 32 small ones. A deeper queue adds latency but little throughput. */
+  static final int MAX_BUDGET_BYTES = 1152 << 10;
+
+  static final int MIN_BUDGET_BYTES = 2 * ReadGroup.MIN_COST_BYTES;
+
+  private static final double TARGET_DELAY_NANOS = 1_000_000;
+
+  /** After this time without a write, there is no latency to protect. */
+  private static final long IDLE_NANOS = 100_000_000;
+
+  /** The budget changes by this fraction per write and per target delay of error. */
+  private static final double BUDGET_GAIN = 1.0 / 32;
+
+  /** Limits the effect of one stalled write on the budget, in target delays. */
+  private static final double MAX_ERROR = 4;
+
+  private static final double REFERENCE_GAIN = 1.0 / 64;
+
+  /** A delay that persists at the lowest budget has another cause, and slowly becomes normal. */
+  private static final double REFERENCE_DRIFT_GAIN = 1.0 / 2048;
+
+  private final LongSupplier clock;
+  private double referenceNanos;
+  private volatile int budgetBytes = MAX_BUDGET_BYTES;
+  private volatile long lastWriteNanos;
+
+  ReadThrottle(LongSupplier clock) {
+    this.clock = clock;
+  }
+
+  int getBudgetBytes() {
+    return clock.getAsLong() - lastWriteNanos > IDLE_NANOS ? MAX_BUDGET_BYTES : budgetBytes;
+  }
+
+  void recordWrite(long durationNanos, boolean overlapsReads) {
+    lastWriteNanos = clock.getAsLong();
+    double delayNanos = durationNanos - referenceNanos;
+    if (!overlapsReads) {
+      referenceNanos += delayNanos * REFERENCE_GAIN;
+    } else if (budgetBytes == MIN_BUDGET_BYTES) {
+      referenceNanos += delayNanos * REFERENCE_DRIFT_GAIN;
+    }
+    double error = Math.clamp(delayNanos / TARGET_DELAY_NANOS - 1, -1, MAX_ERROR);
+    budgetBytes =
+        Math.clamp(
+            Math.round(budgetBytes * (1 - BUDGET_GAIN * error)),
+            MIN_BUDGET_BYTES,
+            MAX_BUDGET_BYTES);
+  }
+}

@@ -1,0 +1,46 @@
+package io.puffinwal.storage.engine;
+
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * Reuses the arrays that reads load into; otherwise a replay causes a young collection every
+ * second. An array that is never released is simply collected. Not thread-safe.
+ */
+final class BufferPool {
+  private static final int MIN_BUFFER_BYTES = 4 << 10;
+  private static final int MAX_IDLE_BYTES = 16 << 20;
+
+  /** Indexed by the number of trailing zeros of the length, which is a power of two. */
+  private final List<ArrayDeque<byte[]>> idleBuffers =
+      Stream.generate(() -> new ArrayDeque<byte[]>(0)).limit(Integer.SIZE).toList();
+
+  private long idleBytes;
+
+  /** Returns an array whose first {@code length} bytes are zero. It may be longer. */
+  byte[] acquireBuffer(int length) {
+    int sizeBytes = Integer.highestOneBit(Math.max(length, MIN_BUFFER_BYTES) * 2 - 1);
+    byte[] buffer = getIdleBuffers(sizeBytes).pollLast();
+    if (buffer == null) {
+      return new byte[sizeBytes];
+    }
+    idleBytes -= sizeBytes;
+    // An unreadable range is left unchanged, and an earlier copy of it would pass its checksum.
+    Arrays.fill(buffer, 0, length, (byte) 0);
+    return buffer;
+  }
+
+  /** The caller must not use {@code buffer} afterwards. */
+  void releaseBuffer(byte[] buffer) {
+    if (idleBytes + buffer.length <= MAX_IDLE_BYTES) {
+      idleBytes += buffer.length;
+      getIdleBuffers(buffer.length).add(buffer);
+    }
+  }
+
+  private ArrayDeque<byte[]> getIdleBuffers(int sizeBytes) {
+    return idleBuffers.get(Integer.numberOfTrailingZeros(sizeBytes));
+  }
+}
