@@ -9,6 +9,7 @@ import io.puffinwal.bench.load.workload.Workload.Replay;
  * @param releaseNanos when the old owner stops scheduling records
  * @param openNanos when the new owner is ordered to open the log
  * @param ambiguousRecordCount the appends that the old owner has in flight once it has stopped
+ * @param replayNanos the earliest start of the replay
  */
 record Move(
     int logIndex,
@@ -18,7 +19,8 @@ record Move(
     long releaseNanos,
     long openNanos,
     int ambiguousRecordCount,
-    Replay replay) {
+    Replay replay,
+    long replayNanos) {
   enum Kind {
     /** The old owner closes its writer. */
     GRACEFUL,

@@ -3,6 +3,7 @@ package io.puffinwal.bench.load.generator;
 import io.puffinwal.bench.load.workload.Workload;
 import io.puffinwal.bench.load.workload.Workload.MassTakeover;
 import io.puffinwal.bench.load.workload.WorkloadException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -86,7 +87,7 @@ public final class RunPlan {
           boolean graceful = random.nextDouble() < takeovers.gracefulFraction;
           Move.Kind kind = graceful ? Move.Kind.GRACEFUL : Move.Kind.FORCED;
           long openNanos = timeNanos + (graceful ? takeovers.handoverDelay.toNanos() : 0);
-          addMove(logIndex, kind, timeNanos, openNanos, 0, takeovers.replay);
+          addMove(logIndex, kind, timeNanos, openNanos, 0, takeovers.replay, Duration.ZERO);
           break;
         }
       }
@@ -105,7 +106,8 @@ public final class RunPlan {
           releaseNanos,
           takeover.at.toNanos(),
           takeover.ambiguousRecords,
-          takeover.replay);
+          takeover.replay,
+          takeover.replayDelay);
     }
   }
 
@@ -134,7 +136,8 @@ public final class RunPlan {
       long releaseNanos,
       long openNanos,
       int ambiguousRecordCount,
-      Workload.Replay replay) {
+      Workload.Replay replay,
+      Duration replayDelay) {
     int toProcess = drawProcessOtherThan(owners[logIndex]);
     moves.add(
         new Move(
@@ -145,7 +148,8 @@ public final class RunPlan {
             releaseNanos,
             openNanos,
             ambiguousRecordCount,
-            replay));
+            replay,
+            openNanos + replayDelay.toNanos()));
     owners[logIndex] = toProcess;
     earliestMoveNanos[logIndex] = releaseNanos + SPACING_NANOS;
     movedLogs.set(logIndex);

@@ -68,13 +68,13 @@ final class Takeover {
       log.attachSession(session, true);
     }
     if (move.replay() != Replay.NONE) {
-      replayLog(session);
+      replaying = true;
+      thread.loop.scheduleTask(move.replayNanos(), () -> replayLog(session));
     }
   }
 
   private void replayLog(WriterSession session) {
     long startNanos = thread.getNanos();
-    replaying = true;
     thread.loop.handleCompletion(
         RecordVerifier.verifyRange(
             thread.run,

@@ -119,6 +119,9 @@ public final class Workload {
     public int ambiguousRecords = 0;
     public Duration writerStopLead = Duration.ZERO;
     public Replay replay = Replay.BACKGROUND;
+
+    /** From the order until the replays may start, which separates their cost from the opens'. */
+    public Duration replayDelay = Duration.ZERO;
   }
 
   /** The verification of retained records after the load has stopped. */

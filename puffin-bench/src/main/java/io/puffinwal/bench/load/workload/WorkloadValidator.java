@@ -86,6 +86,7 @@ public final class WorkloadValidator {
       Workload.MassTakeover takeover = workload.massTakeovers.get(index);
       String key = "massTakeovers[" + index + "]";
       checkRange(key + ".at", takeover.at, earliest, workload.duration.minus(ONE_MILLISECOND));
+      checkRange(key + ".replayDelay", takeover.replayDelay, Duration.ZERO, workload.duration);
       checkRange(key + ".logFraction", takeover.logFraction, 0, 1);
       checkRange(key + ".zoneCount", takeover.zoneCount, 2, 9);
       checkRange(key + ".lostZoneIndex", takeover.lostZoneIndex, -1, takeover.zoneCount - 1);
