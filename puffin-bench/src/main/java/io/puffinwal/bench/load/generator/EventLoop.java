@@ -1,5 +1,6 @@
 package io.puffinwal.bench.load.generator;
 
+import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.PriorityQueue;
 import java.util.Queue;
@@ -22,6 +23,7 @@ final class EventLoop {
   private final Queue<Timer> timers =
       new PriorityQueue<>(
           Comparator.comparingLong(Timer::dueNanos).thenComparingLong(Timer::ordinal));
+  private final Queue<Runnable> bulkTasks = new ArrayDeque<>();
   private long timerCount;
   private volatile @Nullable Thread thread;
 
@@ -53,6 +55,22 @@ final class EventLoop {
   /** Timers with equal times run in the order in which they were scheduled. */
   void scheduleTask(long dueNanos, Runnable task) {
     timers.add(new Timer(dueNanos, timerCount++, task));
+  }
+
+  /**
+   * Like {@link #scheduleTask}, for calls that thousands of logs make at the same time. They are
+   * interleaved with later arrivals, which would otherwise wait for all of them.
+   */
+  void scheduleBulkTask(long dueNanos, Runnable task) {
+    scheduleTask(dueNanos, () -> bulkTasks.add(task));
+  }
+
+  /** Runs at most {@code maxCount} due bulk tasks and returns true if none is left. */
+  boolean runBulkTasks(int maxCount) {
+    for (int count = 0; count < maxCount && !bulkTasks.isEmpty(); count++) {
+      bulkTasks.remove().run();
+    }
+    return bulkTasks.isEmpty();
   }
 
   long getNextTimerNanos() {

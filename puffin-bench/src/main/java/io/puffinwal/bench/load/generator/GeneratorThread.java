@@ -23,6 +23,8 @@ final class GeneratorThread implements Runnable {
   /** Bounds each kind of work per iteration, so that neither starves the other under overload. */
   private static final int MAX_BATCH_SIZE = 1024;
 
+  private static final int MAX_BULK_BATCH_SIZE = 16;
+
   /** The longest delay of a truncation or of the bookkeeping for an acknowledgement. */
   private static final long MAX_SLEEP_NANOS = Duration.ofMillis(5).toNanos();
 
@@ -125,7 +127,9 @@ final class GeneratorThread implements Runnable {
     }
     // Acknowledgements come first, so that arrivals see the window space that they free.
     boolean inboxEmpty = thread.loop.runSubmittedTasks(MAX_BATCH_SIZE * 2);
-    if (runDueEvents(arrivals, nowNanos) && inboxEmpty) {
+    if (runDueEvents(arrivals, nowNanos)
+        && thread.loop.runBulkTasks(MAX_BULK_BATCH_SIZE)
+        && inboxEmpty) {
       // Arrivals share a wake-up, which costs more CPU than a record. Their latency includes the
       // resulting delay.
       long arrivalNanos =

@@ -27,7 +27,7 @@ final class Takeover {
     boolean mass = move.kind() == Move.Kind.MASS;
     writableLatency = mass ? Latency.MASS_TAKEOVER : Latency.TAKEOVER;
     firstAppendLatency = mass ? Latency.MASS_TAKEOVER_FIRST_APPEND : Latency.TAKEOVER_FIRST_APPEND;
-    thread.loop.scheduleTask(move.openNanos(), () -> openLog(thread, log, this::handleOpened));
+    thread.loop.scheduleBulkTask(move.openNanos(), () -> openLog(thread, log, this::handleOpened));
   }
 
   /** Replaces a writer that failed although no takeover was due, as an application would. */
@@ -69,7 +69,7 @@ final class Takeover {
     }
     if (move.replay() != Replay.NONE) {
       replaying = true;
-      thread.loop.scheduleTask(move.replayNanos(), () -> replayLog(session));
+      thread.loop.scheduleBulkTask(move.replayNanos(), () -> replayLog(session));
     }
   }
 
