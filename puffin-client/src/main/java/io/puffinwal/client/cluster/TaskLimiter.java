@@ -4,6 +4,7 @@ import io.puffinwal.protocol.runtime.EventLoop;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Bounds the number of concurrent operations of one kind, so that thousands of them do not delay
@@ -31,6 +32,7 @@ public final class TaskLimiter implements Watcher {
   private final int maxHoldTicks;
   private final ArrayDeque<Task> waitingTasks = new ArrayDeque<>();
   private final Map<Scope, Long> startTickByScope = new LinkedHashMap<>();
+  private @Nullable TaskLimiter precedingLimiter;
   private int limit;
   private long tick;
   private boolean isStarting;
@@ -42,6 +44,11 @@ public final class TaskLimiter implements Watcher {
     this.maxHoldTicks = maxHoldTicks;
     minLimit = maxLimit / MIN_LIMIT_DIVISOR;
     limit = minLimit;
+  }
+
+  /** Runs one operation at a time while operations wait in {@code limiter}. */
+  public void yieldTo(TaskLimiter limiter) {
+    precedingLimiter = limiter;
   }
 
   /** Runs {@code body} once a permit is free, unless {@code scope} has ended by then. */
@@ -65,6 +72,9 @@ public final class TaskLimiter implements Watcher {
       return;
     }
     isStarting = true;
+    if (precedingLimiter != null && !precedingLimiter.waitingTasks.isEmpty()) {
+      limit = 1;
+    }
     while (startTickByScope.size() < limit && !waitingTasks.isEmpty()) {
       Task task = waitingTasks.removeFirst();
       if (!task.scope.isEnded()) {

@@ -34,12 +34,14 @@ import java.util.function.Consumer;
 /** Runs the queries and page reads of one event loop, with bounded concurrency. Not thread-safe. */
 public final class ReadService {
   private static final int MAX_RUNNING_QUERIES = 256;
-  private static final int MAX_RUNNING_PAGE_READS = 64;
+  private static final int MAX_RUNNING_REPLAY_QUERIES = 32;
+  private static final int MAX_RUNNING_PAGE_READS = 32;
   private static final int MAX_QUERY_HOLD_TICKS = 4;
   private static final int MAX_PAGE_HOLD_TICKS = 20;
 
   private final ClusterView cluster;
   private final TaskLimiter queryLimiter;
+  private final TaskLimiter replayQueryLimiter;
   private final TaskLimiter pageLimiter;
   private final Map<String, ReadWindow> windowByNodeId = new HashMap<>();
   private final Set<RecordStream> streams = new LinkedHashSet<>();
@@ -48,9 +50,18 @@ public final class ReadService {
   public ReadService(ClusterView cluster) {
     this.cluster = cluster;
     queryLimiter = new TaskLimiter(cluster.getLoop(), MAX_RUNNING_QUERIES, MAX_QUERY_HOLD_TICKS);
+    replayQueryLimiter =
+        new TaskLimiter(cluster.getLoop(), MAX_RUNNING_REPLAY_QUERIES, MAX_QUERY_HOLD_TICKS);
     pageLimiter = new TaskLimiter(cluster.getLoop(), MAX_RUNNING_PAGE_READS, MAX_PAGE_HOLD_TICKS);
     cluster.addWatcher(queryLimiter);
+    cluster.addWatcher(replayQueryLimiter);
     cluster.addWatcher(pageLimiter);
+  }
+
+  /** Slows replays while operations wait in {@code limiter}. */
+  public void yieldReplaysTo(TaskLimiter limiter) {
+    replayQueryLimiter.yieldTo(limiter);
+    pageLimiter.yieldTo(limiter);
   }
 
   /** R13. */
@@ -124,6 +135,20 @@ public final class ReadService {
 
   /** Finds the log's segments and tail. The query holds a permit only until it has a result. */
   public void queryLog(Scope scope, LogName name, LogQuery.Goal goal, Consumer<LogView> onView) {
+    submitQuery(queryLimiter, scope, name, goal, onView);
+  }
+
+  /** Like {@link #queryLog}, at the lower priority of a replay. */
+  void queryLogForReplay(Scope scope, LogName name, LogQuery.Goal goal, Consumer<LogView> onView) {
+    submitQuery(replayQueryLimiter, scope, name, goal, onView);
+  }
+
+  private void submitQuery(
+      TaskLimiter limiter,
+      Scope scope,
+      LogName name,
+      LogQuery.Goal goal,
+      Consumer<LogView> onView) {
     Scope query = scope.createChild();
     Consumer<LogView> onResult =
         view -> {
@@ -132,8 +157,7 @@ public final class ReadService {
         };
     cluster.runWhenReady(
         scope,
-        () ->
-            queryLimiter.submit(query, new LogQuery(cluster, query, name, goal, onResult)::start));
+        () -> limiter.submit(query, new LogQuery(cluster, query, name, goal, onResult)::start));
   }
 
   /**

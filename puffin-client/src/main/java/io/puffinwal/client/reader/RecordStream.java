@@ -12,6 +12,7 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.concurrent.Flow;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -138,16 +139,17 @@ final class RecordStream implements Flow.Subscription {
                 follower == null ? "replayRecords" : "tailRecords", name, this::handleFailure);
     runningQuery = query;
     query.addEndListener(() -> runningQuery = null);
-    service.queryLog(
-        query,
-        name,
-        follower == null
-            ? LogQuery.Goal.ofRead(nextSequence, endSequence).withProof(needsCommittedEntry)
-            : LogQuery.Goal.ofTail(nextSequence),
+    Consumer<LogView> onView =
         result -> {
           query.end();
           handleQueryResult(result);
-        });
+        };
+    if (follower == null) {
+      LogQuery.Goal goal = LogQuery.Goal.ofRead(nextSequence, endSequence);
+      service.queryLogForReplay(query, name, goal.withProof(needsCommittedEntry), onView);
+    } else {
+      service.queryLog(query, name, LogQuery.Goal.ofTail(nextSequence), onView);
+    }
   }
 
   /** Adopts a newer view that a pushed directory entry gave. */

@@ -62,6 +62,7 @@ public final class WriteService implements Watcher {
     scheduler = new AppendScheduler(cluster, lagMonitor);
     openLimiter = new TaskLimiter(cluster.getLoop(), MAX_RUNNING_OPENS, MAX_OPEN_HOLD_TICKS);
     cluster.addWatcher(openLimiter);
+    reads.yieldReplaysTo(openLimiter);
     placement =
         switch (cluster.getSettings().placementPolicy()) {
           case HASH -> Placement.HASH;

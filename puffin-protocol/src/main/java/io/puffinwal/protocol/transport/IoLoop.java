@@ -20,7 +20,6 @@ import org.jctools.queues.MpscUnboundedArrayQueue;
  */
 final class IoLoop implements EventLoop {
   private static final long TASK_SLICE_NANOS = 500_000;
-  private static final int TASKS_PER_CLOCK_READ = 16;
 
   private final MpscUnboundedArrayQueue<Runnable> tasks = new MpscUnboundedArrayQueue<>(4096);
 
@@ -176,13 +175,11 @@ final class IoLoop implements EventLoop {
   private void runTasks() {
     long deadlineNanos = System.nanoTime() + TASK_SLICE_NANOS;
     do {
-      for (int index = 0; index < TASKS_PER_CLOCK_READ; index++) {
-        Runnable task = tasks.relaxedPoll();
-        if (task == null) {
-          return;
-        }
-        runGuarded(task);
+      Runnable task = tasks.relaxedPoll();
+      if (task == null) {
+        return;
       }
+      runGuarded(task);
     } while (System.nanoTime() - deadlineNanos < 0);
   }
 
