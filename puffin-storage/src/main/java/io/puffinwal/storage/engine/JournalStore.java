@@ -155,7 +155,10 @@ public final class JournalStore implements LogStore, AutoCloseable {
     journal.setIncarnation(incarnation);
     journal.openBatch();
     JournalEntries.encodeStart(journal.getEntries(), recovery.scan().gaps());
-    table.listLogs().forEach(writer::foldIndex);
+    for (IndexedLog log : table.listLogs()) {
+      writer.foldIndex(log);
+      log.trimCapacity();
+    }
     journal.finishWrite();
     maintenance.startTimer();
     new Scrubber(context, createLoader(IoClass.MAINTENANCE, false), maintenance::requestCheckpoint)

@@ -20,6 +20,15 @@ final class LogWriter {
   /** Trades longer index paths for less memory. */
   private static final int IDLE_FANOUT = 4;
 
+  /**
+   * Most logs get a chunk only now and then, and their roots are most of the index's memory. Each
+   * such chunk is a disk request anyway, so a node per 8 adds little to a read.
+   */
+  private static final int SPARSE_FANOUT = 8;
+
+  /** Few logs can have a mean distance between chunks below this. */
+  private static final long MIN_SPARSE_SPACING_BYTES = 256 << 10;
+
   private final LogTable table;
   private final Streams streams;
   private final JournalWriter journal;
@@ -73,7 +82,7 @@ final class LogWriter {
   }
 
   void foldIndex(IndexedLog log) {
-    foldIndex(log, fanout);
+    foldIndex(log, selectFanout(log));
   }
 
   /** Minimizes the memory of a log that is not being written. */
@@ -81,6 +90,16 @@ final class LogWriter {
     foldIndex(log);
     foldIndex(log, Math.min(fanout, IDLE_FANOUT));
     log.trimCapacity();
+  }
+
+  private int selectFanout(IndexedLog log) {
+    int count = log.getExtentCount();
+    if (fanout <= SPARSE_FANOUT || count < SPARSE_FANOUT) {
+      return fanout;
+    }
+    long spanBytes =
+        log.getExtent(count - 1).offset() - log.getExtent(count - SPARSE_FANOUT).offset();
+    return spanBytes >= SPARSE_FANOUT * MIN_SPARSE_SPACING_BYTES ? SPARSE_FANOUT : fanout;
   }
 
   private void foldIndex(IndexedLog log, int nodeFanout) {
@@ -113,7 +132,8 @@ final class LogWriter {
       start += length;
       index += count;
     }
-    if (log.unfoldedCount >= fanout) {
+    if (log.unfoldedCount >= Math.min(fanout, SPARSE_FANOUT)
+        && log.unfoldedCount >= selectFanout(log)) {
       foldIndex(log);
     }
   }

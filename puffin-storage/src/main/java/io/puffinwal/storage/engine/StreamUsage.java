@@ -47,7 +47,7 @@ final class StreamUsage {
     if (from < to) {
       referencedFiles.set(from, to);
       fileLiveBytes[from] += extent.getRecordBytes();
-      // The default fanout is 2^5.
+      // The default fanout is 2^5. A log with a lower one has about one record per chunk.
       fileChunkCounts[from] +=
           Math.min(extent.getRecordCount(), 1L << Math.min(5 * extent.level(), Integer.SIZE));
     }

@@ -1,0 +1,69 @@
+package io.puffinwal.storage.disk;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** Each started worker is a task in {@code workers}, which the test runs on its own thread. */
+class ReadQueueTest {
+  private final ArrayDeque<Runnable> workers = new ArrayDeque<>();
+  private final List<String> readFileNames = new ArrayList<>();
+  private int budgetBytes;
+  private final ReadQueue queue = new ReadQueue(workers::add, () -> budgetBytes, this::readGroup);
+
+  @Test
+  void startsAsManyGroupsAsTheBudgetAllows() {
+    budgetBytes = 3 * ReadGroup.MIN_COST_BYTES;
+    CompletableFuture<Void> done = submitReads("a", "b", "c", "d", "e");
+
+    workers.remove().run();
+
+    assertThat(readFileNames).containsExactly("a", "d", "e");
+    assertThat(workers).hasSize(2);
+    assertThat(done).isNotDone();
+    workers.forEach(Runnable::run);
+    assertThat(done).isCompleted();
+    assertThat(queue.isReading()).isFalse();
+  }
+
+  @Test
+  void runsOneGroupAtATimeIfEachExceedsTheBudget() {
+    CompletableFuture<Void> first = submitReads("a", "b");
+    CompletableFuture<Void> second = submitReads("c");
+
+    workers.remove().run();
+
+    assertThat(readFileNames).containsExactly("a", "b", "c");
+    assertThat(workers).isEmpty();
+    assertThat(CompletableFuture.allOf(first, second)).isCompleted();
+  }
+
+  @Test
+  void reportsAnExceptionAndContinuesWithOtherReads() {
+    CompletableFuture<Void> first = submitReads("failing");
+    CompletableFuture<Void> second = submitReads("a");
+
+    workers.remove().run();
+
+    assertThat(first).isCompletedExceptionally();
+    assertThat(second).isCompleted();
+  }
+
+  private CompletableFuture<Void> submitReads(String... fileNames) {
+    return queue.submitGroups(
+        ReadGroup.groupReads(
+            Stream.of(fileNames).map(name -> new Disk.Read(name, 0, 1, new byte[1], 0)).toList()));
+  }
+
+  private void readGroup(ReadGroup group) {
+    if (group.getFileName().equals("failing")) {
+      throw new IllegalStateException("Injected failure");
+    }
+    readFileNames.add(group.getFileName());
+  }
+}

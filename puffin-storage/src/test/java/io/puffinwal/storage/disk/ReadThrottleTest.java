@@ -1,0 +1,53 @@
+package io.puffinwal.storage.disk;
+
+import static io.puffinwal.storage.disk.ReadThrottle.MAX_BUDGET_BYTES;
+import static io.puffinwal.storage.disk.ReadThrottle.MIN_BUDGET_BYTES;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.function.IntToLongFunction;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ReadThrottleTest {
+  private static final long MILLISECOND_NANOS = 1_000_000;
+
+  private long nowNanos;
+  private final ReadThrottle throttle = new ReadThrottle(() -> nowNanos);
+
+  /** The device transfers 250,000 queued bytes per millisecond before it serves a write. */
+  @ParameterizedTest
+  @ValueSource(longs = {100_000, 5_000_000})
+  void convergesToOneMillisecondOfDelayWhateverAWriteTakesAlone(long writeNanos) {
+    recordWrites(1000, false, _ -> writeNanos);
+
+    recordWrites(300, true, budgetBytes -> writeNanos + 4L * budgetBytes);
+
+    assertThat(throttle.getBudgetBytes()).isBetween(240_000, 260_000);
+  }
+
+  @Test
+  void restoresTheBudgetWhenWritesStop() {
+    recordWrites(100, true, _ -> 10 * MILLISECOND_NANOS);
+    assertThat(throttle.getBudgetBytes()).isEqualTo(MIN_BUDGET_BYTES);
+
+    nowNanos += 1000 * MILLISECOND_NANOS;
+
+    assertThat(throttle.getBudgetBytes()).isEqualTo(MAX_BUDGET_BYTES);
+  }
+
+  @Test
+  void restoresTheBudgetIfReadsAreNotTheCauseOfTheDelay() {
+    recordWrites(10_000, true, _ -> 10 * MILLISECOND_NANOS);
+
+    assertThat(throttle.getBudgetBytes()).isGreaterThan(MIN_BUDGET_BYTES);
+  }
+
+  private void recordWrites(int count, boolean overlapsReads, IntToLongFunction nanosByBudget) {
+    for (int index = 0; index < count; index++) {
+      long durationNanos = nanosByBudget.applyAsLong(throttle.getBudgetBytes());
+      nowNanos += durationNanos;
+      throttle.recordWrite(durationNanos, overlapsReads);
+    }
+  }
+}
