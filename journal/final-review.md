@@ -10,7 +10,7 @@ the eleven faults below.
 |---|---|---|
 | ZooKeeper: ambiguous writes, stale reads | Programmer's Guide, "Consistency Guarantees" | No mismatch. Only `BADVERSION`, `NODEEXISTS` and `NONODE` count as not applied; after any other failure the key's version is raised before a change completes |
 | Curator: session expiry | Source of `CuratorCacheImpl` and `PersistentWatcher`, 5.9.0 | No mismatch. The cache reads the znode again whenever its watch is reset, and nothing is ephemeral |
-| ZooKeeper: request size | The 1 MB default of `jute.maxbuffer`, and the encoding of the cluster state | Partitions are limited, nodes are not. By calculation the limit is about 2,000 nodes with the longest names. Documented, not enforced |
+| ZooKeeper: request size | The 1 MB default of `jute.maxbuffer`, and the encoding of the cluster state | Partitions are limited, nodes are not. By calculation the limit is about 2,000 nodes with the longest names. Registration now refuses node 1,025; a test encodes the largest state with four former members per zone and partition. A check of the encoded size was rejected, because the state grows after registration and a refused join would have no remedy |
 | JDK 25: direct I/O | Source of `FileChannelImpl`, `IOUtil` and `UnixFileDispatcherImpl` | **Fault 1**. Short writes are continued or stop the node; a short read counts as damage; each create, rename and delete syncs the directory |
 | Netty: ownership and writability | Source of `AbstractChannel`, 4.2.21; of `SslHandler` and `AbstractEpollChannel` only in other versions | No leak or use after release in `NettyConnection`, `FrameReader` or `SendQueue`: a failed write releases its buffer. Pausing a connection stops neither the frames that were already read nor the rest of a half-closed socket's buffer: **fault 5** |
 

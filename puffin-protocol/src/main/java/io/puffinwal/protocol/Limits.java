@@ -23,6 +23,9 @@ public final class Limits {
   /** Maximum number of partitions; keeps the cluster state within one ZooKeeper request. */
   public static final int MAX_PARTITION_COUNT = 4096;
 
+  /** Maximum number of registered nodes; keeps the cluster state within one ZooKeeper request. */
+  public static final int MAX_NODE_COUNT = 1024;
+
   /** Maximum number of zones. */
   public static final int MAX_ZONE_COUNT = 7;
 

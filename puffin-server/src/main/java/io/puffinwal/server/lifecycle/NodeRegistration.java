@@ -1,5 +1,6 @@
 package io.puffinwal.server.lifecycle;
 
+import io.puffinwal.protocol.Limits;
 import io.puffinwal.protocol.cluster.ClusterState;
 import io.puffinwal.protocol.cluster.NodeInfo;
 import io.puffinwal.protocol.transport.Addresses;
@@ -50,6 +51,12 @@ public record NodeRegistration(String id, String zone, String address) {
       throw new ClusterOperationException(
           "Unknown zone '%s' of node %s: the cluster's zones are %s"
               .formatted(zone, id, state.zones()));
+    }
+    if (state.nodes().size() >= Limits.MAX_NODE_COUNT) {
+      throw new ClusterOperationException(
+          ("Cannot register node %s: a cluster holds at most %d nodes, so that its state fits in one "
+                  + "ZooKeeper request. Decommission a node, or create another cluster.")
+              .formatted(id, Limits.MAX_NODE_COUNT));
     }
     for (NodeInfo node : state.nodes().values()) {
       if (node.address().equals(address)) {

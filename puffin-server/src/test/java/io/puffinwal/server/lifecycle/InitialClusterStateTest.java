@@ -8,8 +8,13 @@ import io.puffinwal.protocol.Wire;
 import io.puffinwal.protocol.cluster.ClusterState;
 import io.puffinwal.protocol.cluster.ClusterStateCodec;
 import io.puffinwal.protocol.cluster.Member;
+import io.puffinwal.protocol.cluster.Membership;
+import io.puffinwal.protocol.cluster.NodeInfo;
 import io.puffinwal.server.fixture.ClusterStates;
+import java.util.Collections;
 import java.util.List;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -33,11 +38,57 @@ class InitialClusterStateTest {
     }
   }
 
+  /**
+   * The longest names, counters of 2^40, and four former members in every zone of every partition.
+   */
   @Test
   void keepsLargestStateWithinOneZooKeeperRequest() {
-    ClusterState state =
-        ClusterStates.createInitial(Limits.MAX_ZONE_COUNT, 43, Limits.MAX_PARTITION_COUNT);
-    assertThat(Wire.encode(out -> ClusterStateCodec.encode(state, out))).hasSizeLessThan(256 << 10);
+    long counter = 1L << 40;
+    List<String> zones =
+        IntStream.range(0, Limits.MAX_ZONE_COUNT).mapToObj("%063d"::formatted).toList();
+    var nodes = new TreeMap<String, NodeInfo>();
+    for (int index = 0; index < Limits.MAX_NODE_COUNT; index++) {
+      String id = "%063d".formatted(index);
+      nodes.put(
+          id,
+          new NodeInfo(
+              id,
+              zones.getFirst(),
+              "[%0255d]:65535".formatted(index),
+              counter,
+              NodeInfo.Mode.ACTIVE,
+              NodeInfo.Condition.HEALTHY));
+    }
+    String lastId = nodes.lastKey();
+    var membership =
+        new Membership(
+            counter,
+            Collections.nCopies(
+                zones.size(), new Member(lastId, counter, Member.State.VOTER, lastId)),
+            Collections.nCopies(4 * zones.size(), lastId));
+    var state =
+        new ClusterState(
+            ClusterStates.CLUSTER_ID,
+            counter,
+            counter,
+            lastId,
+            zones,
+            nodes,
+            Collections.nCopies(Limits.MAX_PARTITION_COUNT, membership));
+
+    assertThat(Wire.encode(out -> ClusterStateCodec.encode(state, out))).hasSizeLessThan(1_000_000);
+  }
+
+  @Test
+  void refusesANodeBeyondTheLimit() {
+    ClusterState state = ClusterStates.createInitial(3, Limits.MAX_NODE_COUNT / 3, 8);
+    ClusterState fullState = new NodeRegistration("last", "a", "last:7400").addTo(state);
+
+    assertThat(fullState.nodes()).hasSize(Limits.MAX_NODE_COUNT);
+    assertThatThrownBy(() -> new NodeRegistration("extra", "a", "extra:7400").addTo(fullState))
+        .hasMessageContaining("at most 1024 nodes");
+    assertThatThrownBy(() -> ClusterStates.createInitial(3, Limits.MAX_NODE_COUNT / 3 + 1, 8))
+        .hasMessageContaining("at most 1024 nodes");
   }
 
   @ParameterizedTest

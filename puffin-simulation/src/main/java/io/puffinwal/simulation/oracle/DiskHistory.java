@@ -7,6 +7,7 @@ import io.puffinwal.protocol.ReplicaState;
 import io.puffinwal.protocol.cluster.ClusterState;
 import io.puffinwal.protocol.cluster.Member;
 import io.puffinwal.protocol.cluster.Membership;
+import io.puffinwal.protocol.message.Append;
 import io.puffinwal.protocol.message.QuorumLogRequest;
 import io.puffinwal.simulation.runtime.Host;
 import io.puffinwal.simulation.runtime.Violation.Invariant;
@@ -38,6 +39,9 @@ public final class DiskHistory {
 
   /** The seal or append of a client that the node is executing, if any. */
   @Nullable QuorumLogRequest clientRequest;
+
+  /** The append of a client or a relay that the node is executing, if any. */
+  @Nullable Append currentAppend;
 
   private final Oracle oracle;
   private final Host host;
@@ -173,6 +177,7 @@ public final class DiskHistory {
         "accepts a request after the segment's tombstone has expired:",
         clientRequest);
     checkTransition(log, previous, state);
+    checkPromise(log.id, previous, state, records);
     if (log.id.isDirectory()) {
       log.checkEntry(state);
     } else if (records.count() > 0) {
@@ -257,6 +262,24 @@ public final class DiskHistory {
         "to",
         state);
     log.checkStoredCommit(state.commit(), host);
+  }
+
+  /** R4. An append below the promise may only make the replica skip to a commit position (R6). */
+  private void checkPromise(
+      QuorumLogId id, ReplicaState previous, ReplicaState state, RecordBatch records) {
+    Append append = currentAppend;
+    if (append != null && append.id().equals(id) && append.epoch() < previous.promisedEpoch()) {
+      oracle.require(
+          records.count() == 0
+              && (state.position().equals(previous.position())
+                  || state.position().equals(append.commit())),
+          Invariant.PROMISE,
+          host,
+          "stores",
+          append,
+          "below the promise of",
+          previous);
+    }
   }
 
   /** Returns true if this disk belongs to a voter or to a last voter that joins may read. */

@@ -35,15 +35,21 @@ import io.puffinwal.simulation.runtime.Violation.Invariant;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 
-/** Checks R1 on every response and R5 on every announced commit position, and traces messages. */
+/**
+ * Checks R1 and R4 on every response and R5 on every announced commit position, and traces
+ * messages.
+ */
 final class MessageChecker implements SimulatedNetwork.Observer {
   private final Oracle oracle;
 
   /** The quorum log of each request id of one connection. */
   private static final class Requests {
     private final Map<Long, QuorumLogId> idByRequestId = new HashMap<>();
+
+    private final Map<Long, Long> appendEpochByRequestId = new HashMap<>();
 
     /** The requests with a confirmed era, from whose responses a client derives a tail. */
     private final Set<Long> tailRequestIds = new HashSet<>();
@@ -71,6 +77,7 @@ final class MessageChecker implements SimulatedNetwork.Observer {
       getRequests(delivery.connection())
           .idByRequestId
           .put(delivery.requestId(), relay.append().id());
+      observeAppend(delivery, relay.append());
     }
     if (!(message instanceof QuorumLogRequest request)) {
       return;
@@ -93,6 +100,7 @@ final class MessageChecker implements SimulatedNetwork.Observer {
       case Append append -> {
         log.checkCommit(append.commit(), delivery.sender());
         log.checkWriter(append.epoch(), delivery.sender());
+        observeAppend(delivery, append);
       }
 
       case Seal seal -> observeSeal(log, seal);
@@ -105,8 +113,10 @@ final class MessageChecker implements SimulatedNetwork.Observer {
 
   @Override
   public void observeHandled(Delivery delivery) {
-    if (delivery.message() instanceof QuorumLogRequest) {
-      oracle.getDisk(delivery.receiver().getHost()).clientRequest = null;
+    if (delivery.message() instanceof QuorumLogRequest || delivery.message() instanceof Relay) {
+      DiskHistory disk = oracle.getDisk(delivery.receiver().getHost());
+      disk.clientRequest = null;
+      disk.currentAppend = null;
     }
   }
 
@@ -127,6 +137,17 @@ final class MessageChecker implements SimulatedNetwork.Observer {
       case AppendResponse response -> {
         countResult(response.result());
         checkDurable(host, id, response.promisedEpoch(), response.acknowledged(), message);
+        long epoch = Objects.requireNonNull(requests.appendEpochByRequestId.get(requestId));
+        oracle.require(
+            response.result() != Result.OK || epoch >= response.promisedEpoch(),
+            Invariant.PROMISE,
+            host,
+            "accepts an append of epoch",
+            epoch,
+            "to",
+            id,
+            "with",
+            response);
       }
       case StatusResponse response -> {
         countResult(response.result());
@@ -149,6 +170,13 @@ final class MessageChecker implements SimulatedNetwork.Observer {
       }
       default -> {}
     }
+  }
+
+  private void observeAppend(Delivery delivery, Append append) {
+    oracle.getDisk(delivery.receiver().getHost()).currentAppend = append;
+    getRequests(delivery.connection())
+        .appendEpochByRequestId
+        .put(delivery.requestId(), append.epoch());
   }
 
   private void observeSeal(QuorumLogHistory log, Seal seal) {

@@ -19,6 +19,7 @@ public final class Violation extends RuntimeException {
     TRUNCATION,
     SINGLE_OWNER,
     REPLICA_STATE,
+    PROMISE,
     QUORUM_COMMIT,
     MEMBERSHIP,
     TOMBSTONE,
