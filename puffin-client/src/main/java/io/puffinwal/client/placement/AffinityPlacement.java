@@ -52,6 +52,12 @@ public final class AffinityPlacement implements Placement, Watcher {
 
   private static final int MAX_EXTRA_IMPAIRED_TICKS = 5 * TICKS_PER_SECOND / 2;
 
+  /**
+   * After a zone outage, the time that the preferred partition has to regain its voter. The nodes
+   * of a zone return seconds apart, and the lag monitor then still counts the one in use as slow.
+   */
+  private static final int ZONE_RETURN_TICKS = 10 * TICKS_PER_SECOND + LagMonitor.PROBATION_TICKS;
+
   private static final Duration DECLARATION_TIMEOUT = Duration.ofSeconds(1);
   private static final int SURVEY_STEP_PERCENT = 3;
 
@@ -69,6 +75,8 @@ public final class AffinityPlacement implements Placement, Watcher {
   private int nextSurveyPercent = PartitionRanking.LOW_SPACE_PERCENT;
   private int movePauseTicks;
   private long lastHealthMoveTick = Long.MIN_VALUE;
+  private long zoneReturnEndTick;
+  private int outageZoneCount;
   private boolean isSurveying;
 
   /** Creates a placement that calls {@code onMove} after it has changed its preferred partition. */
@@ -173,8 +181,16 @@ public final class AffinityPlacement implements Placement, Watcher {
     PartitionRanking.Score current = ranking.computeScore(preferredPartition);
     PartitionRanking.Score best = ranking.findBest(firstPartition);
     long tick = cluster.getTick();
+    if (best.impairedCount() > 0 && best.impairedCount() == current.impairedCount()) {
+      outageZoneCount = best.impairedCount();
+      zoneReturnEndTick = tick + ZONE_RETURN_TICKS;
+    }
+    boolean isZoneReturning =
+        tick < zoneReturnEndTick
+            && current.impairedCount() <= Math.min(outageZoneCount, state.zones().size() / 2);
     boolean isHealthier =
         isImpaired()
+            && !isZoneReturning
             && best.impairedCount() < current.impairedCount()
             && tick >= lastHealthMoveTick + movePauseTicks;
     if (isHealthier) {

@@ -22,7 +22,7 @@ public final class LagMonitor {
   private static final int SLOW_TICKS = 10;
 
   /** A node stays slow for this long after its last lag, because nothing measures it once left. */
-  private static final int PROBATION_TICKS = 200;
+  static final int PROBATION_TICKS = 200;
 
   private static final int REPORT_INTERVAL_TICKS = 4;
 

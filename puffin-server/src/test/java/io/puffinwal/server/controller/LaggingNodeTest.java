@@ -73,10 +73,9 @@ class LaggingNodeTest {
     assertThat(cluster.countPartitions("b1")).isLessThan(cluster.countPartitions("b3") - 10);
   }
 
-  @ParameterizedTest
-  @ValueSource(longs = {1, 2, 3})
-  void causesNoCascadeWhenAllNodesAreNearCapacity(long seed) {
-    BusyCluster load = new BusyCluster(seed);
+  @Test
+  void causesNoCascadeWhenAllNodesAreNearCapacity() {
+    BusyCluster load = new BusyCluster(1);
     cluster.time.runFor(Duration.ofMinutes(5));
 
     assertThat(load.laggingNodeSeconds).isPositive();

@@ -99,6 +99,23 @@ class AffinityScenarioTest extends Scenario {
     assertThat(clients).allMatch(client -> client.getMetrics().pendingBytes() < 1000);
   }
 
+  @RepeatedTest(SEED_COUNT)
+  void zoneThatReturnsNodeByNodeMovesNothing() {
+    startWriters(3, 1, 64, PlacementPolicy.AFFINITY);
+    SimulatedNode usedNode = findUsedNode();
+    List<SimulatedNode> zoneNodes =
+        cluster.listNodes().stream().filter(node -> node.getHost().zoneIndex() == ZONE_C).toList();
+    zoneNodes.forEach(SimulatedNode::crash);
+    runMillis(15_000);
+
+    zoneNodes.stream().filter(node -> node != usedNode).forEach(SimulatedNode::start);
+    runMillis(3000);
+    usedNode.start();
+    runMillis(30_000);
+
+    assertThat(countRolls()).isZero();
+  }
+
   @RepeatedTest(1)
   void loneWriterLeavesNodesBeforeTheyAreFull() {
     startWriters(3, 1, 64, PlacementPolicy.AFFINITY);
