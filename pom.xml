@@ -10,6 +10,7 @@
 
   <modules>
     <module>puffin-protocol</module>
+    <module>puffin-test-support</module>
     <module>puffin-client</module>
     <module>puffin-storage</module>
     <module>puffin-server</module>
@@ -57,6 +58,12 @@
         <groupId>io.puffinwal</groupId>
         <artifactId>puffin-protocol</artifactId>
         <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.puffinwal</groupId>
+        <artifactId>puffin-test-support</artifactId>
+        <version>${project.version}</version>
+        <scope>test</scope>
       </dependency>
       <dependency>
         <groupId>io.puffinwal</groupId>

@@ -79,5 +79,10 @@
       <artifactId>curator-test</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>io.puffinwal</groupId>
+      <artifactId>puffin-test-support</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

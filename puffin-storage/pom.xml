@@ -24,5 +24,10 @@
       <artifactId>HdrHistogram</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>io.puffinwal</groupId>
+      <artifactId>puffin-test-support</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -4,9 +4,9 @@ import io.puffinwal.protocol.cluster.ClusterState;
 import io.puffinwal.protocol.cluster.Member;
 import io.puffinwal.protocol.cluster.Membership;
 import io.puffinwal.protocol.message.Message;
+import io.puffinwal.protocol.message.TrafficClass;
 import io.puffinwal.protocol.rpc.NodeChannel;
 import io.puffinwal.protocol.rpc.NodePool;
-import io.puffinwal.protocol.runtime.TrafficClass;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -2,8 +2,8 @@ package io.puffinwal.client.placement;
 
 import io.puffinwal.client.cluster.ClusterView;
 import io.puffinwal.protocol.message.ReportSlowNode;
+import io.puffinwal.protocol.message.TrafficClass;
 import io.puffinwal.protocol.rpc.NodeChannel;
-import io.puffinwal.protocol.runtime.TrafficClass;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.BooleanSupplier;

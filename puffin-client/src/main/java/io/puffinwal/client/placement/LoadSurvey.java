@@ -4,7 +4,7 @@ import io.puffinwal.client.cluster.ClusterView;
 import io.puffinwal.protocol.cluster.Membership;
 import io.puffinwal.protocol.message.DeclareLoad;
 import io.puffinwal.protocol.message.NodeLoad;
-import io.puffinwal.protocol.runtime.TrafficClass;
+import io.puffinwal.protocol.message.TrafficClass;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.LinkedHashSet;

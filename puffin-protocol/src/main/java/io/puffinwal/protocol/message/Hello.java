@@ -2,7 +2,6 @@ package io.puffinwal.protocol.message;
 
 import io.netty.buffer.ByteBuf;
 import io.puffinwal.protocol.Wire;
-import io.puffinwal.protocol.runtime.TrafficClass;
 import java.util.UUID;
 
 /**

@@ -2,9 +2,9 @@ package io.puffinwal.protocol.rpc;
 
 import io.puffinwal.protocol.cluster.ClusterState;
 import io.puffinwal.protocol.cluster.NodeInfo;
+import io.puffinwal.protocol.message.TrafficClass;
 import io.puffinwal.protocol.runtime.EventLoop;
 import io.puffinwal.protocol.runtime.Network;
-import io.puffinwal.protocol.runtime.TrafficClass;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.LinkedHashMap;

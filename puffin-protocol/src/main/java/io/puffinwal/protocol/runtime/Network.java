@@ -1,5 +1,7 @@
 package io.puffinwal.protocol.runtime;
 
+import io.puffinwal.protocol.message.TrafficClass;
+
 /** Opens connections whose events are delivered on one {@link EventLoop}. */
 public interface Network {
   /**

@@ -1,6 +1,6 @@
 package io.puffinwal.protocol.transport;
 
-import io.puffinwal.protocol.runtime.TrafficClass;
+import io.puffinwal.protocol.message.TrafficClass;
 import java.util.List;
 
 /**

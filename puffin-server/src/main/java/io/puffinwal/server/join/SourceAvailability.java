@@ -2,7 +2,7 @@ package io.puffinwal.server.join;
 
 import io.puffinwal.protocol.cluster.Member;
 import io.puffinwal.protocol.cluster.Membership;
-import io.puffinwal.protocol.runtime.TrafficClass;
+import io.puffinwal.protocol.message.TrafficClass;
 import io.puffinwal.server.replica.NodeContext;
 import java.time.Duration;
 import java.util.HashMap;

@@ -2,6 +2,7 @@ package io.puffinwal.server.node;
 
 import io.puffinwal.protocol.runtime.EventLoop;
 import io.puffinwal.protocol.runtime.Network;
+import io.puffinwal.protocol.transport.NettyRuntime;
 import io.puffinwal.server.access.AccessPolicy;
 import io.puffinwal.server.metadata.MetadataStore;
 import io.puffinwal.server.replica.NodeMetrics;
@@ -21,4 +22,23 @@ public record NodeEnvironment(
     AccessPolicy accessPolicy,
     NodeSettings settings,
     NodeMetrics metrics,
-    Consumer<Throwable> onFatalError) {}
+    Consumer<Throwable> onFatalError) {
+  /** Returns the environment of a node whose thread and sockets are those of {@code runtime}. */
+  public static NodeEnvironment createOnRuntime(
+      NettyRuntime runtime,
+      LogStore store,
+      MetadataStore metadataStore,
+      AccessPolicy accessPolicy,
+      NodeSettings settings,
+      NodeMetrics metrics) {
+    return new NodeEnvironment(
+        runtime,
+        runtime,
+        store,
+        metadataStore,
+        accessPolicy,
+        settings,
+        metrics,
+        runtime::reportFatalError);
+  }
+}

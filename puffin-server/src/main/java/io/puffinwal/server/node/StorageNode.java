@@ -2,12 +2,12 @@ package io.puffinwal.server.node;
 
 import io.puffinwal.protocol.message.Failure;
 import io.puffinwal.protocol.message.Message;
+import io.puffinwal.protocol.message.TrafficClass;
 import io.puffinwal.protocol.rpc.ChannelListener;
 import io.puffinwal.protocol.rpc.NodePool;
 import io.puffinwal.protocol.runtime.Connection;
 import io.puffinwal.protocol.runtime.ConnectionListener;
 import io.puffinwal.protocol.runtime.EventLoop;
-import io.puffinwal.protocol.runtime.TrafficClass;
 import io.puffinwal.server.controller.ControlPlane;
 import io.puffinwal.server.join.JoinService;
 import io.puffinwal.server.lifecycle.NodeStartup;

@@ -142,15 +142,8 @@ public final class NodeServer implements AutoCloseable {
     RequestMetrics metrics = new RequestMetrics();
     StorageNode node =
         new StorageNode(
-            new NodeEnvironment(
-                runtime,
-                runtime,
-                store,
-                metadataStore,
-                accessPolicy,
-                config.node(),
-                metrics,
-                runtime::reportFatalError));
+            NodeEnvironment.createOnRuntime(
+                runtime, store, metadataStore, accessPolicy, config.node(), metrics));
     warmUp.join();
     // Binding first keeps a process that cannot serve from superseding one that does.
     runtime.listen(config.listenAddress(), node::acceptConnection);

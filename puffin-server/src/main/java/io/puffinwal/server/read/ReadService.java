@@ -7,7 +7,7 @@ import io.puffinwal.protocol.message.MessageType;
 import io.puffinwal.protocol.message.Read;
 import io.puffinwal.protocol.message.Records;
 import io.puffinwal.protocol.message.Result;
-import io.puffinwal.protocol.runtime.TrafficClass;
+import io.puffinwal.protocol.message.TrafficClass;
 import io.puffinwal.server.replica.NodeContext;
 import io.puffinwal.server.replica.NodeMetrics;
 import io.puffinwal.server.replica.Replica;

@@ -6,7 +6,7 @@ import io.puffinwal.protocol.cluster.Membership;
 import io.puffinwal.protocol.message.Result;
 import io.puffinwal.protocol.message.Synchronize;
 import io.puffinwal.protocol.message.SynchronizeResponse;
-import io.puffinwal.protocol.runtime.TrafficClass;
+import io.puffinwal.protocol.message.TrafficClass;
 import io.puffinwal.server.replica.NodeContext;
 import io.puffinwal.server.replica.Partition;
 import io.puffinwal.server.replica.Replica;

@@ -1,7 +1,7 @@
 package io.puffinwal.server.session;
 
 import io.puffinwal.protocol.message.Message;
-import io.puffinwal.protocol.runtime.TrafficClass;
+import io.puffinwal.protocol.message.TrafficClass;
 import io.puffinwal.server.access.AccessPolicy;
 
 /** An incoming connection that has completed its handshake. */

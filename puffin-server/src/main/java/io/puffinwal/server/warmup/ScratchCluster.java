@@ -66,15 +66,13 @@ final class ScratchCluster {
                 .getPort();
     node.complete(
         new StorageNode(
-            new NodeEnvironment(
-                runtime,
+            NodeEnvironment.createOnRuntime(
                 runtime,
                 store,
                 metadataStore,
                 AccessPolicy.ALLOW_ALL,
                 NodeSettings.createDefault(address),
-                new RequestMetrics(),
-                runtime::reportFatalError)));
+                new RequestMetrics())));
     nodes.add(node.join());
     registrations.add(new NodeRegistration(nodeId, zone, address));
   }

@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.puffinwal.protocol.message.Failure;
 import io.puffinwal.protocol.message.Message;
+import io.puffinwal.protocol.message.TrafficClass;
 import io.puffinwal.protocol.runtime.ConnectionListener;
-import io.puffinwal.protocol.runtime.TrafficClass;
 import io.puffinwal.protocol.transport.NettyRuntime;
 import io.puffinwal.protocol.transport.TlsSettings;
 import java.io.IOException;

@@ -12,6 +12,7 @@ import io.puffinwal.storage.StoreSettings;
 import io.puffinwal.storage.StoredLog;
 import io.puffinwal.storage.disk.Disk;
 import io.puffinwal.storage.disk.MemoryDisk;
+import io.puffinwal.testing.ManualLoop;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.reflect.Proxy;

@@ -1,7 +1,8 @@
 package io.puffinwal.bench.load.command;
 
+import io.puffinwal.protocol.transport.Addresses;
 import java.net.InetSocketAddress;
-import java.net.URI;
+import java.net.UnknownHostException;
 import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.TypeConversionException;
 
@@ -9,14 +10,10 @@ import picocli.CommandLine.TypeConversionException;
 public final class AddressConverter implements ITypeConverter<InetSocketAddress> {
   @Override
   public InetSocketAddress convert(String text) {
-    URI uri = URI.create("tcp://" + text);
-    if (uri.getHost() == null || uri.getPort() < 0) {
-      throw new TypeConversionException("'%s' is not HOST:PORT".formatted(text));
+    try {
+      return Addresses.resolve(text);
+    } catch (IllegalArgumentException | UnknownHostException exception) {
+      throw new TypeConversionException(exception.getMessage());
     }
-    var resolved = new InetSocketAddress(uri.getHost(), uri.getPort());
-    if (resolved.isUnresolved()) {
-      throw new TypeConversionException("unknown host '%s'".formatted(uri.getHost()));
-    }
-    return resolved;
   }
 }

@@ -1,4 +1,4 @@
-package io.puffinwal.protocol.runtime;
+package io.puffinwal.protocol.message;
 
 /** Each class has its own connections, so one never queues behind another. */
 public enum TrafficClass {

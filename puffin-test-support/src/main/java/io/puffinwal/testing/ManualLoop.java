@@ -1,4 +1,4 @@
-package io.puffinwal.storage.engine;
+package io.puffinwal.testing;
 
 import io.puffinwal.protocol.runtime.EventLoop;
 import java.time.Duration;
@@ -7,8 +7,8 @@ import java.util.PriorityQueue;
 import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 
-/** An event loop in simulated time that the test drives. */
-final class ManualLoop implements EventLoop {
+/** An event loop in simulated time that the test drives. Not thread-safe. */
+public final class ManualLoop implements EventLoop {
   private record Task(long dueNanos, long sequence, Runnable action) {}
 
   private final PriorityQueue<Task> tasks =
@@ -18,7 +18,7 @@ final class ManualLoop implements EventLoop {
   private long nowNanos;
   private long nextSequence;
 
-  ManualLoop(RandomGenerator random) {
+  public ManualLoop(RandomGenerator random) {
     this.random = random;
   }
 
@@ -44,7 +44,7 @@ final class ManualLoop implements EventLoop {
     schedule(0, action);
   }
 
-  void runFor(Duration duration) {
+  public void runFor(Duration duration) {
     long endNanos = nowNanos + duration.toNanos();
     while (!tasks.isEmpty() && tasks.peek().dueNanos() <= endNanos) {
       runNextTask();
@@ -52,7 +52,7 @@ final class ManualLoop implements EventLoop {
     nowNanos = endNanos;
   }
 
-  void runUntil(BooleanSupplier condition) {
+  public void runUntil(BooleanSupplier condition) {
     long deadlineNanos = nowNanos + Duration.ofMinutes(5).toNanos();
     while (!condition.getAsBoolean()) {
       if (tasks.isEmpty() || nowNanos > deadlineNanos) {

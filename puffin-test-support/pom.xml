@@ -1,0 +1,18 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.puffinwal</groupId>
+    <artifactId>puffin-parent</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>puffin-test-support</artifactId>
+  <description>Fixtures that the tests of several modules share.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.puffinwal</groupId>
+      <artifactId>puffin-protocol</artifactId>
+    </dependency>
+  </dependencies>
+</project>
