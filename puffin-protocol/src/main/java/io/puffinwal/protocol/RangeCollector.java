@@ -12,6 +12,9 @@ public final class RangeCollector {
     void readRecords(long startIndex, long endIndex, Consumer<RecordBatch> callback);
   }
 
+  /** The limit of a range's size, which exceeds any correct writer's uncommitted tail. */
+  public static final int MAX_RANGE_BYTES = Limits.MAX_FRAME_BYTES / 4 * 3;
+
   private final Source source;
   private final long startIndex;
   private final long endIndex;
@@ -45,7 +48,7 @@ public final class RangeCollector {
   private void handleRecords(RecordBatch records) {
     if (records.count() == 0
         || records.firstIndex() != nextIndex
-        || data.readableBytes() + records.getSizeBytes() > Limits.MAX_FRAME_BYTES / 4 * 3) {
+        || data.readableBytes() + records.getSizeBytes() > MAX_RANGE_BYTES) {
       callback.accept(null);
       return;
     }

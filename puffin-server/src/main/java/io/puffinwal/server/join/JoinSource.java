@@ -2,6 +2,7 @@ package io.puffinwal.server.join;
 
 import io.puffinwal.protocol.Limits;
 import io.puffinwal.protocol.QuorumLogId;
+import io.puffinwal.protocol.RangeCollector;
 import io.puffinwal.protocol.RecordBatch;
 import io.puffinwal.protocol.ReplicaState;
 import io.puffinwal.protocol.cluster.CommitTracker;
@@ -20,7 +21,9 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Fences one last voter on another node and reads its state for one partition. */
 final class JoinSource {
@@ -89,8 +92,37 @@ final class JoinSource {
     requestPage(List.of());
   }
 
+  /**
+   * Yields the uncommitted records [startIndex, endIndex) of {@code id}, or null if the source
+   * cannot supply them. Only a writer that violates the protocol leaves a tail too large to
+   * collect. That yields an empty batch and is left to backfill, so that it blocks no other log's
+   * join.
+   */
+  void readTail(
+      QuorumLogId id, long startIndex, long endIndex, Consumer<@Nullable RecordBatch> callback) {
+    AtomicLong sizeBytes = new AtomicLong();
+    RangeCollector.collectRange(
+        (start, end, onRecords) ->
+            readRecords(
+                id,
+                start,
+                end,
+                records -> {
+                  sizeBytes.addAndGet(records.getSizeBytes());
+                  onRecords.accept(records);
+                }),
+        startIndex,
+        endIndex,
+        tail ->
+            callback.accept(
+                sizeBytes.get() > RangeCollector.MAX_RANGE_BYTES
+                    ? RecordBatch.createEmpty(0)
+                    : tail));
+  }
+
   /** Reads a prefix of a range of {@code id}; an empty batch if the source cannot supply it. */
-  void readRecords(QuorumLogId id, long startIndex, long endIndex, Consumer<RecordBatch> callback) {
+  private void readRecords(
+      QuorumLogId id, long startIndex, long endIndex, Consumer<RecordBatch> callback) {
     getChannel()
         .request(
             new Read(id, startIndex, endIndex, Limits.MAX_TAIL_BYTES),

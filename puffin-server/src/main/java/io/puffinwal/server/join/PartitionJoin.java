@@ -2,7 +2,6 @@ package io.puffinwal.server.join;
 
 import io.puffinwal.protocol.Position;
 import io.puffinwal.protocol.QuorumLogId;
-import io.puffinwal.protocol.RangeCollector;
 import io.puffinwal.protocol.RecordBatch;
 import io.puffinwal.protocol.ReplicaState;
 import io.puffinwal.protocol.cluster.CommitTracker;
@@ -14,10 +13,10 @@ import io.puffinwal.server.replica.Replica;
 import io.puffinwal.server.replica.ReplicaRules;
 import io.puffinwal.server.replica.ReplicaTable;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Iterator;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
+import java.util.ListIterator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,7 +34,7 @@ final class PartitionJoin {
   }
 
   private static final int MAX_TAIL_FETCH_COUNT = 64;
-  private static final int MAX_MERGES_PER_TASK = 512;
+  private static final int MAX_REPLICAS_PER_TASK = 128;
 
   private final NodeContext context;
   private final ReplicaTable table;
@@ -120,7 +119,7 @@ final class PartitionJoin {
     boolean hasMajority = complete.size() + (isOwnSource ? 1 : 0) >= membership.getQuorumSize();
     if (voterCount >= membership.getQuorumSize() || (hasMajority && hasReadAllReachable)) {
       merge = new Merge(complete);
-      merge.mergeNextLogs();
+      merge.start();
     } else if (!isReading) {
       listener.handleResult(this, false);
     }
@@ -129,35 +128,62 @@ final class PartitionJoin {
   /** The merge of one set of sources. It is replaced if one of them cannot supply its tail. */
   private final class Merge {
     private final List<JoinSource> completeSources;
-    private final Iterator<QuorumLogId> remainingIds;
+    private final ListIterator<JoinSource> remainingSources;
+    private Iterator<QuorumLogId> remainingIds = Collections.emptyIterator();
     private int fetchCount;
     private boolean isFinished;
 
     Merge(List<JoinSource> completeSources) {
       this.completeSources = completeSources;
-      Set<QuorumLogId> ids = new LinkedHashSet<>();
-      completeSources.forEach(source -> ids.addAll(source.getStates().keySet()));
-      if (!isOwnSource) {
-        // No majority knows these, so they were never committed or their tombstones have expired.
-        for (Replica replica : List.copyOf(partition.getReplicasAfter(null))) {
-          if (!ids.contains(replica.getId())) {
-            table.remove(replica);
-          }
-        }
-      }
-      remainingIds = ids.iterator();
+      remainingSources = completeSources.listIterator();
     }
 
-    void mergeNextLogs() {
-      for (int count = 0; merge == this && remainingIds.hasNext(); count++) {
+    void start() {
+      if (isOwnSource) {
+        mergeNextLogs();
+      } else {
+        removeUnknownReplicas(null);
+      }
+    }
+
+    /** No majority knows these, so they were never committed or their tombstones have expired. */
+    private void removeUnknownReplicas(@Nullable QuorumLogId afterId) {
+      if (merge != this) {
+        return;
+      }
+      Iterator<Replica> replicas = partition.getReplicasAfter(afterId).iterator();
+      List<Replica> page = Partition.takePage(replicas, MAX_REPLICAS_PER_TASK);
+      boolean isLastPage = !replicas.hasNext();
+      page.stream()
+          .filter(replica -> !isKnown(replica.getId(), completeSources))
+          .forEach(table::remove);
+      if (isLastPage) {
+        mergeNextLogs();
+      } else {
+        context.loop().execute(() -> removeUnknownReplicas(page.getLast().getId()));
+      }
+    }
+
+    private boolean hasRemainingIds() {
+      while (!remainingIds.hasNext() && remainingSources.hasNext()) {
+        remainingIds = remainingSources.next().getStates().keySet().iterator();
+      }
+      return remainingIds.hasNext();
+    }
+
+    private void mergeNextLogs() {
+      for (int count = 0; merge == this && hasRemainingIds(); count++) {
         if (fetchCount >= MAX_TAIL_FETCH_COUNT) {
           return;
         }
-        if (count == MAX_MERGES_PER_TASK) {
+        if (count == MAX_REPLICAS_PER_TASK) {
           context.loop().execute(this::mergeNextLogs);
           return;
         }
-        mergeLog(remainingIds.next());
+        QuorumLogId id = remainingIds.next();
+        if (!isKnown(id, completeSources.subList(0, remainingSources.previousIndex()))) {
+          mergeLog(id);
+        }
       }
       if (merge == this && fetchCount == 0 && !isFinished) {
         isFinished = true;
@@ -211,8 +237,9 @@ final class PartitionJoin {
         evaluateSources();
         return;
       }
-      RangeCollector.collectRange(
-          (start, end, callback) -> donors.get(sourceIndex).readRecords(id, start, end, callback),
+      JoinSource donor = donors.get(sourceIndex);
+      donor.readTail(
+          id,
           startIndex,
           position.end(),
           tail -> {
@@ -227,6 +254,10 @@ final class PartitionJoin {
             table.store(id, table.findReplica(id), computeMergedState(id), tail);
             mergeNextLogs();
           });
+    }
+
+    private static boolean isKnown(QuorumLogId id, List<JoinSource> sources) {
+      return sources.stream().anyMatch(source -> source.getStates().containsKey(id));
     }
 
     private static ReplicaState getSourceState(JoinSource source, QuorumLogId id) {

@@ -21,52 +21,37 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
 import java.util.Set;
-import java.util.concurrent.TimeUnit;
 
-/** Copies the records that this node's voters lack, at a bounded rate, fewest copies first. */
+/**
+ * Copies the records that this node's voters lack, fewest copies first, at the pace of a {@link
+ * BackfillThrottle}. Each step takes constant time, however many replicas are incomplete.
+ */
 final class Backfiller {
   private static final int MAX_RUNNING_COUNT = 32;
   private static final int MAX_READ_BYTES = 128 << 10;
-
-  /** Copying pauses while the journal is this far behind, because live appends wait behind it. */
-  private static final int MAX_JOURNAL_BACKLOG_BYTES = 2 << 20;
-
-  /** Repair keeps this fraction of the configured rate under any live load. */
-  private static final int MIN_RATE_DIVISOR = 8;
-
   private static final Duration TIMEOUT = Duration.ofSeconds(5);
-  private static final Duration THROTTLE_DELAY = Duration.ofMillis(2);
-
-  /** A timer that is this late shows that live requests saturate the event loop. */
-  private static final long OVERLOAD_LATENESS_NANOS = 2_000_000;
-
-  /** After such a timer, only one copy runs at a time for this long. */
-  private static final long OVERLOAD_HOLD_NANOS = 20_000_000;
 
   private final NodeContext context;
   private final ReplicaTable table;
   private final RepairSettings settings;
   private final List<PartitionSynchronizer> synchronizers;
+  private final BackfillThrottle throttle;
+
+  /** The partitions to copy in order, with the number of replicas left in the pass over each. */
+  private final SequencedMap<Partition, Integer> remainingCounts = new LinkedHashMap<>();
+
+  /** Copies between two reads. They go before new ones. */
   private final ArrayDeque<ReplicaCopy> waitingCopies = new ArrayDeque<>();
-  private final Set<Replica> queuedReplicas = new HashSet<>();
+
+  private final Set<Replica> copyingReplicas = new HashSet<>();
   private int runningCount;
   private long nextPassNanos;
-
-  /** The time from which the rate limit admits another read. */
-  private long nextReadNanos;
-
-  private boolean isThrottled;
-  private boolean isProbeScheduled;
-  private long overloadEndNanos;
   private long repairedBytes;
-  private long allowedBytesPerSecond;
-  private long rateSampleNanos;
-
-  /** The journal's growth without the repaired bytes, at {@link #rateSampleNanos}. */
-  private long rateSampleLiveBytes;
-
   private long repairedRecordCount;
 
   Backfiller(
@@ -76,11 +61,12 @@ final class Backfiller {
     this.synchronizers = synchronizers;
     table = context.table();
     nextPassNanos = context.loop().getNanoTime();
-    nextReadNanos = nextPassNanos;
-    overloadEndNanos = nextPassNanos;
-    rateSampleNanos = nextPassNanos;
-    rateSampleLiveBytes = context.store().getWriteOffset();
-    allowedBytesPerSecond = settings.bytesPerSecond();
+    throttle =
+        new BackfillThrottle(
+            context.loop(),
+            settings.bytesPerSecond(),
+            context.durability()::getBacklogBytes,
+            this::startReads);
   }
 
   long getRepairedBytes() {
@@ -91,10 +77,9 @@ final class Backfiller {
     return repairedRecordCount;
   }
 
-  /** Queues the incomplete replicas, at most twice per scan interval, and starts copying. */
+  /** Queues the incomplete partitions, at most twice per scan interval, and starts copying. */
   void copyMissingRecords() {
     long nowNanos = context.loop().getNanoTime();
-    updateAllowedRate(nowNanos);
     if (nowNanos - nextPassNanos < 0 || table.getMissingRecordCount() == 0) {
       return;
     }
@@ -102,109 +87,46 @@ final class Backfiller {
     for (PartitionSynchronizer synchronizer : synchronizers) {
       Partition partition = synchronizer.getPartition();
       if (partition.isVoter() && partition.getMissingRecordCount() > 0) {
-        queuePartition(synchronizer, nowNanos);
+        queuePartition(synchronizer);
       }
     }
-    startWaitingCopies();
+    startReads();
   }
 
-  /**
-   * Gives repair only what live appends leave of the configured rate. Otherwise repair saturates a
-   * busy node, which is then replaced as slow, and its substitute needs repair in turn.
-   */
-  private void updateAllowedRate(long nowNanos) {
-    long elapsedNanos = nowNanos - rateSampleNanos;
-    if (elapsedNanos < settings.scanInterval().toNanos() / 4) {
-      return;
-    }
-    long liveBytes = context.store().getWriteOffset() - repairedBytes;
-    long liveBytesPerSecond =
-        (long) (Math.max(0, liveBytes - rateSampleLiveBytes) * 1e9 / elapsedNanos);
-    allowedBytesPerSecond =
-        Math.max(
-            Math.ceilDiv(settings.bytesPerSecond(), MIN_RATE_DIVISOR),
-            settings.bytesPerSecond() - liveBytesPerSecond);
-    rateSampleNanos = nowNanos;
-    rateSampleLiveBytes = liveBytes;
-  }
-
-  private void queuePartition(PartitionSynchronizer synchronizer, long nowNanos) {
+  private void queuePartition(PartitionSynchronizer synchronizer) {
     Partition partition = synchronizer.getPartition();
-    boolean isUrgent =
-        synchronizer.countCompletePeers() < partition.getMembership().getQuorumSize();
-    boolean isInGracePeriod =
-        nowNanos - synchronizer.getVoterSinceNanos() < settings.historyGracePeriod().toNanos();
-    if (!isUrgent && isInGracePeriod && hasPredecessorThatMayReturn(partition)) {
-      return;
-    }
-    for (Replica replica : partition.listIncompleteReplicas()) {
-      if (!queuedReplicas.add(replica)) {
-        continue;
-      }
-      if (isUrgent) {
-        waitingCopies.addFirst(new ReplicaCopy(replica));
-      } else {
-        waitingCopies.addLast(new ReplicaCopy(replica));
-      }
+    int remainingCount =
+        remainingCounts.getOrDefault(partition, partition.countIncompleteReplicas());
+    if (synchronizer.countCompletePeers() < partition.getMembership().getQuorumSize()) {
+      remainingCounts.putFirst(partition, remainingCount);
+    } else if (!synchronizer.isAwaitingPredecessor(settings.historyGracePeriod())) {
+      remainingCounts.put(partition, remainingCount);
     }
   }
 
-  private boolean hasPredecessorThatMayReturn(Partition partition) {
-    ClusterState state = context.cluster().getState();
-    return partition.getMembership().formerNodeIds().stream()
-        .map(state::getNode)
-        .anyMatch(
-            node ->
-                state.getZoneIndex(node.id()) == table.getZoneIndex()
-                    && node.mode() == NodeInfo.Mode.ACTIVE);
-  }
-
-  private void startWaitingCopies() {
-    scheduleOverloadProbe();
-    int maxRunningCount =
-        context.loop().getNanoTime() - overloadEndNanos < 0 ? 1 : MAX_RUNNING_COUNT;
-    while (!isThrottled && runningCount < maxRunningCount && !waitingCopies.isEmpty()) {
-      if (context.loop().getNanoTime() - nextReadNanos < 0
-          || context.durability().getBacklogBytes() > MAX_JOURNAL_BACKLOG_BYTES) {
-        isThrottled = true;
-        context
-            .loop()
-            .schedule(
-                THROTTLE_DELAY.toNanos(),
-                () -> {
-                  isThrottled = false;
-                  startWaitingCopies();
-                });
-        return;
-      }
+  private void startReads() {
+    while (runningCount < MAX_RUNNING_COUNT && selectNextCopy() && throttle.tryAcquire()) {
       waitingCopies.removeFirst().readNextRange();
     }
   }
 
-  /** A node that lags for lack of CPU time would miss further appends while it copies. */
-  private void scheduleOverloadProbe() {
-    if (isProbeScheduled || waitingCopies.isEmpty()) {
-      return;
+  /** Returns true if a copy is waiting, after starting on the next replica if none was. */
+  private boolean selectNextCopy() {
+    while (waitingCopies.isEmpty() && !remainingCounts.isEmpty()) {
+      Map.Entry<Partition, Integer> first = remainingCounts.firstEntry();
+      Partition partition = first.getKey();
+      int remainingCount = Math.min(first.getValue(), partition.countIncompleteReplicas());
+      if (remainingCount == 0 || !partition.isVoter()) {
+        remainingCounts.remove(partition);
+      } else {
+        remainingCounts.put(partition, remainingCount - 1);
+        Replica replica = partition.selectNextIncompleteReplica();
+        if (copyingReplicas.add(replica)) {
+          waitingCopies.add(new ReplicaCopy(replica));
+        }
+      }
     }
-    isProbeScheduled = true;
-    long dueNanos = context.loop().getNanoTime() + THROTTLE_DELAY.toNanos();
-    context.loop().schedule(THROTTLE_DELAY.toNanos(), () -> handleOverloadProbe(dueNanos));
-  }
-
-  private void handleOverloadProbe(long dueNanos) {
-    isProbeScheduled = false;
-    long nowNanos = context.loop().getNanoTime();
-    if (nowNanos - dueNanos >= OVERLOAD_LATENESS_NANOS) {
-      overloadEndNanos = nowNanos + OVERLOAD_HOLD_NANOS;
-    }
-  }
-
-  private void chargeRateLimit(int sizeBytes) {
-    long earliestNanos = context.loop().getNanoTime() - 2 * THROTTLE_DELAY.toNanos();
-    if (nextReadNanos - earliestNanos < 0) {
-      nextReadNanos = earliestNanos;
-    }
-    nextReadNanos += TimeUnit.SECONDS.toNanos(sizeBytes) / allowedBytesPerSecond;
+    return !waitingCopies.isEmpty();
   }
 
   /** Returns the nodes that may hold the partition's records, those of this zone first. */
@@ -215,9 +137,10 @@ final class Backfiller {
     membership.members().forEach(member -> nodeIds.add(member.nodeId()));
     Collections.rotate(nodeIds, context.loop().getRandom().nextInt(nodeIds.size()));
     for (String nodeId : membership.formerNodeIds()) {
+      NodeInfo.Condition condition = state.getNode(nodeId).condition();
       boolean isPreferred =
           state.getZoneIndex(nodeId) == table.getZoneIndex()
-              && state.getNode(nodeId).condition() != NodeInfo.Condition.SLOW;
+              && (condition == NodeInfo.Condition.HEALTHY || condition == NodeInfo.Condition.FULL);
       nodeIds.add(isPreferred ? 0 : nodeIds.size(), nodeId);
     }
     nodeIds.removeIf(
@@ -249,7 +172,7 @@ final class Backfiller {
         sources = listSources(replica.getPartition());
       }
       if (!isActive() || sources.isEmpty() || context.store().isFull()) {
-        queuedReplicas.remove(replica);
+        copyingReplicas.remove(replica);
         return;
       }
       ReplicaState state = replica.getState();
@@ -257,7 +180,7 @@ final class Backfiller {
       long endIndex =
           Math.min(state.position().end(), replica.getLog().findStoredIndex(startIndex));
       if (startIndex >= endIndex) {
-        queuedReplicas.remove(replica);
+        copyingReplicas.remove(replica);
         return;
       }
       if (failedSourceCount == 0) {
@@ -288,20 +211,24 @@ final class Backfiller {
           startIndex = nextAvailableIndex;
         }
       }
-      waitingCopies.addFirst(this);
-      startWaitingCopies();
+      if (isActive()) {
+        waitingCopies.addFirst(this);
+      } else {
+        copyingReplicas.remove(replica);
+      }
+      startReads();
     }
 
     /** Returns true if the response made progress. */
     private boolean applyResponse(Records response) {
       QuorumLogId id = replica.getId();
       RecordBatch records = response.records();
+      throttle.recordReadBytes(records.getSizeBytes());
       long missingCount = replica.getMissingRecordCount();
       switch (response.result()) {
         case OK -> {
           if (records.isIntact(id)) {
             ReplicaState state = replica.getState();
-            chargeRateLimit(records.getSizeBytes());
             repairedBytes += records.getSizeBytes();
             repairedRecordCount += records.count();
             table.store(

@@ -1,7 +1,10 @@
 package io.puffinwal.server.repair;
 
 import io.puffinwal.protocol.QuorumLogId;
+import io.puffinwal.protocol.cluster.ClusterState;
 import io.puffinwal.protocol.cluster.Member;
+import io.puffinwal.protocol.cluster.Membership;
+import io.puffinwal.protocol.cluster.NodeInfo;
 import io.puffinwal.protocol.message.Message;
 import io.puffinwal.protocol.message.ReplicaSummary;
 import io.puffinwal.protocol.message.Result;
@@ -20,6 +23,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,6 +39,11 @@ final class PartitionSynchronizer {
    */
   private static final int SUSPECT_SCAN_COUNT = 3;
 
+  /** The pages of one {@link RequestWindow} arrive together, and take about 1 ms in all. */
+  private static final int MAX_PAGE_REPLICA_COUNT = 128;
+
+  private static final int MAX_SCANS_PER_TASK = 256;
+
   private final NodeContext context;
   private final Partition partition;
   private final TailCompleter tailCompleter;
@@ -48,8 +57,13 @@ final class PartitionSynchronizer {
   /** The other voters; empty unless this node votes. */
   private List<Peer> peers = List.of();
 
+  private @Nullable Membership membership;
   private long ownMemberId = -1;
   private long voterSinceNanos;
+  private boolean isSubstitute;
+
+  /** The changed replicas that the current scan has yet to visit. */
+  private int unscannedCount;
 
   PartitionSynchronizer(
       NodeContext context,
@@ -68,8 +82,14 @@ final class PartitionSynchronizer {
     return partition;
   }
 
-  long getVoterSinceNanos() {
-    return voterSinceNanos;
+  /**
+   * Returns true if this node replaced a failed node less than {@code gracePeriod} ago, and that
+   * node holds the history and may take the partition back. A move for balance is final.
+   */
+  boolean isAwaitingPredecessor(Duration gracePeriod) {
+    return isSubstitute
+        && context.loop().getNanoTime() - voterSinceNanos < gracePeriod.toNanos()
+        && hasActivePredecessor(node -> true);
   }
 
   /** Returns the number of other zones whose voter last reported that it holds every record. */
@@ -78,6 +98,10 @@ final class PartitionSynchronizer {
   }
 
   void updateMembership() {
+    if (partition.getMembership().equals(membership)) {
+      return;
+    }
+    membership = partition.getMembership();
     long memberId = partition.isVoter() ? partition.getMemberId() : -1;
     List<Peer> previousPeers = peers;
     peers = new ArrayList<>();
@@ -95,15 +119,38 @@ final class PartitionSynchronizer {
     if (memberId != ownMemberId) {
       ownMemberId = memberId;
       voterSinceNanos = context.loop().getNanoTime();
+      isSubstitute = hasActivePredecessor(node -> node.condition() != NodeInfo.Condition.HEALTHY);
     }
     publishSynchronized();
   }
 
   void scanReplicas() {
-    List<Replica> quietReplicas = partition.takeQuietReplicas();
+    if (unscannedCount == 0) {
+      unscannedCount = partition.countChangedReplicas();
+      continueScan();
+    }
+  }
+
+  private void continueScan() {
+    int count = Math.min(unscannedCount, MAX_SCANS_PER_TASK);
+    unscannedCount -= count;
+    List<Replica> quietReplicas = partition.takeQuietReplicas(count);
     quietReplicas.forEach(tailCompleter::completeTail);
-    peers.forEach(peer -> peer.scan(quietReplicas));
-    publishSynchronized();
+    peers.forEach(peer -> peer.pendingReplicas.addAll(quietReplicas));
+    if (unscannedCount > 0) {
+      context.loop().execute(this::continueScan);
+    } else {
+      peers.forEach(Peer::finishScan);
+      publishSynchronized();
+    }
+  }
+
+  private boolean hasActivePredecessor(Predicate<NodeInfo> filter) {
+    ClusterState state = context.cluster().getState();
+    return partition.getMembership().formerNodeIds().stream()
+        .filter(nodeId -> state.getZoneIndex(nodeId) == context.table().getZoneIndex())
+        .map(state::getNode)
+        .anyMatch(node -> node.mode() == NodeInfo.Mode.ACTIVE && filter.test(node));
   }
 
   private void publishSynchronized() {
@@ -137,8 +184,7 @@ final class PartitionSynchronizer {
       return !needsAllReplicas && suspectScanCount == 0;
     }
 
-    void scan(List<Replica> quietReplicas) {
-      pendingReplicas.addAll(quietReplicas);
+    void finishScan() {
       getChannel().connect();
       boolean isResponsive = getChannel().isResponsive();
       suspectScanCount = isResponsive ? Math.max(0, suspectScanCount - 1) : SUSPECT_SCAN_COUNT;
@@ -166,7 +212,7 @@ final class PartitionSynchronizer {
       }
       Iterator<Replica> replicas =
           (isFullPass ? partition.getReplicasAfter(cursor) : pendingReplicas).iterator();
-      List<Replica> page = Partition.takePage(replicas);
+      List<Replica> page = Partition.takePage(replicas, MAX_PAGE_REPLICA_COUNT);
       boolean isLastPage = !replicas.hasNext();
       if (!isFullPass) {
         page.forEach(pendingReplicas::remove);

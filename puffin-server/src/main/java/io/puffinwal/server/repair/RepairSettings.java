@@ -7,8 +7,8 @@ import java.time.Duration;
  *
  * @param scanInterval a replica is exchanged with its peers after one to two intervals without
  *     change
- * @param bytesPerSecond the rate at which an idle node copies missing records; its live appends
- *     count against it, down to an eighth
+ * @param bytesPerSecond the rate at which a node copies missing records; an eighth of it while its
+ *     event loop or disk is saturated
  * @param historyGracePeriod how long a substitute leaves history on its predecessor, which may
  *     return
  */

@@ -18,6 +18,9 @@ import java.util.stream.Stream;
 
 /** Lists the replicas of a partition: all of them for a joiner, and directories for a client. */
 public final class ListingService {
+  /** Bounds the time for which a page occupies the event loop. Each costs a join a round trip. */
+  private static final int MAX_PAGE_REPLICA_COUNT = 512;
+
   private final ReplicaTable table;
   private final DurabilityQueue durability;
 
@@ -82,7 +85,9 @@ public final class ListingService {
       Partition partition,
       Iterator<Replica> replicas) {
     List<ReplicaSummary> summaries =
-        Partition.takePage(replicas).stream().map(Replica::createSummary).toList();
+        Partition.takePage(replicas, MAX_PAGE_REPLICA_COUNT).stream()
+            .map(Replica::createSummary)
+            .toList();
     ReplicaPage page =
         new ReplicaPage(
             result,

@@ -4,28 +4,26 @@ import io.puffinwal.protocol.Position;
 import io.puffinwal.protocol.QuorumLogId;
 import io.puffinwal.protocol.cluster.Member;
 import io.puffinwal.protocol.cluster.Membership;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
+import java.util.SequencedSet;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** This node's role in one partition, and its replicas there. */
 public final class Partition {
-  /** Bounds the time for which one page occupies the event loop. */
-  private static final int MAX_PAGE_REPLICA_COUNT = 512;
-
   private static final int MAX_PAGE_ENTRY_BYTES = 1 << 20;
 
   private final int index;
   private final String nodeId;
   private final int zoneIndex;
   final TreeMap<QuorumLogId, Replica> replicas = new TreeMap<>();
-  final Set<Replica> incompleteReplicas = new LinkedHashSet<>();
-  final List<Replica> changedReplicas = new ArrayList<>();
+  final SequencedSet<Replica> incompleteReplicas = new LinkedHashSet<>();
+  final ArrayDeque<Replica> changedReplicas = new ArrayDeque<>(0);
   long missingRecordCount;
   private Membership membership;
   private long generation;
@@ -85,9 +83,16 @@ public final class Partition {
     return missingRecordCount;
   }
 
-  /** Returns a snapshot of the replicas that lack retained records. */
-  public List<Replica> listIncompleteReplicas() {
-    return List.copyOf(incompleteReplicas);
+  /** Returns the number of replicas that lack retained records. */
+  public int countIncompleteReplicas() {
+    return incompleteReplicas.size();
+  }
+
+  /** Returns each replica that lacks retained records in turn. There must be one. */
+  public Replica selectNextIncompleteReplica() {
+    Replica replica = incompleteReplicas.getFirst();
+    incompleteReplicas.addLast(replica);
+    return replica;
   }
 
   /** Returns a view of the replicas after {@code afterId}, or of all, in the order of their ids. */
@@ -95,35 +100,35 @@ public final class Partition {
     return (afterId == null ? replicas : replicas.tailMap(afterId, false)).values();
   }
 
+  public int countChangedReplicas() {
+    return changedReplicas.size();
+  }
+
   /**
-   * Removes and returns the replicas that changed before the previous call but not since. A replica
-   * that keeps changing needs no repair by its peers, because each append carries its commit
-   * position.
+   * Scans the next {@code count} changed replicas, and removes and returns those that have not
+   * changed since their previous scan. A replica that keeps changing needs no repair by its peers,
+   * because each append carries its commit position.
    */
-  public List<Replica> takeQuietReplicas() {
+  public List<Replica> takeQuietReplicas(int count) {
     List<Replica> quietReplicas = new ArrayList<>();
-    int keptCount = 0;
-    for (int listIndex = 0; listIndex < changedReplicas.size(); listIndex++) {
-      Replica replica = changedReplicas.get(listIndex);
+    for (int scannedCount = 0; scannedCount < count; scannedCount++) {
+      Replica replica = changedReplicas.removeFirst();
       replica.isListedAsChanged = replica.hasChangedSinceScan && !replica.isRemoved;
       replica.hasChangedSinceScan = false;
       if (replica.isListedAsChanged) {
-        changedReplicas.set(keptCount++, replica);
+        changedReplicas.add(replica);
       } else if (!replica.isRemoved) {
         quietReplicas.add(replica);
       }
     }
-    changedReplicas.subList(keptCount, changedReplicas.size()).clear();
     return quietReplicas;
   }
 
-  /** Consumes as many replicas as fit in one message and returns them. */
-  public static List<Replica> takePage(Iterator<Replica> replicas) {
+  /** Consumes and returns as many replicas as fit in one message, at most {@code maxCount}. */
+  public static List<Replica> takePage(Iterator<Replica> replicas, int maxCount) {
     List<Replica> page = new ArrayList<>();
     int entryBytes = 0;
-    while (replicas.hasNext()
-        && page.size() < MAX_PAGE_REPLICA_COUNT
-        && entryBytes < MAX_PAGE_ENTRY_BYTES) {
+    while (replicas.hasNext() && page.size() < maxCount && entryBytes < MAX_PAGE_ENTRY_BYTES) {
       Replica replica = replicas.next();
       page.add(replica);
       entryBytes += replica.getState().entry().length;

@@ -23,6 +23,7 @@ import io.puffinwal.protocol.message.Read;
 import io.puffinwal.protocol.message.ReportSlowNode;
 import io.puffinwal.protocol.message.Result;
 import io.puffinwal.protocol.message.Seal;
+import io.puffinwal.protocol.message.StatusResponse;
 import io.puffinwal.protocol.message.Subscribe;
 import io.puffinwal.protocol.message.Trim;
 import io.puffinwal.protocol.transport.TlsSettings;
@@ -180,6 +181,32 @@ class FaultyClientTest {
     cluster.time.runFor(Duration.ofMillis(10));
 
     assertThat(refusals).containsExactly(Failure.Code.PERMISSION_DENIED, Result.NOT_STORED);
+  }
+
+  @Test
+  void joinsAndCopiesTailAboveSizeLimit() throws IOException {
+    StorageCluster cluster = startCluster(1);
+    RawClient writer = new RawClient(cluster.getNode("a1"), "writer");
+    int recordCount = 9;
+    for (int index = 0; index < recordCount; index++) {
+      RecordBatch records = RecordBatch.create(SEGMENT_ID, index, List.of(new byte[1 << 20]));
+      writer.sendRequest(2, new Append(SEGMENT_ID, 1, Position.ZERO, ANY_ERA, records));
+      cluster.time.runFor(Duration.ofMillis(100));
+    }
+
+    cluster.restartNode("b1");
+    cluster.restartNode("c1");
+    cluster.restartNode("a1");
+    cluster.time.runFor(Duration.ofSeconds(10));
+
+    for (String nodeId : List.of("b1", "c1")) {
+      RawClient reader = new RawClient(cluster.getNode(nodeId), "reader");
+      reader.sendRequest(2, new GetStatus(SEGMENT_ID, ANY_ERA));
+      cluster.time.runFor(Duration.ofMillis(100));
+      assertThat(((StatusResponse) reader.getLastResponse()).state().position().end())
+          .isEqualTo(recordCount);
+      assertThat(cluster.getNode(nodeId).getGauges().repair().missingRecordCount()).isZero();
+    }
   }
 
   @ParameterizedTest

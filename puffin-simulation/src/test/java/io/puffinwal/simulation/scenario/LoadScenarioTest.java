@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.puffinwal.protocol.message.Hello;
 import io.puffinwal.protocol.message.Message;
 import io.puffinwal.protocol.rpc.NodeChannel;
-import io.puffinwal.simulation.cluster.ClusterSettings;
 import io.puffinwal.simulation.cluster.SimulatedNode;
 import io.puffinwal.simulation.oracle.AppendHistory;
 import io.puffinwal.simulation.oracle.LogHistory;
@@ -143,15 +142,5 @@ class LoadScenarioTest extends Scenario {
     waitForValue(successor.truncateLog(successor.getSettledEndSequence() - 10));
 
     commitRecords(successor, 10);
-  }
-
-  private static ClusterSettings createLargeSettings(int nodesPerZone) {
-    return createSettings(nodesPerZone).withStore(StoreSettings.createDefault(256 << 20));
-  }
-
-  private List<SimulatedWriter> openAll(SimulatedClient client, List<LogHistory> logs) {
-    List<Operation<SimulatedWriter>> opens =
-        logs.stream().map(shard -> client.openWriter(shard, 0)).toList();
-    return opens.stream().map(this::waitForValue).toList();
   }
 }

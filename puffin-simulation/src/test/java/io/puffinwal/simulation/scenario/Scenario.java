@@ -20,6 +20,7 @@ import io.puffinwal.simulation.workload.Operation;
 import io.puffinwal.simulation.workload.RecordStream;
 import io.puffinwal.simulation.workload.SimulatedClient;
 import io.puffinwal.simulation.workload.SimulatedWriter;
+import io.puffinwal.storage.StoreSettings;
 import io.puffinwal.storage.StoredLog;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -114,6 +115,16 @@ abstract class Scenario {
     log = cluster.getOracle().getLog("ledger");
     waitUntil(cluster::hasAllVoters);
     runMillis(500);
+  }
+
+  static ClusterSettings createLargeSettings(int nodesPerZone) {
+    return createSettings(nodesPerZone).withStore(StoreSettings.createDefault(256 << 20));
+  }
+
+  List<SimulatedWriter> openAll(SimulatedClient client, List<LogHistory> logs) {
+    List<Operation<SimulatedWriter>> opens =
+        logs.stream().map(shard -> client.openWriter(shard, 0)).toList();
+    return opens.stream().map(this::waitForValue).toList();
   }
 
   SimulatedClient startClient() {

@@ -1,0 +1,88 @@
+package io.puffinwal.server.repair;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
+
+import io.puffinwal.server.fixture.VirtualTime;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+/** Offers unlimited reads to a throttle, in simulated time. */
+class BackfillThrottleTest {
+  private static final int BYTES_PER_SECOND = 64 << 20;
+  private static final int LARGE_READ_BYTES = 128 << 10;
+  private static final int LARGE_READS_PER_SECOND = BYTES_PER_SECOND / LARGE_READ_BYTES;
+
+  private final VirtualTime time = new VirtualTime(1);
+  private final VirtualTime.Loop loop = time.createLoop();
+  private long backlogBytes;
+  private final BackfillThrottle throttle =
+      new BackfillThrottle(loop, BYTES_PER_SECOND, () -> backlogBytes, this::startReads);
+  private int readBytes = LARGE_READ_BYTES;
+  private int readCount;
+
+  @Test
+  void limitsBytesOfLargeReads() {
+    assertThat(measureReadsPerSecond()).isCloseTo(LARGE_READS_PER_SECOND, withinPercentage(2));
+  }
+
+  @Test
+  void limitsNumberOfSmallReads() {
+    readBytes = 100;
+
+    assertThat(measureReadsPerSecond())
+        .isCloseTo(BackfillThrottle.MAX_READS_PER_SECOND, withinPercentage(2));
+  }
+
+  @Test
+  void slowsDownWhileJournalIsBehind() {
+    backlogBytes = BackfillThrottle.MAX_JOURNAL_BACKLOG_BYTES + 1;
+    assertThat(measureReadsPerSecond())
+        .isCloseTo(
+            LARGE_READS_PER_SECOND / BackfillThrottle.OVERLOAD_RATE_DIVISOR, withinPercentage(2));
+
+    backlogBytes = 0;
+    assertThat(measureReadsPerSecond()).isCloseTo(LARGE_READS_PER_SECOND, withinPercentage(2));
+  }
+
+  @Test
+  void slowsDownWhileTimersAreLate() {
+    measureReadsPerSecond();
+    readCount = 0;
+    for (int count = 0; count < 100; count++) {
+      loop.pause();
+      time.runFor(Duration.ofMillis(10));
+      loop.resume();
+      time.runFor(Duration.ZERO);
+    }
+
+    assertThat(readCount)
+        .isBetween(1, LARGE_READS_PER_SECOND / BackfillThrottle.OVERLOAD_RATE_DIVISOR);
+    assertThat(measureReadsPerSecond()).isCloseTo(LARGE_READS_PER_SECOND, withinPercentage(2));
+  }
+
+  @Test
+  void allowsNoBurstAfterIdlePeriod() {
+    readBytes = 100;
+    time.runFor(Duration.ofMinutes(1));
+
+    startReads();
+
+    assertThat(readCount).isBetween(1, 2 * BackfillThrottle.MAX_READS_PER_SECOND / 1000);
+  }
+
+  private int measureReadsPerSecond() {
+    startReads();
+    time.runFor(Duration.ofSeconds(1));
+    readCount = 0;
+    time.runFor(Duration.ofSeconds(1));
+    return readCount;
+  }
+
+  private void startReads() {
+    while (throttle.tryAcquire()) {
+      readCount++;
+      throttle.recordReadBytes(readBytes);
+    }
+  }
+}

@@ -1,0 +1,84 @@
+package io.puffinwal.simulation.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.puffinwal.simulation.cluster.SimulatedNode;
+import io.puffinwal.simulation.oracle.AppendHistory;
+import io.puffinwal.simulation.oracle.RarePath;
+import io.puffinwal.simulation.workload.SimulatedWriter;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.RepeatedTest;
+
+/** When a new voter copies history, and that it finishes. */
+class RepairScenarioTest extends Scenario {
+  @RepeatedTest(SEED_COUNT)
+  void voterCopiesHistoryAtOnceIfItsPredecessorIsHealthy() {
+    startCluster(2);
+    AppendHistory first = commitRecords(openWriter(), 10).getFirst();
+    runMillis(3000);
+    SimulatedNode spare = getSpare(ZONE_B);
+
+    cluster.moveVoter(0, spare);
+
+    assertThat(measureDuration(() -> waitUntil(() -> storesRecord(spare, first))))
+        .isLessThan(Duration.ofSeconds(2));
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void substituteLeavesHistoryOnItsFailedPredecessorForTheGracePeriod() {
+    startCluster(2);
+    AppendHistory first = commitRecords(openWriter(), 10).getFirst();
+    runMillis(3000);
+    SimulatedNode spare = getSpare(ZONE_B);
+
+    getVoter(ZONE_B).getProcess().pause();
+
+    assertThat(measureDuration(() -> waitUntil(() -> storesRecord(spare, first))))
+        .isBetween(Duration.ofSeconds(10), Duration.ofSeconds(13));
+  }
+
+  @RepeatedTest(1)
+  void partitionOfManyLogsMovesAwayAndBackWhileAllOfThemAreWritten() {
+    startCluster(createLargeSettings(2));
+    List<SimulatedWriter> writers =
+        openAll(
+            startClient(),
+            IntStream.range(0, 1500)
+                .mapToObj(index -> cluster.getOracle().getLog("shard" + index))
+                .toList());
+
+    for (SimulatedNode target : List.of(getSpare(ZONE_B), getVoter(ZONE_B))) {
+      List<AppendHistory> appends =
+          writers.stream().map(writer -> Objects.requireNonNull(writer.appendRecord(100))).toList();
+      cluster.moveVoter(0, target);
+      waitUntil(() -> getVoter(ZONE_B) == target);
+      runMillis(5000);
+
+      assertThat(appends)
+          .allMatch(append -> append.isAcknowledged() && storesRecord(target, append));
+    }
+    assertThat(countPath(RarePath.JOIN_READ_SEVERAL_PAGES)).isPositive();
+  }
+
+  @RepeatedTest(1)
+  void backfillFinishesWhileLiveAppendsKeepTheJournalBehind() {
+    startCluster(createLargeSettings(1));
+    SimulatedWriter writer = openWriter();
+    SimulatedNode node = getVoter(ZONE_B);
+    node.crash();
+    List<AppendHistory> missedAppends = commitRecords(writer, 100);
+    node.start();
+    waitUntil(node::isReady);
+    node.setDiskLatency(Duration.ofMillis(200));
+
+    for (int round = 0; round < 300; round++) {
+      assertThat(writer.appendRecord(300_000)).isNotNull();
+      runMillis(10);
+    }
+
+    assertThat(missedAppends).allMatch(append -> storesRecord(node, append));
+  }
+}
