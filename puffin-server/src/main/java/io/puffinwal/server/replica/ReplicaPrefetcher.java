@@ -1,12 +1,11 @@
 package io.puffinwal.server.replica;
 
 import io.puffinwal.protocol.QuorumLogId;
-import io.puffinwal.protocol.ReplicaState;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Loads the state of several replicas into the CPU cache. An append follows a chain of about seven
+ * Loads the state of several replicas into the CPU cache. An append follows a chain of about five
  * dependent cache misses. Each loop here reads one link of the chain for every replica, so the CPU
  * overlaps the misses. It changes no state. Not thread-safe. The measurements are in
  * journal/single-machine-speed.md.
@@ -32,13 +31,7 @@ final class ReplicaPrefetcher {
     }
     for (Replica replica : replicas) {
       if (replica != null) {
-        sum += replica.getLog().prefetchIndex() + replica.getState().promisedEpoch();
-      }
-    }
-    for (Replica replica : replicas) {
-      if (replica != null) {
-        ReplicaState state = replica.getState();
-        sum += state.position().end() + state.commit().end();
+        sum += replica.getLog().prefetchIndex();
       }
     }
     loadedSum = sum;

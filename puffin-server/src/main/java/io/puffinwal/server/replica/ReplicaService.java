@@ -73,7 +73,7 @@ public final class ReplicaService {
     QuorumLogId id = append.id();
     Partition partition = table.getPartition(id.partition());
     if (admission != Result.OK) {
-      session.respond(requestId, createAppendResponse(admission, partition, null));
+      session.respond(requestId, createAppendResponse(admission, partition, null, 0));
       return;
     }
     RequestValidator.validateId(append, partitionCount);
@@ -87,7 +87,7 @@ public final class ReplicaService {
     Result result = transition.result();
     ReplicaState state = transition.state();
     RecordBatch records =
-        result == Result.OK ? selectNewRecords(existing, append, state) : NO_RECORDS;
+        result == Result.OK ? selectNewRecords(existing, append, previous, state) : NO_RECORDS;
     if (refusesRecords && records.count() > 0) {
       result = Result.FULL;
       state = ReplicaRules.applyCommit(id, previous, append.commit());
@@ -96,30 +96,33 @@ public final class ReplicaService {
     Replica replica = table.store(id, existing, state, records);
     metrics.recordAppend(records.count(), records.getSizeBytes());
     durability.respondWhenDurable(
-        replica, session, requestId, createAppendResponse(result, partition, replica));
+        replica,
+        session,
+        requestId,
+        createAppendResponse(result, partition, replica, state.promisedEpoch()));
   }
 
   private static RecordBatch selectNewRecords(
-      @Nullable Replica replica, Append append, ReplicaState state) {
+      @Nullable Replica replica, Append append, ReplicaState previous, ReplicaState state) {
     RecordBatch records = append.records();
     if (append.id().isDirectory()) {
       return NO_RECORDS;
     }
     long start = Math.max(records.firstIndex(), state.trimIndex());
-    if (start < ReplicaTable.getStateOrEmpty(replica).position().end()) {
+    if (start < previous.position().end()) {
       start = Replica.findMissingIndex(replica, start);
     }
     return records.slice(start, state.position().end());
   }
 
   private AppendResponse createAppendResponse(
-      Result result, Partition partition, @Nullable Replica replica) {
+      Result result, Partition partition, @Nullable Replica replica, long promisedEpoch) {
     countRefusal(result);
     return new AppendResponse(
         result,
         partition.getMemberId(),
         partition.getGeneration(),
-        ReplicaTable.getStateOrEmpty(replica).promisedEpoch(),
+        promisedEpoch,
         replica == null ? Position.ZERO : replica.getAcknowledged(),
         replica != null && replica.isObserved);
   }

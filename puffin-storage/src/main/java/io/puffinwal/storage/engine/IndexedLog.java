@@ -1,5 +1,6 @@
 package io.puffinwal.storage.engine;
 
+import io.puffinwal.protocol.Position;
 import io.puffinwal.protocol.QuorumLogId;
 import io.puffinwal.protocol.ReplicaState;
 import io.puffinwal.storage.StoredLog;
@@ -8,13 +9,16 @@ import io.puffinwal.storage.index.ExtentList;
 /**
  * Everything that the store keeps in memory for one quorum log. It extends its index root instead
  * of referring to it, which saves a cache miss per append. {@link LogTable} modifies it.
+ *
+ * <p>The protocol state is copied into fields. A retained {@link ReplicaState} per append would
+ * make each garbage collection copy one object per active log (journal/garbage-collection.md).
  */
 final class IndexedLog extends ExtentList implements StoredLog {
   static final int REMOVED = -1;
 
   final long number;
   private final QuorumLogId id;
-  ReplicaState state = ReplicaState.EMPTY;
+  final boolean isDirectory;
   long lastWriteOffset;
 
   /** The position in the log table, or {@link #REMOVED}. */
@@ -29,9 +33,20 @@ final class IndexedLog extends ExtentList implements StoredLog {
   /** True once the journal has a snapshot entry that defines {@link #number}. */
   boolean isJournaled;
 
+  private long promisedEpoch;
+  private long ownerId;
+  private long positionEpoch;
+  private long positionEnd;
+  private long commitEpoch;
+  private long commitEnd;
+  private long trimIndex;
+  private boolean isDeleted;
+  private byte[] entry = ReplicaState.EMPTY.entry();
+
   IndexedLog(long number, QuorumLogId id) {
     this.number = number;
     this.id = id;
+    isDirectory = id.isDirectory();
   }
 
   @Override
@@ -41,7 +56,30 @@ final class IndexedLog extends ExtentList implements StoredLog {
 
   @Override
   public ReplicaState getState() {
-    return state;
+    return new ReplicaState(
+        promisedEpoch,
+        ownerId,
+        new Position(positionEpoch, positionEnd),
+        new Position(commitEpoch, commitEnd),
+        trimIndex,
+        isDeleted,
+        entry);
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  void setState(ReplicaState state) {
+    promisedEpoch = state.promisedEpoch();
+    ownerId = state.ownerId();
+    positionEpoch = state.position().epoch();
+    positionEnd = state.position().end();
+    commitEpoch = state.commit().epoch();
+    commitEnd = state.commit().end();
+    trimIndex = state.trimIndex();
+    isDeleted = state.isDeleted();
+    // Even an unchanged reference would mark this object for the collector to scan.
+    if (entry != state.entry()) {
+      entry = state.entry();
+    }
   }
 
   @Override
@@ -51,7 +89,7 @@ final class IndexedLog extends ExtentList implements StoredLog {
 
   @Override
   public long prefetchIndex() {
-    return readNextWord() + id.epoch();
+    return readNextWord() + promisedEpoch + trimIndex;
   }
 
   boolean isRemoved() {
@@ -60,6 +98,6 @@ final class IndexedLog extends ExtentList implements StoredLog {
 
   @Override
   public String toString() {
-    return id + " " + state;
+    return id + " " + getState();
   }
 }

@@ -182,7 +182,7 @@ public final class JournalStore implements LogStore, AutoCloseable {
 
   @Override
   public void updateCommit(StoredLog log, ReplicaState state) {
-    ((IndexedLog) log).state = state;
+    ((IndexedLog) log).setState(state);
   }
 
   @Override

@@ -57,7 +57,7 @@ final class LogTable {
 
   /** Sets the state and discards the records outside it. */
   void setState(IndexedLog log, ReplicaState state) {
-    log.state = state;
+    log.setState(state);
     discardRecords(log, 0, state.trimIndex());
     discardRecords(log, state.isDeleted() ? 0 : state.position().end(), Long.MAX_VALUE);
   }

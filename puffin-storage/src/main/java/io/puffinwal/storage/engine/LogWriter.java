@@ -55,7 +55,7 @@ final class LogWriter {
     journal.openBatch();
     table.setState(log, state);
     JournalEntries.encodeState(journal.getEntries(), log.number, state);
-    if (records.count() > 0 && !state.isDeleted() && !log.getId().isDirectory()) {
+    if (records.count() > 0 && !state.isDeleted() && !log.isDirectory) {
       writeChunks(log, records.slice(state.trimIndex(), state.position().end()), StreamId.JOURNAL);
     }
     log.lastWriteOffset = journal.finishWrite();
@@ -72,7 +72,8 @@ final class LogWriter {
 
   void writeSnapshot(IndexedLog log) {
     journal.openBatch();
-    JournalEntries.encodeSnapshot(journal.getEntries(), log.number, log.getId(), log.state, log);
+    JournalEntries.encodeSnapshot(
+        journal.getEntries(), log.number, log.getId(), log.getState(), log);
     log.isJournaled = true;
   }
 

@@ -48,7 +48,7 @@ final class Scrubber {
       }
       IndexedLog log = logs.next();
       if (log.getExtentCount() > 0) {
-        scrubRange(log, 0, log.state.position().end());
+        scrubRange(log, 0, log.getState().position().end());
         return;
       }
     }
