@@ -3,9 +3,9 @@ package io.puffinwal.storage.disk;
 import java.util.function.LongSupplier;
 
 /**
- * Sizes the budget of bulk reads so that they add about 1 ms to a group commit, which queues behind
- * them at the device. The reference is the mean duration of the writes that overlapped no bulk
- * read. See journal/replay.md. One thread records writes; any thread may read the budget.
+ * Sizes the budget of bulk reads so that they add about 0.5 ms to a group commit, which queues
+ * behind them at the device. The reference is the mean duration of the writes that overlapped no
+ * bulk read. See journal/replay.md. One thread records writes; any thread may read the budget.
  */
 final class ReadThrottle {
   /** Four large requests, or 32 small ones. A deeper queue adds latency but little throughput. */
@@ -13,7 +13,7 @@ final class ReadThrottle {
 
   static final int MIN_BUDGET_BYTES = 2 * ReadGroup.MIN_COST_BYTES;
 
-  private static final double TARGET_DELAY_NANOS = 1_000_000;
+  private static final double TARGET_DELAY_NANOS = 500_000;
 
   /** After this time without a write, there is no latency to protect. */
   private static final long IDLE_NANOS = 100_000_000;

@@ -4,7 +4,7 @@ import io.puffinwal.storage.index.Extent;
 import io.puffinwal.storage.journal.Manifest;
 import io.puffinwal.storage.journal.ManifestFiles;
 import io.puffinwal.storage.stream.StreamId;
-import java.util.Iterator;
+import java.util.List;
 import java.util.function.Consumer;
 
 /**
@@ -13,8 +13,16 @@ import java.util.function.Consumer;
  * refers to. Nothing else releases files, and no stored summary is involved.
  */
 final class Checkpointer {
-  private static final int STEP_LOG_COUNT = 256;
-  private static final int STEP_EXTENT_COUNT = 2048;
+  /** About 0.1 ms of work. */
+  private static final int STEP_LOG_COUNT = 64;
+
+  private static final int STEP_EXTENT_COUNT = 512;
+
+  /** Keeps a checkpoint below a tenth of the loop's time. See journal/storage-index.md. */
+  private static final long PACED_STEP_DELAY_NANOS = 1_000_000;
+
+  /** A checkpoint that is behind its schedule takes steps this many times larger. */
+  private static final int CATCH_UP_FACTOR = 4;
 
   /** What a complete checkpoint measured. */
   record Result(StreamUsage journal, StreamUsage archive, long snapshotBytes) {}
@@ -24,23 +32,32 @@ final class Checkpointer {
   private final long idleWriteOffset;
   private final Consumer<Result> onComplete;
   private final long startOffset;
-  private final Iterator<IndexedLog> logs;
+  private final long spreadBytes;
+  private final List<IndexedLog> logs;
   private final StreamUsage journalUsage;
   private final StreamUsage archiveUsage;
+  private int nextPosition;
   private long snapshotBytes;
 
-  /** Logs whose last write is at or below {@code idleWriteOffset} are treated as idle. */
+  /**
+   * Starts the checkpoint at the journal's end.
+   *
+   * @param idleWriteOffset logs whose last write is at or below it are treated as idle
+   * @param spreadBytes the snapshots should be written before the journal has grown by this much
+   */
   Checkpointer(
       StoreContext context,
       ManifestFiles manifestFiles,
       long idleWriteOffset,
+      long spreadBytes,
       Consumer<Result> onComplete) {
     this.context = context;
     this.manifestFiles = manifestFiles;
     this.idleWriteOffset = idleWriteOffset;
+    this.spreadBytes = spreadBytes;
     this.onComplete = onComplete;
     startOffset = context.journal().openBatch();
-    logs = context.table().listLogs().iterator();
+    logs = context.table().listLogs();
     int fileBytes = context.settings().fileBytes();
     var archive = context.streams().archive();
     journalUsage = new StreamUsage(context.streams().journal(), fileBytes, startOffset);
@@ -49,19 +66,22 @@ final class Checkpointer {
 
   void writeSnapshots() {
     int initialEntryBytes = context.journal().getEntries().writerIndex();
+    long writtenBytes = context.streams().journal().getEndOffset() - startOffset;
+    boolean isBehind = writtenBytes >= spreadBytes * (nextPosition + 1.0) / (logs.size() + 1);
+    int stepFactor = isBehind ? CATCH_UP_FACTOR : 1;
+    int endPosition = Math.min(logs.size(), nextPosition + stepFactor * STEP_LOG_COUNT);
     int extentCount = 0;
-    for (int count = 0;
-        count < STEP_LOG_COUNT && extentCount < STEP_EXTENT_COUNT && logs.hasNext();
-        count++) {
-      IndexedLog log = logs.next();
+    while (nextPosition < endPosition && extentCount < stepFactor * STEP_EXTENT_COUNT) {
+      IndexedLog log = logs.get(nextPosition++);
       if (log.isJournaled && !log.isRemoved()) {
         extentCount += log.getExtentCount();
         writeSnapshot(log);
       }
     }
     snapshotBytes += context.journal().getEntries().writerIndex() - initialEntryBytes;
-    if (logs.hasNext()) {
-      context.scheduleStep(StoreContext.STEP_DELAY_NANOS, this::writeSnapshots);
+    if (nextPosition < logs.size()) {
+      context.scheduleStep(
+          isBehind ? StoreContext.STEP_DELAY_NANOS : PACED_STEP_DELAY_NANOS, this::writeSnapshots);
     } else {
       context
           .streams()

@@ -11,6 +11,12 @@ final class Maintenance {
   /** With small records, the time and memory of a restart follow the writes, not the bytes. */
   private static final long MAX_REPLAYED_WRITE_COUNT = 2_000_000;
 
+  /**
+   * Replicas receive the same writes, so equal limits would make them checkpoint together, which no
+   * quorum hides. Each checkpoint starts at a random share of the limits, at least this one.
+   */
+  private static final double MIN_LIMIT_SHARE = 0.7;
+
   private final StoreContext context;
   private final ManifestFiles manifestFiles;
   private final ExtentLoader loader;
@@ -20,6 +26,7 @@ final class Maintenance {
   private boolean isCheckpointing;
   private boolean isCheckpointRequested = true;
   private boolean isCompacting;
+  private double limitShare = 1;
   private long checkpointWriteOffset;
   private long checkpointWriteCount;
   private long checkpointDiscardedBytes;
@@ -45,7 +52,9 @@ final class Maintenance {
   }
 
   void startTimer() {
-    intervalStartNanos = context.loop().getNanoTime();
+    long intervalNanos = context.settings().checkpointInterval().toNanos();
+    intervalStartNanos =
+        context.loop().getNanoTime() - (long) ((1 - drawLimitShare()) * intervalNanos);
     intervalWriteOffset = context.journal().getWriteOffset();
     context.scheduleStep(0, this::handleTick);
   }
@@ -70,11 +79,16 @@ final class Maintenance {
   }
 
   private boolean isCheckpointDue() {
-    long limitBytes = policy.getCheckpointBytes(context.streams().getUsedBytes());
+    double limitBytes = limitShare * policy.getCheckpointBytes(context.streams().getUsedBytes());
     long discardedBytes = context.table().getDiscardedBytes() - checkpointDiscardedBytes;
     return context.journal().getWriteOffset() - checkpointWriteOffset >= limitBytes
-        || context.journal().getWriteCount() - checkpointWriteCount >= MAX_REPLAYED_WRITE_COUNT
+        || context.journal().getWriteCount() - checkpointWriteCount
+            >= limitShare * MAX_REPLAYED_WRITE_COUNT
         || discardedBytes >= (isFull() ? context.settings().fileBytes() : limitBytes);
+  }
+
+  private double drawLimitShare() {
+    return context.loop().getRandom().nextDouble(MIN_LIMIT_SHARE, 1);
   }
 
   private void handleTick() {
@@ -98,6 +112,7 @@ final class Maintenance {
   private void startCheckpoint() {
     isCheckpointing = true;
     isCheckpointRequested = false;
+    limitShare = drawLimitShare();
     checkpointWriteOffset = context.journal().getWriteOffset();
     checkpointWriteCount = context.journal().getWriteCount();
     checkpointDiscardedBytes = context.table().getDiscardedBytes();
@@ -107,6 +122,7 @@ final class Maintenance {
             context,
             manifestFiles,
             idleWriteOffset,
+            policy.getCheckpointSpreadBytes(context.streams().getUsedBytes()),
             result -> finishCheckpoint(result, overlapsPass))
         .writeSnapshots();
   }

@@ -59,6 +59,11 @@ final class SpacePolicy {
         : Math.max(settings.checkpointBytes(), 8 * snapshotBytes);
   }
 
+  /** Returns the writes over which a checkpoint is spread. Only its end releases space. */
+  long getCheckpointSpreadBytes(long usedBytes) {
+    return isNearlyFull(usedBytes) ? 0 : getCheckpointBytes(usedBytes) / 4;
+  }
+
   /**
    * Returns the buffer size for reading {@code prefix} sequentially, or 0 to read only its live
    * chunks. A sequential pass sorts only one buffer at a time, which makes later replay slower, so

@@ -18,12 +18,12 @@ class ReadThrottleTest {
   /** The device transfers 250,000 queued bytes per millisecond before it serves a write. */
   @ParameterizedTest
   @ValueSource(longs = {100_000, 5_000_000})
-  void convergesToOneMillisecondOfDelayWhateverAWriteTakesAlone(long writeNanos) {
+  void convergesToHalfAMillisecondOfDelayWhateverAWriteTakesAlone(long writeNanos) {
     recordWrites(1000, false, _ -> writeNanos);
 
     recordWrites(300, true, budgetBytes -> writeNanos + 4L * budgetBytes);
 
-    assertThat(throttle.getBudgetBytes()).isBetween(240_000, 260_000);
+    assertThat(throttle.getBudgetBytes()).isBetween(120_000, 130_000);
   }
 
   @Test
