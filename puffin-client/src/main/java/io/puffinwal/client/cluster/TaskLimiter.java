@@ -57,6 +57,12 @@ public final class TaskLimiter implements Watcher {
     startTasks();
   }
 
+  /** Like {@link #submit}, ahead of the waiting tasks. For the continuation of a finished task. */
+  public void submitFirst(Scope scope, Runnable body) {
+    waitingTasks.addFirst(new Task(scope, body));
+    startTasks();
+  }
+
   @Override
   public void handleTick() {
     tick++;

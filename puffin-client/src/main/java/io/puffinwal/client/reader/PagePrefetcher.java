@@ -42,7 +42,11 @@ final class PagePrefetcher {
   /** The expected record count of a full page, or 0 before the first page has arrived. */
   private long recordsPerPage;
 
-  PagePrefetcher(ReadService service, LogName name, RecordStream stream) {
+  /** True until the first page of a replay starts; see {@link ReadService#admitReplay}. */
+  private boolean isAdmitted;
+
+  PagePrefetcher(ReadService service, LogName name, RecordStream stream, boolean isAdmitted) {
+    this.isAdmitted = isAdmitted;
     this.service = service;
     this.name = name;
     this.stream = stream;
@@ -103,8 +107,10 @@ final class PagePrefetcher {
         page.start,
         page.end,
         pageBytes,
+        isAdmitted,
         records -> handleRecords(page, records),
         () -> handleDiscardedRecords(true));
+    isAdmitted = false;
   }
 
   private void handleRecords(Page page, List<LogRecord> records) {

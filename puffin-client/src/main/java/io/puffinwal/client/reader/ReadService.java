@@ -34,14 +34,12 @@ import java.util.function.Consumer;
 /** Runs the queries and page reads of one event loop, with bounded concurrency. Not thread-safe. */
 public final class ReadService {
   private static final int MAX_RUNNING_QUERIES = 256;
-  private static final int MAX_RUNNING_REPLAY_QUERIES = 32;
   private static final int MAX_RUNNING_PAGE_READS = 32;
   private static final int MAX_QUERY_HOLD_TICKS = 4;
   private static final int MAX_PAGE_HOLD_TICKS = 20;
 
   private final ClusterView cluster;
   private final TaskLimiter queryLimiter;
-  private final TaskLimiter replayQueryLimiter;
   private final TaskLimiter pageLimiter;
   private final Map<String, ReadWindow> windowByNodeId = new HashMap<>();
   private final Set<RecordStream> streams = new LinkedHashSet<>();
@@ -50,17 +48,13 @@ public final class ReadService {
   public ReadService(ClusterView cluster) {
     this.cluster = cluster;
     queryLimiter = new TaskLimiter(cluster.getLoop(), MAX_RUNNING_QUERIES, MAX_QUERY_HOLD_TICKS);
-    replayQueryLimiter =
-        new TaskLimiter(cluster.getLoop(), MAX_RUNNING_REPLAY_QUERIES, MAX_QUERY_HOLD_TICKS);
     pageLimiter = new TaskLimiter(cluster.getLoop(), MAX_RUNNING_PAGE_READS, MAX_PAGE_HOLD_TICKS);
     cluster.addWatcher(queryLimiter);
-    cluster.addWatcher(replayQueryLimiter);
     cluster.addWatcher(pageLimiter);
   }
 
   /** Slows replays while operations wait in {@code limiter}. */
   public void yieldReplaysTo(TaskLimiter limiter) {
-    replayQueryLimiter.yieldTo(limiter);
     pageLimiter.yieldTo(limiter);
   }
 
@@ -135,20 +129,6 @@ public final class ReadService {
 
   /** Finds the log's segments and tail. The query holds a permit only until it has a result. */
   public void queryLog(Scope scope, LogName name, LogQuery.Goal goal, Consumer<LogView> onView) {
-    submitQuery(queryLimiter, scope, name, goal, onView);
-  }
-
-  /** Like {@link #queryLog}, at the lower priority of a replay. */
-  void queryLogForReplay(Scope scope, LogName name, LogQuery.Goal goal, Consumer<LogView> onView) {
-    submitQuery(replayQueryLimiter, scope, name, goal, onView);
-  }
-
-  private void submitQuery(
-      TaskLimiter limiter,
-      Scope scope,
-      LogName name,
-      LogQuery.Goal goal,
-      Consumer<LogView> onView) {
     Scope query = scope.createChild();
     Consumer<LogView> onResult =
         view -> {
@@ -157,7 +137,16 @@ public final class ReadService {
         };
     cluster.runWhenReady(
         scope,
-        () -> limiter.submit(query, new LogQuery(cluster, query, name, goal, onResult)::start));
+        () ->
+            queryLimiter.submit(query, new LogQuery(cluster, query, name, goal, onResult)::start));
+  }
+
+  /**
+   * Runs {@code firstQuery} in turn with the page reads, and holds a permit until {@code scope}
+   * ends. Thousands of replays thus start at the rate at which their pages are read.
+   */
+  void admitReplay(Scope scope, Runnable firstQuery) {
+    pageLimiter.submit(scope, firstQuery);
   }
 
   /**
@@ -165,6 +154,7 @@ public final class ReadService {
    * {@code scope}. The timeout starts when it is the page's turn, and restarts while the nodes that
    * it waits for deliver other pages.
    *
+   * @param isAdmitted true for a replay's first page, which has waited in {@link #admitReplay}
    * @param onDiscarded called instead of {@code onRecords} if the first record has been truncated
    */
   void fetchPage(
@@ -174,6 +164,7 @@ public final class ReadService {
       long start,
       long end,
       int maxBytes,
+      boolean isAdmitted,
       Consumer<List<LogRecord>> onRecords,
       Runnable onDiscarded) {
     long base = segment.startSequence();
@@ -189,15 +180,19 @@ public final class ReadService {
           scope.end();
           onDiscarded.run();
         };
-    pageLimiter.submit(
-        scope,
+    Runnable fetch =
         () -> {
           Scope operation =
               cluster.getOperations().startOperation("Reading records", name, scope::fail);
           scope.addEndListener(operation::end);
           new RecordFetcher(cluster, operation, read, onBatch, onTruncated)
               .startBulkRead(this::getWindow);
-        });
+        };
+    if (isAdmitted) {
+      pageLimiter.submitFirst(scope, fetch);
+    } else {
+      pageLimiter.submit(scope, fetch);
+    }
   }
 
   List<LogRecord> convertRecords(Segment segment, RecordBatch batch) {
@@ -247,6 +242,7 @@ public final class ReadService {
                   start,
                   limit,
                   maxBytes,
+                  /* isAdmitted= */ false,
                   onRecords,
                   () -> retryLater(retry));
             }

@@ -12,7 +12,6 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.concurrent.Flow;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -69,7 +68,7 @@ final class RecordStream implements Flow.Subscription {
     this.endSequence = endSequence;
     this.subscriber = subscriber;
     nextSequence = startSequence;
-    prefetcher = new PagePrefetcher(service, name, this);
+    prefetcher = new PagePrefetcher(service, name, this, /* isAdmitted= */ !isTailing);
     follower = isTailing ? new TailFollower(service, name, scope, this) : null;
   }
 
@@ -93,7 +92,21 @@ final class RecordStream implements Flow.Subscription {
     service.addStream(this);
     scope.addEndListener(this::releaseResources);
     callSubscriber(() -> subscriber.onSubscribe(this));
+    if (follower != null) {
+      refreshView();
+    } else if (!scope.isEnded()) {
+      Scope permit = scope.createChild();
+      service.admitReplay(permit, () -> startFirstQuery(permit));
+    }
+  }
+
+  private void startFirstQuery(Scope permit) {
     refreshView();
+    if (runningQuery == null) {
+      permit.end();
+    } else {
+      runningQuery.addEndListener(permit::end);
+    }
   }
 
   void fail(PuffinException cause) {
@@ -139,17 +152,16 @@ final class RecordStream implements Flow.Subscription {
                 follower == null ? "replayRecords" : "tailRecords", name, this::handleFailure);
     runningQuery = query;
     query.addEndListener(() -> runningQuery = null);
-    Consumer<LogView> onView =
+    service.queryLog(
+        query,
+        name,
+        follower == null
+            ? LogQuery.Goal.ofRead(nextSequence, endSequence).withProof(needsCommittedEntry)
+            : LogQuery.Goal.ofTail(nextSequence),
         result -> {
           query.end();
           handleQueryResult(result);
-        };
-    if (follower == null) {
-      LogQuery.Goal goal = LogQuery.Goal.ofRead(nextSequence, endSequence);
-      service.queryLogForReplay(query, name, goal.withProof(needsCommittedEntry), onView);
-    } else {
-      service.queryLog(query, name, LogQuery.Goal.ofTail(nextSequence), onView);
-    }
+        });
   }
 
   /** Adopts a newer view that a pushed directory entry gave. */

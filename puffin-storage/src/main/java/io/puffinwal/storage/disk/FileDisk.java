@@ -136,15 +136,20 @@ public final class FileDisk implements Disk {
       submit(maintenanceWriter, () -> writeFully(fileName, offset, buffers), completion);
       return;
     }
+    // The throttle's time includes waiting for a core and for the loop, which reads lengthen too.
+    long startNanos = System.nanoTime();
+    boolean wasReading = bulkQueue.isReading();
     submit(
         journalWriter,
         () -> {
-          boolean wasReading = bulkQueue.isReading();
           journalTimer.startWrite();
           writeFully(fileName, offset, buffers);
-          throttle.recordWrite(journalTimer.finishWrite(), wasReading || bulkQueue.isReading());
+          journalTimer.finishWrite();
         },
-        completion);
+        failure -> {
+          throttle.recordWrite(System.nanoTime() - startNanos, wasReading || bulkQueue.isReading());
+          completion.complete(failure);
+        });
   }
 
   private void writeFully(String fileName, long offset, ByteBuffer[] buffers) throws IOException {

@@ -25,13 +25,10 @@ public final class WriteTimer {
     isWriting = true;
   }
 
-  /** Returns the duration of the write. */
-  synchronized long finishWrite() {
-    long durationNanos = clock.getAsLong() - startNanos;
+  synchronized void finishWrite() {
     writeCount++;
-    totalNanos += durationNanos;
+    totalNanos += clock.getAsLong() - startNanos;
     isWriting = false;
-    return durationNanos;
   }
 
   synchronized Timings getTimings() {
