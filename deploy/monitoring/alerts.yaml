@@ -2,12 +2,22 @@
 groups:
   - name: puffin
     rules:
-      - alert: PuffinQuorumLost
-        expr: max(puffin_cluster_partitions_without_quorum) > 0
-        for: 15s
+      - alert: PuffinAllNodesDown
+        expr: max(up{job="puffin"}) == 0
+        for: 30s
         labels: {severity: critical}
         annotations:
-          summary: "{{ $value }} partitions have no voters in a majority of zones."
+          summary: No storage node answers scrapes.
+          action: Run `puffin cluster health`. If it succeeds, check the scrape configuration.
+      - alert: PuffinQuorumLost
+        # An isolated node reaches no quorum either, but its cluster state falls behind.
+        expr: >-
+          max(puffin_cluster_partitions_without_quorum
+            and puffin_cluster_state_version == scalar(max(puffin_cluster_state_version))) > 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "At least {{ $value }} partitions have no reachable voters in a majority of zones."
           action: Their logs accept no appends. Run `puffin cluster health` and restore the nodes that it names.
       - alert: PuffinVotersMissing
         expr: max(puffin_cluster_partitions_short_of_voters) > 0

@@ -28,7 +28,7 @@ import picocli.CommandLine.Spec;
     description = "Puffin WAL: durable, ordered appends that survive the loss of a zone.",
     versionProvider = PuffinCommand.VersionProvider.class,
     footer = {
-      "%nExit codes: 0 success, 1 failure, 2 usage error, 3 outcome unknown.",
+      "%nExit codes: 0 success, 1 failure, 2 usage error, 3 outcome unknown, 4 node superseded.",
       "To get started, run: puffin demo"
     })
 public final class PuffinCommand {

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.puffinwal.cli.fault.DataDirectories;
 import io.puffinwal.cli.local.LocalCluster;
 import io.puffinwal.cli.local.LocalNode;
+import io.puffinwal.console.ExitCodes;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.AfterEach;
@@ -104,6 +105,23 @@ class OperationsIT {
 
     runner.runSuccessfully("cluster health --wait 2m");
     assertThat(runner.runSuccessfully("log read orders").stdout()).isEqualTo(RECORDS);
+  }
+
+  @Test
+  void supersededProcessExitsWithItsOwnCode() throws Exception {
+    runner.startCluster("--partitions 64");
+    runner.startCluster("--nodes-per-zone 2");
+    openCluster().getNodes().getFirst().process().kill();
+    Process node = runner.startCommand("node start --config cluster/a1.yaml");
+    try {
+      runner.runSuccessfully("cluster health --wait 2m");
+
+      runner.runSuccessfully("node decommission --yes --wait 2m a1");
+
+      assertThat(node.waitFor()).isEqualTo(ExitCodes.SUPERSEDED);
+    } finally {
+      node.destroy();
+    }
   }
 
   @Test

@@ -9,5 +9,8 @@ public final class ExitCodes {
   /** The operation may or may not have taken effect. */
   public static final int OUTCOME_UNKNOWN = 3;
 
+  /** The node was removed, or started again elsewhere. A restart would supersede that process. */
+  public static final int SUPERSEDED = 4;
+
   private ExitCodes() {}
 }

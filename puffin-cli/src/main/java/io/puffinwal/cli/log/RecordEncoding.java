@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import java.util.Base64;
 import java.util.HexFormat;
+import java.util.Locale;
 
 /** How a record is represented as one line of stdin or stdout. */
 enum RecordEncoding {
@@ -11,6 +12,12 @@ enum RecordEncoding {
   TEXT,
   BASE64,
   HEX;
+
+  /** The form that shell completion offers. */
+  @Override
+  public String toString() {
+    return name().toLowerCase(Locale.ROOT);
+  }
 
   /** Returns the record in {@code line}, or throws {@link IllegalArgumentException}. */
   byte[] decodeLine(byte[] line) {

@@ -2,6 +2,7 @@ package io.puffinwal.cli.node;
 
 import io.puffinwal.console.CommandException;
 import io.puffinwal.console.ExitCodes;
+import io.puffinwal.server.metadata.NodeSupersededException;
 import io.puffinwal.server.process.NodeServer;
 import java.io.IOException;
 import java.util.Optional;
@@ -23,7 +24,11 @@ final class StartCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     Optional<Throwable> failure = NodeServer.runUntilShutdown(configOptions.loadConfig());
     if (failure.isPresent()) {
-      throw new CommandException("the node stopped: " + failure.get().getMessage());
+      throw new CommandException(
+          failure.get() instanceof NodeSupersededException
+              ? ExitCodes.SUPERSEDED
+              : ExitCodes.FAILURE,
+          "the node stopped: " + failure.get().getMessage());
     }
     return ExitCodes.SUCCESS;
   }

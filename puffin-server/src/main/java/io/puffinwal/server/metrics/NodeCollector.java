@@ -43,7 +43,7 @@ public final class NodeCollector {
     if (gauges != null) {
       collectQueues(builder, gauges);
       collectRepair(builder, gauges.repair());
-      collectCluster(builder, gauges.clusterState());
+      collectCluster(builder, gauges);
     }
     return builder.getSnapshots();
   }
@@ -112,17 +112,20 @@ public final class NodeCollector {
     builder.addCounter("repaired_bytes", "Record bytes copied from peers", repair.repairedBytes());
   }
 
-  private static void collectCluster(SnapshotBuilder builder, ClusterState state) {
+  private void collectCluster(SnapshotBuilder builder, NodeGauges gauges) {
+    ClusterState state = gauges.clusterState();
     int zoneCount = state.zones().size();
     builder.addGauge("cluster_state_version", "Version of the cluster state", state.version());
     builder.addGauge(
         "cluster_partitions_short_of_voters",
         "Partitions with a vacant zone",
-        countPartitionsBelow(state, zoneCount));
+        state.partitions().stream()
+            .filter(membership -> membership.countVoters() < zoneCount)
+            .count());
     builder.addGauge(
         "cluster_partitions_without_quorum",
-        "Partitions without voters in a majority of zones",
-        countPartitionsBelow(state, zoneCount / 2 + 1));
+        "Partitions without reachable voters in a majority of zones",
+        gauges.countPartitionsWithoutQuorum(store.getNodeId()));
     builder.addGauges(
         "cluster_nodes",
         "Nodes by the controller's assessment",
@@ -133,11 +136,5 @@ public final class NodeCollector {
                 state.nodes().values().stream()
                     .filter(info -> info.condition() == condition)
                     .count());
-  }
-
-  private static long countPartitionsBelow(ClusterState state, int minVoterCount) {
-    return state.partitions().stream()
-        .filter(membership -> membership.countVoters() < minVoterCount)
-        .count();
   }
 }

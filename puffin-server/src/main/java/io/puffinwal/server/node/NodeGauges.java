@@ -1,7 +1,11 @@
 package io.puffinwal.server.node;
 
 import io.puffinwal.protocol.cluster.ClusterState;
+import io.puffinwal.protocol.cluster.Member;
+import io.puffinwal.protocol.cluster.Membership;
 import io.puffinwal.server.replica.RepairStatus;
+import java.util.List;
+import java.util.Set;
 
 /**
  * A snapshot of a serving node.
@@ -12,8 +16,28 @@ import io.puffinwal.server.replica.RepairStatus;
  */
 public record NodeGauges(
     ClusterState clusterState,
+    Set<String> unresponsivePeerIds,
     RepairStatus repair,
     int replicaCount,
     int sessionCount,
     int waitingResponseCount,
-    long journalBacklogBytes) {}
+    long journalBacklogBytes) {
+  /**
+   * Counts the partitions that lack a majority of voters. Where {@code localNodeId} votes, its
+   * unresponsive peers do not count: the controller removes no voter while a majority is down.
+   */
+  public long countPartitionsWithoutQuorum(String localNodeId) {
+    return clusterState.partitions().stream()
+        .filter(
+            membership -> countUsableVoters(membership, localNodeId) < membership.getQuorumSize())
+        .count();
+  }
+
+  private long countUsableVoters(Membership membership, String localNodeId) {
+    List<String> voterIds =
+        membership.members().stream().filter(Member::isVoter).map(Member::nodeId).toList();
+    return voterIds.contains(localNodeId)
+        ? voterIds.stream().filter(nodeId -> !unresponsivePeerIds.contains(nodeId)).count()
+        : voterIds.size();
+  }
+}

@@ -4,6 +4,7 @@ import io.puffinwal.protocol.message.Failure;
 import io.puffinwal.protocol.message.Message;
 import io.puffinwal.protocol.message.TrafficClass;
 import io.puffinwal.protocol.rpc.ChannelListener;
+import io.puffinwal.protocol.rpc.NodeChannel;
 import io.puffinwal.protocol.rpc.NodePool;
 import io.puffinwal.protocol.runtime.Connection;
 import io.puffinwal.protocol.runtime.ConnectionListener;
@@ -25,6 +26,7 @@ import io.puffinwal.server.session.Dispatcher;
 import io.puffinwal.server.session.SessionManager;
 import io.puffinwal.storage.LogStore;
 import io.puffinwal.storage.StoredLog;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -105,6 +107,10 @@ public final class StorageNode {
     }
     return new NodeGauges(
         services.context.cluster().getState(),
+        services.context.peers().listChannels().stream()
+            .filter(channel -> !channel.isResponsive())
+            .map(NodeChannel::getNodeId)
+            .collect(Collectors.toSet()),
         services.repair.getStatus(),
         services.context.table().getReplicaCount(),
         services.sessions.getSessionCount(),
