@@ -17,7 +17,7 @@ final class LogWriter {
   /** A read transfers whole chunks, and a damaged length field costs the rest of its chunk. */
   private static final int MAX_CHUNK_BYTES = 64 << 10;
 
-  /** Trades longer index paths for less memory. */
+  /** Trades longer index paths for less memory. Also used for the nodes of a sparse log. */
   private static final int IDLE_FANOUT = 4;
 
   /**
@@ -83,13 +83,15 @@ final class LogWriter {
   }
 
   void foldIndex(IndexedLog log) {
-    foldIndex(log, selectFanout(log));
+    int chunkFanout = selectFanout(log);
+    foldIndex(log, chunkFanout, chunkFanout < fanout ? IDLE_FANOUT : fanout);
   }
 
   /** Minimizes the memory of a log that is not being written. */
   void foldIdleIndex(IndexedLog log) {
     foldIndex(log);
-    foldIndex(log, Math.min(fanout, IDLE_FANOUT));
+    int idleFanout = Math.min(fanout, IDLE_FANOUT);
+    foldIndex(log, idleFanout, idleFanout);
     log.trimCapacity();
   }
 
@@ -103,9 +105,10 @@ final class LogWriter {
     return spanBytes >= SPARSE_FANOUT * MIN_SPARSE_SPACING_BYTES ? SPARSE_FANOUT : fanout;
   }
 
-  private void foldIndex(IndexedLog log, int nodeFanout) {
+  private void foldIndex(IndexedLog log, int chunkFanout, int nodeFanout) {
     log.unfoldedCount = 0;
-    table.adjustLiveBytes(nodeWriter.foldExtents(log.getId(), log, nodeFanout, compactingPrefix));
+    table.adjustLiveBytes(
+        nodeWriter.foldExtents(log.getId(), log, chunkFanout, nodeFanout, compactingPrefix));
   }
 
   private void writeChunks(IndexedLog log, RecordBatch records, StreamId streamId) {

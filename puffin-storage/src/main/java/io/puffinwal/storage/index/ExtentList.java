@@ -151,7 +151,9 @@ public class ExtentList {
 
   private void ensureCapacity(int extentCount) {
     if (extentCount * STRIDE > words.length) {
-      words = Arrays.copyOf(words, (extentCount + extentCount / 2) * STRIDE);
+      // Most roots stay small, and their unused capacity would be a third of the index.
+      int spareCount = extentCount <= 16 ? -extentCount & 3 : extentCount / 2;
+      words = Arrays.copyOf(words, (extentCount + spareCount) * STRIDE);
     }
   }
 

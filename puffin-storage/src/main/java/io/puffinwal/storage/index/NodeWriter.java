@@ -9,8 +9,8 @@ import java.util.function.Function;
 
 /**
  * Keeps index roots small by moving runs of extents into nodes on disk ("folding"). A root holds
- * fewer than {@code fanout} extents per level and contiguous range, so its size is logarithmic in
- * the number of records.
+ * fewer extents than the fanout per level and contiguous range, so its size is logarithmic in the
+ * number of records.
  */
 public final class NodeWriter {
   /** Limits the lower-level extents that a node absorbs. */
@@ -25,14 +25,17 @@ public final class NodeWriter {
   }
 
   /**
-   * Folds every run of {@code fanout} extents of one level, except extents in {@code excluded}.
-   * Returns the change of the estimated record bytes, which is due to rounding.
+   * Folds every run of {@code chunkFanout} chunks or {@code nodeFanout} nodes of one level, except
+   * extents in {@code excluded}. Returns the change of the estimated record bytes, which is due to
+   * rounding.
    */
-  public long foldExtents(QuorumLogId id, ExtentList list, int fanout, StreamPrefix excluded) {
+  public long foldExtents(
+      QuorumLogId id, ExtentList list, int chunkFanout, int nodeFanout, StreamPrefix excluded) {
     long addedBytes = 0;
     int maxLevel = 0;
     for (int level = 0; level <= maxLevel && level < Extent.MAX_LEVEL; level++) {
-      if (list.getExtentCount() < fanout) {
+      int fanout = level == 0 ? chunkFanout : nodeFanout;
+      if (list.getExtentCount() < nodeFanout) {
         break;
       }
       int runStart = 0;
