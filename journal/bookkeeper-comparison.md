@@ -66,3 +66,9 @@ BookKeeper needs a long warm-up: with 5 s, the warm-up's own p99 at 100,000/s wa
 |---|---|---|
 | 227 tailing readers stopped with "no such ledger" | Bookies do not know a ledger until its first entry arrives, and fail the long poll | Poll again after 200 ms |
 | One reader stopped with "no such entry" | Not isolated. A long poll can reach a bookie that lacks the entry | The same retry |
+| On separate machines, 12 of 24 writer processes failed before the run | The generator limited each initial open by `drainTimeout`, which that run had set to 3 s. All processes open at once against one ZooKeeper server, and the survivors needed up to 3.24 s. It was no fault of BookKeeper | Opens have their own limit of 2 minutes |
+| 116 of about 2,500 tailed logs were unverified | Also `drainTimeout=3s`: a reader learns of a close only after its 2 s long poll | None; with the default of 30 s there were none |
+
+The last two were checked on 12 cores of one machine with 9 bookies, 24 writer processes, 10,000 logs, readers and takeovers at
+10,000 records/s: the opens took 3.9-4.5 s, and no record failed. `--zone` makes readers try their zone's bookie first, as
+Puffin WAL's do.

@@ -65,5 +65,9 @@ without demand. A stream delivers only records below a proven commit position, a
 | `FileDisk` and `ReadGroup` referred to each other for alignment | `DirectIo` |
 | Two unused methods, by a count of identifiers over all modules | Removed |
 | A duplicate detector's first 200 matches, 14 of them textual | Kept. The samples that were opened are annotations and parameter lists |
-| Package cycles: the client's public package and its implementation; `protocol.message` and `protocol.runtime`, through `TrafficClass` | Kept. The first is a builder that creates its implementation; the second is one enum |
+| A package cycle between `protocol.message` and `protocol.runtime` | `TrafficClass` moved beside `Hello`, which encodes it. `ModuleRulesTest` refuses cycles |
+| A package cycle between the client's API and its implementation | Kept, as that test's one exception: only `PuffinClientBuilder` names the implementation. A service loader would hide the same dependency |
+| The storage and server tests each had a simulated event queue | One `ManualLoop`, in `puffin-test-support`. The simulator keeps its own, which adds clock rates, steps and violations |
+| The warm-up repeated the node's wiring to its runtime | `NodeEnvironment.createOnRuntime`. The rest differs: memory disks, no ZooKeeper, no TLS |
+| The load generator had a third address parser | It uses `Addresses` |
 | `ReplicaIndex` is a hand-written hash table | Kept: it exists to save cache misses per append, which a library map cannot |

@@ -64,8 +64,16 @@ Two mutations fail on a side effect before they lose data: `DELETE_LAST_SEGMENT`
 `EMPTY_SEGMENT_ENDS_AT_ZERO` produces an entry that cannot be encoded. `TRIM_BEFORE_ENTRY_COMMITS` shows as a retained record
 that no reader can fetch.
 
-## One that was not caught
+## An append that ignores the promise
 
 Removing R4's promise check from `ReplicaRules.applyAppend` passed 200 seeds, and the history checker missed it too. The
 probable reason is that R5 masks it: a replica does not acknowledge a position below its promise, so the fenced writer still
-commits nothing. That argument has not been checked with more seeds. `ReplicaRulesTest` asserts the refusal directly.
+commits nothing. No invariant stated R4 itself. `PROMISE` now does, twice, so that a wrong answer and a wrong write are each
+enough:
+
+| Check | First failing seed with the mutation (2062163) |
+|---|---|
+| No `OK` answers an append or relay below the promise | 0 |
+| Such a request stores no record, and moves the position only to its commit position (the first check disabled) | 1 |
+
+The unchanged code passes seeds 0-7,999 with both.

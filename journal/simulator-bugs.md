@@ -73,3 +73,19 @@ point, asked for a trimmed record, and queried again, forever and without a time
 requires a committed entry, and fails retryably like a tail query if it cannot get one.
 
 With that fix, seeds 2000000-2100449 and the fixed set pass.
+
+## Did the corrections weaken the simulator?
+
+An independent reading of the three relaxations (25737c6, 06803cb, 6823d26). **Verdict: no safety
+check is weaker for a member or a client, and the progress check excuses only the documented limit.** A scratch copy of 2062163
+counted how often each applies in seeds 0-7,999, and six mutations near them were applied again.
+
+| Correction | Reading | Applied | Mutations, with the first failing seed |
+|---|---|---|---|
+| A joiner's directory commit position may decrease | Only on a disk that is neither a voter nor a source of joins. The new position is still checked against the committed ones | Never | `DONOR_BY_LENGTH` (join) 2, `JOIN_IGNORES_REACHABLE_SOURCES` 91 |
+| One client's endpoint is pointed at a running node | The known addresses come from the states that were delivered to the client, not from its memory, so a client that forgets one is not rescued | Never | A client that never probes its endpoints again: 561 |
+| An undeclared loss empties a rolled-back disk | It suppresses no check; it replaces one fault by another. It needs a second fault on a disk whose first loss is undeclared | 41 starts | `SKIP_DISK_MARK_CHECK` 0, `IGNORE_LOST_STATE` 74, `RESTART_KEEPS_MEMBER_ID` 0 |
+
+The third applies far more often than the one failure suggested, and is broader than needed: it also empties a copy that has lost
+nothing. Five of those starts were inspected; each was a copy exactly at its recorded mark, four of them without any log. The cost
+is a little coverage of two disk faults in a row, not a missed violation.

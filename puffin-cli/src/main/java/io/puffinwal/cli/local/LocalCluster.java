@@ -187,7 +187,7 @@ public final class LocalCluster implements AutoCloseable {
     if (node.process().isRunning()) {
       return false;
     }
-    NodeConfig config = NodeConfigLoader.load(node.configFile(), System.getenv());
+    NodeConfig config = NodeConfigLoader.loadConfig(node.configFile(), System.getenv());
     if (!DataDirectory.isFormatted(config.dataDirectory())) {
       UUID clusterId = UUID.fromString(Files.readString(clusterIdFile).strip());
       DataDirectory.format(config.dataDirectory(), clusterId, node.id(), config.store());

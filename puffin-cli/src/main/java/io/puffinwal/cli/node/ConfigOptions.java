@@ -15,6 +15,6 @@ final class ConfigOptions {
   private Path configFile;
 
   NodeConfig loadConfig() {
-    return NodeConfigLoader.load(configFile, System.getenv());
+    return NodeConfigLoader.loadConfig(configFile, System.getenv());
   }
 }

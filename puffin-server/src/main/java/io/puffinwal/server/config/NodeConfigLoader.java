@@ -68,7 +68,7 @@ public final class NodeConfigLoader {
    *
    * @throws ConfigException if a key is unknown, missing or has a bad value
    */
-  public static NodeConfig load(Path file, Map<String, String> environment) {
+  public static NodeConfig loadConfig(Path file, Map<String, String> environment) {
     ConfigSection root = ConfigSection.readFile(file, KEYS);
     root.applyEnvironment(environment);
     return new NodeConfigLoader(root).readConfig();

@@ -32,7 +32,7 @@ public final class NodeCollector {
   public List<MetricSnapshot> collectMetrics() {
     SnapshotBuilder builder = new SnapshotBuilder();
     builder.addGauge("ready", "1 if the node has joined its partitions", node.isReady() ? 1 : 0);
-    requests.collect(builder);
+    requests.collectMetrics(builder);
     collectStore(builder, store.getStatistics());
     collectTransport(builder, runtime.getStatistics());
     TlsContexts tls = runtime.getTlsContexts();

@@ -103,7 +103,7 @@ public final class RequestMetrics implements NodeMetrics {
     return meanRecordBytes * repair.missingRecordCount();
   }
 
-  void collect(SnapshotBuilder builder) {
+  void collectMetrics(SnapshotBuilder builder) {
     builder.addCounter("append_requests", "Append requests", appendCount);
     builder.addCounter("appended_records", "Records stored by appends", appendedRecordCount);
     builder.addCounter("appended_bytes", "Record bytes stored by appends", appendedBytes);

@@ -47,7 +47,7 @@ class NodeConfigLoaderTest {
 
   @Test
   void loadsShippedSample() {
-    NodeConfig config = NodeConfigLoader.load(HOME.resolve("conf/node.yaml"), Map.of());
+    NodeConfig config = NodeConfigLoader.loadConfig(HOME.resolve("conf/node.yaml"), Map.of());
 
     assertThat(config.isAdminTlsEnabled()).isTrue();
     assertThat(config.accessRules())
@@ -96,7 +96,7 @@ class NodeConfigLoaderTest {
     String text = "\ufeff" + MINIMAL.replace("\n", "\r\n");
     for (var charset : List.of(StandardCharsets.UTF_8, StandardCharsets.UTF_16LE)) {
       Path file = Files.writeString(directory.resolve("windows.yaml"), text, charset);
-      assertThat(NodeConfigLoader.load(file, Map.of())).isEqualTo(expected);
+      assertThat(NodeConfigLoader.loadConfig(file, Map.of())).isEqualTo(expected);
     }
   }
 
@@ -143,7 +143,7 @@ class NodeConfigLoaderTest {
   }
 
   private NodeConfig loadConfig(String text, Map<String, String> environment) throws IOException {
-    return NodeConfigLoader.load(
+    return NodeConfigLoader.loadConfig(
         Files.writeString(directory.resolve("node.yaml"), text), environment);
   }
 }

@@ -17,7 +17,7 @@ class RequestMetricsTest {
     metrics.recordSyncs(new StoreStatistics(0, 0, 0, 0, 3, 2_000_000_000, 0, 0));
 
     SnapshotBuilder builder = new SnapshotBuilder();
-    metrics.collect(builder);
+    metrics.collectMetrics(builder);
     HistogramSnapshot histogram =
         (HistogramSnapshot)
             builder.getSnapshots().stream()

@@ -63,7 +63,7 @@ final class TlsTestCluster implements AutoCloseable {
   }
 
   NodeConfig loadConfig(String nodeId, Map<String, String> environment) {
-    return NodeConfigLoader.load(directory.resolve(nodeId + ".yaml"), environment);
+    return NodeConfigLoader.loadConfig(directory.resolve(nodeId + ".yaml"), environment);
   }
 
   TlsSettings issueCertificate(String principal) throws IOException {

@@ -68,7 +68,9 @@ public final class DiskHistory {
   public boolean checkRecovery(LogStore openedStore, boolean isDamaged) {
     store = null;
     latestImages = new LinkedHashMap<>();
-    openedStore.listLogs().forEach(log -> latestImages.put(log.getId(), ReplicaImage.of(log)));
+    openedStore
+        .listLogs()
+        .forEach(log -> latestImages.put(log.getId(), ReplicaImage.fromStoredLog(log)));
     Map<QuorumLogId, ReplicaImage> expected = new LinkedHashMap<>(durableImages);
     List<Write> survivingWrites = new ArrayList<>();
     String difference = findDifference(expected, ReplicaImage::matchesContent);

@@ -14,7 +14,7 @@ import java.util.BitSet;
 record ReplicaImage(ReplicaState state, BitSet indexes) {
   static final ReplicaImage ABSENT = new ReplicaImage(ReplicaState.EMPTY, new BitSet());
 
-  static ReplicaImage of(StoredLog log) {
+  static ReplicaImage fromStoredLog(StoredLog log) {
     BitSet indexes = new BitSet();
     for (long start = log.findStoredIndex(0); start != Long.MAX_VALUE; ) {
       long end = log.findMissingIndex(start);
