@@ -16,6 +16,8 @@ against the release archive, on a local three-node cluster with TLS.
 | 2 | `--output j` and `--encoding b` did not complete | The script offered the enum constants in upper case | Lower case |
 | 3 | **With two of three zones down, `PuffinQuorumLost` stayed silent** and the dashboard's query gave 0, while `cluster health` said `NO_QUORUM` | The gauge counted voters in the cluster state, and the controller removes none without a majority | A voter does not count if this node cannot reach it (`NodeGaugesTest`). Only nodes with the latest state count, so that one isolated node does not raise the alert. A new rule covers all nodes being down |
 
+After the fix, the alert fired with one node killed and one stopped, and not with one killed. An isolated node was not tried.
+
 Not run: the units under systemd itself, so their sandbox settings are untested; Grafana itself, of which neither Debian nor
 conda-forge offered a build; and the rules for a slow node, a stalled disk, damaged records, an unready node and an expiring
 certificate, which only evaluate without error.
