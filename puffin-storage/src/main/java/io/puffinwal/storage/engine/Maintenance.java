@@ -8,6 +8,9 @@ import io.puffinwal.storage.stream.DataStream;
 final class Maintenance {
   private static final long TICK_NANOS = 100_000_000;
 
+  /** 30 MB/s. The journal's own estimate covers 10 ms, so every stall would look like idleness. */
+  private static final long MAX_PREALLOCATING_TICK_BYTES = 3_000_000;
+
   /** With small records, the time and memory of a restart follow the writes, not the bytes. */
   private static final long MAX_REPLAYED_WRITE_COUNT = 2_000_000;
 
@@ -32,6 +35,10 @@ final class Maintenance {
   private long checkpointDiscardedBytes;
   private long checkpointIdleWriteOffset;
   private long tickWriteOffset;
+
+  /** The bytes written per tick: the recent maximum, which decays by a tenth per tick. */
+  private long peakTickBytes;
+
   private long intervalStartNanos;
   private long intervalWriteOffset;
 
@@ -56,6 +63,7 @@ final class Maintenance {
     intervalStartNanos =
         context.loop().getNanoTime() - (long) ((1 - drawLimitShare()) * intervalNanos);
     intervalWriteOffset = context.journal().getWriteOffset();
+    tickWriteOffset = intervalWriteOffset;
     context.scheduleStep(0, this::handleTick);
   }
 
@@ -72,7 +80,7 @@ final class Maintenance {
     journalStream.prepareFiles(
         Math.min(fileBytes + 16 * writtenBytes, SpacePolicy.LOOKAHEAD_FILE_COUNT * fileBytes),
         // Under load, preallocation doubles the disk traffic and raises the tail latency.
-        !context.journal().isRateHigh());
+        !context.journal().isRateHigh() && peakTickBytes < MAX_PREALLOCATING_TICK_BYTES);
     if (!isCheckpointing && (isCheckpointRequested || isCheckpointDue())) {
       startCheckpoint();
     }
@@ -97,6 +105,7 @@ final class Maintenance {
     if (writeOffset == tickWriteOffset) {
       context.journal().confirmLastBatch();
     }
+    peakTickBytes = Math.max(writeOffset - tickWriteOffset, peakTickBytes * 9 / 10);
     tickWriteOffset = writeOffset;
     long nowNanos = context.loop().getNanoTime();
     if (nowNanos - intervalStartNanos >= context.settings().checkpointInterval().toNanos()) {
