@@ -67,6 +67,9 @@ public final class FileDisk implements Disk {
   private final ReadQueue bulkQueue = createQueue(bulkReaders, throttle::getBudgetBytes);
   private final ReadQueue maintenanceQueue =
       createQueue(maintenanceReaders, () -> ReadThrottle.MAX_BUDGET_BYTES);
+  private final ExecutorService bufferAllocator = createThreads("buffers", 1);
+  private final BufferPreallocator spareBuffers =
+      new BufferPreallocator(task -> submit(bufferAllocator, task::run, _ -> {}));
   private final ByteBuffer zeros = DirectIo.allocateAlignedBuffer(ZERO_FILL_BYTES);
   private final WriteTimer journalTimer = new WriteTimer(System::nanoTime);
   private volatile boolean isClosed;
@@ -126,7 +129,7 @@ public final class FileDisk implements Disk {
 
   @Override
   public ByteBuffer allocateBuffer(int sizeBytes) {
-    return DirectIo.allocateAlignedBuffer(sizeBytes);
+    return spareBuffers.takeBuffer(sizeBytes);
   }
 
   @Override
@@ -309,6 +312,7 @@ public final class FileDisk implements Disk {
             maintenanceWriter,
             fileManager,
             preallocator,
+            bufferAllocator,
             tailReaders,
             bulkReaders,
             maintenanceReaders)
