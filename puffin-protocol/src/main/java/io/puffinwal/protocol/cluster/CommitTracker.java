@@ -47,7 +47,8 @@ public final class CommitTracker {
     for (int zoneIndex = 0; zoneIndex < zoneCount; zoneIndex++) {
       voteMask |= isVote(membership, zoneIndex) ? 1 << zoneIndex : 0;
     }
-    Position commit = Position.ZERO;
+    long commitEpoch = 0;
+    long commitEnd = 0;
     for (int candidateZone = 0; candidateZone < zoneCount; candidateZone++) {
       Position candidate = getAcknowledged(candidateZone);
       int voteCount = 0;
@@ -59,11 +60,13 @@ public final class CommitTracker {
           voteCount++;
         }
       }
-      if (voteCount >= membership.getQuorumSize()) {
-        commit = Position.max(commit, candidate);
+      if (voteCount >= membership.getQuorumSize()
+          && candidate.isAfter(new Position(commitEpoch, commitEnd))) {
+        commitEpoch = candidate.epoch();
+        commitEnd = candidate.end();
       }
     }
-    return commit;
+    return new Position(commitEpoch, commitEnd);
   }
 
   private boolean isVote(Membership membership, int zoneIndex) {
