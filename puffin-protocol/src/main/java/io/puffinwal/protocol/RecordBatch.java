@@ -36,18 +36,19 @@ public record RecordBatch(long firstIndex, int count, ByteBuf data) {
     ByteBuf data = Unpooled.wrappedBuffer(new byte[size]).clear();
     long index = firstIndex;
     for (byte[] payload : payloads) {
-      writeRecord(data, id, index++, payload);
+      writeRecord(data, id, index++, payload, payload.length);
     }
     return new RecordBatch(firstIndex, payloads.size(), data);
   }
 
-  /** Appends one encoded record to {@code out}. */
-  public static void writeRecord(ByteBuf out, QuorumLogId id, long index, byte[] payload) {
+  /** Appends the first {@code length} bytes of {@code payload} to {@code out} as one record. */
+  public static void writeRecord(
+      ByteBuf out, QuorumLogId id, long index, byte[] payload, int length) {
     CRC32C crc = new CRC32C();
-    crc.update(payload);
-    out.writeInt(payload.length);
+    crc.update(payload, 0, length);
+    out.writeInt(length);
     out.writeInt((int) crc.getValue() ^ hashIdentity(id, index));
-    out.writeBytes(payload);
+    out.writeBytes(payload, 0, length);
   }
 
   /** Returns true if the record at {@code offset} has the checksum for {@code id} and index. */

@@ -6,7 +6,6 @@ import io.puffinwal.client.AppendRejectedException;
 import io.puffinwal.client.OutcomeUnknownException;
 import io.puffinwal.client.PuffinException;
 import io.puffinwal.client.cluster.ClientSettings;
-import io.puffinwal.client.cluster.ClusterView;
 import io.puffinwal.client.cluster.Counters;
 import io.puffinwal.protocol.Limits;
 import io.puffinwal.protocol.LogName;
@@ -33,6 +32,7 @@ final class AppendQueue {
   private final long epoch;
   private final ClientSettings settings;
   private final MemoryBudget budget;
+  private final PayloadPool payloads;
   private final Counters counters;
   private @Nullable SegmentAppender appender;
   private @Nullable PendingAppend first;
@@ -49,13 +49,13 @@ final class AppendQueue {
   private boolean isStopped;
   private @Nullable PuffinException firstFailure;
 
-  AppendQueue(
-      ClusterView cluster, MemoryBudget budget, LogName name, long epoch, long startSequence) {
+  AppendQueue(WriteService service, LogName name, long epoch, long startSequence) {
     this.name = name;
     this.epoch = epoch;
-    this.budget = budget;
-    settings = cluster.getSettings();
-    counters = cluster.getCounters();
+    budget = service.getBudget();
+    payloads = service.getPayloads();
+    settings = service.getCluster().getSettings();
+    counters = service.getCluster().getCounters();
     committedEnd = startSequence;
     sentEnd = startSequence;
     acceptedEnd = startSequence;
@@ -235,6 +235,7 @@ final class AppendQueue {
     last = first == null ? null : last;
     // A dead node in the old generation would otherwise keep its successors reachable.
     append.next = null;
+    payloads.releaseArray(append.payload, append.payloadBytes);
     budget.release(PendingAppend.getMemoryBytes(append.payloadBytes));
     return append;
   }

@@ -66,9 +66,7 @@ final class OwnedLog {
     directoryId = log.directoryId();
     name = directoryId.name();
     epoch = log.entry().epoch();
-    queue =
-        new AppendQueue(
-            cluster, service.getBudget(), name, epoch, log.entry().epochStartSequence());
+    queue = new AppendQueue(service, name, epoch, log.entry().epochStartSequence());
     lease =
         new EraLease(
             cluster, scope, directoryId, epoch, log.confirmedEra(), this::handleRenewedEra);

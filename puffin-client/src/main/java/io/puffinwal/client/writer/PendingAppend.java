@@ -13,20 +13,20 @@ final class PendingAppend {
   final byte[] payload;
   final AppendCallback callback;
 
-  /** A copy of the array's length, which saves a cache miss when the append completes. */
+  /** The payload's length; the array may be longer. */
   final int payloadBytes;
 
   @Nullable PendingAppend next;
 
-  PendingAppend(AppendQueue queue, byte[] payload, AppendCallback callback) {
+  PendingAppend(AppendQueue queue, byte[] payload, int payloadBytes, AppendCallback callback) {
     this.queue = queue;
     this.payload = payload;
     this.callback = callback;
-    payloadBytes = payload.length;
+    this.payloadBytes = payloadBytes;
   }
 
   static int getMemoryBytes(int payloadBytes) {
-    return OVERHEAD_BYTES + payloadBytes;
+    return OVERHEAD_BYTES + PayloadPool.getArrayLength(payloadBytes);
   }
 
   int getEncodedBytes() {

@@ -320,7 +320,8 @@ final class SegmentAppender implements StreamTable.Handler {
     ByteBuf records = scheduler.clearRecordBuffer();
     int count = 0;
     for (PendingAppend append = queue.takeUnsent(); append != null; append = queue.takeUnsent()) {
-      RecordBatch.writeRecord(records, id, firstIndex + count++, append.payload);
+      RecordBatch.writeRecord(
+          records, id, firstIndex + count++, append.payload, append.payloadBytes);
     }
     if (count == 0) {
       return;
@@ -351,7 +352,9 @@ final class SegmentAppender implements StreamTable.Handler {
     ByteBuf records = scheduler.clearRecordBuffer();
     PendingAppend append = queue.getFirst();
     for (int offset = 0; offset < count; offset++) {
-      RecordBatch.writeRecord(records, id, commitIndex + offset, requireNonNull(append).payload);
+      requireNonNull(append);
+      RecordBatch.writeRecord(
+          records, id, commitIndex + offset, append.payload, append.payloadBytes);
       append = append.next;
     }
     cluster.getCounters().add(Counters.Name.RETRANSMISSIONS, Integer.bitCount(zoneMask));

@@ -42,6 +42,7 @@ public final class WriteService implements Watcher {
   private final LoopGate gate;
   private final ReadService reads;
   private final MemoryBudget budget;
+  private final PayloadPool payloads = new PayloadPool();
   private final AppendScheduler scheduler;
   private final TaskLimiter openLimiter;
   private final Placement placement;
@@ -140,6 +141,10 @@ public final class WriteService implements Watcher {
 
   MemoryBudget getBudget() {
     return budget;
+  }
+
+  PayloadPool getPayloads() {
+    return payloads;
   }
 
   AppendScheduler getScheduler() {

@@ -13,7 +13,6 @@ import io.puffinwal.client.StorageFullException;
 import io.puffinwal.client.cluster.ClientSettings;
 import io.puffinwal.client.directory.DirectoryEntry;
 import io.puffinwal.protocol.LogName;
-import java.util.Arrays;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -100,8 +99,9 @@ public final class WriterHandle implements LogWriter {
   public long appendRecord(byte[] buffer, int offset, int length, AppendCallback callback) {
     Objects.checkFromIndexSize(offset, length, buffer.length);
     checkPayloadBytes(length);
-    byte[] payload = Arrays.copyOfRange(buffer, offset, offset + length);
-    long sequence = accept(new PendingAppend(queue, payload, requireNonNull(callback)));
+    byte[] payload = service.getPayloads().acquireArray(length);
+    System.arraycopy(buffer, offset, payload, 0, length);
+    long sequence = accept(new PendingAppend(queue, payload, length, requireNonNull(callback)));
     service.getScheduler().wakeLoop();
     return sequence;
   }

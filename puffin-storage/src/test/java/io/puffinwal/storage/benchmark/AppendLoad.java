@@ -127,7 +127,8 @@ final class AppendLoad implements LogStore.Listener {
       long index = endIndexes[logNumber];
       int offset = frame.writerIndex();
       for (int count = 0; count < RECORDS_PER_WRITE; count++, recordCount++) {
-        RecordBatch.writeRecord(frame, log.getId(), endIndexes[logNumber]++, payload);
+        RecordBatch.writeRecord(
+            frame, log.getId(), endIndexes[logNumber]++, payload, payload.length);
       }
       Position position = new Position(1, endIndexes[logNumber]);
       groupLogs[i] = log;
