@@ -23,6 +23,7 @@ class Cluster:
         self.next_port = base_port + 100
         self.added_processes = []
         self.nodes = {}
+        self.cores_by_node_id = {}
         self.environment = dict(os.environ)
 
     def run_command(self, *arguments):
@@ -41,7 +42,8 @@ class Cluster:
         """Starts a node without waiting for it."""
         config_path = self.directory / f"{node_id}.yaml"
         with open(self.directory / "logs" / f"{node_id}.log", "a") as log:
-            command = [PUFFIN, "node", "start", "--config", str(config_path)]
+            command = ["taskset", "-c", self.format_cores(node_id)]
+            command += [PUFFIN, "node", "start", "--config", str(config_path)]
             process = subprocess.Popen(command, env=self.environment, stdout=log, stderr=log)
         self.added_processes.append(process)
         self.nodes[node_id]["pid"] = process.pid
@@ -63,6 +65,18 @@ class Cluster:
     def send_signal(self, node_id, signal_number):
         os.kill(self.nodes[node_id]["pid"], signal_number)
 
+    def isolate_nodes(self, node_ids, core_count):
+        """Gives the nodes their own cores. The other nodes and all later processes get the rest."""
+        cores = sorted(os.sched_getaffinity(0))
+        self.cores_by_node_id = dict.fromkeys(node_ids, cores[:core_count])
+        os.sched_setaffinity(0, cores[core_count:])
+        for node_id, node in self.nodes.items():
+            command = ["--all-tasks", "--pid", self.format_cores(node_id), str(node["pid"])]
+            subprocess.run(["taskset", "-c", *command], check=True, stdout=subprocess.DEVNULL)
+
+    def format_cores(self, node_id):
+        return ",".join(map(str, self.cores_by_node_id.get(node_id, os.sched_getaffinity(0))))
+
     def read_metric(self, node_id, name):
         """Returns None if the node does not answer or does not report the metric yet."""
         try:
@@ -73,18 +87,21 @@ class Cluster:
             return None
         return float(match[1]) if match else None
 
+    def sum_metric(self, node_ids, name):
+        return sum(self.read_metric(node_id, name) or 0 for node_id in node_ids)
+
     def count_voters(self, node_ids):
-        return sum(self.read_metric(node_id, "puffin_voters") or 0 for node_id in node_ids)
+        return self.sum_metric(node_ids, "puffin_voters")
 
     def find_busiest_node(self, node_ids):
         """A writer with affinity loads only some nodes of a zone."""
         metric = "puffin_appended_bytes_total"
         return max(node_ids, key=lambda node_id: self.read_metric(node_id, metric) or 0)
 
-    def wait_until_healthy(self):
-        start = time.monotonic()
-        self.run_command("cluster", "health", "--wait", "120s")
-        return round(time.monotonic() - start, 1)
+    def is_repaired(self):
+        """Cheaper than `cluster health`, whose JVM would take CPU time from the nodes."""
+        names = ["puffin_unsynchronized_partitions", "puffin_under_replicated_records"]
+        return all(self.read_metric(node_id, name) == 0 for name in names for node_id in self.nodes)
 
     def count_moves(self):
         log_text = "".join(path.read_text() for path in (self.directory / "logs").glob("??.log"))
@@ -102,13 +119,13 @@ class Cluster:
         self.run_command("local", "stop", "--directory", str(self.directory))
 
 
-def wait_until(condition, timeout_seconds=120):
+def wait_until(condition, timeout_seconds=120, poll_seconds=0.02):
     """Returns the elapsed seconds."""
     start = time.monotonic()
     while not condition():
         if time.monotonic() - start > timeout_seconds:
             raise TimeoutError(f"condition is still false after {timeout_seconds} s")
-        time.sleep(0.02)
+        time.sleep(poll_seconds)
     return round(time.monotonic() - start, 2)
 
 
