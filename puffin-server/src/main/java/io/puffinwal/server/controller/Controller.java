@@ -6,8 +6,10 @@ import io.puffinwal.protocol.message.NodeReport;
 import io.puffinwal.protocol.rpc.NodePool;
 import io.puffinwal.protocol.runtime.EventLoop;
 import io.puffinwal.server.metadata.ClusterStateStore;
+import io.puffinwal.server.placement.NodeAssessment;
 import io.puffinwal.server.placement.Placement;
 import io.puffinwal.server.report.NodeReporter;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
@@ -38,6 +40,9 @@ final class Controller {
   /** Claims are spread over one more tick for every so many nodes, to limit conflicting writes. */
   private static final int CLAIMS_PER_TICK = 16;
 
+  /** All that decides whether a partition moves. */
+  private record PlacementInput(ClusterState state, List<NodeAssessment> assessments) {}
+
   private final EventLoop loop;
   private final String nodeId;
   private final ClusterStateStore stateStore;
@@ -48,6 +53,7 @@ final class Controller {
   /** Present while this node is the controller. */
   private @Nullable FailureDetector detector;
 
+  private @Nullable PlacementInput settledInput;
   private ClusterState lastState;
   private long tick;
   private long heartbeatTick;
@@ -186,13 +192,27 @@ final class Controller {
     if (detector == null || !isController(state) || !monitor.hasMajorityContact()) {
       return state;
     }
-    ClusterState newState = detector.publishConditions(state);
-    newState = Placement.replaceUnhealthyNodes(newState, detector.getAssessments());
-    if (isBalanceDue) {
-      newState = Placement.balancePartitions(newState, detector.getAssessments());
-    }
+    ClusterState newState =
+        movePartitions(detector.publishConditions(state), detector.getAssessments(), isBalanceDue);
     boolean isEraDue = tick - eraStartTick >= ControllerSettings.toTicks(settings.eraInterval());
     return isEraDue ? newState.withEra(state.era() + 1) : newState;
+  }
+
+  /** Planning takes milliseconds of the event loop, so a plan without moves is not repeated. */
+  private ClusterState movePartitions(
+      ClusterState state, Map<String, NodeAssessment> assessments, boolean isBalanceDue) {
+    PlacementInput input =
+        new PlacementInput(
+            state, assessments.values().stream().map(NodeAssessment::withoutRate).toList());
+    if (input.equals(settledInput)) {
+      return state;
+    }
+    ClusterState newState = Placement.replaceUnhealthyNodes(state, assessments);
+    if (isBalanceDue) {
+      newState = Placement.balancePartitions(newState, assessments);
+      settledInput = newState.equals(state) ? input : null;
+    }
+    return newState;
   }
 
   private void writeChange(UnaryOperator<ClusterState> change) {

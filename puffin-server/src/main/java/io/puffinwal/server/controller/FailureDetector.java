@@ -2,6 +2,7 @@ package io.puffinwal.server.controller;
 
 import io.puffinwal.protocol.cluster.ClusterState;
 import io.puffinwal.protocol.cluster.Member;
+import io.puffinwal.protocol.cluster.Membership;
 import io.puffinwal.protocol.cluster.NodeInfo;
 import io.puffinwal.protocol.message.NodeReport;
 import io.puffinwal.server.placement.NodeAssessment;
@@ -61,6 +62,8 @@ final class FailureDetector {
   private final LagDetector lagDetector;
   private final Map<String, Observation> observationByNodeId = new HashMap<>();
   private Map<String, NodeAssessment> assessments = new TreeMap<>();
+  private List<Membership> lastPartitions = List.of();
+  private Set<String> rejoiningNodeIds = Set.of();
 
   FailureDetector(ControllerSettings settings, PeerMonitor monitor, Probation probation) {
     this.settings = settings;
@@ -90,13 +93,15 @@ final class FailureDetector {
     }
     SlowNodeDetector slowNodes = new SlowNodeDetector(reports, settings.slowSyncThreshold());
     lagDetector.advanceTick(reports, slowNodes);
-    Set<String> rejoiningNodeIds =
-        reports.size() == state.nodes().size() ? Set.of() : findRejoiningNodeIds(state);
+    if (!state.partitions().equals(lastPartitions)) {
+      lastPartitions = state.partitions();
+      rejoiningNodeIds = findRejoiningNodeIds(state);
+    }
     assessments = new TreeMap<>();
     for (String zone : state.zones()) {
       List<NodeInfo> nodes =
           state.nodes().values().stream().filter(node -> node.zone().equals(zone)).toList();
-      observeZone(nodes, reports, slowNodes, rejoiningNodeIds);
+      observeZone(nodes, reports, slowNodes);
       assessZone(nodes);
     }
   }
@@ -120,10 +125,7 @@ final class FailureDetector {
   }
 
   private void observeZone(
-      List<NodeInfo> nodes,
-      Map<String, NodeReport> reports,
-      SlowNodeDetector slowNodes,
-      Set<String> rejoiningNodeIds) {
+      List<NodeInfo> nodes, Map<String, NodeReport> reports, SlowNodeDetector slowNodes) {
     boolean hasNodeReturned = false;
     for (NodeInfo node : nodes) {
       Observation observation = getObservation(node.id());
@@ -218,7 +220,7 @@ final class FailureDetector {
               report != null
                   && report.liveBytes() < MAX_RECEIVER_SPACE_FRACTION * report.capacityBytes(),
               lagDetector.isLagging(node.id()),
-              observation.severity,
+              observation.condition == NodeInfo.Condition.SLOW ? observation.severity : 0,
               report == null ? 0 : report.writtenBytesPerSecond()));
     }
   }

@@ -11,7 +11,8 @@ import io.puffinwal.protocol.cluster.NodeInfo;
  * @param isOnProbation true if the node has recovered too recently to receive partitions back
  * @param hasFreeSpace true if the node has room for other nodes' records
  * @param isLagging true if writers have just had to wait for the node, whatever the cause
- * @param diskSeverity the sustained fsync latency as a multiple of the limit for a slow disk
+ * @param diskSeverity a {@code SLOW} node's sustained fsync latency as a multiple of the limit,
+ *     otherwise 0
  */
 public record NodeAssessment(
     NodeInfo.Condition condition,
@@ -28,6 +29,14 @@ public record NodeAssessment(
 
   public boolean isHealthy() {
     return condition == NodeInfo.Condition.HEALTHY && !isSuspect;
+  }
+
+  /**
+   * Returns a copy without the write rate, which decides where a partition moves but not whether.
+   */
+  public NodeAssessment withoutRate() {
+    return new NodeAssessment(
+        condition, isSuspect, isEvictable, isOnProbation, hasFreeSpace, isLagging, diskSeverity, 0);
   }
 
   /** Returns true if the node can be expected to answer, even if slowly. */
