@@ -65,7 +65,7 @@ final class Backfiller {
         new BackfillThrottle(
             context.loop(),
             settings.bytesPerSecond(),
-            context.durability()::getBacklogBytes,
+            context.durability()::runWhenDurable,
             this::startReads);
   }
 
@@ -216,6 +216,8 @@ final class Backfiller {
       } else {
         copyingReplicas.remove(replica);
       }
+      throttle.recordResponse(
+          message instanceof Records response ? response.records().getSizeBytes() : 0);
       startReads();
     }
 
@@ -223,7 +225,6 @@ final class Backfiller {
     private boolean applyResponse(Records response) {
       QuorumLogId id = replica.getId();
       RecordBatch records = response.records();
-      throttle.recordReadBytes(records.getSizeBytes());
       long missingCount = replica.getMissingRecordCount();
       switch (response.result()) {
         case OK -> {

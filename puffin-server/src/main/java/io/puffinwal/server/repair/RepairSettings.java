@@ -7,8 +7,7 @@ import java.time.Duration;
  *
  * @param scanInterval a replica is exchanged with its peers after one to two intervals without
  *     change
- * @param bytesPerSecond the rate at which a node copies missing records; an eighth of it while its
- *     event loop or disk is saturated
+ * @param bytesPerSecond the greatest rate at which a node copies missing records
  * @param historyGracePeriod how long a substitute leaves history on its predecessor, which may
  *     return
  */

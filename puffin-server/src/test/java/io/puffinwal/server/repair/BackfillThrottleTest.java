@@ -15,9 +15,13 @@ class BackfillThrottleTest {
 
   private final VirtualTime time = new VirtualTime(1);
   private final VirtualTime.Loop loop = time.createLoop();
-  private long backlogBytes;
+  private Duration syncLatency = Duration.ofMillis(1);
   private final BackfillThrottle throttle =
-      new BackfillThrottle(loop, BYTES_PER_SECOND, () -> backlogBytes, this::startReads);
+      new BackfillThrottle(
+          loop,
+          BYTES_PER_SECOND,
+          task -> loop.schedule(syncLatency.toNanos(), task),
+          this::startReads);
   private int readBytes = LARGE_READ_BYTES;
   private int readCount;
 
@@ -35,20 +39,19 @@ class BackfillThrottleTest {
   }
 
   @Test
-  void slowsDownWhileJournalIsBehind() {
-    backlogBytes = BackfillThrottle.MAX_JOURNAL_BACKLOG_BYTES + 1;
-    assertThat(measureReadsPerSecond())
-        .isCloseTo(
-            LARGE_READS_PER_SECOND / BackfillThrottle.OVERLOAD_RATE_DIVISOR, withinPercentage(2));
+  void slowsDownButContinuesWhileDiskIsSlow() {
+    syncLatency = Duration.ofMillis(50);
+    int expectedReadCount = 20 * BackfillThrottle.MAX_PENDING_BYTES / LARGE_READ_BYTES;
+    assertThat(measureReadsPerSecond()).isCloseTo(expectedReadCount, withinPercentage(5));
 
-    backlogBytes = 0;
+    syncLatency = Duration.ofMillis(1);
     assertThat(measureReadsPerSecond()).isCloseTo(LARGE_READS_PER_SECOND, withinPercentage(2));
   }
 
   @Test
-  void slowsDownWhileTimersAreLate() {
-    measureReadsPerSecond();
-    readCount = 0;
+  void slowsDownButContinuesWhileEventLoopIsSaturated() {
+    readBytes = 100;
+    startReads();
     for (int count = 0; count < 100; count++) {
       loop.pause();
       time.runFor(Duration.ofMillis(10));
@@ -56,9 +59,7 @@ class BackfillThrottleTest {
       time.runFor(Duration.ZERO);
     }
 
-    assertThat(readCount)
-        .isBetween(1, LARGE_READS_PER_SECOND / BackfillThrottle.OVERLOAD_RATE_DIVISOR);
-    assertThat(measureReadsPerSecond()).isCloseTo(LARGE_READS_PER_SECOND, withinPercentage(2));
+    assertThat(readCount).isBetween(100, BackfillThrottle.MAX_READS_PER_SECOND / 8);
   }
 
   @Test
@@ -82,7 +83,7 @@ class BackfillThrottleTest {
   private void startReads() {
     while (throttle.tryAcquire()) {
       readCount++;
-      throttle.recordReadBytes(readBytes);
+      throttle.recordResponse(readBytes);
     }
   }
 }
