@@ -3,9 +3,10 @@ package io.puffinwal.storage.disk;
 import java.util.function.LongSupplier;
 
 /**
- * Sizes the budget of bulk reads so that they add about 0.5 ms to a group commit, which queues
- * behind them at the device. The reference is the mean duration of the writes that overlapped no
- * bulk read. See journal/replay.md. One thread records writes; any thread may read the budget.
+ * Sizes the budget of bulk reads so that they add about 0.5 ms, or half of a slower reference, to a
+ * group commit, which queues behind them at the device. The reference is the mean duration of the
+ * writes that overlapped no bulk read. See journal/replay.md. One thread records writes; any thread
+ * may read the budget.
  */
 final class ReadThrottle {
   /** Four large requests, or 32 small ones. A deeper queue adds latency but little throughput. */
@@ -13,7 +14,10 @@ final class ReadThrottle {
 
   static final int MIN_BUDGET_BYTES = 2 * ReadGroup.MIN_COST_BYTES;
 
-  private static final double TARGET_DELAY_NANOS = 500_000;
+  private static final double MIN_TARGET_DELAY_NANOS = 500_000;
+
+  /** A slow or noisy disk varies by more than the minimum, which would keep the budget lowest. */
+  private static final double TARGET_DELAY_SHARE = 0.5;
 
   /** After this time without a write, there is no latency to protect. */
   private static final long IDLE_NANOS = 100_000_000;
@@ -50,7 +54,8 @@ final class ReadThrottle {
     } else if (budgetBytes == MIN_BUDGET_BYTES) {
       referenceNanos += delayNanos * REFERENCE_DRIFT_GAIN;
     }
-    double error = Math.clamp(delayNanos / TARGET_DELAY_NANOS - 1, -1, MAX_ERROR);
+    double targetNanos = Math.max(MIN_TARGET_DELAY_NANOS, TARGET_DELAY_SHARE * referenceNanos);
+    double error = Math.clamp(delayNanos / targetNanos - 1, -1, MAX_ERROR);
     budgetBytes =
         Math.clamp(
             Math.round(budgetBytes * (1 - BUDGET_GAIN * error)),

@@ -3,11 +3,12 @@ package io.puffinwal.storage.disk;
 import static io.puffinwal.storage.disk.ReadThrottle.MAX_BUDGET_BYTES;
 import static io.puffinwal.storage.disk.ReadThrottle.MIN_BUDGET_BYTES;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
 
 import java.util.function.IntToLongFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ReadThrottleTest {
   private static final long MILLISECOND_NANOS = 1_000_000;
@@ -17,13 +18,13 @@ class ReadThrottleTest {
 
   /** The device transfers 250,000 queued bytes per millisecond before it serves a write. */
   @ParameterizedTest
-  @ValueSource(longs = {100_000, 5_000_000})
-  void convergesToHalfAMillisecondOfDelayWhateverAWriteTakesAlone(long writeNanos) {
+  @CsvSource({"100000, 125000", "1000000, 125000", "5000000, 625000"})
+  void convergesToHalfAMillisecondOfDelayOrHalfOfASlowerWrite(long writeNanos, int expectedBytes) {
     recordWrites(1000, false, _ -> writeNanos);
 
     recordWrites(300, true, budgetBytes -> writeNanos + 4L * budgetBytes);
 
-    assertThat(throttle.getBudgetBytes()).isBetween(120_000, 130_000);
+    assertThat(throttle.getBudgetBytes()).isCloseTo(expectedBytes, withinPercentage(3));
   }
 
   @Test
