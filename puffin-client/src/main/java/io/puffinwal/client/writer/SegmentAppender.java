@@ -55,6 +55,7 @@ final class SegmentAppender implements StreamTable.Handler {
   private int subscribedZones;
 
   private int resendZones;
+  private boolean isProbeDue;
 
   /** Zones that were sent the tail after a GAP, and whose further GAPs are about older appends. */
   private int repairedZones;
@@ -128,6 +129,9 @@ final class SegmentAppender implements StreamTable.Handler {
     if (resendZones != 0) {
       resendTail();
     }
+    if (isProbeDue) {
+      probeVoters();
+    }
     if (onDrained == null) {
       sendNewRecords();
     }
@@ -145,7 +149,9 @@ final class SegmentAppender implements StreamTable.Handler {
     }
   }
 
-  /** Retransmits if the commit position has stalled. Returns false once nothing is in flight. */
+  /**
+   * Probes the voters if the commit position has stalled. Returns false once nothing is in flight.
+   */
   boolean handleTick() {
     isWatched = !isClosed && hasRecordsInFlight();
     if (isWatched && ++stalledTicks >= resendTicks) {
@@ -154,7 +160,8 @@ final class SegmentAppender implements StreamTable.Handler {
       cluster.suspectStaleState();
       updateStorageFull();
       checkChannelRefusals();
-      requestResend(-1);
+      isProbeDue = true;
+      requestResend(fullZones);
     }
     return isWatched;
   }
@@ -336,19 +343,12 @@ final class SegmentAppender implements StreamTable.Handler {
   }
 
   private void resendTail() {
-    int count = (int) (queue.getSentEnd() - startSequence - commitIndex);
-    int zoneMask =
-        resendZones & AppendScheduler.getWritableZones(route) & route.getResponsiveZones();
+    int zoneMask = resendZones & findUnacknowledgedZones();
     resendZones = 0;
-    for (int zoneIndex = 0; zoneIndex < route.getZoneCount(); zoneIndex++) {
-      if (tracker.getVoterAcknowledged(route.getMembership(), zoneIndex).end()
-          >= commitIndex + count) {
-        zoneMask &= ~(1 << zoneIndex);
-      }
-    }
-    if (count == 0 || zoneMask == 0) {
+    if (zoneMask == 0) {
       return;
     }
+    int count = (int) (queue.getSentEnd() - startSequence - commitIndex);
     ByteBuf records = scheduler.clearRecordBuffer();
     PendingAppend append = queue.getFirst();
     for (int offset = 0; offset < count; offset++) {
@@ -359,6 +359,35 @@ final class SegmentAppender implements StreamTable.Handler {
     }
     cluster.getCounters().add(Counters.Name.RETRANSMISSIONS, Integer.bitCount(zoneMask));
     sendAppend(zoneMask, new RecordBatch(commitIndex, count, records));
+  }
+
+  /**
+   * Sends an empty append at the end of the sent records. A voter that lacks any answers GAP and
+   * gets them again. Resending on a timeout alone would multiply the load on a connection that is
+   * merely slow (journal/overload.md).
+   */
+  private void probeVoters() {
+    isProbeDue = false;
+    int zoneMask = findUnacknowledgedZones() & ~fullZones;
+    if (zoneMask != 0) {
+      repairedZones &= ~zoneMask;
+      sendAppend(zoneMask, RecordBatch.createEmpty(queue.getSentEnd() - startSequence));
+    }
+  }
+
+  /** Returns the writable, responsive zones that have not acknowledged the records in flight. */
+  private int findUnacknowledgedZones() {
+    if (!hasRecordsInFlight()) {
+      return 0;
+    }
+    int zoneMask = AppendScheduler.getWritableZones(route) & route.getResponsiveZones();
+    for (int zoneIndex = 0; zoneIndex < route.getZoneCount(); zoneIndex++) {
+      if (tracker.getVoterAcknowledged(route.getMembership(), zoneIndex).end()
+          >= queue.getSentEnd() - startSequence) {
+        zoneMask &= ~(1 << zoneIndex);
+      }
+    }
+    return zoneMask;
   }
 
   private void sendAppend(int zoneMask, RecordBatch records) {

@@ -11,9 +11,9 @@ import io.puffinwal.protocol.cluster.Eras;
  * R4: moves a replica to the position ({@code epoch}, end of {@code records}). Answered by {@link
  * AppendResponse}.
  *
- * <p>The creating epoch of a segment sends any consecutive records. A later epoch sends a possibly
- * empty suffix that ends at the recovered tail; that append is its epoch marker. An append to a
- * directory has exactly one record.
+ * <p>The creating epoch of a segment sends any consecutive records, or none to find out whether the
+ * replica has all earlier ones. A later epoch sends a possibly empty suffix that ends at the
+ * recovered tail; that append is its epoch marker. An append to a directory has exactly one record.
  *
  * @param commit the greatest position that the sender knows to be committed; at most the new
  *     position
