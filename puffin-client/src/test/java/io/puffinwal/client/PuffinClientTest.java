@@ -25,6 +25,9 @@ import org.junit.jupiter.api.Timeout;
 final class PuffinClientTest {
   private static final byte[] PAYLOAD = {1, 2, 3};
 
+  /** Three nodes answer an append and two probes. */
+  private static final int RESPONSE_COUNT_AFTER_TWO_PROBES = 9;
+
   private StubCluster cluster;
 
   @BeforeEach
@@ -88,7 +91,7 @@ final class PuffinClientTest {
   }
 
   @Test
-  void refusesAppendsAtTheQueueLimitAndResumesAfterRetransmission() {
+  void refusesAppendsAtTheQueueLimitAndResumesAfterLostResponses() {
     try (PuffinClient client = cluster.createBuilder().setMaxPendingAppendsPerLog(2).build()) {
       LogWriter writer = client.openWriter("log").join();
       cluster.setResponseFilter(response -> null);
@@ -176,14 +179,41 @@ final class PuffinClientTest {
   void doesNotCountAcknowledgementsFromAnUnknownGeneration() throws InterruptedException {
     try (PuffinClient client = cluster.createBuilder().build()) {
       LogWriter writer = client.openWriter("log").join();
+      CountDownLatch responses = new CountDownLatch(RESPONSE_COUNT_AFTER_TWO_PROBES);
       cluster.setResponseFilter(
-          response -> new AppendResponse(Result.OK, 1, 2, 1, new Position(1, 1), false));
+          response -> {
+            responses.countDown();
+            return new AppendResponse(Result.OK, 1, 2, 1, new Position(1, 1), false);
+          });
       CompletableFuture<Long> append = writer.appendRecord(PAYLOAD);
-      while (client.getMetrics().retransmissionCount() == 0) {
-        Thread.sleep(1);
-      }
+      responses.await();
 
       assertThat(append).isNotDone();
+    }
+  }
+
+  @Test
+  void resendsStalledRecordsOnlyAfterAGap() throws InterruptedException {
+    try (PuffinClient client = cluster.createBuilder().build()) {
+      LogWriter writer = client.openWriter("log").join();
+      CountDownLatch droppedResponses = new CountDownLatch(RESPONSE_COUNT_AFTER_TWO_PROBES);
+      cluster.setResponseFilter(
+          response -> {
+            droppedResponses.countDown();
+            return null;
+          });
+      CompletableFuture<Long> append = writer.appendRecord(PAYLOAD);
+      droppedResponses.await();
+      assertThat(client.getMetrics().retransmissionCount()).isZero();
+
+      cluster.setResponseFilter(
+          response ->
+              client.getMetrics().retransmissionCount() == 0
+                  ? new AppendResponse(Result.GAP, 1, 1, 1, Position.ZERO, false)
+                  : response);
+
+      assertThat(append.join()).isZero();
+      assertThat(client.getMetrics().retransmissionCount()).isPositive();
     }
   }
 
