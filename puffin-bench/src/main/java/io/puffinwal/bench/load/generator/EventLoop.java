@@ -1,9 +1,8 @@
 package io.puffinwal.bench.load.generator;
 
 import java.util.ArrayDeque;
-import java.util.Comparator;
-import java.util.PriorityQueue;
 import java.util.Queue;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
@@ -17,14 +16,12 @@ import org.jspecify.annotations.Nullable;
 final class EventLoop {
   private static final int INBOX_CHUNK_SIZE = 4096;
 
-  private record Timer(long dueNanos, long ordinal, Runnable task) {}
-
   private final Queue<Runnable> inbox = new MpscUnboundedArrayQueue<>(INBOX_CHUNK_SIZE);
-  private final Queue<Timer> timers =
-      new PriorityQueue<>(
-          Comparator.comparingLong(Timer::dueNanos).thenComparingLong(Timer::ordinal));
+
+  /** By due time. The thousands of tasks of a mass takeover share one queue. */
+  private final TreeMap<Long, Queue<Runnable>> timers = new TreeMap<>();
+
   private final Queue<Runnable> bulkTasks = new ArrayDeque<>();
-  private long timerCount;
   private volatile @Nullable Thread thread;
 
   void attachCurrentThread() {
@@ -54,7 +51,7 @@ final class EventLoop {
 
   /** Timers with equal times run in the order in which they were scheduled. */
   void scheduleTask(long dueNanos, Runnable task) {
-    timers.add(new Timer(dueNanos, timerCount++, task));
+    timers.computeIfAbsent(dueNanos, _ -> new ArrayDeque<>(1)).add(task);
   }
 
   /**
@@ -74,11 +71,16 @@ final class EventLoop {
   }
 
   long getNextTimerNanos() {
-    return timers.isEmpty() ? Long.MAX_VALUE : timers.element().dueNanos();
+    return timers.isEmpty() ? Long.MAX_VALUE : timers.firstKey();
   }
 
   void runNextTimer() {
-    timers.remove().task().run();
+    Queue<Runnable> tasks = timers.firstEntry().getValue();
+    Runnable task = tasks.remove();
+    if (tasks.isEmpty()) {
+      timers.pollFirstEntry();
+    }
+    task.run();
   }
 
   /** Runs at most {@code maxCount} submitted tasks and returns true if none is left. */
