@@ -4,9 +4,9 @@ import java.util.function.LongSupplier;
 
 /**
  * Sizes the budget of bulk reads so that they add about 0.5 ms, or half of a slower reference, to a
- * group commit, which queues behind them at the device. The reference is the mean duration of the
- * writes that overlapped no bulk read. See journal/replay.md. One thread records writes; any thread
- * may read the budget.
+ * group commit, which queues behind them at the device. The reference is the median duration of the
+ * recent writes that were not near a bulk read. See journal/replay.md. One thread records writes;
+ * any thread may read the budget.
  */
 final class ReadThrottle {
   /** Four large requests, or 32 small ones. A deeper queue adds latency but little throughput. */
@@ -19,27 +19,30 @@ final class ReadThrottle {
   /** A slow or noisy disk varies by more than the minimum, which would keep the budget lowest. */
   private static final double TARGET_DELAY_SHARE = 0.5;
 
-  /** After this time without a write, there is no latency to protect. */
+  /** After this time without a write or a read, that kind of I/O counts as stopped. */
   private static final long IDLE_NANOS = 100_000_000;
 
   /** The budget changes by this fraction per write and per target delay of error. */
   private static final double BUDGET_GAIN = 1.0 / 32;
 
   /** Limits the effect of one stalled write on the budget, in target delays. */
-  private static final double MAX_ERROR = 4;
+  private static final double MAX_ERROR = 2;
 
-  private static final double REFERENCE_GAIN = 1.0 / 64;
+  /** The reference moves by this fraction per write, so a short overload hardly changes it. */
+  private static final double REFERENCE_GAIN = 1.0 / 512;
 
   /** A delay that persists at the lowest budget has another cause, and slowly becomes normal. */
   private static final double REFERENCE_DRIFT_GAIN = 1.0 / 2048;
 
   private final LongSupplier clock;
-  private double referenceNanos;
+  private double referenceNanos = MIN_TARGET_DELAY_NANOS;
+  private long lastOverlapNanos;
   private volatile int budgetBytes = MAX_BUDGET_BYTES;
   private volatile long lastWriteNanos;
 
   ReadThrottle(LongSupplier clock) {
     this.clock = clock;
+    lastOverlapNanos = clock.getAsLong() - IDLE_NANOS;
   }
 
   int getBudgetBytes() {
@@ -47,12 +50,14 @@ final class ReadThrottle {
   }
 
   void recordWrite(long durationNanos, boolean overlapsReads) {
-    lastWriteNanos = clock.getAsLong();
+    long nowNanos = clock.getAsLong();
+    lastWriteNanos = nowNanos;
+    lastOverlapNanos = overlapsReads ? nowNanos : lastOverlapNanos;
     double delayNanos = durationNanos - referenceNanos;
-    if (!overlapsReads) {
-      referenceNanos += delayNanos * REFERENCE_GAIN;
+    if (nowNanos - lastOverlapNanos >= IDLE_NANOS) {
+      referenceNanos *= 1 + Math.signum(delayNanos) * REFERENCE_GAIN;
     } else if (budgetBytes == MIN_BUDGET_BYTES) {
-      referenceNanos += delayNanos * REFERENCE_DRIFT_GAIN;
+      referenceNanos *= 1 + Math.signum(delayNanos) * REFERENCE_DRIFT_GAIN;
     }
     double targetNanos = Math.max(MIN_TARGET_DELAY_NANOS, TARGET_DELAY_SHARE * referenceNanos);
     double error = Math.clamp(delayNanos / targetNanos - 1, -1, MAX_ERROR);

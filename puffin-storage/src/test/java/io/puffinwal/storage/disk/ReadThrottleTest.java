@@ -20,11 +20,21 @@ class ReadThrottleTest {
   @ParameterizedTest
   @CsvSource({"100000, 125000", "1000000, 125000", "5000000, 625000"})
   void convergesToHalfAMillisecondOfDelayOrHalfOfASlowerWrite(long writeNanos, int expectedBytes) {
-    recordWrites(1000, false, _ -> writeNanos);
+    recordWrites(2000, false, _ -> writeNanos);
 
     recordWrites(300, true, budgetBytes -> writeNanos + 4L * budgetBytes);
 
     assertThat(throttle.getBudgetBytes()).isCloseTo(expectedBytes, withinPercentage(3));
+  }
+
+  @Test
+  void doesNotAdoptAShortOverloadAsItsReference() {
+    recordWrites(2000, false, _ -> MILLISECOND_NANOS / 2);
+    recordWrites(50, false, _ -> 20 * MILLISECOND_NANOS);
+
+    recordWrites(300, true, budgetBytes -> MILLISECOND_NANOS / 2 + 4L * budgetBytes);
+
+    assertThat(throttle.getBudgetBytes()).isLessThan(150_000);
   }
 
   @Test
