@@ -94,7 +94,7 @@ final class RecorderProcesses implements AutoCloseable {
     List<String> jvmOptions = new ArrayList<>(layout.createZoneOptions(zoneIndex));
     jvmOptions.add("-Xmx1g");
     return new ProcessBuilder(
-            JavaCommand.buildCommand(JavaCommand.Profile.LOAD, jvmOptions, arguments))
+            JavaCommand.buildCommand(JavaCommand.Profile.SERVER, jvmOptions, arguments))
         .redirectErrorStream(true)
         .redirectOutput(Redirect.appendTo(getLogFile(zoneIndex).toFile()))
         .start();

@@ -14,10 +14,9 @@ public final class JavaCommand {
   public enum Profile {
     /** Minimal startup time. */
     COMMAND("command.options"),
-    /** Storage nodes. */
+    /** Storage nodes, load generators and other processes that need low latency. */
     SERVER("server.options"),
-    /** Load generators and other processes whose pauses no quorum hides. */
-    LOAD("load.options"),
+
     ZOOKEEPER("zookeeper.options");
 
     private final String fileName;

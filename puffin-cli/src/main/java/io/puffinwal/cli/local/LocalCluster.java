@@ -134,7 +134,7 @@ public final class LocalCluster implements AutoCloseable {
     if (layout.getSpec().zoneRoundTripMicros() > 0 && !proxy.isRunning()) {
       startProcess(
           proxy,
-          Profile.LOAD,
+          Profile.SERVER,
           List.of(),
           List.of("local", "proxy", "--directory", layout.getDirectory().toString()));
     }
