@@ -131,6 +131,7 @@ final class PartitionJoin {
     private final ListIterator<JoinSource> remainingSources;
     private Iterator<QuorumLogId> remainingIds = Collections.emptyIterator();
     private int fetchCount;
+    private boolean isMergeScheduled;
     private boolean isFinished;
 
     Merge(List<JoinSource> completeSources) {
@@ -140,9 +141,9 @@ final class PartitionJoin {
 
     void start() {
       if (isOwnSource) {
-        mergeNextLogs();
+        scheduleMerges();
       } else {
-        removeUnknownReplicas(null);
+        context.loop().execute(() -> removeUnknownReplicas(null));
       }
     }
 
@@ -158,7 +159,7 @@ final class PartitionJoin {
           .filter(replica -> !isKnown(replica.getId(), completeSources))
           .forEach(table::remove);
       if (isLastPage) {
-        mergeNextLogs();
+        scheduleMerges();
       } else {
         context.loop().execute(() -> removeUnknownReplicas(page.getLast().getId()));
       }
@@ -171,13 +172,22 @@ final class PartitionJoin {
       return remainingIds.hasNext();
     }
 
+    /** One socket read holds many responses, so none of them merges in its own callback. */
+    private void scheduleMerges() {
+      if (!isMergeScheduled) {
+        isMergeScheduled = true;
+        context.loop().execute(this::mergeNextLogs);
+      }
+    }
+
     private void mergeNextLogs() {
+      isMergeScheduled = false;
       for (int count = 0; merge == this && hasRemainingIds(); count++) {
         if (fetchCount >= MAX_TAIL_FETCH_COUNT) {
           return;
         }
         if (count == MAX_REPLICAS_PER_TASK) {
-          context.loop().execute(this::mergeNextLogs);
+          scheduleMerges();
           return;
         }
         QuorumLogId id = remainingIds.next();
@@ -252,7 +262,7 @@ final class PartitionJoin {
             }
             fetchCount--;
             table.store(id, table.findReplica(id), computeMergedState(id), tail);
-            mergeNextLogs();
+            scheduleMerges();
           });
     }
 
