@@ -42,10 +42,12 @@ public record Membership(long generation, List<Member> members, List<String> for
 
   /** Returns true if the node is a member, is about to join or holds history. */
   public boolean involvesNode(String nodeId) {
-    return formerNodeIds.contains(nodeId)
-        || members.stream()
-            .anyMatch(
-                member -> member.nodeId().equals(nodeId) || member.targetNodeId().equals(nodeId));
+    for (Member member : members) {
+      if (member.nodeId().equals(nodeId) || member.targetNodeId().equals(nodeId)) {
+        return true;
+      }
+    }
+    return formerNodeIds.contains(nodeId);
   }
 
   /** Vacates the zone, if it has a voter, and names the node that is to join. */

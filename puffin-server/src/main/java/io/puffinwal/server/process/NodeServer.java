@@ -150,6 +150,8 @@ public final class NodeServer implements AutoCloseable {
     runtime.execute(
         () -> {
           components = new Components(node, new NodeCollector(runtime, store, node, metrics));
+          // The first collection loads classes for 25 ms, which must not delay live requests.
+          components.collector.collectMetrics();
           node.start();
         });
     LOGGER.info(

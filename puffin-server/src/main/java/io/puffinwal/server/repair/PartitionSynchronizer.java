@@ -3,7 +3,6 @@ package io.puffinwal.server.repair;
 import io.puffinwal.protocol.QuorumLogId;
 import io.puffinwal.protocol.cluster.ClusterState;
 import io.puffinwal.protocol.cluster.Member;
-import io.puffinwal.protocol.cluster.Membership;
 import io.puffinwal.protocol.cluster.NodeInfo;
 import io.puffinwal.protocol.message.Message;
 import io.puffinwal.protocol.message.ReplicaSummary;
@@ -57,7 +56,7 @@ final class PartitionSynchronizer {
   /** The other voters; empty unless this node votes. */
   private List<Peer> peers = List.of();
 
-  private @Nullable Membership membership;
+  private long generation = -1;
   private long ownMemberId = -1;
   private long voterSinceNanos;
   private boolean isSubstitute;
@@ -98,10 +97,11 @@ final class PartitionSynchronizer {
   }
 
   void updateMembership() {
-    if (partition.getMembership().equals(membership)) {
+    // Every change of a voter raises the generation.
+    if (partition.getMembership().generation() == generation) {
       return;
     }
-    membership = partition.getMembership();
+    generation = partition.getMembership().generation();
     long memberId = partition.isVoter() ? partition.getMemberId() : -1;
     List<Peer> previousPeers = peers;
     peers = new ArrayList<>();
