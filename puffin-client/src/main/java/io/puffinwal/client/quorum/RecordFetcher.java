@@ -101,6 +101,8 @@ public final class RecordFetcher implements Watcher {
             .map(windows)
             .anyMatch(ReadWindow::isProgressing)) {
       cluster.getOperations().restartTimeout(scope);
+      // The read is only queued there, and a hedge would make a second disk read it too.
+      hedgeTick = cluster.getTick() + HEDGE_TICKS;
     }
     if (cluster.getTick() < hedgeTick && hasResponsivePendingNode()) {
       return;
