@@ -45,6 +45,47 @@ its partition count plus its write rate, each relative to the zone's mean. Nodes
 moved partition is charged its source's mean. Balancing would undo that choice, so while a node is out it moves
 partitions only to nodes below an even share. The gain of the load term has not been measured on a real cluster.
 
+## A busy node is not a faulty one
+
+On 36 machines near their packet limit, nodes were marked slow 237 times in five minutes
+([cluster-scale.md](cluster-scale.md)). Reading the detectors gave four causes:
+
+1. One writer's reports for 0.7 s were enough, and brief reports from different writers chained into a lasting one.
+2. The limits applied to moves, but not to publishing `SLOW`. Every writer with affinity leaves a node that is published
+   as slow, so a marking moved the load even when the controller moved nothing.
+3. Lag markings raised the severity that a real slow disk needed, to 160 ms.
+4. A lagging node was suspect, which forbade removing a slow voter beside it.
+
+`LaggingNodeTest` models that cluster with the production controller: 36 nodes, each with 10% spare capacity that drops by
+a fifth for 1 to 10 s about once a minute. A node lags while it has more partitions than capacity. The model leaves out the
+writers' own moves, so it understates the harm of a marking.
+
+| Five minutes, three seeds | Before | After |
+|---|---|---|
+| Markings as `SLOW` | 166-187 | 0 |
+| Partitions moved, of 720 voters | 80-152 | 0 |
+| Node-seconds of lag | 988-1,155 | 980-1,029 |
+| A 50 ms disk in that cluster is replaced within 2 s (one seed) | No | Yes |
+
+So the moves had gained nothing. The rules were changed together; each has a test that failed before:
+
+| Rule | Case that only this rule covers |
+|---|---|
+| Two independent observers. Writers on one host count once | One host's bad network path |
+| No other node has lagged for two minutes. This also bounds lag replacements to one node per two minutes | General overload |
+| The node does not write 1.2 times as much as every other | One node that carries more than any has shown it can |
+| A lagging substitute costs a quarter more load | A real failure in a busy zone |
+
+Not built: a capacity estimate per node. The limit on those machines was packets, which neither CPU time nor write rate
+shows. Excluding lagging substitutes outright would put a failed node's whole load on the few that remain.
+
+The price: a node with a slow network and a fast disk is replaced after 6.3 s instead of 0.7 s, and never while another
+node lags. The quorum hides it meanwhile.
+
+**Two slow voters in one partition** used to block each other's replacement. Commits already wait for the faster of the
+two, so removing the slower one costs nothing. A slow voter may now go if the other is at most twice as slow. With two 50 ms
+disks in different zones, both are replaced within 2 s of simulated time.
+
 ## Bugs
 
 | Symptom | Cause | Found by | Fix |
@@ -58,8 +99,6 @@ partitions only to nodes below an even share. The gain of the load term has not 
 
 ## Not solved
 
-- If two zones of a partition both have slow voters, neither is replaced, since a working voter is removed only while
-  all others are healthy. Writers have to move their segments away.
 - A probe is one small write, so a disk that is slow only under load looks recovered. Partitions therefore return
   gradually (1, 2, 4 and so on), and the recovery delay doubles.
 - Balancing evens out partition counts, not stored bytes.
@@ -80,6 +119,4 @@ The load average does not say whether a VM is quiet. At a load of 21, a run with
 31 ms, minutes after one with a slow disk had 1.7 ms. The hypervisor was withholding 15% to 30% of the CPU time when it
 was checked two minutes later. `bench/run-healing` now reports that share.
 
-**A returning zone still misses the latency target.** Three runs had a worst p99 of 29, 261 and 336 ms, the second with
-heavy steal. In the third, the p99 was 14 to 43 ms while three JVMs started on the cluster's cores, and 424 ms in one
-second at about the end of the join and the start of backfill. The cause of that second was not isolated.
+A returning zone still missed the latency target then; [zone-return.md](zone-return.md) has the causes.

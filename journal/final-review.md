@@ -45,7 +45,8 @@ mvn test -pl puffin-server -am -Dtest=FaultyClientTest -Dserver.seedCount=1000 -
 
 docs/security.md states these limits. They come from reading, and were not reproduced.
 
-- A faulty writer can block joins with an uncommitted tail above 6 MiB, because nodes do not enforce the 4 MiB limit.
+- A faulty writer can leave an uncommitted tail above the 4 MiB limit, which nodes do not enforce. It
+  [no longer blocks joins](repair.md#a-tail-above-the-size-limit).
   The index knows only mean record sizes, and a check on an estimate could refuse a correct writer.
 - It can announce records that it never sent. The partition then stays under-replicated, and keeps its former members.
 - Its invalid directory entry fails every listing that includes the log.

@@ -35,3 +35,49 @@ half of a busy partition's segments had such a tail. With affinity one partition
 cores a returning zone took 23 s to vote. Two voters that hold a position under its own epoch's promise have committed it, so
 the join now applies the reader's rule to its sources and fetches only records still in flight. The change was not timed by
 itself; [the current figures](../docs/membership.md) include it.
+
+## Throttling backfill
+
+Backfill had a rate limit and three more throttles, none of them measured: a pause while the journal was 2 MiB behind, a
+rate reduced by the live rate, and one copy at a time after a late timer. The pause could last for ever under live load.
+
+To compare them, three nodes took 40,000 records/s on 40,000 logs without truncation. One was paused for 42 s, and then
+another was killed, so that every append waited for the copying node. A patched build switched the throttle every 3 s. Cells
+give the copy rate, and the range of the per-second p99 in ms. Single runs on a shared VM; the last two rows are from a later
+run, in which the sources also throttled their reads.
+
+| Throttle | Node on one core | Disk limited to 80 MB/s | No limit |
+|---|---|---|---|
+| No backfill | 10-47 | 7-11 | 4-7 |
+| Rate limit only | 45-49 MB/s, 9-24 | **Collapse: 340-1,171** | |
+| Rate minus the live rate | 22-23 MB/s, 5-44 | 24 MB/s, 36-201 | 24 MB/s, 5-7 |
+| An eighth of the rate after a late timer or with a 2 MiB backlog | 17-44 MB/s, 11-97 | 24 MB/s, 46-66 | 59 MB/s, 10 |
+| **At most 256 KiB of copies not yet durable** (kept) | 30 MB/s, 15-29 | 19-20 MB/s, 29-35 | 34 MB/s, 7-10 (rate limit only: 36 MB/s, 8-9) |
+| The same with 128 KiB | 38 MB/s, 10-20 | 17-21 MB/s, 22-33 | 25 MB/s, 6-9 |
+
+- Feedback from the disk is necessary. A 2 MiB threshold is itself 26 ms of that disk.
+- Subtracting the live rate guesses at the capacity. It cost more than half the rate on a fast disk, and fitted the slow one by
+  chance. Its comment blamed repair for the cascade at 36 nodes, which [was wrong](cluster-scale.md).
+- The late timer gained nothing that this noise lets one see. One core was not saturated by this load, so that case rests on a
+  unit test: a read can make up for at most 1 ms, so a loop with 10 ms iterations starts a tenth of the reads.
+
+`BackfillThrottle` keeps the rate limit and the bound on its own bytes. The bound needs no threshold for "overloaded", and
+always lets something through. A second repetition, with 1 to 2 cores of steal, was discarded; backfill ran at 2 to 20 MB/s in it.
+
+## Why `cluster health` waited so long
+
+In [the fault runs](multi-machine-faults.md), `cluster health --wait 30s` failed three times with `RECORDS_MISSING` while
+partitions were moving. The grace period, meant for a failed predecessor that may return, applied to every move. A node that
+got its partitions back waited 10 s for a substitute that would never take them again, on top of the substitute's own 10 s and
+a recovery delay of 10 s or more. The grace period now applies only if the predecessor was unhealthy when the voter joined.
+In simulation a move for balance is copied within 2 s. The fault runs were not repeated, so this cause is inferred.
+
+The test for the remaining grace period found another delay: 16.4 s instead of 11. The first read went to the stalled
+predecessor, because an unused channel counts as responsive, and took the 5 s timeout. A `DOWN` node is now asked last.
+
+## A tail above the size limit
+
+A join collects an uncommitted tail in memory, up to 6 MiB. A writer that ignored the 4 MiB limit could therefore block every
+join of its partition, and with it the restart of the nodes. Enforcing the limit would add state to every replica and work to
+every append. Instead the join stores such a log's position without the tail, and backfill copies it in pieces. Until then the
+voter acknowledges records that it does not hold, which can harm only the log of the faulty writer.
