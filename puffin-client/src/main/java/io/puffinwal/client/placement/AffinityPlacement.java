@@ -199,20 +199,21 @@ public final class AffinityPlacement implements Placement, Watcher {
           isRepeated ? Math.min(MAX_MOVE_PAUSE_TICKS, 2 * movePauseTicks + TICKS_PER_SECOND) : 0;
       lastHealthMoveTick = tick;
     }
-    if (isHealthier || ranking.improvesBalance(current, best)) {
-      LOG.debug("Moving segments to another partition: from={} to={}", current, best);
-      moveTo(best.partition());
-    } else {
-      surveyIntervalTicks = Math.min(MAX_SURVEY_INTERVAL_TICKS, 2 * surveyIntervalTicks);
+    if (isHealthier) {
+      moveSegments(current, best);
+    } else if (ranking.improvesBalance(current, best)) {
+      moveSegments(current, ranking.findGoodAlternative(current, best, firstPartition));
     }
+    // Overlapping surveys unbalance the nodes, so a move must not make them more frequent
+    // (journal/writer-affinity.md).
+    surveyIntervalTicks = Math.min(MAX_SURVEY_INTERVAL_TICKS, 2 * surveyIntervalTicks);
     nextImpairedSurveyTick = tick + MIN_SURVEY_INTERVAL_TICKS;
     scheduleSurvey();
   }
 
-  private void moveTo(int partition) {
-
-    surveyIntervalTicks = MIN_SURVEY_INTERVAL_TICKS;
-    preferredPartition = partition;
+  private void moveSegments(PartitionRanking.Score current, PartitionRanking.Score destination) {
+    LOG.debug("Moving segments to another partition: from={} to={}", current, destination);
+    preferredPartition = destination.partition();
     impairedTicks = 0;
     nextSurveyPercent = PartitionRanking.LOW_SPACE_PERCENT;
     declareLoad();

@@ -6,6 +6,7 @@ import io.puffinwal.protocol.message.NodeLoad;
 import java.util.Comparator;
 import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Compares partitions by the results of one survey.
@@ -26,7 +27,7 @@ record PartitionRanking(
   private static final int PERCENT_PER_WRITER = 15;
 
   /** A move must gain this share of one node's cost, so that noise causes none. */
-  private static final double MIN_RELATIVE_GAIN = 0.05;
+  private static final double MIN_RELATIVE_GAIN = 0.2;
 
   /**
    * How well a partition would serve this client; lower is better.
@@ -53,10 +54,21 @@ record PartitionRanking(
 
   /** Returns the best partition's score. Ties go to the first one from {@code firstPartition}. */
   Score findBest(int firstPartition) {
-    int partitionCount = state.partitions().size();
-    return IntStream.range(0, partitionCount)
-        .mapToObj(offset -> computeScore((firstPartition + offset) % partitionCount))
+    return listScores(firstPartition)
         .min(Comparator.comparingInt(Score::impairedCount).thenComparingLong(Score::cost))
+        .orElseThrow();
+  }
+
+  /**
+   * Returns the first partition from {@code firstPartition} that improves the balance by at least
+   * half as much as {@code best}, which must improve it. Writers whose surveys overlap thereby
+   * choose different nodes.
+   */
+  Score findGoodAlternative(Score current, Score best, int firstPartition) {
+    return listScores(firstPartition)
+        .filter(
+            score -> improvesBalance(current, score) && 2 * score.cost <= current.cost + best.cost)
+        .findFirst()
         .orElseThrow();
   }
 
@@ -70,5 +82,11 @@ record PartitionRanking(
     return current.impairedCount == 0
         && best.impairedCount == 0
         && current.cost - best.cost > minGain;
+  }
+
+  private Stream<Score> listScores(int firstPartition) {
+    int partitionCount = state.partitions().size();
+    return IntStream.range(0, partitionCount)
+        .mapToObj(offset -> computeScore((firstPartition + offset) % partitionCount));
   }
 }

@@ -40,6 +40,11 @@ public record ClusterSettings(
         zoneCount, nodesPerZone, count, blockBytes, maxClockError, store, node, network);
   }
 
+  public ClusterSettings withNetwork(NetworkProfile profile) {
+    return new ClusterSettings(
+        zoneCount, nodesPerZone, partitionCount, blockBytes, maxClockError, store, node, profile);
+  }
+
   public ClusterSettings withStore(StoreSettings newStore) {
     return new ClusterSettings(
         zoneCount,

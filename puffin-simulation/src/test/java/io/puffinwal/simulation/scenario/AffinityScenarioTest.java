@@ -6,6 +6,7 @@ import io.puffinwal.client.PlacementPolicy;
 import io.puffinwal.protocol.message.Append;
 import io.puffinwal.protocol.message.MessageType;
 import io.puffinwal.simulation.cluster.SimulatedNode;
+import io.puffinwal.simulation.runtime.NetworkProfile;
 import io.puffinwal.simulation.workload.Operation;
 import io.puffinwal.simulation.workload.SimulatedClient;
 import io.puffinwal.simulation.workload.SimulatedWriter;
@@ -26,6 +27,7 @@ class AffinityScenarioTest extends Scenario {
   private static final int LOGS_PER_CLIENT = 8;
 
   private final List<SimulatedClient> clients = new ArrayList<>();
+  private NetworkProfile network = NetworkProfile.RELIABLE;
 
   @RepeatedTest(1)
   void hundredWritersUseOneNodePerZoneAndSpreadOver36Nodes() {
@@ -34,6 +36,18 @@ class AffinityScenarioTest extends Scenario {
 
     assertThat(countRolls()).isLessThan(200 * LOGS_PER_CLIENT);
     assertThat(observeNodesByClient().values()).allMatch(nodeIds -> nodeIds.size() == 3);
+    assertThat(countClientsByNode().values()).hasSize(36).allMatch(count -> count <= 10);
+  }
+
+  @RepeatedTest(1)
+  void hundredWritersSettleAlthoughTheirSurveysOverlap() {
+    network = new NetworkProfile(25_000_000, 100_000, 1 << 20, 0, 0, 0, 0, 0, 0, false);
+    startWriters(12, 100, 1024, PlacementPolicy.AFFINITY);
+    runMillis(20_000);
+    long rollCount = countRolls();
+    runMillis(10_000);
+
+    assertThat(countRolls() - rollCount).isLessThan(10 * LOGS_PER_CLIENT);
     assertThat(countClientsByNode().values()).hasSize(36).allMatch(count -> count <= 10);
   }
 
@@ -138,6 +152,7 @@ class AffinityScenarioTest extends Scenario {
     startCluster(
         createSettings(nodesPerZone)
             .withPartitionCount(partitionCount)
+            .withNetwork(network)
             .withStore(StoreSettings.createDefault(64 << 20).withFileBytes(64 << 10)));
     List<Operation<SimulatedWriter>> opens = new ArrayList<>();
     for (int index = 0; index < clientCount; index++) {
