@@ -61,7 +61,7 @@ final class SpacePolicy {
 
   /** Returns the writes over which a checkpoint is spread. Only its end releases space. */
   long getCheckpointSpreadBytes(long usedBytes) {
-    return isNearlyFull(usedBytes) ? 0 : getCheckpointBytes(usedBytes) / 4;
+    return Math.min(getCheckpointBytes(usedBytes) / 4, (getFullBytes() - usedBytes) / 64);
   }
 
   /**
