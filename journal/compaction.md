@@ -25,7 +25,19 @@ commit 56eaf5d, which compacts the journal whenever half the cache has been fill
 | Cold replay of the hottest log, one read at a time | 69 MB/s | 167 MB/s |
 | Cold replay of 13,334 logs, 441 MB | 15.0 s | 3.8 s |
 
-**Write-once is the choice.** Early rewrite replays four times faster, but it doubles the disk
+That machine was overloaded. The same command with the read throttle, and the same trigger applied
+to the later code, two alternating runs each on 12 cores:
+
+| | Write once | Early rewrite |
+|---|---|---|
+| Disk bytes per payload byte | 1.09, 1.09 | 2.15, 2.16 |
+| Event loop CPU per record, appends only | 3.1, 3.0 us | 6.2, 4.3 us |
+| Append p99, appends only, second window | 1.8, 4.5 ms | 68, 8.1 ms |
+| Append p99 during the mass replay, first window | 10.9, 6.7 ms | 8.4, 9.4 ms |
+| Cold replay of the hottest log | 165, 174 MB/s | 665, 513 MB/s |
+| Cold replay of 13,334 logs, 441 MB | 7.8, 8.0 s | 2.1, 3.3 s |
+
+**Write-once is the choice.** Early rewrite replays three to four times faster, but it doubles the disk
 traffic and adds 70% of CPU for every record, although most records are trimmed without ever being
 read cold. Append latency and disk bytes rank above replay time. Its gain is also limited by the
 cache: 128 MiB over 40,000 logs is three records per log and pass.

@@ -1,41 +1,111 @@
 # Replay through real nodes
 
-Three nodes and the client shared one 32-core VM and one disk. Each figure is one run.
+Three nodes and the clients shared one VM and one disk, on 12 or 24 of its 32 cores. The host took 0
+to 35% of the CPU time as steal, which alone moved the append median from 1.6 to 16 ms. Each figure
+is one run, and steal is given where it matters.
 
-## One log
+## The disk's roofline
 
-The target is 500 MB/s. `workloads/replay.yaml` gave 405 MB/s at a load average of 13. That figure
-includes the client's JIT compilation and the benchmark's check of every byte on the client's I/O
-thread. A program that only counted the bytes read the same 900 MiB three times per process, at a
-load average of 10:
+A C program read at random with direct I/O while one thread made 40 KiB `O_DSYNC` writes to a sparse
+file. Without reads, a write took 1.1 ms (p99 2.2).
 
-| Pages in flight | MB/s |
-|---|---|
-| 4 of 1 MiB (kept) | 568, 519, 703; in a second process 599, 615, 598 |
-| 8 of 512 KiB | 475, 528, 695 |
-| 8 of 1 MiB | 460, 564, 823 |
+| Reads in flight | Reads | Write p50, p99 in ms |
+|---|---|---|
+| 3 of 4 KiB | 8,900/s | 1.7, 2.8 |
+| 12 of 4 KiB | 29,400/s | 2.4, 5.8 |
+| 24 of 4 KiB | 42,400/s | 3.1, 9.6 |
+| 3 of 256 KiB | 1,376 MB/s | 2.6, 3.7 |
+| 8 of 256 KiB | 1,586 MB/s | 6.1, 10.3 |
+| 24 of 256 KiB | 1,866 MB/s | 21.5, 34.1 |
 
-The benchmark with 2 GB instead of 1 GB gave 550 MB/s, and 289 MB/s during CPU steal.
-
-The guess that four pages are too few was wrong: the differences are within the noise. `dd` with
-direct I/O reads the journal at 890 MB/s.
-
-An interleaved log cannot reach the target from this disk. A log with a share s of the journal costs
-either a request per chunk (30 to 60 MB/s at 1 KB) or the whole journal (890 x s MB/s). Sixteen
-interleaved logs, read one at a time, gave 150 MB/s. Only rewriting changes that; see compaction.md.
+A write waits behind every queued read, and a request costs about as much as 32 KiB of transfer.
+Eight read threads on each of three nodes were the third or the last row. In quiet periods the disk
+reached 90,000 requests/s.
 
 ## 13,334 logs at once
 
-`workloads/cold-replay.yaml`, two writer processes, load average 13 to 15:
+`workloads/cold-replay.yaml --processes 2` reads 393,000 scattered records, one request each. The
+target is an append p99 of 15 ms. Profiles, `/proc/diskstats` and each thread's run-queue wait
+showed four causes:
 
-| Bulk read threads per node | Last replay ends after | Append p50 and p99 per second, from 2 s after the takeover | Unmoved p99 in the takeover's second |
-|---|---|---|---|
-| 8 (kept) | 8.3 s | 2.4-5.0 ms, 8-18 ms | 254 ms |
-| 2 | 13.2 s | 1.9-2.6 ms, 4-13 ms | 117 ms |
-| No replay, with 15-25% CPU steal | | | 110 ms |
+1. **The disk queue** set the level for the whole replay.
+2. **Replays competed with the opens**, which took 2.5 s instead of 0.7 s on 12 cores.
+3. **The generator** ran thousands of timers with one due time before any later append, and was late
+   by 66 to 124 ms. That part of the spike was never the product's.
+4. **Code that runs for the first time.** On 12 cores the JIT compilers of five JVMs took 5 to 7
+   cores for a second, and the live threads waited longer than they ran. On 24 cores that lasts
+   0.3 s. Linking lambdas was a fifth of the client loops' time in the first 150 ms.
 
-Without replay the p50 is 1.8 ms. All three nodes queue on one device here, so 8 threads are a depth
-of 24 and 2 threads a depth of 6. A node with its own disk has a depth of 8, close to the second
-row, so the default stays. That inference has not been tested on separate disks.
+Garbage was a wrong guess: read buffers were a fifth of a node's allocation. No loop was saturated.
 
-The worst window is set by the takeover's first second, with or without replay, and misses 15 ms.
+Back to back on 24 cores, without steal. The second row includes the JVM options of
+warm-up-latency.md, and not yet the change to hedging:
+
+| | Unmoved p99, first second | Later seconds: p50, p99 | Worst 10 s p99 | All writable | Last replay ends |
+|---|---|---|---|---|---|
+| Before | 151 ms | 6.7-8.6, 18-21 ms | 82 ms | 1.08 s | 9.5 s |
+| After | 47 ms | 2.7-2.8, 6-9 ms; one second 27 | 31 ms | 0.55 s | 12.4 s |
+
+**The target is met except in the first second.** What is left belongs to the takeover and to cold
+code:
+
+| Unmoved p99, 24 cores | First second | 10 s from then |
+|---|---|---|
+| Takeover and replay, first time in the process | 47-68 ms | 30-45 ms |
+| The same the second time (`cold-replay-repeated.yaml`) | 25 ms | 16.8 ms |
+| Replay alone (`replayDelay: 3s`), first time, 6% steal | 58 ms | 30 ms |
+| Replay alone, second time | 16 ms | 8.8 ms |
+
+A warm-up of the client's read path is the next thing to try.
+
+### Each change
+
+| Change | Its own effect |
+|---|---|
+| A budget for bulk reads that follows the commit time (`ReadThrottle`) | The later seconds above. It makes the replay 30% longer, and 16 s with 5% steal |
+| Replays yield to opens, start in turn with page reads, and the loop reads its clock after every task | All writable in 0.93 instead of 2.5-2.7 s on 12 cores. Not separated from each other or from the generator's change |
+| The generator interleaves opens and replays with arrivals, and queues timers by due time | Its worst delay fell from 66-124 to 48-58 ms, then to 31-41 ms |
+| No hedge while the node delivers other pages | 421,000 disk requests instead of 569,000 |
+| Reused read buffers | Removes 87 of the 423 MB that a node allocated in 6 s. No latency effect was isolated |
+| No zero-filling after a stall (storage-layout.md) | Disk writes of 120-160 MB/s instead of up to 300 |
+
+### What failed
+
+- **A target of 1 ms on the disk thread's own time** settled at the same queue depth as eight
+  threads, with the same p99 of 10 to 17 ms. The target is 0.5 ms on the round trip from the loop,
+  which includes waiting for a core.
+- **A mean as the reference.** The takeover raised it, and the replay then ran unthrottled, with a
+  p99 of 20 ms. The reference is a slowly moving median, taken only 100 ms away from any bulk read.
+- **A fixed target on a noisy disk** held the budget at its minimum, 6,000 requests/s with 33% steal.
+  The target is at least half of the reference. That case was not rerun.
+- **A separate limit for the replays' queries.** All 13,334 still ran ahead of the pages.
+- **Compiler threads at nice 19.** The first second's p99 was 110 ms, against 86 and 129 without.
+
+## One log
+
+The target is 500 MB/s for records of 1 KB, with every byte verified and the client's JIT
+compilation included.
+
+| Conditions | API | `puffin log read`, startup included |
+|---|---|---|
+| Before, with steal, 0.4 GB | 363 MB/s | 2.4-2.6 s |
+| After, in the same two minutes, 0.6 GB | 447 MB/s | 2.4 s |
+| After, no steal, 1.7 GB | 691 MB/s | 1.7-2.1 s, of which 0.4 s is startup |
+| After, busy host, 0.7-1.1 GB, five runs | 332-482 MB/s | 2.4-3.5 s, of which 0.8-1.1 s |
+
+The target is met only on the quiet host, and no run of the old code was that quiet, so most of the
+difference may be the host. The limit is CPU: under the profiler the node's loop took 1.5 ms per MB,
+40% of it in `send`, and the command's I/O thread 1.9 ms.
+
+| Tried | Result |
+|---|---|
+| A young generation of 32 MiB for commands (kept) | Page faults were 26% of the I/O thread. Four pairs of reads were 0.04, 0.30, 0.35 and 0.44 s shorter |
+| C2 for `log read` | 2.2-2.9 s against 2.4-2.6 s; no gain |
+| Spreading the pages over all three replicas | 552 against 691 MB/s for one log, 314 against 296 interleaved; reverted |
+| 8 pages of 512 KiB or 1 MiB instead of 4 of 1 MiB | 475-695 and 460-823 against 519-703 MB/s; within the noise |
+
+**An interleaved log misses the target.** One of 16 logs has chunks of a few KB, so the roofline is
+42,000 to 90,000 requests/s times that; reading everything gives 1,600 / 16 MB/s. Counting the
+budget in bytes allows 32 small requests on an idle node instead of 8, which raised 154 to 243 MB/s
+in a pair of runs. It was 296 MB/s without steal, and 154-244 on the busy host. Only rewriting
+changes the roofline; see compaction.md.

@@ -32,7 +32,7 @@ Compaction resolves both by replacing the node with its children.
 
 ## Checkpoints
 
-A checkpoint is a snapshot entry per log in the journal, 256 logs per event loop task, with no
+A checkpoint is a snapshot entry per log in the journal, a few logs per event loop task, with no
 barrier and no separate file. Replay ignores a log's entries until its first snapshot, and ignores
 its later snapshots, which belong to an unfinished checkpoint and may point to archive bytes that
 never became durable.
@@ -58,3 +58,55 @@ Restart time depends on the distance to the last checkpoint, not on the data. Th
 Idle logs are folded again with a fanout of 4, and their arrays are shrunk. 400,000 idle logs with
 five records each on average take 359 bytes per log, id and state included. A first measurement of 10
 bytes was wrong: the load generator still referred to the logs that it was meant to subtract.
+
+## Roots of sparse logs
+
+A real node's live heap grew from 76 to 113 MB with ten times the records. With more history, nearly
+every log's array reaches the size that 31 chunks need. A model of the array capacities for 40,000
+logs with Zipf 0.8 explained 34 of the 37 MB, and ranked the options:
+
+| Chunks and nodes per fold; growth | Model at 1, 10 and 100 million records, MB | Measured node heap |
+|---|---|---|
+| 32 and 32; by half | 21, 55, 97 | 76 to 113 MB, 1.48x (ZGC) |
+| 8 and 8; by half | 13, 23, 35 | 59.2 to 72.2 MB at 9x the data, 1.22x (G1) |
+| 8 and 4; by half | 13, 22, 33 | |
+| **8 and 4; by 4 extents** | 12, 19, 27 | 57.8 to 68.4 MB at 10x, 1.18x (G1) |
+
+Only a log whose last chunks are 256 KiB apart folds early. Each of its chunks is a disk request
+anyway, and nodes add a sixth. Dense logs are few, and keep the fanout of 32. The format is unchanged.
+The store's loop took 0.98-1.03 us per record with the second row and 0.91-1.01 before.
+
+## What a checkpoint costs the loop
+
+At 120,000 records/s on 40,000 logs, a profile showed 104 to 131 ms of CPU per checkpoint of 80,000
+replicas, within 0.3 s. That took the loop from 69% to 95%, on all replicas at once, because they
+count the same bytes. The three seconds with a checkpoint had a p99 of 45, 14 and 29 ms; the median
+second had 9 ms.
+
+A checkpoint now writes 64 logs per millisecond and takes 1.5 to 2 s, at most 11% of the loop in any
+100 ms. It catches up if the journal grows by a quarter of the checkpoint limit meanwhile, and sooner
+when little space is free. Each one starts at a random 70 to 100% of the limits.
+
+**The gain in latency is unproven.** At 150,000 records/s on 24 cores, the old schedule had 7 of 30
+seconds above 15 ms, and the new one 6, with a little more steal. A second run of the new one was
+lost to steal. Single seconds of 20 to 35 ms have another cause, which was not found.
+
+## Restart of a real node
+
+From starting the process after SIGKILL until it votes in all partitions. Only one node could hold
+30 GB on this disk, so the old journal files of its two peers were replaced with holes; no restart
+reads them.
+
+| Stored | Replicas | Appends meanwhile | Seconds |
+|---|---|---|---|
+| 1.0 GB | 80,000 | None | 3.5, 3.75 |
+| 10 GB | 80,000 | None | 3.7 |
+| 33 GB | 80,000 | None | 4.7 |
+| 31-32 GB | 80,000 | 100,000/s | 5.7, 4.55 |
+| 39 GB | 133,000 | None | 4.8, 4.8 |
+| 37-38 GB | 133,000 | 100,000/s | 6.0, 6.55 |
+
+In the last two rows, starting the JVM took 1.2-1.3 s, the warm-up 2 s, loading the replicas and
+ZooKeeper 0.5-0.7 s, and joining 0.9 s idle or 2.1 s under load. The journal is replayed during the
+warm-up, and outlasted it in two of seven restarts, by 0.4 and 0.5 s. Under load the target of 5 s is
+missed, by time that follows the replicas and not the data.

@@ -83,6 +83,7 @@ them in one tight loop would overlap those misses; it is not built.
 | Symptom | Cause | Found by | Fix |
 |---|---|---|---|
 | `IndexOutOfBoundsException` when a checkpoint released files | A file below the checkpoint's start was still being created when marking began, so it had no mark bit | Crash model test, 70 of 200 runs | The sweep considers only the files that were listed when marking began |
+| At 45 MB/s nodes zero-filled a third or more of their files | The rate was estimated over 10 ms, so any stall looked like idleness | The nodes' write counters beside a latency run | Files are zero-filled only if the recent peak over 100 ms is below 30 MB/s too |
 | A busy node was reported as a slow disk | Sync time was measured on the event loop and included its queueing delay | Slow-disk detection under CPU saturation | The disk thread times its own system calls |
 
 ## Can the tests fail?
