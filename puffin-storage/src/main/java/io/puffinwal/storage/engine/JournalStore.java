@@ -64,7 +64,7 @@ public final class JournalStore implements LogStore, AutoCloseable {
             getManifest().salt(),
             recovery.scan().mark(),
             this::handleDurable);
-    writer = new LogWriter(table, streams, journal, settings.indexFanout());
+    writer = new LogWriter(table, streams, journal, settings);
     context =
         new StoreContext(
             loop, settings, latch, table, streams, journal, writer, this::handleDamage);

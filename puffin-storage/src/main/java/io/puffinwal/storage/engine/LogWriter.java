@@ -3,6 +3,7 @@ package io.puffinwal.storage.engine;
 import io.netty.buffer.ByteBuf;
 import io.puffinwal.protocol.RecordBatch;
 import io.puffinwal.protocol.ReplicaState;
+import io.puffinwal.storage.StoreSettings;
 import io.puffinwal.storage.index.Extent;
 import io.puffinwal.storage.index.NodeWriter;
 import io.puffinwal.storage.index.StreamPrefix;
@@ -29,18 +30,24 @@ final class LogWriter {
   /** Few logs can have a mean distance between chunks below this. */
   private static final long MIN_SPARSE_SPACING_BYTES = 256 << 10;
 
+  /** A smaller store holds little history and compacts often, which has to read every node. */
+  private static final long MIN_SPARSE_CAPACITY_BYTES = 4L << 30;
+
   private final LogTable table;
   private final Streams streams;
   private final JournalWriter journal;
   private final NodeWriter nodeWriter = new NodeWriter(this::openStream);
   private final int fanout;
+  private final boolean foldsSparseLogs;
   private StreamPrefix compactingPrefix = StreamPrefix.EMPTY;
 
-  LogWriter(LogTable table, Streams streams, JournalWriter journal, int fanout) {
+  LogWriter(LogTable table, Streams streams, JournalWriter journal, StoreSettings settings) {
     this.table = table;
     this.streams = streams;
     this.journal = journal;
-    this.fanout = fanout;
+    fanout = settings.indexFanout();
+    foldsSparseLogs =
+        fanout > SPARSE_FANOUT && settings.capacityBytes() >= MIN_SPARSE_CAPACITY_BYTES;
   }
 
   /** Keeps the extents that depend on {@code prefix} out of new index nodes. */
@@ -97,7 +104,7 @@ final class LogWriter {
 
   private int selectFanout(IndexedLog log) {
     int count = log.getExtentCount();
-    if (fanout <= SPARSE_FANOUT || count < SPARSE_FANOUT) {
+    if (!foldsSparseLogs || count < SPARSE_FANOUT) {
       return fanout;
     }
     long spanBytes =

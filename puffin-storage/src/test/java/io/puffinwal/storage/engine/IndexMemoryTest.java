@@ -7,7 +7,7 @@ import org.junit.jupiter.api.Test;
 
 class IndexMemoryTest {
   private final StoreFixture fixture =
-      new StoreFixture(1, StoreSettings.createDefault(256 << 20), 1000);
+      new StoreFixture(1, StoreSettings.createDefault(4L << 30), 1000);
 
   @Test
   void foldsASparseLogAfter8ChunksAndADenseLogAfter32() {
