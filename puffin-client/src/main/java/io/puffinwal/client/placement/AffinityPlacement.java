@@ -199,10 +199,9 @@ public final class AffinityPlacement implements Placement, Watcher {
           isRepeated ? Math.min(MAX_MOVE_PAUSE_TICKS, 2 * movePauseTicks + TICKS_PER_SECOND) : 0;
       lastHealthMoveTick = tick;
     }
-    if (isHealthier) {
-      moveSegments(current, best);
-    } else if (ranking.improvesBalance(current, best)) {
-      moveSegments(current, ranking.findGoodAlternative(current, best, firstPartition));
+    if (isHealthier || ranking.improvesBalance(current, best)) {
+      LOG.debug("Moving segments to another partition: from={} to={}", current, best);
+      moveTo(best.partition());
     }
     // Overlapping surveys unbalance the nodes, so a move must not make them more frequent
     // (journal/writer-affinity.md).
@@ -211,9 +210,8 @@ public final class AffinityPlacement implements Placement, Watcher {
     scheduleSurvey();
   }
 
-  private void moveSegments(PartitionRanking.Score current, PartitionRanking.Score destination) {
-    LOG.debug("Moving segments to another partition: from={} to={}", current, destination);
-    preferredPartition = destination.partition();
+  private void moveTo(int partition) {
+    preferredPartition = partition;
     impairedTicks = 0;
     nextSurveyPercent = PartitionRanking.LOW_SPACE_PERCENT;
     declareLoad();

@@ -6,7 +6,6 @@ import io.puffinwal.protocol.message.NodeLoad;
 import java.util.Comparator;
 import java.util.Map;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /**
  * Compares partitions by the results of one survey.
@@ -54,21 +53,10 @@ record PartitionRanking(
 
   /** Returns the best partition's score. Ties go to the first one from {@code firstPartition}. */
   Score findBest(int firstPartition) {
-    return listScores(firstPartition)
+    int partitionCount = state.partitions().size();
+    return IntStream.range(0, partitionCount)
+        .mapToObj(offset -> computeScore((firstPartition + offset) % partitionCount))
         .min(Comparator.comparingInt(Score::impairedCount).thenComparingLong(Score::cost))
-        .orElseThrow();
-  }
-
-  /**
-   * Returns the first partition from {@code firstPartition} that improves the balance by at least
-   * half as much as {@code best}, which must improve it. Writers whose surveys overlap thereby
-   * choose different nodes.
-   */
-  Score findGoodAlternative(Score current, Score best, int firstPartition) {
-    return listScores(firstPartition)
-        .filter(
-            score -> improvesBalance(current, score) && 2 * score.cost <= current.cost + best.cost)
-        .findFirst()
         .orElseThrow();
   }
 
@@ -82,11 +70,5 @@ record PartitionRanking(
     return current.impairedCount == 0
         && best.impairedCount == 0
         && current.cost - best.cost > minGain;
-  }
-
-  private Stream<Score> listScores(int firstPartition) {
-    int partitionCount = state.partitions().size();
-    return IntStream.range(0, partitionCount)
-        .mapToObj(offset -> computeScore((firstPartition + offset) % partitionCount));
   }
 }

@@ -27,7 +27,7 @@ class AffinityScenarioTest extends Scenario {
   private static final int LOGS_PER_CLIENT = 8;
 
   private final List<SimulatedClient> clients = new ArrayList<>();
-  private NetworkProfile network = NetworkProfile.RELIABLE;
+  private NetworkProfile networkProfile = NetworkProfile.RELIABLE;
 
   @RepeatedTest(1)
   void hundredWritersUseOneNodePerZoneAndSpreadOver36Nodes() {
@@ -41,7 +41,7 @@ class AffinityScenarioTest extends Scenario {
 
   @RepeatedTest(1)
   void hundredWritersSettleAlthoughTheirSurveysOverlap() {
-    network = new NetworkProfile(25_000_000, 100_000, 1 << 20, 0, 0, 0, 0, 0, 0, false);
+    networkProfile = new NetworkProfile(25_000_000, 100_000, 1 << 20, 0, 0, 0, 0, 0, 0, false);
     startWriters(12, 100, 1024, PlacementPolicy.AFFINITY);
     runMillis(20_000);
     long rollCount = countRolls();
@@ -152,7 +152,7 @@ class AffinityScenarioTest extends Scenario {
     startCluster(
         createSettings(nodesPerZone)
             .withPartitionCount(partitionCount)
-            .withNetwork(network)
+            .withNetwork(networkProfile)
             .withStore(StoreSettings.createDefault(64 << 20).withFileBytes(64 << 10)));
     List<Operation<SimulatedWriter>> opens = new ArrayList<>();
     for (int index = 0; index < clientCount; index++) {
