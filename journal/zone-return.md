@@ -53,6 +53,10 @@ because such rare code runs interpreted.
 The benchmark also changed: it waits for repair by polling metrics, because the JVM of `cluster health` took most of a core at
 the worst moment.
 
+With the final build and a 60 s outage, the figure is 12.4 ms. The default workload truncates, so that run copies only 151 MiB.
+Without truncation, at 30,000 records/s, an earlier build copied 1,993 MiB in 44 s with a worst p99 of 17 ms. The sources read
+about 200 MB/s from disk for those 45 MB/s, because the records of a log are scattered, and the median latency doubled meanwhile.
+
 ## Rejected
 
 | Option | Result |
