@@ -66,10 +66,17 @@ finding the replica 6%, reading its state 3%, checksums 2.4%, decoding 2%. Nearl
 An end-to-end comparison of the first three together, at 800,000 records/s on one machine, showed nothing: both commits
 were limited by the disk.
 
-## What to try next
+## The later diagnosis
 
-1. Fewer packets. Each truncation costs a directory entry on three random nodes; batching them per node on a timer, and pushing
-   tails from fewer connections, would remove most of the traffic that is not appends.
-2. Calmer reactions. Writers and the controller both respond to a lag of 100-250 ms, and a writer moves all its logs at once.
-   Neither considers whether the other nodes have room.
-3. A network whose floor is below the target, to see what remains.
+The packet limit was only part of the cause. Sampling each machine showed two more.
+
+**The hosts.** Some VMs lose 30 to 50% of their CPU time to other tenants, and which ones changes over minutes. Such a VM cannot
+carry its share as bare TCP (`bench floor`: p50 1.9 to 3.2 s, against 3 ms on the others). A VM's tunnel is at 45% of a core
+under the full load, so it is not saturated by itself.
+
+**Writers that kept moving.** [writer-affinity.md](writer-affinity.md) has the cause and the fix. It doubled the packets, and it
+may be what the table above calls a cascade; the number of rolls was not recorded in those runs. The controller's part is in
+[controller.md](controller.md).
+
+Of a node's 6,800 writes a second at the full load, about half acknowledge appends and most of the rest push records to the 34
+reading processes of its zone. Truncation, once suspected, accounts for fewer than 700 by calculation, so batching it was not built.

@@ -61,4 +61,26 @@ loop's timers are 2 ms late. Neither was measured alone, and overload still sust
   no class loading and, in the one run examined, no simultaneous pauses. All nodes checkpoint at the same byte count, so
   random jitter there is the next thing to try.
 
-Not tried: one response for a run of acknowledgements, huge pages for Netty's arenas, a longer warm-up.
+[warm-up-latency.md](warm-up-latency.md), [garbage-collection.md](garbage-collection.md) and [overload.md](overload.md)
+continue this entry: they explain the spike and the collapses, and move the writer to G1.
+
+## Distance from the roofline
+
+The target is 2 us per record and replica. The transport alone costs 0.6 us with full batches, and five dependent cache misses
+0.8 us if they do not overlap. A node's loop takes 3.9 us at 200,000 records/s and 2.8 us with 100 B records at 267,000, and its
+journal thread 1.0 us. So one node ends near 300,000 records/s. The loop's own time with 100 B records:
+
+| Part | Share |
+|---|---|
+| System calls and wake-ups | 15% |
+| Finding and prefetching the replica | 15% |
+| Varints, about 30 per record, through bounds-checked buffer calls | 13% |
+| Checksums | 6% |
+| Releasing responses after a group commit | 6% |
+| Folding the index | 4% |
+| More than 50 other methods | Below 2% each |
+
+No single change can close a gap of 2.5x. The next design to try replaces the message per record with one frame per flush, whose
+fixed-width entries name a replica by a connection-local index and are acknowledged together. It would remove the name lookup,
+most varints, two of three checksums and the response objects. It changes the wire format, the journal entries and the
+simulator's message checks, and was not built.

@@ -32,6 +32,44 @@ Simulated, 100 equal writers starting together on 36 nodes with 1,024 partitions
 The first row was a wrong guess. Processes that start together tick together, so several surveyed in the same instant and
 all chose the same idle nodes. Four writers on nine nodes settle at one or two per node, and stay.
 
+## Surveys that overlap
+
+On 36 separate nodes, two of three runs at the full load had twice the packets and a p99 of 170 to 600 ms without any fault.
+A node held 206,000 replicas instead of 10,000, and answered 4,400 deletions a second: every writer was moving all its logs
+about once a second. The proof that moving ends assumes one move at a time. A loaded survey takes tens of milliseconds, so ten
+writers chose the same idle nodes, and each move reset the survey interval to 1 s. The state sustains itself.
+
+The simulator had missed it because its round trip is 2 ms. With 50 ms it shows the same, for 100 writers and one seed:
+
+| Change, each alone | Moves in the first 20 s | In the next 10 s | Nodes' writers at the end |
+|---|---|---|---|
+| None | 3,174 | 1,610 | 11-27, counting those in transit |
+| A random one of the partitions that gain half as much as the best (69f6195) | 3,106 | 1,627 | 13-23 |
+| A move must gain 20% of a node's load, not 5% | 680 | 0 | 8-9 |
+| A move does not reset the survey interval | 218 | 0 | 8-9 |
+| **The last two** | 153 | 0 | 8-10 |
+| All three | 141 | 0 | 8-9 |
+
+The random choice was expected to matter most, and was removed. An intermediate version, with 10% and a reset after moves for
+health, still made 873 moves in 105 s on the real cluster: writers left a node with a contended host, and others filled it again.
+
+## Against hash placement
+
+Nine nodes and 12 writer machines, 8 vCPUs each, 10,000 logs, 150,000 records/s, the `customer` workload, 15 s, one run each.
+Latencies are in ms.
+
+| Writers | Placement | p50 | Median machine's p99 | Writes/s per node | Busiest node over median | Takeover p50 | Replay p50 |
+|---|---|---|---|---|---|---|---|
+| 12 | Affinity | 6.0 | 12 | 3,900 | 1.07 | 27 | 13 |
+| | Hash | 7.3 | 13 | 5,600 | 1.08 | 32 | 16 |
+| 36 | Affinity | 6.3 | 12 | 7,100 | 1.02 | 36 | 17 |
+| | Hash | 7.4 | 14 | 12,900 | 1.10 | 40 | 19 |
+| 96 | Affinity | 10.2 | 23 | 12,800 | 1.06 | 64 | 35 |
+| | Hash | 18.4 | 45 | 17,500 | 1.05 | 97 | 55 |
+
+Affinity costs nothing in balance, takeover or replay here. Its gain is small because three nodes per zone allow hash placement
+only three times the connections; 36 nodes were not compared.
+
 ## Health
 
 Once per tick the writer notes a committed append that a voter has not acknowledged, and looks again at the next tick, so
@@ -63,5 +101,4 @@ simulator, connections per node grew from 128 to 678 within 3 s. Each client now
 
 ## Open
 
-One I/O thread cannot use more than one node per zone. The comparison with hash placement here counts messages'
-destinations in simulation; it has no latency figures.
+One I/O thread cannot use more than one node per zone.
