@@ -63,10 +63,12 @@ public final class FileDisk implements Disk {
   private final ExecutorService bulkReaders = createThreads("bulk-read", MAX_BULK_THREAD_COUNT);
   private final ExecutorService maintenanceReaders = createThreads("scan", READ_THREAD_COUNT);
   private final ReadThrottle throttle = new ReadThrottle(System::nanoTime);
-  private final ReadQueue tailQueue = createQueue(tailReaders, () -> ReadThrottle.MAX_BUDGET_BYTES);
-  private final ReadQueue bulkQueue = createQueue(bulkReaders, throttle::getBudgetBytes);
+  private final ReadQueue tailQueue =
+      createQueue(tailReaders, READ_THREAD_COUNT, () -> ReadThrottle.MAX_BUDGET_BYTES);
+  private final ReadQueue bulkQueue =
+      createQueue(bulkReaders, MAX_BULK_THREAD_COUNT, throttle::getBudgetBytes);
   private final ReadQueue maintenanceQueue =
-      createQueue(maintenanceReaders, () -> ReadThrottle.MAX_BUDGET_BYTES);
+      createQueue(maintenanceReaders, READ_THREAD_COUNT, () -> ReadThrottle.MAX_BUDGET_BYTES);
   private final ExecutorService bufferAllocator = createThreads("buffers", 1);
   private final BufferPreallocator spareBuffers =
       new BufferPreallocator(task -> submit(bufferAllocator, task::run, _ -> {}));
@@ -113,8 +115,8 @@ public final class FileDisk implements Disk {
         threadCount, Thread.ofPlatform().daemon().name("puffin-disk-" + name + "-", 0).factory());
   }
 
-  private ReadQueue createQueue(Executor threads, IntSupplier budgetBytes) {
-    return new ReadQueue(threads, budgetBytes, this::readGroup);
+  private ReadQueue createQueue(Executor threads, int threadCount, IntSupplier budgetBytes) {
+    return new ReadQueue(threads, threadCount, budgetBytes, this::readGroup);
   }
 
   @Override

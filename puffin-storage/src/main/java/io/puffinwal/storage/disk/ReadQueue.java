@@ -11,20 +11,30 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Starts the read groups of one I/O class in order, while the cost of the running ones is within a
- * budget. One group may always run. Thread-safe.
+ * budget and a thread is free. One group may always run. Thread-safe.
  */
 final class ReadQueue {
   private record Task(ReadGroup group, AtomicInteger pendingCount, CompletableFuture<Void> done) {}
 
   private final Executor threads;
+  private final int threadCount;
   private final IntSupplier budgetBytes;
   private final Consumer<ReadGroup> readGroup;
   private final ArrayDeque<Task> tasks = new ArrayDeque<>();
+  private int runningCount;
   private volatile int runningCostBytes;
 
-  /** {@code budgetBytes} bounds the sum of {@link ReadGroup#getCostBytes}, and may vary. */
-  ReadQueue(Executor threads, IntSupplier budgetBytes, Consumer<ReadGroup> readGroup) {
+  /**
+   * Creates a queue.
+   *
+   * @param threadCount the size of {@code threads}. A further worker would starve in the executor's
+   *     queue, because the running ones return only when no group may start.
+   * @param budgetBytes bounds the sum of {@link ReadGroup#getCostBytes}, and may vary
+   */
+  ReadQueue(
+      Executor threads, int threadCount, IntSupplier budgetBytes, Consumer<ReadGroup> readGroup) {
     this.threads = threads;
+    this.threadCount = threadCount;
     this.budgetBytes = budgetBytes;
     this.readGroup = readGroup;
   }
@@ -74,17 +84,24 @@ final class ReadQueue {
       if (task.pendingCount.decrementAndGet() == 0) {
         task.done.complete(null);
       }
-      task = takeTask(task.group.getCostBytes());
+      task = finishAndTakeTask(task);
     }
+  }
+
+  private synchronized @Nullable Task finishAndTakeTask(Task finishedTask) {
+    runningCount--;
+    return takeTask(finishedTask.group.getCostBytes());
   }
 
   private synchronized @Nullable Task takeTask(int finishedCostBytes) {
     int costBytes = runningCostBytes - finishedCostBytes;
     Task task = tasks.peek();
-    boolean fitsBudget =
+    boolean canStart =
         task != null
+            && runningCount < threadCount
             && (costBytes == 0 || costBytes + task.group.getCostBytes() <= budgetBytes.getAsInt());
-    runningCostBytes = fitsBudget ? costBytes + tasks.remove().group.getCostBytes() : costBytes;
-    return fitsBudget ? task : null;
+    runningCount += canStart ? 1 : 0;
+    runningCostBytes = canStart ? costBytes + tasks.remove().group.getCostBytes() : costBytes;
+    return canStart ? task : null;
   }
 }

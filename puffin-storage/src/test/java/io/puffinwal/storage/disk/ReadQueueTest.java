@@ -6,6 +6,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -14,7 +15,7 @@ class ReadQueueTest {
   private final ArrayDeque<Runnable> workers = new ArrayDeque<>();
   private final List<String> readFileNames = new ArrayList<>();
   private int budgetBytes;
-  private final ReadQueue queue = new ReadQueue(workers::add, () -> budgetBytes, this::readGroup);
+  private ReadQueue queue = new ReadQueue(workers::add, 8, () -> budgetBytes, this::readGroup);
 
   @Test
   void startsAsManyGroupsAsTheBudgetAllows() {
@@ -29,6 +30,19 @@ class ReadQueueTest {
     workers.forEach(Runnable::run);
     assertThat(done).isCompleted();
     assertThat(queue.isReading()).isFalse();
+  }
+
+  @Test
+  void leavesNoGroupWaitingInTheExecutorWhileLaterOnesAreRead() {
+    queue = new ReadQueue(workers::add, 1, () -> ReadThrottle.MAX_BUDGET_BYTES, this::readGroup);
+    String[] fileNames = IntStream.range(0, 100).mapToObj("%03d"::formatted).toArray(String[]::new);
+    CompletableFuture<Void> done = submitReads(fileNames);
+
+    workers.remove().run();
+
+    assertThat(readFileNames).containsExactly(fileNames);
+    assertThat(workers).isEmpty();
+    assertThat(done).isCompleted();
   }
 
   @Test
