@@ -36,9 +36,11 @@ records/s, over the 17 seconds before the disk or the first compaction interfere
 
 | Writer | p99 of the worst three seconds, ms | Client CPU per record |
 |---|---|---|
-| ZGC, 512 MiB, a young collection every 3 s (three runs) | 12-19, 9-22, 10-15; always in a second with a collection | 13.2-14.2 us |
+| ZGC, 512 MiB, a young collection every 3 s (three runs) | 12-19, 9-22, 10-15; mostly in a second with a collection | 13.2-14.2 us |
 | ZGC, 2 GiB, no interval | 10-34 | 14.4 us |
-| **G1 with the nodes' options** | 4.9-5.7 | 12.4 us |
+| G1, eden of 768 MiB | 4.9-5.7 | 12.4 us |
+| **G1 with the nodes' options** (five runs on another such VM) | 5-7, 7-10, 7-19, 9-41, 21-24; no period | 12.6-13.8 us |
 
 ZGC does not pause, but after each change of phase the first access to every field takes a slow path, and a loop that visits
-40,000 logs falls behind. G1 pauses for 8 to 12 ms, too rarely to reach the p99.
+40,000 logs falls behind. G1 pauses for 8 to 12 ms, too rarely to reach the p99 by itself. The last row shows
+that other spikes remain; what is established is that the periodic ones are gone.

@@ -34,4 +34,4 @@ paragraph could not carry its share as bare TCP either.
 Runs at 200,000 records/s and more on one machine "collapsed" after about 20 s, and resends and repair were blamed.
 `bench/run-summary` now prints the disk's time per write. In each of eight such runs it rose from 0.1 to 6-7 ms in the second
 in which the latency rose, after 12 to 16 GB had been written, and throughput then stayed near 500 MB/s. The virtual disk
-absorbs a burst of that size. One further run, with uncommon traps disabled, fell behind while the disk was fast.
+absorbs a burst of that size. Two runs with uncommon traps disabled also fell behind while the disk was fast.

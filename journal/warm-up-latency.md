@@ -14,7 +14,7 @@ half its CPU time to other tenants and is left out.
 1. **Wrong guess: the compiler.** It used 30 to 40% of a node's CPU time in those seconds. But with only the first-tier
    compiler, which is done at once, the spikes came at the same seconds, and 2 to 3 cores were idle.
 2. **Wrong guess: the collector's pauses.** Ten combinations of young generation size, tenuring and compiler options moved
-   the worst window between 18 and 864 ms without any order.
+   the worst window between 18 and 4,095 ms without any order.
 3. A temporary watchdog thread printed the stack and the CPU time of every loop iteration longer than 12 ms. The long ones
    were in the writer, at allocation sites, and used a tenth to a third of their duration as CPU time: 131 ms with 13 ms of
    CPU in `Arrays.copyOfRange`. The writer's ZGC heap was growing, and a VM's first touch of a page can wait for the host. Nodes
@@ -32,7 +32,7 @@ Median and range over seven VMs, one run each. Compiler time is the sum over thr
 | Code changes: pooled payloads, cache pages allocated off the loop, paced checkpoints | 11 (2-19) | 16 |
 | **Code changes, limited inlining, tenuring threshold 0** | **6 (2-12)** | 9 |
 | The same, compiler threads at nice 10 | 9 (2-44) | 9 |
-| The last row without the tenuring threshold | 8 (2-20) | 10 |
+| The last row without the tenuring threshold | 8 (2-20) | 9 |
 | The last row but one without the inlining limits | 16 (2-26) | 16 |
 
 The three code changes were measured only together. Of the options, the inlining limits (`MaxInlineLevel=7`,
@@ -43,7 +43,7 @@ The three code changes were measured only together. Of the options, the inlining
 | Lower priority for compiler threads | No gain above. On saturated cores it could also keep a process in slow code |
 | First-tier compiler only | Node loops at 88% instead of 55% of a core |
 | Tighter limits (`MaxInlineLevel=5`, `InlineSmallCode=500`, `FreqInlineSize=150`) | Compiler time 6 s, with no consistent change in latency |
-| No uncommon traps | Loops 8% slower. On 32 cores at 200,000 records/s, one of three runs fell behind while the disk was fast |
+| No uncommon traps | Loops 8% slower. On 32 cores at 200,000 records/s, two of three runs fell behind while the disk was fast |
 | Flushes 2 ms apart instead of 1 ms | Loops 7% cheaper, p50 0.7 ms higher, the same p99 |
 | Untruncated logs in the warm-up, so that it compacts | The first real compaction still cost one second with a p99 of 30 ms. The warm-up may be too short to reach one |
 
