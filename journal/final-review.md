@@ -72,3 +72,38 @@ without demand. A stream delivers only records below a proven commit position, a
 | The warm-up repeated the node's wiring to its runtime | `NodeEnvironment.createOnRuntime`. The rest differs: memory disks, no ZooKeeper, no TLS |
 | The load generator had a third address parser | It uses `Addresses` |
 | `ReplicaIndex` is a hand-written hash table | Kept: it exists to save cache misses per append, which a library map cannot |
+
+## Second review: buffer reuse, probes, sliced work and throttles
+
+A model's reading of the client, protocol, server and storage changes since commit `93dcd21`. It found no lost record and
+no wrong answer, and one starvation bug.
+
+**Tail and maintenance reads could starve.** `ReadQueue`'s budget admitted 32 small reads, but those two classes have 8
+threads. A worker continues with the next group itself and returns only when none may start. The other 24 workers
+therefore stayed in the executor's queue for as long as further reads of that size were waiting, which could time out a
+join or a takeover. It was found by reading, since the simulator does not use `FileDisk`, and was not reproduced on a
+device. `ReadQueue` now starts at most one worker per thread; the new case in `ReadQueueTest` fails without that limit.
+
+| Change | Checked | Result |
+|---|---|---|
+| Pooled read buffers | Every receiver of a `RecordRead`; decoding from an array that is too long | Each receiver copies or encodes during its callback. Lengths come from the extent, and a reused array is zeroed |
+| Pooled payloads | Every use of `PendingAppend.payload`; `SpmcArrayQueue.relaxedOffer`, in an older version's source | Released once, on the event loop, after the last send. A full queue drops the array |
+| Replica state in fields | Comparisons by identity; the copied fields | None; all nine are copied |
+| Probe | `ReplicaRules.applyAppend` with an empty batch; full, fenced and expired voters; a dropped resend | It never advances a position beyond the commit position that it carries. Each probe allows another resend |
+| Sliced joins and scans | Cancellation and membership changes between slices | Each join slice checks that its merge is current. Only the scan removes changed replicas |
+| Throttles, paced checkpoints | Whether work always starts | One read may always run, every refused backfill read has a wakeup, and checkpoint steps run on a timer |
+
+| Changed test | Verdict |
+|---|---|
+| `PuffinClientTest.doesNotCountAcknowledgementsFromAnUnknownGeneration` | As strict: it waits for two probes instead of one retransmission. With R17's generation check weakened it fails, by its 120 s timeout |
+| `PuffinClientTest.refusesAppendsAtTheQueueLimitAndResumesAfterLostResponses` | The same assertions, but it now resumes by a probe. `resendsStalledRecordsOnlyAfterAGap` covers the retransmission |
+| `ControllerTest.replacesNodeThatWritersReportContinuously` | Removed with its behavior: one writer host no longer replaces a node. `LaggingNodeTest` asserts the new rule |
+| `InitialClusterStateTest.keepsLargestStateWithinOneZooKeeperRequest` | The bound rose from 256 KiB to 1,000,000 bytes, and the input from 301 nodes to the worst case. Stricter about ZooKeeper's limit, but it no longer bounds a typical state |
+| All others | Added cases, renames, imports and moved fixtures; no assertion or timeout changed |
+
+Left open, from reading only:
+
+- A replay whose directory has no quorum holds an admission permit for about 1 s, and there are at most 32 permits.
+  A thousand such replays delay those behind them by 30 s or more, and those have no timeout until they are admitted.
+- `JoinSource.readTail` counts bytes a second time, because `RangeCollector` reports "too large" and "unavailable" alike.
+- `PayloadPool` and `BufferPool` both pool arrays. They are kept apart: they differ in threads, size classes and zeroing.
