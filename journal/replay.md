@@ -63,7 +63,7 @@ A warm-up of the client's read path is the next thing to try.
 | Change | Its own effect |
 |---|---|
 | A budget for bulk reads that follows the commit time (`ReadThrottle`) | The later seconds above. It makes the replay 30% longer, and 16 s with 5% steal |
-| Replays yield to opens, start in turn with page reads, and the loop reads its clock after every task | All writable in 0.93 instead of 2.5-2.7 s on 12 cores. Not separated from each other or from the generator's change |
+| Replays yield to opens, start in turn with page reads, and the loop reads its clock after every task | All writable in 0.92 instead of 2.5-2.7 s on 12 cores. Not separated from each other or from the generator's change |
 | The generator interleaves opens and replays with arrivals, and queues timers by due time | Its worst delay fell from 66-124 to 48-58 ms, then to 31-41 ms |
 | No hedge while the node delivers other pages | 421,000 disk requests instead of 569,000 |
 | Reused read buffers | Removes 87 of the 423 MB that a node allocated in 6 s. No latency effect was isolated |
@@ -90,7 +90,7 @@ compilation included.
 |---|---|---|
 | Before, with steal, 0.4 GB | 363 MB/s | 2.4-2.6 s |
 | After, in the same two minutes, 0.6 GB | 447 MB/s | 2.4 s |
-| After, no steal, 1.7 GB | 691 MB/s | 1.7-2.1 s, of which 0.4 s is startup |
+| After the first changes, no steal, 1.7 GB | 691 MB/s | 1.7-2.1 s, of which 0.4 s is startup |
 | After, busy host, 0.7-1.1 GB, five runs | 332-482 MB/s | 2.4-3.5 s, of which 0.8-1.1 s |
 
 The target is met only on the quiet host, and no run of the old code was that quiet, so most of the

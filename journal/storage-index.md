@@ -76,6 +76,12 @@ Only a log whose last chunks are 256 KiB apart folds early. Each of its chunks i
 anyway, and nodes add a sixth. Dense logs are few, and keep the fanout of 32. The format is unchanged.
 The store's loop took 0.98-1.03 us per record with the second row and 0.91-1.01 before.
 
+Early folding harmed a node of 512 MiB, which compacts all the time. In `run-endurance
+mixed-lifetimes --duration 120s` it refused 6,301 appends, which the quorum hid. On an overloaded host
+it refused 28,873 and appends failed, before checkpoints also caught up when space is short. The old
+code refused none. Stores below 4 GiB keep the fanout of 32, and that run again refused none. A larger
+store that is as full and as busy was not measured.
+
 ## What a checkpoint costs the loop
 
 At 120,000 records/s on 40,000 logs, a profile showed 104 to 131 ms of CPU per checkpoint of 80,000
