@@ -57,6 +57,10 @@ With the final build and a 60 s outage, the figure is 12.4 ms. The default workl
 Without truncation, at 30,000 records/s, an earlier build copied 1,993 MiB in 44 s with a worst p99 of 17 ms. The sources read
 about 200 MB/s from disk for those 45 MB/s, because the records of a log are scattered, and the median latency doubled meanwhile.
 
+`stalled-node` and `slow-disk` depend on spare cores too. On 12 cores an earlier build reached 71 ms (the host's disk was slow
+before the fault) and 77 ms, with replacements in 1.8 to 1.9 s; profiled on 24 cores, `slow-disk` reached 52 ms. Those runs led to
+the fixes of the merge, the cluster state and the metrics. `replace-nodes` on 12 cores went from 336 ms to 47 and 67 ms.
+
 ## Rejected
 
 | Option | Result |
