@@ -131,3 +131,43 @@ the nodes logged no ERROR except that of item 3 above (44 times), and the 9 comp
 163,375 after fault 94. The controller was moving partitions during both waits, but the cause is unconfirmed. After the
 second failure, the last 6 faults were delayed until an extra health check passed, 43 s after fault 94. The final
 health check passed. The gaps of run 3 remain, and no fault targeted the replay timeout that 6fed497 adds.
+
+## Run 5: independent repetition on 58fe92c, with packet loss and a rollback
+
+One run of 8.5 min with the setup, the load and the fault schedule of run 4, default settings and `AFFINITY` placement.
+The start scripts were rewritten. **99 of the 100 faults ran**: the second disk wipe was skipped (item 1 below). Then came
+a 22 s pause of node c2 while its data directory was copied, 20 s of 2% loss on the packets that zone b sends, a restart
+of c2 from that copy, and 22.8 s without faults, passed as `--stable`. `verify check` found **0 violations** in 4,457,022
+committed, 411,918 rejected and 86,416 unknown appends.
+
+| Promise | Result | How it was checked |
+|---|---|---|
+| P1, P2 | Held | 5,726,503 records read by range and 3,023,417 by tailing. Two final reads of all 256 logs, 382,267 records each |
+| P3, EPOCH, F2 | Held | 20,591 takeovers, final reads included. Appends that spanned one of three 20 s pauses: 1,180 committed, 742 rejected |
+| P4 | Held | 13,905 appends resolved as committed, 33,481 as absent |
+| P5 | Held | The 8 s isolation of all zones, passed as `--quorum-lost` |
+| APPEND_ORDER, TAIL, TRUNCATION | Held | 82,616 tail queries, 2,446 truncations, 1,717 deletions |
+| PROGRESS | Held in the stable interval | 240,076 commits, the slowest in 30 ms, while c2 restarted. The run's 4 timeouts all spanned a recorder's own pause |
+| F1, F3 | Safety held | 4 power losses of a zone, 16 partitions of a zone, 8 slow disks |
+| Packet loss | No stall | The slowest recorded append that started during it committed in 38 ms |
+| A rollback is detected | Held | c2 reported a disk mark 13 MB behind ZooKeeper's |
+| The cluster does not get stuck | Held | The longest interval without a commit was 8.3 s, the isolation of all zones. All 11 `cluster health --wait 30s` passed, the slowest in 8.9 s |
+
+No node or ZooKeeper server exited by itself, the nodes logged no ERROR except ZooKeeper's `Unexpected throwable` (51
+times), and the 11 completed `bench` runs had 0 violations.
+
+1. **The cluster was still unhealthy 23 s after the first wipe.** The check before the second wipe, `cluster health --wait
+   15s`, failed: the wiped node was joining 32 partitions and had yet to copy 72,663 records, and 27,376 about 2 s later.
+   That wipe was skipped, and the remaining faults of the first plan began 8 s late. In run 2 the same check passed 9 s
+   after the wipe. Whether a wait of 30 s would have passed is unknown.
+2. **The rollback hit a node that held no partitions.** The pause for the copy had moved them to c1, so it tested
+   detection, but not the loss of a voter's acknowledged records. Take the copy earlier, and roll back a current voter.
+3. **c2 still held no partitions 58 s after its restart**, while `cluster health` succeeded. That agrees with the recovery
+   delay, which doubles with each failure, but the return by itself was not observed. A manual `cluster rebalance` gave
+   it 512 partitions within 15 s, and the second final read followed.
+4. **Overlapping faults stopped all recorded commits for 2.7-4.1 s, four times**, as in run 3. In one (3.0 s), b1 was
+   restarting and c2 was paused while every zone had a running node. It began 2 s after a 4 s isolation of zone b, and
+   that zone's `bench` shed 5,124 records that had waited 10 s. The cause is unconfirmed.
+
+Not exercised: the gaps listed for runs 1 and 2, except the `--stable` interval, packet loss and rollback detection. In
+particular, there was no takeover of 13,000 logs, and the throughput and p99 targets were not measured.
