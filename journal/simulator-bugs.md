@@ -89,3 +89,18 @@ counted how often each applies in seeds 0-7,999, and six mutations near them wer
 The third applies far more often than the one failure suggested, and is broader than needed: it also empties a copy that has lost
 nothing. Five of those starts were inspected; each was a copy exactly at its recorded mark, four of them without any log. The cost
 is a little coverage of two disk faults in a row, not a missed violation.
+
+## A failed open that fenced a later writer
+
+Seed 5023932, the only failure in seeds 5000000-5099999 on 58fe92c. An open at epoch 18 reached one node and timed out. While
+that node was rejoining, the final takeover got epoch 17 from the other two. The node then voted again, refused the new writer's
+truncation, and so fenced it. Nothing was lost or answered wrongly.
+
+R12 requires this: one refusal stops a writer. Waiting for the third node's answer to the seal would make every takeover wait for
+a dead zone, and would not help if the node joined later still. Ignoring a minority's refusal would leave the log's directory on
+two zones until the next open. So the progress check demanded something that the protocol excludes, and it did so only in seeds
+with full disks, where it cannot wait for all voters first.
+
+The check now repeats the takeover in exactly that case: a partition lacked a voter when the open was called, and the fencing
+epoch had been requested before that call. The branch is reached only where the old check failed, so all other seeds run as
+before. [guarantees.md](../docs/guarantees.md) states the limit.

@@ -1,6 +1,7 @@
 package io.puffinwal.simulation;
 
 import io.puffinwal.client.AppendOutcome;
+import io.puffinwal.client.FencedException;
 import io.puffinwal.client.LogNotFoundException;
 import io.puffinwal.client.LogRange;
 import io.puffinwal.client.OutcomeExpiredException;
@@ -99,6 +100,8 @@ public final class ProgressChecker {
   }
 
   private SimulatedWriter takeOverLog(SimulatedClient client, LogHistory log) {
+    // R12: a node that is not a voter yet may hold the promise of an earlier, failed open.
+    long maxHiddenEpoch = cluster.hasAllVoters() ? 0 : log.getMaxSealEpoch();
     SimulatedWriter writer = waitForValue(client.openWriter(log, 0));
     checkReplay(client, log);
     List<Operation<AppendOutcome>> resolves = new ArrayList<>();
@@ -112,7 +115,13 @@ public final class ProgressChecker {
       }
     }
     if (mayBeFull) {
-      waitForValue(writer.truncateLog(writer.getCommittedEndSequence()));
+      Operation<?> truncation = writer.truncateLog(writer.getCommittedEndSequence());
+      scheduler.runUntil(truncation::isDone, TIMEOUT);
+      if (truncation.getFailure() instanceof FencedException fenced
+          && fenced.getFencingEpoch() <= maxHiddenEpoch) {
+        return takeOverLog(client, log);
+      }
+      truncation.getValue();
     }
     return writer;
   }
