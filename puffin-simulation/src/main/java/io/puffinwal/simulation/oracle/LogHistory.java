@@ -74,11 +74,6 @@ public final class LogHistory {
     return maxSealEpoch > provenEpoch;
   }
 
-  /** Returns the greatest epoch that any opener has requested. */
-  public long getMaxSealEpoch() {
-    return maxSealEpoch;
-  }
-
   void addSeal(long epoch) {
     maxSealEpoch = Math.max(maxSealEpoch, epoch);
   }
