@@ -104,3 +104,12 @@ with full disks, where it cannot wait for all voters first.
 The check now repeats the takeover in exactly that case: a partition lacked a voter when the open was called, and the fencing
 epoch had been requested before that call. The branch is reached only where the old check failed, so all other seeds run as
 before. [guarantees.md](../docs/guarantees.md) states the limit.
+
+An independent check confirmed the diagnosis from the trace: the node became a voter 22 ms after the open was called, and its
+refusal of the seal arrived 5 ms after the open had returned. The exception was broader than needed, and the seed passed with a
+client mutated to report its own epoch as the fencing epoch; now that epoch must also exceed the writer's and equal the directory
+promise of a node that was not a ready voter of that partition at the call, and the mutation fails. The recursion ends because each
+retry gets a higher epoch and no other client opens the log. A mutation that fences truncations without cause fails 120 of 143
+full-disk seeds with either form of the exception, and the unmodified code passes 1,622 (those in 0-19,999, and this one). An opener
+mutated to ignore a higher promise that arrives after its seal's quorum passes those 1,622 too, and the original check fails it
+only on this seed, as it does the unmodified code.

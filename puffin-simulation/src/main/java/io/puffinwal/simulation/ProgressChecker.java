@@ -5,7 +5,11 @@ import io.puffinwal.client.FencedException;
 import io.puffinwal.client.LogNotFoundException;
 import io.puffinwal.client.LogRange;
 import io.puffinwal.client.OutcomeExpiredException;
+import io.puffinwal.protocol.LogName;
+import io.puffinwal.protocol.QuorumLogId;
+import io.puffinwal.protocol.cluster.Member;
 import io.puffinwal.simulation.cluster.SimulatedCluster;
+import io.puffinwal.simulation.cluster.SimulatedNode;
 import io.puffinwal.simulation.oracle.AppendHistory;
 import io.puffinwal.simulation.oracle.LogHistory;
 import io.puffinwal.simulation.oracle.Oracle;
@@ -100,8 +104,9 @@ public final class ProgressChecker {
   }
 
   private SimulatedWriter takeOverLog(SimulatedClient client, LogHistory log) {
-    // R12: a node that is not a voter yet may hold the promise of an earlier, failed open.
-    long maxHiddenEpoch = cluster.hasAllVoters() ? 0 : log.getMaxSealEpoch();
+    QuorumLogId directoryId = cluster.getState().getDirectoryId(LogName.of(log.getName()));
+    List<SimulatedNode> nonVoters = listNonVoters(directoryId.partition());
+    long maxEarlierEpoch = log.getMaxSealEpoch();
     SimulatedWriter writer = waitForValue(client.openWriter(log, 0));
     checkReplay(client, log);
     List<Operation<AppendOutcome>> resolves = new ArrayList<>();
@@ -117,13 +122,38 @@ public final class ProgressChecker {
     if (mayBeFull) {
       Operation<?> truncation = writer.truncateLog(writer.getCommittedEndSequence());
       scheduler.runUntil(truncation::isDone, TIMEOUT);
+      // R12: a node in nonVoters may hold the promise of an earlier, failed open. The recursion
+      // ends because each retry gets a higher epoch and no other client opens the log.
       if (truncation.getFailure() instanceof FencedException fenced
-          && fenced.getFencingEpoch() <= maxHiddenEpoch) {
+          && fenced.getFencingEpoch() > writer.getEpoch()
+          && fenced.getFencingEpoch() <= maxEarlierEpoch
+          && nonVoters.stream()
+              .anyMatch(node -> hasPromise(node, directoryId, fenced.getFencingEpoch()))) {
         return takeOverLog(client, log);
       }
       truncation.getValue();
     }
     return writer;
+  }
+
+  /** Returns the nodes that are not ready or are not voters of {@code partition}. */
+  private List<SimulatedNode> listNonVoters(int partition) {
+    List<String> voterIds =
+        cluster.getState().getMembership(partition).members().stream()
+            .filter(Member::isVoter)
+            .map(Member::nodeId)
+            .toList();
+    return cluster.listNodes().stream()
+        .filter(node -> !node.isReady() || !voterIds.contains(node.getId()))
+        .toList();
+  }
+
+  private static boolean hasPromise(SimulatedNode node, QuorumLogId id, long epoch) {
+    return node.isUp()
+        && node.getStore().listLogs().stream()
+            .anyMatch(
+                replica ->
+                    replica.getId().equals(id) && replica.getState().promisedEpoch() == epoch);
   }
 
   private List<AppendHistory> selectAppendsToResolve(LogHistory log) {
