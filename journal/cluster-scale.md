@@ -80,3 +80,9 @@ may be what the table above calls a cascade; the number of rolls was not recorde
 
 Of a node's 6,800 writes a second at the full load, about half acknowledge appends and most of the rest push records to the 34
 reading processes of its zone. Truncation, once suspected, accounts for fewer than 700 by calculation, so batching it was not built.
+
+With these fixes, the five-minute run marked no node slow instead of 237 times, shed 0.002% of its records instead of 0.9%, and had
+a p99 of 34 ms instead of 10 s. It also used other machines, chosen by their steal time, so the code's share of that gain is unknown.
+
+Next: replays of a lost zone's logs are limited by one disk request per record, and single takeovers queue behind them for up to
+20 s. A takeover's replay should be admitted ahead of a mass replay.

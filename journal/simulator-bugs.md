@@ -113,3 +113,4 @@ retry gets a higher epoch and no other client opens the log. A mutation that fen
 full-disk seeds with either form of the exception, and the unmodified code passes 1,622 (those in 0-19,999, and this one). An opener
 mutated to ignore a higher promise that arrives after its seal's quorum passes those 1,622 too, and the original check fails it
 only on this seed, as it does the unmodified code.
+`FencingScenarioTest` now has a scenario that this mutation fails.

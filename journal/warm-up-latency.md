@@ -51,3 +51,14 @@ The three code changes were measured only together. Of the options, the inlining
 
 At 200,000 records/s a node's first compaction, about 24 s into a load, gives one second a p99 of 30 to 38 ms. The log of
 deoptimizations shows the index's append path being recompiled at that moment, which fits but does not prove the cause.
+
+On an idle 32-vCPU VM the gain is not established. Old and new code ran alternately for 20 s; values are each run's worst 10 s
+p99 in ms, and "disk" marks a run in which the disk slowed down ([overload.md](overload.md)).
+
+| Records/s | 93dcd21 | New code |
+|---|---|---|
+| 200,000 | 7.2, 23, 2,621 | 55fa2cd: 9.1, 11.5, 309 |
+| 150,000, on a contended host | 7.0, 9.7, 30.5 | aa2ec9f: 13.4, 14.3, 1,835 (disk) |
+
+In the second row the client's CPU per record fell from 17.3-17.9 to 15.9-16.8 us, and the nodes' rose from 21.2-22.2 to
+21.9-23.1 us. Single seconds with a p99 of 15 to 40 ms remain in both versions, at varying times, and are unexplained.

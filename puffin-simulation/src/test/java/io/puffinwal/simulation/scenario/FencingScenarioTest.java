@@ -57,6 +57,35 @@ class FencingScenarioTest extends Scenario {
   }
 
   @RepeatedTest(SEED_COUNT)
+  void openRetriesAboveAPromiseThatTheSlowestReplicaReportsAfterTheQuorum() {
+    startCluster(1);
+    commitRecords(openWriter(), 1);
+    SimulatedClient failedOpener = startClient();
+    dropMessages(
+        matchSender(failedOpener)
+            .and(matchType(MessageType.SEAL))
+            .and(matchReceiverZones(ZONE_A, ZONE_B)));
+    failedOpener.openWriter(log, 9);
+    runMillis(50);
+    killClient(failedOpener);
+    SimulatedClient successor = startClient();
+    HeldMessages slowSeals =
+        holdMessages(
+            matchSender(successor)
+                .and(matchType(MessageType.SEAL))
+                .and(matchReceiverZones(ZONE_C)));
+    HeldMessages markers =
+        holdMessages(matchSender(successor).and(matchSegmentRequests(MessageType.APPEND)));
+    Operation<SimulatedWriter> open = successor.openWriter(log, 0);
+    waitUntil(() -> markers.getCount() > 0);
+
+    slowSeals.release();
+    markers.release();
+
+    assertThat(waitForValue(open).getEpoch()).isEqualTo(10);
+  }
+
+  @RepeatedTest(SEED_COUNT)
   void sealSurvivesPowerLossOfAllNodes() {
     startCluster(1);
     SimulatedWriter oldWriter = openWriter();
