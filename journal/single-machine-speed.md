@@ -84,3 +84,13 @@ No single change can close a gap of 2.5x. The next design to try replaces the me
 fixed-width entries name a replica by a connection-local index and are acknowledged together. It would remove the name lookup,
 most varints, two of three checksums and the response objects. It changes the wire format, the journal entries and the
 simulator's message checks, and was not built.
+
+## Idle takeovers
+
+A takeover and its first append are six round trips, five with a disk write, so the median is six times a single append's. On three
+8-vCPU VMs the p99 was 5.8, 9.9 and 15.4 ms, in the order of their steal time. A warm-up of 40 s instead of 10 s gave 6.1 ms on the
+first, so compilation is not the cause there. Two ways to save a round trip were examined and not built:
+
+- **A seal that asks for the next epoch**, in place of the probe, is not idempotent. A delayed copy would fence a later owner.
+- **Sending the directory entry together with the marker** is unsafe. If the opener dies with its entry on a minority and no marker,
+  a second opener can commit a longer tail, a reader can return it, and a third opener can then adopt the first entry.

@@ -116,3 +116,10 @@ In the last two rows, starting the JVM took 1.2-1.3 s, the warm-up 2 s, loading 
 ZooKeeper 0.5-0.7 s, and joining 0.9 s idle or 2.1 s under load. The journal is replayed during the
 warm-up, and outlasted it in two of seven restarts, by 0.4 and 0.5 s. Under load the target of 5 s is
 missed, by time that follows the replicas and not the data.
+
+## Paced checkpoints on a small, busy node
+
+`run-endurance mixed-lifetimes` at its full 160 s first ended with 8,284 refused appends, beside another benchmark, which looked like
+a regression. Old and new code then ran at the same time on 16 cores each: 93dcd21 refused 65,186 appends and the new code 95,943.
+Alone on the machine the new code refused none. So contention causes the refusals in both; one pair of runs cannot show whether the
+new code is worse.
