@@ -10,6 +10,7 @@
 
   <modules>
     <module>puffin-protocol</module>
+    <module>puffin-runtime</module>
     <module>puffin-test-support</module>
     <module>puffin-client</module>
     <module>puffin-storage</module>
@@ -57,6 +58,11 @@
       <dependency>
         <groupId>io.puffinwal</groupId>
         <artifactId>puffin-protocol</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.puffinwal</groupId>
+        <artifactId>puffin-runtime</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -16,7 +16,7 @@
   <dependencies>
     <dependency>
       <groupId>io.puffinwal</groupId>
-      <artifactId>puffin-protocol</artifactId>
+      <artifactId>puffin-runtime</artifactId>
     </dependency>
     <dependency>
       <groupId>io.puffinwal</groupId>

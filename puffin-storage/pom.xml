@@ -12,7 +12,7 @@
   <dependencies>
     <dependency>
       <groupId>io.puffinwal</groupId>
-      <artifactId>puffin-protocol</artifactId>
+      <artifactId>puffin-runtime</artifactId>
     </dependency>
     <dependency>
       <groupId>com.code-intelligence</groupId>

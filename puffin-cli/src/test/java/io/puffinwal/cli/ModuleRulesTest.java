@@ -32,6 +32,8 @@ class ModuleRulesTest {
         .consideringOnlyDependenciesInLayers()
         .layer("protocol")
         .definedBy("io.puffinwal.protocol..")
+        .layer("runtime")
+        .definedBy("io.puffinwal.runtime..")
         .layer("client")
         .definedBy("io.puffinwal.client..")
         .layer("storage")
@@ -46,16 +48,18 @@ class ModuleRulesTest {
         .definedBy("io.puffinwal.cli..")
         .whereLayer("protocol")
         .mayNotAccessAnyLayer()
+        .whereLayer("runtime")
+        .mayOnlyAccessLayers("protocol")
         .whereLayer("client")
-        .mayOnlyAccessLayers("protocol")
+        .mayOnlyAccessLayers("protocol", "runtime")
         .whereLayer("storage")
-        .mayOnlyAccessLayers("protocol")
+        .mayOnlyAccessLayers("protocol", "runtime")
         .whereLayer("server")
-        .mayOnlyAccessLayers("protocol", "client", "storage")
+        .mayOnlyAccessLayers("protocol", "runtime", "client", "storage")
         .whereLayer("console")
-        .mayOnlyAccessLayers("protocol", "client")
+        .mayOnlyAccessLayers("protocol", "runtime", "client")
         .whereLayer("bench")
-        .mayOnlyAccessLayers("protocol", "client", "console")
+        .mayOnlyAccessLayers("protocol", "runtime", "client", "console")
         .whereLayer("cli")
         .mayNotBeAccessedByAnyLayer()
         .check(CLASSES);
@@ -103,7 +107,7 @@ class ModuleRulesTest {
                 "io.puffinwal.protocol",
                 "..protocol.cluster",
                 "..protocol.message",
-                "..protocol.rpc",
+                "..runtime.rpc",
                 "..server.controller",
                 "..server.join",
                 "..server.node",

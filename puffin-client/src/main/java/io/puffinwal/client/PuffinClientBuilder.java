@@ -1,13 +1,13 @@
 package io.puffinwal.client;
 
-import io.puffinwal.client.cluster.ClientSettings;
-import io.puffinwal.client.core.ClientCore;
-import io.puffinwal.client.core.ThreadedClient;
+import io.puffinwal.client.internal.cluster.ClientSettings;
+import io.puffinwal.client.internal.core.ClientCore;
+import io.puffinwal.client.internal.core.ThreadedClient;
 import io.puffinwal.protocol.Limits;
-import io.puffinwal.protocol.runtime.EventLoop;
-import io.puffinwal.protocol.runtime.Network;
-import io.puffinwal.protocol.transport.Addresses;
-import io.puffinwal.protocol.transport.TlsSettings;
+import io.puffinwal.runtime.EventLoop;
+import io.puffinwal.runtime.Network;
+import io.puffinwal.runtime.transport.Addresses;
+import io.puffinwal.runtime.transport.TlsSettings;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;

@@ -2,7 +2,7 @@ package io.puffinwal.console;
 
 import io.puffinwal.client.PuffinClient;
 import io.puffinwal.client.PuffinClientBuilder;
-import io.puffinwal.protocol.transport.TlsSettings;
+import io.puffinwal.runtime.transport.TlsSettings;
 import java.time.Duration;
 import java.util.Optional;
 import picocli.CommandLine.Mixin;

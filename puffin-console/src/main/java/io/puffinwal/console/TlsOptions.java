@@ -1,6 +1,6 @@
 package io.puffinwal.console;
 
-import io.puffinwal.protocol.transport.TlsSettings;
+import io.puffinwal.runtime.transport.TlsSettings;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;

@@ -2,9 +2,9 @@ package io.puffinwal.cli.admin;
 
 import io.puffinwal.console.ClientOptions;
 import io.puffinwal.console.ExitCodes;
-import io.puffinwal.protocol.transport.Addresses;
-import io.puffinwal.protocol.transport.NettyRuntime;
-import io.puffinwal.protocol.transport.TlsSettings;
+import io.puffinwal.runtime.transport.Addresses;
+import io.puffinwal.runtime.transport.NettyRuntime;
+import io.puffinwal.runtime.transport.TlsSettings;
 import io.puffinwal.server.admin.ClusterAdmin;
 import java.time.Duration;
 import java.util.Arrays;

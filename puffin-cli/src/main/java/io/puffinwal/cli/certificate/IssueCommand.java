@@ -4,7 +4,7 @@ import io.puffinwal.console.CommandException;
 import io.puffinwal.console.ExitCodes;
 import io.puffinwal.console.OutputOptions;
 import io.puffinwal.console.Table;
-import io.puffinwal.protocol.transport.TlsSettings;
+import io.puffinwal.runtime.transport.TlsSettings;
 import io.puffinwal.server.access.CertificateAuthority;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -3,7 +3,7 @@ package io.puffinwal.cli.fault;
 import io.puffinwal.cli.local.JavaCommand;
 import io.puffinwal.cli.local.LocalLayout;
 import io.puffinwal.console.CommandException;
-import io.puffinwal.protocol.transport.TlsSettings;
+import io.puffinwal.runtime.transport.TlsSettings;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Path;

@@ -11,7 +11,7 @@ import io.puffinwal.client.PuffinClientBuilder;
 import io.puffinwal.console.CommandException;
 import io.puffinwal.console.Polling;
 import io.puffinwal.protocol.cluster.ClusterState;
-import io.puffinwal.protocol.transport.TlsSettings;
+import io.puffinwal.runtime.transport.TlsSettings;
 import io.puffinwal.server.config.NodeConfig;
 import io.puffinwal.server.config.NodeConfigLoader;
 import io.puffinwal.server.lifecycle.ClusterBootstrap;

@@ -1,7 +1,7 @@
 package io.puffinwal.cli.local;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
-import io.puffinwal.protocol.transport.TlsSettings;
+import io.puffinwal.runtime.transport.TlsSettings;
 import io.puffinwal.server.access.CertificateAuthority;
 import io.puffinwal.server.metadata.ZooKeeperSettings;
 import java.io.IOException;

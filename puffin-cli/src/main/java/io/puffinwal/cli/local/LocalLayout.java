@@ -4,7 +4,7 @@ import static java.util.stream.Collectors.joining;
 
 import io.puffinwal.cli.proxy.ZoneProxy;
 import io.puffinwal.cli.zookeeper.EnsembleMember;
-import io.puffinwal.protocol.transport.TlsSettings;
+import io.puffinwal.runtime.transport.TlsSettings;
 import io.puffinwal.server.metadata.ZooKeeperSettings;
 import java.nio.file.Path;
 import java.util.ArrayList;

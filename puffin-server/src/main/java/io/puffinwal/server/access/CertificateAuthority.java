@@ -1,8 +1,8 @@
 package io.puffinwal.server.access;
 
 import io.netty.util.NetUtil;
-import io.puffinwal.protocol.transport.TlsMaterial;
-import io.puffinwal.protocol.transport.TlsSettings;
+import io.puffinwal.runtime.transport.TlsMaterial;
+import io.puffinwal.runtime.transport.TlsSettings;
 import java.io.IOException;
 import java.io.StringWriter;
 import java.math.BigInteger;

@@ -2,7 +2,7 @@ package io.puffinwal.server.access;
 
 import io.puffinwal.protocol.LogName;
 import io.puffinwal.protocol.message.MessageType;
-import io.puffinwal.protocol.transport.TlsSettings;
+import io.puffinwal.runtime.transport.TlsSettings;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -5,7 +5,7 @@ import io.puffinwal.protocol.message.ChangeNode;
 import io.puffinwal.protocol.message.ClusterStateResponse;
 import io.puffinwal.protocol.message.Failure;
 import io.puffinwal.protocol.message.Message;
-import io.puffinwal.protocol.rpc.NodePool;
+import io.puffinwal.runtime.rpc.NodePool;
 import io.puffinwal.server.lifecycle.NodeRegistration;
 import io.puffinwal.server.metadata.ClusterOperationException;
 import io.puffinwal.server.metadata.ClusterStateStore;

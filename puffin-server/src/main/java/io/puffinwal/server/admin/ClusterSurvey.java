@@ -6,7 +6,7 @@ import io.puffinwal.protocol.cluster.Membership;
 import io.puffinwal.protocol.message.GetNodeReport;
 import io.puffinwal.protocol.message.NodeReport;
 import io.puffinwal.protocol.message.TrafficClass;
-import io.puffinwal.protocol.rpc.NodePool;
+import io.puffinwal.runtime.rpc.NodePool;
 import io.puffinwal.server.placement.Placement;
 import io.puffinwal.server.report.NodeReporter;
 import java.time.Duration;

@@ -1,6 +1,6 @@
 package io.puffinwal.server.config;
 
-import io.puffinwal.protocol.transport.TlsSettings;
+import io.puffinwal.runtime.transport.TlsSettings;
 import io.puffinwal.server.access.AccessRule;
 import io.puffinwal.server.metadata.ZooKeeperSettings;
 import io.puffinwal.server.node.NodeSettings;

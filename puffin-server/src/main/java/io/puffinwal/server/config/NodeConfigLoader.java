@@ -2,8 +2,8 @@ package io.puffinwal.server.config;
 
 import io.netty.util.NetUtil;
 import io.puffinwal.protocol.text.Units;
-import io.puffinwal.protocol.transport.Addresses;
-import io.puffinwal.protocol.transport.TlsSettings;
+import io.puffinwal.runtime.transport.Addresses;
+import io.puffinwal.runtime.transport.TlsSettings;
 import io.puffinwal.server.access.AccessRule;
 import io.puffinwal.server.controller.ControllerSettings;
 import io.puffinwal.server.metadata.ZooKeeperSettings;

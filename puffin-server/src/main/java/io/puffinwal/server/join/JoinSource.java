@@ -14,7 +14,7 @@ import io.puffinwal.protocol.message.Records;
 import io.puffinwal.protocol.message.ReplicaPage;
 import io.puffinwal.protocol.message.Result;
 import io.puffinwal.protocol.message.TrafficClass;
-import io.puffinwal.protocol.rpc.NodeChannel;
+import io.puffinwal.runtime.rpc.NodeChannel;
 import io.puffinwal.server.replica.NodeContext;
 import io.puffinwal.server.replica.Partition;
 import java.time.Duration;

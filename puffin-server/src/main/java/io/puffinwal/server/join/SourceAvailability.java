@@ -3,7 +3,7 @@ package io.puffinwal.server.join;
 import io.puffinwal.protocol.cluster.Member;
 import io.puffinwal.protocol.cluster.Membership;
 import io.puffinwal.protocol.message.TrafficClass;
-import io.puffinwal.protocol.rpc.NodeChannel;
+import io.puffinwal.runtime.rpc.NodeChannel;
 import io.puffinwal.server.replica.NodeContext;
 import java.time.Duration;
 import java.util.HashMap;

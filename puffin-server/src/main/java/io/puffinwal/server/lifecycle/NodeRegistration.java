@@ -3,7 +3,7 @@ package io.puffinwal.server.lifecycle;
 import io.puffinwal.protocol.Limits;
 import io.puffinwal.protocol.cluster.ClusterState;
 import io.puffinwal.protocol.cluster.NodeInfo;
-import io.puffinwal.protocol.transport.Addresses;
+import io.puffinwal.runtime.transport.Addresses;
 import io.puffinwal.server.metadata.ClusterOperationException;
 import java.net.InetSocketAddress;
 import java.util.regex.Pattern;

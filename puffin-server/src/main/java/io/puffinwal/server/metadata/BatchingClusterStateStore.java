@@ -3,7 +3,7 @@ package io.puffinwal.server.metadata;
 import io.puffinwal.protocol.cluster.ClusterState;
 import io.puffinwal.protocol.cluster.NodeInfo;
 import io.puffinwal.protocol.message.Message;
-import io.puffinwal.protocol.runtime.EventLoop;
+import io.puffinwal.runtime.EventLoop;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;

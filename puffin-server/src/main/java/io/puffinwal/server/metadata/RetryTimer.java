@@ -1,6 +1,6 @@
 package io.puffinwal.server.metadata;
 
-import io.puffinwal.protocol.runtime.EventLoop;
+import io.puffinwal.runtime.EventLoop;
 import java.time.Duration;
 
 /** Schedules retries with exponential backoff and full jitter. Not thread-safe. */

@@ -1,8 +1,8 @@
 package io.puffinwal.server.node;
 
-import io.puffinwal.protocol.runtime.EventLoop;
-import io.puffinwal.protocol.runtime.Network;
-import io.puffinwal.protocol.transport.NettyRuntime;
+import io.puffinwal.runtime.EventLoop;
+import io.puffinwal.runtime.Network;
+import io.puffinwal.runtime.transport.NettyRuntime;
 import io.puffinwal.server.access.AccessPolicy;
 import io.puffinwal.server.metadata.MetadataStore;
 import io.puffinwal.server.replica.NodeMetrics;

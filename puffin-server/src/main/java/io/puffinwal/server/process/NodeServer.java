@@ -1,10 +1,10 @@
 package io.puffinwal.server.process;
 
 import io.prometheus.metrics.model.snapshots.MetricSnapshot;
-import io.puffinwal.protocol.transport.NettyRuntime;
-import io.puffinwal.protocol.transport.TlsContexts;
-import io.puffinwal.protocol.transport.TlsMaterial;
-import io.puffinwal.protocol.transport.TlsSettings;
+import io.puffinwal.runtime.transport.NettyRuntime;
+import io.puffinwal.runtime.transport.TlsContexts;
+import io.puffinwal.runtime.transport.TlsMaterial;
+import io.puffinwal.runtime.transport.TlsSettings;
 import io.puffinwal.server.access.AccessPolicy;
 import io.puffinwal.server.access.RuleAccessPolicy;
 import io.puffinwal.server.config.NodeConfig;

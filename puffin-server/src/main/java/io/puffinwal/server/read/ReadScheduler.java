@@ -1,6 +1,6 @@
 package io.puffinwal.server.read;
 
-import io.puffinwal.protocol.runtime.EventLoop;
+import io.puffinwal.runtime.EventLoop;
 import io.puffinwal.server.session.Session;
 import java.time.Duration;
 import java.util.ArrayDeque;

@@ -1,6 +1,6 @@
 package io.puffinwal.server.repair;
 
-import io.puffinwal.protocol.runtime.EventLoop;
+import io.puffinwal.runtime.EventLoop;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 

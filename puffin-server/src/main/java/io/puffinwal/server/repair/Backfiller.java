@@ -10,7 +10,7 @@ import io.puffinwal.protocol.message.Message;
 import io.puffinwal.protocol.message.Read;
 import io.puffinwal.protocol.message.Records;
 import io.puffinwal.protocol.message.TrafficClass;
-import io.puffinwal.protocol.rpc.NodeChannel;
+import io.puffinwal.runtime.rpc.NodeChannel;
 import io.puffinwal.server.replica.NodeContext;
 import io.puffinwal.server.replica.Partition;
 import io.puffinwal.server.replica.Replica;

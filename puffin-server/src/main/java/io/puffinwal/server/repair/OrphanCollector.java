@@ -1,8 +1,5 @@
 package io.puffinwal.server.repair;
 
-import io.puffinwal.client.directory.DirectoryEntry;
-import io.puffinwal.client.directory.DirectoryEntryCodec;
-import io.puffinwal.client.directory.Segment;
 import io.puffinwal.protocol.LogName;
 import io.puffinwal.protocol.MalformedDataException;
 import io.puffinwal.protocol.QuorumLogId;
@@ -12,6 +9,9 @@ import io.puffinwal.protocol.cluster.Member;
 import io.puffinwal.protocol.message.GetStatus;
 import io.puffinwal.protocol.message.StatusResponse;
 import io.puffinwal.protocol.message.TrafficClass;
+import io.puffinwal.protocol.metadatalog.DirectoryEntry;
+import io.puffinwal.protocol.metadatalog.DirectoryEntryCodec;
+import io.puffinwal.protocol.metadatalog.Segment;
 import io.puffinwal.server.replica.NodeContext;
 import io.puffinwal.server.replica.Partition;
 import io.puffinwal.server.replica.Replica;

@@ -10,7 +10,7 @@ import io.puffinwal.protocol.message.Result;
 import io.puffinwal.protocol.message.Synchronize;
 import io.puffinwal.protocol.message.SynchronizeResponse;
 import io.puffinwal.protocol.message.TrafficClass;
-import io.puffinwal.protocol.rpc.NodeChannel;
+import io.puffinwal.runtime.rpc.NodeChannel;
 import io.puffinwal.server.replica.NodeContext;
 import io.puffinwal.server.replica.Partition;
 import io.puffinwal.server.replica.Replica;

@@ -13,7 +13,7 @@ import io.puffinwal.protocol.message.Message;
 import io.puffinwal.protocol.message.Relay;
 import io.puffinwal.protocol.message.Result;
 import io.puffinwal.protocol.message.TrafficClass;
-import io.puffinwal.protocol.rpc.NodeChannel;
+import io.puffinwal.runtime.rpc.NodeChannel;
 import io.puffinwal.server.replica.NodeContext;
 import io.puffinwal.server.replica.Partition;
 import io.puffinwal.server.replica.Replica;

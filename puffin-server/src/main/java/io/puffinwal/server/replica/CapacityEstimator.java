@@ -1,6 +1,6 @@
 package io.puffinwal.server.replica;
 
-import io.puffinwal.protocol.runtime.EventLoop;
+import io.puffinwal.runtime.EventLoop;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.function.LongSupplier;

@@ -1,7 +1,7 @@
 package io.puffinwal.server.replica;
 
 import io.puffinwal.protocol.message.Message;
-import io.puffinwal.protocol.runtime.EventLoop;
+import io.puffinwal.runtime.EventLoop;
 import io.puffinwal.server.session.Session;
 import io.puffinwal.storage.LogStore;
 import java.util.ArrayDeque;

@@ -1,7 +1,7 @@
 package io.puffinwal.server.replica;
 
-import io.puffinwal.protocol.rpc.NodePool;
-import io.puffinwal.protocol.runtime.EventLoop;
+import io.puffinwal.runtime.EventLoop;
+import io.puffinwal.runtime.rpc.NodePool;
 import io.puffinwal.server.metadata.ClusterStateStore;
 import io.puffinwal.storage.LogStore;
 

@@ -5,7 +5,7 @@ import io.puffinwal.protocol.cluster.Membership;
 import io.puffinwal.protocol.cluster.NodeInfo;
 import io.puffinwal.protocol.message.NodeReport;
 import io.puffinwal.protocol.message.ReportSlowNode;
-import io.puffinwal.protocol.runtime.EventLoop;
+import io.puffinwal.runtime.EventLoop;
 import io.puffinwal.server.metadata.ClusterStateStore;
 import io.puffinwal.server.replica.RepairStatus;
 import io.puffinwal.storage.LogStore;

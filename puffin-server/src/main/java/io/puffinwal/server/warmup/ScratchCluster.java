@@ -1,7 +1,7 @@
 package io.puffinwal.server.warmup;
 
 import io.puffinwal.protocol.cluster.ClusterState;
-import io.puffinwal.protocol.transport.NettyRuntime;
+import io.puffinwal.runtime.transport.NettyRuntime;
 import io.puffinwal.server.access.AccessPolicy;
 import io.puffinwal.server.lifecycle.InitialClusterState;
 import io.puffinwal.server.lifecycle.NodeRegistration;

@@ -2,7 +2,7 @@ package io.puffinwal.server.warmup;
 
 import io.puffinwal.client.LogWriter;
 import io.puffinwal.client.PuffinClient;
-import io.puffinwal.protocol.transport.NettyRuntime;
+import io.puffinwal.runtime.transport.NettyRuntime;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;

@@ -9,7 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.puffinwal.protocol.LogName;
 import io.puffinwal.protocol.message.MessageType.Right;
-import io.puffinwal.protocol.transport.TlsSettings;
+import io.puffinwal.runtime.transport.TlsSettings;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;

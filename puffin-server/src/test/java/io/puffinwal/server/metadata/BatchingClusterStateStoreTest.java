@@ -3,7 +3,7 @@ package io.puffinwal.server.metadata;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.puffinwal.protocol.cluster.NodeInfo;
-import io.puffinwal.protocol.runtime.EventLoop;
+import io.puffinwal.runtime.EventLoop;
 import io.puffinwal.server.fixture.ClusterStates;
 import io.puffinwal.server.fixture.MemoryMetadata;
 import io.puffinwal.server.fixture.VirtualTime;

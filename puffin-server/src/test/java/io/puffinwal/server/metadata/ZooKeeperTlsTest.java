@@ -3,7 +3,7 @@ package io.puffinwal.server.metadata;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.puffinwal.protocol.transport.TlsSettings;
+import io.puffinwal.runtime.transport.TlsSettings;
 import io.puffinwal.server.access.CertificateAuthority;
 import io.puffinwal.server.fixture.ClusterStates;
 import io.puffinwal.server.lifecycle.ClusterBootstrap;

@@ -26,7 +26,7 @@ import io.puffinwal.protocol.message.Seal;
 import io.puffinwal.protocol.message.StatusResponse;
 import io.puffinwal.protocol.message.Subscribe;
 import io.puffinwal.protocol.message.Trim;
-import io.puffinwal.protocol.transport.TlsSettings;
+import io.puffinwal.runtime.transport.TlsSettings;
 import io.puffinwal.server.access.AccessPolicy;
 import io.puffinwal.server.access.AccessRule;
 import io.puffinwal.server.access.RuleAccessPolicy;

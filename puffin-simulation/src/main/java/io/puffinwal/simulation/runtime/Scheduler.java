@@ -1,7 +1,7 @@
 package io.puffinwal.simulation.runtime;
 
 import io.puffinwal.protocol.Wire;
-import io.puffinwal.protocol.runtime.EventLoop;
+import io.puffinwal.runtime.EventLoop;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -1,6 +1,6 @@
 package io.puffinwal.simulation.runtime;
 
-import io.puffinwal.protocol.runtime.EventLoop;
+import io.puffinwal.runtime.EventLoop;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.random.RandomGenerator;

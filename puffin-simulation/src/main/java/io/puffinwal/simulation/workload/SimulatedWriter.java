@@ -9,7 +9,7 @@ import io.puffinwal.client.LogWriter;
 import io.puffinwal.client.OutcomeUnknownException;
 import io.puffinwal.client.PuffinException;
 import io.puffinwal.client.StorageFullException;
-import io.puffinwal.client.writer.WriterHandle;
+import io.puffinwal.client.internal.writer.WriterHandle;
 import io.puffinwal.simulation.oracle.AppendHistory;
 import io.puffinwal.simulation.oracle.LogHistory;
 import io.puffinwal.simulation.oracle.RarePath;

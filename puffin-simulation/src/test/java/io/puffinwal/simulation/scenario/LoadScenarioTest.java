@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.puffinwal.client.PlacementPolicy;
 import io.puffinwal.protocol.message.Hello;
 import io.puffinwal.protocol.message.Message;
-import io.puffinwal.protocol.rpc.NodeChannel;
+import io.puffinwal.runtime.rpc.NodeChannel;
 import io.puffinwal.simulation.cluster.SimulatedNode;
 import io.puffinwal.simulation.oracle.AppendHistory;
 import io.puffinwal.simulation.oracle.LogHistory;

@@ -1,6 +1,6 @@
 package io.puffinwal.storage.disk;
 
-import io.puffinwal.protocol.runtime.EventLoop;
+import io.puffinwal.runtime.EventLoop;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;

@@ -1,7 +1,7 @@
 package io.puffinwal.storage.engine;
 
-import io.puffinwal.protocol.runtime.EventLoop;
 import io.puffinwal.protocol.text.Units;
+import io.puffinwal.runtime.EventLoop;
 import io.puffinwal.storage.InspectionReport;
 import io.puffinwal.storage.StoreSettings;
 import io.puffinwal.storage.disk.FileDisk;

@@ -3,7 +3,7 @@ package io.puffinwal.storage.engine;
 import io.puffinwal.protocol.QuorumLogId;
 import io.puffinwal.protocol.RecordBatch;
 import io.puffinwal.protocol.ReplicaState;
-import io.puffinwal.protocol.runtime.EventLoop;
+import io.puffinwal.runtime.EventLoop;
 import io.puffinwal.storage.DiskMark;
 import io.puffinwal.storage.LogStore;
 import io.puffinwal.storage.StoreSettings;

@@ -1,6 +1,6 @@
 package io.puffinwal.storage.engine;
 
-import io.puffinwal.protocol.runtime.EventLoop;
+import io.puffinwal.runtime.EventLoop;
 import io.puffinwal.storage.StoreSettings;
 import io.puffinwal.storage.journal.JournalWriter;
 import io.puffinwal.storage.stream.FailureLatch;

@@ -4,7 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.puffinwal.protocol.VarIntBuffer;
 import io.puffinwal.protocol.Wire;
-import io.puffinwal.protocol.runtime.EventLoop;
+import io.puffinwal.runtime.EventLoop;
 import io.puffinwal.storage.DiskMark;
 import io.puffinwal.storage.stream.DataStream;
 import java.util.ArrayList;

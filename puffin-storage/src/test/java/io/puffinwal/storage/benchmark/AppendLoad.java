@@ -7,7 +7,7 @@ import io.puffinwal.protocol.Position;
 import io.puffinwal.protocol.QuorumLogId;
 import io.puffinwal.protocol.RecordBatch;
 import io.puffinwal.protocol.ReplicaState;
-import io.puffinwal.protocol.runtime.EventLoop;
+import io.puffinwal.runtime.EventLoop;
 import io.puffinwal.storage.LogStore;
 import io.puffinwal.storage.StoredLog;
 import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;

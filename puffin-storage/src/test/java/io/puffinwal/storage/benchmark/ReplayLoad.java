@@ -1,6 +1,6 @@
 package io.puffinwal.storage.benchmark;
 
-import io.puffinwal.protocol.runtime.EventLoop;
+import io.puffinwal.runtime.EventLoop;
 import io.puffinwal.storage.LogStore;
 import io.puffinwal.storage.StoredLog;
 import java.util.ArrayDeque;

@@ -1,7 +1,7 @@
 package io.puffinwal.storage.benchmark;
 
 import io.puffinwal.protocol.text.Units;
-import io.puffinwal.protocol.transport.NettyRuntime;
+import io.puffinwal.runtime.transport.NettyRuntime;
 import io.puffinwal.storage.StoreSettings;
 import io.puffinwal.storage.StoreStatistics;
 import io.puffinwal.storage.StoredLog;

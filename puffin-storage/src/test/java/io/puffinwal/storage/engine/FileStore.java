@@ -1,7 +1,7 @@
 package io.puffinwal.storage.engine;
 
 import io.puffinwal.protocol.RecordBatch;
-import io.puffinwal.protocol.transport.NettyRuntime;
+import io.puffinwal.runtime.transport.NettyRuntime;
 import io.puffinwal.storage.LogStore;
 import io.puffinwal.storage.StoreSettings;
 import io.puffinwal.storage.StoredLog;

@@ -1,6 +1,6 @@
 package io.puffinwal.bench.load.command;
 
-import io.puffinwal.protocol.transport.Addresses;
+import io.puffinwal.runtime.transport.Addresses;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
 import picocli.CommandLine.ITypeConverter;

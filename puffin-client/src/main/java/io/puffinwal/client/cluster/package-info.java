@@ -1,5 +1,0 @@
-/** The client's view of the cluster: state, connections, timeouts and counters. Internal. */
-@NullMarked
-package io.puffinwal.client.cluster;
-
-import org.jspecify.annotations.NullMarked;

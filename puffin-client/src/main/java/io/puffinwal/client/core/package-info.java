@@ -1,5 +1,0 @@
-/** Assembles the client from its parts and binds it to threads. Internal. */
-@NullMarked
-package io.puffinwal.client.core;
-
-import org.jspecify.annotations.NullMarked;

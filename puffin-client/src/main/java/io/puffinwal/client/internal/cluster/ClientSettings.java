@@ -1,0 +1,16 @@
+package io.puffinwal.client.internal.cluster;
+
+import io.puffinwal.client.PlacementPolicy;
+import java.time.Duration;
+import java.util.List;
+
+/** The validated values of a client builder, which documents them. An empty zone means none. */
+public record ClientSettings(
+    List<String> endpoints,
+    String zone,
+    Duration operationTimeout,
+    int maxInFlightAppendsPerLog,
+    int maxPendingAppendsPerLog,
+    long maxPendingBytes,
+    int readAheadBytes,
+    PlacementPolicy placementPolicy) {}

@@ -1,0 +1,319 @@
+package io.puffinwal.client.internal.cluster;
+
+import static java.util.Objects.requireNonNull;
+
+import io.puffinwal.client.PuffinException;
+import io.puffinwal.client.RequestRefusedException;
+import io.puffinwal.protocol.cluster.ClusterState;
+import io.puffinwal.protocol.message.ClusterDelta;
+import io.puffinwal.protocol.message.ClusterStateResponse;
+import io.puffinwal.protocol.message.Failure;
+import io.puffinwal.protocol.message.GetClusterDelta;
+import io.puffinwal.protocol.message.Hello;
+import io.puffinwal.protocol.message.Message;
+import io.puffinwal.protocol.message.Ping;
+import io.puffinwal.protocol.message.StateNotice;
+import io.puffinwal.protocol.message.TrafficClass;
+import io.puffinwal.runtime.EventLoop;
+import io.puffinwal.runtime.Network;
+import io.puffinwal.runtime.rpc.ChannelListener;
+import io.puffinwal.runtime.rpc.NodeChannel;
+import io.puffinwal.runtime.rpc.NodePool;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What all logs of one event loop share: the latest cluster state, the channels to the nodes, the
+ * tick and the pending operations. Not thread-safe.
+ *
+ * <p>Nodes announce each new state's version on every connection and in every answer to a ping. The
+ * view then fetches the changes from one of them.
+ */
+public final class ClusterView implements ChannelListener {
+  private static final Duration FETCH_TIMEOUT = Duration.ofSeconds(5);
+
+  /** A fetch that takes longer is repeated on another node. */
+  private static final int FETCH_HEDGE_TICKS = 2;
+
+  /** Version checks use this many nodes, evenly spaced in the node list. */
+  private static final int PINGED_NODE_COUNT = 9;
+
+  private record WaitingTask(Scope scope, Runnable body) {}
+
+  private final EventLoop loop;
+  private final Network network;
+  private final ClientSettings settings;
+  private final OperationTable operations;
+  private final Counters counters = new Counters();
+  private final StreamTable streams = new StreamTable();
+  private final Set<Watcher> watchers = new LinkedHashSet<>();
+  private final Map<Integer, Route> controlRoutes = new LinkedHashMap<>();
+  private final Map<Integer, Route> appendRoutes = new LinkedHashMap<>();
+  private final Map<String, Long> newerVersionByNodeId = new LinkedHashMap<>();
+  private final Set<String> disconnectedChannelKeys = new HashSet<>();
+  private final List<WaitingTask> waitingTasks = new ArrayList<>();
+  private EventLoop.@Nullable Timer ticker;
+  private @Nullable EndpointProbe endpointProbe;
+  private @Nullable ClusterState state;
+  private @Nullable NodePool pool;
+  private long tick;
+  private long nextFetchTick;
+  private int sampleOffset;
+  private boolean isStateSuspect;
+  private boolean isClosed;
+
+  public ClusterView(EventLoop loop, Network network, ClientSettings settings) {
+    this.loop = loop;
+    this.network = network;
+    this.settings = settings;
+    operations = new OperationTable(settings.operationTimeout());
+  }
+
+  /** Starts the tick and fetches the first state. Must run on the event loop. */
+  public void start() {
+    sampleOffset = loop.getRandom().nextInt(1 << 30);
+    ticker = loop.schedulePeriodically(NodeChannel.TICK, this::advanceTick);
+    startEndpointProbe();
+  }
+
+  public EventLoop getLoop() {
+    return loop;
+  }
+
+  public ClientSettings getSettings() {
+    return settings;
+  }
+
+  public OperationTable getOperations() {
+    return operations;
+  }
+
+  public Counters getCounters() {
+    return counters;
+  }
+
+  public StreamTable getStreams() {
+    return streams;
+  }
+
+  public long getTick() {
+    return tick;
+  }
+
+  /**
+   * Returns a random number that never changes. Samples of nodes start from it, because each node
+   * that is ever contacted keeps a connection.
+   */
+  public int getSampleOffset() {
+    return sampleOffset;
+  }
+
+  /** Returns the latest known state. Valid only after {@link #runWhenReady}. */
+  public ClusterState getState() {
+    return requireNonNull(state);
+  }
+
+  /** Runs {@code body} once the cluster state is known, unless {@code scope} has ended by then. */
+  public void runWhenReady(Scope scope, Runnable body) {
+    if (state != null) {
+      body.run();
+    } else {
+      waitingTasks.add(new WaitingTask(scope, body));
+    }
+  }
+
+  public Route getControlRoute(int partition) {
+    return getRoute(controlRoutes, partition, TrafficClass.CONTROL);
+  }
+
+  public Route getAppendRoute(int partition) {
+    return getRoute(appendRoutes, partition, TrafficClass.APPEND);
+  }
+
+  /** Returns a channel that is valid until the next state change. */
+  public NodeChannel getChannel(String nodeId, TrafficClass trafficClass) {
+    return requireNonNull(pool).getChannel(nodeId, trafficClass);
+  }
+
+  public void addWatcher(Watcher watcher) {
+    watchers.add(watcher);
+  }
+
+  public void removeWatcher(Watcher watcher) {
+    watchers.remove(watcher);
+  }
+
+  /** Reports a response or a lack of progress that an outdated cluster state would explain. */
+  public void suspectStaleState() {
+    isStateSuspect = true;
+  }
+
+  /**
+   * Returns true if retrying cannot fix {@code failure}. Reaching another node than the intended
+   * one is temporary, because nodes may exchange addresses.
+   */
+  public static boolean isPermanent(Failure failure) {
+    return failure.code() != Failure.Code.UNAVAILABLE
+        && failure.code() != Failure.Code.WRONG_IDENTITY;
+  }
+
+  /** Fails all operations with {@code cause} and closes all channels. */
+  public void close(PuffinException cause) {
+    isClosed = true;
+    operations.failAll(cause);
+    watchers.clear();
+    stopEndpointProbe();
+    if (ticker != null) {
+      ticker.cancel();
+    }
+    if (pool != null) {
+      pool.close();
+    }
+  }
+
+  @Override
+  public void handleStreamMessage(NodeChannel channel, long streamId, Message message) {
+    if (streamId != 0) {
+      streams.dispatch(channel, streamId, message);
+    } else if (message instanceof StateNotice notice && notice.version() > getState().version()) {
+      newerVersionByNodeId.put(channel.getNodeId(), notice.version());
+      fetchState();
+    }
+  }
+
+  @Override
+  public void handleConnect(NodeChannel channel) {
+    stopEndpointProbe();
+    if (disconnectedChannelKeys.remove(channel.getNodeId() + "/" + channel.getTrafficClass())) {
+      notifyWatchers(watcher -> watcher.handleReconnect(channel));
+    }
+  }
+
+  @Override
+  public void handleDisconnect(NodeChannel channel, Failure cause) {
+    disconnectedChannelKeys.add(channel.getNodeId() + "/" + channel.getTrafficClass());
+  }
+
+  private Route getRoute(Map<Integer, Route> routes, int partition, TrafficClass trafficClass) {
+    return routes.computeIfAbsent(
+        partition, key -> new Route(partition, trafficClass, getState(), requireNonNull(pool)));
+  }
+
+  private void advanceTick() {
+    tick++;
+    if (endpointProbe != null && !waitingTasks.isEmpty()) {
+      String problem = endpointProbe.describeProblem();
+      waitingTasks.removeIf(task -> task.scope.isEnded());
+      waitingTasks.forEach(task -> task.scope.recordProblem(problem));
+      waitingTasks.forEach(task -> task.scope.reportBlocked());
+    }
+    if (endpointProbe != null) {
+      endpointProbe.advanceTick();
+    }
+    fetchState();
+    if (isStateSuspect) {
+      isStateSuspect = false;
+      checkStateVersion();
+    }
+    operations.advanceTick();
+    notifyWatchers(Watcher::handleTick);
+  }
+
+  /** Pings a random node, which may be the only one left of those that the known state names. */
+  private void checkStateVersion() {
+    List<String> nodeIds = List.copyOf(getState().nodes().keySet());
+    int offset = loop.getRandom().nextInt(PINGED_NODE_COUNT) * nodeIds.size() / PINGED_NODE_COUNT;
+    String nodeId = nodeIds.get((sampleOffset + offset) % nodeIds.size());
+    if (endpointProbe == null
+        && requireNonNull(pool).listChannels().stream()
+            // A channel counts as responsive until it is used, and only control channels are
+            // pinged.
+            .filter(channel -> channel.getTrafficClass() == TrafficClass.CONTROL)
+            .noneMatch(NodeChannel::isResponsive)) {
+      startEndpointProbe();
+    }
+    getChannel(nodeId, TrafficClass.CONTROL).send(0, new Ping());
+  }
+
+  private void fetchState() {
+    if (newerVersionByNodeId.isEmpty() || tick < nextFetchTick || isClosed) {
+      return;
+    }
+    nextFetchTick = tick + FETCH_HEDGE_TICKS;
+    String nodeId =
+        Collections.max(newerVersionByNodeId.entrySet(), Map.Entry.comparingByValue()).getKey();
+    newerVersionByNodeId.remove(nodeId);
+    getChannel(nodeId, TrafficClass.CONTROL)
+        .request(
+            new GetClusterDelta(getState().version()),
+            FETCH_TIMEOUT,
+            response -> {
+              if (response instanceof ClusterStateResponse stateResponse) {
+                applyState(stateResponse.state());
+              } else if (response instanceof ClusterDelta delta) {
+                applyState(delta.applyTo(getState()));
+              }
+              nextFetchTick = tick;
+              fetchState();
+            });
+  }
+
+  private void applyState(ClusterState newState) {
+    if (isClosed || (state != null && newState.version() <= state.version())) {
+      return;
+    }
+    state = newState;
+    newerVersionByNodeId.values().removeIf(version -> version <= newState.version());
+    NodePool currentPool = pool == null ? new NodePool(loop, network, newState, this) : pool;
+    pool = currentPool;
+    currentPool.updateState(newState);
+    controlRoutes.values().forEach(route -> route.update(newState, currentPool));
+    appendRoutes.values().forEach(route -> route.update(newState, currentPool));
+    notifyWatchers(Watcher::handleStateChange);
+    List<WaitingTask> tasks = List.copyOf(waitingTasks);
+    waitingTasks.clear();
+    tasks.stream().filter(task -> !task.scope.isEnded()).forEach(task -> task.body.run());
+  }
+
+  private void startEndpointProbe() {
+    // The configured endpoints may be gone, while the known addresses now lead to other nodes.
+    Set<String> addresses = new LinkedHashSet<>(settings.endpoints());
+    if (state != null) {
+      state.nodes().values().forEach(node -> addresses.add(node.address()));
+    }
+    endpointProbe =
+        new EndpointProbe(
+            loop,
+            network,
+            List.copyOf(addresses),
+            state == null ? Hello.ANY_CLUSTER : state.clusterId(),
+            newState -> {
+              stopEndpointProbe();
+              applyState(newState);
+            },
+            refusal -> operations.failAll(new RequestRefusedException(refusal.description())));
+  }
+
+  private void stopEndpointProbe() {
+    if (endpointProbe != null) {
+      endpointProbe.close();
+      endpointProbe = null;
+    }
+  }
+
+  /** A watcher that an earlier one removes still receives the current event. */
+  private void notifyWatchers(Consumer<Watcher> event) {
+    for (Watcher watcher : watchers.toArray(new Watcher[0])) {
+      event.accept(watcher);
+    }
+  }
+}

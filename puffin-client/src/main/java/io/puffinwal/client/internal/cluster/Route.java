@@ -1,0 +1,97 @@
+package io.puffinwal.client.internal.cluster;
+
+import io.puffinwal.protocol.cluster.ClusterState;
+import io.puffinwal.protocol.cluster.Member;
+import io.puffinwal.protocol.cluster.Membership;
+import io.puffinwal.protocol.message.Message;
+import io.puffinwal.protocol.message.TrafficClass;
+import io.puffinwal.runtime.rpc.NodeChannel;
+import io.puffinwal.runtime.rpc.NodePool;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The latest known membership of one partition and the channels to its voters, for one traffic
+ * class. {@link ClusterView} keeps it current, so callers may retain it. Not thread-safe.
+ */
+public final class Route {
+  private final int partition;
+  private final TrafficClass trafficClass;
+  private final @Nullable NodeChannel[] channels;
+  private Membership membership;
+
+  Route(int partition, TrafficClass trafficClass, ClusterState state, NodePool pool) {
+    this.partition = partition;
+    this.trafficClass = trafficClass;
+    channels = new NodeChannel[state.zones().size()];
+    membership = state.getMembership(partition);
+    update(state, pool);
+  }
+
+  void update(ClusterState state, NodePool pool) {
+    membership = state.getMembership(partition);
+    for (int zoneIndex = 0; zoneIndex < channels.length; zoneIndex++) {
+      Member member = membership.members().get(zoneIndex);
+      channels[zoneIndex] =
+          member.isVoter() ? pool.getChannel(member.nodeId(), trafficClass) : null;
+    }
+  }
+
+  public int getPartition() {
+    return partition;
+  }
+
+  public Membership getMembership() {
+    return membership;
+  }
+
+  public int getZoneCount() {
+    return channels.length;
+  }
+
+  public int getQuorumSize() {
+    return membership.getQuorumSize();
+  }
+
+  /** Returns the channel to the zone's voter, or null if the zone is vacant. */
+  public @Nullable NodeChannel getChannel(int zoneIndex) {
+    return channels[zoneIndex];
+  }
+
+  /** Returns the index of the zone whose voter {@code channel} leads to, or -1. */
+  public int findZoneIndex(NodeChannel channel) {
+    for (int zoneIndex = 0; zoneIndex < channels.length; zoneIndex++) {
+      if (channels[zoneIndex] == channel) {
+        return zoneIndex;
+      }
+    }
+    return -1;
+  }
+
+  /** Returns a mask with one bit for each zone that has a responsive voter. */
+  public int getResponsiveZones() {
+    int zoneMask = 0;
+    for (int zoneIndex = 0; zoneIndex < channels.length; zoneIndex++) {
+      NodeChannel channel = channels[zoneIndex];
+      zoneMask |= channel != null && channel.isResponsive() ? 1 << zoneIndex : 0;
+    }
+    return zoneMask;
+  }
+
+  public boolean isQuorum(int zoneMask) {
+    return Integer.bitCount(zoneMask) >= getQuorumSize();
+  }
+
+  /** Returns true if every quorum includes one of the zones in {@code zoneMask}. */
+  public boolean intersectsEveryQuorum(int zoneMask) {
+    return channels.length - Integer.bitCount(zoneMask) < getQuorumSize();
+  }
+
+  /** Sends a message that has no response to every responsive voter. */
+  public void broadcast(Message message) {
+    for (NodeChannel channel : channels) {
+      if (channel != null && channel.isResponsive()) {
+        channel.send(0, message);
+      }
+    }
+  }
+}

@@ -1,0 +1,103 @@
+package io.puffinwal.client.internal.cluster;
+
+import io.puffinwal.client.PuffinException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The lifetime of an operation or of a writer. Requests that belong to an ended scope stop retrying
+ * and drop their responses. Not thread-safe.
+ */
+public final class Scope {
+  private final @Nullable Scope parent;
+  private final Consumer<PuffinException> onFailure;
+  private @Nullable List<Runnable> endListeners;
+  private @Nullable Runnable blockListener;
+  private String lastProblem = "";
+  private boolean isEnded;
+
+  /** Creates a scope without a timeout. {@code onFailure} is called at most once. */
+  public Scope(Consumer<PuffinException> onFailure) {
+    this(null, onFailure);
+  }
+
+  private Scope(@Nullable Scope parent, Consumer<PuffinException> onFailure) {
+    this.parent = parent;
+    this.onFailure = onFailure;
+  }
+
+  /** Returns a scope that can end earlier than this one, and whose failure fails this one. */
+  public Scope createChild() {
+    return createChild(this::fail);
+  }
+
+  /** Returns a scope that can end earlier than this one, and whose failure the caller handles. */
+  public Scope createChild(Consumer<PuffinException> onChildFailure) {
+    return new Scope(this, onChildFailure);
+  }
+
+  public boolean isEnded() {
+    return isEnded || (parent != null && parent.isEnded());
+  }
+
+  /** Ends the scope without a failure. Does nothing if it has ended. */
+  public void end() {
+    if (!isEnded) {
+      isEnded = true;
+      if (endListeners != null) {
+        endListeners.forEach(Runnable::run);
+      }
+    }
+  }
+
+  /** Ends the scope and reports {@code cause}. Does nothing if it has ended. */
+  public void fail(PuffinException cause) {
+    if (!isEnded()) {
+      end();
+      onFailure.accept(cause);
+    }
+  }
+
+  /** Runs {@code listener} when this scope itself is ended or failed; not when its parent is. */
+  public void addEndListener(Runnable listener) {
+    if (endListeners == null) {
+      endListeners = new ArrayList<>(2);
+    }
+    endListeners.add(listener);
+  }
+
+  /** Records why the operation is retrying, for the message of a later timeout. */
+  public void recordProblem(String problem) {
+    lastProblem = problem;
+    if (parent != null) {
+      parent.recordProblem(problem);
+    }
+  }
+
+  /** Runs {@code listener} at the first {@link #reportBlocked} of this scope or a descendant. */
+  public void setBlockListener(Runnable listener) {
+    blockListener = listener;
+  }
+
+  /** Reports that the operation waits for the end of a fault, and not for a busy node. */
+  public void reportBlocked() {
+    Runnable listener = blockListener;
+    blockListener = null;
+    if (listener != null) {
+      listener.run();
+    }
+    if (parent != null) {
+      parent.reportBlocked();
+    }
+  }
+
+  Scope getRoot() {
+    return parent == null ? this : parent.getRoot();
+  }
+
+  String getLastProblem() {
+    return lastProblem;
+  }
+}

@@ -1,0 +1,113 @@
+package io.puffinwal.client.internal.cluster;
+
+import io.puffinwal.runtime.EventLoop;
+import java.util.ArrayDeque;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Bounds the number of concurrent operations of one kind, so that thousands of them do not delay
+ * the live appends on the same event loop. Starts them in order. Not thread-safe.
+ *
+ * <p>Round trips across zones need many concurrent operations, but on a busy loop each one
+ * lengthens every iteration. So while operations wait, the limit rises as long as a timer fires on
+ * time, and falls when it is late.
+ *
+ * <p>An operation gives up its permit when its scope ends, or after {@code maxHoldTicks}:
+ * operations that wait for an unavailable partition must not block the others.
+ */
+public final class TaskLimiter implements Watcher {
+  private static final long ADJUSTMENT_INTERVAL_NANOS = 2_000_000;
+  private static final long MAX_TIMER_LATENESS_NANOS = 1_000_000;
+
+  /** The lowest limit, and the step by which it rises, is this fraction of the highest. */
+  private static final int MIN_LIMIT_DIVISOR = 8;
+
+  private record Task(Scope scope, Runnable body) {}
+
+  private final EventLoop loop;
+  private final int minLimit;
+  private final int maxLimit;
+  private final int maxHoldTicks;
+  private final ArrayDeque<Task> waitingTasks = new ArrayDeque<>();
+  private final Map<Scope, Long> startTickByScope = new LinkedHashMap<>();
+  private @Nullable TaskLimiter precedingLimiter;
+  private int limit;
+  private long tick;
+  private boolean isStarting;
+  private boolean isAdjustmentScheduled;
+
+  public TaskLimiter(EventLoop loop, int maxLimit, int maxHoldTicks) {
+    this.loop = loop;
+    this.maxLimit = maxLimit;
+    this.maxHoldTicks = maxHoldTicks;
+    minLimit = maxLimit / MIN_LIMIT_DIVISOR;
+    limit = minLimit;
+  }
+
+  /** Runs one operation at a time while operations wait in {@code limiter}. */
+  public void yieldTo(TaskLimiter limiter) {
+    precedingLimiter = limiter;
+  }
+
+  /** Runs {@code body} once a permit is free, unless {@code scope} has ended by then. */
+  public void submit(Scope scope, Runnable body) {
+    waitingTasks.add(new Task(scope, body));
+    startTasks();
+  }
+
+  /** Like {@link #submit}, ahead of the waiting tasks. For the continuation of a finished task. */
+  public void submitFirst(Scope scope, Runnable body) {
+    waitingTasks.addFirst(new Task(scope, body));
+    startTasks();
+  }
+
+  @Override
+  public void handleTick() {
+    tick++;
+    startTickByScope.values().removeIf(startTick -> tick - startTick > maxHoldTicks);
+    if (startTickByScope.isEmpty() && waitingTasks.isEmpty()) {
+      limit = minLimit;
+    }
+    startTasks();
+  }
+
+  private void startTasks() {
+    if (isStarting) {
+      return;
+    }
+    isStarting = true;
+    if (precedingLimiter != null && !precedingLimiter.waitingTasks.isEmpty()) {
+      limit = 1;
+    }
+    while (startTickByScope.size() < limit && !waitingTasks.isEmpty()) {
+      Task task = waitingTasks.removeFirst();
+      if (!task.scope.isEnded()) {
+        startTickByScope.put(task.scope, tick);
+        task.scope.addEndListener(() -> releasePermit(task.scope));
+        task.body.run();
+      }
+    }
+    isStarting = false;
+    if (!waitingTasks.isEmpty() && !isAdjustmentScheduled) {
+      isAdjustmentScheduled = true;
+      long dueNanos = loop.getNanoTime() + ADJUSTMENT_INTERVAL_NANOS;
+      loop.schedule(ADJUSTMENT_INTERVAL_NANOS, () -> adjustLimit(loop.getNanoTime() - dueNanos));
+    }
+  }
+
+  private void adjustLimit(long latenessNanos) {
+    isAdjustmentScheduled = false;
+    limit =
+        latenessNanos > MAX_TIMER_LATENESS_NANOS
+            ? Math.max(minLimit, limit / 2)
+            : Math.min(maxLimit, limit + minLimit);
+    startTasks();
+  }
+
+  private void releasePermit(Scope scope) {
+    startTickByScope.remove(scope);
+    startTasks();
+  }
+}

@@ -1,0 +1,15 @@
+package io.puffinwal.client.internal.cluster;
+
+import io.puffinwal.runtime.rpc.NodeChannel;
+
+/** Receives the periodic and cluster-wide events of a {@link ClusterView}. */
+public interface Watcher {
+  /** Called at every {@link NodeChannel#TICK}. */
+  void handleTick();
+
+  /** Called after the cluster state and all routes have been replaced. */
+  default void handleStateChange() {}
+
+  /** Called after {@code channel} has connected again; earlier messages to it may be lost. */
+  default void handleReconnect(NodeChannel channel) {}
+}

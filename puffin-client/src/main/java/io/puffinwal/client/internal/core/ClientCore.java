@@ -1,0 +1,150 @@
+package io.puffinwal.client.internal.core;
+
+import io.puffinwal.client.AppendOutcome;
+import io.puffinwal.client.ClientMetrics;
+import io.puffinwal.client.LogDescription;
+import io.puffinwal.client.LogReader;
+import io.puffinwal.client.LogWriter;
+import io.puffinwal.client.PuffinClient;
+import io.puffinwal.client.PuffinException;
+import io.puffinwal.client.internal.cluster.ClientSettings;
+import io.puffinwal.client.internal.cluster.Counters;
+import io.puffinwal.client.internal.cluster.LoopGate;
+import io.puffinwal.client.internal.reader.ReaderHandle;
+import io.puffinwal.protocol.LogName;
+import io.puffinwal.runtime.EventLoop;
+import io.puffinwal.runtime.Network;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+
+/**
+ * Implements {@link PuffinClient} on one or more event loops that the caller owns. {@link
+ * ShardPool} assigns logs to loops. It starts no threads and never blocks. Thread-safe.
+ */
+public class ClientCore implements PuffinClient {
+  /** Leaves room for the epochs of later opens. */
+  private static final long MAX_EPOCH = 1L << 62;
+
+  /** An event loop and its network. */
+  public record Transport(EventLoop loop, Network network) {}
+
+  private final ShardPool pool;
+  private final CompletableFuture<Void> closed = new CompletableFuture<>();
+  private final AtomicInteger closedShardCount = new AtomicInteger();
+
+  /** Uses the first {@code initialCount} transports at once, and the others on demand. */
+  public ClientCore(List<Transport> transports, int initialCount, ClientSettings settings) {
+    pool = new ShardPool(transports, initialCount, settings);
+  }
+
+  @Override
+  public CompletableFuture<LogWriter> openWriter(String name) {
+    return submitOpen(LogName.of(name), 0);
+  }
+
+  @Override
+  public CompletableFuture<LogWriter> openWriter(String name, long epoch) {
+    checkEpoch(epoch);
+    return submitOpen(LogName.of(name), epoch);
+  }
+
+  @Override
+  public LogReader openReader(String name) {
+    LogName logName = LogName.of(name);
+    ClientShard shard = pool.selectReaderShard(logName);
+    return new ReaderHandle(shard.gate(), shard.reads(), logName);
+  }
+
+  @Override
+  public CompletableFuture<AppendOutcome> resolveAppend(String name, long epoch, long sequence) {
+    checkEpoch(epoch);
+    if (sequence < 0) {
+      throw new IllegalArgumentException("sequence must be at least 0: value=" + sequence);
+    }
+    LogName logName = LogName.of(name);
+    ClientShard shard = pool.selectReaderShard(logName);
+    return shard
+        .gate()
+        .submit(future -> shard.reads().resolveAppend(logName, epoch, sequence, future));
+  }
+
+  @Override
+  public CompletableFuture<List<String>> listLogs(String prefix) {
+    if (!prefix.isEmpty()) {
+      LogName.of(prefix);
+    }
+    ClientShard shard = pool.getShards().get(0);
+    return shard.gate().submit(future -> shard.reads().listLogs(prefix, future));
+  }
+
+  @Override
+  public CompletableFuture<LogDescription> describeLog(String name) {
+    LogName logName = LogName.of(name);
+    ClientShard shard = pool.selectReaderShard(logName);
+    return shard.gate().submit(future -> shard.reads().describeLog(logName, future));
+  }
+
+  @Override
+  public ClientMetrics getMetrics() {
+    return new ClientMetrics(
+        sumCounter(Counters.Name.COMMITTED_APPENDS),
+        sumCounter(Counters.Name.COMMITTED_PAYLOAD_BYTES),
+        sumCounter(Counters.Name.REJECTED_APPENDS),
+        sumCounter(Counters.Name.UNKNOWN_APPENDS),
+        pool.getShards().stream().mapToLong(shard -> shard.writes().getBackpressureCount()).sum(),
+        sumCounter(Counters.Name.RETRANSMISSIONS),
+        sumCounter(Counters.Name.OPENED_WRITERS),
+        sumCounter(Counters.Name.FENCED_WRITERS),
+        sumCounter(Counters.Name.ROLLS),
+        sumCounter(Counters.Name.READ_RECORDS),
+        sumCounter(Counters.Name.CHECKSUM_FAILURES),
+        sumCounter(Counters.Name.ACTIVE_WRITERS),
+        pool.getShards().stream().mapToLong(shard -> shard.writes().getPendingBytes()).sum());
+  }
+
+  @Override
+  public void close() {
+    closeShards(LoopGate.createClosedException()).isDone();
+  }
+
+  /** Returns a future that completes when every shard has failed its pending operations. */
+  CompletableFuture<Void> closeShards(PuffinException cause) {
+    List<ClientShard> shards = pool.freezeShards();
+    for (ClientShard shard : shards) {
+      shard.close(
+          cause,
+          () -> {
+            if (closedShardCount.incrementAndGet() == shards.size()) {
+              closed.complete(null);
+            }
+          });
+    }
+    return closed;
+  }
+
+  /** Runs the queued tasks of the shard, if it has started, after its loop has failed. */
+  final void runRemainingTasks(int shardIndex, Consumer<RuntimeException> onError) {
+    if (shardIndex < pool.getShards().size()) {
+      pool.getShards().get(shardIndex).gate().runRemainingTasks(onError);
+    }
+  }
+
+  private CompletableFuture<LogWriter> submitOpen(LogName name, long epoch) {
+    return pool.selectWriterShard().openWriter(name, epoch);
+  }
+
+  private long sumCounter(Counters.Name name) {
+    return pool.getShards().stream()
+        .mapToLong(shard -> shard.cluster().getCounters().get(name))
+        .sum();
+  }
+
+  private static void checkEpoch(long epoch) {
+    if (epoch < 1 || epoch > MAX_EPOCH) {
+      throw new IllegalArgumentException(
+          "epoch must be from 1 to %d: value=%d".formatted(MAX_EPOCH, epoch));
+    }
+  }
+}

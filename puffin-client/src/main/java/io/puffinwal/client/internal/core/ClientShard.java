@@ -1,0 +1,63 @@
+package io.puffinwal.client.internal.core;
+
+import io.puffinwal.client.LogWriter;
+import io.puffinwal.client.PuffinException;
+import io.puffinwal.client.internal.cluster.ClientSettings;
+import io.puffinwal.client.internal.cluster.ClusterView;
+import io.puffinwal.client.internal.cluster.Counters;
+import io.puffinwal.client.internal.cluster.LoopGate;
+import io.puffinwal.client.internal.reader.ReadService;
+import io.puffinwal.client.internal.writer.WriteService;
+import io.puffinwal.protocol.LogName;
+import io.puffinwal.runtime.EventLoop;
+import io.puffinwal.runtime.Network;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/** The deterministic client of one event loop. Its methods may be called from any thread. */
+record ClientShard(
+    LoopGate gate,
+    ClusterView cluster,
+    ReadService reads,
+    WriteService writes,
+    AtomicInteger pendingOpenCount) {
+  static ClientShard start(EventLoop loop, Network network, ClientSettings settings) {
+    LoopGate gate = new LoopGate(loop);
+    ClusterView cluster = new ClusterView(loop, network, settings);
+    ReadService reads = new ReadService(cluster);
+    WriteService writes = new WriteService(cluster, gate, reads);
+    gate.tryExecute(cluster::start);
+    return new ClientShard(gate, cluster, reads, writes, new AtomicInteger());
+  }
+
+  CompletableFuture<LogWriter> openWriter(LogName name, long epoch) {
+    pendingOpenCount.incrementAndGet();
+    CompletableFuture<LogWriter> opened =
+        gate.submit(future -> writes.openWriter(name, epoch, future));
+    opened.whenComplete((writer, failure) -> pendingOpenCount.decrementAndGet()).isDone();
+    return opened;
+  }
+
+  /** Returns the number of writers that are open or being opened. */
+  long countWriters() {
+    return pendingOpenCount.get() + cluster.getCounters().get(Counters.Name.ACTIVE_WRITERS);
+  }
+
+  long countStreams() {
+    return reads.getStreamCount();
+  }
+
+  /** Fails everything that is pending with {@code cause}, then runs {@code onClosed}. */
+  void close(PuffinException cause, Runnable onClosed) {
+    gate.close(
+        () -> {
+          try {
+            writes.close(cause);
+            reads.close(cause);
+            cluster.close(cause);
+          } finally {
+            onClosed.run();
+          }
+        });
+  }
+}

@@ -1,0 +1,324 @@
+package io.puffinwal.client.internal.placement;
+
+import io.puffinwal.client.PlacementPolicy;
+import io.puffinwal.client.internal.cluster.ClusterView;
+import io.puffinwal.client.internal.cluster.Counters;
+import io.puffinwal.client.internal.cluster.Route;
+import io.puffinwal.client.internal.cluster.Watcher;
+import io.puffinwal.client.internal.placement.PartitionRanking.Score;
+import io.puffinwal.protocol.QuorumLogId;
+import io.puffinwal.protocol.cluster.Member;
+import io.puffinwal.protocol.cluster.NodeInfo;
+import io.puffinwal.protocol.message.DeclareLoad;
+import io.puffinwal.protocol.message.Message;
+import io.puffinwal.protocol.message.NodeLoad;
+import io.puffinwal.protocol.message.TrafficClass;
+import io.puffinwal.runtime.rpc.NodeChannel;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * {@link PlacementPolicy#AFFINITY}: keeps all segments in one preferred partition, and so on one
+ * node per zone. Not thread-safe.
+ *
+ * <p>The first preferred partition is that of the first log's directory, so no open waits for a
+ * survey. The client declares its load to that partition's nodes, and surveys other nodes at random
+ * times. {@link MoveRules} decides whether it then prefers another partition.
+ */
+public final class AffinityPlacement implements Placement, Watcher {
+  private static final Logger LOG = LoggerFactory.getLogger(AffinityPlacement.class);
+
+  /** Declared besides the measured rate, so that writers spread out before their load starts. */
+  private static final int BASE_KIB_PER_SECOND = 1024;
+
+  static final int TICKS_PER_SECOND = (int) (1000 / NodeChannel.TICK.toMillis());
+  private static final int MIN_SURVEY_INTERVAL_TICKS = TICKS_PER_SECOND;
+  private static final int MAX_SURVEY_INTERVAL_TICKS = 16 * TICKS_PER_SECOND;
+
+  private static final Duration DECLARATION_TIMEOUT = Duration.ofSeconds(1);
+  private static final int SURVEY_STEP_PERCENT = 3;
+
+  private final ClusterView cluster;
+  private final LagMonitor lagMonitor;
+  private final Runnable onMove;
+  private final MoveRules rules = new MoveRules();
+  private final DelayDetector delayDetector = new DelayDetector();
+  private final ImpairmentTimer impairmentTimer = new ImpairmentTimer();
+  private final Set<String> declaredNodeIds = new LinkedHashSet<>();
+  private List<String> reservedNodeIds = List.of();
+  private int preferredPartition = -1;
+  private long previousPayloadBytes;
+  private long measuredKibPerSecond;
+  private int surveyIntervalTicks = MIN_SURVEY_INTERVAL_TICKS;
+  private long nextSurveyTick;
+  private long nextImpairedSurveyTick;
+  private int nextSurveyPercent = PartitionRanking.LOW_SPACE_PERCENT;
+
+  private boolean isSurveying;
+
+  /** Creates a placement that calls {@code onMove} after it has changed its preferred partition. */
+  public AffinityPlacement(ClusterView cluster, LagMonitor lagMonitor, Runnable onMove) {
+    this.cluster = cluster;
+    this.lagMonitor = lagMonitor;
+    this.onMove = onMove;
+    cluster.addWatcher(this);
+  }
+
+  @Override
+  public int choosePartition(QuorumLogId directoryId) {
+    if (preferredPartition < 0) {
+      preferredPartition = directoryId.partition();
+      declareLoad();
+      nextSurveyTick = drawSurveyTick(surveyIntervalTicks);
+    }
+    Route route = cluster.getAppendRoute(preferredPartition);
+    boolean isUsable = !route.intersectsEveryQuorum(findImpairedZones(preferredPartition));
+    return isUsable ? preferredPartition : chooseDestination(directoryId.partition());
+  }
+
+  @Override
+  public int chooseDestination(int partition) {
+    if (partition == preferredPartition) {
+      return partition;
+    }
+    int impairedZones = findImpairedZones(preferredPartition);
+    boolean isBetter =
+        Integer.bitCount(impairedZones) <= Integer.bitCount(findImpairedZones(partition))
+            && !cluster.getAppendRoute(preferredPartition).intersectsEveryQuorum(impairedZones);
+    return isBetter ? preferredPartition : partition;
+  }
+
+  @Override
+  public void handleTick() {
+    if (preferredPartition < 0) {
+      return;
+    }
+    long tick = cluster.getTick();
+    if (tick % TICKS_PER_SECOND == 0) {
+      measureLoad();
+      declareLoad();
+    }
+    impairmentTimer.recordTick(findImpairedZones(preferredPartition));
+    boolean isDue =
+        tick >= nextSurveyTick || (tick >= nextImpairedSurveyTick && findSustainedZones() != 0);
+    if (isDue && !isSurveying && hasWriters()) {
+      isSurveying = true;
+      // Processes that start together tick together, and would all choose the same idle nodes.
+      cluster
+          .getLoop()
+          .schedule(
+              cluster.getLoop().getRandom().nextLong(NodeChannel.TICK.toNanos()),
+              this::startSurvey);
+    }
+  }
+
+  private void startSurvey() {
+    LoadSurvey.start(
+        cluster,
+        LoadSurvey.sampleNodes(cluster, preferredPartition),
+        this::createDeclaration,
+        this::handleSurvey);
+  }
+
+  private boolean hasWriters() {
+    return cluster.getCounters().get(Counters.Name.ACTIVE_WRITERS) > 0;
+  }
+
+  private int findImpairedZones(int partition) {
+    return findFailedZones(partition) | findZones(partition, this::isSlow);
+  }
+
+  /** Returns the mask of the zones whose voter is silent, missing, down, full or draining. */
+  private int findFailedZones(int partition) {
+    Route appendRoute = cluster.getAppendRoute(partition);
+    int responsiveZones =
+        appendRoute.getResponsiveZones() & cluster.getControlRoute(partition).getResponsiveZones();
+    int allZones = (1 << appendRoute.getZoneCount()) - 1;
+    return (allZones & ~responsiveZones) | findZones(partition, nodeId -> !isWorking(nodeId));
+  }
+
+  private int findZones(int partition, Predicate<String> nodeFilter) {
+    List<Member> members = cluster.getAppendRoute(partition).getMembership().members();
+    int zoneMask = 0;
+    for (int zoneIndex = 0; zoneIndex < members.size(); zoneIndex++) {
+      zoneMask |= nodeFilter.test(members.get(zoneIndex).nodeId()) ? 1 << zoneIndex : 0;
+    }
+    return zoneMask;
+  }
+
+  private boolean isSlow(String nodeId) {
+    NodeInfo node = cluster.getState().nodes().get(nodeId);
+    return lagMonitor.isSlow(nodeId)
+        || (node != null && node.condition() == NodeInfo.Condition.SLOW);
+  }
+
+  private boolean isWorking(String nodeId) {
+    NodeInfo node = cluster.getState().nodes().get(nodeId);
+    return node != null
+        && (node.condition() == NodeInfo.Condition.HEALTHY
+            || node.condition() == NodeInfo.Condition.SLOW)
+        && node.mode() == NodeInfo.Mode.ACTIVE;
+  }
+
+  private int findSustainedZones() {
+    return impairmentTimer.findSustainedZones(
+        findZones(preferredPartition, lagMonitor::isSlow),
+        cluster.getCounters().get(Counters.Name.ACTIVE_WRITERS));
+  }
+
+  private void handleSurvey(Map<String, NodeLoad> surveyedLoads) {
+    Map<String, NodeLoad> usableLoads = new HashMap<>(surveyedLoads);
+    usableLoads.values().removeIf(NodeLoad::isFull);
+    usableLoads.keySet().removeIf(nodeId -> !isWorking(nodeId) || isSlow(nodeId));
+    Set<String> delayedNodeIds =
+        delayDetector.findDelayedNodes(usableLoads, listVoters(preferredPartition));
+    // Overlapping surveys unbalance the nodes, so a move must not make them more frequent
+    // (journal/writer-affinity.md).
+    surveyIntervalTicks = Math.min(MAX_SURVEY_INTERVAL_TICKS, 2 * surveyIntervalTicks);
+    nextImpairedSurveyTick = cluster.getTick() + MIN_SURVEY_INTERVAL_TICKS;
+    nextSurveyTick =
+        delayDetector.needsConfirmation() ? drawRetryTick() : drawSurveyTick(surveyIntervalTicks);
+    isSurveying = false;
+    moveIfWorthwhile(
+        new PartitionRanking(cluster.getState(), usableLoads, delayedNodeIds, getOwnKibPerSecond()),
+        new LoadLimits(cluster.getState(), surveyedLoads, preferredPartition, getOwnKibPerSecond()),
+        findZones(preferredPartition, id -> delayedNodeIds.contains(id) || isSlow(id)));
+  }
+
+  /**
+   * {@code limits} apply if {@code slowZones} is not 0, unless the move replaces a failed voter.
+   */
+  private void moveIfWorthwhile(PartitionRanking ranking, LoadLimits limits, int slowZones) {
+    long tick = cluster.getTick();
+    int firstPartition =
+        cluster.getLoop().getRandom().nextInt(cluster.getState().partitions().size());
+    Score current = ranking.computeScore(preferredPartition);
+    Score best = ranking.findBest(firstPartition, partition -> true);
+    rules.recordOutage(current, best, tick);
+    int sustainedZones = findSustainedZones();
+    int failedCount = Integer.bitCount(sustainedZones & findFailedZones(preferredPartition));
+    boolean isLimited = slowZones != 0 && best.impairedCount() >= failedCount;
+    Score destination = isLimited ? ranking.findBest(firstPartition, limits::permitsMove) : best;
+    MoveRules.Reason reason =
+        rules.evaluateSurvey(ranking, current, destination, Integer.bitCount(sustainedZones), tick);
+    if (reason == null) {
+      return;
+    }
+    if (isLimited) {
+      reserveAndMove(destination.partition(), reason, limits);
+    } else {
+      moveTo(destination.partition(), reason);
+    }
+  }
+
+  /**
+   * Declares the load to the destination first, and moves only if its responses are still within
+   * {@code limits}. All writers of a slow node survey at about the same time, but a node handles
+   * their declarations one at a time.
+   */
+  private void reserveAndMove(int partition, MoveRules.Reason reason, LoadLimits limits) {
+    isSurveying = true;
+    reservedNodeIds = limits.listNewNodes(partition);
+    declaredNodeIds.addAll(reservedNodeIds);
+    LoadSurvey.start(
+        cluster,
+        reservedNodeIds,
+        this::createDeclaration,
+        loadByNodeId -> {
+          isSurveying = false;
+          reservedNodeIds = List.of();
+          if (limits.permitsMove(partition, loadByNodeId)) {
+            moveTo(partition, reason);
+          } else {
+            nextSurveyTick = Math.min(nextSurveyTick, drawRetryTick());
+            declareLoad();
+          }
+        });
+  }
+
+  private void moveTo(int partition, MoveRules.Reason reason) {
+    LOG.debug(
+        "Moving segments to another partition: reason={} from={} to={}",
+        reason,
+        preferredPartition,
+        partition);
+    rules.recordMove(reason, cluster.getTick());
+    preferredPartition = partition;
+    impairmentTimer.recordTick(0);
+    nextSurveyPercent = PartitionRanking.LOW_SPACE_PERCENT;
+    declareLoad();
+    onMove.run();
+  }
+
+  private long drawRetryTick() {
+    return drawSurveyTick(MIN_SURVEY_INTERVAL_TICKS) + MIN_SURVEY_INTERVAL_TICKS;
+  }
+
+  /** Random times keep writers from acting on the same survey results. */
+  private long drawSurveyTick(int intervalTicks) {
+    return cluster.getTick() + 1 + cluster.getLoop().getRandom().nextInt(intervalTicks);
+  }
+
+  private void measureLoad() {
+    long payloadBytes = cluster.getCounters().get(Counters.Name.COMMITTED_PAYLOAD_BYTES);
+    long kibPerSecond = (payloadBytes - previousPayloadBytes) >> 10;
+    previousPayloadBytes = payloadBytes;
+    measuredKibPerSecond = (measuredKibPerSecond + kibPerSecond) / 2;
+  }
+
+  private int getOwnKibPerSecond() {
+    return hasWriters()
+        ? (int) Math.min(Integer.MAX_VALUE, BASE_KIB_PER_SECOND + measuredKibPerSecond)
+        : 0;
+  }
+
+  /** Declares the load to the preferred voters and the reserved nodes; withdraws it elsewhere. */
+  private void declareLoad() {
+    Set<String> nodeIds = new LinkedHashSet<>(declaredNodeIds);
+    declaredNodeIds.clear();
+    declaredNodeIds.addAll(listVoters(preferredPartition));
+    declaredNodeIds.addAll(reservedNodeIds);
+    nodeIds.addAll(declaredNodeIds);
+    for (String nodeId : nodeIds) {
+      Consumer<Message> onResponse =
+          declaredNodeIds.contains(nodeId) ? this::handleDeclarationResponse : response -> {};
+      cluster
+          .getChannel(nodeId, TrafficClass.CONTROL)
+          .request(createDeclaration(nodeId), DECLARATION_TIMEOUT, onResponse);
+    }
+  }
+
+  /** Brings the next survey forward if a node in use is filling up or has become delayed. */
+  private void handleDeclarationResponse(Message response) {
+    if (!(response instanceof NodeLoad load)) {
+      return;
+    }
+    if (load.livePercent() >= nextSurveyPercent) {
+      nextSurveyPercent = load.livePercent() + SURVEY_STEP_PERCENT;
+      nextSurveyTick = cluster.getTick();
+    }
+    if (delayDetector.recordReport(load)) {
+      // All writers of the node learn this within a second, and must not survey together.
+      nextSurveyTick = Math.min(nextSurveyTick, drawSurveyTick(MIN_SURVEY_INTERVAL_TICKS));
+    }
+  }
+
+  private DeclareLoad createDeclaration(String nodeId) {
+    return new DeclareLoad(declaredNodeIds.contains(nodeId) ? getOwnKibPerSecond() : 0);
+  }
+
+  private List<String> listVoters(int partition) {
+    return cluster.getState().getMembership(partition).members().stream()
+        .filter(Member::isVoter)
+        .map(Member::nodeId)
+        .toList();
+  }
+}

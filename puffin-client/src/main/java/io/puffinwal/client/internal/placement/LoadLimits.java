@@ -1,0 +1,76 @@
+package io.puffinwal.client.internal.placement;
+
+import io.puffinwal.protocol.cluster.ClusterState;
+import io.puffinwal.protocol.cluster.Member;
+import io.puffinwal.protocol.message.NodeLoad;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Bounds the load that a destination may reach when this client leaves a node that is slow but
+ * works. An overloaded destination would become slow too, and send its writers back. Immutable.
+ *
+ * <p>A node may reach its estimated capacity, or the mean of its own load and that of the node
+ * which it replaces. An idle node may always receive one writer.
+ */
+final class LoadLimits {
+  private final ClusterState state;
+  private final Map<String, NodeLoad> surveyedLoads;
+  private final List<Member> currentMembers;
+  private final long ownKibPerSecond;
+
+  /** {@code surveyedLoads} holds every node that answered, whatever its health. */
+  LoadLimits(
+      ClusterState state,
+      Map<String, NodeLoad> surveyedLoads,
+      int currentPartition,
+      long ownKibPerSecond) {
+    this.state = state;
+    this.surveyedLoads = surveyedLoads;
+    this.ownKibPerSecond = ownKibPerSecond;
+    currentMembers = state.getMembership(currentPartition).members();
+  }
+
+  /** Returns true if the surveyed loads permit a move to {@code partition}. */
+  boolean permitsMove(int partition) {
+    return permitsMove(partition, surveyedLoads);
+  }
+
+  /** Returns true if every one of {@link #listNewNodes} has a load that permits the move. */
+  boolean permitsMove(int partition, Map<String, NodeLoad> loadByNodeId) {
+    return computeLimits(partition).entrySet().stream()
+        .allMatch(
+            limit -> {
+              NodeLoad load = loadByNodeId.get(limit.getKey());
+              return load != null && load.otherKibPerSecond() + ownKibPerSecond <= limit.getValue();
+            });
+  }
+
+  /**
+   * Returns the surveyed nodes that a move to {@code partition} would add this client's load to.
+   */
+  List<String> listNewNodes(int partition) {
+    return List.copyOf(computeLimits(partition).keySet());
+  }
+
+  private Map<String, Long> computeLimits(int partition) {
+    Map<String, Long> limitByNodeId = new LinkedHashMap<>();
+    List<Member> members = state.getMembership(partition).members();
+    for (int zoneIndex = 0; zoneIndex < members.size(); zoneIndex++) {
+      Member member = members.get(zoneIndex);
+      String sourceId = currentMembers.get(zoneIndex).nodeId();
+      NodeLoad load = surveyedLoads.get(member.nodeId());
+      if (load != null && member.isVoter() && !member.nodeId().equals(sourceId)) {
+        NodeLoad source = surveyedLoads.get(sourceId);
+        long sourceKibPerSecond =
+            ownKibPerSecond + (source == null ? 0 : source.otherKibPerSecond());
+        long meanKibPerSecond = (sourceKibPerSecond + load.otherKibPerSecond()) / 2;
+        limitByNodeId.put(
+            member.nodeId(),
+            Math.max(Math.max(load.maxKibPerSecond(), meanKibPerSecond), ownKibPerSecond));
+      }
+    }
+    return limitByNodeId;
+  }
+}

@@ -1,0 +1,81 @@
+package io.puffinwal.client.internal.placement;
+
+import io.puffinwal.client.internal.cluster.ClusterView;
+import io.puffinwal.protocol.cluster.Membership;
+import io.puffinwal.protocol.message.DeclareLoad;
+import io.puffinwal.protocol.message.NodeLoad;
+import io.puffinwal.protocol.message.TrafficClass;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/** Asks nodes for their load, once. Not thread-safe. */
+final class LoadSurvey {
+  private static final Duration REQUEST_TIMEOUT = Duration.ofMillis(150);
+
+  /** Bounds the connections and messages per survey in a large cluster. */
+  private static final int MAX_NODES_PER_ZONE = 12;
+
+  private final Map<String, NodeLoad> loadByNodeId = new HashMap<>();
+  private int pendingCount;
+
+  private LoadSurvey() {}
+
+  /**
+   * Surveys {@code nodeIds}, and completes during the call if there is none.
+   *
+   * @param requestByNodeId returns the load that this client declares to a node
+   * @param onComplete receives the loads of the nodes that answered in time
+   */
+  static void start(
+      ClusterView cluster,
+      Collection<String> nodeIds,
+      Function<String, DeclareLoad> requestByNodeId,
+      Consumer<Map<String, NodeLoad>> onComplete) {
+    LoadSurvey survey = new LoadSurvey();
+    survey.pendingCount = nodeIds.size();
+    if (nodeIds.isEmpty()) {
+      onComplete.accept(survey.loadByNodeId);
+    }
+    for (String nodeId : nodeIds) {
+      cluster
+          .getChannel(nodeId, TrafficClass.CONTROL)
+          .request(
+              requestByNodeId.apply(nodeId),
+              REQUEST_TIMEOUT,
+              response -> {
+                if (response instanceof NodeLoad load) {
+                  survey.loadByNodeId.put(nodeId, load);
+                }
+                if (--survey.pendingCount == 0) {
+                  onComplete.accept(survey.loadByNodeId);
+                }
+              });
+    }
+  }
+
+  /**
+   * Returns the members of {@code currentPartition} and of the client's sample of partitions. Only
+   * partitions whose members all answer can be compared.
+   */
+  static Set<String> sampleNodes(ClusterView cluster, int currentPartition) {
+    List<Membership> partitions = cluster.getState().partitions();
+    int maxNodeCount = MAX_NODES_PER_ZONE * cluster.getState().zones().size();
+    int firstPartition = cluster.getSampleOffset() % partitions.size();
+    Set<String> nodeIds = new LinkedHashSet<>();
+    partitions.get(currentPartition).members().forEach(member -> nodeIds.add(member.nodeId()));
+    for (int offset = 0; offset < partitions.size() && nodeIds.size() < maxNodeCount; offset++) {
+      partitions
+          .get((firstPartition + offset) % partitions.size())
+          .members()
+          .forEach(member -> nodeIds.add(member.nodeId()));
+    }
+    return nodeIds;
+  }
+}

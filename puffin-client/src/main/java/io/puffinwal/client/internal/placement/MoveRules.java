@@ -1,0 +1,83 @@
+package io.puffinwal.client.internal.placement;
+
+import io.puffinwal.client.internal.placement.PartitionRanking.Score;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides whether a survey's best partition is worth rolling all logs for. Every move costs a
+ * directory write per log, so each rule has a bound on its frequency (journal/writer-affinity.md).
+ * Not thread-safe.
+ */
+final class MoveRules {
+  /** The rules, in the order of their evaluation. */
+  enum Reason {
+    /** The destination has more healthy voters. */
+    HEALTH,
+    /** Every quorum includes a delayed node, and the destination has a quorum without one. */
+    LATENCY,
+    /** The move evens out the nodes' costs. */
+    BALANCE
+  }
+
+  private static final int TICKS_PER_SECOND = AffinityPlacement.TICKS_PER_SECOND;
+  private static final int MAX_BACKOFF_TICKS = 30 * TICKS_PER_SECOND;
+
+  /**
+   * After a zone outage, the time that the preferred partition has to regain its voter. The nodes
+   * of a zone return seconds apart, and the lag monitor then still counts the one in use as slow.
+   */
+  private static final int ZONE_RETURN_TICKS = 10 * TICKS_PER_SECOND + LagMonitor.PROBATION_TICKS;
+
+  private int backoffTicks;
+  private long lastUrgentMoveTick = Long.MIN_VALUE;
+  private long zoneReturnEndTick;
+  private int outageZoneCount;
+
+  /**
+   * Returns the reason to move from {@code current} to {@code best}, or null to stay.
+   *
+   * @param impairedCount the zones of {@code current} that have been impaired for longer than a
+   *     stall. The score also counts a voter that has only missed this survey
+   */
+  @Nullable Reason evaluateSurvey(
+      PartitionRanking ranking, Score current, Score best, int impairedCount, long tick) {
+    boolean hasBackoffExpired = tick >= lastUrgentMoveTick + backoffTicks;
+    if (best.impairedCount() < Math.min(impairedCount, current.impairedCount())
+        && !isZoneReturning(ranking, current, tick)
+        && hasBackoffExpired) {
+      return Reason.HEALTH;
+    }
+    if (current.isQuorumDelayed() && !best.isQuorumDelayed() && hasBackoffExpired) {
+      return Reason.LATENCY;
+    }
+    return ranking.improvesBalance(current, best) ? Reason.BALANCE : null;
+  }
+
+  /** Call it once per survey. If the best of all partitions has impaired voters, zones are down. */
+  void recordOutage(Score current, Score best, long tick) {
+    if (best.impairedCount() > 0 && best.impairedCount() == current.impairedCount()) {
+      outageZoneCount = best.impairedCount();
+      zoneReturnEndTick = tick + ZONE_RETURN_TICKS;
+    }
+  }
+
+  /** Returns true if a recent outage explains the impaired voters, and a quorum remains. */
+  private boolean isZoneReturning(PartitionRanking ranking, Score current, long tick) {
+    return tick < zoneReturnEndTick
+        && current.impairedCount() <= Math.min(outageZoneCount, ranking.getZoneCount() / 2);
+  }
+
+  /**
+   * Call it for each move. A problem of health or latency may follow the writer, so the backoff of
+   * those moves doubles while they recur.
+   */
+  void recordMove(Reason reason, long tick) {
+    if (reason == Reason.BALANCE) {
+      return;
+    }
+    boolean isRepeated = tick < lastUrgentMoveTick + 2L * MAX_BACKOFF_TICKS;
+    backoffTicks =
+        isRepeated ? Math.min(MAX_BACKOFF_TICKS, 2 * backoffTicks + TICKS_PER_SECOND) : 0;
+    lastUrgentMoveTick = tick;
+  }
+}

@@ -1,0 +1,124 @@
+package io.puffinwal.client.internal.placement;
+
+import io.puffinwal.protocol.cluster.ClusterState;
+import io.puffinwal.protocol.cluster.Member;
+import io.puffinwal.protocol.cluster.Membership;
+import io.puffinwal.protocol.message.NodeLoad;
+import java.util.Comparator;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+
+/** Compares partitions by the results of one survey. Immutable. */
+final class PartitionRanking {
+  /** Above this share of its capacity, a node's retained records count against it. */
+  static final int LOW_SPACE_PERCENT = 40;
+
+  /**
+   * Each such step above {@link #LOW_SPACE_PERCENT} costs as much as one writer like this one. So a
+   * lone writer leaves a node long before it is full, when a roll could not commit its records in
+   * flight, but a new, empty node does not attract all writers of a well-filled cluster.
+   */
+  private static final int PERCENT_PER_WRITER = 15;
+
+  /** A move must gain this share of one node's cost, so that noise causes none. */
+  private static final double MIN_RELATIVE_GAIN = 0.2;
+
+  /**
+   * A delayed node costs this multiple of the mean load, and one writer like this one. So writers
+   * leave it if the zone's other nodes can share its load, but not all crowd onto a single one.
+   */
+  private static final double DELAY_COST_FACTOR = 1.5;
+
+  private static final Comparator<Score> SCORE_ORDER =
+      Comparator.comparingInt(Score::impairedCount)
+          .thenComparing(Score::isQuorumDelayed)
+          .thenComparingLong(Score::cost);
+
+  /**
+   * How well a partition would serve this client; lower is better.
+   *
+   * @param impairedCount zones without a healthy voter that answered the survey
+   * @param isQuorumDelayed whether each commit has to wait for a delayed node
+   * @param cost other writers' load, the lack of space and delay, summed over the remaining zones
+   */
+  record Score(int partition, int impairedCount, boolean isQuorumDelayed, long cost) {}
+
+  private final ClusterState state;
+  private final Map<String, NodeLoad> loadByNodeId;
+  private final Set<String> delayedNodeIds;
+  private final long ownKibPerSecond;
+  private final long delayCost;
+
+  /**
+   * Creates a ranking.
+   *
+   * @param loadByNodeId holds only the nodes that may receive new segments
+   * @param ownKibPerSecond the load that this client would move
+   */
+  PartitionRanking(
+      ClusterState state,
+      Map<String, NodeLoad> loadByNodeId,
+      Set<String> delayedNodeIds,
+      long ownKibPerSecond) {
+    this.state = state;
+    this.loadByNodeId = loadByNodeId;
+    this.delayedNodeIds = delayedNodeIds;
+    this.ownKibPerSecond = ownKibPerSecond;
+    double meanKibPerSecond =
+        loadByNodeId.values().stream().mapToLong(NodeLoad::otherKibPerSecond).average().orElse(0);
+    delayCost = (long) (DELAY_COST_FACTOR * meanKibPerSecond) + ownKibPerSecond;
+  }
+
+  int getZoneCount() {
+    return state.zones().size();
+  }
+
+  Score computeScore(int partition) {
+    Membership membership = state.getMembership(partition);
+    int impairedCount = 0;
+    int delayedCount = 0;
+    long cost = 0;
+    for (Member member : membership.members()) {
+      NodeLoad load = member.isVoter() ? loadByNodeId.get(member.nodeId()) : null;
+      if (load == null) {
+        impairedCount++;
+      } else {
+        int excessPercent = Math.max(0, load.livePercent() - LOW_SPACE_PERCENT);
+        cost += load.otherKibPerSecond() + ownKibPerSecond * excessPercent / PERCENT_PER_WRITER;
+        delayedCount += delayedNodeIds.contains(member.nodeId()) ? 1 : 0;
+      }
+    }
+    boolean isQuorumDelayed =
+        delayedCount > 0
+            && getZoneCount() - impairedCount - delayedCount < membership.getQuorumSize();
+    return new Score(partition, impairedCount, isQuorumDelayed, cost + delayedCount * delayCost);
+  }
+
+  /**
+   * Returns the best score of the partitions that pass {@code filter}, of which there must be one.
+   * Ties go to the first one from {@code firstPartition}.
+   */
+  Score findBest(int firstPartition, IntPredicate filter) {
+    int partitionCount = state.partitions().size();
+    return IntStream.range(0, partitionCount)
+        .map(offset -> (firstPartition + offset) % partitionCount)
+        .filter(filter)
+        .mapToObj(this::computeScore)
+        .min(SCORE_ORDER)
+        .orElseThrow();
+  }
+
+  /**
+   * Returns true if moving from {@code current} to {@code best} evens out the nodes' costs. Each
+   * such move lowers the sum of their squares, so the moves come to an end.
+   */
+  boolean improvesBalance(Score current, Score best) {
+    double minGain =
+        Math.max(ownKibPerSecond / 2.0, MIN_RELATIVE_GAIN * current.cost / getZoneCount());
+    return current.impairedCount == 0
+        && best.impairedCount == 0
+        && current.cost - best.cost > minGain;
+  }
+}

@@ -1,0 +1,5 @@
+/** The choice of partitions for new segments. Internal. */
+@NullMarked
+package io.puffinwal.client.internal.placement;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,73 @@
+package io.puffinwal.client.internal.quorum;
+
+import io.puffinwal.client.FencedException;
+import io.puffinwal.client.internal.cluster.ClusterView;
+import io.puffinwal.client.internal.cluster.Scope;
+import io.puffinwal.protocol.Position;
+import io.puffinwal.protocol.QuorumLogId;
+import io.puffinwal.protocol.message.Append;
+import io.puffinwal.protocol.message.AppendResponse;
+import io.puffinwal.protocol.message.Commit;
+import io.puffinwal.protocol.message.Message;
+import io.puffinwal.protocol.message.Result;
+import java.util.List;
+import java.util.function.IntFunction;
+
+/**
+ * R4 and R5: commits one position, a directory entry or a segment's epoch marker, and announces the
+ * commit. Fails the scope with {@link FencedException} at the first rejection (R12).
+ */
+public class AppendCall extends QuorumCall<AppendResponse> {
+  private final QuorumLogId id;
+  private final Position position;
+  private final IntFunction<Append> requestByZone;
+  private final Runnable onCommit;
+
+  public AppendCall(
+      ClusterView cluster,
+      Scope scope,
+      QuorumLogId id,
+      Position position,
+      IntFunction<Append> requestByZone,
+      Runnable onCommit) {
+    super(cluster, scope, id.partition(), AppendResponse.class);
+    this.id = id;
+    this.position = position;
+    this.requestByZone = requestByZone;
+    this.onCommit = onCommit;
+  }
+
+  /** Returns the failure of the owner of {@code epoch}. A tombstone reports no promise. */
+  public static FencedException createFencedException(QuorumLogId id, long epoch, long promise) {
+    return new FencedException(id.name().toString(), epoch, Math.max(promise, epoch + 1));
+  }
+
+  /** Called while the position is uncommitted and the zones in {@code zoneMask} lack records. */
+  protected void handleGaps(int zoneMask) {}
+
+  @Override
+  protected final Message createRequest(int zoneIndex) {
+    return requestByZone.apply(zoneIndex);
+  }
+
+  @Override
+  protected final void evaluateVotes(List<Vote<AppendResponse>> votes) {
+    if (isQuorum(votes, vote -> vote.response().acknowledged().equals(position))) {
+      finish();
+      route.broadcast(new Commit(id, position));
+      onCommit.run();
+      return;
+    }
+    int gapZones = 0;
+    for (Vote<AppendResponse> vote : votes) {
+      if (vote.result() == Result.FENCED || vote.result() == Result.DELETED) {
+        scope.fail(createFencedException(id, position.epoch(), vote.response().promisedEpoch()));
+        return;
+      }
+      gapZones |= vote.result() == Result.GAP ? 1 << vote.zoneIndex() : 0;
+    }
+    if (gapZones != 0) {
+      handleGaps(gapZones);
+    }
+  }
+}

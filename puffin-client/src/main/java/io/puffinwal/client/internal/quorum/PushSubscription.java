@@ -1,0 +1,136 @@
+package io.puffinwal.client.internal.quorum;
+
+import io.puffinwal.client.internal.cluster.ClusterView;
+import io.puffinwal.client.internal.cluster.Counters;
+import io.puffinwal.client.internal.cluster.Route;
+import io.puffinwal.client.internal.cluster.StreamTable;
+import io.puffinwal.protocol.QuorumLogId;
+import io.puffinwal.protocol.RecordBatch;
+import io.puffinwal.protocol.message.GrantCredit;
+import io.puffinwal.protocol.message.Message;
+import io.puffinwal.protocol.message.Records;
+import io.puffinwal.protocol.message.Result;
+import io.puffinwal.protocol.message.Subscribe;
+import io.puffinwal.protocol.message.Unsubscribe;
+import io.puffinwal.runtime.rpc.NodeChannel;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One subscription to one voter of a quorum log. It ends at the first irregularity, and its owner
+ * then subscribes again. Not thread-safe.
+ */
+public final class PushSubscription implements StreamTable.Handler {
+  /** Receives the events of a subscription. */
+  public interface Listener {
+    /** Handles verified committed records, which are valid only during the call. */
+    void handlePush(RecordBatch records);
+
+    /** Called at most once, last, unless the owner cancels the subscription. */
+    void handleEnd();
+  }
+
+  private final ClusterView cluster;
+  private final QuorumLogId id;
+  private final NodeChannel channel;
+  private final Listener listener;
+  private final long streamId;
+  private long nextIndex;
+  private boolean isEnded;
+
+  private PushSubscription(
+      ClusterView cluster, NodeChannel channel, Subscribe request, Listener listener) {
+    this.cluster = cluster;
+    this.channel = channel;
+    this.listener = listener;
+    id = request.id();
+    nextIndex = request.startIndexInclusive();
+    streamId = cluster.getStreams().register(this);
+  }
+
+  /**
+   * Subscribes to the first responsive voter, counting from the preferred zone plus {@code
+   * zoneOffset}. Returns null if there is none.
+   */
+  public static @Nullable PushSubscription subscribe(
+      ClusterView cluster, Subscribe request, int zoneOffset, Listener listener) {
+    Route route = cluster.getControlRoute(request.id().partition());
+    int firstZoneIndex = RecordFetcher.getPreferredZoneIndex(cluster, request.id()) + zoneOffset;
+    for (int step = 0; step < route.getZoneCount(); step++) {
+      NodeChannel channel =
+          route.getChannel(Math.floorMod(firstZoneIndex + step, route.getZoneCount()));
+      if (channel != null && channel.isResponsive()) {
+        PushSubscription subscription = new PushSubscription(cluster, channel, request, listener);
+        if (channel.send(subscription.streamId, request)) {
+          return subscription;
+        }
+        subscription.cancel();
+      }
+    }
+    cluster.suspectStaleState();
+    return null;
+  }
+
+  public QuorumLogId getId() {
+    return id;
+  }
+
+  /** Adds credit and renews the confirmed era. */
+  public void grantCredit(int creditBytes, long confirmedEra) {
+    if (!isEnded && !channel.send(streamId, new GrantCredit(creditBytes, confirmedEra))) {
+      end();
+    }
+  }
+
+  /**
+   * Returns false if the node has disconnected or has become silent. Call it at every tick: pushes
+   * are not responses, so the channel would otherwise probe the node only once per second.
+   */
+  public boolean checkChannel() {
+    channel.expectMessage();
+    return channel.isResponsive();
+  }
+
+  /** Ends the subscription if it was made on an earlier connection of {@code reconnected}. */
+  public void handleReconnect(NodeChannel reconnected) {
+    if (channel == reconnected) {
+      end();
+    }
+  }
+
+  /** Ends the subscription without calling the listener. */
+  public void cancel() {
+    if (!isEnded) {
+      isEnded = true;
+      cluster.getStreams().unregister(streamId);
+      channel.send(streamId, new Unsubscribe());
+    }
+  }
+
+  @Override
+  public void handleStreamMessage(NodeChannel source, Message message) {
+    if (!(message instanceof Records push) || push.result() != Result.OK) {
+      end();
+      return;
+    }
+    RecordBatch records = push.records().slice(nextIndex, Long.MAX_VALUE);
+    if (records.count() == 0) {
+      return;
+    }
+    if (!id.isDirectory() && records.firstIndex() != nextIndex) {
+      end();
+    } else if (!records.isIntact(id)) {
+      cluster.getCounters().add(Counters.Name.CHECKSUM_FAILURES, 1);
+      end();
+    } else {
+      nextIndex = records.getEndIndex();
+      listener.handlePush(records);
+    }
+  }
+
+  private void end() {
+    if (!isEnded) {
+      cancel();
+      listener.handleEnd();
+    }
+  }
+}

@@ -1,0 +1,223 @@
+package io.puffinwal.client.internal.quorum;
+
+import io.puffinwal.client.RequestRefusedException;
+import io.puffinwal.client.internal.cluster.ClusterView;
+import io.puffinwal.client.internal.cluster.Route;
+import io.puffinwal.client.internal.cluster.Scope;
+import io.puffinwal.client.internal.cluster.Watcher;
+import io.puffinwal.protocol.cluster.Member;
+import io.puffinwal.protocol.message.Failure;
+import io.puffinwal.protocol.message.Message;
+import io.puffinwal.protocol.message.Result;
+import io.puffinwal.runtime.rpc.NodeChannel;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends an idempotent request to every voter of a partition, and repeats it after failures and
+ * membership changes until the subclass calls {@link #finish} or the scope ends. Not thread-safe.
+ *
+ * @param <R> the expected response
+ */
+public abstract class QuorumCall<R extends Message> implements Watcher {
+  private static final Duration INITIAL_TIMEOUT = Duration.ofMillis(400);
+  private static final int MAX_TIMEOUT_DOUBLINGS = 4;
+
+  /** The request to one zone. */
+  private final class Slot {
+    @Nullable Vote<R> vote;
+    @Nullable Member pendingMember;
+    boolean isOutdated;
+    int failureCount;
+  }
+
+  protected final ClusterView cluster;
+  protected final Scope scope;
+  protected final Route route;
+  private final Class<R> responseClass;
+  private final List<Slot> slots;
+  private int refusingZones;
+  private boolean isFinished;
+
+  protected QuorumCall(ClusterView cluster, Scope scope, int partition, Class<R> responseClass) {
+    this.cluster = cluster;
+    this.scope = scope;
+    this.responseClass = responseClass;
+    route = cluster.getControlRoute(partition);
+    slots = new ArrayList<>(route.getZoneCount());
+    for (int zoneIndex = 0; zoneIndex < route.getZoneCount(); zoneIndex++) {
+      slots.add(new Slot());
+    }
+  }
+
+  /** Returns the request for the zone's voter. Called for every transmission. */
+  protected abstract Message createRequest(int zoneIndex);
+
+  /** Called whenever the votes may have changed, with each current voter's latest response. */
+  protected abstract void evaluateVotes(List<Vote<R>> votes);
+
+  /** Called when a voter refuses the request's confirmed era. The call keeps retrying. */
+  protected void handleExpiredEra() {}
+
+  /** Returns false if {@code response} is damaged and must be requested again. */
+  protected boolean isIntact(R response) {
+    return true;
+  }
+
+  /** Sends the requests. While a quorum is responsive, the others get theirs at the next tick. */
+  public final void start() {
+    cluster.addWatcher(this);
+    int responsiveZones = route.getResponsiveZones();
+    if (route.isQuorum(responsiveZones)) {
+      sendRequests(responsiveZones);
+    } else {
+      scope.reportBlocked();
+      sendRequests(-1);
+    }
+  }
+
+  /** Stops the call. */
+  public final void finish() {
+    isFinished = true;
+    cluster.removeWatcher(this);
+  }
+
+  /** Asks the zones in {@code zoneMask} again. Their earlier votes remain until they answer. */
+  protected final void repeatRequests(int zoneMask) {
+    for (int zoneIndex = 0; zoneIndex < slots.size(); zoneIndex++) {
+      slots.get(zoneIndex).isOutdated |= (zoneMask & (1 << zoneIndex)) != 0;
+    }
+    sendRequests(zoneMask);
+  }
+
+  protected final boolean isActive() {
+    if (!isFinished && scope.isEnded()) {
+      finish();
+    }
+    return !isFinished;
+  }
+
+  protected final boolean isQuorum(List<Vote<R>> votes, Predicate<Vote<R>> condition) {
+    int zoneMask = 0;
+    for (Vote<R> vote : votes) {
+      zoneMask |= condition.test(vote) ? 1 << vote.zoneIndex() : 0;
+    }
+    return route.isQuorum(zoneMask);
+  }
+
+  @Override
+  public final void handleTick() {
+    if (!isActive()) {
+      return;
+    }
+    if (!route.isQuorum(route.getResponsiveZones())) {
+      scope.reportBlocked();
+      cluster.suspectStaleState();
+      int voterCount = route.getMembership().countVoters();
+      if (voterCount < route.getQuorumSize()) {
+        scope.recordProblem(
+            "too few voters: partition=%d voterCount=%d quorumSize=%d"
+                .formatted(route.getPartition(), voterCount, route.getQuorumSize()));
+      }
+    }
+    sendRequests(-1);
+  }
+
+  @Override
+  public final void handleStateChange() {
+    evaluate();
+    sendRequests(-1);
+  }
+
+  private void sendRequests(int zoneMask) {
+    for (int zoneIndex = 0; zoneIndex < slots.size() && isActive(); zoneIndex++) {
+      NodeChannel channel = route.getChannel(zoneIndex);
+      if (channel != null && (zoneMask & (1 << zoneIndex)) != 0) {
+        sendRequest(zoneIndex, channel);
+      }
+    }
+  }
+
+  private void sendRequest(int zoneIndex, NodeChannel channel) {
+    Slot slot = slots.get(zoneIndex);
+    Member member = route.getMembership().members().get(zoneIndex);
+    boolean isAnswered =
+        slot.vote != null && slot.vote.memberId() >= member.memberId() && !slot.isOutdated;
+    if (isAnswered || member.equals(slot.pendingMember)) {
+      return;
+    }
+    slot.pendingMember = member;
+    slot.isOutdated = false;
+    channel.request(
+        createRequest(zoneIndex),
+        INITIAL_TIMEOUT.multipliedBy(1L << Math.min(slot.failureCount, MAX_TIMEOUT_DOUBLINGS)),
+        response -> handleResponse(zoneIndex, member, response));
+  }
+
+  private void handleResponse(int zoneIndex, Member member, Message response) {
+    if (!isActive()) {
+      return;
+    }
+    Slot slot = slots.get(zoneIndex);
+    if (member.equals(slot.pendingMember)) {
+      slot.pendingMember = null;
+    }
+    refusingZones &= ~(1 << zoneIndex);
+    if (response instanceof Failure failure) {
+      handleFailure(zoneIndex, failure);
+    } else if (!responseClass.isInstance(response) || !isIntact(responseClass.cast(response))) {
+      recordProblem(slot, member.nodeId() + " sent an invalid " + response.getType());
+    } else {
+      handleVote(slot, member, Vote.of(zoneIndex, responseClass.cast(response)));
+    }
+  }
+
+  private void handleFailure(int zoneIndex, Failure failure) {
+    Slot slot = slots.get(zoneIndex);
+    slot.failureCount++;
+    recordProblem(slot, failure.description());
+    refusingZones |= ClusterView.isPermanent(failure) ? 1 << zoneIndex : 0;
+    if (route.intersectsEveryQuorum(refusingZones)) {
+      scope.fail(new RequestRefusedException(failure.description()));
+    }
+  }
+
+  private void handleVote(Slot slot, Member member, Vote<R> vote) {
+    if (vote.result() == Result.NOT_VOTER || vote.result() == Result.EXPIRED_ERA) {
+      cluster.suspectStaleState();
+      recordProblem(slot, member.nodeId() + " answered " + vote.result());
+      if (vote.result() == Result.EXPIRED_ERA) {
+        handleExpiredEra();
+      }
+    } else if (slot.vote == null || vote.memberId() >= slot.vote.memberId()) {
+      slot.vote = vote;
+      if (vote.generation() > route.getMembership().generation()) {
+        cluster.suspectStaleState();
+      }
+      evaluate();
+    }
+  }
+
+  private void recordProblem(Slot slot, String problem) {
+    slot.isOutdated = true;
+    scope.recordProblem(problem);
+  }
+
+  private void evaluate() {
+    if (!isActive()) {
+      return;
+    }
+    List<Vote<R>> votes = new ArrayList<>(slots.size());
+    for (Slot slot : slots) {
+      Vote<R> vote = slot.vote;
+      if (vote != null
+          && route.getMembership().isVote(vote.zoneIndex(), vote.memberId(), vote.generation())) {
+        votes.add(vote);
+      }
+    }
+    evaluateVotes(votes);
+  }
+}

@@ -1,0 +1,172 @@
+package io.puffinwal.client.internal.quorum;
+
+import static java.util.Objects.requireNonNull;
+
+import io.puffinwal.client.internal.cluster.ClusterView;
+import io.puffinwal.client.internal.cluster.Scope;
+import io.puffinwal.protocol.Position;
+import io.puffinwal.protocol.QuorumLogId;
+import io.puffinwal.protocol.RecordBatch;
+import io.puffinwal.protocol.ReplicaState;
+import io.puffinwal.protocol.cluster.CommitTracker;
+import io.puffinwal.protocol.message.CompleteTail;
+import io.puffinwal.protocol.message.GetStatus;
+import io.puffinwal.protocol.message.Message;
+import io.puffinwal.protocol.message.Result;
+import io.puffinwal.protocol.message.StatusResponse;
+import io.puffinwal.runtime.rpc.NodeChannel;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * R8: finds the committed tail of a quorum log without fencing it. Polls the voters and reports
+ * what is known until the listener is satisfied. Not thread-safe.
+ */
+public final class TailQuery extends QuorumCall<StatusResponse> {
+  private static final long FIRST_POLL_DELAY_NANOS = 1_000_000;
+  private static final int MAX_POLL_DELAY_DOUBLINGS = 7;
+
+  /** Polls that an opener gets to commit its marker before the tail counts as blocked. */
+  private static final int BLOCKED_POLL_COUNT = 5;
+
+  /**
+   * What a quorum's responses show.
+   *
+   * @param commit a committed position
+   * @param isExact whether {@code commit} includes everything acknowledged before the query began
+   * @param isBlocked whether a higher promise prevents the completion of the tail
+   * @param state the replica state at {@code commit} if a directory's tail is exact; otherwise the
+   *     one with the greatest position
+   */
+  public record Tail(Position commit, boolean isExact, boolean isBlocked, ReplicaState state) {}
+
+  /** Receives the progress of a query. */
+  public interface Listener {
+    /** Returns true to end the query. */
+    boolean handleTail(Tail tail);
+
+    /** Ends the query: the segment has been deleted or its confirmed era has expired. */
+    default void handleObsoleteSegment() {}
+  }
+
+  private final GetStatus request;
+  private final Listener listener;
+  private final CommitTracker tracker;
+
+  /** Later responses would let a busy writer postpone the answer forever. */
+  private final Map<Integer, Vote<StatusResponse>> firstVoteByZone = new HashMap<>();
+
+  private Position commit = Position.ZERO;
+  private int pollCount;
+  private boolean isPollScheduled;
+
+  public TailQuery(ClusterView cluster, Scope scope, GetStatus request, Listener listener) {
+    super(cluster, scope, request.id().partition(), StatusResponse.class);
+    this.request = request;
+    this.listener = listener;
+    tracker = new CommitTracker(route.getZoneCount());
+  }
+
+  /** Returns true if the directory entry in {@code state}, if there is one, has its checksum. */
+  public static boolean hasIntactEntry(QuorumLogId id, ReplicaState state) {
+    if (!id.isDirectory() || state.position().end() == 0) {
+      return true;
+    }
+    return state.entry().length >= RecordBatch.RECORD_HEADER_BYTES
+        && state.getEntryBatch().isIntact(id);
+  }
+
+  @Override
+  protected Message createRequest(int zoneIndex) {
+    return request;
+  }
+
+  @Override
+  protected boolean isIntact(StatusResponse response) {
+    return hasIntactEntry(request.id(), response.state());
+  }
+
+  @Override
+  protected void handleExpiredEra() {
+    finish();
+    listener.handleObsoleteSegment();
+  }
+
+  @Override
+  protected void evaluateVotes(List<Vote<StatusResponse>> votes) {
+    for (Vote<StatusResponse> vote : votes) {
+      if (vote.result() == Result.DELETED) {
+        finish();
+        listener.handleObsoleteSegment();
+        return;
+      }
+      firstVoteByZone.merge(
+          vote.zoneIndex(),
+          vote,
+          (first, next) -> first.memberId() == next.memberId() ? first : next);
+      tracker.recordAcknowledgement(
+          vote.zoneIndex(), vote.memberId(), vote.generation(), vote.response().acknowledged());
+      commit = Position.max(commit, vote.response().state().commit());
+    }
+    commit = Position.max(commit, tracker.computeCommit(route.getMembership()));
+    if (votes.size() < route.getQuorumSize()) {
+      return;
+    }
+    Vote<StatusResponse> greatest =
+        Collections.max(votes, Comparator.comparing(vote -> vote.response().state().position()));
+    if (listener.handleTail(computeTail(votes, greatest.response().state()))) {
+      finish();
+    } else {
+      schedulePoll(greatest.zoneIndex());
+    }
+  }
+
+  private Tail computeTail(List<Vote<StatusResponse>> votes, ReplicaState greatest) {
+    if (isQuorum(votes, this::isFirstPositionCommitted)) {
+      for (Vote<StatusResponse> vote : votes) {
+        ReplicaState state = vote.response().state();
+        if (!request.id().isDirectory() || state.position().equals(commit)) {
+          return new Tail(commit, true, false, state);
+        }
+      }
+    }
+    long promise = StatusCall.getMaxPromise(votes);
+    boolean isBlocked = pollCount >= BLOCKED_POLL_COUNT && promise > greatest.position().epoch();
+    if (isBlocked) {
+      scope.reportBlocked();
+      scope.recordProblem(
+          "an unfinished open prevents proving the tail; open the log again: quorumLog=%s promisedEpoch=%d"
+              .formatted(request.id(), promise));
+    }
+    return new Tail(commit, false, isBlocked, greatest);
+  }
+
+  private boolean isFirstPositionCommitted(Vote<StatusResponse> vote) {
+    Position first =
+        requireNonNull(firstVoteByZone.get(vote.zoneIndex())).response().state().position();
+    return !first.isAfter(commit) || (!request.id().isDirectory() && first.end() <= commit.end());
+  }
+
+  /** The first poll gives a live writer one round trip; the later ones complete the tail (R7). */
+  private void schedulePoll(int holderZoneIndex) {
+    if (isPollScheduled) {
+      return;
+    }
+    isPollScheduled = true;
+    cluster
+        .getLoop()
+        .schedule(
+            FIRST_POLL_DELAY_NANOS << Math.min(pollCount, MAX_POLL_DELAY_DOUBLINGS),
+            () -> {
+              isPollScheduled = false;
+              NodeChannel holder = route.getChannel(holderZoneIndex);
+              if (pollCount++ > 0 && holder != null && isActive()) {
+                holder.send(0, new CompleteTail(request.id()));
+              }
+              repeatRequests(-1);
+            });
+  }
+}

@@ -1,0 +1,25 @@
+package io.puffinwal.client.internal.quorum;
+
+import io.puffinwal.protocol.message.AppendResponse;
+import io.puffinwal.protocol.message.Message;
+import io.puffinwal.protocol.message.ReplicaPage;
+import io.puffinwal.protocol.message.Result;
+import io.puffinwal.protocol.message.StatusResponse;
+
+/** A response from one zone, with the fields that decide whether it counts in a quorum (R17). */
+public record Vote<R extends Message>(
+    int zoneIndex, Result result, long memberId, long generation, R response) {
+
+  static <R extends Message> Vote<R> of(int zoneIndex, R response) {
+    if (response instanceof StatusResponse status) {
+      return new Vote<>(
+          zoneIndex, status.result(), status.memberId(), status.generation(), response);
+    }
+    if (response instanceof AppendResponse append) {
+      return new Vote<>(
+          zoneIndex, append.result(), append.memberId(), append.generation(), response);
+    }
+    ReplicaPage page = (ReplicaPage) response;
+    return new Vote<>(zoneIndex, page.result(), page.memberId(), page.generation(), response);
+  }
+}

@@ -1,0 +1,116 @@
+package io.puffinwal.client.internal.reader;
+
+import io.puffinwal.client.LogDescription;
+import io.puffinwal.client.internal.cluster.ClusterView;
+import io.puffinwal.client.internal.cluster.Route;
+import io.puffinwal.protocol.LogName;
+import io.puffinwal.protocol.QuorumLogId;
+import io.puffinwal.protocol.message.GetStatus;
+import io.puffinwal.protocol.message.Message;
+import io.puffinwal.protocol.message.Result;
+import io.puffinwal.protocol.message.StatusResponse;
+import io.puffinwal.protocol.metadatalog.Segment;
+import io.puffinwal.runtime.rpc.NodeChannel;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Asks every replica of a log's directory and segments for its state, once. Not thread-safe. */
+final class LogDescriber {
+  private static final Duration REQUEST_TIMEOUT = Duration.ofMillis(500);
+
+  private final ClusterView cluster;
+  private final LogName name;
+  private final LogView view;
+  private final CompletableFuture<LogDescription> future;
+  private final List<LogDescription.Segment> segments = new ArrayList<>();
+  private final QuorumLogId directoryId;
+  private List<LogDescription.Replica> directoryReplicas = List.of();
+  private int pendingCount;
+
+  LogDescriber(
+      ClusterView cluster, LogName name, LogView view, CompletableFuture<LogDescription> future) {
+    this.cluster = cluster;
+    this.name = name;
+    this.view = view;
+    this.future = future;
+    directoryId = cluster.getState().getDirectoryId(name);
+  }
+
+  void start() {
+    directoryReplicas = describeReplicas(directoryId, 0);
+    for (Segment segment : view.entry().segments()) {
+      segments.add(
+          new LogDescription.Segment(
+              segment.epoch(),
+              segment.ordinal(),
+              segment.partition(),
+              segment.startSequence(),
+              segment.isClosed() ? segment.endSequence() : view.endSequence(),
+              describeReplicas(segment.getId(name), segment.startSequence())));
+    }
+    completeIfAnswered();
+  }
+
+  /** Returns a list that the responses update until the description is complete. */
+  private List<LogDescription.Replica> describeReplicas(QuorumLogId id, long startSequence) {
+    Route route = cluster.getControlRoute(id.partition());
+    List<LogDescription.Replica> replicas = new ArrayList<>();
+    for (String zone : cluster.getState().zones()) {
+      int zoneIndex = replicas.size();
+      String nodeId = route.getMembership().members().get(zoneIndex).nodeId();
+      NodeChannel channel = route.getChannel(zoneIndex);
+      replicas.add(
+          new LogDescription.Replica(
+              zone, nodeId, LogDescription.ReplicaStatus.VACANT, 0, 0, 0, 0));
+      if (channel != null) {
+        pendingCount++;
+        channel.request(
+            new GetStatus(id, Long.MAX_VALUE),
+            REQUEST_TIMEOUT,
+            response -> {
+              replicas.set(zoneIndex, describeReplica(zone, nodeId, response, startSequence));
+              pendingCount--;
+              completeIfAnswered();
+            });
+      }
+    }
+    return Collections.unmodifiableList(replicas);
+  }
+
+  private static LogDescription.Replica describeReplica(
+      String zone, String nodeId, Message response, long startSequence) {
+    LogDescription.ReplicaStatus replicaStatus = LogDescription.ReplicaStatus.UNREACHABLE;
+    if (response instanceof StatusResponse status) {
+      if (status.result() == Result.OK) {
+        return new LogDescription.Replica(
+            zone,
+            nodeId,
+            LogDescription.ReplicaStatus.VOTER,
+            status.state().promisedEpoch(),
+            startSequence + status.state().position().end(),
+            startSequence + status.state().commit().end(),
+            status.missingRecordCount());
+      }
+      replicaStatus =
+          status.result() == Result.DELETED
+              ? LogDescription.ReplicaStatus.DELETED
+              : LogDescription.ReplicaStatus.VACANT;
+    }
+    return new LogDescription.Replica(zone, nodeId, replicaStatus, 0, 0, 0, 0);
+  }
+
+  private void completeIfAnswered() {
+    if (pendingCount == 0) {
+      future.complete(
+          new LogDescription(
+              name.toString(),
+              view.getRange(),
+              directoryId.partition(),
+              directoryReplicas,
+              List.copyOf(segments)));
+    }
+  }
+}

@@ -1,0 +1,124 @@
+package io.puffinwal.client.internal.reader;
+
+import io.puffinwal.client.internal.cluster.ClusterView;
+import io.puffinwal.client.internal.cluster.Scope;
+import io.puffinwal.client.internal.cluster.TaskLimiter;
+import io.puffinwal.client.internal.quorum.EntryDecoder;
+import io.puffinwal.client.internal.quorum.QuorumCall;
+import io.puffinwal.client.internal.quorum.TailQuery;
+import io.puffinwal.client.internal.quorum.Vote;
+import io.puffinwal.protocol.LogName;
+import io.puffinwal.protocol.ReplicaState;
+import io.puffinwal.protocol.message.ListDirectories;
+import io.puffinwal.protocol.message.Message;
+import io.puffinwal.protocol.message.ReplicaPage;
+import io.puffinwal.protocol.message.ReplicaSummary;
+import io.puffinwal.protocol.metadatalog.DirectoryEntry;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+
+/** Lists the directories of every partition from a quorum of its voters. Not thread-safe. */
+final class LogLister {
+  private final ClusterView cluster;
+  private final Scope scope;
+  private final TaskLimiter limiter;
+  private final String prefix;
+  private final CompletableFuture<List<String>> future;
+  private final SortedSet<LogName> names = new TreeSet<>();
+  private int pendingPageCount;
+
+  LogLister(
+      ClusterView cluster,
+      Scope scope,
+      TaskLimiter limiter,
+      String prefix,
+      CompletableFuture<List<String>> future) {
+    this.cluster = cluster;
+    this.scope = scope;
+    this.limiter = limiter;
+    this.prefix = prefix;
+    this.future = future;
+  }
+
+  void start() {
+    for (int partition = 0; partition < cluster.getState().partitions().size(); partition++) {
+      requestPage(new ListDirectories(partition, prefix, ""));
+    }
+  }
+
+  private void requestPage(ListDirectories request) {
+    pendingPageCount++;
+    Scope pageScope = scope.createChild();
+    limiter.submit(pageScope, () -> new PageCall(pageScope, request).start());
+  }
+
+  /** Merges a quorum's pages, up to the last name that all of them cover. */
+  private void mergePages(int partition, List<Vote<ReplicaPage>> votes) {
+    SortedMap<LogName, ReplicaState> stateByName = new TreeMap<>();
+    LogName lastName = null;
+    for (Vote<ReplicaPage> vote : votes) {
+      List<ReplicaSummary> replicas = vote.response().replicas();
+      for (ReplicaSummary replica : replicas) {
+        stateByName.merge(
+            replica.id().name(),
+            replica.state(),
+            (left, right) -> right.position().isAfter(left.position()) ? right : left);
+      }
+      if (vote.response().hasMore()) {
+        LogName pageEnd = replicas.get(replicas.size() - 1).id().name();
+        lastName = lastName == null || pageEnd.compareTo(lastName) < 0 ? pageEnd : lastName;
+      }
+    }
+    for (Map.Entry<LogName, ReplicaState> log : stateByName.entrySet()) {
+      if (lastName == null || log.getKey().compareTo(lastName) <= 0) {
+        DirectoryEntry entry =
+            EntryDecoder.decodeOrFail(log.getValue().getEntryBatch(), cluster, scope);
+        if (entry != null && !entry.isDeleted()) {
+          names.add(log.getKey());
+        }
+      }
+    }
+    if (lastName != null) {
+      requestPage(new ListDirectories(partition, prefix, lastName.toString()));
+    }
+    if (--pendingPageCount == 0 && !scope.isEnded()) {
+      scope.end();
+      future.complete(names.stream().map(LogName::toString).toList());
+    }
+  }
+
+  private final class PageCall extends QuorumCall<ReplicaPage> {
+    private final ListDirectories request;
+
+    PageCall(Scope pageScope, ListDirectories request) {
+      super(LogLister.this.cluster, pageScope, request.partition(), ReplicaPage.class);
+      this.request = request;
+    }
+
+    @Override
+    protected Message createRequest(int zoneIndex) {
+      return request;
+    }
+
+    @Override
+    protected boolean isIntact(ReplicaPage page) {
+      return !(page.hasMore() && page.replicas().isEmpty())
+          && page.replicas().stream()
+              .allMatch(replica -> TailQuery.hasIntactEntry(replica.id(), replica.state()));
+    }
+
+    @Override
+    protected void evaluateVotes(List<Vote<ReplicaPage>> votes) {
+      if (votes.size() >= route.getQuorumSize()) {
+        finish();
+        this.scope.end();
+        mergePages(request.partition(), votes);
+      }
+    }
+  }
+}

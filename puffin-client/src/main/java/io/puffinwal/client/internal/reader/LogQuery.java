@@ -1,0 +1,134 @@
+package io.puffinwal.client.internal.reader;
+
+import io.puffinwal.client.internal.cluster.ClusterView;
+import io.puffinwal.client.internal.cluster.Scope;
+import io.puffinwal.client.internal.quorum.EntryDecoder;
+import io.puffinwal.client.internal.quorum.TailQuery;
+import io.puffinwal.protocol.LogName;
+import io.puffinwal.protocol.message.GetStatus;
+import io.puffinwal.protocol.metadatalog.DirectoryEntry;
+import io.puffinwal.protocol.metadatalog.Segment;
+import java.util.function.Consumer;
+
+/**
+ * R16: finds the directory's tail, then the tail of its open segment. Stops as soon as the result
+ * suffices for its goal, so a read of old records needs no proof of the newest. Not thread-safe.
+ */
+public final class LogQuery {
+  private static final long RETRY_DELAY_NANOS = 5_000_000;
+
+  /**
+   * What the caller needs.
+   *
+   * @param needsProof whether the directory entry must be committed
+   * @param readSequence the first record that the caller reads
+   * @param sufficientEnd an end at or above this one need not be exact
+   * @param sufficientEndIfBlocked the same, for a tail that an unfinished open blocks
+   */
+  public record Goal(
+      boolean needsProof, long readSequence, long sufficientEnd, long sufficientEndIfBlocked) {
+    /** The committed directory entry alone. */
+    public static final Goal ENTRY = new Goal(true, 0, 0, 0);
+
+    /** The exact range. */
+    static final Goal RANGE = new Goal(true, 0, Long.MAX_VALUE, Long.MAX_VALUE);
+
+    static Goal ofRead(long startSequence, long endSequence) {
+      return new Goal(
+          false, startSequence, endSequence, Math.min(startSequence, endSequence - 1) + 1);
+    }
+
+    Goal withProof(boolean isRequired) {
+      return new Goal(isRequired, readSequence, sufficientEnd, sufficientEndIfBlocked);
+    }
+
+    static Goal ofTail(long startSequence) {
+      return new Goal(false, startSequence, Long.MAX_VALUE, 0);
+    }
+  }
+
+  private final ClusterView cluster;
+  private final Scope scope;
+  private final LogName name;
+  private final Goal goal;
+  private final Consumer<LogView> onView;
+
+  public LogQuery(
+      ClusterView cluster, Scope scope, LogName name, Goal goal, Consumer<LogView> onView) {
+    this.cluster = cluster;
+    this.scope = scope;
+    this.name = name;
+    this.goal = goal;
+    this.onView = onView;
+  }
+
+  /** Starts the query, or starts it again from the directory. */
+  public void start() {
+    if (scope.isEnded()) {
+      return;
+    }
+    long era = cluster.getState().era();
+    GetStatus request = new GetStatus(cluster.getState().getDirectoryId(name), era);
+    new TailQuery(cluster, scope, request, tail -> handleDirectoryTail(tail, era)).start();
+  }
+
+  /** Starts the query again after a short delay, because its last result was already outdated. */
+  public void restart() {
+    cluster.getLoop().schedule(RETRY_DELAY_NANOS, this::start);
+  }
+
+  private boolean handleDirectoryTail(TailQuery.Tail tail, long era) {
+    if (!tail.isExact() && goal.needsProof) {
+      return false;
+    }
+    DirectoryEntry entry = EntryDecoder.decodeOrFail(tail.state().getEntryBatch(), cluster, scope);
+    if (entry == null) {
+      return true;
+    }
+    boolean isProofIrrelevant = !entry.isDeleted() && goal.readSequence >= entry.truncationPoint();
+    if (!tail.isExact() && !tail.isBlocked() && !isProofIrrelevant) {
+      return false;
+    }
+    LogView view =
+        new LogView(
+            entry,
+            tail.commit(),
+            tail.isExact() && entry.isDeleted(),
+            tail.isExact() ? entry.truncationPoint() : entry.committedTruncationPoint(),
+            entry.getKnownEndSequence(),
+            entry.isDeleted(),
+            era);
+    Segment segment = entry.findOpenSegment();
+    if (segment == null || view.endSequence() >= goal.sufficientEnd) {
+      onView.accept(view);
+    } else {
+      querySegment(view, segment);
+    }
+    return true;
+  }
+
+  private void querySegment(LogView view, Segment segment) {
+    TailQuery.Listener listener =
+        new TailQuery.Listener() {
+          @Override
+          public boolean handleTail(TailQuery.Tail tail) {
+            LogView result =
+                view.withEnd(segment.startSequence() + tail.commit().end(), tail.isExact());
+            long sufficientEnd =
+                tail.isBlocked() ? goal.sufficientEndIfBlocked : goal.sufficientEnd;
+            if (!tail.isExact() && result.endSequence() < sufficientEnd) {
+              return false;
+            }
+            onView.accept(result);
+            return true;
+          }
+
+          @Override
+          public void handleObsoleteSegment() {
+            restart();
+          }
+        };
+    GetStatus request = new GetStatus(segment.getId(name), view.confirmedEra());
+    new TailQuery(cluster, scope, request, listener).start();
+  }
+}

@@ -1,0 +1,79 @@
+package io.puffinwal.client.internal.reader;
+
+import static java.util.Objects.requireNonNull;
+
+import io.puffinwal.client.LogRange;
+import io.puffinwal.client.LogReader;
+import io.puffinwal.client.LogRecord;
+import io.puffinwal.client.internal.cluster.LoopGate;
+import io.puffinwal.protocol.LogName;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Flow;
+
+/** Validates the arguments of a {@link LogReader} and passes its calls to the event loop. */
+public final class ReaderHandle implements LogReader {
+  private final LoopGate gate;
+  private final ReadService service;
+  private final LogName name;
+
+  public ReaderHandle(LoopGate gate, ReadService service, LogName name) {
+    this.gate = gate;
+    this.service = service;
+    this.name = name;
+  }
+
+  @Override
+  public String getName() {
+    return name.toString();
+  }
+
+  @Override
+  public CompletableFuture<LogRange> getRange() {
+    return gate.submit(future -> service.getRange(name, future));
+  }
+
+  @Override
+  public CompletableFuture<List<LogRecord>> readRecords(
+      long startSequenceInclusive, long endSequenceExclusive, int maxBytes) {
+    checkRange(startSequenceInclusive, endSequenceExclusive);
+    if (maxBytes < 1) {
+      throw new IllegalArgumentException("maxBytes must be at least 1: value=" + maxBytes);
+    }
+    return gate.submit(
+        future ->
+            service.readRecords(
+                name, startSequenceInclusive, endSequenceExclusive, maxBytes, future));
+  }
+
+  @Override
+  public Flow.Publisher<List<LogRecord>> replayRecords(
+      long startSequenceInclusive, long endSequenceExclusive) {
+    return createPublisher(startSequenceInclusive, endSequenceExclusive, /* isTailing= */ false);
+  }
+
+  @Override
+  public Flow.Publisher<List<LogRecord>> tailRecords(long startSequenceInclusive) {
+    return createPublisher(startSequenceInclusive, Long.MAX_VALUE, /* isTailing= */ true);
+  }
+
+  private Flow.Publisher<List<LogRecord>> createPublisher(long start, long end, boolean isTailing) {
+    checkRange(start, end);
+    return subscriber -> {
+      RecordStream stream =
+          new RecordStream(gate, service, name, start, end, isTailing, requireNonNull(subscriber));
+      if (!gate.tryExecute(stream::start)) {
+        subscriber.onSubscribe(stream);
+        subscriber.onError(LoopGate.createClosedException());
+      }
+    };
+  }
+
+  private static void checkRange(long start, long end) {
+    if (start < 0 || end < start) {
+      throw new IllegalArgumentException(
+          "Range must satisfy 0 <= start <= end: startSequenceInclusive=%d endSequenceExclusive=%d"
+              .formatted(start, end));
+    }
+  }
+}

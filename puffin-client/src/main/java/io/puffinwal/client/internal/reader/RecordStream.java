@@ -1,0 +1,308 @@
+package io.puffinwal.client.internal.reader;
+
+import static java.util.Objects.requireNonNull;
+
+import io.puffinwal.client.LogRecord;
+import io.puffinwal.client.PuffinException;
+import io.puffinwal.client.UnavailableException;
+import io.puffinwal.client.internal.cluster.LoopGate;
+import io.puffinwal.client.internal.cluster.Scope;
+import io.puffinwal.protocol.LogName;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.concurrent.Flow;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One subscription to a replay or a tail. A {@link PagePrefetcher} reads the records that are known
+ * to be committed; after them, a {@link TailFollower} receives pushes. The methods of {@link
+ * Flow.Subscription} are thread-safe, and the others run on the event loop.
+ */
+final class RecordStream implements Flow.Subscription {
+  private static final Logger LOG = LoggerFactory.getLogger(RecordStream.class);
+
+  /** A blocked replay keeps its permit this long, which paces the start of thousands of them. */
+  private static final long BLOCKED_PERMIT_NANOS = 1_000_000;
+
+  private final LoopGate gate;
+  private final ReadService service;
+  private final LogName name;
+  private final Flow.Subscriber<? super List<LogRecord>> subscriber;
+  private final Scope scope = new Scope(this::reportFailure);
+  private final ArrayDeque<List<LogRecord>> readyPages = new ArrayDeque<>();
+  private final PagePrefetcher prefetcher;
+  private final @Nullable TailFollower follower;
+  private final AtomicLong demand = new AtomicLong();
+  private volatile boolean isCancelled;
+
+  /** The sequence after the last record in {@link #readyPages} or delivered. */
+  private long nextSequence;
+
+  private long endSequence;
+  private @Nullable LogView view;
+  private @Nullable Scope runningQuery;
+
+  /**
+   * Set by a timeout until records arrive. A page of a deleted segment whose tombstone has expired
+   * never does.
+   */
+  private boolean isStalled;
+
+  /**
+   * Set by discarded records until others arrive. Only a committed entry can explain them, so a
+   * replay then waits for one, and times out if an unfinished open prevents the proof.
+   */
+  private boolean needsCommittedEntry;
+
+  RecordStream(
+      LoopGate gate,
+      ReadService service,
+      LogName name,
+      long startSequence,
+      long endSequence,
+      boolean isTailing,
+      Flow.Subscriber<? super List<LogRecord>> subscriber) {
+    this.gate = gate;
+    this.service = service;
+    this.name = name;
+    this.endSequence = endSequence;
+    this.subscriber = subscriber;
+    nextSequence = startSequence;
+    prefetcher = new PagePrefetcher(service, name, this, /* isAdmitted= */ !isTailing);
+    follower = isTailing ? new TailFollower(service, name, scope, this) : null;
+  }
+
+  @Override
+  public void request(long count) {
+    if (count < 1) {
+      gate.tryExecute(
+          () -> abort(new IllegalArgumentException("Demand must be at least 1: count=" + count)));
+    } else if (demand.getAndUpdate(old -> old + count < 0 ? Long.MAX_VALUE : old + count) == 0) {
+      gate.tryExecute(this::advance);
+    }
+  }
+
+  @Override
+  public void cancel() {
+    isCancelled = true;
+    gate.tryExecute(scope::end);
+  }
+
+  void start() {
+    service.addStream(this);
+    scope.addEndListener(this::releaseResources);
+    callSubscriber(() -> subscriber.onSubscribe(this));
+    if (follower != null) {
+      refreshView();
+    } else if (!scope.isEnded()) {
+      service.getAdmission().admitReplay(scope, this::startFirstQuery);
+    }
+  }
+
+  /**
+   * A blocked query releases {@code permit}, so that it delays no other replay. All blocked queries
+   * of a partition then finish together, so each waits for admission again.
+   */
+  private void startFirstQuery(Scope permit) {
+    Scope query = startQueryOperation();
+    scope.addEndListener(permit::end);
+    query.setBlockListener(
+        () -> service.getCluster().getLoop().schedule(BLOCKED_PERMIT_NANOS, permit::end));
+    service.queryAdmittedLog(
+        query,
+        name,
+        createGoal(),
+        result -> {
+          query.end();
+          if (permit.isEnded()) {
+            service.getAdmission().admitReplay(scope, newPermit -> startReading(result, newPermit));
+          } else {
+            startReading(result, permit);
+          }
+        });
+  }
+
+  /** The first page is queued before {@code permit} ends, so it takes over that permit. */
+  private void startReading(LogView result, Scope permit) {
+    handleQueryResult(result);
+    permit.end();
+  }
+
+  void fail(PuffinException cause) {
+    scope.fail(cause);
+  }
+
+  long getNextSequence() {
+    return nextSequence;
+  }
+
+  /** Returns the latest view. Valid once the first query has returned. */
+  LogView getView() {
+    return requireNonNull(view);
+  }
+
+  /** A tail that has found its log outlasts timeouts; any other failure ends the stream. */
+  void handleFailure(PuffinException cause) {
+    if (follower != null && view != null && cause instanceof UnavailableException) {
+      isStalled = true;
+      prefetcher.reset();
+      refreshView();
+    } else {
+      fail(cause);
+    }
+  }
+
+  /** Finds out why records that the view lists are gone. */
+  void handleDiscardedRecords() {
+    needsCommittedEntry = true;
+    refreshView();
+  }
+
+  /** Queries the log again, unless a query is running. */
+  void refreshView() {
+    if (runningQuery != null || scope.isEnded()) {
+      return;
+    }
+    Scope query = startQueryOperation();
+    service.queryLog(
+        query,
+        name,
+        createGoal(),
+        result -> {
+          query.end();
+          handleQueryResult(result);
+        });
+  }
+
+  private Scope startQueryOperation() {
+    Scope query =
+        service
+            .getCluster()
+            .getOperations()
+            .startOperation(
+                follower == null ? "replayRecords" : "tailRecords", name, this::handleFailure);
+    runningQuery = query;
+    query.addEndListener(() -> runningQuery = null);
+    return query;
+  }
+
+  private LogQuery.Goal createGoal() {
+    return follower == null
+        ? LogQuery.Goal.ofRead(nextSequence, endSequence).withProof(needsCommittedEntry)
+        : LogQuery.Goal.ofTail(nextSequence);
+  }
+
+  /** Adopts a newer view that a pushed directory entry gave. */
+  void setView(LogView newView) {
+    view = newView;
+    if (newView.isDeleted()) {
+      refreshView();
+    }
+    advance();
+  }
+
+  /** Appends the records at {@link #getNextSequence}. The caller then calls {@link #advance}. */
+  void addRecords(List<LogRecord> records) {
+    isStalled = false;
+    needsCommittedEntry = false;
+    nextSequence += records.size();
+    readyPages.add(records);
+  }
+
+  /** Delivers what the subscriber has asked for, then fetches further records. */
+  void advance() {
+    if (view == null) {
+      return;
+    }
+    deliverPages();
+    if (scope.isEnded() || !readyPages.isEmpty()) {
+      return;
+    }
+    long committedEnd = Math.min(endSequence, view.endSequence());
+    if (follower != null && follower.receivesPushes()) {
+      follower.continuePushes();
+    } else if (nextSequence < committedEnd) {
+      prefetcher.fetchPages(view.entry(), nextSequence, committedEnd);
+    } else if (follower != null) {
+      follower.subscribe();
+    } else if (nextSequence < endSequence) {
+      refreshView();
+    } else {
+      scope.end();
+      callSubscriber(subscriber::onComplete);
+    }
+  }
+
+  private void deliverPages() {
+    while (!scope.isEnded() && !isCancelled && demand.get() > 0) {
+      if (readyPages.isEmpty()) {
+        List<LogRecord> page = prefetcher.pollPage();
+        if (page == null) {
+          return;
+        }
+        addRecords(page);
+      }
+      demand.decrementAndGet();
+      List<LogRecord> page = readyPages.removeFirst();
+      callSubscriber(() -> subscriber.onNext(page));
+    }
+  }
+
+  private void handleQueryResult(LogView result) {
+    long sequence = nextSequence < endSequence ? nextSequence : Long.MAX_VALUE;
+    PuffinException failure = result.findReadFailure(name, sequence);
+    // Pushes or pages that are on their way may still deliver records that are truncated by now.
+    boolean isReceiving = prefetcher.isFetching() && !result.isDeleted() && !isStalled;
+    if (failure != null
+        && !isReceiving
+        && (follower == null || !follower.mayStillReceive(result))) {
+      fail(failure);
+      return;
+    }
+    if (follower != null) {
+      view = follower.mergeQueryResult(view, result);
+    } else {
+      view = result;
+      endSequence = result.isEndExact() ? Math.min(endSequence, result.endSequence()) : endSequence;
+    }
+    advance();
+  }
+
+  private void releaseResources() {
+    service.removeStream(this);
+    readyPages.clear();
+    prefetcher.reset();
+    if (runningQuery != null) {
+      runningQuery.end();
+    }
+    if (follower != null) {
+      follower.close();
+    }
+  }
+
+  private void abort(RuntimeException cause) {
+    if (!scope.isEnded()) {
+      scope.end();
+      reportFailure(cause);
+    }
+  }
+
+  private void reportFailure(RuntimeException cause) {
+    callSubscriber(() -> subscriber.onError(cause));
+  }
+
+  private void callSubscriber(Runnable call) {
+    try {
+      if (!isCancelled) {
+        call.run();
+      }
+    } catch (RuntimeException e) {
+      LOG.error("Subscriber threw an exception; its stream is cancelled: log={}", name, e);
+      isCancelled = true;
+      scope.end();
+    }
+  }
+}

@@ -1,0 +1,219 @@
+package io.puffinwal.client.internal.writer;
+
+import io.puffinwal.client.FencedException;
+import io.puffinwal.client.PuffinException;
+import io.puffinwal.client.internal.cluster.ClusterView;
+import io.puffinwal.client.internal.cluster.Scope;
+import io.puffinwal.client.internal.quorum.EntryDecoder;
+import io.puffinwal.client.internal.quorum.EraLease;
+import io.puffinwal.client.internal.quorum.QuorumCall;
+import io.puffinwal.client.internal.quorum.SegmentRecovery;
+import io.puffinwal.client.internal.quorum.StatusCall;
+import io.puffinwal.client.internal.quorum.TailQuery;
+import io.puffinwal.client.internal.quorum.Vote;
+import io.puffinwal.protocol.LogName;
+import io.puffinwal.protocol.Position;
+import io.puffinwal.protocol.QuorumLogId;
+import io.puffinwal.protocol.ReplicaState;
+import io.puffinwal.protocol.message.Message;
+import io.puffinwal.protocol.message.Result;
+import io.puffinwal.protocol.message.Seal;
+import io.puffinwal.protocol.message.StatusResponse;
+import io.puffinwal.protocol.metadatalog.DirectoryEntry;
+import io.puffinwal.protocol.metadatalog.Segment;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+
+/**
+ * R9: seals the directory, recovers its open segment and commits the first entry of the new epoch,
+ * which is also the directory's epoch marker. Not thread-safe.
+ */
+final class LogOpener {
+  /** Asks the opener to choose the epoch. */
+  static final long ANY_EPOCH = 0;
+
+  private static final long BACKOFF_UNIT_NANOS = 2_000_000;
+  private static final int MAX_BACKOFF_DOUBLINGS = 7;
+
+  /** The committed first entry of an epoch. */
+  record OpenedLog(
+      QuorumLogId directoryId, DirectoryEntry entry, Position position, long confirmedEra) {}
+
+  private final WriteService service;
+  private final ClusterView cluster;
+  private final Scope operation;
+  private final QuorumLogId directoryId;
+  private final long requestedEpoch;
+  private final long ownerId;
+  private final Consumer<OpenedLog> onOpened;
+  private int attemptCount;
+
+  LogOpener(
+      WriteService service,
+      Scope operation,
+      LogName name,
+      long requestedEpoch,
+      Consumer<OpenedLog> onOpened) {
+    this.service = service;
+    this.operation = operation;
+    this.requestedEpoch = requestedEpoch;
+    this.onOpened = onOpened;
+    cluster = service.getCluster();
+    directoryId = cluster.getState().getDirectoryId(name);
+    ownerId = cluster.getLoop().getRandom().nextLong() | 1;
+  }
+
+  /** A seal at epoch 1 opens a new log at once, and returns an existing log's promises. */
+  void start() {
+    new Attempt(Math.max(1, requestedEpoch)).start();
+  }
+
+  private boolean canRetryAbove(long promise) {
+    return requestedEpoch == ANY_EPOCH && promise != Long.MAX_VALUE;
+  }
+
+  /**
+   * Every second retry waits a random time, which ends a race between openers. The promise may be
+   * stale by then, so that attempt serves as a probe and the next one follows at once.
+   */
+  private void retryAbove(long promise) {
+    if (attemptCount++ % 2 == 0) {
+      new Attempt(promise + 1).start();
+      return;
+    }
+    operation.recordProblem("concurrent opens keep raising the epoch: promisedEpoch=" + promise);
+    long maxDelayNanos = BACKOFF_UNIT_NANOS << Math.min(attemptCount / 2, MAX_BACKOFF_DOUBLINGS);
+    cluster
+        .getLoop()
+        .schedule(
+            cluster.getLoop().getRandom().nextLong(maxDelayNanos),
+            () -> new Attempt(promise + 1).start());
+  }
+
+  /**
+   * The open at one epoch. The seal stays active after its quorum: a slower replica may hold a
+   * higher promise from an opener that crashed, which would fence the new writer later (R12).
+   */
+  private final class Attempt extends QuorumCall<StatusResponse> {
+    private final long epoch;
+    private final long era;
+    private boolean isSealed;
+
+    Attempt(long epoch) {
+      super(
+          LogOpener.this.cluster,
+          operation.createChild(),
+          directoryId.partition(),
+          StatusResponse.class);
+      this.epoch = epoch;
+      era = cluster.getState().era();
+    }
+
+    @Override
+    protected Message createRequest(int zoneIndex) {
+      return new Seal(directoryId, epoch, ownerId, era);
+    }
+
+    @Override
+    protected boolean isIntact(StatusResponse response) {
+      return TailQuery.hasIntactEntry(directoryId, response.state());
+    }
+
+    @Override
+    protected void evaluateVotes(List<Vote<StatusResponse>> votes) {
+      long promise = StatusCall.getMaxPromise(votes);
+      if (promise <= epoch && isSealed) {
+        return;
+      }
+      if (promise <= epoch && isQuorum(votes, vote -> vote.result() == Result.OK)) {
+        isSealed = true;
+        recoverLog(votes.stream().filter(vote -> vote.result() == Result.OK).toList());
+      } else if (!canRetryAbove(promise)) {
+        if (votes.stream().anyMatch(vote -> vote.result() != Result.OK)) {
+          scope.fail(new FencedException(directoryId.name().toString(), epoch, promise));
+        }
+      } else if (votes.size() >= route.getQuorumSize()) {
+        abandonFor(promise);
+      }
+    }
+
+    private void abandonFor(long promise) {
+      finish();
+      scope.end();
+      retryAbove(promise);
+    }
+
+    /** A replica's refusal of the entry can overtake its response to the seal. */
+    private void handleEntryFailure(PuffinException cause) {
+      if (cause instanceof FencedException fenced && canRetryAbove(fenced.getFencingEpoch())) {
+        abandonFor(fenced.getFencingEpoch());
+      } else {
+        scope.fail(cause);
+      }
+    }
+
+    private void recoverLog(List<Vote<StatusResponse>> grants) {
+      ReplicaState donor = ReplicaState.EMPTY;
+      Position commit = Position.ZERO;
+      for (Vote<StatusResponse> grant : grants) {
+        ReplicaState state = grant.response().state();
+        donor = state.position().isAfter(donor.position()) ? state : donor;
+        commit = Position.max(commit, state.commit());
+      }
+      DirectoryEntry entry = EntryDecoder.decodeOrFail(donor.getEntryBatch(), cluster, scope);
+      if (entry == null) {
+        return;
+      }
+      // Deleting now lets the new entry drop the segments, even if every writer is short-lived.
+      SegmentCleaner cleaner = new SegmentCleaner(cluster, directoryId.name());
+      if (commit.equals(donor.position())) {
+        entry = entry.confirmTruncation(entry.truncationPoint());
+        cleaner.deleteSegments(entry);
+      }
+      recoverSegment(entry, cleaner, donor.position().end(), commit);
+    }
+
+    private void recoverSegment(
+        DirectoryEntry entry, SegmentCleaner cleaner, long entryIndex, Position commit) {
+      EraLease lease = new EraLease(cluster, scope, directoryId, epoch, era, () -> {});
+      LongConsumer onSettled =
+          endSequence -> {
+            int partition = service.getPlacement().choosePartition(directoryId);
+            commitEntry(
+                cleaner.removeDeleted(entry).startEpoch(epoch, endSequence, partition),
+                entryIndex,
+                commit);
+          };
+      Segment segment = entry.findOpenSegment();
+      if (segment == null) {
+        onSettled.accept(entry.truncationPoint());
+        return;
+      }
+      new SegmentRecovery(
+              cluster,
+              scope,
+              new Seal(segment.getId(directoryId.name()), epoch, ownerId, era),
+              lease,
+              segment.getCommit(entry.truncationPoint()),
+              recordCount -> onSettled.accept(segment.startSequence() + recordCount))
+          .start();
+    }
+
+    private void commitEntry(DirectoryEntry entry, long entryIndex, Position commit) {
+      long entryEra = cluster.getState().era();
+      Position position = new Position(epoch, entryIndex + 1);
+      DirectoryWriter.appendEntry(
+          cluster,
+          scope.createChild(this::handleEntryFailure),
+          directoryId,
+          entry,
+          position,
+          commit,
+          () -> {
+            finish();
+            onOpened.accept(new OpenedLog(directoryId, entry, position, entryEra));
+          });
+    }
+  }
+}

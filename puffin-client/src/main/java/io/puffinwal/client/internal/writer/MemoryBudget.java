@@ -1,0 +1,102 @@
+package io.puffinwal.client.internal.writer;
+
+import java.util.ArrayDeque;
+import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.concurrent.atomic.LongAdder;
+
+/**
+ * Bounds the memory of one event loop's pending appends. Any thread reserves; only the loop
+ * releases. The two totals are separate, so neither side writes the other's cache line per record.
+ *
+ * <p>The last quarter of the limit goes to the logs that have the fewest pending bytes: the more a
+ * log holds, the more it must leave free. Logs with a backlog therefore converge to equal amounts,
+ * and those with less are still accepted. See journal/fairness.md.
+ */
+final class MemoryBudget {
+  // Indexes of the two totals, 128 bytes from each other and from other objects.
+  private static final int RESERVED = 16;
+  private static final int RELEASED = 32;
+
+  /**
+   * Keeps the free memory well above the size of a release, which would otherwise go to the fastest
+   * log.
+   */
+  private static final int FREE_BYTES_PER_PENDING_BYTE = 1024;
+
+  private volatile long limitBytes;
+  private final AtomicLongArray totals = new AtomicLongArray(RELEASED + 17);
+  private final LongAdder refusalCount = new LongAdder();
+  private final ArrayDeque<AppendQueue> waitingQueues = new ArrayDeque<>();
+
+  /** A lower bound of the released total, refreshed only when it seems insufficient. */
+  private volatile long cachedReleasedBytes;
+
+  MemoryBudget(long limitBytes) {
+    this.limitBytes = limitBytes;
+  }
+
+  long getLimitBytes() {
+    return limitBytes;
+  }
+
+  /** A limit below the used bytes refuses reservations until enough are released. */
+  void setLimitBytes(long byteCount) {
+    limitBytes = byteCount;
+  }
+
+  /** {@code logPendingBytes} is the memory that the requesting log already holds. */
+  boolean tryReserve(int byteCount, long logPendingBytes) {
+    long requiredBytes = byteCount + getHeadroomBytes(logPendingBytes);
+    while (true) {
+      long reserved = totals.get(RESERVED);
+      if (reserved + requiredBytes - cachedReleasedBytes > limitBytes) {
+        long released = totals.get(RELEASED);
+        cachedReleasedBytes = released;
+        if (reserved + requiredBytes - released > limitBytes) {
+          return false;
+        }
+      }
+      if (totals.compareAndSet(RESERVED, reserved, reserved + byteCount)) {
+        return true;
+      }
+    }
+  }
+
+  boolean hasCapacity(int byteCount, long logPendingBytes) {
+    return getUsedBytes() + byteCount + getHeadroomBytes(logPendingBytes) <= limitBytes;
+  }
+
+  private long getHeadroomBytes(long logPendingBytes) {
+    return Math.min(limitBytes / 4, logPendingBytes * FREE_BYTES_PER_PENDING_BYTE);
+  }
+
+  long getUsedBytes() {
+    long released = totals.get(RELEASED);
+    return totals.get(RESERVED) - released;
+  }
+
+  void countRefusal() {
+    refusalCount.increment();
+  }
+
+  long getRefusalCount() {
+    return refusalCount.sum();
+  }
+
+  /** Runs on the event loop. */
+  void release(int byteCount) {
+    totals.setRelease(RELEASED, totals.getPlain(RELEASED) + byteCount);
+  }
+
+  /** Runs on the event loop. */
+  void addWaitingQueue(AppendQueue queue) {
+    waitingQueues.add(queue);
+  }
+
+  /** Notifies the waiting queues in order, until one still lacks memory. Runs on the event loop. */
+  void notifyWaitingQueues() {
+    while (!waitingQueues.isEmpty() && waitingQueues.getFirst().handleReleasedMemory()) {
+      waitingQueues.removeFirst();
+    }
+  }
+}

@@ -1,0 +1,281 @@
+package io.puffinwal.client.internal.writer;
+
+import static java.util.Objects.requireNonNull;
+
+import io.puffinwal.client.ClosedException;
+import io.puffinwal.client.FencedException;
+import io.puffinwal.client.PuffinException;
+import io.puffinwal.client.internal.cluster.ClusterView;
+import io.puffinwal.client.internal.cluster.Counters;
+import io.puffinwal.client.internal.cluster.Route;
+import io.puffinwal.client.internal.cluster.Scope;
+import io.puffinwal.client.internal.quorum.EraLease;
+import io.puffinwal.client.internal.reader.LogQuery;
+import io.puffinwal.protocol.LogName;
+import io.puffinwal.protocol.QuorumLogId;
+import io.puffinwal.protocol.metadatalog.EpochHistory;
+import io.puffinwal.protocol.metadatalog.Segment;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The life of one writer on the event loop (R11-R14). Not thread-safe.
+ *
+ * <pre>
+ * appending -&gt; rolling -&gt; appending
+ * any state -&gt; fenced, resolving its sent appends -&gt; terminated
+ * any state -&gt; terminated (closed, deleted or refused)
+ * </pre>
+ */
+final class OwnedLog {
+  private static final Logger LOG = LoggerFactory.getLogger(OwnedLog.class);
+  private static final long FIRST_RESOLVE_DELAY_NANOS = 2_000_000;
+  private static final long MAX_RESOLVE_DELAY_NANOS = 200_000_000;
+
+  /** Optional rolls must not grow the entry of a log that is never truncated without bound. */
+  private static final int MAX_SEGMENTS_FOR_MOVE = 1024;
+
+  private final WriteService service;
+  private final ClusterView cluster;
+  private final QuorumLogId directoryId;
+  private final LogName name;
+  private final long epoch;
+
+  /** Ends when the writer may no longer send anything. */
+  private final Scope scope = new Scope(this::handleFailure);
+
+  private final EraLease lease;
+  private final DirectoryWriter directory;
+  private final AppendQueue queue;
+  private final WriterHandle handle;
+  private final CompletableFuture<PuffinException> termination = new CompletableFuture<>();
+  private final List<Scope> operations = new ArrayList<>(0);
+  private SegmentAppender appender;
+  private @Nullable PuffinException stopCause;
+  private boolean isRolling;
+  private boolean isDeleting;
+
+  OwnedLog(WriteService service, LogOpener.OpenedLog log) {
+    this.service = service;
+    cluster = service.getCluster();
+    directoryId = log.directoryId();
+    name = directoryId.name();
+    epoch = log.entry().epoch();
+    queue = new AppendQueue(service, name, epoch, log.entry().epochStartSequence());
+    lease =
+        new EraLease(
+            cluster, scope, directoryId, epoch, log.confirmedEra(), this::handleRenewedEra);
+    directory = new DirectoryWriter(cluster, scope, log, lease);
+    handle = new WriterHandle(service, this, queue, name, log.entry());
+    appender = startAppender();
+  }
+
+  WriterHandle getHandle() {
+    return handle;
+  }
+
+  /** Thread-safe. */
+  CompletableFuture<PuffinException> getTermination() {
+    return termination;
+  }
+
+  /** Renews the era before it expires, and retries the cleanup of segments. */
+  void runMaintenance() {
+    if (!scope.isEnded()) {
+      lease.renew();
+      directory.cleanSegments();
+    }
+  }
+
+  /** Rolls if the placement prefers another partition and the directory can commit that. */
+  void moveIfMisplaced() {
+    int partition = appender.getRoute().getPartition();
+    int destination = service.getPlacement().chooseDestination(partition);
+    if (destination != partition
+        && directory.getCommittedEntry().segments().size() < MAX_SEGMENTS_FOR_MOVE) {
+      Route directoryRoute = cluster.getControlRoute(directoryId.partition());
+      if (directoryRoute.isQuorum(directoryRoute.getResponsiveZones())) {
+        rollSegment(destination);
+      }
+    }
+  }
+
+  /** R11. Does nothing while the log is rolling or after it has stopped. */
+  void rollSegment(int partition) {
+    if (isRolling || isDeleting || scope.isEnded()) {
+      return;
+    }
+    isRolling = true;
+    appender.drain(
+        () -> {
+          queue.setAppender(null);
+          directory.updateEntry(
+              entry -> entry.rollSegment(queue.getCommittedEnd(), partition), this::finishRoll);
+        });
+  }
+
+  /** R14. */
+  void truncateLog(long sequence, CompletableFuture<Void> future) {
+    if (stopCause != null) {
+      future.completeExceptionally(stopCause);
+    } else if (sequence <= directory.getCommittedEntry().truncationPoint()) {
+      future.complete(null);
+    } else {
+      Scope operation = startOperation("truncateLog", future::completeExceptionally);
+      directory.addChange(
+          entry -> entry.truncateBelow(sequence), () -> completeOperation(operation, future));
+      service.getTruncationPacer().submit(directory::sendEntry);
+    }
+  }
+
+  /** R14. The handle has stopped accepting appends at {@code endSequence}. */
+  void deleteLog(long endSequence, ClosedException cause, CompletableFuture<Void> future) {
+    if (stopCause != null) {
+      future.completeExceptionally(stopCause);
+      return;
+    }
+    Scope operation =
+        startOperation(
+            "deleteLog",
+            failure -> {
+              scope.fail(cause);
+              future.completeExceptionally(failure);
+            });
+    queue.stopWaitingForCapacity();
+    Runnable commit = () -> commitDeletion(endSequence, cause, operation, future);
+    queue.waitForCommit(endSequence, failure -> cluster.getLoop().execute(commit));
+  }
+
+  /** Stops at once. Sent appends become unknown. */
+  void terminate(PuffinException cause) {
+    stopSending(cause);
+    finishTermination(/* areSentAbsent= */ false);
+  }
+
+  private void commitDeletion(
+      long endSequence, ClosedException cause, Scope operation, CompletableFuture<Void> future) {
+    if (scope.isEnded()) {
+      return;
+    }
+    isDeleting = true;
+    appender.close();
+    directory.updateEntry(
+        entry -> entry.deleteLog(endSequence),
+        () -> {
+          operation.end();
+          handle.setStartSequence(endSequence);
+          terminate(cause);
+          future.complete(null);
+        });
+  }
+
+  private SegmentAppender startAppender() {
+    Segment segment = requireNonNull(directory.getCommittedEntry().findOpenSegment());
+    SegmentAppender newAppender =
+        new SegmentAppender(
+            service.getScheduler(),
+            scope,
+            queue,
+            lease,
+            segment.getId(name),
+            segment.startSequence());
+    queue.setAppender(newAppender);
+    return newAppender;
+  }
+
+  private void finishRoll() {
+    isRolling = false;
+    if (!isDeleting && !scope.isEnded()) {
+      cluster.getCounters().add(Counters.Name.ROLLS, 1);
+      appender = startAppender();
+      appender.requestSend();
+    }
+  }
+
+  private void handleRenewedEra() {
+    appender.getRetransmitter().handleRenewedEra();
+  }
+
+  private Scope startOperation(String action, Consumer<PuffinException> onFailure) {
+    Scope operation = cluster.getOperations().startOperation(action, name, onFailure);
+    operations.add(operation);
+    operation.addEndListener(() -> operations.remove(operation));
+    return operation;
+  }
+
+  private void completeOperation(Scope operation, CompletableFuture<Void> future) {
+    operation.end();
+    handle.setStartSequence(directory.getCommittedEntry().truncationPoint());
+    future.complete(null);
+  }
+
+  /** R12: a fenced writer learns the outcome of its sent appends from its successor's entry. */
+  private void handleFailure(PuffinException cause) {
+    stopSending(cause);
+    if (cause instanceof FencedException) {
+      LOG.debug("{}", cause.getMessage());
+      cluster.getCounters().add(Counters.Name.FENCED_WRITERS, 1);
+    }
+    if (cause instanceof FencedException && queue.getSentEnd() > queue.getCommittedEnd()) {
+      Scope operation =
+          startOperation(
+              "Resolving appends", failure -> finishTermination(/* areSentAbsent= */ false));
+      resolveAppends(operation, FIRST_RESOLVE_DELAY_NANOS);
+    } else {
+      finishTermination(/* areSentAbsent= */ false);
+    }
+  }
+
+  /** R13. */
+  private void resolveAppends(Scope operation, long delayNanos) {
+    service
+        .getReads()
+        .queryLog(
+            operation,
+            name,
+            LogQuery.Goal.ENTRY,
+            view -> {
+              EpochHistory.Range range = view.entry().findFinalRange(epoch);
+              if (epoch < view.entry().history().oldestResolvableEpoch()) {
+                finishTermination(/* areSentAbsent= */ false);
+              } else if (range != null) {
+                queue.commitAppends(range.endSequence());
+                finishTermination(/* areSentAbsent= */ true);
+              } else {
+                long nextDelayNanos = Math.min(MAX_RESOLVE_DELAY_NANOS, 2 * delayNanos);
+                cluster
+                    .getLoop()
+                    .schedule(delayNanos, () -> resolveAppends(operation, nextDelayNanos));
+              }
+            });
+  }
+
+  private void stopSending(PuffinException cause) {
+    if (stopCause != null) {
+      return;
+    }
+    stopCause = cause;
+    scope.end();
+    handle.stopAccepting(cause);
+    appender.close();
+    queue.setAppender(null);
+    service.getScheduler().collectSubmittedAppends();
+    queue.stopWaitingForCapacity();
+    List.copyOf(operations).forEach(operation -> operation.fail(cause));
+  }
+
+  private void finishTermination(boolean areSentAbsent) {
+    if (termination.isDone()) {
+      return;
+    }
+    List.copyOf(operations).forEach(Scope::end);
+    queue.failAppends(requireNonNull(stopCause), areSentAbsent);
+    service.removeLog(this);
+    termination.complete(stopCause);
+  }
+}

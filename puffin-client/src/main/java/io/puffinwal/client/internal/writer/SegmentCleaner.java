@@ -1,0 +1,96 @@
+package io.puffinwal.client.internal.writer;
+
+import io.puffinwal.client.internal.cluster.ClusterView;
+import io.puffinwal.client.internal.cluster.Scope;
+import io.puffinwal.client.internal.quorum.StatusCall;
+import io.puffinwal.protocol.LogName;
+import io.puffinwal.protocol.message.Delete;
+import io.puffinwal.protocol.message.Trim;
+import io.puffinwal.protocol.metadatalog.DirectoryEntry;
+import io.puffinwal.protocol.metadatalog.Segment;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+
+/**
+ * R14 and R15: frees the records and segments that a committed entry no longer needs. Its requests
+ * are valid forever, so they outlive the writer until the operation timeout. Not thread-safe.
+ */
+final class SegmentCleaner {
+  /** Bounds the burst when one truncation makes thousands of segments obsolete. */
+  private static final int MAX_RUNNING_DELETIONS = 64;
+
+  private final ClusterView cluster;
+  private final LogName name;
+
+  /** True if a quorum holds the tombstone, false while the deletion is running. */
+  private final Map<Segment, Boolean> isDeletedBySegment = new HashMap<>(0);
+
+  private int runningDeletionCount;
+  private long trimmedSequence;
+
+  SegmentCleaner(ClusterView cluster, LogName name) {
+    this.cluster = cluster;
+    this.name = name;
+  }
+
+  /** Returns {@code entry} without the segments whose tombstones a quorum holds. */
+  DirectoryEntry removeDeleted(DirectoryEntry entry) {
+    return isDeletedBySegment.isEmpty()
+        ? entry
+        : entry.removeSegments(segment -> isDeletedBySegment.getOrDefault(segment, false));
+  }
+
+  void deleteSegments(DirectoryEntry committedEntry) {
+    if (!isDeletedBySegment.isEmpty() && runningDeletionCount == 0) {
+      isDeletedBySegment.keySet().retainAll(new HashSet<>(committedEntry.segments()));
+    }
+    for (Segment segment : committedEntry.segments()) {
+      if (runningDeletionCount < MAX_RUNNING_DELETIONS
+          && segment.isObsolete(committedEntry.truncationPoint())
+          && isDeletedBySegment.putIfAbsent(segment, false) == null) {
+        deleteSegment(segment, committedEntry);
+      }
+    }
+  }
+
+  /** Trims the segment that contains the truncation point. */
+  void trimSegment(DirectoryEntry committedEntry) {
+    long sequence = committedEntry.truncationPoint();
+    if (sequence <= trimmedSequence) {
+      return;
+    }
+    trimmedSequence = sequence;
+    Segment segment = committedEntry.findSegment(sequence);
+    if (segment != null && sequence > segment.startSequence()) {
+      Scope scope =
+          cluster.getOperations().startOperation("Trim", name, failure -> trimmedSequence = 0);
+      Trim trim =
+          new Trim(
+              segment.getId(name), segment.getCommit(sequence), sequence - segment.startSequence());
+      new StatusCall(cluster, scope, trim, votes -> scope.end()).start();
+    }
+  }
+
+  private void deleteSegment(Segment segment, DirectoryEntry committedEntry) {
+    Scope scope =
+        cluster
+            .getOperations()
+            .startOperation("Delete", name, failure -> isDeletedBySegment.remove(segment));
+    runningDeletionCount++;
+    scope.addEndListener(() -> runningDeletionCount--);
+    new StatusCall(
+            cluster,
+            scope,
+            new Delete(segment.getId(name)),
+            votes -> {
+              boolean wasLimited = runningDeletionCount == MAX_RUNNING_DELETIONS;
+              isDeletedBySegment.put(segment, true);
+              scope.end();
+              if (wasLimited) {
+                deleteSegments(committedEntry);
+              }
+            })
+        .start();
+  }
+}

@@ -1,0 +1,186 @@
+package io.puffinwal.client.internal.writer;
+
+import io.puffinwal.client.LogWriter;
+import io.puffinwal.client.PuffinException;
+import io.puffinwal.client.internal.cluster.ClusterView;
+import io.puffinwal.client.internal.cluster.Counters;
+import io.puffinwal.client.internal.cluster.LoopGate;
+import io.puffinwal.client.internal.cluster.Scope;
+import io.puffinwal.client.internal.cluster.TaskLimiter;
+import io.puffinwal.client.internal.cluster.Watcher;
+import io.puffinwal.client.internal.placement.AffinityPlacement;
+import io.puffinwal.client.internal.placement.LagMonitor;
+import io.puffinwal.client.internal.placement.Placement;
+import io.puffinwal.client.internal.reader.ReadService;
+import io.puffinwal.protocol.LogName;
+import java.util.ArrayDeque;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/**
+ * Opens and maintains the writers of one event loop. Not thread-safe, but its getters return
+ * objects that never change.
+ */
+public final class WriteService implements Watcher {
+  /** At 15 ms per open across zones, this allows about 30,000 opens per second. */
+  private static final int MAX_RUNNING_OPENS = 512;
+
+  private static final int MAX_OPEN_HOLD_TICKS = 4;
+
+  /** Each writer's maintenance runs about this often, which spreads the renewals of an era. */
+  private static final int MAINTENANCE_PERIOD_TICKS = 100;
+
+  /** Limits the rolls to 2,000 per second, because each one costs as much as many appends. */
+  private static final int MAX_MOVES_PER_BATCH = 10;
+
+  private static final long MOVE_BATCH_DELAY_NANOS = 5_000_000;
+
+  private final ClusterView cluster;
+  private final LoopGate gate;
+  private final ReadService reads;
+  private final MemoryBudget budget;
+  private final PayloadPool payloads = new PayloadPool();
+  private final AppendScheduler scheduler;
+  private final TruncationPacer truncationPacer;
+  private final TaskLimiter openLimiter;
+  private final Placement placement;
+
+  /** In the order of their next maintenance. */
+  private final Set<OwnedLog> logs = new LinkedHashSet<>();
+
+  private final ArrayDeque<OwnedLog> logsToMove = new ArrayDeque<>();
+
+  private int maintenanceCredit;
+
+  public WriteService(ClusterView cluster, LoopGate gate, ReadService reads) {
+    this.cluster = cluster;
+    this.gate = gate;
+    this.reads = reads;
+    budget = new MemoryBudget(cluster.getSettings().maxPendingBytes());
+    LagMonitor lagMonitor = new LagMonitor(cluster);
+    scheduler = new AppendScheduler(cluster, lagMonitor);
+    truncationPacer = new TruncationPacer(cluster.getLoop());
+    openLimiter = new TaskLimiter(cluster.getLoop(), MAX_RUNNING_OPENS, MAX_OPEN_HOLD_TICKS);
+    cluster.addWatcher(openLimiter);
+    reads.yieldReplaysTo(openLimiter);
+    placement =
+        switch (cluster.getSettings().placementPolicy()) {
+          case HASH -> Placement.HASH;
+          case AFFINITY -> new AffinityPlacement(cluster, lagMonitor, this::scheduleMoves);
+        };
+    cluster.addWatcher(this);
+  }
+
+  /** R9. An {@code epoch} of 0 means one above the log's current epoch. */
+  public void openWriter(LogName name, long epoch, CompletableFuture<LogWriter> future) {
+    Scope operation =
+        cluster.getOperations().startOperation("openWriter", name, future::completeExceptionally);
+    Consumer<LogOpener.OpenedLog> onOpened =
+        opened -> {
+          operation.end();
+          OwnedLog log = new OwnedLog(this, opened);
+          logs.add(log);
+          cluster.getCounters().add(Counters.Name.OPENED_WRITERS, 1);
+          cluster.getCounters().add(Counters.Name.ACTIVE_WRITERS, 1);
+          if (!future.complete(log.getHandle())) {
+            log.getHandle().close();
+          }
+        };
+    Runnable open = () -> new LogOpener(this, operation, name, epoch, onOpened).start();
+    cluster.runWhenReady(operation, () -> openLimiter.submit(operation, open));
+  }
+
+  /** Sets this loop's share of the client's memory limit. Thread-safe. */
+  public void setMaxPendingBytes(long byteCount) {
+    budget.setLimitBytes(byteCount);
+  }
+
+  /** Thread-safe. */
+  public long getPendingBytes() {
+    return budget.getUsedBytes();
+  }
+
+  /** Thread-safe. */
+  public long getBackpressureCount() {
+    return budget.getRefusalCount();
+  }
+
+  /** Terminates all writers with {@code cause}. */
+  public void close(PuffinException cause) {
+    List.copyOf(logs).forEach(log -> log.terminate(cause));
+  }
+
+  @Override
+  public void handleTick() {
+    maintenanceCredit += logs.size();
+    for (;
+        maintenanceCredit >= MAINTENANCE_PERIOD_TICKS;
+        maintenanceCredit -= MAINTENANCE_PERIOD_TICKS) {
+      OwnedLog log = logs.iterator().next();
+      logs.remove(log);
+      logs.add(log);
+      log.runMaintenance();
+      if (logsToMove.isEmpty()) {
+        log.moveIfMisplaced();
+      }
+    }
+  }
+
+  ClusterView getCluster() {
+    return cluster;
+  }
+
+  LoopGate getGate() {
+    return gate;
+  }
+
+  ReadService getReads() {
+    return reads;
+  }
+
+  MemoryBudget getBudget() {
+    return budget;
+  }
+
+  PayloadPool getPayloads() {
+    return payloads;
+  }
+
+  AppendScheduler getScheduler() {
+    return scheduler;
+  }
+
+  TruncationPacer getTruncationPacer() {
+    return truncationPacer;
+  }
+
+  Placement getPlacement() {
+    return placement;
+  }
+
+  void removeLog(OwnedLog log) {
+    logs.remove(log);
+    cluster.getCounters().add(Counters.Name.ACTIVE_WRITERS, -1);
+  }
+
+  private void scheduleMoves() {
+    boolean isMoving = !logsToMove.isEmpty();
+    logsToMove.clear();
+    logsToMove.addAll(logs);
+    if (!isMoving) {
+      moveLogs();
+    }
+  }
+
+  private void moveLogs() {
+    for (int count = Math.min(MAX_MOVES_PER_BATCH, logsToMove.size()); count > 0; count--) {
+      logsToMove.removeFirst().moveIfMisplaced();
+    }
+    if (!logsToMove.isEmpty()) {
+      cluster.getLoop().schedule(MOVE_BATCH_DELAY_NANOS, this::moveLogs);
+    }
+  }
+}

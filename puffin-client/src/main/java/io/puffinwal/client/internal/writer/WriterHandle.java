@@ -1,0 +1,266 @@
+package io.puffinwal.client.internal.writer;
+
+import static java.util.Objects.requireNonNull;
+
+import io.puffinwal.client.AppendCallback;
+import io.puffinwal.client.AppendRejectedException;
+import io.puffinwal.client.BackpressureException;
+import io.puffinwal.client.ClosedException;
+import io.puffinwal.client.LogWriter;
+import io.puffinwal.client.PuffinException;
+import io.puffinwal.client.QueueFullException;
+import io.puffinwal.client.StorageFullException;
+import io.puffinwal.client.internal.cluster.ClientSettings;
+import io.puffinwal.protocol.LogName;
+import io.puffinwal.protocol.metadatalog.DirectoryEntry;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The thread-safe side of a writer: it assigns sequences, applies backpressure and passes
+ * everything else to its {@link OwnedLog} on the event loop.
+ */
+public final class WriterHandle implements LogWriter {
+  /** Saves one object per append. */
+  private static final class AppendFuture extends CompletableFuture<Long>
+      implements AppendCallback {
+    @Override
+    public void handleOutcome(long sequence, @Nullable PuffinException failure) {
+      if (failure == null) {
+        complete(sequence);
+      } else {
+        completeExceptionally(failure);
+      }
+    }
+  }
+
+  private final WriteService service;
+  private final OwnedLog log;
+  private final AppendQueue queue;
+  private final String name;
+  private final long epoch;
+  private final long settledEndSequence;
+  private volatile long startSequence;
+
+  // Guarded by this. The order of submission to the scheduler is the order of the sequences.
+  private long nextSequence;
+  private long reservedBytes;
+  private @Nullable PuffinException stopCause;
+
+  WriterHandle(
+      WriteService service, OwnedLog log, AppendQueue queue, LogName name, DirectoryEntry entry) {
+    this.service = service;
+    this.log = log;
+    this.queue = queue;
+    this.name = name.toString();
+    epoch = entry.epoch();
+    settledEndSequence = entry.epochStartSequence();
+    startSequence = entry.truncationPoint();
+    nextSequence = settledEndSequence;
+  }
+
+  @Override
+  public String getName() {
+    return name;
+  }
+
+  @Override
+  public long getEpoch() {
+    return epoch;
+  }
+
+  @Override
+  public long getStartSequence() {
+    return startSequence;
+  }
+
+  @Override
+  public long getSettledEndSequence() {
+    return settledEndSequence;
+  }
+
+  @Override
+  public long getCommittedEndSequence() {
+    return queue.getCommittedEnd();
+  }
+
+  @Override
+  public CompletableFuture<Long> appendRecord(byte[] payload) {
+    AppendFuture future = new AppendFuture();
+    try {
+      appendRecord(payload, 0, payload.length, future);
+    } catch (AppendRejectedException e) {
+      future.completeExceptionally(e);
+    }
+    return future;
+  }
+
+  @Override
+  public long appendRecord(byte[] buffer, int offset, int length, AppendCallback callback) {
+    Objects.checkFromIndexSize(offset, length, buffer.length);
+    checkPayloadBytes(length);
+    byte[] payload = service.getPayloads().acquireArray(length);
+    System.arraycopy(buffer, offset, payload, 0, length);
+    long sequence = accept(new PendingAppend(queue, payload, length, requireNonNull(callback)));
+    service.getScheduler().wakeLoop();
+    return sequence;
+  }
+
+  @Override
+  public CompletableFuture<Void> waitForCapacity(int payloadBytes) {
+    checkPayloadBytes(payloadBytes);
+    CompletableFuture<Void> future = new CompletableFuture<>();
+    if (hasCapacity(payloadBytes) || !execute(() -> queue.waitForCapacity(payloadBytes, future))) {
+      future.complete(null);
+    }
+    return future;
+  }
+
+  @Override
+  public boolean isStorageFull() {
+    return queue.isStorageFull();
+  }
+
+  @Override
+  public CompletableFuture<Void> waitForCommit() {
+    long endSequence = getNextSequence();
+    CompletableFuture<Void> future = new CompletableFuture<>();
+    Runnable wait =
+        () ->
+            queue.waitForCommit(
+                endSequence,
+                failure -> {
+                  if (failure == null) {
+                    future.complete(null);
+                  } else {
+                    future.completeExceptionally(failure);
+                  }
+                });
+    // After the client has closed, the queue no longer changes and any thread may read it.
+    return execute(wait)
+        ? future
+        : log.getTermination().thenRun(wait).thenCompose(unused -> future);
+  }
+
+  @Override
+  public CompletableFuture<Void> truncateLog(long startSequenceInclusive) {
+    long committedEnd = queue.getCommittedEnd();
+    if (startSequenceInclusive < 0 || startSequenceInclusive > committedEnd) {
+      throw new IllegalArgumentException(
+          "Truncation point must be from 0 to the committed end: log=%s startSequenceInclusive=%d committedEndSequence=%d"
+              .formatted(name, startSequenceInclusive, committedEnd));
+    }
+    return service.getGate().submit(future -> log.truncateLog(startSequenceInclusive, future));
+  }
+
+  @Override
+  public CompletableFuture<Void> deleteLog() {
+    ClosedException cause =
+        new ClosedException("Writer has deleted its log: log=%s epoch=%d.".formatted(name, epoch));
+    PuffinException earlierCause = stopAccepting(cause);
+    if (earlierCause != null) {
+      return CompletableFuture.failedFuture(earlierCause);
+    }
+    return service.getGate().submit(future -> log.deleteLog(getNextSequence(), cause, future));
+  }
+
+  @Override
+  public CompletableFuture<PuffinException> waitForTermination() {
+    return log.getTermination().copy();
+  }
+
+  @Override
+  public void close() {
+    ClosedException cause =
+        new ClosedException("Writer is closed: log=" + name + " epoch=" + epoch + ".");
+    stopAccepting(cause);
+    execute(() -> log.terminate(cause));
+  }
+
+  /** R11, for tests: moves the log to {@code partition}, unless it is moving or has stopped. */
+  public void rollSegment(int partition) {
+    execute(() -> log.rollSegment(partition));
+  }
+
+  void setStartSequence(long sequence) {
+    startSequence = sequence;
+  }
+
+  /** Rejects all further appends. Returns the cause of an earlier call, or null. */
+  synchronized @Nullable PuffinException stopAccepting(PuffinException cause) {
+    PuffinException earlierCause = stopCause;
+    stopCause = earlierCause == null ? cause : earlierCause;
+    return earlierCause;
+  }
+
+  private synchronized long getNextSequence() {
+    return nextSequence;
+  }
+
+  private synchronized long accept(PendingAppend append) {
+    if (stopCause != null) {
+      throw new AppendRejectedException(stopCause);
+    }
+    ClientSettings settings = service.getCluster().getSettings();
+    if (queue.isStorageFull()) {
+      throw countRefusal(new StorageFullException(name));
+    }
+    if (isQueueFull()) {
+      throw countRefusal(
+          new QueueFullException(
+              name, "maxPendingAppendsPerLog", settings.maxPendingAppendsPerLog()));
+    }
+    int memoryBytes = PendingAppend.getMemoryBytes(append.payloadBytes);
+    if (!service.getBudget().tryReserve(memoryBytes, getPendingBytes())) {
+      throw countRefusal(
+          new QueueFullException(
+              name, "maxPendingBytesPerIoThread", service.getBudget().getLimitBytes()));
+    }
+    reservedBytes += memoryBytes;
+    service.getScheduler().submit(append);
+    return nextSequence++;
+  }
+
+  private synchronized boolean hasCapacity(int payloadBytes) {
+    return stopCause != null
+        || (!queue.isStorageFull()
+            && !isQueueFull()
+            && service
+                .getBudget()
+                .hasCapacity(PendingAppend.getMemoryBytes(payloadBytes), getPendingBytes()));
+  }
+
+  private long getPendingBytes() {
+    return reservedBytes - queue.getReleasedBytes();
+  }
+
+  private boolean isQueueFull() {
+    return nextSequence - queue.getCommittedEnd()
+        >= service.getCluster().getSettings().maxPendingAppendsPerLog();
+  }
+
+  private BackpressureException countRefusal(BackpressureException refusal) {
+    service.getBudget().countRefusal();
+    return refusal;
+  }
+
+  /** Runs {@code task} on the event loop, after the appends that were accepted before it. */
+  private boolean execute(Runnable task) {
+    return service
+        .getGate()
+        .tryExecute(
+            () -> {
+              service.getScheduler().collectSubmittedAppends();
+              task.run();
+            });
+  }
+
+  private void checkPayloadBytes(int length) {
+    if (length < 0 || length > MAX_PAYLOAD_BYTES) {
+      throw new IllegalArgumentException(
+          "Payload size is out of range: log=%s payloadBytes=%d limit=%d. Split the record."
+              .formatted(name, length, MAX_PAYLOAD_BYTES));
+    }
+  }
+}

@@ -1,5 +1,0 @@
-/** Log ownership: opening, appending, rolling, truncating and fencing (R9-R15). Internal. */
-@NullMarked
-package io.puffinwal.client.writer;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,142 @@
+package io.puffinwal.protocol.metadatalog;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A full snapshot of a log's metadata. Immutable.
+ *
+ * <p>Invariants: the segments ascend and cover [truncationPoint, end of the log) without gaps. The
+ * last one is open and belongs to {@code epoch}, unless the log is deleted; then all are closed and
+ * the truncation point is the end. The ends of closed segments are final even if the entry never
+ * commits, but {@code truncationPoint} and {@code isDeleted} are not.
+ *
+ * @param epoch the epoch that wrote the entry
+ * @param epochStartSequence the end that this epoch's open settled
+ * @param committedTruncationPoint a truncation point that was committed before this entry
+ * @param history the epochs before {@code epoch}
+ */
+public record DirectoryEntry(
+    long epoch,
+    long epochStartSequence,
+    long truncationPoint,
+    long committedTruncationPoint,
+    boolean isDeleted,
+    List<Segment> segments,
+    EpochHistory history) {
+
+  /** Stands for the entry of a log that was never created. */
+  public static final DirectoryEntry NONE =
+      new DirectoryEntry(0, 0, 0, 0, true, List.of(), EpochHistory.EMPTY);
+
+  /** Returns the segment that receives appends, or null if the log is deleted. */
+  public @Nullable Segment findOpenSegment() {
+    return isDeleted ? null : segments.get(segments.size() - 1);
+  }
+
+  /** Returns the end of the records that this entry alone proves to be committed. */
+  public long getKnownEndSequence() {
+    Segment openSegment = findOpenSegment();
+    return Math.max(truncationPoint, openSegment == null ? 0 : openSegment.startSequence());
+  }
+
+  /** Returns the segment that holds or would hold {@code sequence}, or null if none is listed. */
+  public @Nullable Segment findSegment(long sequence) {
+    for (int index = segments.size() - 1; index >= 0; index--) {
+      Segment segment = segments.get(index);
+      if (segment.startSequence() <= sequence) {
+        return segment.isClosed() && sequence >= segment.endSequence() ? null : segment;
+      }
+    }
+    return null;
+  }
+
+  /**
+   * R13, for a committed entry: returns the sequences that {@code queriedEpoch} committed, which
+   * may be none, or null if that is not final yet.
+   */
+  public EpochHistory.@Nullable Range findFinalRange(long queriedEpoch) {
+    if (queriedEpoch >= epoch) {
+      return queriedEpoch == epoch && isDeleted
+          ? new EpochHistory.Range(epoch, epochStartSequence, truncationPoint)
+          : null;
+    }
+    EpochHistory.Range range = history.findRange(queriedEpoch);
+    return range != null ? range : new EpochHistory.Range(queriedEpoch, 0, 0);
+  }
+
+  /**
+   * R9: returns the first entry of {@code newEpoch}, whose recovery settled {@code endSequence}.
+   */
+  public DirectoryEntry startEpoch(long newEpoch, long endSequence, int partition) {
+    List<Segment> newSegments = closeSegments(endSequence, newEpoch);
+    newSegments.add(Segment.createOpen(newEpoch, 0, partition, endSequence));
+    return new DirectoryEntry(
+        newEpoch,
+        endSequence,
+        truncationPoint,
+        committedTruncationPoint,
+        false,
+        List.copyOf(newSegments),
+        history.addEpoch(epoch, epochStartSequence, endSequence, truncationPoint));
+  }
+
+  /** R11: closes the open segment at {@code endSequence} and opens one in {@code partition}. */
+  public DirectoryEntry rollSegment(long endSequence, int partition) {
+    int ordinal = requireNonNull(findOpenSegment()).ordinal() + 1;
+    List<Segment> newSegments = closeSegments(endSequence, epoch);
+    newSegments.add(Segment.createOpen(epoch, ordinal, partition, endSequence));
+    return replace(truncationPoint, committedTruncationPoint, false, newSegments);
+  }
+
+  /** R14: raises the truncation point to {@code sequence}, if that is higher. */
+  public DirectoryEntry truncateBelow(long sequence) {
+    return replace(
+        Math.max(truncationPoint, sequence), committedTruncationPoint, isDeleted, segments);
+  }
+
+  /** R14: closes the open segment at {@code endSequence} and truncates everything. */
+  public DirectoryEntry deleteLog(long endSequence) {
+    return replace(endSequence, committedTruncationPoint, true, closeSegments(endSequence, epoch));
+  }
+
+  /** Records that a truncation point of {@code sequence} is known to be committed. */
+  public DirectoryEntry confirmTruncation(long sequence) {
+    return replace(truncationPoint, sequence, isDeleted, segments);
+  }
+
+  /** Removes the segments that match {@code hasTombstone}. */
+  public DirectoryEntry removeSegments(Predicate<Segment> hasTombstone) {
+    List<Segment> remaining = new ArrayList<>(segments);
+    remaining.removeIf(hasTombstone);
+    return replace(truncationPoint, committedTruncationPoint, isDeleted, remaining);
+  }
+
+  private List<Segment> closeSegments(long endSequence, long closingEpoch) {
+    List<Segment> closed = new ArrayList<>(segments);
+    Segment openSegment = findOpenSegment();
+    if (openSegment != null) {
+      closed.set(closed.size() - 1, openSegment.close(endSequence, closingEpoch));
+    }
+    return closed;
+  }
+
+  private DirectoryEntry replace(
+      long newTruncationPoint,
+      long newCommittedPoint,
+      boolean newIsDeleted,
+      List<Segment> newSegments) {
+    return new DirectoryEntry(
+        epoch,
+        epochStartSequence,
+        newTruncationPoint,
+        newCommittedPoint,
+        newIsDeleted,
+        List.copyOf(newSegments),
+        history);
+  }
+}

@@ -1,0 +1,191 @@
+package io.puffinwal.protocol.metadatalog;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.puffinwal.protocol.MalformedDataException;
+import io.puffinwal.protocol.Wire;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Format 1 of a {@link DirectoryEntry}. Every field but the first is a varint. A delta is relative
+ * to the previous element's epoch or end, and to 0 for the first element.
+ *
+ * <pre>
+ * entry   = formatVersion:u8  isDeleted  epoch  epochStartSequence  committedTruncationPoint
+ *           truncationDelta  segmentCount  segment*  oldestResolvableEpoch  rangeCount  range*
+ * segment = epochDelta  ordinal  partition  startDelta  recordCount  closing
+ * closing = 0 if the segment is open, else 1 + closingEpoch - epoch
+ * range   = epochDelta  startDelta  recordCount
+ * </pre>
+ */
+public final class DirectoryEntryCodec {
+  private static final int FORMAT_VERSION = 1;
+
+  private DirectoryEntryCodec() {}
+
+  /** Returns the payload of the directory record that holds {@code entry}. */
+  public static byte[] encode(DirectoryEntry entry) {
+    return Wire.encode(
+        out -> {
+          out.writeByte(FORMAT_VERSION);
+          writeFields(
+              out,
+              entry.isDeleted() ? 1 : 0,
+              entry.epoch(),
+              entry.epochStartSequence(),
+              entry.committedTruncationPoint(),
+              entry.truncationPoint() - entry.committedTruncationPoint());
+          writeSegments(out, entry.segments());
+          writeHistory(out, entry.history());
+        });
+  }
+
+  /**
+   * Decodes a payload.
+   *
+   * @throws MalformedDataException if it violates the format or an entry's invariants
+   */
+  public static DirectoryEntry decode(byte[] payload) {
+    return Wire.decode(Unpooled.wrappedBuffer(payload), DirectoryEntryCodec::readEntry);
+  }
+
+  private static void writeSegments(ByteBuf out, List<Segment> segments) {
+    Wire.writeVarLong(out, segments.size());
+    long previousEpoch = 0;
+    long previousEnd = 0;
+    for (Segment segment : segments) {
+      writeFields(
+          out,
+          segment.epoch() - previousEpoch,
+          segment.ordinal(),
+          segment.partition(),
+          segment.startSequence() - previousEnd,
+          segment.endSequence() - segment.startSequence(),
+          segment.isClosed() ? 1 + segment.closingEpoch() - segment.epoch() : 0);
+      previousEpoch = segment.epoch();
+      previousEnd = segment.endSequence();
+    }
+  }
+
+  private static void writeHistory(ByteBuf out, EpochHistory history) {
+    writeFields(out, history.oldestResolvableEpoch(), history.ranges().size());
+    long previousEpoch = 0;
+    long previousEnd = 0;
+    for (EpochHistory.Range range : history.ranges()) {
+      writeFields(
+          out,
+          range.epoch() - previousEpoch,
+          range.startSequence() - previousEnd,
+          range.endSequence() - range.startSequence());
+      previousEpoch = range.epoch();
+      previousEnd = range.endSequence();
+    }
+  }
+
+  private static void writeFields(ByteBuf out, long... values) {
+    for (long value : values) {
+      Wire.writeVarLong(out, value);
+    }
+  }
+
+  private static DirectoryEntry readEntry(ByteBuf in) {
+    int formatVersion = in.readUnsignedByte();
+    if (formatVersion != FORMAT_VERSION) {
+      throw new MalformedDataException(
+          "Unsupported directory entry format: version=%d supportedVersion=%d. Upgrade the client."
+              .formatted(formatVersion, FORMAT_VERSION));
+    }
+    boolean isDeleted = Wire.readVarLong(in) != 0;
+    long epoch = Wire.readVarLong(in);
+    long epochStartSequence = Wire.readVarLong(in);
+    long committedTruncationPoint = Wire.readVarLong(in);
+    DirectoryEntry entry =
+        new DirectoryEntry(
+            epoch,
+            epochStartSequence,
+            readDelta(in, committedTruncationPoint),
+            committedTruncationPoint,
+            isDeleted,
+            readSegments(in),
+            readHistory(in));
+    checkInvariants(entry);
+    return entry;
+  }
+
+  private static List<Segment> readSegments(ByteBuf in) {
+    List<Segment> segments = new ArrayList<>();
+    long epoch = 0;
+    long end = 0;
+    for (int count = Wire.readLength(in); count > 0; count--) {
+      epoch = readDelta(in, epoch);
+      check(epoch > 0, "a segment's epoch is 0");
+      int ordinal = Wire.readVarInt(in);
+      int partition = Wire.readVarInt(in);
+      long start = readDelta(in, end);
+      end = readDelta(in, start);
+      long closingEpoch = readDelta(in, epoch - 1);
+      segments.add(
+          new Segment(
+              epoch, ordinal, partition, start, end, closingEpoch < epoch ? 0 : closingEpoch));
+    }
+    return List.copyOf(segments);
+  }
+
+  private static EpochHistory readHistory(ByteBuf in) {
+    long oldestResolvableEpoch = Wire.readVarLong(in);
+    List<EpochHistory.Range> ranges = new ArrayList<>();
+    long epoch = 0;
+    long end = 0;
+    for (int count = Wire.readLength(in); count > 0; count--) {
+      epoch = readDelta(in, epoch);
+      long start = readDelta(in, end);
+      end = readDelta(in, start);
+      ranges.add(new EpochHistory.Range(epoch, start, end));
+    }
+    return new EpochHistory(oldestResolvableEpoch, List.copyOf(ranges));
+  }
+
+  private static long readDelta(ByteBuf in, long base) {
+    long value = base + Wire.readVarLong(in);
+    check(value >= 0, "a value exceeds 63 bits");
+    return value;
+  }
+
+  private static void checkInvariants(DirectoryEntry entry) {
+    List<Segment> segments = entry.segments();
+    check(entry.isDeleted() || !segments.isEmpty(), "there is no open segment");
+    check(
+        entry.epochStartSequence() <= entry.getKnownEndSequence(),
+        "the epoch starts after the log's end");
+    check(
+        entry.history().ranges().stream()
+            .allMatch(
+                range ->
+                    range.epoch() < entry.epoch()
+                        && range.endSequence() <= entry.epochStartSequence()),
+        "a range does not precede the entry's epoch");
+    long coveredEnd = entry.truncationPoint();
+    for (int index = 0; index < segments.size(); index++) {
+      Segment segment = segments.get(index);
+      boolean isOpen = !entry.isDeleted() && index == segments.size() - 1;
+      check(segment.isClosed() != isOpen, "only the last segment of an existing log is open");
+      check(segment.startSequence() <= coveredEnd, "retained records have no segment");
+      check(
+          Math.max(segment.epoch(), segment.closingEpoch()) <= entry.epoch(),
+          "a segment is from a later epoch");
+      check(
+          !isOpen || segment.endSequence() == segment.startSequence(),
+          "the open segment has an end");
+      check(
+          segment.endSequence() <= entry.getKnownEndSequence(), "a segment exceeds the log's end");
+      coveredEnd = Math.max(coveredEnd, segment.endSequence());
+    }
+  }
+
+  private static void check(boolean isValid, String problem) {
+    if (!isValid) {
+      throw new MalformedDataException("Invalid directory entry: " + problem);
+    }
+  }
+}

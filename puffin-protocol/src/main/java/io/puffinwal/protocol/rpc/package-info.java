@@ -1,5 +1,0 @@
-/** Outgoing connections to nodes, shared by clients and peers: handshake, liveness and requests. */
-@NullMarked
-package io.puffinwal.protocol.rpc;
-
-import org.jspecify.annotations.NullMarked;

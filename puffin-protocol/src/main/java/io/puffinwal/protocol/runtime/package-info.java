@@ -1,8 +1,0 @@
-/**
- * The clock, scheduler, randomness and network that protocol state machines run on. Production and
- * the simulator supply their own implementations.
- */
-@NullMarked
-package io.puffinwal.protocol.runtime;
-
-import org.jspecify.annotations.NullMarked;

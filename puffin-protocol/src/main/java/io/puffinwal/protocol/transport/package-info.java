@@ -1,5 +1,0 @@
-/** The production event loop and network: Netty sockets, write batching and mutual TLS. */
-@NullMarked
-package io.puffinwal.protocol.transport;
-
-import org.jspecify.annotations.NullMarked;

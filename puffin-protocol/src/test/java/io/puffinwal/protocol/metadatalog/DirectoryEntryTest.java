@@ -1,0 +1,168 @@
+package io.puffinwal.protocol.metadatalog;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.puffinwal.protocol.MalformedDataException;
+import io.puffinwal.protocol.Position;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Random;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import org.junit.jupiter.api.Test;
+
+final class DirectoryEntryTest {
+  /** Written by format 1. Every later release must decode it; never regenerate it. */
+  private static final String FORMAT_1_RESOURCE = "directory-entry-format-1.hex";
+
+  /** Applies random changes to an entry, and records the epoch of every sequence beside it. */
+  private static final class LogModel {
+    final List<Long> epochBySequence = new ArrayList<>();
+    DirectoryEntry entry = DirectoryEntry.NONE;
+
+    LogModel(Random random) {
+      for (int count = random.nextInt(1, 1500); count > 0; count--) {
+        applyChange(random);
+      }
+    }
+
+    private void applyChange(Random random) {
+      long end = epochBySequence.size();
+      switch (entry.isDeleted() ? 0 : random.nextInt(8)) {
+        case 0, 1 ->
+            entry =
+                entry.startEpoch(entry.epoch() + random.nextInt(1, 4), end, random.nextInt(1024));
+        case 2 -> entry = entry.rollSegment(end, random.nextInt(1024));
+        case 3 ->
+            entry =
+                entry
+                    .confirmTruncation(entry.truncationPoint())
+                    .truncateBelow(random.nextLong(end + 1));
+        case 4 ->
+            entry =
+                random.nextInt(20) == 0
+                    ? entry.deleteLog(end)
+                    : entry.removeSegments(
+                        segment ->
+                            segment.isObsolete(entry.truncationPoint()) && random.nextBoolean());
+        default -> epochBySequence.addAll(Collections.nCopies(random.nextInt(3), entry.epoch()));
+      }
+    }
+  }
+
+  @Property(tries = 200, seed = "1")
+  void decodesWhatWasEncoded(@ForAll Random random) {
+    DirectoryEntry entry = new LogModel(random).entry;
+
+    assertThat(DirectoryEntryCodec.decode(DirectoryEntryCodec.encode(entry))).isEqualTo(entry);
+  }
+
+  @Property(tries = 200, seed = "2")
+  void mapsEveryRetainedSequenceToASegmentOfItsEpoch(@ForAll Random random) {
+    LogModel model = new LogModel(random);
+
+    for (long sequence = model.entry.truncationPoint();
+        sequence < model.epochBySequence.size();
+        sequence++) {
+      assertThat(model.entry.findSegment(sequence).epoch())
+          .isEqualTo(model.epochBySequence.get((int) sequence));
+    }
+  }
+
+  @Property(tries = 100, seed = "3")
+  void resolvesEveryEpochThatHasNotExpired(@ForAll Random random) {
+    LogModel model = new LogModel(random);
+    long oldestEpoch = model.entry.history().oldestResolvableEpoch();
+
+    for (long epoch = oldestEpoch; epoch < model.entry.epoch(); epoch++) {
+      EpochHistory.Range range = model.entry.findFinalRange(epoch);
+      assertThat(range.endSequence() - range.startSequence())
+          .isEqualTo(Collections.frequency(model.epochBySequence, epoch));
+      assertThat(range.contains(model.epochBySequence.indexOf(epoch)))
+          .isEqualTo(model.epochBySequence.contains(epoch));
+    }
+    assertThat(
+            model.epochBySequence.subList(
+                (int) model.entry.truncationPoint(), model.epochBySequence.size()))
+        .allMatch(epoch -> epoch >= oldestEpoch);
+  }
+
+  @Property(tries = 2000, seed = "4")
+  void refusesOrDecodesAMutatedEntry(@ForAll Random random) {
+    byte[] payload = DirectoryEntryCodec.encode(createSampleEntry());
+    payload[random.nextInt(payload.length)] = (byte) random.nextInt();
+
+    DirectoryEntryFuzzer.fuzzerTestOneInput(
+        Arrays.copyOf(payload, payload.length - random.nextInt(2)));
+  }
+
+  @Test
+  void keepsItsSizeUnderConstantTakeovers() {
+    DirectoryEntry entry = DirectoryEntry.NONE;
+    for (long epoch = 1; epoch <= 20_000; epoch++) {
+      long end = 100 * (epoch - 1);
+      entry =
+          entry
+              .startEpoch(epoch, end, 7)
+              .truncateBelow(end)
+              .removeSegments(segment -> segment.isObsolete(end));
+    }
+
+    assertThat(DirectoryEntryCodec.encode(entry)).hasSizeLessThan(1024);
+    assertThat(entry.history().oldestResolvableEpoch())
+        .isEqualTo(20_000 - EpochHistory.MIN_RANGE_COUNT);
+  }
+
+  @Test
+  void leavesTheCurrentEpochUndecidedUntilTheLogIsDeleted() {
+    DirectoryEntry entry = DirectoryEntry.NONE.startEpoch(3, 0, 0);
+
+    assertThat(entry.findFinalRange(3)).isNull();
+    assertThat(entry.deleteLog(5).findFinalRange(3)).isEqualTo(new EpochHistory.Range(3, 0, 5));
+    assertThat(entry.deleteLog(5).findFinalRange(4)).isNull();
+  }
+
+  @Test
+  void namesTheClosingEpochInACommitPosition() {
+    DirectoryEntry entry = DirectoryEntry.NONE.startEpoch(3, 0, 0).startEpoch(9, 10, 0);
+
+    assertThat(entry.segments().get(0).getCommit(4)).isEqualTo(new Position(9, 10));
+    assertThat(entry.segments().get(1).getCommit(4)).isEqualTo(Position.ZERO);
+    assertThat(entry.segments().get(1).getCommit(12)).isEqualTo(new Position(9, 2));
+  }
+
+  @Test
+  void decodesFormat1() throws IOException {
+    try (InputStream resource = getClass().getResourceAsStream(FORMAT_1_RESOURCE)) {
+      String text = new String(resource.readAllBytes(), StandardCharsets.UTF_8);
+      byte[] payload = HexFormat.of().parseHex(text.replaceAll("#.*|\\s", ""));
+
+      assertThat(DirectoryEntryCodec.decode(payload)).isEqualTo(createSampleEntry());
+    }
+  }
+
+  @Test
+  void refusesALaterFormat() {
+    assertThatThrownBy(() -> DirectoryEntryCodec.decode(new byte[] {2}))
+        .isInstanceOf(MalformedDataException.class)
+        .hasMessageContaining("version=2");
+  }
+
+  private static DirectoryEntry createSampleEntry() {
+    return DirectoryEntry.NONE
+        .startEpoch(1, 0, 5)
+        .startEpoch(2, 100, 300)
+        .rollSegment(150, 6)
+        .startEpoch(7, 1000, 6)
+        .confirmTruncation(100)
+        .truncateBelow(120)
+        .removeSegments(segment -> segment.isObsolete(100));
+  }
+}

@@ -1,0 +1,42 @@
+package io.puffinwal.runtime;
+
+import io.netty.buffer.ByteBuf;
+import io.puffinwal.protocol.message.Message;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One end of a connection, used only on its {@link EventLoop}. Sending encodes or copies at once;
+ * the implementation decides when to flush, and never calls the listener from these methods.
+ * Messages sent after closing are discarded. Safety never depends on delivery or order.
+ */
+public interface Connection {
+  /** Queues {@code message}, whatever the queue's size; senders check {@link #getQueuedBytes}. */
+  void send(long requestId, Message message);
+
+  /** Queues a copy of the readable bytes of {@code frames}, which are whole encoded frames. */
+  void sendFrames(ByteBuf frames);
+
+  /** Returns the number of queued bytes that the operating system has not accepted yet. */
+  long getQueuedBytes();
+
+  /**
+   * Returns true if TCP has retransmitted repeatedly without an acknowledgement, and doubles its
+   * timeout each time. A receiver that is paused or does not read still acknowledges, so this means
+   * that packets are lost. It costs a system call.
+   */
+  default boolean isInRetransmissionBackoff() {
+    return false;
+  }
+
+  /** Pauses or resumes reading. Messages that were already read may still be delivered. */
+  void setReadEnabled(boolean isEnabled);
+
+  /** Returns the authenticated name of the other end, or null on a plaintext connection. */
+  @Nullable String getPrincipal();
+
+  /** Returns the host at the other end of an accepted connection. */
+  String getRemoteHost();
+
+  /** Flushes what it can and closes. {@link ConnectionListener#handleClose} follows. */
+  void close();
+}

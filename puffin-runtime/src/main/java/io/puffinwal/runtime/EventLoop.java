@@ -1,0 +1,46 @@
+package io.puffinwal.runtime;
+
+import java.time.Duration;
+import java.util.concurrent.Executor;
+import java.util.random.RandomGenerator;
+
+/**
+ * The single thread of a state machine. Only tasks may be submitted from other threads. An
+ * exception that escapes a task is a fatal error of the node or client.
+ */
+public interface EventLoop extends Executor {
+  /** A scheduled task. */
+  interface Timer {
+    void cancel();
+  }
+
+  /**
+   * Like {@link #execute}, for a task whose only urgent effect is to send messages. While a flush
+   * is being delayed anyway, the task may wait for it, which saves the caller a wakeup.
+   * Thread-safe.
+   */
+  default void executeBeforeFlush(Runnable task) {
+    execute(task);
+  }
+
+  /** Returns monotonic time. Only liveness may depend on it. */
+  long getNanoTime();
+
+  /**
+   * Returns the CPU time that the loop's thread has used, or 0 if it is not measured. Call it on
+   * the loop.
+   */
+  default long getCpuNanos() {
+    return 0;
+  }
+
+  /** Returns the source of all randomness. */
+  RandomGenerator getRandom();
+
+  Timer schedule(long delayNanos, Runnable task);
+
+  /** Runs {@code task} after every {@code period}; after a pause it runs once, not in a burst. */
+  default Timer schedulePeriodically(Duration period, Runnable task) {
+    return new PeriodicTimer(this, period.toNanos(), task);
+  }
+}

@@ -1,0 +1,12 @@
+package io.puffinwal.runtime;
+
+import io.puffinwal.protocol.message.TrafficClass;
+
+/** Opens connections whose events are delivered on one {@link EventLoop}. */
+public interface Network {
+  /**
+   * Starts to connect to {@code address} ({@code host:port}). The connection accepts messages at
+   * once. A failure is reported by {@link ConnectionListener#handleClose}, never during this call.
+   */
+  Connection connect(String address, TrafficClass trafficClass, ConnectionListener listener);
+}

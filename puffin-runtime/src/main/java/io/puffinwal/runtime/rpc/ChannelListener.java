@@ -1,0 +1,17 @@
+package io.puffinwal.runtime.rpc;
+
+import io.puffinwal.protocol.message.Failure;
+import io.puffinwal.protocol.message.Message;
+import io.puffinwal.protocol.message.StateNotice;
+
+/** Receives the events of {@link NodeChannel}s that are not responses to requests. */
+public interface ChannelListener {
+  /** Handles a message with a stream id, or with id 0 such as a {@link StateNotice}. */
+  default void handleStreamMessage(NodeChannel channel, long streamId, Message message) {}
+
+  /** Reports that unanswered messages may be lost and that subscriptions have ended. */
+  default void handleDisconnect(NodeChannel channel, Failure cause) {}
+
+  /** Reports a completed handshake. */
+  default void handleConnect(NodeChannel channel) {}
+}

@@ -1,0 +1,298 @@
+package io.puffinwal.runtime.rpc;
+
+import io.netty.buffer.ByteBuf;
+import io.puffinwal.protocol.message.Failure;
+import io.puffinwal.protocol.message.Frames;
+import io.puffinwal.protocol.message.Hello;
+import io.puffinwal.protocol.message.Message;
+import io.puffinwal.protocol.message.Ping;
+import io.puffinwal.protocol.message.TrafficClass;
+import io.puffinwal.protocol.message.Welcome;
+import io.puffinwal.runtime.Connection;
+import io.puffinwal.runtime.ConnectionListener;
+import io.puffinwal.runtime.EventLoop;
+import io.puffinwal.runtime.Network;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The connection of one traffic class to one node. It connects on first use, verifies the node's
+ * identity, detects silence and reconnects with backoff. Not thread-safe.
+ *
+ * <p>Even request ids belong to {@link #request}. Odd ones are stream ids that the caller chooses,
+ * whose responses go to the {@link ChannelListener}. Timeouts count ticks instead of elapsed time,
+ * so a pause of this process does not expire them.
+ */
+public final class NodeChannel {
+  /** The interval at which the owner calls {@link #advanceTick}. */
+  public static final Duration TICK = Duration.ofMillis(50);
+
+  /** Sending is refused while more than this is queued, which bounds memory per connection. */
+  public static final int MAX_QUEUED_BYTES = 8 << 20;
+
+  private static final int BUSY_PING_TICKS = 2;
+  private static final int IDLE_PING_TICKS = 20;
+  private static final int UNRESPONSIVE_TICKS = 4;
+  private static final int DISCONNECT_TICKS = 100;
+
+  /** Just after TCP's second retransmission at 0.6 s. The next ones are at 1.4, 3.0 and 6.2 s. */
+  private static final int PACKET_LOSS_TICKS = 14;
+
+  private static final int MAX_BACKOFF_TICKS = 5;
+
+  private record PendingRequest(long deadlineTick, Consumer<Message> callback) {}
+
+  private final EventLoop loop;
+  private final Network network;
+  private final String address;
+  private final Hello hello;
+  private final ChannelListener listener;
+  private Map<Long, PendingRequest> pendingRequests = new LinkedHashMap<>();
+  private @Nullable Session session;
+  private @Nullable Failure lastFailure;
+  private long nextRequestId = 2;
+  private long tick;
+  private long reconnectTick;
+  private int backoffTicks;
+  private boolean isClosed;
+
+  /** Creates a channel to {@code nodeId}, or to any node at {@code address} if that is empty. */
+  public NodeChannel(
+      EventLoop loop,
+      Network network,
+      String address,
+      UUID clusterId,
+      String nodeId,
+      TrafficClass trafficClass,
+      ChannelListener listener) {
+    this.loop = loop;
+    this.network = network;
+    this.address = address;
+    this.listener = listener;
+    hello =
+        new Hello(
+            Frames.PROTOCOL_VERSION, Frames.PROTOCOL_VERSION, clusterId, nodeId, trafficClass);
+  }
+
+  public String getNodeId() {
+    return hello.nodeId();
+  }
+
+  public String getAddress() {
+    return address;
+  }
+
+  public TrafficClass getTrafficClass() {
+    return hello.trafficClass();
+  }
+
+  /** Returns false after a disconnect until the next handshake, and while a ping is overdue. */
+  public boolean isResponsive() {
+    return lastFailure == null && (session == null || session.pingAgeTicks < UNRESPONSIVE_TICKS);
+  }
+
+  /** Returns the cause of the last disconnect, or null if a handshake has succeeded since. */
+  public @Nullable Failure getLastFailure() {
+    return lastFailure;
+  }
+
+  public long getQueuedBytes() {
+    return session == null ? 0 : session.connection.getQueuedBytes();
+  }
+
+  /**
+   * Sends {@code message} and calls {@code callback} exactly once, never during this call, with the
+   * response or with a {@link Failure}.
+   */
+  public void request(Message message, Duration timeout, Consumer<Message> callback) {
+    long requestId = nextRequestId;
+    nextRequestId += 2;
+    if (send(requestId, message)) {
+      long deadlineTick = tick + 1 + timeout.toNanos() / TICK.toNanos();
+      pendingRequests.put(requestId, new PendingRequest(deadlineTick, callback));
+    } else {
+      Failure failure = lastFailure != null ? lastFailure : createFailure("send queue is full");
+      loop.execute(() -> callback.accept(failure));
+    }
+  }
+
+  /** Sends {@code message} with an odd stream id or 0. Returns false if it was not queued. */
+  public boolean send(long streamId, Message message) {
+    Connection connection = prepareToSend(/* expectsResponse= */ streamId != 0);
+    if (connection != null) {
+      connection.send(streamId, message);
+    }
+    return connection != null;
+  }
+
+  /** Sends frames that were encoded once for several nodes. Returns false if not queued. */
+  public boolean sendFrames(ByteBuf frames) {
+    Connection connection = prepareToSend(/* expectsResponse= */ true);
+    if (connection != null) {
+      connection.sendFrames(frames);
+    }
+    return connection != null;
+  }
+
+  /** Probes a silent node as early as for a pending request, until the next message arrives. */
+  public void expectMessage() {
+    if (session != null) {
+      session.isAwaitingResponse = true;
+    }
+  }
+
+  /** Connects unless the channel is connected, closed or in backoff. */
+  public void connect() {
+    if (session == null && !isClosed && tick >= reconnectTick) {
+      session = new Session();
+    }
+  }
+
+  /** Expires requests, probes a silent node and reconnects after a failure. */
+  public void advanceTick() {
+    tick++;
+    if (session != null) {
+      session.checkLiveness();
+    } else if (lastFailure != null) {
+      connect();
+    }
+    if (pendingRequests.isEmpty()) {
+      return;
+    }
+    List<PendingRequest> expired = new ArrayList<>();
+    pendingRequests
+        .values()
+        .removeIf(request -> request.deadlineTick <= tick && expired.add(request));
+    if (!expired.isEmpty()) {
+      Failure failure = createFailure("request timed out");
+      expired.forEach(request -> request.callback.accept(failure));
+    }
+  }
+
+  /** Closes the channel permanently and fails its pending requests. */
+  public void close() {
+    isClosed = true;
+    disconnect(createFailure("channel is closed"));
+  }
+
+  private @Nullable Connection prepareToSend(boolean expectsResponse) {
+    connect();
+    if (session == null || session.connection.getQueuedBytes() > MAX_QUEUED_BYTES) {
+      return null;
+    }
+    session.isAwaitingResponse |= expectsResponse;
+    return session.connection;
+  }
+
+  private void disconnect(Failure cause) {
+    lastFailure = cause;
+    if (session == null) {
+      return;
+    }
+    session.connection.close();
+    session = null;
+    backoffTicks = Math.min(MAX_BACKOFF_TICKS, backoffTicks + 1);
+    reconnectTick = tick + backoffTicks;
+    Collection<PendingRequest> failed = pendingRequests.values();
+    pendingRequests = new LinkedHashMap<>();
+    failed.forEach(request -> request.callback.accept(cause));
+    listener.handleDisconnect(this, cause);
+  }
+
+  private Failure createFailure(String cause) {
+    return Failure.ofUnavailable(describeFailure(cause));
+  }
+
+  private String describeFailure(String cause) {
+    return (getNodeId().isEmpty() ? address : getNodeId() + " at " + address) + ": " + cause;
+  }
+
+  /** One connection attempt and its lifetime. Events of an abandoned session are ignored. */
+  private final class Session implements ConnectionListener {
+    private final Connection connection;
+    private boolean isVerified;
+    private boolean isAwaitingResponse;
+    private int silentTicks;
+
+    /** Ticks since the unanswered ping or hello was sent, or -1. */
+    private int pingAgeTicks;
+
+    Session() {
+      // Requests follow the hello at once: a node executes none after it refuses the hello.
+      connection = network.connect(address, hello.trafficClass(), this);
+      connection.send(0, hello);
+    }
+
+    void checkLiveness() {
+      if (pingAgeTicks >= DISCONNECT_TICKS) {
+        disconnect(createFailure("no response for " + TICK.toMillis() * pingAgeTicks + " ms"));
+      } else if (pingAgeTicks >= PACKET_LOSS_TICKS && connection.isInRetransmissionBackoff()) {
+        // After the network recovers, this connection would stay idle until its next
+        // retransmission, for up to the length of the outage (journal/connection-liveness.md).
+        disconnect(createFailure("packets lost for " + TICK.toMillis() * pingAgeTicks + " ms"));
+      } else if (pingAgeTicks >= 0) {
+        // If only the response was lost, TCP has nothing to retransmit without another ping.
+        if (++pingAgeTicks % UNRESPONSIVE_TICKS == 0 && isVerified) {
+          connection.send(0, new Ping());
+        }
+      } else if (++silentTicks >= (isAwaitingResponse ? BUSY_PING_TICKS : IDLE_PING_TICKS)) {
+        connection.send(0, new Ping());
+        pingAgeTicks = 0;
+      }
+    }
+
+    @Override
+    public void handleMessage(long requestId, Message message) {
+      if (session != this) {
+        return;
+      }
+      if (requestId == 0 && message instanceof Failure failure) {
+        disconnect(new Failure(failure.code(), describeFailure(failure.description())));
+        return;
+      }
+      if (!isVerified) {
+        verifyWelcome(message);
+        return;
+      }
+      silentTicks = 0;
+      pingAgeTicks = -1;
+      isAwaitingResponse = false;
+      if (requestId == 0 || (requestId & 1) != 0) {
+        listener.handleStreamMessage(NodeChannel.this, requestId, message);
+        return;
+      }
+      PendingRequest request = pendingRequests.remove(requestId);
+      if (request != null) {
+        request.callback.accept(message);
+      }
+    }
+
+    private void verifyWelcome(Message message) {
+      if (!(message instanceof Welcome welcome)) {
+        disconnect(createFailure("expected WELCOME, received " + message.getType()));
+      } else if (!hello.matchesIdentity(welcome.clusterId(), welcome.nodeId())) {
+        disconnect(new Failure(Failure.Code.WRONG_IDENTITY, describeFailure("reached " + welcome)));
+      } else {
+        isVerified = true;
+        pingAgeTicks = -1;
+        backoffTicks = 0;
+        lastFailure = null;
+        listener.handleConnect(NodeChannel.this);
+      }
+    }
+
+    @Override
+    public void handleClose(String cause) {
+      if (session == this) {
+        disconnect(createFailure(cause));
+      }
+    }
+  }
+}

@@ -1,0 +1,197 @@
+package io.puffinwal.runtime.transport;
+
+import io.netty.channel.IoEventLoop;
+import io.netty.channel.IoHandlerFactory;
+import io.netty.channel.ManualIoEventLoop;
+import io.netty.util.concurrent.FastThreadLocalThread;
+import io.netty.util.concurrent.Future;
+import io.puffinwal.runtime.EventLoop;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.jctools.queues.MpscUnboundedArrayQueue;
+
+/**
+ * The thread that runs a state machine and its sockets. Each iteration reads every ready socket
+ * once, runs the due timers and the queued tasks for a bounded time, and then flushes.
+ */
+final class IoLoop implements EventLoop {
+  private static final long TASK_SLICE_NANOS = 500_000;
+
+  private final MpscUnboundedArrayQueue<Runnable> tasks = new MpscUnboundedArrayQueue<>(4096);
+
+  /** True while the thread may be blocked. Only the producer that clears it makes a syscall. */
+  private final AtomicBoolean isWakeupRequired = new AtomicBoolean();
+
+  private final RandomGenerator random = new SplittableRandom();
+  private final CompletableFuture<Void> termination = new CompletableFuture<>();
+  private final Thread thread;
+  private final ManualIoEventLoop nettyLoop;
+  private final FlushScheduler flushScheduler;
+  private final Consumer<Throwable> onFatalError;
+  private volatile boolean isStopped;
+  private volatile boolean isFlushPending;
+  private boolean hasFailed;
+
+  IoLoop(
+      String threadName,
+      IoHandlerFactory handlerFactory,
+      FlushScheduler flushScheduler,
+      Consumer<Throwable> onFatalError) {
+    this.flushScheduler = flushScheduler;
+    this.onFatalError = onFatalError;
+    thread = new FastThreadLocalThread(this::runUntilStopped, threadName);
+    thread.setDaemon(true);
+    nettyLoop =
+        new ManualIoEventLoop(thread, handlerFactory) {
+          @Override
+          protected boolean canBlock() {
+            isWakeupRequired.set(true);
+            return tasks.isEmpty();
+          }
+        };
+  }
+
+  void start() {
+    thread.start();
+  }
+
+  IoEventLoop getNettyLoop() {
+    return nettyLoop;
+  }
+
+  boolean isCurrentThread() {
+    return nettyLoop.inEventLoop();
+  }
+
+  /** Returns a future that completes when the thread has closed its sockets. */
+  CompletableFuture<Void> getTermination() {
+    return termination;
+  }
+
+  /** Returns true once no task, timer or listener may run any more. */
+  boolean isStopped() {
+    return isStopped;
+  }
+
+  /** Stops after the tasks that are already queued. Thread-safe. */
+  void requestStop() {
+    execute(() -> isStopped = true);
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    if (isStopped) {
+      return;
+    }
+    tasks.offer(task);
+    wakeThread();
+  }
+
+  @Override
+  public void executeBeforeFlush(Runnable task) {
+    if (isStopped) {
+      return;
+    }
+    tasks.offer(task);
+    // The thread checks the queue after it clears the flag and before it blocks.
+    if (!isFlushPending) {
+      wakeThread();
+    }
+  }
+
+  private void wakeThread() {
+    if (isWakeupRequired.get() && !isCurrentThread() && isWakeupRequired.getAndSet(false)) {
+      nettyLoop.wakeup();
+    }
+  }
+
+  @Override
+  public long getNanoTime() {
+    return System.nanoTime();
+  }
+
+  @Override
+  public RandomGenerator getRandom() {
+    return random;
+  }
+
+  @Override
+  public Timer schedule(long delayNanos, Runnable task) {
+    Future<?> future = nettyLoop.schedule(() -> runGuarded(task), delayNanos, TimeUnit.NANOSECONDS);
+    return () -> future.cancel(false);
+  }
+
+  /** Runs code of the state machine, whose exceptions Netty would log and ignore. */
+  void runGuarded(Runnable task) {
+    if (!isStopped) {
+      try {
+        task.run();
+      } catch (Throwable cause) {
+        reportFatalError(cause);
+      }
+    }
+  }
+
+  /** Stops at once and discards unsent messages, which may stem from a corrupt state. */
+  void reportFatalError(Throwable cause) {
+    if (!isStopped) {
+      isStopped = true;
+      hasFailed = true;
+      onFatalError.accept(cause);
+    }
+  }
+
+  private void runUntilStopped() {
+    try {
+      long flushDelayNanos = FlushQueue.NOTHING_PENDING;
+      while (!isStopped) {
+        // For Netty, a negative timeout polls and 0 blocks indefinitely.
+        long timeoutNanos =
+            flushDelayNanos == FlushQueue.NOTHING_PENDING
+                ? 0
+                : flushDelayNanos == 0 ? -1 : flushDelayNanos;
+        nettyLoop.run(timeoutNanos, TASK_SLICE_NANOS);
+        isWakeupRequired.lazySet(false);
+        runTasks();
+        if (!isStopped) {
+          flushDelayNanos = flushScheduler.flushDue(System.nanoTime());
+          isFlushPending = flushScheduler.isAppendFlushPending();
+        }
+      }
+      if (!hasFailed) {
+        flushScheduler.flushAll();
+      }
+    } catch (Throwable cause) {
+      reportFatalError(cause);
+    } finally {
+      closeNettyLoop();
+    }
+  }
+
+  private void runTasks() {
+    long deadlineNanos = System.nanoTime() + TASK_SLICE_NANOS;
+    do {
+      Runnable task = tasks.relaxedPoll();
+      if (task == null) {
+        return;
+      }
+      runGuarded(task);
+    } while (System.nanoTime() - deadlineNanos < 0);
+  }
+
+  private void closeNettyLoop() {
+    try {
+      Future<?> shutdown = nettyLoop.shutdownGracefully(0, 0, TimeUnit.SECONDS);
+      while (!shutdown.isDone()) {
+        nettyLoop.runNow();
+      }
+      tasks.clear();
+    } finally {
+      termination.complete(null);
+    }
+  }
+}

@@ -1,0 +1,306 @@
+package io.puffinwal.runtime.transport;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.puffinwal.protocol.MalformedDataException;
+import io.puffinwal.protocol.message.Failure;
+import io.puffinwal.protocol.message.Hello;
+import io.puffinwal.protocol.message.Message;
+import io.puffinwal.protocol.message.TrafficClass;
+import io.puffinwal.runtime.Connection;
+import io.puffinwal.runtime.ConnectionListener;
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A connection on a Netty channel. Used only on the loop.
+ *
+ * <p>At most one write is in flight. Meanwhile frames accumulate in the {@link SendQueue}, so a
+ * stalled receiver costs the memory of its queued bytes and no more.
+ */
+@SuppressWarnings("FutureReturnValueIgnored") // A failed channel operation closes the channel.
+final class NettyConnection extends ChannelInboundHandlerAdapter implements Connection {
+  private final IoLoop loop;
+  private final FlushScheduler flushScheduler;
+  private final TransportStatistics statistics;
+  private final boolean isIncoming;
+  private final SendQueue sendQueue;
+  private final FrameReader frameReader;
+  private final ChannelFutureListener writeListener = this::handleWriteComplete;
+  private @Nullable ConnectionListener listener;
+  private @Nullable Channel channel;
+  private @Nullable String principal;
+  private FlushQueue flushQueue;
+  private long roundTripNanos;
+  private boolean isBulk;
+  private boolean isEstablished;
+  private boolean isReadEnabled = true;
+  private boolean isFlushScheduled;
+  private boolean isClosed;
+  private int inFlightBytes;
+
+  NettyConnection(
+      IoLoop loop,
+      FlushScheduler flushScheduler,
+      TransportStatistics statistics,
+      ByteBufAllocator allocator,
+      boolean isIncoming) {
+    this.loop = loop;
+    this.flushScheduler = flushScheduler;
+    this.statistics = statistics;
+    this.isIncoming = isIncoming;
+    sendQueue = new SendQueue(allocator);
+    frameReader = new FrameReader(allocator, this::prefetchState, this::deliverMessage);
+    flushQueue = flushScheduler.selectQueue(TrafficClass.CONTROL, isIncoming);
+    statistics.connectionCount++;
+  }
+
+  void setListener(ConnectionListener listener) {
+    this.listener = listener;
+  }
+
+  void setTrafficClass(TrafficClass trafficClass) {
+    isBulk = trafficClass == TrafficClass.BULK;
+    flushQueue = flushScheduler.selectQueue(trafficClass, isIncoming);
+  }
+
+  boolean isBulk() {
+    return isBulk;
+  }
+
+  /** Returns the kernel's measurement of the TCP handshake, or 0 if it is unavailable. */
+  long getRoundTripNanos() {
+    return roundTripNanos;
+  }
+
+  boolean isClosed() {
+    return isClosed;
+  }
+
+  /** Starts to exchange frames with {@code principal}, which is null without TLS. */
+  void establish(
+      @Nullable String principal, @Nullable Function<Connection, ConnectionListener> acceptor) {
+    if (isClosed) {
+      return;
+    }
+    this.principal = principal;
+    isEstablished = true;
+    setReadEnabled(isReadEnabled);
+    if (acceptor != null) {
+      loop.runGuarded(() -> listener = acceptor.apply(this));
+    }
+    scheduleFlush();
+  }
+
+  @Override
+  public void send(long requestId, Message message) {
+    if (!isClosed) {
+      long previousBytes = sendQueue.getSizeBytes();
+      sendQueue.addMessage(requestId, message);
+      handleQueued(sendQueue.getSizeBytes() - previousBytes);
+    }
+  }
+
+  @Override
+  public void sendFrames(ByteBuf frames) {
+    if (!isClosed && frames.isReadable()) {
+      sendQueue.addFrames(frames);
+      handleQueued(frames.readableBytes());
+    }
+  }
+
+  @Override
+  public long getQueuedBytes() {
+    return sendQueue.getSizeBytes() + inFlightBytes;
+  }
+
+  @Override
+  public boolean isInRetransmissionBackoff() {
+    return channel instanceof EpollSocketChannel socket
+        && socket.isActive()
+        && socket.tcpInfo().retransmits() >= 2;
+  }
+
+  @Override
+  public void setReadEnabled(boolean isEnabled) {
+    isReadEnabled = isEnabled;
+    if (channel != null && isEstablished && !isClosed) {
+      channel.config().setAutoRead(isEnabled);
+    }
+  }
+
+  @Override
+  public String getRemoteHost() {
+    return channel != null && channel.remoteAddress() instanceof InetSocketAddress address
+        ? address.getHostString()
+        : "";
+  }
+
+  @Override
+  public @Nullable String getPrincipal() {
+    return principal;
+  }
+
+  @Override
+  public void close() {
+    closeWithCause("connection closed locally");
+  }
+
+  /**
+   * Closes once. The channel and the listener follow in a task, outside the caller's stack. A
+   * client learns of a TLS refusal as it does of a node's, by a {@link Failure}.
+   */
+  void closeWithCause(String cause) {
+    if (!isClosed) {
+      isClosed = true;
+      loop.execute(
+          () -> {
+            closeChannel();
+            if (listener != null) {
+              if (!isIncoming && cause.startsWith(ConnectionErrors.REFUSAL_PREFIX)) {
+                listener.handleMessage(0, new Failure(Failure.Code.PERMISSION_DENIED, cause));
+              }
+              listener.handleClose(cause);
+            }
+          });
+    }
+  }
+
+  /** Writes at most {@code maxBytes} and returns their number. */
+  int flush(int maxBytes) {
+    isFlushScheduled = false;
+    if (channel == null || sendQueue.getSizeBytes() == 0) {
+      return 0;
+    }
+    int byteCount = 0;
+    ByteBuf chunk = sendQueue.removeBytes(maxBytes);
+    byteCount += chunk.readableBytes();
+    while (byteCount < maxBytes && sendQueue.getSizeBytes() > 0) {
+      channel.write(chunk);
+      chunk = sendQueue.removeBytes(maxBytes - byteCount);
+      byteCount += chunk.readableBytes();
+    }
+    inFlightBytes += byteCount;
+    statistics.writeCount++;
+    statistics.sentBytes += byteCount;
+    channel.writeAndFlush(chunk, channel.newPromise().addListener(writeListener));
+    return byteCount;
+  }
+
+  @Override
+  public void handlerAdded(ChannelHandlerContext context) {
+    channel = context.channel();
+  }
+
+  @Override
+  public void channelActive(ChannelHandlerContext context) {
+    // Later samples include delayed acknowledgements, and would grow with the flush interval.
+    if (context.channel() instanceof EpollSocketChannel socket && socket.isOpen()) {
+      roundTripNanos = socket.tcpInfo().rtt() * 1000;
+    }
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object message) {
+    ByteBuf in = (ByteBuf) message;
+    try {
+      statistics.receivedBytes += in.readableBytes();
+      if (!isClosed) {
+        frameReader.readFrames(in);
+      }
+    } catch (MalformedDataException e) {
+      statistics.malformedFrameCount++;
+      send(0, new Failure(Failure.Code.INVALID_REQUEST, String.valueOf(e.getMessage())));
+      closeWithCause("malformed frame: " + e.getMessage());
+    } finally {
+      in.release();
+    }
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    closeWithCause("connection closed by the other end");
+  }
+
+  @Override
+  public void handlerRemoved(ChannelHandlerContext context) {
+    // The loop may have stopped, in which case no task releases the buffers.
+    frameReader.releaseBuffer();
+    discardQueue();
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    closeWithCause(ConnectionErrors.describeError(cause));
+  }
+
+  private void prefetchState(List<Message> messages) {
+    if (listener != null) {
+      listener.prefetchState(messages);
+    }
+  }
+
+  private void deliverMessage(long requestId, Message message) {
+    if (isClosed || listener == null || loop.isStopped()) {
+      return;
+    }
+    if (isIncoming && message instanceof Hello hello) {
+      setTrafficClass(hello.trafficClass());
+    }
+    try {
+      listener.handleMessage(requestId, message);
+    } catch (Throwable cause) {
+      loop.reportFatalError(cause);
+    }
+  }
+
+  private void handleQueued(long byteCount) {
+    statistics.queuedBytes += byteCount;
+    scheduleFlush();
+    if (isFlushScheduled) {
+      flushQueue.recordFrame(sendQueue.getSizeBytes());
+    }
+  }
+
+  private void scheduleFlush() {
+    if (!isFlushScheduled && isEstablished && inFlightBytes == 0 && sendQueue.getSizeBytes() > 0) {
+      isFlushScheduled = true;
+      flushQueue.addConnection(this);
+    }
+  }
+
+  private void handleWriteComplete(ChannelFuture write) {
+    statistics.queuedBytes -= inFlightBytes;
+    inFlightBytes = 0;
+    if (write.isSuccess()) {
+      scheduleFlush();
+    } else {
+      closeWithCause(ConnectionErrors.describeError(write.cause()));
+    }
+  }
+
+  private void closeChannel() {
+    statistics.connectionCount--;
+    if (isEstablished) {
+      flush(Integer.MAX_VALUE);
+    }
+    discardQueue();
+    frameReader.releaseBuffer();
+    if (channel != null) {
+      channel.close();
+    }
+  }
+
+  private void discardQueue() {
+    statistics.queuedBytes -= sendQueue.getSizeBytes();
+    sendQueue.clear();
+  }
+}

@@ -1,0 +1,285 @@
+package io.puffinwal.runtime.transport;
+
+import io.netty.bootstrap.Bootstrap;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.PooledByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.group.ChannelGroup;
+import io.netty.channel.group.DefaultChannelGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.puffinwal.protocol.message.TrafficClass;
+import io.puffinwal.runtime.Connection;
+import io.puffinwal.runtime.ConnectionListener;
+import io.puffinwal.runtime.EventLoop;
+import io.puffinwal.runtime.Network;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.net.InetSocketAddress;
+import java.net.UnknownHostException;
+import java.time.Duration;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The production {@link EventLoop} and {@link Network}: one daemon thread runs the state machine
+ * and its sockets. Name resolution and certificate checks run on helper threads.
+ *
+ * <p>{@link #execute}, {@link #listen} and {@link #close} are thread-safe. Tasks submitted after
+ * the runtime has stopped are discarded.
+ */
+public final class NettyRuntime implements EventLoop, Network, AutoCloseable {
+  private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(2);
+  private static final Duration TLS_RELOAD_INTERVAL = Duration.ofSeconds(2);
+  private static final ByteBufAllocator ALLOCATOR = PooledByteBufAllocator.DEFAULT;
+
+  /** Nodes run on Linux; applications that embed the client may be developed elsewhere. */
+  private static final boolean HAS_EPOLL = Epoll.isAvailable();
+
+  private final FlushScheduler flushScheduler = new FlushScheduler();
+  private final TransportStatistics statistics = new TransportStatistics();
+  private final @Nullable TlsContexts tls;
+  private final ExecutorService helperExecutor;
+  private final IoLoop loop;
+  private final ChannelGroup serverChannels;
+
+  private NettyRuntime(
+      String threadName, @Nullable TlsSettings tlsSettings, Consumer<Throwable> onFatalError) {
+    tls = tlsSettings == null ? null : new TlsContexts(tlsSettings);
+    helperExecutor =
+        Executors.newCachedThreadPool(new DefaultThreadFactory(threadName + "-helper", true));
+    loop =
+        new IoLoop(
+            threadName,
+            HAS_EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory(),
+            flushScheduler,
+            onFatalError);
+    serverChannels = new DefaultChannelGroup(loop.getNettyLoop(), true);
+  }
+
+  /**
+   * Starts the thread.
+   *
+   * @param tlsSettings null for plaintext
+   * @param onFatalError called at most once, on the loop, with an exception that escaped a task,
+   *     timer or listener. Nothing else runs afterwards, and all connections close
+   * @throws IllegalArgumentException if a TLS file is unreadable or invalid
+   */
+  public static NettyRuntime start(
+      String threadName, @Nullable TlsSettings tlsSettings, Consumer<Throwable> onFatalError) {
+    NettyRuntime runtime = new NettyRuntime(threadName, tlsSettings, onFatalError);
+    runtime.loop.start();
+    if (runtime.tls != null) {
+      runtime.scheduleTlsReload(runtime.tls);
+    }
+    return runtime;
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    loop.execute(task);
+  }
+
+  @Override
+  public void executeBeforeFlush(Runnable task) {
+    loop.executeBeforeFlush(task);
+  }
+
+  @Override
+  public long getNanoTime() {
+    return loop.getNanoTime();
+  }
+
+  @Override
+  public long getCpuNanos() {
+    return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+  }
+
+  @Override
+  public RandomGenerator getRandom() {
+    return loop.getRandom();
+  }
+
+  @Override
+  public Timer schedule(long delayNanos, Runnable task) {
+    return loop.schedule(delayNanos, task);
+  }
+
+  /** Returns true if the caller runs on the loop. */
+  public boolean isLoopThread() {
+    return loop.isCurrentThread();
+  }
+
+  /** Returns live counters, which may be read only on the loop. */
+  public TransportStatistics getStatistics() {
+    return statistics;
+  }
+
+  /** Returns the current TLS contexts, or null for plaintext. */
+  public @Nullable TlsContexts getTlsContexts() {
+    return tls;
+  }
+
+  @Override
+  public Connection connect(
+      String address, TrafficClass trafficClass, ConnectionListener listener) {
+    NettyConnection connection = createConnection(false);
+    connection.setListener(listener);
+    connection.setTrafficClass(trafficClass);
+    helperExecutor.execute(
+        () -> {
+          try {
+            InetSocketAddress resolved = Addresses.resolve(address);
+            execute(() -> connectChannel(connection, resolved));
+          } catch (UnknownHostException | IllegalArgumentException e) {
+            execute(() -> connection.closeWithCause(String.valueOf(e.getMessage())));
+          }
+        });
+    return connection;
+  }
+
+  /**
+   * Binds {@code address} and returns the bound address; port 0 selects a free port. Blocks, so it
+   * must not be called on the loop.
+   *
+   * @param acceptor called on the loop for each connection, after its TLS handshake
+   */
+  public InetSocketAddress listen(String address, Function<Connection, ConnectionListener> acceptor)
+      throws IOException {
+    ChannelFuture bind =
+        new ServerBootstrap()
+            .group(loop.getNettyLoop())
+            .channel(HAS_EPOLL ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
+            .option(ChannelOption.SO_REUSEADDR, true)
+            .childHandler(createInitializer(channel -> acceptChannel(channel, acceptor)))
+            .bind(Addresses.resolve(address))
+            .awaitUninterruptibly();
+    if (!bind.isSuccess()) {
+      throw new IOException(
+          "Cannot listen on %s: %s".formatted(address, bind.cause().getMessage()), bind.cause());
+    }
+    execute(() -> serverChannels.add(bind.channel()));
+    return (InetSocketAddress) bind.channel().localAddress();
+  }
+
+  /** Closes the listening sockets and all incoming connections. Must be called on the loop. */
+  @SuppressWarnings("FutureReturnValueIgnored") // Their output ends during this call.
+  public void stopListening() {
+    serverChannels.close();
+  }
+
+  /** Stops as if {@code cause} had escaped the current task. Must be called on the loop. */
+  public void reportFatalError(Throwable cause) {
+    loop.reportFatalError(cause);
+  }
+
+  /**
+   * Runs the queued tasks, flushes, and closes all sockets without calling their listeners. Waits
+   * for that unless it is called on the loop.
+   */
+  @Override
+  public void close() {
+    loop.requestStop();
+    var helperShutdown = loop.getTermination().thenRun(helperExecutor::shutdown);
+    if (!isLoopThread()) {
+      helperShutdown.join();
+    }
+  }
+
+  private NettyConnection createConnection(boolean isIncoming) {
+    return new NettyConnection(loop, flushScheduler, statistics, ALLOCATOR, isIncoming);
+  }
+
+  private void connectChannel(NettyConnection connection, InetSocketAddress address) {
+    if (connection.isClosed()) {
+      return;
+    }
+    Bootstrap bootstrap =
+        new Bootstrap()
+            .group(loop.getNettyLoop())
+            .channel(HAS_EPOLL ? EpollSocketChannel.class : NioSocketChannel.class)
+            .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, (int) CONNECT_TIMEOUT.toMillis())
+            .handler(createInitializer(channel -> {}));
+    HedgedConnect.start(
+        loop,
+        () -> bootstrap.connect(address),
+        attempt -> handleConnectResult(connection, address, attempt));
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // Nothing was sent on the closed channel.
+  private void handleConnectResult(
+      NettyConnection connection, InetSocketAddress address, ChannelFuture attempt) {
+    Channel channel = attempt.channel();
+    if (!attempt.isSuccess()) {
+      connection.closeWithCause(ConnectionErrors.describeError(attempt.cause()));
+    } else if (connection.isClosed()) {
+      channel.close();
+    } else if (tls == null) {
+      configureChannel(channel, connection);
+      connection.establish(null, null);
+    } else {
+      SslHandler handler =
+          tls.getClientContext()
+              .newHandler(ALLOCATOR, address.getHostString(), address.getPort(), helperExecutor);
+      TlsHandshake.startOutgoing(channel, handler, tls.getSettings(), connection, statistics);
+      configureChannel(channel, connection);
+    }
+  }
+
+  private void acceptChannel(Channel channel, Function<Connection, ConnectionListener> acceptor) {
+    channel.pipeline().addLast(new LingeringClose());
+    serverChannels.add(channel);
+    NettyConnection connection = createConnection(true);
+    if (tls != null) {
+      SslHandler handler = tls.getServerContext().newHandler(ALLOCATOR, helperExecutor);
+      TlsHandshake.startIncoming(channel, handler, acceptor, connection, statistics);
+    }
+    configureChannel(channel, connection);
+    if (tls == null) {
+      connection.establish(null, acceptor);
+    }
+  }
+
+  private void configureChannel(Channel channel, NettyConnection connection) {
+    channel
+        .config()
+        .setAllocator(ALLOCATOR)
+        .setRecvByteBufAllocator(new ReadSizer(connection, flushScheduler));
+    channel.config().setOption(ChannelOption.TCP_NODELAY, true);
+    channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
+    channel.pipeline().addLast(connection);
+  }
+
+  private static ChannelInitializer<Channel> createInitializer(Consumer<Channel> initializer) {
+    return new ChannelInitializer<>() {
+      @Override
+      protected void initChannel(Channel channel) {
+        initializer.accept(channel);
+      }
+    };
+  }
+
+  private void scheduleTlsReload(TlsContexts contexts) {
+    Runnable reload =
+        () -> {
+          contexts.reloadFiles();
+          scheduleTlsReload(contexts);
+        };
+    execute(() -> schedule(TLS_RELOAD_INTERVAL.toNanos(), () -> helperExecutor.execute(reload)));
+  }
+}

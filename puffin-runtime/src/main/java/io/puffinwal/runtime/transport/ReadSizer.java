@@ -1,0 +1,41 @@
+package io.puffinwal.runtime.transport;
+
+import io.netty.channel.DefaultMaxMessagesRecvByteBufAllocator;
+
+/**
+ * Gives a connection one large read per loop iteration, so that none can monopolize the loop. Bulk
+ * connections share a budget, after which they get only a small read.
+ */
+final class ReadSizer extends DefaultMaxMessagesRecvByteBufAllocator {
+  private static final int MIN_READ_BYTES = 16 << 10;
+  private static final int MAX_READ_BYTES = 256 << 10;
+
+  private final NettyConnection connection;
+  private final FlushScheduler flushScheduler;
+
+  ReadSizer(NettyConnection connection, FlushScheduler flushScheduler) {
+    super(1);
+    this.connection = connection;
+    this.flushScheduler = flushScheduler;
+  }
+
+  @Override
+  public ExtendedHandle newHandle() {
+    return new MaxMessageHandle() {
+      @Override
+      public int guess() {
+        return connection.isBulk()
+            ? Math.max(MIN_READ_BYTES, flushScheduler.getBulkReadBudgetBytes())
+            : MAX_READ_BYTES;
+      }
+
+      @Override
+      public void lastBytesRead(int byteCount) {
+        super.lastBytesRead(byteCount);
+        if (byteCount > 0 && connection.isBulk()) {
+          flushScheduler.recordBulkRead(byteCount);
+        }
+      }
+    };
+  }
+}

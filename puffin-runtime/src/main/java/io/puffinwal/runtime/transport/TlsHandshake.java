@@ -1,0 +1,83 @@
+package io.puffinwal.runtime.transport;
+
+import io.netty.channel.Channel;
+import io.netty.handler.ssl.SslHandler;
+import io.puffinwal.runtime.Connection;
+import io.puffinwal.runtime.ConnectionListener;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Establishes a connection once TLS has authenticated its other end. No frame is sent earlier. */
+final class TlsHandshake {
+  private static final Logger LOG = LoggerFactory.getLogger(TlsHandshake.class);
+
+  private TlsHandshake() {}
+
+  static void startOutgoing(
+      Channel channel,
+      SslHandler handler,
+      TlsSettings settings,
+      NettyConnection connection,
+      TransportStatistics statistics) {
+    Consumer<String> onFailure =
+        cause -> {
+          statistics.handshakeFailureCount++;
+          connection.closeWithCause(cause);
+        };
+    Consumer<String> onAuthenticated =
+        principal -> {
+          if (settings.isNodePrincipal(principal)) {
+            connection.establish(principal, null);
+          } else {
+            onFailure.accept(
+                ConnectionErrors.REFUSAL_PREFIX
+                    + "the server is not a node: principal='%s' expectedPrefix='%s'"
+                        .formatted(principal, settings.nodePrincipalPrefix()));
+          }
+        };
+    addHandler(channel, handler, onAuthenticated, onFailure);
+  }
+
+  static void startIncoming(
+      Channel channel,
+      SslHandler handler,
+      Function<Connection, ConnectionListener> acceptor,
+      NettyConnection connection,
+      TransportStatistics statistics) {
+    Object remoteAddress = channel.remoteAddress();
+    Consumer<String> onFailure =
+        cause -> {
+          // Refused clients retry several times a second; logging backs off exponentially.
+          long count = ++statistics.handshakeFailureCount;
+          if (count <= 16 || Long.bitCount(count) == 1) {
+            LOG.warn("Refused a connection from {}: {} (count={})", remoteAddress, cause, count);
+          }
+          connection.closeWithCause(cause);
+        };
+    channel.pipeline().addLast(new PlaintextRefuser());
+    addHandler(channel, handler, principal -> connection.establish(principal, acceptor), onFailure);
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // The listener receives the result.
+  private static void addHandler(
+      Channel channel,
+      SslHandler handler,
+      Consumer<String> onAuthenticated,
+      Consumer<String> onFailure) {
+    // Frames are already packed into large buffers, which the handler need not coalesce.
+    handler.setWrapDataSize(0);
+    handler
+        .handshakeFuture()
+        .addListener(
+            result -> {
+              if (result.isSuccess()) {
+                onAuthenticated.accept(TlsContexts.getPeerPrincipal(handler.engine().getSession()));
+              } else {
+                onFailure.accept(ConnectionErrors.describeError(result.cause()));
+              }
+            });
+    channel.pipeline().addLast(handler);
+  }
+}
