@@ -62,7 +62,7 @@ public final class LogName implements Comparable<LogName> {
     Wire.writeBytes(out, bytes);
   }
 
-  /** Returns a hash that is part of the format: it selects the directory's partition. */
+  /** Returns a hash that is part of the format: it selects the metadata log's partition. */
   public long getStableHash() {
     return hash;
   }

@@ -5,7 +5,7 @@ import java.util.Comparator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Identifies a quorum log: a log's directory (epoch 0) or one of its segments.
+ * Identifies a quorum log: a log's metadata log (epoch 0) or one of its segments.
  *
  * @param epoch the epoch that created the segment, and the only one that adds records to it
  * @param ordinal distinguishes the segments of one epoch
@@ -18,7 +18,7 @@ public record QuorumLogId(LogName name, int partition, long epoch, int ordinal)
           .thenComparingInt(QuorumLogId::ordinal)
           .thenComparingInt(QuorumLogId::partition);
 
-  public static QuorumLogId ofDirectory(LogName name, int partitionCount) {
+  public static QuorumLogId ofMetadataLog(LogName name, int partitionCount) {
     return new QuorumLogId(name, Math.floorMod(name.getStableHash(), partitionCount), 0, 0);
   }
 
@@ -34,7 +34,7 @@ public record QuorumLogId(LogName name, int partition, long epoch, int ordinal)
     Wire.writeVarLong(out, ordinal);
   }
 
-  public boolean isDirectory() {
+  public boolean isMetadataLog() {
     return epoch == 0;
   }
 
@@ -69,6 +69,9 @@ public record QuorumLogId(LogName name, int partition, long epoch, int ordinal)
 
   @Override
   public String toString() {
-    return name + (isDirectory() ? "/directory" : "/" + epoch + "." + ordinal) + "@" + partition;
+    return name
+        + (isMetadataLog() ? "/metadata log" : "/" + epoch + "." + ordinal)
+        + "@"
+        + partition;
   }
 }

@@ -93,8 +93,8 @@ public final class ReplicaState {
   }
 
   /**
-   * Returns a directory's last record, encoded; each is a snapshot, so no earlier one is kept.
-   * Empty for a segment and for a directory without entries. The caller must not modify it.
+   * Returns a metadata log's last record, encoded; each is a snapshot, so no earlier one is kept.
+   * Empty for a segment and for a metadata log without entries. The caller must not modify it.
    */
   public byte[] entry() {
     return entry;
@@ -133,7 +133,7 @@ public final class ReplicaState {
     }
   }
 
-  /** Returns a directory's entry as a batch of one record, or an empty batch if it has none. */
+  /** Returns a metadata log's entry as a batch of one record, or an empty batch if it has none. */
   public RecordBatch getEntryBatch() {
     return entry.length == 0
         ? RecordBatch.createEmpty(positionEnd)

@@ -90,7 +90,7 @@ final class ConvergenceChecker {
     }
     if (retained.isEmpty()) {
       long currentEpoch = cluster.getOracle().getLog(id.name().toString()).getBounds().epoch();
-      return id.isDirectory() || id.epoch() == currentEpoch ? null : "has no retained record";
+      return id.isMetadataLog() || id.epoch() == currentEpoch ? null : "has no retained record";
     }
     long startIndex = retained.getFirst().getIndex();
     if (log.findMissingIndex(startIndex) <= retained.getLast().getIndex()) {

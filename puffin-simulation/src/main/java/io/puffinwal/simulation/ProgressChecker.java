@@ -104,8 +104,8 @@ public final class ProgressChecker {
   }
 
   private SimulatedWriter takeOverLog(SimulatedClient client, LogHistory log) {
-    QuorumLogId directoryId = cluster.getState().getDirectoryId(LogName.of(log.getName()));
-    List<SimulatedNode> nonVoters = listNonVoters(directoryId.partition());
+    QuorumLogId metadataLogId = cluster.getState().getMetadataLogId(LogName.of(log.getName()));
+    List<SimulatedNode> nonVoters = listNonVoters(metadataLogId.partition());
     long maxEarlierEpoch = log.getMaxSealEpoch();
     SimulatedWriter writer = waitForValue(client.openWriter(log, 0));
     checkReplay(client, log);
@@ -128,7 +128,7 @@ public final class ProgressChecker {
           && fenced.getFencingEpoch() > writer.getEpoch()
           && fenced.getFencingEpoch() <= maxEarlierEpoch
           && nonVoters.stream()
-              .anyMatch(node -> hasPromise(node, directoryId, fenced.getFencingEpoch()))) {
+              .anyMatch(node -> hasPromise(node, metadataLogId, fenced.getFencingEpoch()))) {
         return takeOverLog(client, log);
       }
       truncation.getValue();

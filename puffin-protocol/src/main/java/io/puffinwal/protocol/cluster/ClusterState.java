@@ -13,13 +13,14 @@ import java.util.UUID;
  * by compare-and-set. Every node that a partition names is in {@code nodes}.
  *
  * @param version raised by every change
- * @param era a logical clock that bounds the lifetime of tombstones; see {@link Eras}
+ * @param tombstoneGeneration a logical clock that bounds the lifetime of tombstones; see {@link
+ *     TombstoneGenerations}
  * @param controllerNodeId the node that decides placement, or empty
  */
 public record ClusterState(
     UUID clusterId,
     long version,
-    long era,
+    long tombstoneGeneration,
     String controllerNodeId,
     List<String> zones,
     SortedMap<String, NodeInfo> nodes,
@@ -47,20 +48,23 @@ public record ClusterState(
     return partitions.get(partition);
   }
 
-  public QuorumLogId getDirectoryId(LogName name) {
-    return QuorumLogId.ofDirectory(name, partitions.size());
+  public QuorumLogId getMetadataLogId(LogName name) {
+    return QuorumLogId.ofMetadataLog(name, partitions.size());
   }
 
   public ClusterState withVersion(long newVersion) {
-    return new ClusterState(clusterId, newVersion, era, controllerNodeId, zones, nodes, partitions);
+    return new ClusterState(
+        clusterId, newVersion, tombstoneGeneration, controllerNodeId, zones, nodes, partitions);
   }
 
-  public ClusterState withEra(long newEra) {
-    return new ClusterState(clusterId, version, newEra, controllerNodeId, zones, nodes, partitions);
+  public ClusterState withTombstoneGeneration(long newTombstoneGeneration) {
+    return new ClusterState(
+        clusterId, version, newTombstoneGeneration, controllerNodeId, zones, nodes, partitions);
   }
 
   public ClusterState withController(String nodeId) {
-    return new ClusterState(clusterId, version, era, nodeId, zones, nodes, partitions);
+    return new ClusterState(
+        clusterId, version, tombstoneGeneration, nodeId, zones, nodes, partitions);
   }
 
   /** Adds or replaces {@code node}. */
@@ -71,10 +75,12 @@ public record ClusterState(
   }
 
   public ClusterState withNodes(SortedMap<String, NodeInfo> newNodes) {
-    return new ClusterState(clusterId, version, era, controllerNodeId, zones, newNodes, partitions);
+    return new ClusterState(
+        clusterId, version, tombstoneGeneration, controllerNodeId, zones, newNodes, partitions);
   }
 
   public ClusterState withPartitions(List<Membership> newPartitions) {
-    return new ClusterState(clusterId, version, era, controllerNodeId, zones, nodes, newPartitions);
+    return new ClusterState(
+        clusterId, version, tombstoneGeneration, controllerNodeId, zones, nodes, newPartitions);
   }
 }

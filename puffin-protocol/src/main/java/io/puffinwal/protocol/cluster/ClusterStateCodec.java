@@ -28,7 +28,7 @@ public final class ClusterStateCodec {
     out.writeByte(FORMAT_VERSION);
     Wire.writeUuid(out, state.clusterId());
     Wire.writeVarLong(out, state.version());
-    Wire.writeVarLong(out, state.era());
+    Wire.writeVarLong(out, state.tombstoneGeneration());
     Wire.writeString(out, state.controllerNodeId());
     Wire.writeList(out, state.zones(), (zone, buffer) -> Wire.writeString(buffer, zone));
     Wire.writeList(out, state.nodes().values(), NodeInfo::encode);
@@ -40,15 +40,15 @@ public final class ClusterStateCodec {
   }
 
   /**
-   * Writes the era, the controller, the selected nodes, and the selected partitions with their
-   * indexes. {@code isNodeSelected} receives an index in the node list.
+   * Writes the tombstone generation, the controller, the selected nodes, and the selected
+   * partitions with their indexes. {@code isNodeSelected} receives an index in the node list.
    */
   public static void encodeChanges(
       ClusterState state,
       IntPredicate isNodeSelected,
       IntPredicate isPartitionSelected,
       ByteBuf out) {
-    Wire.writeVarLong(out, state.era());
+    Wire.writeVarLong(out, state.tombstoneGeneration());
     Wire.writeString(out, state.controllerNodeId());
     List<NodeInfo> nodes = List.copyOf(state.nodes().values());
     Wire.writeList(
@@ -67,7 +67,7 @@ public final class ClusterStateCodec {
 
   /** Applies the output of {@link #encodeChanges} to a state that has the same node ids. */
   public static ClusterState applyChanges(ClusterState base, long version, ByteBuf in) {
-    long era = Wire.readVarLong(in);
+    long tombstoneGeneration = Wire.readVarLong(in);
     String controllerNodeId = Wire.readString(in);
     SortedMap<String, NodeInfo> nodes = new TreeMap<>(base.nodes());
     for (NodeInfo node : Wire.readList(in, NodeInfo::decode)) {
@@ -83,7 +83,13 @@ public final class ClusterStateCodec {
       partitions.set(Wire.readVarInt(in), decodeMembership(in, base.zones().size(), nodeDecoder));
     }
     return new ClusterState(
-        base.clusterId(), version, era, controllerNodeId, base.zones(), nodes, partitions);
+        base.clusterId(),
+        version,
+        tombstoneGeneration,
+        controllerNodeId,
+        base.zones(),
+        nodes,
+        partitions);
   }
 
   public static ClusterState decode(ByteBuf in) {
@@ -95,7 +101,7 @@ public final class ClusterStateCodec {
     }
     UUID clusterId = Wire.readUuid(in);
     long version = Wire.readVarLong(in);
-    long era = Wire.readVarLong(in);
+    long tombstoneGeneration = Wire.readVarLong(in);
     String controllerNodeId = Wire.readString(in);
     List<String> zones = Wire.readList(in, Wire::readString);
     List<NodeInfo> nodeList = Wire.readList(in, NodeInfo::decode);
@@ -115,7 +121,8 @@ public final class ClusterStateCodec {
           "Cluster state is empty: zoneCount=%d partitionCount=%d"
               .formatted(zones.size(), partitions.size()));
     }
-    return new ClusterState(clusterId, version, era, controllerNodeId, zones, nodes, partitions);
+    return new ClusterState(
+        clusterId, version, tombstoneGeneration, controllerNodeId, zones, nodes, partitions);
   }
 
   private static BiConsumer<String, ByteBuf> createNodeEncoder(ClusterState state) {

@@ -15,7 +15,7 @@ import java.util.Arrays;
  *
  * <pre>
  * batch = partition:varint  entry*
- * entry = idHash:u32  streamId:u64  confirmedEra:u64  firstIndex:u64  uncommittedCount:u32
+ * entry = idHash:u32  streamId:u64  confirmedTombstoneGeneration:u64  firstIndex:u64  uncommittedCount:u32
  *         recordCount:u32  record*
  * </pre>
  *
@@ -31,7 +31,7 @@ public final class AppendBatch implements Message {
   public static final int MAX_ENTRY_COUNT = 64;
 
   private static final int STREAM_ID = 4;
-  private static final int CONFIRMED_ERA = 12;
+  private static final int CONFIRMED_TOMBSTONE_GENERATION = 12;
   private static final int FIRST_INDEX = 20;
   private static final int UNCOMMITTED_COUNT = 28;
   private static final int RECORD_COUNT = 32;
@@ -60,13 +60,13 @@ public final class AppendBatch implements Message {
       ByteBuf out,
       int idHash,
       long streamId,
-      long confirmedEra,
+      long confirmedTombstoneGeneration,
       long commitEnd,
       long firstIndex,
       int recordCount) {
     out.writeInt(idHash)
         .writeLong(streamId)
-        .writeLong(confirmedEra)
+        .writeLong(confirmedTombstoneGeneration)
         .writeLong(firstIndex)
         .writeInt(Math.toIntExact(firstIndex - commitEnd))
         .writeInt(recordCount);
@@ -91,11 +91,15 @@ public final class AppendBatch implements Message {
 
   private static void skipEntry(ByteBuf entries) {
     int offset = entries.readerIndex();
-    long confirmedEra = entries.getLong(offset + CONFIRMED_ERA);
+    long confirmedTombstoneGeneration = entries.getLong(offset + CONFIRMED_TOMBSTONE_GENERATION);
     long firstIndex = entries.getLong(offset + FIRST_INDEX);
     int uncommittedCount = entries.getInt(offset + UNCOMMITTED_COUNT);
     int recordCount = entries.getInt(offset + RECORD_COUNT);
-    if ((entries.getLong(offset + STREAM_ID) | confirmedEra | uncommittedCount | recordCount) < 0
+    if ((entries.getLong(offset + STREAM_ID)
+                | confirmedTombstoneGeneration
+                | uncommittedCount
+                | recordCount)
+            < 0
         || firstIndex < uncommittedCount) {
       throw new MalformedDataException("Batch entry has a negative field: offset=" + offset);
     }
@@ -150,7 +154,8 @@ public final class AppendBatch implements Message {
     entries.setIndex(offset + ENTRY_HEADER_BYTES, offsets[entryIndex + 1]);
     RecordBatch records =
         new RecordBatch(firstIndex, entries.getInt(offset + RECORD_COUNT), entries);
-    return new Append(id, id.epoch(), commit, entries.getLong(offset + CONFIRMED_ERA), records);
+    return new Append(
+        id, id.epoch(), commit, entries.getLong(offset + CONFIRMED_TOMBSTONE_GENERATION), records);
   }
 
   @Override

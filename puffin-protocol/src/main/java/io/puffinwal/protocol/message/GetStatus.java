@@ -3,15 +3,16 @@ package io.puffinwal.protocol.message;
 import io.netty.buffer.ByteBuf;
 import io.puffinwal.protocol.QuorumLogId;
 import io.puffinwal.protocol.Wire;
-import io.puffinwal.protocol.cluster.Eras;
+import io.puffinwal.protocol.cluster.TombstoneGenerations;
 
 /**
  * Asks for a {@link StatusResponse} and changes nothing.
  *
- * @param confirmedEra see {@link Eras}; ignored for a directory. Long.MAX_VALUE skips the check,
- *     for callers that derive no tail from the response.
+ * @param confirmedTombstoneGeneration see {@link TombstoneGenerations}; ignored for a metadata log.
+ *     Long.MAX_VALUE skips the check, for callers that derive no tail from the response.
  */
-public record GetStatus(QuorumLogId id, long confirmedEra) implements QuorumLogRequest {
+public record GetStatus(QuorumLogId id, long confirmedTombstoneGeneration)
+    implements QuorumLogRequest {
   static GetStatus decode(ByteBuf in) {
     return new GetStatus(QuorumLogId.decode(in), Wire.readVarLong(in));
   }
@@ -24,6 +25,6 @@ public record GetStatus(QuorumLogId id, long confirmedEra) implements QuorumLogR
   @Override
   public void encode(ByteBuf out) {
     id.encode(out);
-    Wire.writeVarLong(out, confirmedEra);
+    Wire.writeVarLong(out, confirmedTombstoneGeneration);
   }
 }

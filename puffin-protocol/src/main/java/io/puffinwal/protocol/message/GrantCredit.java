@@ -3,8 +3,11 @@ package io.puffinwal.protocol.message;
 import io.netty.buffer.ByteBuf;
 import io.puffinwal.protocol.Wire;
 
-/** Adds credit to the subscription with this request id, and renews its confirmed era. */
-public record GrantCredit(int creditBytes, long confirmedEra) implements Message {
+/**
+ * Adds credit to the subscription with this request id, and renews its confirmed tombstone
+ * generation.
+ */
+public record GrantCredit(int creditBytes, long confirmedTombstoneGeneration) implements Message {
   static GrantCredit decode(ByteBuf in) {
     return new GrantCredit(Wire.readVarInt(in), Wire.readVarLong(in));
   }
@@ -17,6 +20,6 @@ public record GrantCredit(int creditBytes, long confirmedEra) implements Message
   @Override
   public void encode(ByteBuf out) {
     Wire.writeVarLong(out, creditBytes);
-    Wire.writeVarLong(out, confirmedEra);
+    Wire.writeVarLong(out, confirmedTombstoneGeneration);
   }
 }

@@ -33,7 +33,7 @@ public enum MessageType {
   SUBSCRIBE(22, Right.READ, Subscribe::decode),
   GRANT_CREDIT(23, Right.CONNECT, GrantCredit::decode),
   UNSUBSCRIBE(24, Right.CONNECT, in -> new Unsubscribe()),
-  LIST_DIRECTORIES(25, Right.CONNECT, ListDirectories::decode),
+  LIST_METADATA_LOGS(25, Right.CONNECT, ListMetadataLogs::decode),
   REPLICA_PAGE(26, Right.NONE, ReplicaPage::decode),
   DECLARE_LOAD(27, Right.WRITE_ANY, DeclareLoad::decode),
   NODE_LOAD(28, Right.NONE, NodeLoad::decode),

@@ -7,10 +7,10 @@ import io.puffinwal.protocol.Wire;
  * R7: forwards a replica's uncommitted tail under the epoch of its position. Answered by {@link
  * AppendResponse}.
  *
- * @param era the greatest era that the sender knows; a receiver that knows a greater one answers
- *     EXPIRED_ERA
+ * @param tombstoneGeneration the greatest tombstone generation that the sender knows; a receiver
+ *     that knows a greater one answers EXPIRED_ERA
  */
-public record Relay(long era, Append append) implements Message {
+public record Relay(long tombstoneGeneration, Append append) implements Message {
   static Relay decode(ByteBuf in) {
     return new Relay(Wire.readVarLong(in), Append.decode(in));
   }
@@ -22,7 +22,7 @@ public record Relay(long era, Append append) implements Message {
 
   @Override
   public void encode(ByteBuf out) {
-    Wire.writeVarLong(out, era);
+    Wire.writeVarLong(out, tombstoneGeneration);
     append.encode(out);
   }
 }

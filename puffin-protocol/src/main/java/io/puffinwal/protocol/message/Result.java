@@ -14,7 +14,10 @@ public enum Result {
   DELETED,
   /** The node is not a voter of the partition; refresh the cluster state. */
   NOT_VOTER,
-  /** The request's confirmed era has expired; confirm the segment with its directory. */
+  /**
+   * The request's confirmed tombstone generation has expired; confirm the segment with its metadata
+   * log.
+   */
   EXPIRED_ERA,
   /** The node has no space for new records. */
   FULL,

@@ -3,15 +3,15 @@ package io.puffinwal.protocol.message;
 import io.netty.buffer.ByteBuf;
 import io.puffinwal.protocol.QuorumLogId;
 import io.puffinwal.protocol.Wire;
-import io.puffinwal.protocol.cluster.Eras;
+import io.puffinwal.protocol.cluster.TombstoneGenerations;
 
 /**
  * R2: asks for the promise of {@code epoch}. Answered by {@link StatusResponse}.
  *
  * @param ownerId random and not zero, one per open call
- * @param confirmedEra see {@link Eras}; ignored for a directory
+ * @param confirmedTombstoneGeneration see {@link TombstoneGenerations}; ignored for a metadata log
  */
-public record Seal(QuorumLogId id, long epoch, long ownerId, long confirmedEra)
+public record Seal(QuorumLogId id, long epoch, long ownerId, long confirmedTombstoneGeneration)
     implements QuorumLogRequest {
   static Seal decode(ByteBuf in) {
     return new Seal(
@@ -28,6 +28,6 @@ public record Seal(QuorumLogId id, long epoch, long ownerId, long confirmedEra)
     id.encode(out);
     Wire.writeVarLong(out, epoch);
     out.writeLong(ownerId);
-    Wire.writeVarLong(out, confirmedEra);
+    Wire.writeVarLong(out, confirmedTombstoneGeneration);
   }
 }

@@ -9,14 +9,14 @@ import io.puffinwal.protocol.Wire;
  * A replica's durable state. With the results NOT_VOTER and EXPIRED_ERA the state is empty and
  * means nothing.
  *
- * @param era the greatest era that the node knows
+ * @param tombstoneGeneration the greatest tombstone generation that the node knows
  * @param missingRecordCount retained records that the replica has yet to copy from its peers
  */
 public record StatusResponse(
     Result result,
     long memberId,
     long generation,
-    long era,
+    long tombstoneGeneration,
     ReplicaState state,
     Position acknowledged,
     long missingRecordCount)
@@ -42,7 +42,7 @@ public record StatusResponse(
     Wire.writeEnum(out, result);
     Wire.writeVarLong(out, memberId);
     Wire.writeVarLong(out, generation);
-    Wire.writeVarLong(out, era);
+    Wire.writeVarLong(out, tombstoneGeneration);
     state.encode(out);
     acknowledged.encode(out);
     Wire.writeVarLong(out, missingRecordCount);

@@ -8,9 +8,9 @@ import java.util.List;
  * R19: tells a voter the commit positions, trim indexes and tombstones of some replicas. Answered
  * by {@link SynchronizeResponse} once they are durable.
  *
- * @param era the greatest era that the sender knows
+ * @param tombstoneGeneration the greatest tombstone generation that the sender knows
  */
-public record Synchronize(int partition, long era, List<ReplicaSummary> replicas)
+public record Synchronize(int partition, long tombstoneGeneration, List<ReplicaSummary> replicas)
     implements Message {
   static Synchronize decode(ByteBuf in) {
     return new Synchronize(
@@ -25,7 +25,7 @@ public record Synchronize(int partition, long era, List<ReplicaSummary> replicas
   @Override
   public void encode(ByteBuf out) {
     Wire.writeVarLong(out, partition);
-    Wire.writeVarLong(out, era);
+    Wire.writeVarLong(out, tombstoneGeneration);
     Wire.writeList(out, replicas, ReplicaSummary::encode);
   }
 }

@@ -4,7 +4,7 @@ package io.puffinwal.protocol.message;
 public enum TrafficClass {
   /** Live appends and commit positions. A node stops reading these when its disk is behind. */
   APPEND,
-  /** Seals, tail recovery, directory entries, status queries, tailing and membership. */
+  /** Seals, tail recovery, metadata entries, status queries, tailing and membership. */
   CONTROL,
   /** Replay and background repair. */
   BULK

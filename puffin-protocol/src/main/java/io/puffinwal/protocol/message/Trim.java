@@ -6,8 +6,8 @@ import io.puffinwal.protocol.QuorumLogId;
 import io.puffinwal.protocol.Wire;
 
 /**
- * R14: discards a segment's records below {@code trimIndex}, after the directory has committed that
- * truncation. Answered by {@link StatusResponse}.
+ * R14: discards a segment's records below {@code trimIndex}, after the metadata log has committed
+ * that truncation. Answered by {@link StatusResponse}.
  *
  * @param commit a committed position whose end is at least {@code trimIndex}
  */

@@ -1,4 +1,4 @@
-/** The directory entry, which is a full snapshot of a log's metadata, and its format. Internal. */
+/** The metadata entry, which is a full snapshot of a log's metadata, and its format. Internal. */
 @NullMarked
 package io.puffinwal.protocol.metadatalog;
 

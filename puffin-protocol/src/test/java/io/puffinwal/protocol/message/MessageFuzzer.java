@@ -41,7 +41,7 @@ public final class MessageFuzzer {
         });
     if (message instanceof ClusterStateResponse response) {
       ClusterState state = response.state();
-      state.getMembership(state.getDirectoryId(LogName.of("log")).partition());
+      state.getMembership(state.getMetadataLogId(LogName.of("log")).partition());
       for (String nodeId : state.nodes().keySet()) {
         state.getMembership(0).members().get(state.getZoneIndex(nodeId)).isVoter();
       }

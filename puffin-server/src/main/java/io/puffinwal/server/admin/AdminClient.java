@@ -89,15 +89,14 @@ public final class AdminClient {
   }
 
   /** Collects the reports of all nodes; once more if a node knows newer memberships. */
-  public void surveyCluster(Consumer<ClusterSurvey> onSuccess, Consumer<Failure> onFailure) {
+  public void pollCluster(Consumer<ClusterPoll> onSuccess, Consumer<Failure> onFailure) {
     fetchState(
-        state ->
-            ClusterSurvey.collect(state, getPool(), survey -> repeatIfStale(survey, onSuccess)),
+        state -> ClusterPoll.collect(state, getPool(), poll -> repeatIfStale(poll, onSuccess)),
         onFailure);
   }
 
   public void checkHealth(Consumer<HealthReport> onSuccess, Consumer<Failure> onFailure) {
-    surveyCluster(survey -> onSuccess.accept(HealthEvaluator.evaluate(survey)), onFailure);
+    pollCluster(poll -> onSuccess.accept(HealthEvaluator.evaluate(poll)), onFailure);
   }
 
   /**
@@ -161,18 +160,17 @@ public final class AdminClient {
         : Failure.ofUnavailable("Unexpected response: type=" + response.getType());
   }
 
-  private void repeatIfStale(ClusterSurvey survey, Consumer<ClusterSurvey> callback) {
-    survey
-        .findNodeWithNewerState()
+  private void repeatIfStale(ClusterPoll poll, Consumer<ClusterPoll> callback) {
+    poll.findNodeWithNewerState()
         .ifPresentOrElse(
             nodeId ->
                 requestState(
                     getPool().getChannel(nodeId, TrafficClass.CONTROL),
                     new GetClusterState(),
                     STATE_TIMEOUT,
-                    state -> ClusterSurvey.collect(state, getPool(), callback),
-                    failure -> callback.accept(survey)),
-            () -> callback.accept(survey));
+                    state -> ClusterPoll.collect(state, getPool(), callback),
+                    failure -> callback.accept(poll)),
+            () -> callback.accept(poll));
   }
 
   private void requestState(

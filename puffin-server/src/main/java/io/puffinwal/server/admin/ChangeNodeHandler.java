@@ -50,16 +50,16 @@ public final class ChangeNodeHandler implements RequestHandler {
   }
 
   private void removeNode(String nodeId, PendingChange pending) {
-    ClusterSurvey.collect(
+    ClusterPoll.collect(
         stateStore.getState(),
         peers,
-        survey ->
+        poll ->
             pending.submit(
                 state -> {
                   if (state.nodes().containsKey(nodeId)) {
-                    NodeChanges.requireNode(survey.state(), nodeId);
+                    NodeChanges.requireNode(poll.state(), nodeId);
                   }
-                  return NodeChanges.removeNode(state, nodeId, survey);
+                  return NodeChanges.removeNode(state, nodeId, poll);
                 }));
   }
 

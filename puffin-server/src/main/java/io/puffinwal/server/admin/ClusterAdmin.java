@@ -93,26 +93,26 @@ public final class ClusterAdmin implements AutoCloseable {
 
   /** Returns the number of partitions that a drain of the node would move. */
   public int countAssignedPartitions(String nodeId) {
-    ClusterSurvey survey = execute(client::surveyCluster, false);
-    NodeChanges.requireNode(survey.state(), nodeId);
-    return survey.computeDrainProgress(nodeId).pendingMoveCount();
+    ClusterPoll poll = execute(client::pollCluster, false);
+    NodeChanges.requireNode(poll.state(), nodeId);
+    return poll.computeDrainProgress(nodeId).pendingMoveCount();
   }
 
   /** Returns the progress of {@link #drainNode}. Refused if the node has been undrained since. */
   public MoveProgress getDrainProgress(String nodeId) {
     // The client never yields a state older than the one in the drain's response.
-    ClusterSurvey survey = execute(client::surveyCluster, false);
-    if (NodeChanges.requireNode(survey.state(), nodeId).mode() != NodeInfo.Mode.DRAINING) {
+    ClusterPoll poll = execute(client::pollCluster, false);
+    if (NodeChanges.requireNode(poll.state(), nodeId).mode() != NodeInfo.Mode.DRAINING) {
       throw new ClusterOperationException(
           "Node %s is no longer draining: 'node undrain' has returned it to service."
               .formatted(nodeId));
     }
-    return survey.computeDrainProgress(nodeId);
+    return poll.computeDrainProgress(nodeId);
   }
 
   public MoveProgress getRebalanceProgress() {
-    ClusterSurvey survey = execute(client::surveyCluster, false);
-    return survey.computeRebalanceProgress();
+    ClusterPoll poll = execute(client::pollCluster, false);
+    return poll.computeRebalanceProgress();
   }
 
   @Override

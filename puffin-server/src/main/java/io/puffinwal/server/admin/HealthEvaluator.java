@@ -14,25 +14,25 @@ import java.util.TreeSet;
 import java.util.stream.Collectors;
 
 /**
- * Derives a {@link HealthReport} from a survey. It uses the nodes' own answers and not the
- * published conditions, which are stale during an outage of the metadata store.
+ * Derives a {@link HealthReport} from a poll. It uses the nodes' own answers and not the published
+ * conditions, which are stale during an outage of the metadata store.
  */
 public final class HealthEvaluator {
   private static final int MAX_LISTED_PARTITIONS = 5;
 
-  private final ClusterSurvey survey;
+  private final ClusterPoll poll;
   private final ClusterState state;
   private final List<HealthCause> causes = new ArrayList<>();
   private final List<HealthCause> warnings = new ArrayList<>();
 
-  private HealthEvaluator(ClusterSurvey survey) {
-    this.survey = survey;
-    state = survey.state();
+  private HealthEvaluator(ClusterPoll poll) {
+    this.poll = poll;
+    state = poll.state();
   }
 
   /** A pure function. */
-  public static HealthReport evaluate(ClusterSurvey survey) {
-    return new HealthEvaluator(survey).createReport();
+  public static HealthReport evaluate(ClusterPoll poll) {
+    return new HealthEvaluator(poll).createReport();
   }
 
   private HealthReport createReport() {
@@ -40,10 +40,10 @@ public final class HealthEvaluator {
     checkQuorums();
     checkVacancies();
     SlowNodeDetector slowNodes =
-        new SlowNodeDetector(survey.reports(), SlowNodeDetector.DEFAULT_SLOW_SYNC_THRESHOLD);
+        new SlowNodeDetector(poll.reports(), SlowNodeDetector.DEFAULT_SLOW_SYNC_THRESHOLD);
     nodes.forEach(status -> checkNode(status, slowNodes));
     checkReplication(nodes);
-    if (survey.reports().values().stream().noneMatch(NodeReport::isActiveController)) {
+    if (poll.reports().values().stream().noneMatch(NodeReport::isActiveController)) {
       warnings.add(
           new HealthCause(
               HealthCause.Kind.NO_CONTROLLER,
@@ -73,8 +73,8 @@ public final class HealthEvaluator {
         voterCount,
         joiningCount,
         historyCount,
-        survey.reports().get(node.id()),
-        survey.failures().getOrDefault(node.id(), ""));
+        poll.reports().get(node.id()),
+        poll.failures().getOrDefault(node.id(), ""));
   }
 
   private void checkQuorums() {
@@ -90,7 +90,7 @@ public final class HealthEvaluator {
               .toList();
       long reachableVoterCount =
           membership.members().stream()
-              .filter(member -> member.isVoter() && survey.reports().containsKey(member.nodeId()))
+              .filter(member -> member.isVoter() && poll.reports().containsKey(member.nodeId()))
               .count();
       if (lostIds.size() >= membership.getQuorumSize()) {
         lostPartitions.add(partition);
@@ -151,7 +151,7 @@ public final class HealthEvaluator {
             .map(Member::nodeId)
             .toList();
     List<String> unreachableIds =
-        sourceIds.stream().filter(id -> !survey.reports().containsKey(id)).toList();
+        sourceIds.stream().filter(id -> !poll.reports().containsKey(id)).toList();
     return sourceIds.size() - unreachableIds.size() < membership.getQuorumSize()
         ? unreachableIds
         : List.of();
@@ -195,7 +195,7 @@ public final class HealthEvaluator {
   }
 
   private void checkReplication(List<NodeStatus> nodes) {
-    Set<String> synchronizedNodeIds = survey.findSynchronizedNodeIds();
+    Set<String> synchronizedNodeIds = poll.findSynchronizedNodeIds();
     List<String> unsynchronizedNodeIds = new ArrayList<>();
     for (NodeStatus status : nodes) {
       NodeReport report = status.report();

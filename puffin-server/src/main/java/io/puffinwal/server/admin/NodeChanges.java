@@ -51,11 +51,10 @@ final class NodeChanges {
   }
 
   /**
-   * Unregisters a draining node if {@code survey} shows that no partition depends on it. The mode
-   * is checked here so that an undrain cancels a removal that is still waiting for the metadata
-   * store.
+   * Unregisters a draining node if {@code poll} shows that no partition depends on it. The mode is
+   * checked here so that an undrain cancels a removal that is still waiting for the metadata store.
    */
-  static ClusterState removeNode(ClusterState state, String nodeId, ClusterSurvey survey) {
+  static ClusterState removeNode(ClusterState state, String nodeId, ClusterPoll poll) {
     if (!state.nodes().containsKey(nodeId)) {
       return state;
     }
@@ -64,7 +63,7 @@ final class NodeChanges {
           "Node %s is not draining. Drain it and wait until the drain is complete."
               .formatted(nodeId));
     }
-    MoveProgress progress = survey.computeDrainProgress(nodeId);
+    MoveProgress progress = poll.computeDrainProgress(nodeId);
     if (progress.pendingMoveCount() + progress.joiningCount() > 0) {
       throw new ClusterOperationException(
           "Node %s is still a member of %d partitions. Wait until the drain is complete."
@@ -81,7 +80,7 @@ final class NodeChanges {
     for (int partition = 0; partition < state.partitions().size(); partition++) {
       Membership membership = state.getMembership(partition);
       if (membership.involvesNode(nodeId)
-          && !membership.members().equals(survey.state().getMembership(partition).members())) {
+          && !membership.members().equals(poll.state().getMembership(partition).members())) {
         throw new ClusterOperationException(
             "Partition %d, which involves node %s, changed during the check. Try again."
                 .formatted(partition, nodeId));

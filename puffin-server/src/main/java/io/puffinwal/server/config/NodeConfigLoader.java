@@ -192,7 +192,7 @@ public final class NodeConfigLoader {
             readByteSize("repair.bytesPerSecond", repair.bytesPerSecond()),
             readDuration("repair.historyGracePeriod", repair.historyGracePeriod())),
         new ControllerSettings(
-            controller.eraInterval(),
+            controller.tombstoneGenerationInterval(),
             readDuration("controller.stallTimeout", controller.stallTimeout()),
             readDuration("controller.restartTimeout", controller.restartTimeout()),
             readDuration("controller.slowSyncThreshold", controller.slowSyncThreshold()),

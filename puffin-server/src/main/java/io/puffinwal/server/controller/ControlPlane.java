@@ -42,7 +42,7 @@ public final class ControlPlane {
     registry.accept(
         MessageType.REPORT_SLOW_NODE,
         (session, requestId, request) ->
-            reporter.recordComplaint(session.getRemoteHost(), (ReportSlowNode) request));
+            reporter.recordLagReport(session.getRemoteHost(), (ReportSlowNode) request));
     registry.accept(
         MessageType.GET_NODE_REPORT,
         (session, requestId, request) ->
@@ -67,7 +67,7 @@ public final class ControlPlane {
     registry.accept(
         MessageType.START_REBALANCE,
         (session, requestId, request) -> {
-          controller.endProbation();
+          controller.endRecoveryBackoff();
           session.respond(requestId, new ClusterStateResponse(stateStore.getState()));
         });
   }

@@ -18,9 +18,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Runs on every node. The node that {@link ClusterState#controllerNodeId} names raises the era,
- * publishes conditions and moves partitions; the others claim that role when its heartbeats stop.
- * Not thread-safe.
+ * Runs on every node. The node that {@link ClusterState#controllerNodeId} names raises the
+ * tombstone generation, publishes conditions and moves partitions; the others claim that role when
+ * its heartbeats stop. Not thread-safe.
  *
  * <p>Every decision is computed inside a compare-and-set, from the state that it replaces and from
  * the latest observations. A deposed controller therefore changes nothing, and a decision that
@@ -48,7 +48,7 @@ final class Controller {
   private final ClusterStateStore stateStore;
   private final ControllerSettings settings;
   private final PeerMonitor monitor;
-  private final Probation probation;
+  private final RecoveryBackoff backoff;
 
   /** Present while this node is the controller. */
   private @Nullable FailureDetector detector;
@@ -58,7 +58,7 @@ final class Controller {
   private long tick;
   private long heartbeatTick;
   private long heartbeatCount;
-  private long eraStartTick;
+  private long tombstoneGenerationStartTick;
   private long balanceTick;
   private long writeStartTick;
   private boolean isWriting;
@@ -75,7 +75,7 @@ final class Controller {
     this.stateStore = stateStore;
     this.settings = settings;
     monitor = new PeerMonitor(loop, nodeId, peers, () -> reporter.createReport(false));
-    probation = new Probation(settings);
+    backoff = new RecoveryBackoff(settings);
     lastState = stateStore.getState();
   }
 
@@ -103,13 +103,13 @@ final class Controller {
     }
   }
 
-  void endProbation() {
-    probation.clearFailures();
+  void endRecoveryBackoff() {
+    backoff.clearFailures();
   }
 
   private void handleState(ClusterState state) {
-    if (state.era() != lastState.era()) {
-      eraStartTick = tick;
+    if (state.tombstoneGeneration() != lastState.tombstoneGeneration()) {
+      tombstoneGenerationStartTick = tick;
     }
     if (!state.controllerNodeId().equals(lastState.controllerNodeId())) {
       heartbeatTick = tick;
@@ -130,7 +130,7 @@ final class Controller {
   private void advanceTick() {
     tick++;
     ClusterState state = stateStore.getState();
-    probation.advanceTick(state);
+    backoff.advanceTick(state);
     monitor.advanceTick(state, isActive());
     if (isController(state)) {
       controlCluster(state);
@@ -171,7 +171,7 @@ final class Controller {
 
   private void controlCluster(ClusterState state) {
     if (detector == null) {
-      detector = new FailureDetector(settings, monitor, probation);
+      detector = new FailureDetector(settings, monitor, backoff);
     }
     state.nodes().values().forEach(monitor::probeNode);
     detector.advanceTick(state);
@@ -194,8 +194,12 @@ final class Controller {
     }
     ClusterState newState =
         movePartitions(detector.publishConditions(state), detector.getAssessments(), isBalanceDue);
-    boolean isEraDue = tick - eraStartTick >= ControllerSettings.toTicks(settings.eraInterval());
-    return isEraDue ? newState.withEra(state.era() + 1) : newState;
+    boolean isTombstoneGenerationDue =
+        tick - tombstoneGenerationStartTick
+            >= ControllerSettings.toTicks(settings.tombstoneGenerationInterval());
+    return isTombstoneGenerationDue
+        ? newState.withTombstoneGeneration(state.tombstoneGeneration() + 1)
+        : newState;
   }
 
   /** Planning takes milliseconds of the event loop, so a plan without moves is not repeated. */

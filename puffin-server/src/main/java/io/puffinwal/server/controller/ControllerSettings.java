@@ -6,7 +6,8 @@ import java.time.Duration;
 /**
  * The timing of the controller. All nodes of a cluster should use the same values.
  *
- * @param eraInterval how often the era is raised; a tombstone lives for about three eras
+ * @param tombstoneGenerationInterval how often the tombstone generation is raised; a tombstone
+ *     lives for about three tombstone generations
  * @param stallTimeout how long a node may be silent, slow or full before its voters are replaced
  * @param restartTimeout the same for a node that shut down cleanly, or is down together with much
  *     of its zone
@@ -15,7 +16,7 @@ import java.time.Duration;
  *     doubles with each repeated failure
  */
 public record ControllerSettings(
-    Duration eraInterval,
+    Duration tombstoneGenerationInterval,
     Duration stallTimeout,
     Duration restartTimeout,
     Duration slowSyncThreshold,
@@ -35,9 +36,14 @@ public record ControllerSettings(
   private static final int MILD_SLOWNESS_STALL_COUNT = 8;
   private static final int RECENT_SLOWNESS_RECOVERY_COUNT = 12;
 
-  public ControllerSettings withEraInterval(Duration newEraInterval) {
+  public ControllerSettings withTombstoneGenerationInterval(
+      Duration newTombstoneGenerationInterval) {
     return new ControllerSettings(
-        newEraInterval, stallTimeout, restartTimeout, slowSyncThreshold, recoveryDelay);
+        newTombstoneGenerationInterval,
+        stallTimeout,
+        restartTimeout,
+        slowSyncThreshold,
+        recoveryDelay);
   }
 
   static long toTicks(Duration duration) {

@@ -58,17 +58,17 @@ final class FailureDetector {
 
   private final ControllerSettings settings;
   private final PeerMonitor monitor;
-  private final Probation probation;
+  private final RecoveryBackoff backoff;
   private final LagDetector lagDetector;
   private final Map<String, Observation> observationByNodeId = new HashMap<>();
   private Map<String, NodeAssessment> assessments = new TreeMap<>();
   private List<Membership> lastPartitions = List.of();
   private Set<String> rejoiningNodeIds = Set.of();
 
-  FailureDetector(ControllerSettings settings, PeerMonitor monitor, Probation probation) {
+  FailureDetector(ControllerSettings settings, PeerMonitor monitor, RecoveryBackoff backoff) {
     this.settings = settings;
     this.monitor = monitor;
-    this.probation = probation;
+    this.backoff = backoff;
     lagDetector = new LagDetector(settings, monitor);
   }
 
@@ -183,7 +183,7 @@ final class FailureDetector {
       observation.isSuspect |=
           observation.fullTicks > 0 || slowDisk.isPresent() || slowNodes.isRecentlySlow(nodeId);
     }
-    observation.healthyTicks = isImpaired(observation) ? 0 : observation.healthyTicks + 1;
+    observation.healthyTicks = isDegraded(observation) ? 0 : observation.healthyTicks + 1;
   }
 
   /**
@@ -195,7 +195,7 @@ final class FailureDetector {
         && (observation.severity >= SEVERE_SLOWNESS_FACTOR
             || observation.slowTicks >= settings.getMildSlownessTicks())
         && observation.severity
-            >= 1 << Math.min(MAX_SEVERITY_DOUBLING_COUNT, probation.countOtherSlowNodes(nodeId));
+            >= 1 << Math.min(MAX_SEVERITY_DOUBLING_COUNT, backoff.countOtherSlowNodes(nodeId));
   }
 
   private void assessZone(List<NodeInfo> nodes) {
@@ -203,10 +203,10 @@ final class FailureDetector {
         nodes.stream()
             .filter(node -> node.mode() == NodeInfo.Mode.ACTIVE && node.incarnation() > 0)
             .toList();
-    long impairedCount =
-        activeNodes.stream().filter(node -> isImpaired(getObservation(node.id()))).count();
+    long degradedCount =
+        activeNodes.stream().filter(node -> isDegraded(getObservation(node.id()))).count();
     boolean isWithinLimit =
-        impairedCount <= Math.max(1, activeNodes.size() / EVICTION_LIMIT_DIVISOR);
+        degradedCount <= Math.max(1, activeNodes.size() / EVICTION_LIMIT_DIVISOR);
     for (NodeInfo node : nodes) {
       Observation observation = getObservation(node.id());
       NodeReport report = monitor.getReport(node.id());
@@ -216,7 +216,7 @@ final class FailureDetector {
               observation.condition,
               observation.isSuspect,
               isEvictable(node.id(), observation, isWithinLimit),
-              probation.isOnProbation(node.id()),
+              backoff.isInBackoff(node.id()),
               report != null
                   && report.liveBytes() < MAX_RECEIVER_SPACE_FRACTION * report.capacityBytes(),
               lagDetector.isLagging(node.id()),
@@ -245,7 +245,7 @@ final class FailureDetector {
         .collect(Collectors.toSet());
   }
 
-  private static boolean isImpaired(Observation observation) {
+  private static boolean isDegraded(Observation observation) {
     return observation.condition != NodeInfo.Condition.HEALTHY || observation.isSuspect;
   }
 

@@ -20,9 +20,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Probes nodes and counts how long each has been silent. A node that does not answer directly is
- * also probed through a witness in each other zone, so one failed link makes no node look silent.
- * Silence is counted only while this node hears a majority of zones, so its own isolation does not
- * either. Not thread-safe.
+ * also probed through a indirect prober in each other zone, so one failed link makes no node look
+ * silent. Silence is counted only while this node hears a majority of zones, so its own isolation
+ * does not either. Not thread-safe.
  */
 final class PeerMonitor {
   /** Silence after which a node is no longer relied on. */
@@ -56,7 +56,7 @@ final class PeerMonitor {
   private final NodePool pool;
   private final Supplier<NodeReport> localReport;
   private final Map<String, Peer> peerById = new LinkedHashMap<>();
-  private final Map<String, String> witnessIdByZone = new TreeMap<>();
+  private final Map<String, String> indirectProberIdByZone = new TreeMap<>();
   private final Set<String> seenNodeIds = new HashSet<>();
   private long tick;
 
@@ -73,7 +73,8 @@ final class PeerMonitor {
   }
 
   /**
-   * Starts a tick: forgets the nodes that the last one did not observe, and probes the witnesses.
+   * Starts a tick: forgets the nodes that the last one did not observe, and probes the indirect
+   * probers.
    */
   void advanceTick(ClusterState state, boolean isActiveController) {
     peerById.values().removeIf(peer -> peer.observedTick < tick);
@@ -93,7 +94,7 @@ final class PeerMonitor {
       isolatedTick = tick;
     }
     for (String zone : state.zones()) {
-      chooseWitness(state, zone);
+      chooseIndirectProber(state, zone);
     }
   }
 
@@ -117,10 +118,10 @@ final class PeerMonitor {
     boolean isDue = getSilentTicks(node.id()) < SLOW_PROBE_TICKS || tick % SLOW_PROBE_TICKS == 0;
     if (isDue && tick - Math.max(peer.firstTick, peer.directlyHeardTick) >= INDIRECT_PROBE_TICKS) {
       // A node that only its own zone reaches is of no use to a quorum.
-      witnessIdByZone.forEach(
-          (zone, witnessId) -> {
-            if (!zone.equals(node.zone()) && !witnessId.equals(localNodeId)) {
-              sendProbe(witnessId, node.id(), peer);
+      indirectProberIdByZone.forEach(
+          (zone, indirectProberId) -> {
+            if (!zone.equals(node.zone()) && !indirectProberId.equals(localNodeId)) {
+              sendProbe(indirectProberId, node.id(), peer);
             }
           });
     }
@@ -167,19 +168,19 @@ final class PeerMonitor {
     return TimeUnit.NANOSECONDS.toMicros(getPeer(nodeId).directLatencyNanos);
   }
 
-  /** Keeps a witness while it answers; otherwise tries another node of the zone. */
-  private void chooseWitness(ClusterState state, String zone) {
-    String witnessId = witnessIdByZone.get(zone);
-    if (witnessId == null || !isUsableWitness(state, witnessId)) {
+  /** Keeps a indirect prober while it answers; otherwise tries another node of the zone. */
+  private void chooseIndirectProber(ClusterState state, String zone) {
+    String indirectProberId = indirectProberIdByZone.get(zone);
+    if (indirectProberId == null || !isUsableIndirectProber(state, indirectProberId)) {
       List<NodeInfo> nodes =
           state.nodes().values().stream().filter(node -> node.zone().equals(zone)).toList();
-      witnessId = nodes.get(loop.getRandom().nextInt(nodes.size())).id();
-      witnessIdByZone.put(zone, witnessId);
+      indirectProberId = nodes.get(loop.getRandom().nextInt(nodes.size())).id();
+      indirectProberIdByZone.put(zone, indirectProberId);
     }
-    probeDirectly(witnessId);
+    probeDirectly(indirectProberId);
   }
 
-  private boolean isUsableWitness(ClusterState state, String nodeId) {
+  private boolean isUsableIndirectProber(ClusterState state, String nodeId) {
     Peer peer = peerById.get(nodeId);
     return state.nodes().containsKey(nodeId)
         && peer != null

@@ -258,7 +258,7 @@ final class PartitionJoin {
       long startIndex = Replica.findMissingIndex(replica, merged.commit().end());
       boolean keepsOwnPosition =
           isOwnSource && merged.position().equals(ReplicaTable.getStateOrEmpty(replica).position());
-      if (id.isDirectory() || keepsOwnPosition || startIndex >= merged.position().end()) {
+      if (id.isMetadataLog() || keepsOwnPosition || startIndex >= merged.position().end()) {
         table.store(id, replica, merged, RecordBatch.createEmpty(0));
         return;
       }

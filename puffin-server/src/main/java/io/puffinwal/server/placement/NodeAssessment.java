@@ -8,7 +8,7 @@ import io.puffinwal.protocol.cluster.NodeInfo;
  * @param condition the observed condition
  * @param isSuspect true if a {@code HEALTHY} node has just been silent or slow, or is not known yet
  * @param isEvictable true if the node is unhealthy and its partitions may be given to substitutes
- * @param isOnProbation true if the node has recovered too recently to receive partitions back
+ * @param isInBackoff true if the node has recovered too recently to receive partitions back
  * @param hasFreeSpace true if the node has room for other nodes' records
  * @param isLagging true if writers have just had to wait for the node, whatever the cause
  * @param diskSeverity a {@code SLOW} node's sustained fsync latency as a multiple of the limit,
@@ -18,7 +18,7 @@ public record NodeAssessment(
     NodeInfo.Condition condition,
     boolean isSuspect,
     boolean isEvictable,
-    boolean isOnProbation,
+    boolean isInBackoff,
     boolean hasFreeSpace,
     boolean isLagging,
     double diskSeverity,
@@ -36,7 +36,7 @@ public record NodeAssessment(
    */
   public NodeAssessment withoutRate() {
     return new NodeAssessment(
-        condition, isSuspect, isEvictable, isOnProbation, hasFreeSpace, isLagging, diskSeverity, 0);
+        condition, isSuspect, isEvictable, isInBackoff, hasFreeSpace, isLagging, diskSeverity, 0);
   }
 
   /** Returns true if the node can be expected to answer, even if slowly. */

@@ -94,11 +94,11 @@ public final class Placement {
     }
     boolean isDown = assessment.condition() == NodeInfo.Condition.DOWN;
     boolean isFull = assessment.condition() == NodeInfo.Condition.FULL;
-    // A node on probation may still be slow, so it is an improvement only over one that is down.
+    // A node on backoff may still be slow, so it is an improvement only over one that is down.
     Predicate<ZonePlan.Node> isImprovement =
         target ->
             isDown
-                || (!target.assessment.isOnProbation()
+                || (!target.assessment.isInBackoff()
                     && (!isFull || target.assessment.hasFreeSpace()));
     for (int partition : List.copyOf(node.partitions)) {
       if (!plan.getMember(partition).isVoter()
@@ -142,7 +142,7 @@ public final class Placement {
     Predicate<ZonePlan.Node> isEligible =
         node ->
             node.isAvailable()
-                && !node.assessment.isOnProbation()
+                && !node.assessment.isInBackoff()
                 && !node.assessment.isLagging()
                 && node.assessment.hasFreeSpace();
     boolean isZoneComplete =

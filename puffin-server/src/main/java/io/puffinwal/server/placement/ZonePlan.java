@@ -147,7 +147,7 @@ final class ZonePlan {
         .filter(node -> node.isAvailable() && node.partitions.size() < MAX_SHARE_FACTOR * evenShare)
         .filter(filter)
         .min(
-            Comparator.comparing((Node node) -> node.assessment.isOnProbation())
+            Comparator.comparing((Node node) -> node.assessment.isInBackoff())
                 .thenComparing(node -> !node.assessment.hasFreeSpace())
                 .thenComparing(node -> !holdsHistory(node, partition))
                 .thenComparingDouble(this::computeCost));

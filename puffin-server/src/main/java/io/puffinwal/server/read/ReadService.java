@@ -44,7 +44,7 @@ public final class ReadService {
   }
 
   private void handleRead(Session session, long requestId, Read read) {
-    if (read.id().isDirectory() || read.startIndexInclusive() >= read.endIndexExclusive()) {
+    if (read.id().isMetadataLog() || read.startIndexInclusive() >= read.endIndexExclusive()) {
       throw new InvalidRequestException("A read needs a segment and a non-empty range: " + read);
     }
     LogStore.ReadPriority priority =

@@ -39,7 +39,7 @@ public final class SubscriptionService implements ReplicaTable.Observer {
     final long requestId;
     final QuorumLogId id;
     long nextIndex;
-    long confirmedEra;
+    long confirmedTombstoneGeneration;
     long creditBytes;
     boolean isReading;
     boolean isEnded;
@@ -49,7 +49,7 @@ public final class SubscriptionService implements ReplicaTable.Observer {
       this.requestId = requestId;
       id = request.id();
       nextIndex = request.startIndexInclusive();
-      confirmedEra = request.confirmedEra();
+      confirmedTombstoneGeneration = request.confirmedTombstoneGeneration();
       creditBytes = request.creditBytes();
     }
   }
@@ -131,7 +131,8 @@ public final class SubscriptionService implements ReplicaTable.Observer {
       return;
     }
     subscription.creditBytes += grant.creditBytes();
-    subscription.confirmedEra = Math.max(subscription.confirmedEra, grant.confirmedEra());
+    subscription.confirmedTombstoneGeneration =
+        Math.max(subscription.confirmedTombstoneGeneration, grant.confirmedTombstoneGeneration());
     pushRecords(subscription, table.findReplica(subscription.id));
   }
 
@@ -145,7 +146,7 @@ public final class SubscriptionService implements ReplicaTable.Observer {
       end(subscription, new Records(Result.DELETED, RecordBatch.createEmpty(0)));
     } else if (commitEnd <= subscription.nextIndex) {
       return;
-    } else if (!subscription.id.isDirectory()) {
+    } else if (!subscription.id.isMetadataLog()) {
       readCommittedRecords(subscription, commitEnd);
     } else if (state.commit().equals(state.position())) {
       pushEntry(subscription, state);
@@ -200,7 +201,8 @@ public final class SubscriptionService implements ReplicaTable.Observer {
   }
 
   private boolean endIfInadmissible(Subscription subscription) {
-    Result admission = table.checkAdmission(subscription.id, subscription.confirmedEra);
+    Result admission =
+        table.checkAdmission(subscription.id, subscription.confirmedTombstoneGeneration);
     if (admission != Result.OK) {
       end(subscription, new Records(admission, RecordBatch.createEmpty(0)));
     }

@@ -9,8 +9,8 @@ import io.puffinwal.protocol.cluster.Member;
 import io.puffinwal.protocol.message.GetStatus;
 import io.puffinwal.protocol.message.StatusResponse;
 import io.puffinwal.protocol.message.TrafficClass;
-import io.puffinwal.protocol.metadatalog.DirectoryEntry;
-import io.puffinwal.protocol.metadatalog.DirectoryEntryCodec;
+import io.puffinwal.protocol.metadatalog.MetadataEntry;
+import io.puffinwal.protocol.metadatalog.MetadataEntryCodec;
 import io.puffinwal.protocol.metadatalog.Segment;
 import io.puffinwal.server.replica.NodeContext;
 import io.puffinwal.server.replica.Partition;
@@ -25,11 +25,11 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Deletes segments that their log's directory does not list and never will, because no owner would
- * ever delete them. An opener creates one when it seals the segment of a directory entry that is
- * later overwritten. A delayed trim, a peer's state or a relay creates one after the tombstone of a
- * deleted segment has expired. It also applies the truncations that no owner tells a former member
- * about; otherwise one that is full could never take over from a dead voter.
+ * Deletes segments that their log's metadata log does not list and never will, because no owner
+ * would ever delete them. An opener creates one when it seals the segment of a metadata entry that
+ * is later overwritten. A delayed trim, a peer's state or a relay creates one after the tombstone
+ * of a deleted segment has expired. It also applies the truncations that no owner tells a former
+ * member about; otherwise one that is full could never take over from a dead voter.
  *
  * <p>Any committed entry, however old, is sufficient proof: every later entry derives from it and
  * adds only segments that follow its last one. The collector cycles through all segments at a
@@ -59,7 +59,7 @@ final class OrphanCollector {
       cursor = null;
       partitionIndex = (partitionIndex + 1) % partitions.size();
     }
-    segmentsByName.forEach(this::requestDirectory);
+    segmentsByName.forEach(this::requestMetadataLog);
   }
 
   /** Adds the partition's segments after the cursor. Returns false if a limit stops it. */
@@ -71,29 +71,29 @@ final class OrphanCollector {
         return false;
       }
       cursor = replica.getId();
-      if (!cursor.isDirectory() && !replica.getState().isDeleted()) {
+      if (!cursor.isMetadataLog() && !replica.getState().isDeleted()) {
         segmentsByName.computeIfAbsent(cursor.name(), name -> new ArrayList<>()).add(replica);
       }
     }
     return true;
   }
 
-  private void requestDirectory(LogName name, List<Replica> segments) {
+  private void requestMetadataLog(LogName name, List<Replica> segments) {
     ClusterState state = context.cluster().getState();
-    QuorumLogId directoryId = state.getDirectoryId(name);
-    List<Member> members = state.getMembership(directoryId.partition()).members();
+    QuorumLogId metadataLogId = state.getMetadataLogId(name);
+    List<Member> members = state.getMembership(metadataLogId.partition()).members();
     // A random zone in each cycle, because any one may be down.
     String nodeId = members.get(context.loop().getRandom().nextInt(members.size())).nodeId();
     if (nodeId.equals(context.table().getNodeId())) {
       deleteOrphans(
-          ReplicaTable.getStateOrEmpty(context.table().findReplica(directoryId)), segments);
+          ReplicaTable.getStateOrEmpty(context.table().findReplica(metadataLogId)), segments);
       return;
     }
     context
         .peers()
         .getChannel(nodeId, TrafficClass.BULK)
         .request(
-            new GetStatus(directoryId, 0),
+            new GetStatus(metadataLogId, 0),
             TIMEOUT,
             message -> {
               if (message instanceof StatusResponse response) {
@@ -102,13 +102,13 @@ final class OrphanCollector {
             });
   }
 
-  private void deleteOrphans(ReplicaState directory, List<Replica> segments) {
-    if (directory.position().end() == 0 || !directory.commit().equals(directory.position())) {
+  private void deleteOrphans(ReplicaState metadataLog, List<Replica> segments) {
+    if (metadataLog.position().end() == 0 || !metadataLog.commit().equals(metadataLog.position())) {
       return;
     }
-    DirectoryEntry entry;
+    MetadataEntry entry;
     try {
-      entry = DirectoryEntryCodec.decode(directory.getEntryBatch().copyPayloads().getFirst());
+      entry = MetadataEntryCodec.decode(metadataLog.getEntryBatch().copyPayloads().getFirst());
     } catch (MalformedDataException e) {
       // A client of a later format, or a faulty one, wrote it. It proves nothing.
       return;
@@ -120,7 +120,7 @@ final class OrphanCollector {
     }
   }
 
-  private static ReplicaState applyEntry(QuorumLogId id, ReplicaState own, DirectoryEntry entry) {
+  private static ReplicaState applyEntry(QuorumLogId id, ReplicaState own, MetadataEntry entry) {
     for (Segment segment : entry.segments()) {
       if (segment.getId(id.name()).equals(id)) {
         return segment.isObsolete(entry.truncationPoint())

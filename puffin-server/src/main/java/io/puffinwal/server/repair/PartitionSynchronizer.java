@@ -230,7 +230,8 @@ final class PartitionSynchronizer {
       long sentRestartCount = restartCount;
       getChannel()
           .request(
-              new Synchronize(partition.getIndex(), context.table().getEra(), summaries),
+              new Synchronize(
+                  partition.getIndex(), context.table().getTombstoneGeneration(), summaries),
               TIMEOUT,
               response -> {
                 // The pass is complete unless it was restarted while this page was in flight.

@@ -120,7 +120,7 @@ public final class RepairService {
   private void handleSynchronize(Session session, long requestId, Synchronize request) {
     ReplicaTable table = context.table();
     Partition partition = table.getPartition(request.partition());
-    table.raiseEra(request.era());
+    table.raiseTombstoneGeneration(request.tombstoneGeneration());
     List<QuorumLogId> deletedIds = new ArrayList<>();
     if (partition.isVoter()) {
       table.prefetchReplicas(request.replicas().stream().map(ReplicaSummary::id).toList());

@@ -30,7 +30,7 @@ final class StoredRangeCursor {
     for (int stepCount = 0; stepCount < MAX_STEPS_PER_PAGE && hasNextPage(); stepCount++) {
       Replica replica = remainingReplicas.getFirst();
       long startIndex =
-          replica.isRemoved() || replica.getId().isDirectory()
+          replica.isRemoved() || replica.getId().isMetadataLog()
               ? Long.MAX_VALUE
               : replica.getLog().findStoredIndex(nextIndex);
       if (startIndex == Long.MAX_VALUE) {

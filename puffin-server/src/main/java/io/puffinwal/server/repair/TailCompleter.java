@@ -95,7 +95,7 @@ final class TailCompleter {
     private void readTail() {
       if (replica.isRemoved()) {
         finish();
-      } else if (replica.getId().isDirectory()) {
+      } else if (replica.getId().isMetadataLog()) {
         relayTail(state.getEntryBatch());
       } else {
         RangeCollector.collectRange(
@@ -143,7 +143,7 @@ final class TailCompleter {
           new Append(replica.getId(), state.position().epoch(), state.commit(), 0, tail);
       outstandingCount++;
       channel.request(
-          new Relay(table.getEra(), append),
+          new Relay(table.getTombstoneGeneration(), append),
           TIMEOUT,
           response -> handleResponse(zoneIndex, response));
     }

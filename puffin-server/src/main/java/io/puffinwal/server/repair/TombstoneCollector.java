@@ -1,6 +1,6 @@
 package io.puffinwal.server.repair;
 
-import io.puffinwal.protocol.cluster.Eras;
+import io.puffinwal.protocol.cluster.TombstoneGenerations;
 import io.puffinwal.server.replica.NodeContext;
 import io.puffinwal.server.replica.Partition;
 import io.puffinwal.server.replica.Replica;
@@ -11,19 +11,19 @@ import java.util.function.Predicate;
 
 /**
  * R15: forgets a tombstone once this node refuses every request of a client that could still take
- * the segment for current. See {@link Eras}.
+ * the segment for current. See {@link TombstoneGenerations}.
  */
 final class TombstoneCollector {
   private static final int MAX_REMOVALS_PER_CALL = 1024;
 
-  /** Tombstones whose deletion was committed in {@code era} or earlier. */
-  private record Batch(long era, ArrayDeque<Replica> tombstones) {}
+  /** Tombstones whose deletion was committed in {@code tombstoneGeneration} or earlier. */
+  private record Batch(long tombstoneGeneration, ArrayDeque<Replica> tombstones) {}
 
   private final NodeContext context;
   private final Predicate<Partition> isSynchronized;
   private final ArrayDeque<Batch> batches = new ArrayDeque<>();
   private List<Replica> postponedTombstones = new ArrayList<>();
-  private long lastStampedEra = -1;
+  private long lastStampedTombstoneGeneration = -1;
 
   TombstoneCollector(NodeContext context, Predicate<Partition> isSynchronized) {
     this.context = context;
@@ -31,15 +31,16 @@ final class TombstoneCollector {
   }
 
   /**
-   * Once per era, bounds the era of the deletions so far. The era that this node knows may lag, so
-   * the bound comes from a read of the metadata store that starts after the tombstones arrived.
+   * Once per tombstone generation, bounds the tombstone generation of the deletions so far. The
+   * tombstone generation that this node knows may lag, so the bound comes from a read of the
+   * metadata store that starts after the tombstones arrived.
    */
   void stampTombstones() {
-    long era = context.cluster().getState().era();
-    if (era == lastStampedEra) {
+    long tombstoneGeneration = context.cluster().getState().tombstoneGeneration();
+    if (tombstoneGeneration == lastStampedTombstoneGeneration) {
       return;
     }
-    lastStampedEra = era;
+    lastStampedTombstoneGeneration = tombstoneGeneration;
     if (!postponedTombstones.isEmpty()) {
       batches.addFirst(new Batch(Long.MIN_VALUE, new ArrayDeque<>(postponedTombstones)));
       postponedTombstones = new ArrayList<>();
@@ -48,15 +49,19 @@ final class TombstoneCollector {
     if (!tombstones.isEmpty()) {
       context
           .cluster()
-          .refresh(() -> batches.add(new Batch(context.cluster().getState().era(), tombstones)));
+          .refresh(
+              () ->
+                  batches.add(
+                      new Batch(context.cluster().getState().tombstoneGeneration(), tombstones)));
     }
   }
 
   void removeExpiredTombstones() {
-    long era = context.table().getEra();
+    long tombstoneGeneration = context.table().getTombstoneGeneration();
     for (int count = 0; count < MAX_REMOVALS_PER_CALL; count++) {
       Batch batch = batches.peekFirst();
-      if (batch == null || !Eras.isExpired(batch.era, era)) {
+      if (batch == null
+          || !TombstoneGenerations.isExpired(batch.tombstoneGeneration, tombstoneGeneration)) {
         return;
       }
       Replica tombstone = batch.tombstones.pollFirst();

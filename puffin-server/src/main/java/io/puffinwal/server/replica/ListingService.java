@@ -3,7 +3,7 @@ package io.puffinwal.server.replica;
 import io.puffinwal.protocol.LogName;
 import io.puffinwal.protocol.QuorumLogId;
 import io.puffinwal.protocol.message.JoinRead;
-import io.puffinwal.protocol.message.ListDirectories;
+import io.puffinwal.protocol.message.ListMetadataLogs;
 import io.puffinwal.protocol.message.MessageType;
 import io.puffinwal.protocol.message.ReplicaPage;
 import io.puffinwal.protocol.message.ReplicaSummary;
@@ -16,7 +16,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.stream.Stream;
 
-/** Lists the replicas of a partition: all of them for a joiner, and directories for a client. */
+/** Lists the replicas of a partition: all of them for a joiner, and metadata logs for a client. */
 public final class ListingService {
   /** Bounds the time for which a page occupies the event loop. Each costs a join a round trip. */
   private static final int MAX_PAGE_REPLICA_COUNT = 512;
@@ -32,7 +32,7 @@ public final class ListingService {
   public void registerHandlers(Dispatcher dispatcher) {
     dispatcher.register(MessageType.JOIN_READ, JoinRead.class, this::handleJoinRead);
     dispatcher.register(
-        MessageType.LIST_DIRECTORIES, ListDirectories.class, this::handleListDirectories);
+        MessageType.LIST_METADATA_LOGS, ListMetadataLogs.class, this::handleListMetadataLogs);
   }
 
   /**
@@ -51,20 +51,20 @@ public final class ListingService {
         session, requestId, Result.OK, partition, partition.getReplicasAfter(afterId).iterator());
   }
 
-  private void handleListDirectories(Session session, long requestId, ListDirectories request) {
+  private void handleListMetadataLogs(Session session, long requestId, ListMetadataLogs request) {
     Partition partition = table.getPartition(request.partition());
     if (!partition.isVoter()) {
       respondWithPage(session, requestId, Result.NOT_VOTER, partition, Collections.emptyIterator());
       return;
     }
-    QuorumLogId afterId = request.afterName().isEmpty() ? null : createDirectoryId(request);
-    Stream<Replica> directories =
+    QuorumLogId afterId = request.afterName().isEmpty() ? null : createMetadataLogId(request);
+    Stream<Replica> metadataLogs =
         partition.getReplicasAfter(afterId).stream()
             .filter(replica -> isListed(replica.getId(), request.prefix(), session));
-    respondWithPage(session, requestId, Result.OK, partition, directories.iterator());
+    respondWithPage(session, requestId, Result.OK, partition, metadataLogs.iterator());
   }
 
-  private static QuorumLogId createDirectoryId(ListDirectories request) {
+  private static QuorumLogId createMetadataLogId(ListMetadataLogs request) {
     try {
       return new QuorumLogId(LogName.of(request.afterName()), request.partition(), 0, 0);
     } catch (IllegalArgumentException e) {
@@ -73,7 +73,7 @@ public final class ListingService {
   }
 
   private static boolean isListed(QuorumLogId id, String prefix, Session session) {
-    return id.isDirectory()
+    return id.isMetadataLog()
         && id.name().toString().startsWith(prefix)
         && session.getRights().isAllowed(MessageType.Right.READ, id.name());
   }

@@ -82,7 +82,7 @@ public final class Replica extends ReplicaIndex.Entry {
   }
 
   long countMissingRecords() {
-    if (getId().isDirectory()) {
+    if (getId().isMetadataLog()) {
       return 0;
     }
     long end = getState().position().end();

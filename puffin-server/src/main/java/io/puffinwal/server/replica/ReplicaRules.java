@@ -44,7 +44,7 @@ public final class ReplicaRules {
     QuorumLogId id = append.id();
     RecordBatch records = append.records();
     Position position = new Position(append.epoch(), records.getEndIndex());
-    byte[] entry = id.isDirectory() ? ByteBufUtil.getBytes(records.data()) : initial.entry();
+    byte[] entry = id.isMetadataLog() ? ByteBufUtil.getBytes(records.data()) : initial.entry();
     ReplicaState state =
         position.equals(append.commit())
             ? skipToCommit(initial, append.commit(), entry)
@@ -56,7 +56,7 @@ public final class ReplicaRules {
     if (!position.isAfter(state.position())) {
       return new Transition(Result.OK, state);
     }
-    if (!id.isDirectory()) {
+    if (!id.isMetadataLog()) {
       // A marker vouches for the whole inherited tail, so a damaged record in it is a gap.
       long storedEnd =
           append.epoch() == id.epoch()
@@ -72,9 +72,9 @@ public final class ReplicaRules {
     return new Transition(Result.OK, state.withPosition(position, entry));
   }
 
-  /** R5 and R6. A directory cannot skip without the entry at {@code commit}. */
+  /** R5 and R6. A metadata log cannot skip without the entry at {@code commit}. */
   public static ReplicaState applyCommit(QuorumLogId id, ReplicaState state, Position commit) {
-    return id.isDirectory() && commit.isAfter(state.position())
+    return id.isMetadataLog() && commit.isAfter(state.position())
         ? state
         : skipToCommit(state, commit, state.entry());
   }
@@ -130,7 +130,7 @@ public final class ReplicaRules {
       QuorumLogId id, ReplicaState merged, ReplicaState history) {
     ReplicaState state = applyPeerState(id, merged, history);
     boolean lowersCommit = !mergeCommits(history.commit(), state.commit()).equals(state.commit());
-    return lowersCommit && !id.isDirectory()
+    return lowersCommit && !id.isMetadataLog()
         ? mergeSources(applyPeerState(id, ReplicaState.EMPTY, history), merged)
         : state;
   }

@@ -55,7 +55,7 @@ public final class ReplicaService {
   }
 
   private void handleAppend(Session session, long requestId, Append append) {
-    Result admission = table.checkAdmission(append.id(), append.confirmedEra());
+    Result admission = table.checkAdmission(append.id(), append.confirmedTombstoneGeneration());
     boolean isLive = append.epoch() == append.id().epoch();
     Replica replica =
         respondToAppend(session, requestId, append, admission, isLive && store.isFull());
@@ -82,7 +82,7 @@ public final class ReplicaService {
       }
       QuorumLogRequest request = batch.expandEntry(index, replica.getId());
       if (request instanceof Append append) {
-        Result admission = table.checkAdmission(append.id(), append.confirmedEra());
+        Result admission = table.checkAdmission(append.id(), append.confirmedTombstoneGeneration());
         AppendResponse response = executeAppend(replica, append, admission, isFull);
         if (!responses.tryAdd(streamId, append.epoch(), response)) {
           durability.respondWhenDurable(replica, session, streamId, response);
@@ -99,11 +99,11 @@ public final class ReplicaService {
   private void handleRelay(Session session, long requestId, Relay relay) {
     // The sender may conclude a commit from the response, so it must refuse whatever this node
     // does.
-    table.raiseEra(relay.era());
+    table.raiseTombstoneGeneration(relay.tombstoneGeneration());
     Result admission =
-        relay.era() < table.getEra()
+        relay.tombstoneGeneration() < table.getTombstoneGeneration()
             ? Result.EXPIRED_ERA
-            : table.checkAdmission(relay.append().id(), relay.era());
+            : table.checkAdmission(relay.append().id(), relay.tombstoneGeneration());
     respondToAppend(session, requestId, relay.append(), admission, /* refusesRecords= */ false);
   }
 
@@ -159,7 +159,7 @@ public final class ReplicaService {
   private static RecordBatch selectNewRecords(
       @Nullable Replica replica, Append append, ReplicaState previous, ReplicaState state) {
     RecordBatch records = append.records();
-    if (append.id().isDirectory()) {
+    if (append.id().isMetadataLog()) {
       return NO_RECORDS;
     }
     long start = Math.max(records.firstIndex(), state.trimIndex());
@@ -199,7 +199,7 @@ public final class ReplicaService {
         session,
         requestId,
         seal.id(),
-        seal.confirmedEra(),
+        seal.confirmedTombstoneGeneration(),
         state -> ReplicaRules.applySeal(state, seal.epoch(), seal.ownerId()));
   }
 
@@ -229,7 +229,11 @@ public final class ReplicaService {
 
   private void handleGetStatus(Session session, long requestId, GetStatus request) {
     executeTransition(
-        session, requestId, request.id(), request.confirmedEra(), ReplicaService::createTransition);
+        session,
+        requestId,
+        request.id(),
+        request.confirmedTombstoneGeneration(),
+        ReplicaService::createTransition);
   }
 
   private static ReplicaRules.Transition createTransition(ReplicaState state) {
@@ -240,9 +244,9 @@ public final class ReplicaService {
       Session session,
       long requestId,
       QuorumLogId id,
-      long confirmedEra,
+      long confirmedTombstoneGeneration,
       Function<ReplicaState, ReplicaRules.Transition> rule) {
-    Result result = table.checkAdmission(id, confirmedEra);
+    Result result = table.checkAdmission(id, confirmedTombstoneGeneration);
     Replica replica = null;
     if (result == Result.OK) {
       replica = table.findReplica(id);
@@ -261,7 +265,7 @@ public final class ReplicaService {
             result,
             partition.getMemberId(),
             partition.getGeneration(),
-            table.getEra(),
+            table.getTombstoneGeneration(),
             ReplicaTable.getStateOrEmpty(replica),
             replica == null ? Position.ZERO : replica.getAcknowledged(),
             replica == null ? 0 : replica.getMissingRecordCount()));

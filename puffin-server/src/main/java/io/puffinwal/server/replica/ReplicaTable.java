@@ -4,8 +4,8 @@ import io.puffinwal.protocol.QuorumLogId;
 import io.puffinwal.protocol.RecordBatch;
 import io.puffinwal.protocol.ReplicaState;
 import io.puffinwal.protocol.cluster.ClusterState;
-import io.puffinwal.protocol.cluster.Eras;
 import io.puffinwal.protocol.cluster.Membership;
+import io.puffinwal.protocol.cluster.TombstoneGenerations;
 import io.puffinwal.protocol.message.AppendBatch;
 import io.puffinwal.protocol.message.Result;
 import io.puffinwal.server.session.InvalidRequestException;
@@ -40,7 +40,7 @@ public final class ReplicaTable {
   private final ReplicaPrefetcher prefetcher = new ReplicaPrefetcher(replicasById);
   private List<Replica> newTombstones = new ArrayList<>();
   private @Nullable Observer observer;
-  private long era;
+  private long tombstoneGeneration;
   private long missingRecordCount;
 
   public ReplicaTable(LogStore store, ClusterState state) {
@@ -127,26 +127,32 @@ public final class ReplicaTable {
     return missingRecordCount;
   }
 
-  /** Returns the greatest era known from the metadata store or from a peer. */
-  public long getEra() {
-    return era;
+  /** Returns the greatest tombstone generation known from the metadata store or from a peer. */
+  public long getTombstoneGeneration() {
+    return tombstoneGeneration;
   }
 
   /** Must precede the use of a peer's state, which may rest on a tombstone that has expired. */
-  public void raiseEra(long newEra) {
-    era = Math.max(era, newEra);
+  public void raiseTombstoneGeneration(long newTombstoneGeneration) {
+    tombstoneGeneration = Math.max(tombstoneGeneration, newTombstoneGeneration);
   }
 
-  /** Returns OK if this node votes on {@code id} and accepts {@code confirmedEra} for it. */
-  public Result checkAdmission(QuorumLogId id, long confirmedEra) {
+  /**
+   * Returns OK if this node votes on {@code id} and accepts {@code confirmedTombstoneGeneration}
+   * for it.
+   */
+  public Result checkAdmission(QuorumLogId id, long confirmedTombstoneGeneration) {
     if (!getPartition(id.partition()).isVoter()) {
       return Result.NOT_VOTER;
     }
-    return !id.isDirectory() && Eras.isExpired(confirmedEra, era) ? Result.EXPIRED_ERA : Result.OK;
+    return !id.isMetadataLog()
+            && TombstoneGenerations.isExpired(confirmedTombstoneGeneration, tombstoneGeneration)
+        ? Result.EXPIRED_ERA
+        : Result.OK;
   }
 
   public void updateClusterState(ClusterState state) {
-    raiseEra(state.era());
+    raiseTombstoneGeneration(state.tombstoneGeneration());
     missingRecordCount = 0;
     for (Partition partition : partitions) {
       partition.updateMembership(state.getMembership(partition.getIndex()));

@@ -28,7 +28,7 @@ final class RequestValidator {
         append.commit().epoch() <= append.epoch() && append.commit().end() <= records.getEndIndex(),
         "commit is beyond the appended position",
         append);
-    check(!id.isDirectory() || records.count() == 1, "a directory takes one record", append);
+    check(!id.isMetadataLog() || records.count() == 1, "a metadata log takes one record", append);
     check(records.getEndIndex() <= Limits.MAX_RECORD_COUNT, "index is too large", append);
     check(records.isIntact(id), "record checksum mismatch", append);
   }
@@ -44,17 +44,17 @@ final class RequestValidator {
         request);
   }
 
-  /** A listing pages by name, so a name must have only one directory. */
+  /** A listing pages by name, so a name must have only one metadata log. */
   static void validateId(QuorumLogRequest request, int partitionCount) {
     QuorumLogId id = request.id();
     check(
-        !id.isDirectory() || id.equals(QuorumLogId.ofDirectory(id.name(), partitionCount)),
-        "not the directory of this name",
+        !id.isMetadataLog() || id.equals(QuorumLogId.ofMetadataLog(id.name(), partitionCount)),
+        "not the metadata log of this name",
         request);
   }
 
   static void validateSegment(QuorumLogRequest request) {
-    check(!request.id().isDirectory(), "not applicable to a directory", request);
+    check(!request.id().isMetadataLog(), "not applicable to a metadata log", request);
   }
 
   private static void check(boolean isValid, String problem, Message request) {

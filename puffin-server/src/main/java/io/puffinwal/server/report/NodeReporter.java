@@ -25,7 +25,7 @@ public final class NodeReporter {
   private final LogStore store;
   private final Supplier<RepairStatus> repairStatus;
   private final SyncLatencyWindow syncLatencies;
-  private final WriterComplaints complaints;
+  private final WriterLagReports lagReports;
   private ClusterState state;
   private long generationSum;
   private StoreStatistics lastStatistics;
@@ -45,7 +45,7 @@ public final class NodeReporter {
     generationSum = sumGenerations(state);
     syncLatencies =
         new SyncLatencyWindow((int) Math.max(1, stallTimeout.dividedBy(SAMPLE_INTERVAL)));
-    complaints = new WriterComplaints(stallTimeout);
+    lagReports = new WriterLagReports(stallTimeout);
     lastStatistics = store.getStatistics();
     lastSampleNanos = loop.getNanoTime();
   }
@@ -71,9 +71,9 @@ public final class NodeReporter {
   }
 
   /** Records a writer's report, unless it names an unregistered node. */
-  public void recordComplaint(String writerHost, ReportSlowNode report) {
+  public void recordLagReport(String writerHost, ReportSlowNode report) {
     if (state.nodes().containsKey(report.nodeId())) {
-      complaints.addReport(writerHost, report, loop.getNanoTime());
+      lagReports.addReport(writerHost, report, loop.getNanoTime());
     }
   }
 
@@ -93,7 +93,7 @@ public final class NodeReporter {
         repair.unsynchronizedCount(),
         repair.missingRecordCount(),
         repair.repairedBytes(),
-        complaints.listSustained(loop.getNanoTime()));
+        lagReports.listSustained(loop.getNanoTime()));
   }
 
   private void updateState(ClusterState newState) {

@@ -49,11 +49,11 @@ public final class SlowNodeDetector {
             TimeUnit.MICROSECONDS.convert(slowSyncThreshold), MEDIAN_FACTOR * medianSyncMicros);
 
     for (NodeReport report : reportByNodeId.values()) {
-      for (ReportSlowNode complaint : report.slowPeers()) {
-        if (isLag(TimeUnit.MILLISECONDS.toMicros(complaint.lagMillis()))) {
+      for (ReportSlowNode lagReport : report.slowPeers()) {
+        if (isLag(TimeUnit.MILLISECONDS.toMicros(lagReport.lagMillis()))) {
           lagMillisByNodeId
-              .computeIfAbsent(complaint.nodeId(), key -> new IntSummaryStatistics())
-              .accept(complaint.lagMillis());
+              .computeIfAbsent(lagReport.nodeId(), key -> new IntSummaryStatistics())
+              .accept(lagReport.lagMillis());
         }
       }
     }

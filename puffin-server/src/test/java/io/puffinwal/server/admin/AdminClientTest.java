@@ -70,19 +70,18 @@ class AdminClientTest {
     partitions.set(7, partitions.get(7).markLost(0).markLost(1));
     HealthReport report =
         HealthEvaluator.evaluate(
-            new ClusterSurvey(state.withPartitions(partitions), Map.of(), Map.of(), Map.of()));
+            new ClusterPoll(state.withPartitions(partitions), Map.of(), Map.of(), Map.of()));
     assertThat(report.causes().getFirst().kind()).isEqualTo(Kind.STATE_LOST);
     assertThat(report.causes().getFirst().description()).contains("partition 7");
   }
 
   @Test
   void detectsStateDeliveredBetweenTwoReports() {
-    ClusterSurvey settled = waitForResult(client::surveyCluster);
+    ClusterPoll settled = waitForResult(client::pollCluster);
     cluster.getNode("a1").repairStatus = new RepairStatus(32, 0, 1, 0, 0, 0, 0);
-    ClusterSurvey undelivered = waitForResult(client::surveyCluster);
-    var survey =
-        new ClusterSurvey(settled.state(), undelivered.reports(), settled.reports(), Map.of());
-    assertThat(HealthEvaluator.evaluate(survey).causes())
+    ClusterPoll undelivered = waitForResult(client::pollCluster);
+    var poll = new ClusterPoll(settled.state(), undelivered.reports(), settled.reports(), Map.of());
+    assertThat(HealthEvaluator.evaluate(poll).causes())
         .extracting(HealthCause::kind)
         .containsExactly(Kind.NOT_SYNCHRONIZED);
   }
@@ -99,16 +98,14 @@ class AdminClientTest {
     changeNode(ChangeNode.of(Operation.DRAIN, oldId));
     assertThat(expectRefusal(ChangeNode.of(Operation.REMOVE, oldId))).contains("still a member");
     cluster.time.runUntil(
-        () -> waitForResult(client::surveyCluster).computeDrainProgress(oldId).isComplete(),
-        TIMEOUT);
+        () -> waitForResult(client::pollCluster).computeDrainProgress(oldId).isComplete(), TIMEOUT);
     changeNode(ChangeNode.of(Operation.REMOVE, oldId));
     cluster.time.runFor(Duration.ofSeconds(2));
 
     assertThat(cluster.getNode(oldId).fatalError).hasMessageContaining("removed");
     assertThat(cluster.countPartitions(newNode.id())).isEqualTo(32);
     assertThat(checkHealth().warnings()).isEmpty();
-    assertThat(waitForResult(client::surveyCluster).computeRebalanceProgress().isComplete())
-        .isTrue();
+    assertThat(waitForResult(client::pollCluster).computeRebalanceProgress().isComplete()).isTrue();
   }
 
   @Test
@@ -129,8 +126,7 @@ class AdminClientTest {
     cluster.getNode("b2").loop.pause();
     changeNode(ChangeNode.of(Operation.DRAIN, "b2"));
     cluster.time.runUntil(
-        () -> waitForResult(client::surveyCluster).computeDrainProgress("b2").isComplete(),
-        TIMEOUT);
+        () -> waitForResult(client::pollCluster).computeDrainProgress("b2").isComplete(), TIMEOUT);
     changeNode(ChangeNode.of(Operation.UNDRAIN, "b2"));
 
     assertThat(expectRefusal(ChangeNode.of(Operation.REMOVE, "b2"))).contains("not draining");
@@ -143,7 +139,7 @@ class AdminClientTest {
     cluster.time.runFor(Duration.ofSeconds(2));
     cluster.getNode("b2").loop.resume();
     cluster.time.runFor(Duration.ofSeconds(1));
-    assertThat(waitForResult(client::surveyCluster).computeRebalanceProgress().pendingMoveCount())
+    assertThat(waitForResult(client::pollCluster).computeRebalanceProgress().pendingMoveCount())
         .isEqualTo(32);
 
     waitForResult(client::startRebalance);

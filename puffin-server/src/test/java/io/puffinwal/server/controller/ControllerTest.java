@@ -287,11 +287,11 @@ class ControllerTest {
   }
 
   @Test
-  void raisesEraOncePerIntervalAcrossControllers() {
+  void raisesTombstoneGenerationOncePerIntervalAcrossControllers() {
     runSeconds(20);
     cluster.getNode(cluster.getControllerId()).loop.pause();
     runSeconds(75);
-    assertThat(cluster.getState().era()).isEqualTo(3);
+    assertThat(cluster.getState().tombstoneGeneration()).isEqualTo(3);
   }
 
   @Test

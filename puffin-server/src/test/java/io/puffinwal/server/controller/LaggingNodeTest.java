@@ -34,15 +34,15 @@ class LaggingNodeTest {
   void replacesNodeThatOneHostReportsIfProbesAreSlowToo() {
     String nodeId = cluster.getControllerId().equals("c2") ? "c3" : "c2";
     cluster.setSendDelay(nodeId, Duration.ofMillis(80));
-    cluster.startComplainingWriter("writer1", () -> List.of(nodeId));
+    cluster.startLagReportingWriter("writer1", () -> List.of(nodeId));
 
     waitUntilReplaced(nodeId, LAG_REPLACEMENT_TIMEOUT);
   }
 
   @Test
   void ignoresNetworkPathOfOneHost() {
-    cluster.startComplainingWriter("writer1", () -> List.of("c2"));
-    cluster.startComplainingWriter("writer1", () -> List.of("c2"));
+    cluster.startLagReportingWriter("writer1", () -> List.of("c2"));
+    cluster.startLagReportingWriter("writer1", () -> List.of("c2"));
 
     assertNoChangeFor(Duration.ofSeconds(20));
   }
@@ -99,8 +99,8 @@ class LaggingNodeTest {
   }
 
   private void startTwoWriters(Supplier<Collection<String>> laggingNodeIds) {
-    cluster.startComplainingWriter("writer1", laggingNodeIds);
-    cluster.startComplainingWriter("writer2", laggingNodeIds);
+    cluster.startLagReportingWriter("writer1", laggingNodeIds);
+    cluster.startLagReportingWriter("writer2", laggingNodeIds);
   }
 
   private void assertNoChangeFor(Duration duration) {

@@ -32,21 +32,23 @@ class BatchingClusterStateStoreTest {
   @Test
   void writesQueuedUpdatesAsOneVersion() {
     for (int index = 0; index < 10; index++) {
-      store.update(state -> state.withEra(state.era() + 1), () -> completedCount++);
+      store.update(
+          state -> state.withTombstoneGeneration(state.tombstoneGeneration() + 1),
+          () -> completedCount++);
     }
     runUntilIdle();
     assertThat(completedCount).isEqualTo(10);
-    assertThat(store.getState().era()).isEqualTo(10);
+    assertThat(store.getState().tombstoneGeneration()).isEqualTo(10);
     assertThat(store.getState().version()).isEqualTo(1);
   }
 
   @Test
   void keepsConcurrentChangeAfterConflict() {
     client.delayWatch();
-    metadata.changeState(state -> state.withEra(5));
+    metadata.changeState(state -> state.withTombstoneGeneration(5));
     store.update(state -> state.withController("a1"), () -> completedCount++);
     runUntilIdle();
-    assertThat(metadata.getState().era()).isEqualTo(5);
+    assertThat(metadata.getState().tombstoneGeneration()).isEqualTo(5);
     assertThat(metadata.getState().controllerNodeId()).isEqualTo("a1");
   }
 
@@ -62,7 +64,7 @@ class BatchingClusterStateStoreTest {
   @Test
   void discoversAppliedWriteAfterLostResponse() {
     client.failNextWrite(MemoryMetadata.WriteFault.APPLIED);
-    store.update(state -> state.withEra(1), () -> completedCount++);
+    store.update(state -> state.withTombstoneGeneration(1), () -> completedCount++);
     runUntilIdle();
     assertThat(completedCount).isEqualTo(1);
     assertThat(metadata.getState().version()).isEqualTo(1);
@@ -71,18 +73,20 @@ class BatchingClusterStateStoreTest {
   @Test
   void invalidatesDelayedWriteOfWithdrawnChange() {
     client.failNextWrite(MemoryMetadata.WriteFault.DELAYED);
-    Iterator<Long> eras = List.of(9L, 0L, 0L).iterator();
-    store.update(state -> state.withEra(eras.next()), () -> completedCount++);
+    Iterator<Long> tombstoneGenerations = List.of(9L, 0L, 0L).iterator();
+    store.update(
+        state -> state.withTombstoneGeneration(tombstoneGenerations.next()),
+        () -> completedCount++);
     runUntilIdle();
     metadata.applyDelayedWrites();
     assertThat(completedCount).isEqualTo(1);
-    assertThat(metadata.getState().era()).isZero();
+    assertThat(metadata.getState().tombstoneGeneration()).isZero();
   }
 
   @Test
   void completesUpdateAndRefreshAfterOutage() {
     client.setReachable(false);
-    store.update(state -> state.withEra(1), () -> completedCount++);
+    store.update(state -> state.withTombstoneGeneration(1), () -> completedCount++);
     store.refresh(() -> completedCount++);
     runUntilIdle();
     assertThat(completedCount).isZero();
@@ -100,11 +104,11 @@ class BatchingClusterStateStoreTest {
             state.withNode(
                 new NodeInfo(
                     "a1", "a", "other:1", 7, NodeInfo.Mode.ACTIVE, NodeInfo.Condition.HEALTHY)));
-    store.update(state -> state.withEra(1), () -> completedCount++);
+    store.update(state -> state.withTombstoneGeneration(1), () -> completedCount++);
     runUntilIdle();
     assertThat(fatalErrors).singleElement().isInstanceOf(NodeSupersededException.class);
     assertThat(completedCount).isZero();
-    assertThat(metadata.getState().era()).isZero();
+    assertThat(metadata.getState().tombstoneGeneration()).isZero();
     assertThat(store.getState().version()).isZero();
   }
 

@@ -41,7 +41,7 @@ class ChangeAgesTest {
 
   @Test
   void opensValueWithoutAgesAndSendsWholeState() {
-    writeState(stored.state().withEra(1));
+    writeState(stored.state().withTombstoneGeneration(1));
     ClusterState expected = stored.state();
     byte[] value = Wire.encode(out -> ClusterStateCodec.encode(expected, out));
 
@@ -52,16 +52,18 @@ class ChangeAgesTest {
 
   @Test
   void deltaOmitsUnchangedNodesAndPartitions() {
-    writeState(stored.state().withEra(1));
+    writeState(stored.state().withTombstoneGeneration(1));
 
-    // The era, an empty controller id and two empty lists.
+    // The tombstone generation, an empty controller id and two empty lists.
     assertThat(((ClusterDelta) describeChanges(0)).changes()).containsExactly(1, 0, 0, 0);
   }
 
   @Test
   void sendsWholeStateForBaseVersionOlderThanMaxAge() {
-    for (int era = 1; era <= ChangeAges.MAX_AGE + 1; era++) {
-      writeState(stored.state().withEra(era));
+    for (int tombstoneGeneration = 1;
+        tombstoneGeneration <= ChangeAges.MAX_AGE + 1;
+        tombstoneGeneration++) {
+      writeState(stored.state().withTombstoneGeneration(tombstoneGeneration));
     }
 
     assertThat(describeChanges(0)).isEqualTo(new ClusterStateResponse(stored.state()));
@@ -81,7 +83,7 @@ class ChangeAgesTest {
 
   @Test
   void deltaOfLaggingNodeLeavesNewerStateUnchanged() {
-    ClusterState newer = stored.state().withVersion(5).withEra(1);
+    ClusterState newer = stored.state().withVersion(5).withTombstoneGeneration(1);
 
     assertThat(((ClusterDelta) describeChanges(5)).applyTo(newer)).isSameAs(newer);
   }
@@ -89,8 +91,8 @@ class ChangeAgesTest {
   @Test
   void deltaRefusesStateBeforeItsBaseVersion() {
     ClusterState initial = stored.state();
-    writeState(initial.withEra(1));
-    writeState(initial.withEra(2));
+    writeState(initial.withTombstoneGeneration(1));
+    writeState(initial.withTombstoneGeneration(2));
 
     assertThatThrownBy(() -> ((ClusterDelta) describeChanges(1)).applyTo(initial))
         .hasMessageContaining("stateVersion=0 baseVersion=1");
@@ -110,7 +112,9 @@ class ChangeAgesTest {
     int partition = random.nextInt(partitions.size());
     partitions.set(
         partition, partitions.get(partition).removeVoter(state.getZoneIndex(node.id()), node.id()));
-    return state.withPartitions(partitions).withEra(state.era() + 1);
+    return state
+        .withPartitions(partitions)
+        .withTombstoneGeneration(state.tombstoneGeneration() + 1);
   }
 
   private void writeState(ClusterState state) {

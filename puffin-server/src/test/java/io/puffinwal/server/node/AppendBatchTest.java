@@ -30,7 +30,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class AppendBatchTest {
-  private static final long ANY_ERA = Long.MAX_VALUE;
+  private static final long ANY_TOMBSTONE_GENERATION = Long.MAX_VALUE;
   private static final long BATCH_STREAM_ID = 101;
   private static final QuorumLogId FIRST_ID = new QuorumLogId(LogName.of("first"), 0, 1, 0);
   private static final QuorumLogId SECOND_ID = new QuorumLogId(LogName.of("second"), 0, 1, 0);
@@ -52,9 +52,13 @@ class AppendBatchTest {
     cluster = new StorageCluster(1, ACCESS_POLICY, NodeMetrics.NONE);
     writer = connectClient();
     writer.sendRequest(
-        1, new Append(FIRST_ID, 1, Position.ZERO, ANY_ERA, createRecord(FIRST_ID, 0)));
+        1,
+        new Append(
+            FIRST_ID, 1, Position.ZERO, ANY_TOMBSTONE_GENERATION, createRecord(FIRST_ID, 0)));
     writer.sendRequest(
-        3, new Append(SECOND_ID, 1, Position.ZERO, ANY_ERA, createRecord(SECOND_ID, 0)));
+        3,
+        new Append(
+            SECOND_ID, 1, Position.ZERO, ANY_TOMBSTONE_GENERATION, createRecord(SECOND_ID, 0)));
     waitForDisk();
     AppendBatch.startFrame(frame, BATCH_STREAM_ID, 0);
   }
@@ -78,7 +82,7 @@ class AppendBatchTest {
 
   @Test
   void appliesCommitEntry() {
-    AppendBatch.writeEntryHeader(frame, FIRST_ID.hashCode(), 1, ANY_ERA, 1, 1, 0);
+    AppendBatch.writeEntryHeader(frame, FIRST_ID.hashCode(), 1, ANY_TOMBSTONE_GENERATION, 1, 1, 0);
 
     sendBatch(writer);
 
@@ -107,7 +111,7 @@ class AppendBatchTest {
 
   @Test
   void fencesOnlyTheSealedSegment() {
-    connectClient().sendRequest(2, new Seal(FIRST_ID, 2, 7, ANY_ERA));
+    connectClient().sendRequest(2, new Seal(FIRST_ID, 2, 7, ANY_TOMBSTONE_GENERATION));
     waitForDisk();
     addAppend(FIRST_ID, 1, 1);
     addAppend(SECOND_ID, 3, 1);
@@ -123,7 +127,7 @@ class AppendBatchTest {
 
   @Test
   void refusesRecordOfAnotherSegment() {
-    AppendBatch.writeEntryHeader(frame, FIRST_ID.hashCode(), 1, ANY_ERA, 0, 1, 1);
+    AppendBatch.writeEntryHeader(frame, FIRST_ID.hashCode(), 1, ANY_TOMBSTONE_GENERATION, 0, 1, 1);
     frame.writeBytes(createRecord(SECOND_ID, 1).data());
 
     sendBatch(writer);
@@ -136,10 +140,11 @@ class AppendBatchTest {
   void refusesRecordsButAppliesTheirCommitPositionWhenFull() {
     for (long index = 1; getLastResult(writer) == Result.OK; index++) {
       RecordBatch records = RecordBatch.create(SECOND_ID, index, List.of(new byte[256 << 10]));
-      writer.sendRequest(3, new Append(SECOND_ID, 1, new Position(1, index), ANY_ERA, records));
+      writer.sendRequest(
+          3, new Append(SECOND_ID, 1, new Position(1, index), ANY_TOMBSTONE_GENERATION, records));
       waitForDisk();
     }
-    AppendBatch.writeEntryHeader(frame, FIRST_ID.hashCode(), 1, ANY_ERA, 1, 1, 1);
+    AppendBatch.writeEntryHeader(frame, FIRST_ID.hashCode(), 1, ANY_TOMBSTONE_GENERATION, 1, 1, 1);
     frame.writeBytes(createRecord(FIRST_ID, 1).data());
 
     sendBatch(writer);
@@ -151,8 +156,8 @@ class AppendBatchTest {
   }
 
   @Test
-  void refusesExpiredEra() {
-    cluster.changeState(state -> state.withEra(state.era() + 2));
+  void refusesExpiredTombstoneGeneration() {
+    cluster.changeState(state -> state.withTombstoneGeneration(state.tombstoneGeneration() + 2));
     waitForDisk();
     AppendBatch.writeEntryHeader(frame, FIRST_ID.hashCode(), 1, 0, 0, 1, 1);
     frame.writeBytes(createRecord(FIRST_ID, 1).data());
@@ -184,7 +189,9 @@ class AppendBatchTest {
   void bindsNoStreamWithoutTheRightToItsLog() {
     RawClient otherClient = new RawClient(cluster.getNode("a1"), RESTRICTED_PRINCIPAL);
     otherClient.sendRequest(
-        1, new Append(FIRST_ID, 1, Position.ZERO, ANY_ERA, createRecord(FIRST_ID, 0)));
+        1,
+        new Append(
+            FIRST_ID, 1, Position.ZERO, ANY_TOMBSTONE_GENERATION, createRecord(FIRST_ID, 0)));
     assertThat(((Failure) otherClient.getLastResponse()).code())
         .isEqualTo(Failure.Code.PERMISSION_DENIED);
     addAppend(FIRST_ID, 1, 1);
@@ -208,7 +215,8 @@ class AppendBatchTest {
   }
 
   private void addAppend(QuorumLogId id, long streamId, long index) {
-    AppendBatch.writeEntryHeader(frame, id.hashCode(), streamId, ANY_ERA, 0, index, 1);
+    AppendBatch.writeEntryHeader(
+        frame, id.hashCode(), streamId, ANY_TOMBSTONE_GENERATION, 0, index, 1);
     frame.writeBytes(createRecord(id, index).data());
   }
 
@@ -219,7 +227,7 @@ class AppendBatchTest {
 
   private ReplicaState getState(QuorumLogId id) {
     RawClient reader = connectClient();
-    reader.sendRequest(2, new GetStatus(id, ANY_ERA));
+    reader.sendRequest(2, new GetStatus(id, ANY_TOMBSTONE_GENERATION));
     waitForDisk();
     return ((StatusResponse) reader.getLastResponse()).state();
   }

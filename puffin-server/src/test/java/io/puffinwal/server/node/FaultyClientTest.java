@@ -15,7 +15,7 @@ import io.puffinwal.protocol.message.Delete;
 import io.puffinwal.protocol.message.Failure;
 import io.puffinwal.protocol.message.GetNodeReport;
 import io.puffinwal.protocol.message.GetStatus;
-import io.puffinwal.protocol.message.ListDirectories;
+import io.puffinwal.protocol.message.ListMetadataLogs;
 import io.puffinwal.protocol.message.Message;
 import io.puffinwal.protocol.message.NodeLoad;
 import io.puffinwal.protocol.message.NodeReport;
@@ -50,11 +50,11 @@ import org.junit.jupiter.params.provider.MethodSource;
 /** Well-formed requests that no correct client sends must neither stop nor stall a node. */
 @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class FaultyClientTest {
-  private static final long ANY_ERA = Long.MAX_VALUE;
+  private static final long ANY_TOMBSTONE_GENERATION = Long.MAX_VALUE;
   private static final LogName NAME = LogName.of("ledger/1");
   private static final QuorumLogId SEGMENT_ID = new QuorumLogId(NAME, 0, 1, 0);
-  private static final QuorumLogId DIRECTORY_ID =
-      QuorumLogId.ofDirectory(NAME, StorageCluster.PARTITION_COUNT);
+  private static final QuorumLogId METADATA_LOG_ID =
+      QuorumLogId.ofMetadataLog(NAME, StorageCluster.PARTITION_COUNT);
   private static final long[] LARGE_VALUES = {
     1L << 32, (1L << 60) - 1, 1L << 60, Long.MAX_VALUE / 2, Long.MAX_VALUE
   };
@@ -89,11 +89,16 @@ class FaultyClientTest {
   }
 
   @Test
-  void refusesASecondDirectoryOfOneName() throws IOException {
+  void refusesASecondMetadataLogOfOneName() throws IOException {
     RawClient writer = new RawClient(startCluster(1).getNode("a1"), "writer");
 
     writer.sendRequest(
-        2, new Seal(new QuorumLogId(NAME, DIRECTORY_ID.partition(), 0, 1), 1, 1, ANY_ERA));
+        2,
+        new Seal(
+            new QuorumLogId(NAME, METADATA_LOG_ID.partition(), 0, 1),
+            1,
+            1,
+            ANY_TOMBSTONE_GENERATION));
 
     assertFailure(writer, Failure.Code.INVALID_REQUEST);
   }
@@ -115,14 +120,15 @@ class FaultyClientTest {
   @Test
   void boundsTheResponsesToOneSocketRead() throws IOException {
     StorageCluster cluster = startCluster(1);
-    RecordBatch entry = RecordBatch.create(DIRECTORY_ID, 0, List.of(new byte[1 << 20]));
+    RecordBatch entry = RecordBatch.create(METADATA_LOG_ID, 0, List.of(new byte[1 << 20]));
     new RawClient(cluster.getNode("a1"), "writer")
-        .sendRequest(2, new Append(DIRECTORY_ID, 1, Position.ZERO, ANY_ERA, entry));
+        .sendRequest(
+            2, new Append(METADATA_LOG_ID, 1, Position.ZERO, ANY_TOMBSTONE_GENERATION, entry));
     cluster.time.runFor(Duration.ofMillis(100));
     RawClient reader = new RawClient(cluster.getNode("a1"), "reader");
 
     for (int count = 0; count < 200; count++) {
-      reader.sendRequest(2, new GetStatus(DIRECTORY_ID, ANY_ERA));
+      reader.sendRequest(2, new GetStatus(METADATA_LOG_ID, ANY_TOMBSTONE_GENERATION));
     }
 
     assertThat(reader.getQueuedBytes()).isLessThan(70 << 20);
@@ -135,7 +141,7 @@ class FaultyClientTest {
     StorageCluster cluster = startCluster(1);
     RawClient reader = new RawClient(cluster.getNode("a1"), "reader");
     for (long requestId = 1; requestId <= 400_000; requestId++) {
-      reader.sendRequest(requestId, new Subscribe(SEGMENT_ID, 0, ANY_ERA, 1));
+      reader.sendRequest(requestId, new Subscribe(SEGMENT_ID, 0, ANY_TOMBSTONE_GENERATION, 1));
     }
     reader.close();
 
@@ -152,7 +158,7 @@ class FaultyClientTest {
     RawClient reader = new RawClient(node, "reader");
 
     for (int count = 0; count <= 1 << 20; count++) {
-      reader.sendRequest(1, new Subscribe(SEGMENT_ID, 0, ANY_ERA, 1));
+      reader.sendRequest(1, new Subscribe(SEGMENT_ID, 0, ANY_TOMBSTONE_GENERATION, 1));
     }
 
     assertFailure(reader, Failure.Code.UNAVAILABLE);
@@ -190,7 +196,8 @@ class FaultyClientTest {
     int recordCount = 9;
     for (int index = 0; index < recordCount; index++) {
       RecordBatch records = RecordBatch.create(SEGMENT_ID, index, List.of(new byte[1 << 20]));
-      writer.sendRequest(2, new Append(SEGMENT_ID, 1, Position.ZERO, ANY_ERA, records));
+      writer.sendRequest(
+          2, new Append(SEGMENT_ID, 1, Position.ZERO, ANY_TOMBSTONE_GENERATION, records));
       cluster.time.runFor(Duration.ofMillis(100));
     }
 
@@ -201,7 +208,7 @@ class FaultyClientTest {
 
     for (String nodeId : List.of("b1", "c1")) {
       RawClient reader = new RawClient(cluster.getNode(nodeId), "reader");
-      reader.sendRequest(2, new GetStatus(SEGMENT_ID, ANY_ERA));
+      reader.sendRequest(2, new GetStatus(SEGMENT_ID, ANY_TOMBSTONE_GENERATION));
       cluster.time.runFor(Duration.ofMillis(100));
       assertThat(((StatusResponse) reader.getLastResponse()).state().position().end())
           .isEqualTo(recordCount);
@@ -236,7 +243,7 @@ class FaultyClientTest {
   private static Message generateRequest(RandomGenerator random) {
     QuorumLogId id =
         random.nextInt(5) == 0
-            ? QuorumLogId.ofDirectory(
+            ? QuorumLogId.ofMetadataLog(
                 LogName.of("ledger/" + random.nextInt(3)), StorageCluster.PARTITION_COUNT)
             : new QuorumLogId(NAME, random.nextInt(3), random.nextInt(3), random.nextInt(4));
     Position commit =
@@ -244,14 +251,16 @@ class FaultyClientTest {
             ? Position.ZERO
             : new Position(generateValue(random), generateValue(random));
     return switch (random.nextInt(20)) {
-      case 0 -> new Seal(id, generateValue(random), random.nextInt(3), ANY_ERA);
+      case 0 -> new Seal(id, generateValue(random), random.nextInt(3), ANY_TOMBSTONE_GENERATION);
       case 1, 2 -> new Commit(id, commit);
       case 3, 4 -> new Trim(id, commit, generateValue(random));
-      case 5 -> random.nextInt(10) == 0 ? new Delete(id) : new GetStatus(id, ANY_ERA);
+      case 5 ->
+          random.nextInt(10) == 0 ? new Delete(id) : new GetStatus(id, ANY_TOMBSTONE_GENERATION);
       case 6 -> new CompleteTail(id);
       case 7 -> new Read(id, generateValue(random), generateValue(random), random.nextInt(100));
-      case 8 -> new Subscribe(id, generateValue(random), ANY_ERA, random.nextInt(100));
-      case 9 -> new ListDirectories(id.partition(), "", random.nextBoolean() ? "" : "ledger/1");
+      case 8 ->
+          new Subscribe(id, generateValue(random), ANY_TOMBSTONE_GENERATION, random.nextInt(100));
+      case 9 -> new ListMetadataLogs(id.partition(), "", random.nextBoolean() ? "" : "ledger/1");
       case 10 -> random.nextBoolean() ? new GetNodeReport() : new DeclareLoad(Integer.MAX_VALUE);
       default -> {
         List<byte[]> payloads =
@@ -261,7 +270,7 @@ class FaultyClientTest {
             id,
             random.nextBoolean() ? id.epoch() : generateValue(random),
             commit,
-            ANY_ERA,
+            ANY_TOMBSTONE_GENERATION,
             RecordBatch.create(id, Math.min(firstIndex, Long.MAX_VALUE / 2), payloads));
       }
     };
@@ -278,7 +287,7 @@ class FaultyClientTest {
         SEGMENT_ID,
         1,
         new Position(1, 1),
-        ANY_ERA,
+        ANY_TOMBSTONE_GENERATION,
         RecordBatch.create(SEGMENT_ID, 0, List.of(new byte[1])));
   }
 

@@ -45,7 +45,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class RunningNodeTest {
   private static final Path HOME = Path.of(System.getProperty("puffin.home"));
   private static final Pattern METRIC_NAME = Pattern.compile("\\b((?:puffin|process)_[a-z_]+)");
-  private static final QuorumLogId LEDGER_LOG = QuorumLogId.ofDirectory(LogName.of("ledger/7"), 8);
+  private static final QuorumLogId LEDGER_LOG =
+      QuorumLogId.ofMetadataLog(LogName.of("ledger/7"), 8);
   private static final Append APPEND =
       new Append(
           LEDGER_LOG,
@@ -92,7 +93,7 @@ class RunningNodeTest {
 
   @Test
   void refusesWriterOutsideItsRights() throws Exception {
-    QuorumLogId otherLog = QuorumLogId.ofDirectory(LogName.of("payroll/7"), 8);
+    QuorumLogId otherLog = QuorumLogId.ofMetadataLog(LogName.of("payroll/7"), 8);
 
     assertDenied("ledger", new GetStatus(otherLog, 0), "lacks the right READ for log=payroll/7");
     assertDenied("ledger", new Relay(0, APPEND), "lacks the right PEER");

@@ -16,7 +16,8 @@ import org.junit.jupiter.api.Test;
 
 class ReplicaRulesTest {
   private static final QuorumLogId SEGMENT = new QuorumLogId(LogName.of("ledger"), 0, 1, 0);
-  private static final QuorumLogId DIRECTORY = QuorumLogId.ofDirectory(LogName.of("ledger"), 1);
+  private static final QuorumLogId METADATA_LOG =
+      QuorumLogId.ofMetadataLog(LogName.of("ledger"), 1);
 
   @Test
   void grantsAnEpochToOneOwnerOnly() {
@@ -87,12 +88,12 @@ class ReplicaRulesTest {
   }
 
   @Test
-  void movesADirectoryToACommitOnlyWithItsEntry() {
+  void movesAMetadataLogToACommitOnlyWithItsEntry() {
     Position commit = new Position(2, 4);
     ReplicaState sealed = ReplicaRules.applySeal(ReplicaState.EMPTY, 3, 11).state();
-    Append relay = createAppend(DIRECTORY, 2, commit, 3, 4);
+    Append relay = createAppend(METADATA_LOG, 2, commit, 3, 4);
 
-    assertThat(ReplicaRules.applyCommit(DIRECTORY, sealed, commit)).isEqualTo(sealed);
+    assertThat(ReplicaRules.applyCommit(METADATA_LOG, sealed, commit)).isEqualTo(sealed);
     ReplicaState repaired = applyAppend(sealed, relay).state();
     assertThat(repaired.commit()).isEqualTo(commit);
     assertThat(repaired.promisedEpoch()).isEqualTo(3);

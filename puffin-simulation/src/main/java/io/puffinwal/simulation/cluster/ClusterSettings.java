@@ -62,13 +62,13 @@ public record ClusterSettings(
         network);
   }
 
-  public ClusterSettings withEraInterval(Duration eraInterval) {
+  public ClusterSettings withTombstoneGenerationInterval(Duration tombstoneGenerationInterval) {
     NodeSettings newNode =
         new NodeSettings(
             "",
             node.joinSourceTimeout(),
             node.repair(),
-            node.controller().withEraInterval(eraInterval));
+            node.controller().withTombstoneGenerationInterval(tombstoneGenerationInterval));
     return new ClusterSettings(
         zoneCount,
         nodesPerZone,

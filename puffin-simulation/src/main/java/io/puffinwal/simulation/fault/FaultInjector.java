@@ -220,10 +220,11 @@ public final class FaultInjector implements SimulatedNetwork.Observer {
       case CLIENT_PAUSE -> {
         process.pause();
         // Long pauses outlast the tombstones of the segments that the client was using.
-        long eraNanos = cluster.getSettings().node().controller().eraInterval().toNanos();
+        long tombstoneGenerationNanos =
+            cluster.getSettings().node().controller().tombstoneGenerationInterval().toNanos();
         timer.scheduleEnd(
             random.drawChance(0.3)
-                ? random.nextLong(3 * eraNanos, 8 * eraNanos)
+                ? random.nextLong(3 * tombstoneGenerationNanos, 8 * tombstoneGenerationNanos)
                 : timer.drawDurationNanos(),
             process::resume,
             true);

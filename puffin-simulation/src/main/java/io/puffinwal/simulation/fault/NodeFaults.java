@@ -81,7 +81,9 @@ final class NodeFaults {
               state ->
                   state.withNode(
                       state.getNode(node.getId()).withCondition(NodeInfo.Condition.SLOW)));
-      case EARLY_ERA -> cluster.changeState(state -> state.withEra(state.era() + 1));
+      case EARLY_TOMBSTONE_GENERATION ->
+          cluster.changeState(
+              state -> state.withTombstoneGeneration(state.tombstoneGeneration() + 1));
       default -> {
         return destroyData(fault, selectUnreliableNode(node));
       }

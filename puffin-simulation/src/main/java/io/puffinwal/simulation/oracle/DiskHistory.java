@@ -184,7 +184,7 @@ public final class DiskHistory {
         clientRequests);
     checkTransition(log, previous, state);
     checkPromise(log.id, previous, state, records);
-    if (log.id.isDirectory()) {
+    if (log.id.isMetadataLog()) {
       log.checkEntry(state);
     } else if (records.count() > 0) {
       log.checkRecords(records);
@@ -193,7 +193,7 @@ public final class DiskHistory {
         latestImages
             .getOrDefault(log.id, ReplicaImage.ABSENT)
             .applyWrite(state, records.firstIndex(), records.getEndIndex());
-    if (!state.isDeleted() && !log.id.isDirectory()) {
+    if (!state.isDeleted() && !log.id.isMetadataLog()) {
       long end = state.position().end();
       oracle.countPathIf(end < previous.position().end(), RarePath.TAIL_SHORTENED);
       oracle.countPathIf(
@@ -220,10 +220,10 @@ public final class DiskHistory {
     if (wasTombstone && holdsProtocolState(log.id)) {
       expiredTombstoneIds.add(log.id);
       oracle.require(
-          oracle.getClusterState().era() >= log.deletionEra + 2,
+          oracle.getClusterState().tombstoneGeneration() >= log.deletionTombstoneGeneration + 2,
           Invariant.TOMBSTONE,
           host,
-          "forgets a tombstone before its era has expired:",
+          "forgets a tombstone before its tombstone generation has expired:",
           log.id);
     }
     log.hasExpiredTombstone |= wasTombstone;
@@ -242,9 +242,12 @@ public final class DiskHistory {
 
   private void checkTransition(QuorumLogHistory log, ReplicaState previous, ReplicaState state) {
     if (state.isDeleted()) {
-      log.deletionEra = log.isDeleted ? log.deletionEra : oracle.getClusterState().era();
+      log.deletionTombstoneGeneration =
+          log.isDeleted
+              ? log.deletionTombstoneGeneration
+              : oracle.getClusterState().tombstoneGeneration();
       log.isDeleted = true;
-      oracle.require(!log.id.isDirectory(), Invariant.TOMBSTONE, host, "deletes", log.id);
+      oracle.require(!log.id.isMetadataLog(), Invariant.TOMBSTONE, host, "deletes", log.id);
       return;
     }
     oracle.require(!previous.isDeleted(), Invariant.TOMBSTONE, host, "recreates", log.id);
@@ -256,9 +259,10 @@ public final class DiskHistory {
             && ((state.promisedEpoch() >= previous.promisedEpoch()
                     && !previous.position().isAfter(state.position()))
                 || !holdsProtocolState(log.id))
-            // A joiner that changes its sources cannot keep a directory's commit without its entry.
+            // A joiner that changes its sources cannot keep a metadata log's commit without its
+            // entry.
             && (!previous.commit().isAfter(state.commit())
-                || (log.id.isDirectory() && !holdsProtocolState(log.id))),
+                || (log.id.isMetadataLog() && !holdsProtocolState(log.id))),
         Invariant.REPLICA_STATE,
         host,
         "changes",

@@ -55,14 +55,15 @@ final class MembershipChecker {
     oracle.scheduler.writeTrace(
         "cluster state: version =",
         next.version(),
-        "era =",
-        next.era(),
+        "tombstone generation =",
+        next.tombstoneGeneration(),
         "controller =",
         next.controllerNodeId());
     oracle.require(
-        next.version() > previous.version() && next.era() >= previous.era(),
+        next.version() > previous.version()
+            && next.tombstoneGeneration() >= previous.tombstoneGeneration(),
         Invariant.MEMBERSHIP,
-        "The version or the era decreased: version =",
+        "The version or the tombstone generation decreased: version =",
         next.version());
     oracle.countPathIf(
         !previous.controllerNodeId().isEmpty()
@@ -165,20 +166,20 @@ final class MembershipChecker {
           ":",
           durable);
       oracle.countPathIf(
-          !id.isDirectory() && durable.commit().end() < durable.position().end(),
+          !id.isMetadataLog() && durable.commit().end() < durable.position().end(),
           RarePath.JOIN_COPIED_TAIL);
     }
   }
 
   /** R18: no join may give the loser of an epoch the grants of a majority. */
-  private void checkOwners(QuorumLogHistory directory, Membership membership) {
-    Seal winner = directory.winningSeal;
+  private void checkOwners(QuorumLogHistory metadataLog, Membership membership) {
+    Seal winner = metadataLog.winningSeal;
     if (winner == null) {
       return;
     }
     Map<Long, Integer> grantCountByLoser = new HashMap<>();
     for (Member member : membership.members()) {
-      ReplicaState state = oracle.getLatestDisk(member.nodeId()).getDurableState(directory.id);
+      ReplicaState state = oracle.getLatestDisk(member.nodeId()).getDurableState(metadataLog.id);
       if (member.state() != Member.State.LOST
           && state.promisedEpoch() == winner.epoch()
           && state.ownerId() != winner.ownerId()
@@ -187,7 +188,7 @@ final class MembershipChecker {
             grantCountByLoser.merge(state.ownerId(), 1, Integer::sum) < oracle.quorumSize,
             Invariant.SINGLE_OWNER,
             "A majority grants a won epoch to another opener:",
-            directory.id,
+            metadataLog.id,
             winner.epoch());
       }
     }

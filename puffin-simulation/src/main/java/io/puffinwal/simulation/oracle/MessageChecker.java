@@ -58,7 +58,10 @@ final class MessageChecker implements SimulatedNetwork.Observer {
     /** The batched appends that arrived at or above the promise, less the acknowledged ones. */
     private final Map<Long, Integer> acceptableEntryCountByStreamId = new HashMap<>();
 
-    /** The requests with a confirmed era, from whose responses a client derives a tail. */
+    /**
+     * The requests with a confirmed tombstone generation, from whose responses a client derives a
+     * tail.
+     */
     private final Set<Long> tailRequestIds = new HashSet<>();
   }
 
@@ -143,7 +146,8 @@ final class MessageChecker implements SimulatedNetwork.Observer {
 
   private void observeRequest(Delivery delivery, long requestId, QuorumLogRequest request) {
     if (request instanceof Seal
-        || (request instanceof GetStatus query && query.confirmedEra() != Long.MAX_VALUE)) {
+        || (request instanceof GetStatus query
+            && query.confirmedTombstoneGeneration() != Long.MAX_VALUE)) {
       getRequests(delivery.connection()).tailRequestIds.add(requestId);
     }
     QuorumLogHistory log = oracle.getQuorumLog(request.id());
@@ -240,15 +244,15 @@ final class MessageChecker implements SimulatedNetwork.Observer {
   }
 
   private void observeSeal(QuorumLogHistory log, Seal seal) {
-    if (seal.id().isDirectory()) {
+    if (seal.id().isMetadataLog()) {
       oracle.countPathIf(log.addSealOwner(seal) && seal.epoch() > 1, RarePath.EQUAL_EPOCH_SEALS);
       return;
     }
-    QuorumLogHistory directory =
-        oracle.getQuorumLog(oracle.getClusterState().getDirectoryId(seal.id().name()));
-    Seal winner = directory.winningSeal;
+    QuorumLogHistory metadataLog =
+        oracle.getQuorumLog(oracle.getClusterState().getMetadataLogId(seal.id().name()));
+    Seal winner = metadataLog.winningSeal;
     if (winner == null || winner.epoch() < seal.epoch()) {
-      directory.winningSeal = seal;
+      metadataLog.winningSeal = seal;
     } else {
       oracle.require(
           winner.epoch() > seal.epoch() || winner.ownerId() == seal.ownerId(),

@@ -15,7 +15,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** Checks the commit positions of one directory or segment against its replicas' disks (R5). */
+/** Checks the commit positions of one metadata log or segment against its replicas' disks (R5). */
 final class QuorumLogHistory {
   final QuorumLogId id;
   private final Oracle oracle;
@@ -33,11 +33,11 @@ final class QuorumLogHistory {
   boolean isDeleted;
   boolean hasExpiredTombstone;
 
-  /** The era in which the first tombstone was written. */
-  long deletionEra;
+  /** The tombstone generation in which the first tombstone was written. */
+  long deletionTombstoneGeneration;
 
   /**
-   * For a directory, the greatest seal whose opener has proceeded as if a quorum had granted it.
+   * For a metadata log, the greatest seal whose opener has proceeded as if a quorum had granted it.
    */
   @Nullable Seal winningSeal;
 
@@ -77,15 +77,15 @@ final class QuorumLogHistory {
   /**
    * Checks a commit position inside a node. After a segment's tombstone has expired, nodes may
    * recreate the segment from a stale minority and commit a tail that recovery did not include. The
-   * eras must hide that from every client, so such a position is not recorded and fails {@link
-   * #checkCommit} if a client receives or sends it.
+   * tombstone generations must hide that from every client, so such a position is not recorded and
+   * fails {@link #checkCommit} if a client receives or sends it.
    */
   void checkStoredCommit(Position position, Object source) {
     checkCommit(position, source, hasExpiredTombstone);
   }
 
   private void checkCommit(Position position, Object source, boolean mayDiverge) {
-    // The empty prefix of a new segment is committed by its directory entry.
+    // The empty prefix of a new segment is committed by its metadata entry.
     if (position.end() == 0 && position.epoch() <= id.epoch()) {
       return;
     }
@@ -164,13 +164,13 @@ final class QuorumLogHistory {
         writer);
   }
 
-  /** Checks that a directory position has one entry, on every replica. */
+  /** Checks that a metadata log position has one entry, on every replica. */
   void checkEntry(ReplicaState state) {
     byte[] firstEntry = entryByPosition.putIfAbsent(state.position(), state.entry());
     oracle.require(
         firstEntry == null || Arrays.equals(firstEntry, state.entry()),
         Invariant.RECORD_IDENTITY,
-        "Two directory entries at one position:",
+        "Two metadata entries at one position:",
         id,
         state.position());
   }
@@ -202,6 +202,6 @@ final class QuorumLogHistory {
 
   /** Once a later epoch has committed its marker in a segment, the end is final (P3). */
   private boolean isExtension(long epoch, long end, long laterEnd) {
-    return (!id.isDirectory() && epoch > id.epoch()) ? laterEnd == end : laterEnd >= end;
+    return (!id.isMetadataLog() && epoch > id.epoch()) ? laterEnd == end : laterEnd >= end;
   }
 }

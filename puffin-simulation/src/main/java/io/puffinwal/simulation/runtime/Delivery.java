@@ -34,7 +34,7 @@ public record Delivery(
   /** Returns true for a request that names a segment. */
   public boolean isSegmentRequest() {
     return message instanceof AppendBatch
-        || (message instanceof QuorumLogRequest request && !request.id().isDirectory());
+        || (message instanceof QuorumLogRequest request && !request.id().isMetadataLog());
   }
 
   /** Returns a task that delivers a copy of the frame on the same connection, if it is open. */

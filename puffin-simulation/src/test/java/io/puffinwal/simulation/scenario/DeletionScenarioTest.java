@@ -182,8 +182,8 @@ class DeletionScenarioTest extends Scenario {
     SimulatedWriter oldWriter = openWriter();
     disconnect(oldWriter.getClient(), ZONE_A, ZONE_C);
     AppendHistory append = sendRecords(oldWriter, 3).getFirst();
-    long relayEra = cluster.getState().era() + 6;
-    List<Runnable> lateRelay = captureRelayToZoneA(relayEra);
+    long relayTombstoneGeneration = cluster.getState().tombstoneGeneration() + 6;
+    List<Runnable> lateRelay = captureRelayToZoneA(relayTombstoneGeneration);
     killClient(oldWriter.getClient());
     SimulatedNode formerMember = getVoter(ZONE_C);
     Position marker = new Position(oldWriter.getEpoch() + 1, 0);
@@ -205,7 +205,7 @@ class DeletionScenarioTest extends Scenario {
     waitUntil(() -> getVoter(ZONE_C) != formerMember);
     runMillis(100);
     openWriter();
-    waitUntil(() -> cluster.getState().era() == relayEra);
+    waitUntil(() -> cluster.getState().tombstoneGeneration() == relayTombstoneGeneration);
     // The nodes scan at the start of each second, and any scan may collect the segment.
     runMillis(1300 - scheduler.getNowNanos() / 1_000_000 % 1000);
     assertThat(findReplica(getVoter(ZONE_A), append)).isNull();
@@ -224,20 +224,20 @@ class DeletionScenarioTest extends Scenario {
 
   /**
    * Waits for a relay of a segment to zone A, and drops it. The returned tasks deliver it with
-   * {@code era}, as a replica that has missed the seal and the tombstone sends it then, and make
-   * the receiver commit it.
+   * {@code tombstoneGeneration}, as a replica that has missed the seal and the tombstone sends it
+   * then, and make the receiver commit it.
    */
-  private List<Runnable> captureRelayToZoneA(long era) {
+  private List<Runnable> captureRelayToZoneA(long tombstoneGeneration) {
     List<Runnable> replays = new ArrayList<>();
     Runnable stopDropping =
         dropMessages(
             delivery -> {
               if (!(delivery.message() instanceof Relay relay)
-                  || relay.append().id().isDirectory()) {
+                  || relay.append().id().isMetadataLog()) {
                 return false;
               }
               if (matchReceiverZones(ZONE_A).test(delivery)) {
-                replays.add(delivery.captureReplay(new Relay(era, relay.append())));
+                replays.add(delivery.captureReplay(new Relay(tombstoneGeneration, relay.append())));
                 replays.add(delivery.captureReplay(new CompleteTail(relay.append().id())));
               }
               return true;
@@ -263,6 +263,6 @@ class DeletionScenarioTest extends Scenario {
         .flatMap(node -> node.getStore().listLogs())
         .allMatch(
             stored ->
-                stored.getId().isDirectory() || stored.getId().epoch() == successor.getEpoch());
+                stored.getId().isMetadataLog() || stored.getId().epoch() == successor.getEpoch());
   }
 }

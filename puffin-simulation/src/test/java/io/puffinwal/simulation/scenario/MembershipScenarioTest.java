@@ -95,7 +95,7 @@ class MembershipScenarioTest extends Scenario {
   }
 
   @RepeatedTest(SEED_COUNT)
-  void lostReplyToADirectoryEntryDoesNotFailTheOperation() {
+  void lostReplyToAMetadataEntryDoesNotFailTheOperation() {
     startCluster(1);
     SimulatedWriter writer = openWriter();
     commitRecords(writer, 5);

@@ -103,9 +103,10 @@ abstract class Scenario {
     startCluster(createSettings(nodesPerZone));
   }
 
-  /** Eras are short enough for the final check to see tombstones expire. */
+  /** Tombstone generations are short enough for the final check to see tombstones expire. */
   static ClusterSettings createSettings(int nodesPerZone) {
-    return ClusterSettings.createDefault(nodesPerZone).withEraInterval(Duration.ofSeconds(10));
+    return ClusterSettings.createDefault(nodesPerZone)
+        .withTombstoneGenerationInterval(Duration.ofSeconds(10));
   }
 
   void startCluster(ClusterSettings settings) {

@@ -133,7 +133,7 @@ class StarvedNodeScenarioTest extends AffinityScenario {
     assertMovesEndWithoutOverload(model);
   }
 
-  /** All writers of the node detect its lag in the same tick, so their surveys overlap. */
+  /** All writers of the node detect its lag in the same tick, so their polls overlap. */
   @RepeatedTest(SEED_COUNT)
   void writersThatLeaveALaggingNodeTogetherStayWithinItsNeighborsLimits() {
     networkProfile = new NetworkProfile(15_000_000, 100_000, 1 << 20, 0, 0, 0, 0, 0, 0, false);

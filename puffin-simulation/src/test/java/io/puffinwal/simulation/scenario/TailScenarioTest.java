@@ -58,8 +58,8 @@ class TailScenarioTest extends Scenario {
     getVoter(ZONE_A).getProcess().pause();
     measureDelivery();
     getVoter(ZONE_A).getProcess().resume();
-    long era = cluster.getState().era();
-    waitUntil(() -> cluster.getState().era() >= era + 2);
+    long tombstoneGeneration = cluster.getState().tombstoneGeneration();
+    waitUntil(() -> cluster.getState().tombstoneGeneration() >= tombstoneGeneration + 2);
 
     HeldMessages pushes =
         recordMessages(

@@ -18,7 +18,7 @@ final class IndexedLog extends ExtentList implements StoredLog {
 
   final long number;
   private final QuorumLogId id;
-  final boolean isDirectory;
+  final boolean isMetadataLog;
   long lastWriteOffset;
 
   /** The position in the log table, or {@link #REMOVED}. */
@@ -46,7 +46,7 @@ final class IndexedLog extends ExtentList implements StoredLog {
   IndexedLog(long number, QuorumLogId id) {
     this.number = number;
     this.id = id;
-    isDirectory = id.isDirectory();
+    isMetadataLog = id.isMetadataLog();
   }
 
   @Override

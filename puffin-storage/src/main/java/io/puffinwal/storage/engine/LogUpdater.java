@@ -62,7 +62,7 @@ final class LogUpdater {
     journal.openBatch();
     table.setState(log, state);
     JournalEntries.encodeState(journal.getEntries(), log.number, state);
-    if (records.count() > 0 && !state.isDeleted() && !log.isDirectory) {
+    if (records.count() > 0 && !state.isDeleted() && !log.isMetadataLog) {
       writeChunks(log, records.slice(state.trimIndex(), state.position().end()), StreamId.JOURNAL);
     }
     log.lastWriteOffset = journal.finishWrite();

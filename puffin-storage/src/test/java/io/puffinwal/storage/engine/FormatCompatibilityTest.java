@@ -43,7 +43,7 @@ class FormatCompatibilityTest {
       for (StoredLog log : fileStore.store.listLogs()) {
         ReplicaState state = log.getState();
         states.put(log.getId(), state);
-        if (!log.getId().isDirectory()) {
+        if (!log.getId().isMetadataLog()) {
           assertThat(fileStore.readRecords(log, state.trimIndex()).data())
               .isEqualTo(
                   RECORDS
@@ -61,7 +61,7 @@ class FormatCompatibilityTest {
                   TestRecords.createState(590, 610),
                   TestRecords.createSegmentId(2),
                   ReplicaState.TOMBSTONE,
-                  QuorumLogId.ofDirectory(LogName.of("log-0"), 8),
+                  QuorumLogId.ofMetadataLog(LogName.of("log-0"), 8),
                   ReplicaState.EMPTY
                       .withPromise(9, -5)
                       .withPosition(new Position(3, 4), new byte[] {1, 2})));

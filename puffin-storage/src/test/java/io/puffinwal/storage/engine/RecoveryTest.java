@@ -23,8 +23,8 @@ class RecoveryTest {
   private final StoreFixture fixture = new StoreFixture(1, StoreFixture.SMALL_SETTINGS, 200);
 
   @Test
-  void keepsPromisesDirectoryEntriesAndTombstones() {
-    QuorumLogId directoryId = QuorumLogId.ofDirectory(LogName.of("name"), 8);
+  void keepsPromisesMetadataEntriesAndTombstones() {
+    QuorumLogId directoryId = QuorumLogId.ofMetadataLog(LogName.of("name"), 8);
     ReplicaState directory =
         ReplicaState.EMPTY.withPromise(9, -5).withPosition(new Position(3, 4), new byte[] {1, 2});
     fixture.writeState(fixture.getOrCreateLog(directoryId), directory);

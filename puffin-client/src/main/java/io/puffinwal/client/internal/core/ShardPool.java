@@ -47,7 +47,7 @@ final class ShardPool {
     return selected.countWriters() >= LOGS_PER_SHARD && canGrow() ? startShard() : selected;
   }
 
-  /** Uses the hash's high bits, because its low bits select the directory's partition. */
+  /** Uses the hash's high bits, because its low bits select the metadata log's partition. */
   synchronized ClientShard selectReaderShard(LogName name) {
     long streamCount = shards.stream().mapToLong(ClientShard::countStreams).sum();
     if (streamCount >= (long) LOGS_PER_SHARD * shards.size() && canGrow()) {

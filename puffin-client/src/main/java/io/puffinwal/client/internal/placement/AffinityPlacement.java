@@ -29,8 +29,8 @@ import org.slf4j.LoggerFactory;
  * {@link PlacementPolicy#AFFINITY}: keeps all segments in one preferred partition, and so on one
  * node per zone. Not thread-safe.
  *
- * <p>The first preferred partition is that of the first log's directory, so no open waits for a
- * survey. The client declares its load to that partition's nodes, and surveys other nodes at random
+ * <p>The first preferred partition is that of the first log's metadata log, so no open waits for a
+ * poll. The client declares its load to that partition's nodes, and polls other nodes at random
  * times. {@link MoveRules} decides whether it then prefers another partition.
  */
 public final class AffinityPlacement implements Placement, Watcher {
@@ -40,29 +40,29 @@ public final class AffinityPlacement implements Placement, Watcher {
   private static final int BASE_KIB_PER_SECOND = 1024;
 
   static final int TICKS_PER_SECOND = (int) (1000 / NodeChannel.TICK.toMillis());
-  private static final int MIN_SURVEY_INTERVAL_TICKS = TICKS_PER_SECOND;
-  private static final int MAX_SURVEY_INTERVAL_TICKS = 16 * TICKS_PER_SECOND;
+  private static final int MIN_POLL_INTERVAL_TICKS = TICKS_PER_SECOND;
+  private static final int MAX_POLL_INTERVAL_TICKS = 16 * TICKS_PER_SECOND;
 
   private static final Duration DECLARATION_TIMEOUT = Duration.ofSeconds(1);
-  private static final int SURVEY_STEP_PERCENT = 3;
+  private static final int POLL_STEP_PERCENT = 3;
 
   private final ClusterView cluster;
   private final LagMonitor lagMonitor;
   private final Runnable onMove;
   private final MoveRules rules = new MoveRules();
   private final DelayDetector delayDetector = new DelayDetector();
-  private final ImpairmentTimer impairmentTimer = new ImpairmentTimer();
+  private final DegradationTimer degradationTimer = new DegradationTimer();
   private final Set<String> declaredNodeIds = new LinkedHashSet<>();
   private List<String> reservedNodeIds = List.of();
   private int preferredPartition = -1;
   private long previousPayloadBytes;
   private long measuredKibPerSecond;
-  private int surveyIntervalTicks = MIN_SURVEY_INTERVAL_TICKS;
-  private long nextSurveyTick;
-  private long nextImpairedSurveyTick;
-  private int nextSurveyPercent = PartitionRanking.LOW_SPACE_PERCENT;
+  private int pollIntervalTicks = MIN_POLL_INTERVAL_TICKS;
+  private long nextPollTick;
+  private long nextDegradedPollTick;
+  private int nextPollPercent = PartitionRanking.LOW_SPACE_PERCENT;
 
-  private boolean isSurveying;
+  private boolean isPolling;
 
   /** Creates a placement that calls {@code onMove} after it has changed its preferred partition. */
   public AffinityPlacement(ClusterView cluster, LagMonitor lagMonitor, Runnable onMove) {
@@ -73,15 +73,15 @@ public final class AffinityPlacement implements Placement, Watcher {
   }
 
   @Override
-  public int choosePartition(QuorumLogId directoryId) {
+  public int choosePartition(QuorumLogId metadataLogId) {
     if (preferredPartition < 0) {
-      preferredPartition = directoryId.partition();
+      preferredPartition = metadataLogId.partition();
       declareLoad();
-      nextSurveyTick = drawSurveyTick(surveyIntervalTicks);
+      nextPollTick = drawPollTick(pollIntervalTicks);
     }
     Route route = cluster.getAppendRoute(preferredPartition);
-    boolean isUsable = !route.intersectsEveryQuorum(findImpairedZones(preferredPartition));
-    return isUsable ? preferredPartition : chooseDestination(directoryId.partition());
+    boolean isUsable = !route.intersectsEveryQuorum(findDegradedZones(preferredPartition));
+    return isUsable ? preferredPartition : chooseDestination(metadataLogId.partition());
   }
 
   @Override
@@ -89,10 +89,10 @@ public final class AffinityPlacement implements Placement, Watcher {
     if (partition == preferredPartition) {
       return partition;
     }
-    int impairedZones = findImpairedZones(preferredPartition);
+    int degradedZones = findDegradedZones(preferredPartition);
     boolean isBetter =
-        Integer.bitCount(impairedZones) <= Integer.bitCount(findImpairedZones(partition))
-            && !cluster.getAppendRoute(preferredPartition).intersectsEveryQuorum(impairedZones);
+        Integer.bitCount(degradedZones) <= Integer.bitCount(findDegradedZones(partition))
+            && !cluster.getAppendRoute(preferredPartition).intersectsEveryQuorum(degradedZones);
     return isBetter ? preferredPartition : partition;
   }
 
@@ -106,33 +106,32 @@ public final class AffinityPlacement implements Placement, Watcher {
       measureLoad();
       declareLoad();
     }
-    impairmentTimer.recordTick(findImpairedZones(preferredPartition));
+    degradationTimer.recordTick(findDegradedZones(preferredPartition));
     boolean isDue =
-        tick >= nextSurveyTick || (tick >= nextImpairedSurveyTick && findSustainedZones() != 0);
-    if (isDue && !isSurveying && hasWriters()) {
-      isSurveying = true;
+        tick >= nextPollTick || (tick >= nextDegradedPollTick && findSustainedZones() != 0);
+    if (isDue && !isPolling && hasWriters()) {
+      isPolling = true;
       // Processes that start together tick together, and would all choose the same idle nodes.
       cluster
           .getLoop()
           .schedule(
-              cluster.getLoop().getRandom().nextLong(NodeChannel.TICK.toNanos()),
-              this::startSurvey);
+              cluster.getLoop().getRandom().nextLong(NodeChannel.TICK.toNanos()), this::startPoll);
     }
   }
 
-  private void startSurvey() {
-    LoadSurvey.start(
+  private void startPoll() {
+    LoadPoll.start(
         cluster,
-        LoadSurvey.sampleNodes(cluster, preferredPartition),
+        LoadPoll.sampleNodes(cluster, preferredPartition),
         this::createDeclaration,
-        this::handleSurvey);
+        this::handlePoll);
   }
 
   private boolean hasWriters() {
     return cluster.getCounters().get(Counters.Name.ACTIVE_WRITERS) > 0;
   }
 
-  private int findImpairedZones(int partition) {
+  private int findDegradedZones(int partition) {
     return findFailedZones(partition) | findZones(partition, this::isSlow);
   }
 
@@ -169,27 +168,27 @@ public final class AffinityPlacement implements Placement, Watcher {
   }
 
   private int findSustainedZones() {
-    return impairmentTimer.findSustainedZones(
+    return degradationTimer.findSustainedZones(
         findZones(preferredPartition, lagMonitor::isSlow),
         cluster.getCounters().get(Counters.Name.ACTIVE_WRITERS));
   }
 
-  private void handleSurvey(Map<String, NodeLoad> surveyedLoads) {
-    Map<String, NodeLoad> usableLoads = new HashMap<>(surveyedLoads);
+  private void handlePoll(Map<String, NodeLoad> polledLoads) {
+    Map<String, NodeLoad> usableLoads = new HashMap<>(polledLoads);
     usableLoads.values().removeIf(NodeLoad::isFull);
     usableLoads.keySet().removeIf(nodeId -> !isWorking(nodeId) || isSlow(nodeId));
     Set<String> delayedNodeIds =
         delayDetector.findDelayedNodes(usableLoads, listVoters(preferredPartition));
-    // Overlapping surveys unbalance the nodes, so a move must not make them more frequent
+    // Overlapping polls unbalance the nodes, so a move must not make them more frequent
     // (journal/writer-affinity.md).
-    surveyIntervalTicks = Math.min(MAX_SURVEY_INTERVAL_TICKS, 2 * surveyIntervalTicks);
-    nextImpairedSurveyTick = cluster.getTick() + MIN_SURVEY_INTERVAL_TICKS;
-    nextSurveyTick =
-        delayDetector.needsConfirmation() ? drawRetryTick() : drawSurveyTick(surveyIntervalTicks);
-    isSurveying = false;
+    pollIntervalTicks = Math.min(MAX_POLL_INTERVAL_TICKS, 2 * pollIntervalTicks);
+    nextDegradedPollTick = cluster.getTick() + MIN_POLL_INTERVAL_TICKS;
+    nextPollTick =
+        delayDetector.needsConfirmation() ? drawRetryTick() : drawPollTick(pollIntervalTicks);
+    isPolling = false;
     moveIfWorthwhile(
         new PartitionRanking(cluster.getState(), usableLoads, delayedNodeIds, getOwnKibPerSecond()),
-        new LoadLimits(cluster.getState(), surveyedLoads, preferredPartition, getOwnKibPerSecond()),
+        new LoadLimits(cluster.getState(), polledLoads, preferredPartition, getOwnKibPerSecond()),
         findZones(preferredPartition, id -> delayedNodeIds.contains(id) || isSlow(id)));
   }
 
@@ -205,10 +204,10 @@ public final class AffinityPlacement implements Placement, Watcher {
     rules.recordOutage(current, best, tick);
     int sustainedZones = findSustainedZones();
     int failedCount = Integer.bitCount(sustainedZones & findFailedZones(preferredPartition));
-    boolean isLimited = slowZones != 0 && best.impairedCount() >= failedCount;
+    boolean isLimited = slowZones != 0 && best.degradedCount() >= failedCount;
     Score destination = isLimited ? ranking.findBest(firstPartition, limits::permitsMove) : best;
     MoveRules.Reason reason =
-        rules.evaluateSurvey(ranking, current, destination, Integer.bitCount(sustainedZones), tick);
+        rules.evaluatePoll(ranking, current, destination, Integer.bitCount(sustainedZones), tick);
     if (reason == null) {
       return;
     }
@@ -221,24 +220,24 @@ public final class AffinityPlacement implements Placement, Watcher {
 
   /**
    * Declares the load to the destination first, and moves only if its responses are still within
-   * {@code limits}. All writers of a slow node survey at about the same time, but a node handles
+   * {@code limits}. All writers of a slow node poll at about the same time, but a node handles
    * their declarations one at a time.
    */
   private void reserveAndMove(int partition, MoveRules.Reason reason, LoadLimits limits) {
-    isSurveying = true;
+    isPolling = true;
     reservedNodeIds = limits.listNewNodes(partition);
     declaredNodeIds.addAll(reservedNodeIds);
-    LoadSurvey.start(
+    LoadPoll.start(
         cluster,
         reservedNodeIds,
         this::createDeclaration,
         loadByNodeId -> {
-          isSurveying = false;
+          isPolling = false;
           reservedNodeIds = List.of();
           if (limits.permitsMove(partition, loadByNodeId)) {
             moveTo(partition, reason);
           } else {
-            nextSurveyTick = Math.min(nextSurveyTick, drawRetryTick());
+            nextPollTick = Math.min(nextPollTick, drawRetryTick());
             declareLoad();
           }
         });
@@ -252,18 +251,18 @@ public final class AffinityPlacement implements Placement, Watcher {
         partition);
     rules.recordMove(reason, cluster.getTick());
     preferredPartition = partition;
-    impairmentTimer.recordTick(0);
-    nextSurveyPercent = PartitionRanking.LOW_SPACE_PERCENT;
+    degradationTimer.recordTick(0);
+    nextPollPercent = PartitionRanking.LOW_SPACE_PERCENT;
     declareLoad();
     onMove.run();
   }
 
   private long drawRetryTick() {
-    return drawSurveyTick(MIN_SURVEY_INTERVAL_TICKS) + MIN_SURVEY_INTERVAL_TICKS;
+    return drawPollTick(MIN_POLL_INTERVAL_TICKS) + MIN_POLL_INTERVAL_TICKS;
   }
 
-  /** Random times keep writers from acting on the same survey results. */
-  private long drawSurveyTick(int intervalTicks) {
+  /** Random times keep writers from acting on the same poll results. */
+  private long drawPollTick(int intervalTicks) {
     return cluster.getTick() + 1 + cluster.getLoop().getRandom().nextInt(intervalTicks);
   }
 
@@ -296,18 +295,18 @@ public final class AffinityPlacement implements Placement, Watcher {
     }
   }
 
-  /** Brings the next survey forward if a node in use is filling up or has become delayed. */
+  /** Brings the next poll forward if a node in use is filling up or has become delayed. */
   private void handleDeclarationResponse(Message response) {
     if (!(response instanceof NodeLoad load)) {
       return;
     }
-    if (load.livePercent() >= nextSurveyPercent) {
-      nextSurveyPercent = load.livePercent() + SURVEY_STEP_PERCENT;
-      nextSurveyTick = cluster.getTick();
+    if (load.livePercent() >= nextPollPercent) {
+      nextPollPercent = load.livePercent() + POLL_STEP_PERCENT;
+      nextPollTick = cluster.getTick();
     }
     if (delayDetector.recordReport(load)) {
-      // All writers of the node learn this within a second, and must not survey together.
-      nextSurveyTick = Math.min(nextSurveyTick, drawSurveyTick(MIN_SURVEY_INTERVAL_TICKS));
+      // All writers of the node learn this within a second, and must not poll together.
+      nextPollTick = Math.min(nextPollTick, drawPollTick(MIN_POLL_INTERVAL_TICKS));
     }
   }
 

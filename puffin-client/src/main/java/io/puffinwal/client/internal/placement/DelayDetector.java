@@ -18,13 +18,13 @@ final class DelayDetector {
   private static final int MEDIAN_FACTOR = 4;
 
   private Set<String> previousOutlierIds = Set.of();
-  private long surveyTriggerMicros = MIN_LIMIT_MICROS;
+  private long pollTriggerMicros = MIN_LIMIT_MICROS;
   private boolean needsConfirmation;
 
   /**
-   * Evaluates a survey and returns the nodes to avoid.
+   * Evaluates a poll and returns the nodes to avoid.
    *
-   * <p>A node in {@code usedNodeIds} must exceed the limit in two surveys in a row, because nodes
+   * <p>A node in {@code usedNodeIds} must exceed the limit in two polls in a row, because nodes
    * report a delay that they all share up to a second apart. Any other node is also judged by its
    * peak: one that is delayed only under load recovers once its writers have left, and would
    * attract them again at once.
@@ -34,7 +34,7 @@ final class DelayDetector {
     long peakLimitMicros = computeLimit(loadByNodeId.values(), NodeLoad::peakDelayMicros);
     Set<String> outlierIds = new HashSet<>();
     Set<String> delayedIds = new HashSet<>();
-    surveyTriggerMicros = limitMicros;
+    pollTriggerMicros = limitMicros;
     needsConfirmation = false;
     loadByNodeId.forEach(
         (nodeId, load) -> {
@@ -43,7 +43,7 @@ final class DelayDetector {
           if (usedNodeIds.contains(nodeId)) {
             isDelayed = isOutlier && previousOutlierIds.contains(nodeId);
             needsConfirmation |= isOutlier && !isDelayed;
-            surveyTriggerMicros = Math.max(surveyTriggerMicros, 2 * load.delayMicros());
+            pollTriggerMicros = Math.max(pollTriggerMicros, 2 * load.delayMicros());
           }
           if (isOutlier) {
             outlierIds.add(nodeId);
@@ -56,18 +56,16 @@ final class DelayDetector {
     return delayedIds;
   }
 
-  /**
-   * Returns true if a node in use exceeded the limit in the last survey, but not the one before.
-   */
+  /** Returns true if a node in use exceeded the limit in the last poll, but not the one before. */
   boolean needsConfirmation() {
     return needsConfirmation;
   }
 
-  /** Records the report of a node in use, and returns true if it justifies an early survey. */
+  /** Records the report of a node in use, and returns true if it justifies an early poll. */
   boolean recordReport(NodeLoad load) {
-    boolean hasRisen = load.delayMicros() > surveyTriggerMicros;
+    boolean hasRisen = load.delayMicros() > pollTriggerMicros;
     if (hasRisen) {
-      surveyTriggerMicros = 2 * load.delayMicros();
+      pollTriggerMicros = 2 * load.delayMicros();
     }
     return hasRisen;
   }

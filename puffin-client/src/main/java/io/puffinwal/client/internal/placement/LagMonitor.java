@@ -22,7 +22,7 @@ public final class LagMonitor {
   private static final int SLOW_TICKS = 10;
 
   /** A node stays slow for this long after its last lag, because nothing measures it once left. */
-  static final int PROBATION_TICKS = 200;
+  static final int BACKOFF_TICKS = 200;
 
   private static final int REPORT_INTERVAL_TICKS = 4;
 
@@ -75,7 +75,7 @@ public final class LagMonitor {
     }
     lag.lastLagTick = tick;
     if (tick - lag.firstLagTick >= SLOW_TICKS) {
-      lag.slowUntilTick = tick + PROBATION_TICKS;
+      lag.slowUntilTick = tick + BACKOFF_TICKS;
     }
     if (tick >= lag.nextReportTick) {
       lag.nextReportTick = tick + REPORT_INTERVAL_TICKS;

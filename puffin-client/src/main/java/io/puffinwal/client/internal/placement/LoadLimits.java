@@ -16,25 +16,25 @@ import java.util.Map;
  */
 final class LoadLimits {
   private final ClusterState state;
-  private final Map<String, NodeLoad> surveyedLoads;
+  private final Map<String, NodeLoad> polledLoads;
   private final List<Member> currentMembers;
   private final long ownKibPerSecond;
 
-  /** {@code surveyedLoads} holds every node that answered, whatever its health. */
+  /** {@code polledLoads} holds every node that answered, whatever its health. */
   LoadLimits(
       ClusterState state,
-      Map<String, NodeLoad> surveyedLoads,
+      Map<String, NodeLoad> polledLoads,
       int currentPartition,
       long ownKibPerSecond) {
     this.state = state;
-    this.surveyedLoads = surveyedLoads;
+    this.polledLoads = polledLoads;
     this.ownKibPerSecond = ownKibPerSecond;
     currentMembers = state.getMembership(currentPartition).members();
   }
 
-  /** Returns true if the surveyed loads permit a move to {@code partition}. */
+  /** Returns true if the polled loads permit a move to {@code partition}. */
   boolean permitsMove(int partition) {
-    return permitsMove(partition, surveyedLoads);
+    return permitsMove(partition, polledLoads);
   }
 
   /** Returns true if every one of {@link #listNewNodes} has a load that permits the move. */
@@ -47,9 +47,7 @@ final class LoadLimits {
             });
   }
 
-  /**
-   * Returns the surveyed nodes that a move to {@code partition} would add this client's load to.
-   */
+  /** Returns the polled nodes that a move to {@code partition} would add this client's load to. */
   List<String> listNewNodes(int partition) {
     return List.copyOf(computeLimits(partition).keySet());
   }
@@ -60,9 +58,9 @@ final class LoadLimits {
     for (int zoneIndex = 0; zoneIndex < members.size(); zoneIndex++) {
       Member member = members.get(zoneIndex);
       String sourceId = currentMembers.get(zoneIndex).nodeId();
-      NodeLoad load = surveyedLoads.get(member.nodeId());
+      NodeLoad load = polledLoads.get(member.nodeId());
       if (load != null && member.isVoter() && !member.nodeId().equals(sourceId)) {
-        NodeLoad source = surveyedLoads.get(sourceId);
+        NodeLoad source = polledLoads.get(sourceId);
         long sourceKibPerSecond =
             ownKibPerSecond + (source == null ? 0 : source.otherKibPerSecond());
         long meanKibPerSecond = (sourceKibPerSecond + load.otherKibPerSecond()) / 2;

@@ -4,9 +4,9 @@ import io.puffinwal.client.internal.placement.PartitionRanking.Score;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides whether a survey's best partition is worth rolling all logs for. Every move costs a
- * directory write per log, so each rule has a bound on its frequency (journal/writer-affinity.md).
- * Not thread-safe.
+ * Decides whether a poll's best partition is worth rolling all logs for. Every move costs a
+ * metadata log write per log, so each rule has a bound on its frequency
+ * (journal/writer-affinity.md). Not thread-safe.
  */
 final class MoveRules {
   /** The rules, in the order of their evaluation. */
@@ -26,7 +26,7 @@ final class MoveRules {
    * After a zone outage, the time that the preferred partition has to regain its voter. The nodes
    * of a zone return seconds apart, and the lag monitor then still counts the one in use as slow.
    */
-  private static final int ZONE_RETURN_TICKS = 10 * TICKS_PER_SECOND + LagMonitor.PROBATION_TICKS;
+  private static final int ZONE_RETURN_TICKS = 10 * TICKS_PER_SECOND + LagMonitor.BACKOFF_TICKS;
 
   private int backoffTicks;
   private long lastUrgentMoveTick = Long.MIN_VALUE;
@@ -36,13 +36,13 @@ final class MoveRules {
   /**
    * Returns the reason to move from {@code current} to {@code best}, or null to stay.
    *
-   * @param impairedCount the zones of {@code current} that have been impaired for longer than a
-   *     stall. The score also counts a voter that has only missed this survey
+   * @param degradedCount the zones of {@code current} that have been degraded for longer than a
+   *     stall. The score also counts a voter that has only missed this poll
    */
-  @Nullable Reason evaluateSurvey(
-      PartitionRanking ranking, Score current, Score best, int impairedCount, long tick) {
+  @Nullable Reason evaluatePoll(
+      PartitionRanking ranking, Score current, Score best, int degradedCount, long tick) {
     boolean hasBackoffExpired = tick >= lastUrgentMoveTick + backoffTicks;
-    if (best.impairedCount() < Math.min(impairedCount, current.impairedCount())
+    if (best.degradedCount() < Math.min(degradedCount, current.degradedCount())
         && !isZoneReturning(ranking, current, tick)
         && hasBackoffExpired) {
       return Reason.HEALTH;
@@ -53,18 +53,18 @@ final class MoveRules {
     return ranking.improvesBalance(current, best) ? Reason.BALANCE : null;
   }
 
-  /** Call it once per survey. If the best of all partitions has impaired voters, zones are down. */
+  /** Call it once per poll. If the best of all partitions has degraded voters, zones are down. */
   void recordOutage(Score current, Score best, long tick) {
-    if (best.impairedCount() > 0 && best.impairedCount() == current.impairedCount()) {
-      outageZoneCount = best.impairedCount();
+    if (best.degradedCount() > 0 && best.degradedCount() == current.degradedCount()) {
+      outageZoneCount = best.degradedCount();
       zoneReturnEndTick = tick + ZONE_RETURN_TICKS;
     }
   }
 
-  /** Returns true if a recent outage explains the impaired voters, and a quorum remains. */
+  /** Returns true if a recent outage explains the degraded voters, and a quorum remains. */
   private boolean isZoneReturning(PartitionRanking ranking, Score current, long tick) {
     return tick < zoneReturnEndTick
-        && current.impairedCount() <= Math.min(outageZoneCount, ranking.getZoneCount() / 2);
+        && current.degradedCount() <= Math.min(outageZoneCount, ranking.getZoneCount() / 2);
   }
 
   /**

@@ -10,7 +10,7 @@ import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
-/** Compares partitions by the results of one survey. Immutable. */
+/** Compares partitions by the results of one poll. Immutable. */
 final class PartitionRanking {
   /** Above this share of its capacity, a node's retained records count against it. */
   static final int LOW_SPACE_PERCENT = 40;
@@ -32,18 +32,18 @@ final class PartitionRanking {
   private static final double DELAY_COST_FACTOR = 1.5;
 
   private static final Comparator<Score> SCORE_ORDER =
-      Comparator.comparingInt(Score::impairedCount)
+      Comparator.comparingInt(Score::degradedCount)
           .thenComparing(Score::isQuorumDelayed)
           .thenComparingLong(Score::cost);
 
   /**
    * How well a partition would serve this client; lower is better.
    *
-   * @param impairedCount zones without a healthy voter that answered the survey
+   * @param degradedCount zones without a healthy voter that answered the poll
    * @param isQuorumDelayed whether each commit has to wait for a delayed node
    * @param cost other writers' load, the lack of space and delay, summed over the remaining zones
    */
-  record Score(int partition, int impairedCount, boolean isQuorumDelayed, long cost) {}
+  record Score(int partition, int degradedCount, boolean isQuorumDelayed, long cost) {}
 
   private final ClusterState state;
   private final Map<String, NodeLoad> loadByNodeId;
@@ -77,13 +77,13 @@ final class PartitionRanking {
 
   Score computeScore(int partition) {
     Membership membership = state.getMembership(partition);
-    int impairedCount = 0;
+    int degradedCount = 0;
     int delayedCount = 0;
     long cost = 0;
     for (Member member : membership.members()) {
       NodeLoad load = member.isVoter() ? loadByNodeId.get(member.nodeId()) : null;
       if (load == null) {
-        impairedCount++;
+        degradedCount++;
       } else {
         int excessPercent = Math.max(0, load.livePercent() - LOW_SPACE_PERCENT);
         cost += load.otherKibPerSecond() + ownKibPerSecond * excessPercent / PERCENT_PER_WRITER;
@@ -92,8 +92,8 @@ final class PartitionRanking {
     }
     boolean isQuorumDelayed =
         delayedCount > 0
-            && getZoneCount() - impairedCount - delayedCount < membership.getQuorumSize();
-    return new Score(partition, impairedCount, isQuorumDelayed, cost + delayedCount * delayCost);
+            && getZoneCount() - degradedCount - delayedCount < membership.getQuorumSize();
+    return new Score(partition, degradedCount, isQuorumDelayed, cost + delayedCount * delayCost);
   }
 
   /**
@@ -117,8 +117,8 @@ final class PartitionRanking {
   boolean improvesBalance(Score current, Score best) {
     double minGain =
         Math.max(ownKibPerSecond / 2.0, MIN_RELATIVE_GAIN * current.cost / getZoneCount());
-    return current.impairedCount == 0
-        && best.impairedCount == 0
+    return current.degradedCount == 0
+        && best.degradedCount == 0
         && current.cost - best.cost > minGain;
   }
 }

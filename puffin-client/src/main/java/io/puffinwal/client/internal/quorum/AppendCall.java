@@ -14,7 +14,7 @@ import java.util.List;
 import java.util.function.IntFunction;
 
 /**
- * R4 and R5: commits one position, a directory entry or a segment's epoch marker, and announces the
+ * R4 and R5: commits one position, a metadata entry or a segment's epoch marker, and announces the
  * commit. Fails the scope with {@link FencedException} at the first rejection (R12).
  */
 public class AppendCall extends QuorumCall<AppendResponse> {

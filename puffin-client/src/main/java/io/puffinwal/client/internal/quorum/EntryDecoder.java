@@ -5,25 +5,25 @@ import io.puffinwal.client.internal.cluster.ClusterView;
 import io.puffinwal.client.internal.cluster.Scope;
 import io.puffinwal.protocol.MalformedDataException;
 import io.puffinwal.protocol.RecordBatch;
-import io.puffinwal.protocol.metadatalog.DirectoryEntry;
-import io.puffinwal.protocol.metadatalog.DirectoryEntryCodec;
+import io.puffinwal.protocol.metadatalog.MetadataEntry;
+import io.puffinwal.protocol.metadatalog.MetadataEntryCodec;
 import org.jspecify.annotations.Nullable;
 
-/** Decodes directory entries and validates them against the cluster state. */
+/** Decodes metadata entries and validates them against the cluster state. */
 public final class EntryDecoder {
   private EntryDecoder() {}
 
   /**
-   * Decodes a directory's verified record, or returns {@link DirectoryEntry#NONE} for an empty
+   * Decodes a metadata log's verified record, or returns {@link MetadataEntry#NONE} for an empty
    * batch. If the record is not a valid entry, fails {@code scope} and returns null.
    */
-  public static @Nullable DirectoryEntry decodeOrFail(
+  public static @Nullable MetadataEntry decodeOrFail(
       RecordBatch record, ClusterView cluster, Scope scope) {
     try {
-      DirectoryEntry entry =
+      MetadataEntry entry =
           record.count() == 0
-              ? DirectoryEntry.NONE
-              : DirectoryEntryCodec.decode(record.copyPayloads().get(0));
+              ? MetadataEntry.NONE
+              : MetadataEntryCodec.decode(record.copyPayloads().get(0));
       int partitionCount = cluster.getState().partitions().size();
       if (!entry.segments().stream().allMatch(segment -> segment.partition() < partitionCount)) {
         throw new MalformedDataException("a segment's partition does not exist");

@@ -74,9 +74,10 @@ public final class PushSubscription implements StreamTable.Handler {
     return id;
   }
 
-  /** Adds credit and renews the confirmed era. */
-  public void grantCredit(int creditBytes, long confirmedEra) {
-    if (!isEnded && !channel.send(streamId, new GrantCredit(creditBytes, confirmedEra))) {
+  /** Adds credit and renews the confirmed tombstone generation. */
+  public void grantCredit(int creditBytes, long confirmedTombstoneGeneration) {
+    if (!isEnded
+        && !channel.send(streamId, new GrantCredit(creditBytes, confirmedTombstoneGeneration))) {
       end();
     }
   }
@@ -116,7 +117,7 @@ public final class PushSubscription implements StreamTable.Handler {
     if (records.count() == 0) {
       return;
     }
-    if (!id.isDirectory() && records.firstIndex() != nextIndex) {
+    if (!id.isMetadataLog() && records.firstIndex() != nextIndex) {
       end();
     } else if (!records.isIntact(id)) {
       cluster.getCounters().add(Counters.Name.CHECKSUM_FAILURES, 1);

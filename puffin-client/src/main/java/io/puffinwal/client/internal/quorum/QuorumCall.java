@@ -59,8 +59,11 @@ public abstract class QuorumCall<R extends Message> implements Watcher {
   /** Called whenever the votes may have changed, with each current voter's latest response. */
   protected abstract void evaluateVotes(List<Vote<R>> votes);
 
-  /** Called when a voter refuses the request's confirmed era. The call keeps retrying. */
-  protected void handleExpiredEra() {}
+  /**
+   * Called when a voter refuses the request's confirmed tombstone generation. The call keeps
+   * retrying.
+   */
+  protected void handleExpiredTombstoneGeneration() {}
 
   /** Returns false if {@code response} is damaged and must be requested again. */
   protected boolean isIntact(R response) {
@@ -190,7 +193,7 @@ public abstract class QuorumCall<R extends Message> implements Watcher {
       cluster.suspectStaleState();
       recordProblem(slot, member.nodeId() + " answered " + vote.result());
       if (vote.result() == Result.EXPIRED_ERA) {
-        handleExpiredEra();
+        handleExpiredTombstoneGeneration();
       }
     } else if (slot.vote == null || vote.memberId() >= slot.vote.memberId()) {
       slot.vote = vote;

@@ -34,7 +34,7 @@ import org.jspecify.annotations.Nullable;
 public final class SegmentRecovery extends QuorumCall<StatusResponse> {
   private final QuorumLogId id;
   private final Seal seal;
-  private final EraLease lease;
+  private final TombstoneGenerationLease lease;
   private final LongConsumer onRecovered;
 
   /** For each zone, the index from which it needs the tail's records. */
@@ -48,14 +48,14 @@ public final class SegmentRecovery extends QuorumCall<StatusResponse> {
   /**
    * Prepares the recovery of the segment that {@code seal} names.
    *
-   * @param knownCommit a position that the directory proves to be committed
+   * @param knownCommit a position that the metadata log proves to be committed
    * @param onRecovered receives the segment's final record count
    */
   public SegmentRecovery(
       ClusterView cluster,
       Scope scope,
       Seal seal,
-      EraLease lease,
+      TombstoneGenerationLease lease,
       Position knownCommit,
       LongConsumer onRecovered) {
     super(cluster, scope, seal.id().partition(), StatusResponse.class);
@@ -69,16 +69,16 @@ public final class SegmentRecovery extends QuorumCall<StatusResponse> {
 
   @Override
   protected Message createRequest(int zoneIndex) {
-    return new Seal(id, seal.epoch(), seal.ownerId(), lease.getConfirmedEra());
+    return new Seal(id, seal.epoch(), seal.ownerId(), lease.getConfirmedTombstoneGeneration());
   }
 
   @Override
-  protected void handleExpiredEra() {
+  protected void handleExpiredTombstoneGeneration() {
     lease.renew();
   }
 
   /**
-   * The directory's quorum granted the epoch to this opener alone, so any equal promise is ours.
+   * The metadata log's quorum granted the epoch to this opener alone, so any equal promise is ours.
    */
   @Override
   protected void evaluateVotes(List<Vote<StatusResponse>> votes) {
@@ -131,7 +131,7 @@ public final class SegmentRecovery extends QuorumCall<StatusResponse> {
 
   private Append createMarker(int zoneIndex) {
     RecordBatch records = tail.slice(Math.min(neededIndexByZone[zoneIndex], end), end);
-    return new Append(id, seal.epoch(), commit, lease.getConfirmedEra(), records);
+    return new Append(id, seal.epoch(), commit, lease.getConfirmedTombstoneGeneration(), records);
   }
 
   private void handleMarkerCommit() {
@@ -159,7 +159,7 @@ public final class SegmentRecovery extends QuorumCall<StatusResponse> {
   private void fetchRecords(
       Scope fetch, long startIndex, long endIndex, Consumer<RecordBatch> onRecords) {
     Read read = new Read(id, startIndex, endIndex, Limits.MAX_TAIL_BYTES);
-    // The directory showed all truncations of earlier epochs, so only a later one can discard
+    // The metadata log showed all truncations of earlier epochs, so only a later one can discard
     // these.
     new RecordFetcher(cluster, fetch, read, onRecords, () -> failAsFenced(0)).startUrgentRead();
   }
@@ -190,7 +190,7 @@ public final class SegmentRecovery extends QuorumCall<StatusResponse> {
     }
 
     @Override
-    protected void handleExpiredEra() {
+    protected void handleExpiredTombstoneGeneration() {
       lease.renew();
     }
 

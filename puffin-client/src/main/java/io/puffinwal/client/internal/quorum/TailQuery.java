@@ -38,8 +38,8 @@ public final class TailQuery extends QuorumCall<StatusResponse> {
    * @param commit a committed position
    * @param isExact whether {@code commit} includes everything acknowledged before the query began
    * @param isBlocked whether a higher promise prevents the completion of the tail
-   * @param state the replica state at {@code commit} if a directory's tail is exact; otherwise the
-   *     one with the greatest position
+   * @param state the replica state at {@code commit} if a metadata log's tail is exact; otherwise
+   *     the one with the greatest position
    */
   public record Tail(Position commit, boolean isExact, boolean isBlocked, ReplicaState state) {}
 
@@ -48,7 +48,10 @@ public final class TailQuery extends QuorumCall<StatusResponse> {
     /** Returns true to end the query. */
     boolean handleTail(Tail tail);
 
-    /** Ends the query: the segment has been deleted or its confirmed era has expired. */
+    /**
+     * Ends the query: the segment has been deleted or its confirmed tombstone generation has
+     * expired.
+     */
     default void handleObsoleteSegment() {}
   }
 
@@ -70,9 +73,9 @@ public final class TailQuery extends QuorumCall<StatusResponse> {
     tracker = new CommitTracker(route.getZoneCount());
   }
 
-  /** Returns true if the directory entry in {@code state}, if there is one, has its checksum. */
+  /** Returns true if the metadata entry in {@code state}, if there is one, has its checksum. */
   public static boolean hasIntactEntry(QuorumLogId id, ReplicaState state) {
-    if (!id.isDirectory() || state.position().end() == 0) {
+    if (!id.isMetadataLog() || state.position().end() == 0) {
       return true;
     }
     return state.entry().length >= RecordBatch.RECORD_HEADER_BYTES
@@ -90,7 +93,7 @@ public final class TailQuery extends QuorumCall<StatusResponse> {
   }
 
   @Override
-  protected void handleExpiredEra() {
+  protected void handleExpiredTombstoneGeneration() {
     finish();
     listener.handleObsoleteSegment();
   }
@@ -128,7 +131,7 @@ public final class TailQuery extends QuorumCall<StatusResponse> {
     if (isQuorum(votes, this::isFirstPositionCommitted)) {
       for (Vote<StatusResponse> vote : votes) {
         ReplicaState state = vote.response().state();
-        if (!request.id().isDirectory() || state.position().equals(commit)) {
+        if (!request.id().isMetadataLog() || state.position().equals(commit)) {
           return new Tail(commit, true, false, state);
         }
       }
@@ -147,7 +150,7 @@ public final class TailQuery extends QuorumCall<StatusResponse> {
   private boolean isFirstPositionCommitted(Vote<StatusResponse> vote) {
     Position first =
         requireNonNull(firstVoteByZone.get(vote.zoneIndex())).response().state().position();
-    return !first.isAfter(commit) || (!request.id().isDirectory() && first.end() <= commit.end());
+    return !first.isAfter(commit) || (!request.id().isMetadataLog() && first.end() <= commit.end());
   }
 
   /** The first poll gives a live writer one round trip; the later ones complete the tail (R7). */

@@ -17,7 +17,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
-/** Asks every replica of a log's directory and segments for its state, once. Not thread-safe. */
+/** Asks every replica of a log's metadata log and segments for its state, once. Not thread-safe. */
 final class LogDescriber {
   private static final Duration REQUEST_TIMEOUT = Duration.ofMillis(500);
 
@@ -26,7 +26,7 @@ final class LogDescriber {
   private final LogView view;
   private final CompletableFuture<LogDescription> future;
   private final List<LogDescription.Segment> segments = new ArrayList<>();
-  private final QuorumLogId directoryId;
+  private final QuorumLogId metadataLogId;
   private List<LogDescription.Replica> directoryReplicas = List.of();
   private int pendingCount;
 
@@ -36,11 +36,11 @@ final class LogDescriber {
     this.name = name;
     this.view = view;
     this.future = future;
-    directoryId = cluster.getState().getDirectoryId(name);
+    metadataLogId = cluster.getState().getMetadataLogId(name);
   }
 
   void start() {
-    directoryReplicas = describeReplicas(directoryId, 0);
+    directoryReplicas = describeReplicas(metadataLogId, 0);
     for (Segment segment : view.entry().segments()) {
       segments.add(
           new LogDescription.Segment(
@@ -108,7 +108,7 @@ final class LogDescriber {
           new LogDescription(
               name.toString(),
               view.getRange(),
-              directoryId.partition(),
+              metadataLogId.partition(),
               directoryReplicas,
               List.copyOf(segments)));
     }

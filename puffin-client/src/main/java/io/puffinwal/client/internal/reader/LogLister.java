@@ -9,11 +9,11 @@ import io.puffinwal.client.internal.quorum.TailQuery;
 import io.puffinwal.client.internal.quorum.Vote;
 import io.puffinwal.protocol.LogName;
 import io.puffinwal.protocol.ReplicaState;
-import io.puffinwal.protocol.message.ListDirectories;
+import io.puffinwal.protocol.message.ListMetadataLogs;
 import io.puffinwal.protocol.message.Message;
 import io.puffinwal.protocol.message.ReplicaPage;
 import io.puffinwal.protocol.message.ReplicaSummary;
-import io.puffinwal.protocol.metadatalog.DirectoryEntry;
+import io.puffinwal.protocol.metadatalog.MetadataEntry;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
@@ -22,7 +22,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 
-/** Lists the directories of every partition from a quorum of its voters. Not thread-safe. */
+/** Lists the metadata logs of every partition from a quorum of its voters. Not thread-safe. */
 final class LogLister {
   private final ClusterView cluster;
   private final Scope scope;
@@ -47,11 +47,11 @@ final class LogLister {
 
   void start() {
     for (int partition = 0; partition < cluster.getState().partitions().size(); partition++) {
-      requestPage(new ListDirectories(partition, prefix, ""));
+      requestPage(new ListMetadataLogs(partition, prefix, ""));
     }
   }
 
-  private void requestPage(ListDirectories request) {
+  private void requestPage(ListMetadataLogs request) {
     pendingPageCount++;
     Scope pageScope = scope.createChild();
     limiter.submit(pageScope, () -> new PageCall(pageScope, request).start());
@@ -76,7 +76,7 @@ final class LogLister {
     }
     for (Map.Entry<LogName, ReplicaState> log : stateByName.entrySet()) {
       if (lastName == null || log.getKey().compareTo(lastName) <= 0) {
-        DirectoryEntry entry =
+        MetadataEntry entry =
             EntryDecoder.decodeOrFail(log.getValue().getEntryBatch(), cluster, scope);
         if (entry != null && !entry.isDeleted()) {
           names.add(log.getKey());
@@ -84,7 +84,7 @@ final class LogLister {
       }
     }
     if (lastName != null) {
-      requestPage(new ListDirectories(partition, prefix, lastName.toString()));
+      requestPage(new ListMetadataLogs(partition, prefix, lastName.toString()));
     }
     if (--pendingPageCount == 0 && !scope.isEnded()) {
       scope.end();
@@ -93,9 +93,9 @@ final class LogLister {
   }
 
   private final class PageCall extends QuorumCall<ReplicaPage> {
-    private final ListDirectories request;
+    private final ListMetadataLogs request;
 
-    PageCall(Scope pageScope, ListDirectories request) {
+    PageCall(Scope pageScope, ListMetadataLogs request) {
       super(LogLister.this.cluster, pageScope, request.partition(), ReplicaPage.class);
       this.request = request;
     }

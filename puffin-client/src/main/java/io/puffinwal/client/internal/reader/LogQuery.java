@@ -6,13 +6,14 @@ import io.puffinwal.client.internal.quorum.EntryDecoder;
 import io.puffinwal.client.internal.quorum.TailQuery;
 import io.puffinwal.protocol.LogName;
 import io.puffinwal.protocol.message.GetStatus;
-import io.puffinwal.protocol.metadatalog.DirectoryEntry;
+import io.puffinwal.protocol.metadatalog.MetadataEntry;
 import io.puffinwal.protocol.metadatalog.Segment;
 import java.util.function.Consumer;
 
 /**
- * R16: finds the directory's tail, then the tail of its open segment. Stops as soon as the result
- * suffices for its goal, so a read of old records needs no proof of the newest. Not thread-safe.
+ * R16: finds the metadata log's tail, then the tail of its open segment. Stops as soon as the
+ * result suffices for its goal, so a read of old records needs no proof of the newest. Not
+ * thread-safe.
  */
 public final class LogQuery {
   private static final long RETRY_DELAY_NANOS = 5_000_000;
@@ -20,14 +21,14 @@ public final class LogQuery {
   /**
    * What the caller needs.
    *
-   * @param needsProof whether the directory entry must be committed
+   * @param needsProof whether the metadata entry must be committed
    * @param readSequence the first record that the caller reads
    * @param sufficientEnd an end at or above this one need not be exact
    * @param sufficientEndIfBlocked the same, for a tail that an unfinished open blocks
    */
   public record Goal(
       boolean needsProof, long readSequence, long sufficientEnd, long sufficientEndIfBlocked) {
-    /** The committed directory entry alone. */
+    /** The committed metadata entry alone. */
     public static final Goal ENTRY = new Goal(true, 0, 0, 0);
 
     /** The exact range. */
@@ -62,14 +63,16 @@ public final class LogQuery {
     this.onView = onView;
   }
 
-  /** Starts the query, or starts it again from the directory. */
+  /** Starts the query, or starts it again from the metadata log. */
   public void start() {
     if (scope.isEnded()) {
       return;
     }
-    long era = cluster.getState().era();
-    GetStatus request = new GetStatus(cluster.getState().getDirectoryId(name), era);
-    new TailQuery(cluster, scope, request, tail -> handleDirectoryTail(tail, era)).start();
+    long tombstoneGeneration = cluster.getState().tombstoneGeneration();
+    GetStatus request =
+        new GetStatus(cluster.getState().getMetadataLogId(name), tombstoneGeneration);
+    new TailQuery(cluster, scope, request, tail -> handleMetadataLogTail(tail, tombstoneGeneration))
+        .start();
   }
 
   /** Starts the query again after a short delay, because its last result was already outdated. */
@@ -77,11 +80,11 @@ public final class LogQuery {
     cluster.getLoop().schedule(RETRY_DELAY_NANOS, this::start);
   }
 
-  private boolean handleDirectoryTail(TailQuery.Tail tail, long era) {
+  private boolean handleMetadataLogTail(TailQuery.Tail tail, long tombstoneGeneration) {
     if (!tail.isExact() && goal.needsProof) {
       return false;
     }
-    DirectoryEntry entry = EntryDecoder.decodeOrFail(tail.state().getEntryBatch(), cluster, scope);
+    MetadataEntry entry = EntryDecoder.decodeOrFail(tail.state().getEntryBatch(), cluster, scope);
     if (entry == null) {
       return true;
     }
@@ -97,7 +100,7 @@ public final class LogQuery {
             tail.isExact() ? entry.truncationPoint() : entry.committedTruncationPoint(),
             entry.getKnownEndSequence(),
             entry.isDeleted(),
-            era);
+            tombstoneGeneration);
     Segment segment = entry.findOpenSegment();
     if (segment == null || view.endSequence() >= goal.sufficientEnd) {
       onView.accept(view);
@@ -128,7 +131,7 @@ public final class LogQuery {
             restart();
           }
         };
-    GetStatus request = new GetStatus(segment.getId(name), view.confirmedEra());
+    GetStatus request = new GetStatus(segment.getId(name), view.confirmedTombstoneGeneration());
     new TailQuery(cluster, scope, request, listener).start();
   }
 }

@@ -6,28 +6,28 @@ import io.puffinwal.client.PuffinException;
 import io.puffinwal.client.TruncatedException;
 import io.puffinwal.protocol.LogName;
 import io.puffinwal.protocol.Position;
-import io.puffinwal.protocol.cluster.Eras;
-import io.puffinwal.protocol.metadatalog.DirectoryEntry;
+import io.puffinwal.protocol.cluster.TombstoneGenerations;
+import io.puffinwal.protocol.metadatalog.MetadataEntry;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What a reader knows about a log.
  *
- * @param entry the latest directory entry, which need not be committed
- * @param directoryCommit a committed position of the directory
+ * @param entry the latest metadata entry, which need not be committed
+ * @param metadataLogCommit a committed position of the metadata log
  * @param startSequence a committed truncation point
  * @param endSequence all records below it are committed
  * @param isEndExact whether the end includes every append acknowledged before the query began
- * @param confirmedEra see {@link Eras}
+ * @param confirmedTombstoneGeneration see {@link TombstoneGenerations}
  */
 public record LogView(
-    DirectoryEntry entry,
-    Position directoryCommit,
+    MetadataEntry entry,
+    Position metadataLogCommit,
     boolean isDeleted,
     long startSequence,
     long endSequence,
     boolean isEndExact,
-    long confirmedEra) {
+    long confirmedTombstoneGeneration) {
 
   LogRange getRange() {
     return new LogRange(entry.epoch(), startSequence, endSequence);
@@ -46,19 +46,19 @@ public record LogView(
   LogView withEnd(long end, boolean isExact) {
     return new LogView(
         entry,
-        directoryCommit,
+        metadataLogCommit,
         isDeleted,
         startSequence,
         Math.max(endSequence, end),
         isExact,
-        confirmedEra);
+        confirmedTombstoneGeneration);
   }
 
   /**
-   * Adopts a pushed entry. The confirmed era remains valid for its segment, which had no committed
-   * successor when that era was confirmed.
+   * Adopts a pushed entry. The confirmed tombstone generation remains valid for its segment, which
+   * had no committed successor when that tombstone generation was confirmed.
    */
-  LogView withCommittedEntry(DirectoryEntry newEntry, Position position) {
+  LogView withCommittedEntry(MetadataEntry newEntry, Position position) {
     return new LogView(
         newEntry,
         position,
@@ -66,6 +66,6 @@ public record LogView(
         newEntry.truncationPoint(),
         Math.max(endSequence, newEntry.getKnownEndSequence()),
         false,
-        confirmedEra);
+        confirmedTombstoneGeneration);
   }
 }

@@ -6,7 +6,7 @@ import io.puffinwal.client.internal.quorum.ReadWindow;
 import io.puffinwal.protocol.Limits;
 import io.puffinwal.protocol.LogName;
 import io.puffinwal.protocol.RecordBatch;
-import io.puffinwal.protocol.metadatalog.DirectoryEntry;
+import io.puffinwal.protocol.metadatalog.MetadataEntry;
 import io.puffinwal.protocol.metadatalog.Segment;
 import java.util.ArrayList;
 import java.util.List;
@@ -68,7 +68,7 @@ final class PagePrefetcher {
   }
 
   /** Continues to read [start, end), where {@code start} follows the last polled page. */
-  void fetchPages(DirectoryEntry entry, long start, long end) {
+  void fetchPages(MetadataEntry entry, long start, long end) {
     long next = pages.isEmpty() ? start : pages.get(pages.size() - 1).end;
     while (next < end && pages.size() < maxPageCount) {
       Segment segment = entry.findSegment(next);

@@ -17,8 +17,8 @@ import io.puffinwal.client.internal.quorum.RecordFetcher;
 import io.puffinwal.protocol.LogName;
 import io.puffinwal.protocol.RecordBatch;
 import io.puffinwal.protocol.message.Read;
-import io.puffinwal.protocol.metadatalog.DirectoryEntry;
 import io.puffinwal.protocol.metadatalog.EpochHistory;
+import io.puffinwal.protocol.metadatalog.MetadataEntry;
 import io.puffinwal.protocol.metadatalog.Segment;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -69,7 +69,7 @@ public final class ReadService {
         name,
         LogQuery.Goal.ENTRY,
         view -> {
-          DirectoryEntry entry = view.entry();
+          MetadataEntry entry = view.entry();
           EpochHistory.Range range = entry.findFinalRange(epoch);
           long oldestEpoch = entry.history().oldestResolvableEpoch();
           if (entry.epoch() == 0) {
@@ -253,7 +253,7 @@ public final class ReadService {
         });
   }
 
-  /** The directory shows the truncation that discarded a record, but it may be unprovable. */
+  /** The metadata log shows the truncation that discarded a record, but it may be unprovable. */
   void retryLater(Runnable retry) {
     cluster.getLoop().schedule(Duration.ofMillis(5).toNanos(), retry);
   }
@@ -271,7 +271,7 @@ public final class ReadService {
         name,
         new LogQuery.Goal(true, 0, sufficientEnd, 0),
         view -> {
-          DirectoryEntry entry = view.entry();
+          MetadataEntry entry = view.entry();
           EpochHistory.Range range =
               new EpochHistory.Range(epoch, entry.epochStartSequence(), view.endSequence());
           if (entry.epoch() == epoch && range.contains(sequence)) {

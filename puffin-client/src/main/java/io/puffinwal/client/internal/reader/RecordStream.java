@@ -195,7 +195,7 @@ final class RecordStream implements Flow.Subscription {
         : LogQuery.Goal.ofTail(nextSequence);
   }
 
-  /** Adopts a newer view that a pushed directory entry gave. */
+  /** Adopts a newer view that a pushed metadata entry gave. */
   void setView(LogView newView) {
     view = newView;
     if (newView.isDeleted()) {

@@ -10,14 +10,14 @@ import io.puffinwal.protocol.Position;
 import io.puffinwal.protocol.QuorumLogId;
 import io.puffinwal.protocol.RecordBatch;
 import io.puffinwal.protocol.message.Subscribe;
-import io.puffinwal.protocol.metadatalog.DirectoryEntry;
+import io.puffinwal.protocol.metadatalog.MetadataEntry;
 import io.puffinwal.protocol.metadatalog.Segment;
 import io.puffinwal.runtime.rpc.NodeChannel;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The push side of a tailing stream: one subscription to the directory, which announces takeovers
- * and rolls, and one to the open segment. Not thread-safe.
+ * The push side of a tailing stream: one subscription to the metadata log, which announces
+ * takeovers and rolls, and one to the open segment. Not thread-safe.
  *
  * <p>A replica that is cut off from the writer pushes nothing and reports no error. So a silent
  * stream queries a quorum, at growing intervals, and changes replicas if it has missed anything.
@@ -36,11 +36,11 @@ final class TailFollower implements Watcher {
   private final Scope scope;
   private final RecordStream stream;
   private final int creditBytes;
-  private @Nullable PushSubscription directorySubscription;
+  private @Nullable PushSubscription metadataLogSubscription;
   private @Nullable PushSubscription segmentSubscription;
   private int zoneOffset;
   private int usedCreditBytes;
-  private long subscribedEra;
+  private long subscribedTombstoneGeneration;
   private int silentTicks;
   private int maxSilentTicks = MIN_SILENT_TICKS;
   private long renewalTick = Long.MAX_VALUE;
@@ -70,7 +70,7 @@ final class TailFollower implements Watcher {
     if (previous == null) {
       return result;
     }
-    boolean isNewer = !previous.directoryCommit().isAfter(result.directoryCommit());
+    boolean isNewer = !previous.metadataLogCommit().isAfter(result.metadataLogCommit());
     LogView merged = isNewer ? result.withEnd(previous.endSequence(), false) : previous;
     if (silentTicks >= MIN_SILENT_TICKS
         && receivesPushes()
@@ -90,29 +90,32 @@ final class TailFollower implements Watcher {
     }
     LogView view = stream.getView();
     Segment segment = view.entry().findOpenSegment();
-    subscribeToDirectory(view);
+    subscribeToMetadataLog(view);
     if (segment == null || cluster.getTick() < nextSubscribeTick) {
       return;
     }
     long startIndex = stream.getNextSequence() - segment.startSequence();
     usedCreditBytes = 0;
-    subscribedEra = view.confirmedEra();
+    subscribedTombstoneGeneration = view.confirmedTombstoneGeneration();
     segmentSubscription =
         PushSubscription.subscribe(
             cluster,
-            new Subscribe(segment.getId(name), startIndex, subscribedEra, creditBytes),
+            new Subscribe(
+                segment.getId(name), startIndex, subscribedTombstoneGeneration, creditBytes),
             zoneOffset,
             new SegmentListener(segment));
   }
 
   /** Returns the credit of the delivered pushes. The stream has no undelivered records. */
   void continuePushes() {
-    long era = stream.getView().confirmedEra();
-    if (segmentSubscription != null && (usedCreditBytes > creditBytes / 2 || era > subscribedEra)) {
+    long tombstoneGeneration = stream.getView().confirmedTombstoneGeneration();
+    if (segmentSubscription != null
+        && (usedCreditBytes > creditBytes / 2
+            || tombstoneGeneration > subscribedTombstoneGeneration)) {
       int grantedBytes = usedCreditBytes;
       usedCreditBytes = 0;
-      subscribedEra = era;
-      segmentSubscription.grantCredit(grantedBytes, era);
+      subscribedTombstoneGeneration = tombstoneGeneration;
+      segmentSubscription.grantCredit(grantedBytes, tombstoneGeneration);
     }
   }
 
@@ -126,13 +129,13 @@ final class TailFollower implements Watcher {
     if (scope.isEnded()) {
       return;
     }
-    if (directorySubscription != null && !directorySubscription.checkChannel()) {
-      cancelDirectorySubscription();
+    if (metadataLogSubscription != null && !metadataLogSubscription.checkChannel()) {
+      cancelMetadataLogSubscription();
     }
-    subscribeToDirectory(stream.getView());
+    subscribeToMetadataLog(stream.getView());
     // Another voter continues at the next sequence without a query, usually from its cache.
     if (segmentSubscription != null && !segmentSubscription.checkChannel()) {
-      // A non-zero offset makes renewEra return to the preferred zone.
+      // A non-zero offset makes renewTombstoneGeneration return to the preferred zone.
       zoneOffset = Math.max(zoneOffset, 1);
       cancelSegmentSubscription();
     }
@@ -143,21 +146,22 @@ final class TailFollower implements Watcher {
       maxSilentTicks = Math.min(MAX_SILENT_TICKS, 2 * maxSilentTicks);
       stream.refreshView();
     }
-    renewEra();
+    renewTombstoneGeneration();
   }
 
   @Override
   public void handleReconnect(NodeChannel channel) {
-    if (directorySubscription != null) {
-      directorySubscription.handleReconnect(channel);
+    if (metadataLogSubscription != null) {
+      metadataLogSubscription.handleReconnect(channel);
     }
     if (segmentSubscription != null) {
       segmentSubscription.handleReconnect(channel);
     }
   }
 
-  private void renewEra() {
-    if (stream.getView().confirmedEra() >= cluster.getState().era()) {
+  private void renewTombstoneGeneration() {
+    if (stream.getView().confirmedTombstoneGeneration()
+        >= cluster.getState().tombstoneGeneration()) {
       renewalTick = Long.MAX_VALUE;
     } else if (renewalTick == Long.MAX_VALUE) {
       renewalTick =
@@ -172,12 +176,12 @@ final class TailFollower implements Watcher {
     }
   }
 
-  private void subscribeToDirectory(LogView view) {
-    if (directorySubscription == null) {
-      QuorumLogId id = cluster.getState().getDirectoryId(name);
-      Subscribe request = new Subscribe(id, view.directoryCommit().end(), 0, 0);
-      directorySubscription =
-          PushSubscription.subscribe(cluster, request, zoneOffset, new DirectoryListener());
+  private void subscribeToMetadataLog(LogView view) {
+    if (metadataLogSubscription == null) {
+      QuorumLogId id = cluster.getState().getMetadataLogId(name);
+      Subscribe request = new Subscribe(id, view.metadataLogCommit().end(), 0, 0);
+      metadataLogSubscription =
+          PushSubscription.subscribe(cluster, request, zoneOffset, new MetadataLogListener());
     }
   }
 
@@ -190,14 +194,14 @@ final class TailFollower implements Watcher {
   }
 
   private void cancelSubscriptions() {
-    cancelDirectorySubscription();
+    cancelMetadataLogSubscription();
     cancelSegmentSubscription();
   }
 
-  private void cancelDirectorySubscription() {
-    if (directorySubscription != null) {
-      directorySubscription.cancel();
-      directorySubscription = null;
+  private void cancelMetadataLogSubscription() {
+    if (metadataLogSubscription != null) {
+      metadataLogSubscription.cancel();
+      metadataLogSubscription = null;
     }
   }
 
@@ -208,10 +212,10 @@ final class TailFollower implements Watcher {
     }
   }
 
-  private final class DirectoryListener implements PushSubscription.Listener {
+  private final class MetadataLogListener implements PushSubscription.Listener {
     @Override
     public void handlePush(RecordBatch records) {
-      DirectoryEntry entry = EntryDecoder.decodeOrFail(records, cluster, scope);
+      MetadataEntry entry = EntryDecoder.decodeOrFail(records, cluster, scope);
       if (entry == null) {
         return;
       }
@@ -221,7 +225,7 @@ final class TailFollower implements Watcher {
       boolean isOlder =
           entry.epoch() < view.entry().epoch()
               || entry.getKnownEndSequence() < view.entry().getKnownEndSequence();
-      if (position.isAfter(view.directoryCommit()) && !isOlder) {
+      if (position.isAfter(view.metadataLogCommit()) && !isOlder) {
         LogView newView = view.withCommittedEntry(entry, position);
         checkSubscribedSegment(newView);
         stream.setView(newView);
@@ -230,7 +234,7 @@ final class TailFollower implements Watcher {
 
     @Override
     public void handleEnd() {
-      directorySubscription = null;
+      metadataLogSubscription = null;
     }
   }
 

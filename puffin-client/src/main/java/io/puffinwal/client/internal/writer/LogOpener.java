@@ -5,11 +5,11 @@ import io.puffinwal.client.PuffinException;
 import io.puffinwal.client.internal.cluster.ClusterView;
 import io.puffinwal.client.internal.cluster.Scope;
 import io.puffinwal.client.internal.quorum.EntryDecoder;
-import io.puffinwal.client.internal.quorum.EraLease;
 import io.puffinwal.client.internal.quorum.QuorumCall;
 import io.puffinwal.client.internal.quorum.SegmentRecovery;
 import io.puffinwal.client.internal.quorum.StatusCall;
 import io.puffinwal.client.internal.quorum.TailQuery;
+import io.puffinwal.client.internal.quorum.TombstoneGenerationLease;
 import io.puffinwal.client.internal.quorum.Vote;
 import io.puffinwal.protocol.LogName;
 import io.puffinwal.protocol.Position;
@@ -19,15 +19,15 @@ import io.puffinwal.protocol.message.Message;
 import io.puffinwal.protocol.message.Result;
 import io.puffinwal.protocol.message.Seal;
 import io.puffinwal.protocol.message.StatusResponse;
-import io.puffinwal.protocol.metadatalog.DirectoryEntry;
+import io.puffinwal.protocol.metadatalog.MetadataEntry;
 import io.puffinwal.protocol.metadatalog.Segment;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 
 /**
- * R9: seals the directory, recovers its open segment and commits the first entry of the new epoch,
- * which is also the directory's epoch marker. Not thread-safe.
+ * R9: seals the metadata log, recovers its open segment and commits the first entry of the new
+ * epoch, which is also the metadata log's epoch marker. Not thread-safe.
  */
 final class LogOpener {
   /** Asks the opener to choose the epoch. */
@@ -38,12 +38,15 @@ final class LogOpener {
 
   /** The committed first entry of an epoch. */
   record OpenedLog(
-      QuorumLogId directoryId, DirectoryEntry entry, Position position, long confirmedEra) {}
+      QuorumLogId metadataLogId,
+      MetadataEntry entry,
+      Position position,
+      long confirmedTombstoneGeneration) {}
 
   private final WriteService service;
   private final ClusterView cluster;
   private final Scope operation;
-  private final QuorumLogId directoryId;
+  private final QuorumLogId metadataLogId;
   private final long requestedEpoch;
   private final long ownerId;
   private final Consumer<OpenedLog> onOpened;
@@ -60,7 +63,7 @@ final class LogOpener {
     this.requestedEpoch = requestedEpoch;
     this.onOpened = onOpened;
     cluster = service.getCluster();
-    directoryId = cluster.getState().getDirectoryId(name);
+    metadataLogId = cluster.getState().getMetadataLogId(name);
     ownerId = cluster.getLoop().getRandom().nextLong() | 1;
   }
 
@@ -97,27 +100,27 @@ final class LogOpener {
    */
   private final class Attempt extends QuorumCall<StatusResponse> {
     private final long epoch;
-    private final long era;
+    private final long tombstoneGeneration;
     private boolean isSealed;
 
     Attempt(long epoch) {
       super(
           LogOpener.this.cluster,
           operation.createChild(),
-          directoryId.partition(),
+          metadataLogId.partition(),
           StatusResponse.class);
       this.epoch = epoch;
-      era = cluster.getState().era();
+      tombstoneGeneration = cluster.getState().tombstoneGeneration();
     }
 
     @Override
     protected Message createRequest(int zoneIndex) {
-      return new Seal(directoryId, epoch, ownerId, era);
+      return new Seal(metadataLogId, epoch, ownerId, tombstoneGeneration);
     }
 
     @Override
     protected boolean isIntact(StatusResponse response) {
-      return TailQuery.hasIntactEntry(directoryId, response.state());
+      return TailQuery.hasIntactEntry(metadataLogId, response.state());
     }
 
     @Override
@@ -131,7 +134,7 @@ final class LogOpener {
         recoverLog(votes.stream().filter(vote -> vote.result() == Result.OK).toList());
       } else if (!canRetryAbove(promise)) {
         if (votes.stream().anyMatch(vote -> vote.result() != Result.OK)) {
-          scope.fail(new FencedException(directoryId.name().toString(), epoch, promise));
+          scope.fail(new FencedException(metadataLogId.name().toString(), epoch, promise));
         }
       } else if (votes.size() >= route.getQuorumSize()) {
         abandonFor(promise);
@@ -161,12 +164,12 @@ final class LogOpener {
         donor = state.position().isAfter(donor.position()) ? state : donor;
         commit = Position.max(commit, state.commit());
       }
-      DirectoryEntry entry = EntryDecoder.decodeOrFail(donor.getEntryBatch(), cluster, scope);
+      MetadataEntry entry = EntryDecoder.decodeOrFail(donor.getEntryBatch(), cluster, scope);
       if (entry == null) {
         return;
       }
       // Deleting now lets the new entry drop the segments, even if every writer is short-lived.
-      SegmentCleaner cleaner = new SegmentCleaner(cluster, directoryId.name());
+      SegmentCleaner cleaner = new SegmentCleaner(cluster, metadataLogId.name());
       if (commit.equals(donor.position())) {
         entry = entry.confirmTruncation(entry.truncationPoint());
         cleaner.deleteSegments(entry);
@@ -175,11 +178,13 @@ final class LogOpener {
     }
 
     private void recoverSegment(
-        DirectoryEntry entry, SegmentCleaner cleaner, long entryIndex, Position commit) {
-      EraLease lease = new EraLease(cluster, scope, directoryId, epoch, era, () -> {});
+        MetadataEntry entry, SegmentCleaner cleaner, long entryIndex, Position commit) {
+      TombstoneGenerationLease lease =
+          new TombstoneGenerationLease(
+              cluster, scope, metadataLogId, epoch, tombstoneGeneration, () -> {});
       LongConsumer onSettled =
           endSequence -> {
-            int partition = service.getPlacement().choosePartition(directoryId);
+            int partition = service.getPlacement().choosePartition(metadataLogId);
             commitEntry(
                 cleaner.removeDeleted(entry).startEpoch(epoch, endSequence, partition),
                 entryIndex,
@@ -193,26 +198,27 @@ final class LogOpener {
       new SegmentRecovery(
               cluster,
               scope,
-              new Seal(segment.getId(directoryId.name()), epoch, ownerId, era),
+              new Seal(segment.getId(metadataLogId.name()), epoch, ownerId, tombstoneGeneration),
               lease,
               segment.getCommit(entry.truncationPoint()),
               recordCount -> onSettled.accept(segment.startSequence() + recordCount))
           .start();
     }
 
-    private void commitEntry(DirectoryEntry entry, long entryIndex, Position commit) {
-      long entryEra = cluster.getState().era();
+    private void commitEntry(MetadataEntry entry, long entryIndex, Position commit) {
+      long entryTombstoneGeneration = cluster.getState().tombstoneGeneration();
       Position position = new Position(epoch, entryIndex + 1);
-      DirectoryWriter.appendEntry(
+      MetadataLogWriter.appendEntry(
           cluster,
           scope.createChild(this::handleEntryFailure),
-          directoryId,
+          metadataLogId,
           entry,
           position,
           commit,
           () -> {
             finish();
-            onOpened.accept(new OpenedLog(directoryId, entry, position, entryEra));
+            onOpened.accept(
+                new OpenedLog(metadataLogId, entry, position, entryTombstoneGeneration));
           });
     }
   }

@@ -9,7 +9,7 @@ import io.puffinwal.client.internal.cluster.ClusterView;
 import io.puffinwal.client.internal.cluster.Counters;
 import io.puffinwal.client.internal.cluster.Route;
 import io.puffinwal.client.internal.cluster.Scope;
-import io.puffinwal.client.internal.quorum.EraLease;
+import io.puffinwal.client.internal.quorum.TombstoneGenerationLease;
 import io.puffinwal.client.internal.reader.LogQuery;
 import io.puffinwal.protocol.LogName;
 import io.puffinwal.protocol.QuorumLogId;
@@ -42,15 +42,15 @@ final class OwnedLog {
 
   private final WriteService service;
   private final ClusterView cluster;
-  private final QuorumLogId directoryId;
+  private final QuorumLogId metadataLogId;
   private final LogName name;
   private final long epoch;
 
   /** Ends when the writer may no longer send anything. */
   private final Scope scope = new Scope(this::handleFailure);
 
-  private final EraLease lease;
-  private final DirectoryWriter directory;
+  private final TombstoneGenerationLease lease;
+  private final MetadataLogWriter metadataLog;
   private final AppendQueue queue;
   private final WriterHandle handle;
   private final CompletableFuture<PuffinException> termination = new CompletableFuture<>();
@@ -63,14 +63,19 @@ final class OwnedLog {
   OwnedLog(WriteService service, LogOpener.OpenedLog log) {
     this.service = service;
     cluster = service.getCluster();
-    directoryId = log.directoryId();
-    name = directoryId.name();
+    metadataLogId = log.metadataLogId();
+    name = metadataLogId.name();
     epoch = log.entry().epoch();
     queue = new AppendQueue(service, name, epoch, log.entry().epochStartSequence());
     lease =
-        new EraLease(
-            cluster, scope, directoryId, epoch, log.confirmedEra(), this::handleRenewedEra);
-    directory = new DirectoryWriter(cluster, scope, log, lease);
+        new TombstoneGenerationLease(
+            cluster,
+            scope,
+            metadataLogId,
+            epoch,
+            log.confirmedTombstoneGeneration(),
+            this::handleRenewedTombstoneGeneration);
+    metadataLog = new MetadataLogWriter(cluster, scope, log, lease);
     handle = new WriterHandle(service, this, queue, name, log.entry());
     appender = startAppender();
   }
@@ -84,22 +89,22 @@ final class OwnedLog {
     return termination;
   }
 
-  /** Renews the era before it expires, and retries the cleanup of segments. */
+  /** Renews the tombstone generation before it expires, and retries the cleanup of segments. */
   void runMaintenance() {
     if (!scope.isEnded()) {
       lease.renew();
-      directory.cleanSegments();
+      metadataLog.cleanSegments();
     }
   }
 
-  /** Rolls if the placement prefers another partition and the directory can commit that. */
+  /** Rolls if the placement prefers another partition and the metadata log can commit that. */
   void moveIfMisplaced() {
     int partition = appender.getRoute().getPartition();
     int destination = service.getPlacement().chooseDestination(partition);
     if (destination != partition
-        && directory.getCommittedEntry().segments().size() < MAX_SEGMENTS_FOR_MOVE) {
-      Route directoryRoute = cluster.getControlRoute(directoryId.partition());
-      if (directoryRoute.isQuorum(directoryRoute.getResponsiveZones())) {
+        && metadataLog.getCommittedEntry().segments().size() < MAX_SEGMENTS_FOR_MOVE) {
+      Route metadataLogRoute = cluster.getControlRoute(metadataLogId.partition());
+      if (metadataLogRoute.isQuorum(metadataLogRoute.getResponsiveZones())) {
         rollSegment(destination);
       }
     }
@@ -114,7 +119,7 @@ final class OwnedLog {
     appender.drain(
         () -> {
           queue.setAppender(null);
-          directory.updateEntry(
+          metadataLog.updateEntry(
               entry -> entry.rollSegment(queue.getCommittedEnd(), partition), this::finishRoll);
         });
   }
@@ -123,13 +128,13 @@ final class OwnedLog {
   void truncateLog(long sequence, CompletableFuture<Void> future) {
     if (stopCause != null) {
       future.completeExceptionally(stopCause);
-    } else if (sequence <= directory.getCommittedEntry().truncationPoint()) {
+    } else if (sequence <= metadataLog.getCommittedEntry().truncationPoint()) {
       future.complete(null);
     } else {
       Scope operation = startOperation("truncateLog", future::completeExceptionally);
-      directory.addChange(
+      metadataLog.addChange(
           entry -> entry.truncateBelow(sequence), () -> completeOperation(operation, future));
-      service.getTruncationPacer().submit(directory::sendEntry);
+      service.getTruncationPacer().submit(metadataLog::sendEntry);
     }
   }
 
@@ -164,7 +169,7 @@ final class OwnedLog {
     }
     isDeleting = true;
     appender.close();
-    directory.updateEntry(
+    metadataLog.updateEntry(
         entry -> entry.deleteLog(endSequence),
         () -> {
           operation.end();
@@ -175,7 +180,7 @@ final class OwnedLog {
   }
 
   private SegmentAppender startAppender() {
-    Segment segment = requireNonNull(directory.getCommittedEntry().findOpenSegment());
+    Segment segment = requireNonNull(metadataLog.getCommittedEntry().findOpenSegment());
     SegmentAppender newAppender =
         new SegmentAppender(
             service.getScheduler(),
@@ -197,8 +202,8 @@ final class OwnedLog {
     }
   }
 
-  private void handleRenewedEra() {
-    appender.getRetransmitter().handleRenewedEra();
+  private void handleRenewedTombstoneGeneration() {
+    appender.getRetransmitter().handleRenewedTombstoneGeneration();
   }
 
   private Scope startOperation(String action, Consumer<PuffinException> onFailure) {
@@ -210,7 +215,7 @@ final class OwnedLog {
 
   private void completeOperation(Scope operation, CompletableFuture<Void> future) {
     operation.end();
-    handle.setStartSequence(directory.getCommittedEntry().truncationPoint());
+    handle.setStartSequence(metadataLog.getCommittedEntry().truncationPoint());
     future.complete(null);
   }
 

@@ -5,7 +5,7 @@ import io.puffinwal.client.internal.cluster.ClusterView;
 import io.puffinwal.client.internal.cluster.Counters;
 import io.puffinwal.client.internal.cluster.Route;
 import io.puffinwal.client.internal.cluster.Scope;
-import io.puffinwal.client.internal.quorum.EraLease;
+import io.puffinwal.client.internal.quorum.TombstoneGenerationLease;
 import io.puffinwal.protocol.message.Failure;
 import io.puffinwal.protocol.message.Result;
 import io.puffinwal.runtime.rpc.NodeChannel;
@@ -23,7 +23,7 @@ final class Retransmitter {
   private final ClusterView cluster;
   private final Scope scope;
   private final AppendQueue queue;
-  private final EraLease lease;
+  private final TombstoneGenerationLease lease;
 
   private int resendZones;
   private boolean isProbeDue;
@@ -43,7 +43,7 @@ final class Retransmitter {
       ClusterView cluster,
       Scope scope,
       AppendQueue queue,
-      EraLease lease) {
+      TombstoneGenerationLease lease) {
     this.appender = appender;
     this.stream = stream;
     this.cluster = cluster;
@@ -100,8 +100,8 @@ final class Retransmitter {
     requestResend(zoneMask);
   }
 
-  /** Resumes after the confirmed era has advanced. */
-  void handleRenewedEra() {
+  /** Resumes after the confirmed tombstone generation has advanced. */
+  void handleRenewedTombstoneGeneration() {
     requestResend(expiredZones);
     expiredZones = 0;
   }

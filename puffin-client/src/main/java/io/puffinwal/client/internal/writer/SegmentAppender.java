@@ -6,12 +6,12 @@ import io.puffinwal.client.internal.cluster.Scope;
 import io.puffinwal.client.internal.cluster.StreamTable;
 import io.puffinwal.client.internal.placement.LagMonitor;
 import io.puffinwal.client.internal.quorum.AppendCall;
-import io.puffinwal.client.internal.quorum.EraLease;
+import io.puffinwal.client.internal.quorum.TombstoneGenerationLease;
 import io.puffinwal.protocol.Position;
 import io.puffinwal.protocol.QuorumLogId;
 import io.puffinwal.protocol.cluster.CommitTracker;
-import io.puffinwal.protocol.cluster.Eras;
 import io.puffinwal.protocol.cluster.Membership;
+import io.puffinwal.protocol.cluster.TombstoneGenerations;
 import io.puffinwal.protocol.message.AppendResponse;
 import io.puffinwal.protocol.message.Failure;
 import io.puffinwal.protocol.message.Message;
@@ -30,7 +30,7 @@ final class SegmentAppender implements StreamTable.Handler {
   private final ClusterView cluster;
   private final Scope scope;
   private final AppendQueue queue;
-  private final EraLease lease;
+  private final TombstoneGenerationLease lease;
   private final long epoch;
 
   private final long startSequence;
@@ -57,7 +57,7 @@ final class SegmentAppender implements StreamTable.Handler {
       AppendScheduler scheduler,
       Scope scope,
       AppendQueue queue,
-      EraLease lease,
+      TombstoneGenerationLease lease,
       QuorumLogId id,
       long startSequence) {
     this.scheduler = scheduler;
@@ -151,7 +151,8 @@ final class SegmentAppender implements StreamTable.Handler {
     if (isClosed) {
       return;
     }
-    if (Eras.isExpired(lease.getConfirmedEra(), cluster.getState().era())) {
+    if (TombstoneGenerations.isExpired(
+        lease.getConfirmedTombstoneGeneration(), cluster.getState().tombstoneGeneration())) {
       lease.renew();
       return;
     }

@@ -6,7 +6,7 @@ import io.puffinwal.client.internal.quorum.StatusCall;
 import io.puffinwal.protocol.LogName;
 import io.puffinwal.protocol.message.Delete;
 import io.puffinwal.protocol.message.Trim;
-import io.puffinwal.protocol.metadatalog.DirectoryEntry;
+import io.puffinwal.protocol.metadatalog.MetadataEntry;
 import io.puffinwal.protocol.metadatalog.Segment;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -35,13 +35,13 @@ final class SegmentCleaner {
   }
 
   /** Returns {@code entry} without the segments whose tombstones a quorum holds. */
-  DirectoryEntry removeDeleted(DirectoryEntry entry) {
+  MetadataEntry removeDeleted(MetadataEntry entry) {
     return isDeletedBySegment.isEmpty()
         ? entry
         : entry.removeSegments(segment -> isDeletedBySegment.getOrDefault(segment, false));
   }
 
-  void deleteSegments(DirectoryEntry committedEntry) {
+  void deleteSegments(MetadataEntry committedEntry) {
     if (!isDeletedBySegment.isEmpty() && runningDeletionCount == 0) {
       isDeletedBySegment.keySet().retainAll(new HashSet<>(committedEntry.segments()));
     }
@@ -55,7 +55,7 @@ final class SegmentCleaner {
   }
 
   /** Trims the segment that contains the truncation point. */
-  void trimSegment(DirectoryEntry committedEntry) {
+  void trimSegment(MetadataEntry committedEntry) {
     long sequence = committedEntry.truncationPoint();
     if (sequence <= trimmedSequence) {
       return;
@@ -72,7 +72,7 @@ final class SegmentCleaner {
     }
   }
 
-  private void deleteSegment(Segment segment, DirectoryEntry committedEntry) {
+  private void deleteSegment(Segment segment, MetadataEntry committedEntry) {
     Scope scope =
         cluster
             .getOperations()

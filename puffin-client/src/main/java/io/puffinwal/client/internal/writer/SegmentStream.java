@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
 import io.puffinwal.client.internal.cluster.Route;
-import io.puffinwal.client.internal.quorum.EraLease;
+import io.puffinwal.client.internal.quorum.TombstoneGenerationLease;
 import io.puffinwal.protocol.Position;
 import io.puffinwal.protocol.QuorumLogId;
 import io.puffinwal.protocol.RecordBatch;
@@ -23,7 +23,7 @@ final class SegmentStream {
 
   private final AppendSender sender;
   private final Route route;
-  private final EraLease lease;
+  private final TombstoneGenerationLease lease;
   private final QuorumLogId id;
   private final long streamId;
 
@@ -33,7 +33,12 @@ final class SegmentStream {
   /** The version at which a full append bound the stream on all voters. */
   private long bindingVersion = UNBOUND;
 
-  SegmentStream(AppendSender sender, Route route, EraLease lease, QuorumLogId id, long streamId) {
+  SegmentStream(
+      AppendSender sender,
+      Route route,
+      TombstoneGenerationLease lease,
+      QuorumLogId id,
+      long streamId) {
     this.sender = sender;
     this.route = route;
     this.lease = lease;
@@ -52,7 +57,7 @@ final class SegmentStream {
 
   /** Reads what sending a record reads; see {@link AppendPrefetcher}. */
   long prefetchForSend() {
-    return bindingVersion + idHash + lease.getConfirmedEra();
+    return bindingVersion + idHash + lease.getConfirmedTombstoneGeneration();
   }
 
   /** Makes the next new records a full append, which binds the stream again. */
@@ -80,7 +85,12 @@ final class SegmentStream {
         route,
         zoneMask,
         streamId,
-        new Append(id, id.epoch(), toPosition(commitIndex), lease.getConfirmedEra(), records));
+        new Append(
+            id,
+            id.epoch(),
+            toPosition(commitIndex),
+            lease.getConfirmedTombstoneGeneration(),
+            records));
   }
 
   void sendCommit(int zoneMask, long commitIndex) {
@@ -106,7 +116,7 @@ final class SegmentStream {
         out,
         QuorumLogId.toHashCode(idHash),
         streamId,
-        lease.getConfirmedEra(),
+        lease.getConfirmedTombstoneGeneration(),
         commitIndex,
         firstIndex,
         count);

@@ -30,7 +30,10 @@ public final class WriteService implements Watcher {
 
   private static final int MAX_OPEN_HOLD_TICKS = 4;
 
-  /** Each writer's maintenance runs about this often, which spreads the renewals of an era. */
+  /**
+   * Each writer's maintenance runs about this often, which spreads the renewals of a tombstone
+   * generation.
+   */
   private static final int MAINTENANCE_PERIOD_TICKS = 100;
 
   /** Limits the rolls to 2,000 per second, because each one costs as much as many appends. */

@@ -12,7 +12,7 @@ import io.puffinwal.client.QueueFullException;
 import io.puffinwal.client.StorageFullException;
 import io.puffinwal.client.internal.cluster.ClientSettings;
 import io.puffinwal.protocol.LogName;
-import io.puffinwal.protocol.metadatalog.DirectoryEntry;
+import io.puffinwal.protocol.metadatalog.MetadataEntry;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -49,7 +49,7 @@ public final class WriterHandle implements LogWriter {
   private @Nullable PuffinException stopCause;
 
   WriterHandle(
-      WriteService service, OwnedLog log, AppendQueue queue, LogName name, DirectoryEntry entry) {
+      WriteService service, OwnedLog log, AppendQueue queue, LogName name, MetadataEntry entry) {
     this.service = service;
     this.log = log;
     this.queue = queue;

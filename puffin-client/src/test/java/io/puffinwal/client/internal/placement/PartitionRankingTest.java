@@ -53,7 +53,7 @@ final class PartitionRankingTest {
     PartitionRanking.Score current = ranking.computeScore(0);
     PartitionRanking.Score best = ranking.findBest(0, partition -> true);
 
-    assertThat(best.impairedCount()).isEqualTo(current.impairedCount()).isEqualTo(1);
+    assertThat(best.degradedCount()).isEqualTo(current.degradedCount()).isEqualTo(1);
     assertThat(ranking.improvesBalance(current, best)).isFalse();
   }
 

@@ -4,19 +4,19 @@ import io.netty.buffer.ByteBuf;
 import io.puffinwal.protocol.Wire;
 
 /**
- * Asks for a {@link ReplicaPage} of the partition's directories whose names start with {@code
+ * Asks for a {@link ReplicaPage} of the partition's metadata logs whose names start with {@code
  * prefix} and that the sender may read.
  *
  * @param afterName the last name of the previous page, or empty
  */
-public record ListDirectories(int partition, String prefix, String afterName) implements Message {
-  static ListDirectories decode(ByteBuf in) {
-    return new ListDirectories(Wire.readVarInt(in), Wire.readString(in), Wire.readString(in));
+public record ListMetadataLogs(int partition, String prefix, String afterName) implements Message {
+  static ListMetadataLogs decode(ByteBuf in) {
+    return new ListMetadataLogs(Wire.readVarInt(in), Wire.readString(in), Wire.readString(in));
   }
 
   @Override
   public MessageType getType() {
-    return MessageType.LIST_DIRECTORIES;
+    return MessageType.LIST_METADATA_LOGS;
   }
 
   @Override

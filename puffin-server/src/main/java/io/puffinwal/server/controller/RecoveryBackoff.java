@@ -10,7 +10,7 @@ import java.util.Map;
  * Every node derives it from the published conditions, so it survives a change of controller. Not
  * thread-safe.
  */
-final class Probation {
+final class RecoveryBackoff {
   private static final int MAX_DOUBLING_COUNT = 6;
 
   /** Failures are forgotten after a healthy period of this multiple of the current delay. */
@@ -28,7 +28,7 @@ final class Probation {
   private final Map<String, History> historyByNodeId = new HashMap<>();
   private long tick;
 
-  Probation(ControllerSettings settings) {
+  RecoveryBackoff(ControllerSettings settings) {
     baseDelayTicks = ControllerSettings.toTicks(settings.recoveryDelay());
     recentSlownessTicks = settings.getRecentSlownessTicks();
   }
@@ -54,7 +54,7 @@ final class Probation {
     }
   }
 
-  boolean isOnProbation(String nodeId) {
+  boolean isInBackoff(String nodeId) {
     History history = historyByNodeId.get(nodeId);
     return history != null && history.healthyTicks < computeDelayTicks(history);
   }

@@ -33,7 +33,7 @@ import java.util.function.Predicate;
  * @param reports the second pass
  * @param failures for each other node, why it did not answer
  */
-public record ClusterSurvey(
+public record ClusterPoll(
     ClusterState state,
     Map<String, NodeReport> firstReports,
     Map<String, NodeReport> reports,
@@ -41,19 +41,19 @@ public record ClusterSurvey(
   private static final Duration REPORT_TIMEOUT = Duration.ofSeconds(2);
 
   /** Asks every node of {@code state} through {@code pool}, on the pool's event loop. */
-  static void collect(ClusterState state, NodePool pool, Consumer<ClusterSurvey> callback) {
-    var survey = new ClusterSurvey(state, new TreeMap<>(), new TreeMap<>(), new TreeMap<>());
-    survey.collectPass(
+  static void collect(ClusterState state, NodePool pool, Consumer<ClusterPoll> callback) {
+    var poll = new ClusterPoll(state, new TreeMap<>(), new TreeMap<>(), new TreeMap<>());
+    poll.collectPass(
         pool,
         state.nodes().keySet(),
-        survey.firstReports,
+        poll.firstReports,
         () ->
-            survey.collectPass(
-                pool, survey.firstReports.keySet(), survey.reports, () -> callback.accept(survey)));
+            poll.collectPass(
+                pool, poll.firstReports.keySet(), poll.reports, () -> callback.accept(poll)));
   }
 
   /**
-   * Returns the nodes that answered, both times for the surveyed memberships, with nothing
+   * Returns the nodes that answered, both times for the polled memberships, with nothing
    * undelivered.
    */
   Set<String> findSynchronizedNodeIds() {
@@ -72,7 +72,7 @@ public record ClusterSurvey(
     return nodeIds;
   }
 
-  /** Returns a node that knows later memberships than the surveyed state, if any. */
+  /** Returns a node that knows later memberships than the polled state, if any. */
   Optional<String> findNodeWithNewerState() {
     long generationSum = NodeReporter.sumGenerations(state);
     return reports.entrySet().stream()

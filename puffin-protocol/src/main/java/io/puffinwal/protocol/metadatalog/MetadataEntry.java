@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param committedTruncationPoint a truncation point that was committed before this entry
  * @param history the epochs before {@code epoch}
  */
-public record DirectoryEntry(
+public record MetadataEntry(
     long epoch,
     long epochStartSequence,
     long truncationPoint,
@@ -30,8 +30,8 @@ public record DirectoryEntry(
     EpochHistory history) {
 
   /** Stands for the entry of a log that was never created. */
-  public static final DirectoryEntry NONE =
-      new DirectoryEntry(0, 0, 0, 0, true, List.of(), EpochHistory.EMPTY);
+  public static final MetadataEntry NONE =
+      new MetadataEntry(0, 0, 0, 0, true, List.of(), EpochHistory.EMPTY);
 
   /** Returns the segment that receives appends, or null if the log is deleted. */
   public @Nullable Segment findOpenSegment() {
@@ -72,10 +72,10 @@ public record DirectoryEntry(
   /**
    * R9: returns the first entry of {@code newEpoch}, whose recovery settled {@code endSequence}.
    */
-  public DirectoryEntry startEpoch(long newEpoch, long endSequence, int partition) {
+  public MetadataEntry startEpoch(long newEpoch, long endSequence, int partition) {
     List<Segment> newSegments = closeSegments(endSequence, newEpoch);
     newSegments.add(Segment.createOpen(newEpoch, 0, partition, endSequence));
-    return new DirectoryEntry(
+    return new MetadataEntry(
         newEpoch,
         endSequence,
         truncationPoint,
@@ -86,7 +86,7 @@ public record DirectoryEntry(
   }
 
   /** R11: closes the open segment at {@code endSequence} and opens one in {@code partition}. */
-  public DirectoryEntry rollSegment(long endSequence, int partition) {
+  public MetadataEntry rollSegment(long endSequence, int partition) {
     int ordinal = requireNonNull(findOpenSegment()).ordinal() + 1;
     List<Segment> newSegments = closeSegments(endSequence, epoch);
     newSegments.add(Segment.createOpen(epoch, ordinal, partition, endSequence));
@@ -94,23 +94,23 @@ public record DirectoryEntry(
   }
 
   /** R14: raises the truncation point to {@code sequence}, if that is higher. */
-  public DirectoryEntry truncateBelow(long sequence) {
+  public MetadataEntry truncateBelow(long sequence) {
     return replace(
         Math.max(truncationPoint, sequence), committedTruncationPoint, isDeleted, segments);
   }
 
   /** R14: closes the open segment at {@code endSequence} and truncates everything. */
-  public DirectoryEntry deleteLog(long endSequence) {
+  public MetadataEntry deleteLog(long endSequence) {
     return replace(endSequence, committedTruncationPoint, true, closeSegments(endSequence, epoch));
   }
 
   /** Records that a truncation point of {@code sequence} is known to be committed. */
-  public DirectoryEntry confirmTruncation(long sequence) {
+  public MetadataEntry confirmTruncation(long sequence) {
     return replace(truncationPoint, sequence, isDeleted, segments);
   }
 
   /** Removes the segments that match {@code hasTombstone}. */
-  public DirectoryEntry removeSegments(Predicate<Segment> hasTombstone) {
+  public MetadataEntry removeSegments(Predicate<Segment> hasTombstone) {
     List<Segment> remaining = new ArrayList<>(segments);
     remaining.removeIf(hasTombstone);
     return replace(truncationPoint, committedTruncationPoint, isDeleted, remaining);
@@ -125,12 +125,12 @@ public record DirectoryEntry(
     return closed;
   }
 
-  private DirectoryEntry replace(
+  private MetadataEntry replace(
       long newTruncationPoint,
       long newCommittedPoint,
       boolean newIsDeleted,
       List<Segment> newSegments) {
-    return new DirectoryEntry(
+    return new MetadataEntry(
         epoch,
         epochStartSequence,
         newTruncationPoint,

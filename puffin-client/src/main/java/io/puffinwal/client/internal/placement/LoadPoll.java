@@ -16,19 +16,19 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 
 /** Asks nodes for their load, once. Not thread-safe. */
-final class LoadSurvey {
+final class LoadPoll {
   private static final Duration REQUEST_TIMEOUT = Duration.ofMillis(150);
 
-  /** Bounds the connections and messages per survey in a large cluster. */
+  /** Bounds the connections and messages per poll in a large cluster. */
   private static final int MAX_NODES_PER_ZONE = 12;
 
   private final Map<String, NodeLoad> loadByNodeId = new HashMap<>();
   private int pendingCount;
 
-  private LoadSurvey() {}
+  private LoadPoll() {}
 
   /**
-   * Surveys {@code nodeIds}, and completes during the call if there is none.
+   * Polls {@code nodeIds}, and completes during the call if there is none.
    *
    * @param requestByNodeId returns the load that this client declares to a node
    * @param onComplete receives the loads of the nodes that answered in time
@@ -38,10 +38,10 @@ final class LoadSurvey {
       Collection<String> nodeIds,
       Function<String, DeclareLoad> requestByNodeId,
       Consumer<Map<String, NodeLoad>> onComplete) {
-    LoadSurvey survey = new LoadSurvey();
-    survey.pendingCount = nodeIds.size();
+    LoadPoll poll = new LoadPoll();
+    poll.pendingCount = nodeIds.size();
     if (nodeIds.isEmpty()) {
-      onComplete.accept(survey.loadByNodeId);
+      onComplete.accept(poll.loadByNodeId);
     }
     for (String nodeId : nodeIds) {
       cluster
@@ -51,10 +51,10 @@ final class LoadSurvey {
               REQUEST_TIMEOUT,
               response -> {
                 if (response instanceof NodeLoad load) {
-                  survey.loadByNodeId.put(nodeId, load);
+                  poll.loadByNodeId.put(nodeId, load);
                 }
-                if (--survey.pendingCount == 0) {
-                  onComplete.accept(survey.loadByNodeId);
+                if (--poll.pendingCount == 0) {
+                  onComplete.accept(poll.loadByNodeId);
                 }
               });
     }

@@ -8,7 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Format 1 of a {@link DirectoryEntry}. Every field but the first is a varint. A delta is relative
+ * Format 1 of a {@link MetadataEntry}. Every field but the first is a varint. A delta is relative
  * to the previous element's epoch or end, and to 0 for the first element.
  *
  * <pre>
@@ -19,13 +19,13 @@ import java.util.List;
  * range   = epochDelta  startDelta  recordCount
  * </pre>
  */
-public final class DirectoryEntryCodec {
+public final class MetadataEntryCodec {
   private static final int FORMAT_VERSION = 1;
 
-  private DirectoryEntryCodec() {}
+  private MetadataEntryCodec() {}
 
-  /** Returns the payload of the directory record that holds {@code entry}. */
-  public static byte[] encode(DirectoryEntry entry) {
+  /** Returns the payload of the metadata log record that holds {@code entry}. */
+  public static byte[] encode(MetadataEntry entry) {
     return Wire.encode(
         out -> {
           out.writeByte(FORMAT_VERSION);
@@ -46,8 +46,8 @@ public final class DirectoryEntryCodec {
    *
    * @throws MalformedDataException if it violates the format or an entry's invariants
    */
-  public static DirectoryEntry decode(byte[] payload) {
-    return Wire.decode(Unpooled.wrappedBuffer(payload), DirectoryEntryCodec::readEntry);
+  public static MetadataEntry decode(byte[] payload) {
+    return Wire.decode(Unpooled.wrappedBuffer(payload), MetadataEntryCodec::readEntry);
   }
 
   private static void writeSegments(ByteBuf out, List<Segment> segments) {
@@ -89,19 +89,19 @@ public final class DirectoryEntryCodec {
     }
   }
 
-  private static DirectoryEntry readEntry(ByteBuf in) {
+  private static MetadataEntry readEntry(ByteBuf in) {
     int formatVersion = in.readUnsignedByte();
     if (formatVersion != FORMAT_VERSION) {
       throw new MalformedDataException(
-          "Unsupported directory entry format: version=%d supportedVersion=%d. Upgrade the client."
+          "Unsupported metadata entry format: version=%d supportedVersion=%d. Upgrade the client."
               .formatted(formatVersion, FORMAT_VERSION));
     }
     boolean isDeleted = Wire.readVarLong(in) != 0;
     long epoch = Wire.readVarLong(in);
     long epochStartSequence = Wire.readVarLong(in);
     long committedTruncationPoint = Wire.readVarLong(in);
-    DirectoryEntry entry =
-        new DirectoryEntry(
+    MetadataEntry entry =
+        new MetadataEntry(
             epoch,
             epochStartSequence,
             readDelta(in, committedTruncationPoint),
@@ -152,7 +152,7 @@ public final class DirectoryEntryCodec {
     return value;
   }
 
-  private static void checkInvariants(DirectoryEntry entry) {
+  private static void checkInvariants(MetadataEntry entry) {
     List<Segment> segments = entry.segments();
     check(entry.isDeleted() || !segments.isEmpty(), "there is no open segment");
     check(
@@ -185,7 +185,7 @@ public final class DirectoryEntryCodec {
 
   private static void check(boolean isValid, String problem) {
     if (!isValid) {
-      throw new MalformedDataException("Invalid directory entry: " + problem);
+      throw new MalformedDataException("Invalid metadata entry: " + problem);
     }
   }
 }

@@ -13,45 +13,45 @@ import java.util.TreeMap;
  * Keeps the {@link ReportSlowNode} messages that have lasted, one per node and writer host. Writers
  * on one host share their network path and their CPUs, so they count as one. Not thread-safe.
  */
-final class WriterComplaints {
+final class WriterLagReports {
   /** Writers repeat a report about every 200 ms while the lag lasts. */
   private static final long MAX_GAP_NANOS = Duration.ofMillis(500).toNanos();
 
-  private record Complaint(long firstNanos, long lastNanos, ReportSlowNode latest) {}
+  private record LagReport(long firstNanos, long lastNanos, ReportSlowNode latest) {}
 
   private final long minDurationNanos;
-  private final Map<String, Map<String, Complaint>> complaintsByNodeId = new TreeMap<>();
+  private final Map<String, Map<String, LagReport>> lagReportsByNodeId = new TreeMap<>();
 
-  WriterComplaints(Duration minDuration) {
+  WriterLagReports(Duration minDuration) {
     minDurationNanos = minDuration.toNanos();
   }
 
   void addReport(String writerHost, ReportSlowNode report, long nowNanos) {
-    Map<String, Complaint> complaintByHost =
-        complaintsByNodeId.computeIfAbsent(report.nodeId(), key -> new HashMap<>());
-    Complaint previous = complaintByHost.get(writerHost);
+    Map<String, LagReport> lagReportByHost =
+        lagReportsByNodeId.computeIfAbsent(report.nodeId(), key -> new HashMap<>());
+    LagReport previous = lagReportByHost.get(writerHost);
     long firstNanos =
         previous == null || isExpired(previous, nowNanos) ? nowNanos : previous.firstNanos();
-    complaintByHost.put(writerHost, new Complaint(firstNanos, nowNanos, report));
+    lagReportByHost.put(writerHost, new LagReport(firstNanos, nowNanos, report));
   }
 
   /** Returns for each node the greatest lags, from as many hosts as confirm a lag. */
   List<ReportSlowNode> listSustained(long nowNanos) {
     List<ReportSlowNode> reports = new ArrayList<>();
-    for (Map<String, Complaint> complaintByHost : complaintsByNodeId.values()) {
-      complaintByHost.values().removeIf(complaint -> isExpired(complaint, nowNanos));
-      complaintByHost.values().stream()
-          .filter(complaint -> complaint.lastNanos() - complaint.firstNanos() >= minDurationNanos)
-          .map(Complaint::latest)
+    for (Map<String, LagReport> lagReportByHost : lagReportsByNodeId.values()) {
+      lagReportByHost.values().removeIf(lagReport -> isExpired(lagReport, nowNanos));
+      lagReportByHost.values().stream()
+          .filter(lagReport -> lagReport.lastNanos() - lagReport.firstNanos() >= minDurationNanos)
+          .map(LagReport::latest)
           .sorted(Comparator.comparingInt(ReportSlowNode::lagMillis).reversed())
           .limit(SlowNodeDetector.REQUIRED_OBSERVER_COUNT)
           .forEach(reports::add);
     }
-    complaintsByNodeId.values().removeIf(Map::isEmpty);
+    lagReportsByNodeId.values().removeIf(Map::isEmpty);
     return reports;
   }
 
-  private static boolean isExpired(Complaint complaint, long nowNanos) {
-    return nowNanos - complaint.lastNanos() > MAX_GAP_NANOS;
+  private static boolean isExpired(LagReport lagReport, long nowNanos) {
+    return nowNanos - lagReport.lastNanos() > MAX_GAP_NANOS;
   }
 }

@@ -18,14 +18,14 @@ import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
 
-final class DirectoryEntryTest {
+final class MetadataEntryTest {
   /** Written by format 1. Every later release must decode it; never regenerate it. */
   private static final String FORMAT_1_RESOURCE = "directory-entry-format-1.hex";
 
   /** Applies random changes to an entry, and records the epoch of every sequence beside it. */
   private static final class LogModel {
     final List<Long> epochBySequence = new ArrayList<>();
-    DirectoryEntry entry = DirectoryEntry.NONE;
+    MetadataEntry entry = MetadataEntry.NONE;
 
     LogModel(Random random) {
       for (int count = random.nextInt(1, 1500); count > 0; count--) {
@@ -59,9 +59,9 @@ final class DirectoryEntryTest {
 
   @Property(tries = 200, seed = "1")
   void decodesWhatWasEncoded(@ForAll Random random) {
-    DirectoryEntry entry = new LogModel(random).entry;
+    MetadataEntry entry = new LogModel(random).entry;
 
-    assertThat(DirectoryEntryCodec.decode(DirectoryEntryCodec.encode(entry))).isEqualTo(entry);
+    assertThat(MetadataEntryCodec.decode(MetadataEntryCodec.encode(entry))).isEqualTo(entry);
   }
 
   @Property(tries = 200, seed = "2")
@@ -96,16 +96,16 @@ final class DirectoryEntryTest {
 
   @Property(tries = 2000, seed = "4")
   void refusesOrDecodesAMutatedEntry(@ForAll Random random) {
-    byte[] payload = DirectoryEntryCodec.encode(createSampleEntry());
+    byte[] payload = MetadataEntryCodec.encode(createSampleEntry());
     payload[random.nextInt(payload.length)] = (byte) random.nextInt();
 
-    DirectoryEntryFuzzer.fuzzerTestOneInput(
+    MetadataEntryFuzzer.fuzzerTestOneInput(
         Arrays.copyOf(payload, payload.length - random.nextInt(2)));
   }
 
   @Test
   void keepsItsSizeUnderConstantTakeovers() {
-    DirectoryEntry entry = DirectoryEntry.NONE;
+    MetadataEntry entry = MetadataEntry.NONE;
     for (long epoch = 1; epoch <= 20_000; epoch++) {
       long end = 100 * (epoch - 1);
       entry =
@@ -115,14 +115,14 @@ final class DirectoryEntryTest {
               .removeSegments(segment -> segment.isObsolete(end));
     }
 
-    assertThat(DirectoryEntryCodec.encode(entry)).hasSizeLessThan(1024);
+    assertThat(MetadataEntryCodec.encode(entry)).hasSizeLessThan(1024);
     assertThat(entry.history().oldestResolvableEpoch())
         .isEqualTo(20_000 - EpochHistory.MIN_RANGE_COUNT);
   }
 
   @Test
   void leavesTheCurrentEpochUndecidedUntilTheLogIsDeleted() {
-    DirectoryEntry entry = DirectoryEntry.NONE.startEpoch(3, 0, 0);
+    MetadataEntry entry = MetadataEntry.NONE.startEpoch(3, 0, 0);
 
     assertThat(entry.findFinalRange(3)).isNull();
     assertThat(entry.deleteLog(5).findFinalRange(3)).isEqualTo(new EpochHistory.Range(3, 0, 5));
@@ -131,7 +131,7 @@ final class DirectoryEntryTest {
 
   @Test
   void namesTheClosingEpochInACommitPosition() {
-    DirectoryEntry entry = DirectoryEntry.NONE.startEpoch(3, 0, 0).startEpoch(9, 10, 0);
+    MetadataEntry entry = MetadataEntry.NONE.startEpoch(3, 0, 0).startEpoch(9, 10, 0);
 
     assertThat(entry.segments().get(0).getCommit(4)).isEqualTo(new Position(9, 10));
     assertThat(entry.segments().get(1).getCommit(4)).isEqualTo(Position.ZERO);
@@ -144,19 +144,19 @@ final class DirectoryEntryTest {
       String text = new String(resource.readAllBytes(), StandardCharsets.UTF_8);
       byte[] payload = HexFormat.of().parseHex(text.replaceAll("#.*|\\s", ""));
 
-      assertThat(DirectoryEntryCodec.decode(payload)).isEqualTo(createSampleEntry());
+      assertThat(MetadataEntryCodec.decode(payload)).isEqualTo(createSampleEntry());
     }
   }
 
   @Test
   void refusesALaterFormat() {
-    assertThatThrownBy(() -> DirectoryEntryCodec.decode(new byte[] {2}))
+    assertThatThrownBy(() -> MetadataEntryCodec.decode(new byte[] {2}))
         .isInstanceOf(MalformedDataException.class)
         .hasMessageContaining("version=2");
   }
 
-  private static DirectoryEntry createSampleEntry() {
-    return DirectoryEntry.NONE
+  private static MetadataEntry createSampleEntry() {
+    return MetadataEntry.NONE
         .startEpoch(1, 0, 5)
         .startEpoch(2, 100, 300)
         .rollSegment(150, 6)
