@@ -25,6 +25,11 @@ public interface MetadataStore {
     UNKNOWN
   }
 
+  /** Returns false while this process has no session with a quorum of the store's servers. */
+  default boolean isConnected() {
+    return true;
+  }
+
   /** Reads a value at least as recent as this call, or yields null if the store is unreachable. */
   void read(String key, Consumer<@Nullable VersionedValue> callback);
 

@@ -102,6 +102,12 @@ public final class ZooKeeperMetadataStore implements MetadataStore, AutoCloseabl
     return config;
   }
 
+  /** A server without a quorum closes its connections, and a silent one is abandoned after 2 s. */
+  @Override
+  public boolean isConnected() {
+    return curator.getZookeeperClient().isConnected();
+  }
+
   /**
    * A ZooKeeper server answers reads from its own copy, and {@code sync} is not a quorum operation.
    * The read therefore follows a write in the same session, whose requests execute in order. A
