@@ -18,7 +18,8 @@ import java.util.stream.IntStream;
 
 /** Encodes a {@link ClusterState} for the metadata store and for clients. */
 public final class ClusterStateCodec {
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
+  private static final int OLDEST_FORMAT_VERSION = 1;
   private static final Member.State[] MEMBER_STATES = Member.State.values();
 
   private ClusterStateCodec() {}
@@ -80,7 +81,9 @@ public final class ClusterStateCodec {
     Function<ByteBuf, String> nodeDecoder = createNodeDecoder(List.copyOf(nodes.values()));
     List<Membership> partitions = new ArrayList<>(base.partitions());
     for (int count = Wire.readVarInt(in); count > 0; count--) {
-      partitions.set(Wire.readVarInt(in), decodeMembership(in, base.zones().size(), nodeDecoder));
+      partitions.set(
+          Wire.readVarInt(in),
+          decodeMembership(in, FORMAT_VERSION, base.zones().size(), nodeDecoder));
     }
     return new ClusterState(
         base.clusterId(),
@@ -94,10 +97,10 @@ public final class ClusterStateCodec {
 
   public static ClusterState decode(ByteBuf in) {
     int formatVersion = in.readUnsignedByte();
-    if (formatVersion != FORMAT_VERSION) {
+    if (formatVersion < OLDEST_FORMAT_VERSION || formatVersion > FORMAT_VERSION) {
       throw new MalformedDataException(
-          "Unsupported cluster state format: version=%d supportedVersion=%d"
-              .formatted(formatVersion, FORMAT_VERSION));
+          "Unsupported cluster state format: version=%d supportedVersions=%d-%d"
+              .formatted(formatVersion, OLDEST_FORMAT_VERSION, FORMAT_VERSION));
     }
     UUID clusterId = Wire.readUuid(in);
     long version = Wire.readVarLong(in);
@@ -107,7 +110,8 @@ public final class ClusterStateCodec {
     List<NodeInfo> nodeList = Wire.readList(in, NodeInfo::decode);
     Function<ByteBuf, String> nodeDecoder = createNodeDecoder(nodeList);
     List<Membership> partitions =
-        Wire.readList(in, buffer -> decodeMembership(buffer, zones.size(), nodeDecoder));
+        Wire.readList(
+            in, buffer -> decodeMembership(buffer, formatVersion, zones.size(), nodeDecoder));
     SortedMap<String, NodeInfo> nodes = new TreeMap<>();
     for (NodeInfo node : nodeList) {
       if (!zones.contains(node.zone()) || nodes.put(node.id(), node) != null) {
@@ -146,10 +150,12 @@ public final class ClusterStateCodec {
       nodeEncoder.accept(member.targetNodeId(), out);
     }
     Wire.writeList(out, membership.formerNodeIds(), nodeEncoder);
+    out.writeByte(membership.commitZoneMask());
+    out.writeByte(membership.barrierZoneMask());
   }
 
   private static Membership decodeMembership(
-      ByteBuf in, int zoneCount, Function<ByteBuf, String> nodeDecoder) {
+      ByteBuf in, int formatVersion, int zoneCount, Function<ByteBuf, String> nodeDecoder) {
     long generation = Wire.readVarLong(in);
     List<Member> members = new ArrayList<>();
     for (int zoneIndex = 0; zoneIndex < zoneCount; zoneIndex++) {
@@ -160,6 +166,41 @@ public final class ClusterStateCodec {
               Wire.readEnum(in, MEMBER_STATES),
               nodeDecoder.apply(in)));
     }
-    return new Membership(generation, members, Wire.readList(in, nodeDecoder));
+    List<String> formerNodeIds = Wire.readList(in, nodeDecoder);
+    if (formatVersion == OLDEST_FORMAT_VERSION) {
+      return migrateMembership(generation, members, formerNodeIds);
+    }
+    Membership membership =
+        new Membership(
+            generation, members, formerNodeIds, in.readUnsignedByte(), in.readUnsignedByte());
+    int voterZoneMask = membership.selectZones(Member::isVoter);
+    if (membership.commitZoneMask() >> zoneCount != 0
+        || (voterZoneMask & ~membership.commitZoneMask()) != 0
+        || (membership.barrierZoneMask() & ~voterZoneMask) != 0) {
+      throw new MalformedDataException("Zone masks do not match the members: " + membership);
+    }
+    return membership;
+  }
+
+  /**
+   * Format 1 has no barriers, and does not record whether a removed member has restarted. Every
+   * zone is therefore in the commit set, and no removed member is continuous.
+   */
+  private static Membership migrateMembership(
+      long generation, List<Member> members, List<String> formerNodeIds) {
+    return new Membership(
+        generation,
+        members.stream()
+            .map(
+                member ->
+                    member.state() == Member.State.REMOVED
+                        ? new Member(
+                            member.nodeId(),
+                            member.memberId(),
+                            Member.State.RESTARTED,
+                            member.targetNodeId())
+                        : member)
+            .toList(),
+        formerNodeIds);
   }
 }

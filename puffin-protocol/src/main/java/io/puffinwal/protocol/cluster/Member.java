@@ -7,17 +7,28 @@ package io.puffinwal.protocol.cluster;
  * @param targetNodeId the node that joins when the zone has no voter
  */
 public record Member(String nodeId, long memberId, State state, String targetNodeId) {
-  /** What the member may be relied on for. */
+  /** What the member may be relied on for. The ordinals are part of the stored format. */
   public enum State {
-    /** Counts in quorums (R17) and is a source for joins (R18). */
+    /** Counts in quorums (R17) and is a continuous source for joins (R18). */
     VOTER,
-    /** The zone is vacant; this last voter is still a source for joins. */
+    /** The zone is vacant, and no process has started on the last voter's node since it joined. */
     REMOVED,
     /** The zone is vacant and the last voter has lost its protocol state (R20). */
-    LOST
+    LOST,
+    /** The zone is vacant, and the last voter has restarted on a disk of unknown age (R21). */
+    RESTARTED
   }
 
   public boolean isVoter() {
     return state == State.VOTER;
+  }
+
+  /** Returns true if only the process that joined can answer, so its state cannot be stale. */
+  public boolean isContinuous() {
+    return state == State.VOTER || state == State.REMOVED;
+  }
+
+  public boolean isLost() {
+    return state == State.LOST;
   }
 }

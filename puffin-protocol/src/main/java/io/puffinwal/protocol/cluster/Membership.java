@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /**
  * The immutable membership of one partition.
@@ -11,11 +12,25 @@ import java.util.Set;
  * @param generation raised by every change of a member's state
  * @param members one per zone, in the order of {@link ClusterState#zones}
  * @param formerNodeIds nodes of earlier members that may still hold records (R19)
+ * @param commitZoneMask the commit set, with one bit per zone index: the zones that may have been
+ *     in a quorum since the last barrier. It includes every voter. Whatever has reached a quorum is
+ *     in the state of a quorum of these zones, unless their disks have lost it (R21)
+ * @param barrierZoneMask the voters that have finished their part of a barrier at this generation
  */
-public record Membership(long generation, List<Member> members, List<String> formerNodeIds) {
+public record Membership(
+    long generation,
+    List<Member> members,
+    List<String> formerNodeIds,
+    int commitZoneMask,
+    int barrierZoneMask) {
   public Membership {
     members = List.copyOf(members);
     formerNodeIds = List.copyOf(formerNodeIds);
+  }
+
+  /** Creates a membership whose commit set has every zone, which is safe after any history. */
+  public Membership(long generation, List<Member> members, List<String> formerNodeIds) {
+    this(generation, members, formerNodeIds, (1 << members.size()) - 1, 0);
   }
 
   /** Returns the membership of a new, empty partition. Each node joins when it first starts. */
@@ -23,7 +38,9 @@ public record Membership(long generation, List<Member> members, List<String> for
     return new Membership(
         0,
         nodeIdByZone.stream().map(id -> new Member(id, 0, Member.State.REMOVED, id)).toList(),
-        List.of());
+        List.of(),
+        0,
+        0);
   }
 
   public int getQuorumSize() {
@@ -38,6 +55,64 @@ public record Membership(long generation, List<Member> members, List<String> for
   public boolean isVote(int zoneIndex, long memberId, long responseGeneration) {
     Member member = members.get(zoneIndex);
     return member.isVoter() && member.memberId() == memberId && responseGeneration <= generation;
+  }
+
+  /** Returns a mask with the bit of each zone index whose member matches {@code filter}. */
+  public int selectZones(Predicate<Member> filter) {
+    int zoneMask = 0;
+    for (int zoneIndex = 0; zoneIndex < members.size(); zoneIndex++) {
+      zoneMask |= filter.test(members.get(zoneIndex)) ? 1 << zoneIndex : 0;
+    }
+    return zoneMask;
+  }
+
+  public boolean isInCommitSet(int zoneIndex) {
+    return (commitZoneMask & (1 << zoneIndex)) != 0;
+  }
+
+  /**
+   * R21: returns true if the members in {@code readZoneMask} together know everything that has
+   * reached a quorum. Every quorum of the commit set must have a continuous member among them, or
+   * no unread member that has state: only a minority of disks is faulty, so one of a quorum is
+   * current.
+   */
+  public boolean hasSufficientSources(int readZoneMask) {
+    int intactZoneMask = selectZones(member -> !member.isLost());
+    int trustedZoneMask = readZoneMask & selectZones(Member::isContinuous);
+    for (int subset = commitZoneMask; subset != 0; subset = (subset - 1) & commitZoneMask) {
+      if (Integer.bitCount(subset) == getQuorumSize() && (subset & trustedZoneMask) == 0) {
+        int requiredZoneMask = subset & intactZoneMask;
+        if (requiredZoneMask == 0 || (requiredZoneMask & ~readZoneMask) != 0) {
+          return false;
+        }
+      }
+    }
+    return true;
+  }
+
+  /** R22: returns true if a whole quorum of the commit set is lost, so no join can succeed. */
+  public boolean isStateLost() {
+    return !hasSufficientSources(commitZoneMask);
+  }
+
+  /** Returns true if the voters are a quorum and the commit set also has a vacant zone. */
+  public boolean needsBarrier() {
+    int voterZoneMask = selectZones(Member::isVoter);
+    return voterZoneMask != commitZoneMask && Integer.bitCount(voterZoneMask) >= getQuorumSize();
+  }
+
+  /**
+   * R21: records that the zone's voter has durably merged sufficient sources at this generation.
+   * Once every voter has, each knows all earlier commits, and the commit set shrinks to the voters.
+   */
+  public Membership completeBarrier(int zoneIndex) {
+    if (!needsBarrier() || !members.get(zoneIndex).isVoter()) {
+      return this;
+    }
+    int finishedZoneMask = barrierZoneMask | (1 << zoneIndex);
+    return finishedZoneMask == selectZones(Member::isVoter)
+        ? new Membership(generation, members, formerNodeIds, finishedZoneMask, 0)
+        : new Membership(generation, members, formerNodeIds, commitZoneMask, finishedZoneMask);
   }
 
   /** Returns true if the node is a member, is about to join or holds history. */
@@ -58,6 +133,14 @@ public record Membership(long generation, List<Member> members, List<String> for
         zoneIndex, new Member(member.nodeId(), member.memberId(), state, targetNodeId));
   }
 
+  /** Vacates the zone and ends its last voter's continuity. A lost member stays lost (R21). */
+  public Membership markRestarted(int zoneIndex) {
+    Member member = members.get(zoneIndex);
+    Member.State state = member.isLost() ? Member.State.LOST : Member.State.RESTARTED;
+    return replaceMember(
+        zoneIndex, new Member(member.nodeId(), member.memberId(), state, member.targetNodeId()));
+  }
+
   /** Vacates the zone and excludes its last voter from the sources of joins (R20). */
   public Membership markLost(int zoneIndex) {
     Member member = members.get(zoneIndex);
@@ -76,21 +159,25 @@ public record Membership(long generation, List<Member> members, List<String> for
     Set<String> formerIds = new LinkedHashSet<>(formerNodeIds);
     formerIds.add(previous.nodeId());
     formerIds.remove(nodeId);
-    return new Membership(generation, members, List.copyOf(formerIds))
+    return new Membership(
+            generation, members, List.copyOf(formerIds), commitZoneMask | (1 << zoneIndex), 0)
         .replaceMember(zoneIndex, new Member(nodeId, generation + 1, Member.State.VOTER, nodeId));
   }
 
   public Membership removeFormerNode(String nodeId) {
     return new Membership(
-        generation, members, formerNodeIds.stream().filter(id -> !id.equals(nodeId)).toList());
+        generation,
+        members,
+        formerNodeIds.stream().filter(id -> !id.equals(nodeId)).toList(),
+        commitZoneMask,
+        barrierZoneMask);
   }
 
   private Membership replaceMember(int zoneIndex, Member member) {
     List<Member> newMembers = new ArrayList<>(members);
     Member previous = newMembers.set(zoneIndex, member);
-    return new Membership(
-        previous.state() == member.state() ? generation : generation + 1,
-        newMembers,
-        formerNodeIds);
+    return previous.state() == member.state()
+        ? new Membership(generation, newMembers, formerNodeIds, commitZoneMask, barrierZoneMask)
+        : new Membership(generation + 1, newMembers, formerNodeIds, commitZoneMask, 0);
   }
 }
