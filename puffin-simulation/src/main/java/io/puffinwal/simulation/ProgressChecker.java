@@ -196,7 +196,7 @@ public final class ProgressChecker {
     for (SimulatedClient client : cluster.listClients()) {
       for (RecordStream stream : client.listStreams()) {
         LogHistory log = stream.getLog();
-        if (!stream.isTail()
+        if (stream.mustTerminate()
             || (!log.hasUnfinishedOpen()
                 && stream.getNextSequence() < log.getBounds().endSequence())) {
           return client.getProcess() + " has a lagging " + stream + " " + log.getBounds();

@@ -17,16 +17,15 @@ final class RandomSettings {
 
   static ClusterSettings drawClusterSettings(RandomSource random, SeedProfile profile) {
     int zoneCount = random.pickInt(3, 3, 3, 3, 5);
-    boolean sparesPeers = profile == SeedProfile.COMMON && random.drawChance(0.06);
     return new ClusterSettings(
         zoneCount,
         zoneCount == 3 ? random.pickInt(1, 1, 2, 2, 3) : random.pickInt(1, 1, 1, 2, 2, 3),
         profile == SeedProfile.MANY_LOGS ? 1 : random.pickInt(1, 2, 3, 4),
         random.pickInt(64, 128, 512),
-        sparesPeers || random.nextBoolean() ? 0 : random.nextDouble(0.5),
+        random.nextBoolean() ? 0 : random.nextDouble(0.5),
         drawStoreSettings(random, profile),
         drawNodeSettings(random, profile),
-        drawNetworkProfile(random, sparesPeers));
+        drawNetworkProfile(random));
   }
 
   static void configureClient(RandomSource random, PuffinClientBuilder builder) {
@@ -75,7 +74,7 @@ final class RandomSettings {
             drawDuration(random, 200, 1000)));
   }
 
-  private static NetworkProfile drawNetworkProfile(RandomSource random, boolean sparesPeers) {
+  private static NetworkProfile drawNetworkProfile(RandomSource random) {
     boolean violatesTcp = random.drawChance(0.4);
     return new NetworkProfile(
         random.drawNanos(0.05, 3),
@@ -86,8 +85,7 @@ final class RandomSettings {
         violatesTcp ? drawProbability(random, 0.1) : 0,
         violatesTcp ? drawProbability(random, 0.2) : 0,
         drawProbability(random, 0.01),
-        random.drawNanos(10, 3000),
-        sparesPeers);
+        random.drawNanos(10, 3000));
   }
 
   private static double drawProbability(RandomSource random, double maximum) {

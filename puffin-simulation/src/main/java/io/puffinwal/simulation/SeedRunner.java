@@ -1,5 +1,7 @@
 package io.puffinwal.simulation;
 
+import io.puffinwal.simulation.fault.Fault;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -18,6 +20,7 @@ public final class SeedRunner {
   public static SeedSummary runSeeds(
       long firstSeed,
       long seedCount,
+      Set<Fault> forcedFaults,
       int threadCount,
       int maxFailureCount,
       Consumer<Simulation.Report> listener) {
@@ -30,7 +33,7 @@ public final class SeedRunner {
             if (index >= seedCount) {
               return;
             }
-            Simulation.Report report = Simulation.runSeed(firstSeed + index, null);
+            Simulation.Report report = Simulation.runSeed(firstSeed + index, forcedFaults, null);
             summary.addReport(report);
             listener.accept(report);
           }

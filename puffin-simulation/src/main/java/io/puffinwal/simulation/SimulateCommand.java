@@ -1,7 +1,10 @@
 package io.puffinwal.simulation;
 
+import io.puffinwal.simulation.fault.Fault;
 import io.puffinwal.simulation.runtime.Violation;
 import java.io.PrintWriter;
+import java.util.EnumSet;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
@@ -41,6 +44,13 @@ public final class SimulateCommand implements Callable<Integer> {
       paramLabel = "COUNT",
       description = "Stop after this many failed seeds.")
   private int maxFailureCount = 20;
+
+  @Option(
+      names = "--faults",
+      split = ",",
+      paramLabel = "FAULT",
+      description = "Inject these faults often in every seed. --coverage lists the names.")
+  private Set<Fault> forcedFaults = EnumSet.noneOf(Fault.class);
 
   @Option(
       names = "--coverage",
@@ -91,6 +101,7 @@ public final class SimulateCommand implements Callable<Integer> {
         SeedRunner.runSeeds(
             firstSeed,
             seedCount,
+            forcedFaults,
             threadCount,
             maxFailureCount,
             report -> {
@@ -116,8 +127,9 @@ public final class SimulateCommand implements Callable<Integer> {
     new ScaleRun(firstSeed, nodeCount / 3, out, spec.commandLine().getErr()).runPhases(writerCount);
   }
 
-  private static int traceSeed(long seed, PrintWriter out) {
-    Simulation.Report report = Simulation.runSeed(seed, line -> out.print(line + "\n"));
+  private int traceSeed(long seed, PrintWriter out) {
+    Simulation.Report report =
+        Simulation.runSeed(seed, forcedFaults, line -> out.print(line + "\n"));
     Violation violation = report.violation();
     if (violation != null) {
       Throwable cause = violation.getCause();

@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -54,8 +55,15 @@ public final class Simulation {
 
   /** Runs {@code seed} on the calling thread. {@code traceOutput} receives every event's line. */
   public static Report runSeed(long seed, @Nullable Consumer<String> traceOutput) {
+    return runSeed(seed, Set.of(), traceOutput);
+  }
+
+  /** Runs {@code seed} with {@code forcedFaults} in addition to the faults that it draws. */
+  public static Report runSeed(
+      long seed, Set<Fault> forcedFaults, @Nullable Consumer<String> traceOutput) {
     Simulation simulation = new Simulation(seed, traceOutput);
-    FaultInjector faults = new FaultInjector(simulation.cluster, simulation::startClient);
+    FaultInjector faults =
+        new FaultInjector(simulation.cluster, forcedFaults, simulation::startClient);
     simulation.cluster.getNetwork().addObserver(faults);
     Violation violation = null;
     try {

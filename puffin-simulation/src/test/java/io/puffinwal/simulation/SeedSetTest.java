@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -16,7 +17,7 @@ class SeedSetTest {
   void fixedSeedsHoldAllInvariantsAndReachEveryRarePath() {
     SeedSummary summary =
         SeedRunner.runSeeds(
-            0, SEED_COUNT, Runtime.getRuntime().availableProcessors(), 10, report -> {});
+            0, SEED_COUNT, Set.of(), Runtime.getRuntime().availableProcessors(), 10, report -> {});
 
     assertThat(summary.listFailures())
         .extracting(report -> "bin/simulate --trace " + report.seed() + ": " + report.violation())

@@ -4,6 +4,7 @@ import io.puffinwal.client.PuffinClient;
 import io.puffinwal.client.PuffinClientBuilder;
 import io.puffinwal.protocol.cluster.ClusterState;
 import io.puffinwal.protocol.cluster.Membership;
+import io.puffinwal.protocol.cluster.NodeInfo;
 import io.puffinwal.server.lifecycle.InitialClusterState;
 import io.puffinwal.server.metadata.StoredClusterState;
 import io.puffinwal.simulation.oracle.Oracle;
@@ -13,6 +14,7 @@ import io.puffinwal.simulation.runtime.SimulatedMetadataService;
 import io.puffinwal.simulation.runtime.SimulatedNetwork;
 import io.puffinwal.simulation.runtime.SimulatedProcess;
 import io.puffinwal.simulation.workload.SimulatedClient;
+import io.puffinwal.storage.disk.MemoryDisk;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -102,6 +104,21 @@ public final class SimulatedCluster {
     return nodes.stream().filter(node -> getState().nodes().containsKey(node.getId())).toList();
   }
 
+  /** Returns the registered nodes in the zone of {@code neighbor}. */
+  public List<SimulatedNode> listZoneNodes(SimulatedNode neighbor) {
+    return listNodes().stream()
+        .filter(node -> node.getHost().zoneIndex() == neighbor.getHost().zoneIndex())
+        .toList();
+  }
+
+  /** Returns how many nodes in the zone of {@code neighbor} are neither destroyed nor draining. */
+  public long countUsableNodes(SimulatedNode neighbor) {
+    return listZoneNodes(neighbor).stream()
+        .filter(node -> !node.isRetired())
+        .filter(node -> getState().getNode(node.getId()).mode() == NodeInfo.Mode.ACTIVE)
+        .count();
+  }
+
   public SimulatedNode getNode(String nodeId) {
     return nodes.stream().filter(node -> node.getId().equals(nodeId)).findFirst().orElseThrow();
   }
@@ -164,12 +181,28 @@ public final class SimulatedCluster {
    * machine keeps running until it notices its successor.
    */
   public SimulatedNode replaceMachine(SimulatedNode oldNode) {
+    SimulatedNode node = createSuccessor(oldNode);
+    node.start();
+    return node;
+  }
+
+  /** Like {@link #replaceMachine}, but the new disk holds {@code snapshot} of the old one. */
+  public SimulatedNode cloneMachine(SimulatedNode oldNode, MemoryDisk.Snapshot snapshot) {
+    SimulatedNode node = createSuccessor(oldNode);
+    node.rollBackDisk(snapshot);
+    if (oldNode.hasLatentDamage()) {
+      node.markLatentDamage();
+    }
+    node.start();
+    return node;
+  }
+
+  private SimulatedNode createSuccessor(SimulatedNode oldNode) {
     oldNode.retire();
     Host host = new Host(oldNode.getHost().name() + "'", oldNode.getHost().zoneIndex(), true);
     SimulatedNode node = new SimulatedNode(this, oldNode.getId(), host, createAddress());
     node.markDamaged();
     nodes.set(nodes.indexOf(oldNode), node);
-    node.start();
     return node;
   }
 

@@ -11,7 +11,6 @@ import io.puffinwal.simulation.oracle.DiskHistory;
 import io.puffinwal.simulation.oracle.Oracle;
 import io.puffinwal.simulation.oracle.RarePath;
 import io.puffinwal.simulation.runtime.Host;
-import io.puffinwal.simulation.runtime.RandomSource;
 import io.puffinwal.simulation.runtime.Scheduler;
 import io.puffinwal.simulation.runtime.SimulatedProcess;
 import io.puffinwal.simulation.runtime.Violation;
@@ -44,12 +43,7 @@ public final class SimulatedNode {
   private @Nullable Instance instance;
   private DiskMark lastDurableMark = new DiskMark(0, 0);
   private boolean isDamaged;
-  private boolean hasFlippedBits;
-  private boolean acceptsUndetectedRollback;
-
-  /** The recorded owner when a start last found a loss; declaring the loss changes the owner. */
-  private long ownerIncarnationAtLoss = -1;
-
+  private boolean hasLatentDamage;
   private int injectedWriteFailureCount;
   private boolean isRetired;
 
@@ -197,21 +191,20 @@ public final class SimulatedNode {
     disk.failNextWrite();
   }
 
-  /** Flips one bit of a written byte, or of any byte if a few attempts find none. */
-  public void flipBit() {
-    RandomSource random = scheduler.getRandom();
-    String fileName = random.pickElement(disk.listFiles());
-    byte[] content = disk.getContent(fileName);
-    int offset = random.nextInt(content.length);
-    for (int attempt = 0; attempt < 8 && content[offset] == 0; attempt++) {
-      offset = random.nextInt(content.length);
-    }
-    flipBit(fileName, offset, random.nextInt(8));
+  /**
+   * Records that a fault has changed file content, which any later read may be the first to find.
+   */
+  public void markLatentDamage() {
+    hasLatentDamage = true;
+  }
+
+  public boolean hasLatentDamage() {
+    return hasLatentDamage;
   }
 
   public void flipBit(String fileName, int offset, int bitIndex) {
     scheduler.writeTrace(host, "flips bit", bitIndex, "of", fileName, "at", offset);
-    hasFlippedBits = true;
+    hasLatentDamage = true;
     disk.getContent(fileName)[offset] ^= (byte) (1 << bitIndex);
   }
 
@@ -223,18 +216,11 @@ public final class SimulatedNode {
     formatDisk();
   }
 
-  /**
-   * Cuts the power and restores {@code snapshot}.
-   *
-   * @param mayBeUndetected true if the caller keeps all other nodes reachable until this one has
-   *     rejoined (R21). Otherwise a rollback that the recorded mark does not reveal is outside the
-   *     fault model, and the next start empties the disk.
-   */
-  public void rollBackDisk(MemoryDisk.Snapshot snapshot, boolean mayBeUndetected) {
+  /** Cuts the power and restores {@code snapshot}. */
+  public void rollBackDisk(MemoryDisk.Snapshot snapshot) {
     losePower();
     scheduler.writeTrace(host, "has its disk rolled back");
     isDamaged = true;
-    acceptsUndetectedRollback = mayBeUndetected;
     disk.restoreSnapshot(snapshot);
   }
 
@@ -276,7 +262,7 @@ public final class SimulatedNode {
     try {
       store = JournalStore.open(disk.open(process), process, cluster.getSettings().store());
     } catch (IOException e) {
-      if (!hasFlippedBits) {
+      if (!hasLatentDamage) {
         throw new Violation(Invariant.STORE_RECOVERY, host + " cannot open its store: " + e, e);
       }
       return openEmptyStore(process);
@@ -285,15 +271,7 @@ public final class SimulatedNode {
     RecordedMark recorded =
         RecordedMark.decode(cluster.getMetadata().getValue(RecordedMark.getKey(id)));
     boolean isDetected = store.hasLostState() || mark.compareTo(recorded.mark()) < 0;
-    // The history expects only what the previous start found. If that start lost state and never
-    // declared it, a rollback to an older copy hides the loss without having undone it.
-    boolean hidesUndeclaredLoss =
-        isDamaged && recorded.ownerIncarnation() == ownerIncarnationAtLoss;
-    boolean hasAllState =
-        history.checkRecovery(store, isDamaged || hasFlippedBits) && !hidesUndeclaredLoss;
-    if (isDetected) {
-      ownerIncarnationAtLoss = recorded.ownerIncarnation();
-    }
+    boolean hasAllState = history.checkRecovery(store, isDamaged || hasLatentDamage);
     Oracle oracle = cluster.getOracle();
     oracle.countPathIf(store.hasLostState(), RarePath.DAMAGED_STATE_FOUND);
     oracle.countPathIf(
@@ -303,15 +281,11 @@ public final class SimulatedNode {
         scheduler.reportViolation(
             Invariant.STORE_RECOVERY, host + " lost durable state without reporting it: " + mark);
       }
-      if (!acceptsUndetectedRollback && mark.incarnation() > 0) {
-        return openEmptyStore(process);
-      }
       oracle.countPath(RarePath.ROLLBACK_UNDETECTED);
     }
     history.setMustDeclareLoss(isDetected);
     lastDurableMark = mark;
     isDamaged = false;
-    acceptsUndetectedRollback = false;
     return store;
   }
 

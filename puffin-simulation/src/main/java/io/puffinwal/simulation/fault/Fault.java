@@ -1,6 +1,7 @@
 package io.puffinwal.simulation.fault;
 
 import io.puffinwal.simulation.runtime.NetworkProfile;
+import java.util.Set;
 
 /** The faults that a seed can enable. {@link NetworkProfile} has those of single frames. */
 public enum Fault {
@@ -14,11 +15,6 @@ public enum Fault {
   SWAPPED_ADDRESSES(Scope.NODE),
   SLOW_DISK(Scope.NODE),
   FAILED_WRITE(Scope.NODE),
-  BIT_FLIP(Scope.NODE),
-  EMPTY_DISK(Scope.NODE),
-  ROLLED_BACK_DISK(Scope.NODE),
-  REPLACED_MACHINE(Scope.NODE),
-  DESTROYED_NODE(Scope.NODE),
   ADDED_NODE(Scope.NODE),
   DRAINED_NODE(Scope.NODE),
   MOVED_VOTER(Scope.NODE),
@@ -40,14 +36,64 @@ public enum Fault {
   CLIENT_PAUSE(Scope.CLIENT),
   CLIENT_CLOCK_STEP(Scope.CLIENT),
   CLIENT_PARTITION(Scope.CLIENT),
-  /** A rollback past the recorded mark. A seed that has it has no fault of scope NODE (R21). */
-  UNDETECTED_ROLLBACK(Scope.EXCLUSIVE);
+  THROWING_CALLBACK(Scope.CLIENT),
+  THROWING_SUBSCRIBER(Scope.CLIENT),
+  /** An append callback that appends, truncates or closes its writer. */
+  REENTRANT_CALLBACK(Scope.CLIENT),
+  /** The application cancels futures that a writer has returned. */
+  CANCELLED_FUTURE(Scope.CLIENT),
+  BIT_FLIP(Scope.DATA),
+  /**
+   * A range of a file is overwritten with zeros or with another range, as by a misdirected write.
+   */
+  OVERWRITTEN_BLOCKS(Scope.DATA),
+  /** A block has its previous content again, although its write was reported as durable. */
+  LOST_WRITE(Scope.DATA),
+  /** A power loss, and a bit flip in the last journal write, which then resembles a torn write. */
+  DAMAGED_LAST_BATCH(Scope.DATA),
+  /** Some files of a stopped node are restored from a backup, and the others are kept. */
+  PARTIAL_RESTORE(Scope.DATA),
+  EMPTY_DISK(Scope.DATA),
+  /** The node runs on an empty, formatted directory, and later on its previous one again. */
+  UNMOUNTED_DISK(Scope.DATA),
+  /** Restores a snapshot of any age, which may belong to a history that was itself rolled back. */
+  ROLLED_BACK_DISK(Scope.DATA),
+  /**
+   * Some zones are cut off, and a zone is rolled back to a snapshot from that period. Then they
+   * return, and the zones that have its lost writes are cut off.
+   */
+  ROLLED_BACK_ZONE(Scope.DATA),
+  /** A second machine starts from a snapshot of a node's disk while the node runs. */
+  CLONED_MACHINE(Scope.DATA),
+  REPLACED_MACHINE(Scope.DATA),
+  DESTROYED_NODE(Scope.DATA);
 
-  /** What a fault may make unavailable. */
+  /** Faults that are known to violate an invariant. Only {@code --faults} enables them. */
+  public static final Set<Fault> KNOWN_FAILING =
+      Set.of(
+          // Application code
+          THROWING_CALLBACK,
+          THROWING_SUBSCRIBER,
+          REENTRANT_CALLBACK,
+          CANCELLED_FUTURE,
+          // Journal recovery
+          OVERWRITTEN_BLOCKS,
+          LOST_WRITE,
+          PARTIAL_RESTORE,
+          // Joins after a restart
+          DAMAGED_LAST_BATCH,
+          UNMOUNTED_DISK,
+          ROLLED_BACK_DISK,
+          ROLLED_BACK_ZONE,
+          CLONED_MACHINE);
+
+  /** What a fault affects. */
   enum Scope {
+    /** The availability of nodes or of the metadata store, in any number of zones. */
     NODE,
     CLIENT,
-    EXCLUSIVE
+    /** Durable data, in a minority of zones. */
+    DATA
   }
 
   final Scope scope;

@@ -14,7 +14,9 @@ import io.puffinwal.simulation.runtime.Scheduler;
 import io.puffinwal.simulation.runtime.SimulatedMetadataService;
 import io.puffinwal.simulation.runtime.SimulatedNetwork;
 import io.puffinwal.simulation.runtime.SimulatedProcess;
+import io.puffinwal.simulation.workload.ApplicationBugs;
 import io.puffinwal.simulation.workload.SimulatedClient;
+import io.puffinwal.simulation.workload.SimulatedWriter;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.EnumMap;
@@ -22,6 +24,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.BinaryOperator;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -51,15 +54,17 @@ public final class FaultInjector implements SimulatedNetwork.Observer {
           MessageType.CLUSTER_STATE_RESPONSE,
           MessageType.CLUSTER_DELTA);
 
+  private static final int MAX_WEIGHT = 30;
+
   private final SimulatedCluster cluster;
   private final Map<Host, ClusterState> latestStateByHost = new HashMap<>();
   private final Scheduler scheduler;
   private final RandomSource random;
   private final FaultTimer timer;
   private final NodeFaults nodeFaults;
+  private final DataLossFaults dataLossFaults;
   private final NetworkFaults networkFaults;
   private final Runnable startClient;
-  private final boolean sparesNodes;
   private final int[] weights;
   private final double maxGapMillis;
   private final SimulatedMetadataService.Faults metadataFaults;
@@ -67,8 +72,13 @@ public final class FaultInjector implements SimulatedNetwork.Observer {
   private final Map<Fault, Long> countByFault = new EnumMap<>(Fault.class);
   private EventLoop.@Nullable Timer nextInjection;
 
-  /** {@code startClient} starts the successor of a client that has crashed or closed. */
-  public FaultInjector(SimulatedCluster cluster, Runnable startClient) {
+  /**
+   * Draws the faults of one seed.
+   *
+   * @param forcedFaults faults that get the greatest weight, whatever the seed draws
+   * @param startClient starts the successor of a client that has crashed or closed
+   */
+  public FaultInjector(SimulatedCluster cluster, Set<Fault> forcedFaults, Runnable startClient) {
     this.cluster = cluster;
     this.startClient = startClient;
     scheduler = cluster.getScheduler();
@@ -76,15 +86,17 @@ public final class FaultInjector implements SimulatedNetwork.Observer {
     timer = new FaultTimer(scheduler, random);
     nodeFaults = new NodeFaults(cluster, random, timer);
     networkFaults = new NetworkFaults(cluster, random, timer);
-    sparesNodes = cluster.getSettings().network().sparesPeers();
+    dataLossFaults = new DataLossFaults(cluster, random, timer);
     double enabledFraction = random.nextDouble(0.1, 0.7);
     weights =
         Arrays.stream(Fault.values())
-            .mapToInt(fault -> drawWeight(fault, enabledFraction))
+            .mapToInt(
+                fault ->
+                    forcedFaults.contains(fault) ? MAX_WEIGHT : drawWeight(fault, enabledFraction))
             .toArray();
     maxGapMillis = random.pickInt(200, 500, 1500);
     metadataFaults =
-        sparesNodes || random.nextBoolean()
+        random.nextBoolean()
             ? SimulatedMetadataService.Faults.NONE
             : new SimulatedMetadataService.Faults(
                 random.nextDouble(0.2), random.nextDouble(0.3), random.drawNanos(20, 3000));
@@ -100,7 +112,7 @@ public final class FaultInjector implements SimulatedNetwork.Observer {
     cluster.getNetwork().clearAliases();
     cluster.getNetwork().setProfile(cluster.getSettings().network());
     cluster.getMetadata().setFaults(metadataFaults);
-    nodeFaults.chooseUnreliableZones();
+    dataLossFaults.chooseUnreliableZones();
     scheduleInjection();
   }
 
@@ -146,19 +158,16 @@ public final class FaultInjector implements SimulatedNetwork.Observer {
   }
 
   private int drawWeight(Fault fault, double enabledFraction) {
-    if (fault.scope == Fault.Scope.EXCLUSIVE) {
-      return sparesNodes ? 30 : 0;
-    }
     if (fault == Fault.CLIENT_PARTITION) {
       return random.nextInt(1, 20);
     }
-    if ((sparesNodes && fault.scope == Fault.Scope.NODE) || !random.drawChance(enabledFraction)) {
+    if (Fault.KNOWN_FAILING.contains(fault) || !random.drawChance(enabledFraction)) {
       return 0;
     }
     return switch (fault) {
       case CLUSTER_POWER_LOSS, ZONE_POWER_LOSS, ADDED_NODE, DESTROYED_NODE, SWAPPED_ADDRESSES -> 1;
       case MOVED_VOTER, HIDDEN_VOTER_MOVE, CLIENT_PAUSE, BIT_FLIP ->
-          (int) random.drawLogUniform(2, 30);
+          (int) random.drawLogUniform(2, MAX_WEIGHT);
       default -> (int) random.drawLogUniform(1, 10);
     };
   }
@@ -190,7 +199,10 @@ public final class FaultInjector implements SimulatedNetwork.Observer {
     } else {
       SimulatedNode node = pickTarget(cluster.listNodes(), SimulatedNode::getHost, suspects);
       isInjected =
-          networkFaults.injectFault(fault, node.getHost()) || nodeFaults.injectFault(fault, node);
+          fault.scope == Fault.Scope.DATA
+              ? dataLossFaults.injectFault(fault, node)
+              : networkFaults.injectFault(fault, node.getHost())
+                  || nodeFaults.injectFault(fault, node);
     }
     countByFault.merge(fault, isInjected ? 1L : 0L, Long::sum);
   }
@@ -230,8 +242,17 @@ public final class FaultInjector implements SimulatedNetwork.Observer {
             true);
       }
       case CLIENT_CLOCK_STEP -> process.stepClock(random.drawNanos(1, 100_000));
+      case THROWING_CALLBACK -> enableBug(client, ApplicationBugs.Bug.THROWING_CALLBACK);
+      case THROWING_SUBSCRIBER -> enableBug(client, ApplicationBugs.Bug.THROWING_SUBSCRIBER);
+      case REENTRANT_CALLBACK -> enableBug(client, ApplicationBugs.Bug.REENTRANT_CALLBACK);
+      case CANCELLED_FUTURE ->
+          List.copyOf(client.listWriters()).forEach(SimulatedWriter::cancelFutures);
       default -> networkFaults.partitionClient(process.getHost());
     }
     return true;
+  }
+
+  private void enableBug(SimulatedClient client, ApplicationBugs.Bug bug) {
+    timer.scheduleEnd(random.drawNanos(100, 5000), client.getBugs().enableBug(bug), true);
   }
 }

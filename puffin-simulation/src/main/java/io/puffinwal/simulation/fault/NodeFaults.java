@@ -7,37 +7,21 @@ import io.puffinwal.simulation.cluster.SimulatedCluster;
 import io.puffinwal.simulation.cluster.SimulatedNode;
 import io.puffinwal.simulation.runtime.Host;
 import io.puffinwal.simulation.runtime.RandomSource;
-import io.puffinwal.storage.disk.MemoryDisk;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 
-/**
- * Faults of nodes, disks and membership. Faults that destroy durable data are confined to a
- * minority of zones, which changes only after the cluster has repaired everything.
- */
+/** Faults of nodes, disks and membership that destroy no durable data. */
 final class NodeFaults {
   private static final int MAX_NODES_PER_ZONE = 4;
 
   private final SimulatedCluster cluster;
   private final RandomSource random;
   private final FaultTimer timer;
-  private final List<Integer> unreliableZones = new ArrayList<>();
-  private boolean hasFlippedBits;
 
   NodeFaults(SimulatedCluster cluster, RandomSource random, FaultTimer timer) {
     this.cluster = cluster;
     this.random = random;
     this.timer = timer;
-  }
-
-  /** A flipped bit may stay unnoticed, so its zone never becomes reliable again. */
-  void chooseUnreliableZones() {
-    int zoneCount = cluster.getSettings().zoneCount();
-    if (!hasFlippedBits) {
-      unreliableZones.clear();
-      random.ints(0, zoneCount).distinct().limit(zoneCount / 2).forEach(unreliableZones::add);
-    }
   }
 
   /** Applies {@code fault} to {@code node}. Returns false if that is not possible now. */
@@ -51,7 +35,7 @@ final class NodeFaults {
         timer.scheduleRecovery(node::start);
       }
       case NODE_POWER_LOSS -> cutPower(List.of(node));
-      case ZONE_POWER_LOSS -> cutPower(listZoneNodes(node));
+      case ZONE_POWER_LOSS -> cutPower(cluster.listZoneNodes(node));
       case CLUSTER_POWER_LOSS -> cutPower(cluster.listNodes());
       case NODE_SHUTDOWN ->
           node.shutDown(
@@ -84,56 +68,6 @@ final class NodeFaults {
       case EARLY_TOMBSTONE_GENERATION ->
           cluster.changeState(
               state -> state.withTombstoneGeneration(state.tombstoneGeneration() + 1));
-      default -> {
-        return destroyData(fault, selectUnreliableNode(node));
-      }
-    }
-    return true;
-  }
-
-  private boolean destroyData(Fault fault, SimulatedNode node) {
-    if (node.isRetired()) {
-      return false;
-    }
-    switch (fault) {
-      case BIT_FLIP -> {
-        hasFlippedBits = true;
-        for (long count = random.drawLogUniform(1, 8); count > 0; count--) {
-          node.flipBit();
-        }
-      }
-      case EMPTY_DISK -> {
-        node.wipeDisk();
-        timer.scheduleRecovery(node::start);
-      }
-      case ROLLED_BACK_DISK -> {
-        MemoryDisk.Snapshot snapshot = node.getDisk().createSnapshot();
-        timer.scheduleEnd(
-            random.drawNanos(300, 3000),
-            () -> {
-              node.rollBackDisk(snapshot, false);
-              timer.scheduleRecovery(node::start);
-            },
-            false);
-      }
-      case UNDETECTED_ROLLBACK -> {
-        MemoryDisk.Snapshot snapshot = node.getDisk().createSnapshot();
-        timer.scheduleEnd(random.drawNanos(1, 100), () -> rollBackSilently(node, snapshot), false);
-      }
-      case REPLACED_MACHINE -> {
-        // Of two processes that start at once, either may supersede the other.
-        if (node.getGauges() == null) {
-          return false;
-        }
-        cluster.replaceMachine(node);
-      }
-      case DESTROYED_NODE -> {
-        if (countUsableNodes(node) < 2 || node.getGauges() == null) {
-          return false;
-        }
-        node.retire();
-        node.losePower();
-      }
       default -> throw new IllegalArgumentException("Unhandled fault: " + fault);
     }
     return true;
@@ -158,23 +92,6 @@ final class NodeFaults {
     }
   }
 
-  private void rollBackSilently(SimulatedNode node, MemoryDisk.Snapshot snapshot) {
-    if (cluster.hasAllVoters()) {
-      node.rollBackDisk(snapshot, true);
-      node.start();
-    }
-  }
-
-  private SimulatedNode selectUnreliableNode(SimulatedNode preferred) {
-    if (unreliableZones.contains(preferred.getHost().zoneIndex())) {
-      return preferred;
-    }
-    return random.pickElement(
-        cluster.listNodes().stream()
-            .filter(node -> unreliableZones.contains(node.getHost().zoneIndex()))
-            .toList());
-  }
-
   private void cutPower(List<SimulatedNode> nodes) {
     for (SimulatedNode node : nodes) {
       node.losePower();
@@ -191,7 +108,7 @@ final class NodeFaults {
   }
 
   private boolean addNode(SimulatedNode neighbor) {
-    boolean hasRoom = listZoneNodes(neighbor).size() < MAX_NODES_PER_ZONE;
+    boolean hasRoom = cluster.listZoneNodes(neighbor).size() < MAX_NODES_PER_ZONE;
     if (hasRoom) {
       cluster.addNode(neighbor.getHost().zoneIndex());
     }
@@ -200,7 +117,7 @@ final class NodeFaults {
 
   /** Drains the node, and either ends that or leaves it to be decommissioned when faults stop. */
   private boolean drainNode(SimulatedNode node) {
-    if (countUsableNodes(node) < 2) {
+    if (cluster.countUsableNodes(node) < 2) {
       return false;
     }
     setMode(node, NodeInfo.Mode.DRAINING);
@@ -214,18 +131,5 @@ final class NodeFaults {
     if (cluster.listNodes().contains(node)) {
       cluster.changeState(state -> state.withNode(state.getNode(node.getId()).withMode(mode)));
     }
-  }
-
-  private long countUsableNodes(SimulatedNode neighbor) {
-    return listZoneNodes(neighbor).stream()
-        .filter(node -> !node.isRetired())
-        .filter(node -> cluster.getState().getNode(node.getId()).mode() == NodeInfo.Mode.ACTIVE)
-        .count();
-  }
-
-  private List<SimulatedNode> listZoneNodes(SimulatedNode neighbor) {
-    return cluster.listNodes().stream()
-        .filter(node -> node.getHost().zoneIndex() == neighbor.getHost().zoneIndex())
-        .toList();
   }
 }

@@ -9,7 +9,6 @@ package io.puffinwal.simulation.runtime;
  * @param stallProbability a stall delays a frame and all later ones of its connection
  * @param reorderProbability a reordered frame is delayed while later ones pass it
  * @param maxDelayNanos the longest delay of a stalled, reordered or duplicated frame
- * @param sparesPeers true if connections between storage nodes have no random faults
  */
 public record NetworkProfile(
     long zoneLatencyNanos,
@@ -20,15 +19,13 @@ public record NetworkProfile(
     double duplicationProbability,
     double reorderProbability,
     double resetProbability,
-    long maxDelayNanos,
-    boolean sparesPeers) {
+    long maxDelayNanos) {
 
   /** Zones 2 ms apart, without faults. */
   public static final NetworkProfile RELIABLE =
-      new NetworkProfile(1_000_000, 100_000, 1 << 20, 0, 0, 0, 0, 0, 0, false);
+      new NetworkProfile(1_000_000, 100_000, 1 << 20, 0, 0, 0, 0, 0, 0);
 
   public NetworkProfile withoutFaults() {
-    return new NetworkProfile(
-        zoneLatencyNanos, jitterNanos, socketBufferBytes, 0, 0, 0, 0, 0, 0, false);
+    return new NetworkProfile(zoneLatencyNanos, jitterNanos, socketBufferBytes, 0, 0, 0, 0, 0, 0);
   }
 }

@@ -197,7 +197,7 @@ public final class Scheduler {
     updateDigest(nowNanos);
     try {
       task.run();
-    } catch (RuntimeException | AssertionError | StackOverflowError e) {
+    } catch (Throwable e) {
       reportViolation(
           Violation.Invariant.NO_UNEXPECTED_ERROR,
           "Uncaught exception: process=%s exception=%s".formatted(event.process, e),

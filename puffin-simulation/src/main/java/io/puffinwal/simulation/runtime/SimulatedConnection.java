@@ -194,10 +194,8 @@ public final class SimulatedConnection implements Connection {
   private void transmitFrame(byte[] bytes) {
     NetworkProfile profile = network.getProfile();
     RandomSource random = network.random;
-    boolean isBetweenNodes =
-        process.getHost().isStorageNode() && peer.process.getHost().isStorageNode();
     // The first frame is the handshake, which the transport never loses or reorders.
-    if (lastSendNanos < 0 || (profile.sparesPeers() && isBetweenNodes)) {
+    if (lastSendNanos < 0) {
       enqueueAtPeer(bytes, 0);
       return;
     }

@@ -4,6 +4,7 @@ import io.puffinwal.client.LogRecord;
 import io.puffinwal.simulation.oracle.LogHistory;
 import io.puffinwal.simulation.oracle.RarePath;
 import io.puffinwal.simulation.runtime.Violation.Invariant;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Flow;
@@ -21,6 +22,7 @@ public final class RecordStream implements Flow.Subscriber<List<LogRecord>> {
   private @Nullable Throwable failure;
   private long nextSequence;
   private boolean isDone;
+  private boolean hasThrown;
 
   RecordStream(
       SimulatedClient client,
@@ -45,8 +47,9 @@ public final class RecordStream implements Flow.Subscriber<List<LogRecord>> {
     return nextSequence;
   }
 
-  public boolean isTail() {
-    return isTail;
+  /** Returns true for a replay, and for a tail whose subscriber has thrown. */
+  public boolean mustTerminate() {
+    return !isTail || hasThrown;
   }
 
   public boolean isDone() {
@@ -69,6 +72,7 @@ public final class RecordStream implements Flow.Subscriber<List<LogRecord>> {
   public void onSubscribe(Flow.Subscription newSubscription) {
     subscription = newSubscription;
     newSubscription.request(1);
+    throwIfDrawn();
   }
 
   @Override
@@ -82,8 +86,11 @@ public final class RecordStream implements Flow.Subscriber<List<LogRecord>> {
           if (records.isEmpty() || nextSequence > endSequence) {
             client.scheduler.reportViolation(Invariant.SEQUENCE_ORDER, "Invalid page: " + this);
           }
+          // The arrays belong to the receiver, so no other reader may see this.
+          records.forEach(record -> Arrays.fill(record.payload(), (byte) 0));
           requestNextPage();
         });
+    throwIfDrawn();
   }
 
   @Override
@@ -91,9 +98,11 @@ public final class RecordStream implements Flow.Subscriber<List<LogRecord>> {
     client.scheduler.writeTrace(client.getProcess(), this, "fails:", cause);
     isDone = true;
     failure = cause;
-    if (!client.checkReadFailure(log, before, nextSequence, cause)) {
+    if (!(hasThrown && ApplicationBugs.isInjected(cause))
+        && !client.checkReadFailure(log, before, nextSequence, cause)) {
       client.checkGeneralFailure(toString(), cause);
     }
+    throwIfDrawn();
   }
 
   @Override
@@ -104,6 +113,14 @@ public final class RecordStream implements Flow.Subscriber<List<LogRecord>> {
       client.scheduler.reportViolation(Invariant.NO_UNEXPECTED_ERROR, "Completed: " + this);
     } else if (nextSequence < endSequence) {
       log.checkEndOfLog(before, nextSequence);
+    }
+    throwIfDrawn();
+  }
+
+  private void throwIfDrawn() {
+    if (client.getBugs().drawOccurrence(ApplicationBugs.Bug.THROWING_SUBSCRIBER)) {
+      hasThrown = true;
+      client.getBugs().throwFailure();
     }
   }
 

@@ -39,6 +39,7 @@ public final class SimulatedClient {
   final Oracle oracle;
   private final SimulatedProcess process;
   private final PuffinClient client;
+  private final ApplicationBugs bugs;
   private final List<SimulatedWriter> writers = new ArrayList<>();
   private final List<RecordStream> streams = new ArrayList<>();
   private final Set<Operation<?>> pendingOperations = new LinkedHashSet<>();
@@ -50,6 +51,11 @@ public final class SimulatedClient {
     this.oracle = oracle;
     this.process = process;
     this.client = client;
+    bugs = new ApplicationBugs(scheduler, process);
+  }
+
+  public ApplicationBugs getBugs() {
+    return bugs;
   }
 
   public SimulatedProcess getProcess() {

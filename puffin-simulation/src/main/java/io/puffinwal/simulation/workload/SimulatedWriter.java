@@ -18,6 +18,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -41,7 +42,13 @@ public final class SimulatedWriter {
     this.writer = writer;
     writer
         .waitForTermination()
-        .thenAccept(cause -> client.runCallback(() -> checkTermination(cause)));
+        .whenComplete(
+            (cause, failure) ->
+                client.runCallback(
+                    () ->
+                        checkTermination(
+                            Objects.requireNonNull(
+                                cause, () -> "waitForTermination failed: " + failure))));
   }
 
   public SimulatedClient getClient() {
@@ -94,13 +101,7 @@ public final class SimulatedWriter {
     byte[] buffer = payload.clone();
     long sequence;
     try {
-      sequence =
-          writer.appendRecord(
-              buffer,
-              0,
-              buffer.length,
-              (outcomeSequence, failure) ->
-                  client.runCallback(() -> checkOutcome(outcomeSequence, failure)));
+      sequence = writer.appendRecord(buffer, 0, buffer.length, this::handleOutcome);
     } catch (BackpressureException e) {
       client.oracle.countPath(
           e instanceof StorageFullException
@@ -129,6 +130,14 @@ public final class SimulatedWriter {
 
   public void waitForCapacity(int sizeBytes) {
     trackWait(writer.waitForCapacity(sizeBytes), isSuccess -> isSuccess);
+  }
+
+  /** Starts each kind of wait and cancels it, which must not affect the waits of other callers. */
+  public void cancelFutures() {
+    client.scheduler.writeTrace(client.getProcess(), "cancels futures of", this);
+    writer.waitForCommit().cancel(true);
+    writer.waitForCapacity(8).cancel(true);
+    writer.waitForTermination().cancel(true);
   }
 
   public Operation<Long> truncateLog(long startSequence) {
@@ -186,6 +195,25 @@ public final class SimulatedWriter {
   private boolean isStopCause(Throwable failure) {
     return (failure instanceof FencedException && log.getMaxSealEpoch() > getEpoch())
         || (failure instanceof ClosedException && (isStopRequested || client.isClosed()));
+  }
+
+  private void handleOutcome(long sequence, @Nullable PuffinException failure) {
+    client.runCallback(() -> checkOutcome(sequence, failure));
+    if (client.getBugs().drawOccurrence(ApplicationBugs.Bug.REENTRANT_CALLBACK)) {
+      client.runCallback(this::callWriterFromCallback);
+    }
+    if (client.getBugs().drawOccurrence(ApplicationBugs.Bug.THROWING_CALLBACK)) {
+      client.getBugs().throwFailure();
+    }
+  }
+
+  private void callWriterFromCallback() {
+    switch (client.getProcess().getRandom().nextInt(8)) {
+      case 0 -> close();
+      case 1 -> truncateLog(getCommittedEndSequence());
+      case 2 -> waitForCommit();
+      default -> appendRecord(8);
+    }
   }
 
   private void checkOutcome(long sequence, @Nullable PuffinException failure) {

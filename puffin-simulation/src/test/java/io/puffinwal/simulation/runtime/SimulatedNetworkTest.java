@@ -26,7 +26,7 @@ class SimulatedNetworkTest {
   private final Scheduler scheduler = new Scheduler(1, null);
   private final SimulatedNetwork network =
       new SimulatedNetwork(
-          scheduler, new NetworkProfile(1_000_000, 900_000, 0, 0.3, 0, 0, 0, 0, 50_000_000, false));
+          scheduler, new NetworkProfile(1_000_000, 900_000, 0, 0.3, 0, 0, 0, 0, 50_000_000));
   private final SimulatedProcess client =
       new SimulatedProcess(scheduler, new Host("client", 0, false), 1);
   private final SimulatedProcess server =

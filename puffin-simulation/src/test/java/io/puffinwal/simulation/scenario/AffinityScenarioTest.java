@@ -24,7 +24,7 @@ class AffinityScenarioTest extends AffinityScenario {
 
   @RepeatedTest(1)
   void hundredWritersSettleAlthoughTheirPollsOverlap() {
-    networkProfile = new NetworkProfile(25_000_000, 100_000, 1 << 20, 0, 0, 0, 0, 0, 0, false);
+    networkProfile = new NetworkProfile(25_000_000, 100_000, 1 << 20, 0, 0, 0, 0, 0, 0);
     startWriters(12, 100, 1024, PlacementPolicy.AFFINITY);
     runMillis(20_000);
     long rollCount = countRolls();

@@ -37,7 +37,7 @@ class DiskScenarioTest extends Scenario {
     startCluster(1);
     MemoryDisk.Snapshot snapshot = getVoter(ZONE_A).getDisk().createSnapshot();
     commitInZonesAAndB();
-    getVoter(ZONE_A).rollBackDisk(snapshot, true);
+    getVoter(ZONE_A).rollBackDisk(snapshot);
 
     assertRecoveryWaitsForZoneB();
     assertThat(countPath(RarePath.ROLLBACK_DETECTED)).isPositive();
@@ -74,7 +74,7 @@ class DiskScenarioTest extends Scenario {
     commitRecords(writer, 5);
     runMillis(10);
     killClient(writer.getClient());
-    getVoter(ZONE_A).rollBackDisk(snapshot, true);
+    getVoter(ZONE_A).rollBackDisk(snapshot);
     endOutage.run();
     getVoter(ZONE_A).start();
 

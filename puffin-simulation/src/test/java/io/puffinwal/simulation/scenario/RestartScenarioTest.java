@@ -31,7 +31,7 @@ class RestartScenarioTest extends Scenario {
 
   /** A join takes 125 ms, as it did on loaded machines (journal/restart-quorum.md). */
   private static final NetworkProfile SLOW_JOIN_NETWORK =
-      new NetworkProfile(62_000_000, 100_000, 1 << 20, 0, 0, 0, 0, 0, 0, false);
+      new NetworkProfile(62_000_000, 100_000, 1 << 20, 0, 0, 0, 0, 0, 0);
 
   private final List<SimulatedNode> unreachableNodes = new ArrayList<>();
 

@@ -136,7 +136,7 @@ class StarvedNodeScenarioTest extends AffinityScenario {
   /** All writers of the node detect its lag in the same tick, so their polls overlap. */
   @RepeatedTest(SEED_COUNT)
   void writersThatLeaveALaggingNodeTogetherStayWithinItsNeighborsLimits() {
-    networkProfile = new NetworkProfile(15_000_000, 100_000, 1 << 20, 0, 0, 0, 0, 0, 0, false);
+    networkProfile = new NetworkProfile(15_000_000, 100_000, 1 << 20, 0, 0, 0, 0, 0, 0);
     CpuModel model = startZoneOutageWithCpuModel(14);
     SimulatedNode node = findBusiestNode(ZONE_A);
     long initialCount = countClientsByNode().get(node.getId());
