@@ -1,13 +1,11 @@
 package io.puffinwal.examples.ledger;
 
-/** The final answer to one submission of a payment. */
+/** The answer to one submission of a payment. A retry gets the committed payment's outcome. */
 enum PaymentOutcome {
-  /** This submission is committed, and moved the money. */
+  /** The payment is committed, and moved the money once. */
   APPLIED,
-  /** This submission is committed, and the payer's balance was insufficient. */
+  /** The payment is committed, and the payer's balance was insufficient. */
   DECLINED,
-  /** An earlier submission of this payment is committed. */
-  DUPLICATE,
   /** This submission never takes effect. Submit the payment to the shard's current owner. */
   ABSENT
 }

@@ -7,6 +7,7 @@ import io.puffinwal.client.LogWriter;
 import io.puffinwal.client.OutcomeUnknownException;
 import io.puffinwal.client.PuffinClient;
 import io.puffinwal.client.UnavailableException;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
@@ -61,20 +62,41 @@ final class ShardOwner {
   }
 
   /**
-   * Submits a payment. The future stays pending until the outcome is final.
+   * Submits a payment. The future stays pending until the outcome is final. It fails if the number
+   * belongs to a different payment, or to one whose receipt has expired.
    *
    * @throws IllegalArgumentException if an earlier payment of the payer is missing
    */
   CompletableFuture<PaymentOutcome> submitPayment(Payment payment) {
-    PaymentOutcome outcome =
-        state.containsPayment(payment) ? PaymentOutcome.DUPLICATE : state.applyPayment(payment);
-    if (outcome != PaymentOutcome.DUPLICATE) {
-      lastAppendCommitted = resolveOutcome(appendRecord(ShardState.encodePayment(payment)));
-      if (++paymentsSinceSnapshot >= PAYMENTS_PER_SNAPSHOT) {
-        writeSnapshot();
-      }
+    if (state.containsPayment(payment)) {
+      return answerRetry(payment);
+    }
+    PaymentOutcome outcome = state.applyPayment(payment);
+    lastAppendCommitted = resolveOutcome(appendRecord(ShardState.encodePayment(payment)));
+    if (++paymentsSinceSnapshot >= PAYMENTS_PER_SNAPSHOT) {
+      writeSnapshot();
     }
     return lastAppendCommitted.thenApply(committed -> committed ? outcome : PaymentOutcome.ABSENT);
+  }
+
+  /** Even an error waits for the commit, because the original payment may turn out absent. */
+  private CompletableFuture<PaymentOutcome> answerRetry(Payment payment) {
+    Optional<ShardState.Receipt> receipt = state.findReceipt(payment);
+    return lastAppendCommitted.thenApply(
+        committed -> {
+          if (!committed) {
+            return PaymentOutcome.ABSENT;
+          }
+          if (receipt.isEmpty()) {
+            throw new IllegalStateException(
+                "The payment's number is used, and its outcome has expired: " + payment);
+          }
+          if (!receipt.get().payment().equals(payment)) {
+            throw new IllegalArgumentException(
+                "The payment's number belongs to a different payment: " + receipt.get().payment());
+          }
+          return receipt.get().outcome();
+        });
   }
 
   /** Hands the shard over gracefully: waits for the outcome of every payment, then closes. */

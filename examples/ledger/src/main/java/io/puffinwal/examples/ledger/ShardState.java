@@ -4,7 +4,10 @@ import io.puffinwal.client.LogReader;
 import io.puffinwal.client.LogRecord;
 import java.nio.ByteBuffer;
 import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
@@ -12,8 +15,11 @@ import java.util.TreeMap;
  * The accounts of one shard: a deterministic function of the shard's log. Not thread-safe.
  *
  * <pre>
- * payment record:  'P' payer:int number:long payee:int amountCents:long
- * snapshot record: 'S' (accountId:int balanceCents:long paymentCount:long)*
+ * payment record:  'P' payment
+ * snapshot record: 'R' receiptCount:int (payment isApplied:byte)* account*
+ * snapshot record without receipts: 'S' account*
+ * payment: payer:int number:long payee:int amountCents:long
+ * account: accountId:int balanceCents:long paymentCount:long
  * </pre>
  *
  * <p>A snapshot is one record, which limits a shard to about 100,000 accounts.
@@ -23,14 +29,23 @@ final class ShardState {
   static final long OPENING_BALANCE_CENTS = 100_000;
 
   private static final byte PAYMENT_TYPE = 'P';
-  private static final byte SNAPSHOT_TYPE = 'S';
-  private static final int PAYMENT_BYTES = 1 + 2 * Integer.BYTES + 2 * Long.BYTES;
+  private static final byte SNAPSHOT_TYPE = 'R';
+  private static final byte ACCOUNT_SNAPSHOT_TYPE = 'S';
+  static final int MAX_RECEIPT_COUNT = 3_000;
+  private static final int PAYMENT_BYTES = 2 * Integer.BYTES + 2 * Long.BYTES;
   private static final int ACCOUNT_BYTES = Integer.BYTES + 2 * Long.BYTES;
   private static final int PAGE_BYTES = 1 << 20;
 
   record Account(long balanceCents, long paymentCount) {}
 
+  record Receipt(Payment payment, PaymentOutcome outcome) {}
+
+  private record PaymentKey(int payer, long number) {}
+
   private final SortedMap<Integer, Account> accounts = new TreeMap<>();
+
+  /** The latest payments, oldest first. */
+  private final Map<PaymentKey, Receipt> receipts = new LinkedHashMap<>();
 
   /** Rebuilds the state from a range that starts at sequence 0 or at a snapshot. */
   static ShardState replayLog(LogReader reader, long startSequence, long endSequence) {
@@ -45,17 +60,34 @@ final class ShardState {
   }
 
   static byte[] encodePayment(Payment payment) {
-    return ByteBuffer.allocate(PAYMENT_BYTES)
-        .put(PAYMENT_TYPE)
+    return putPayment(ByteBuffer.allocate(1 + PAYMENT_BYTES).put(PAYMENT_TYPE), payment).array();
+  }
+
+  private static ByteBuffer putPayment(ByteBuffer buffer, Payment payment) {
+    return buffer
         .putInt(payment.payer())
         .putLong(payment.number())
         .putInt(payment.payee())
-        .putLong(payment.amountCents())
-        .array();
+        .putLong(payment.amountCents());
+  }
+
+  private static Payment readPayment(ByteBuffer buffer) {
+    return new Payment(buffer.getInt(), buffer.getLong(), buffer.getInt(), buffer.getLong());
   }
 
   byte[] encodeSnapshot() {
-    ByteBuffer buffer = ByteBuffer.allocate(1 + accounts.size() * ACCOUNT_BYTES).put(SNAPSHOT_TYPE);
+    ByteBuffer buffer =
+        ByteBuffer.allocate(
+                1
+                    + Integer.BYTES
+                    + receipts.size() * (PAYMENT_BYTES + 1)
+                    + accounts.size() * ACCOUNT_BYTES)
+            .put(SNAPSHOT_TYPE)
+            .putInt(receipts.size());
+    for (Receipt receipt : receipts.values()) {
+      putPayment(buffer, receipt.payment())
+          .put((byte) (receipt.outcome() == PaymentOutcome.APPLIED ? 1 : 0));
+    }
     accounts.forEach(
         (id, account) ->
             buffer.putInt(id).putLong(account.balanceCents()).putLong(account.paymentCount()));
@@ -64,6 +96,11 @@ final class ShardState {
 
   SortedMap<Integer, Account> getAccounts() {
     return Collections.unmodifiableSortedMap(accounts);
+  }
+
+  /** Returns the receipt of a recent payment with the same payer and number. */
+  Optional<Receipt> findReceipt(Payment payment) {
+    return Optional.ofNullable(receipts.get(new PaymentKey(payment.payer(), payment.number())));
   }
 
   boolean containsPayment(Payment payment) {
@@ -87,7 +124,28 @@ final class ShardState {
     Account payee = getAccount(payment.payee());
     accounts.put(
         payment.payee(), new Account(payee.balanceCents() + movedCents, payee.paymentCount()));
-    return movedCents > 0 ? PaymentOutcome.APPLIED : PaymentOutcome.DECLINED;
+    return addReceipt(payment, movedCents > 0).outcome();
+  }
+
+  private Receipt addReceipt(Payment payment, boolean isApplied) {
+    var receipt =
+        new Receipt(payment, isApplied ? PaymentOutcome.APPLIED : PaymentOutcome.DECLINED);
+    receipts.put(new PaymentKey(payment.payer(), payment.number()), receipt);
+    if (receipts.size() > MAX_RECEIPT_COUNT) {
+      receipts.remove(receipts.keySet().iterator().next());
+    }
+    return receipt;
+  }
+
+  private void restoreSnapshot(ByteBuffer record, int receiptCount) {
+    receipts.clear();
+    for (int index = 0; index < receiptCount; index++) {
+      addReceipt(readPayment(record), record.get() == 1);
+    }
+    accounts.clear();
+    while (record.hasRemaining()) {
+      accounts.put(record.getInt(), new Account(record.getLong(), record.getLong()));
+    }
   }
 
   private Account getAccount(int id) {
@@ -97,15 +155,9 @@ final class ShardState {
   private void applyRecord(ByteBuffer record) {
     byte type = record.get();
     switch (type) {
-      case PAYMENT_TYPE ->
-          applyPayment(
-              new Payment(record.getInt(), record.getLong(), record.getInt(), record.getLong()));
-      case SNAPSHOT_TYPE -> {
-        accounts.clear();
-        while (record.hasRemaining()) {
-          accounts.put(record.getInt(), new Account(record.getLong(), record.getLong()));
-        }
-      }
+      case PAYMENT_TYPE -> applyPayment(readPayment(record));
+      case SNAPSHOT_TYPE -> restoreSnapshot(record, record.getInt());
+      case ACCOUNT_SNAPSHOT_TYPE -> restoreSnapshot(record, 0);
       default -> throw new IllegalArgumentException("Not a ledger record: type=" + type);
     }
   }

@@ -31,7 +31,8 @@ class LedgerIT {
   private static final int MAX_AMOUNT_CENTS = 30_000;
   private static final int PAYMENTS_PER_OWNER = 3_000;
   private static final int MAX_UNANSWERED_COUNT = 400;
-  private static final Set<String> ACKNOWLEDGEMENTS = Set.of("APPLIED", "DECLINED", "DUPLICATE");
+  private static final Set<String> ACKNOWLEDGEMENTS =
+      Set.of("APPLIED", "DECLINED", "APPLIED AGAIN", "DECLINED AGAIN");
 
   private enum Handover {
     KILL,
@@ -41,7 +42,13 @@ class LedgerIT {
 
   /** A payment, the outcome that it has in a serial execution, and each submission's answer. */
   private record TrackedPayment(
-      String request, String expectedOutcome, List<CompletableFuture<String>> answers) {
+      int shard, Payment payment, String expectedOutcome, List<CompletableFuture<String>> answers) {
+    String formatRequest() {
+      return "pay shard-%d %d %d %d %d"
+          .formatted(
+              shard, payment.payer(), payment.number(), payment.payee(), payment.amountCents());
+    }
+
     boolean isAcknowledged() {
       return answers.stream().anyMatch(answer -> ACKNOWLEDGEMENTS.contains(answer.getNow("")));
     }
@@ -79,6 +86,7 @@ class LedgerIT {
     }
 
     payments.forEach(LedgerIT::assertAppliedOnce);
+    assertRetriesGetOriginalOutcomes(owner);
     try (PuffinClient client = cluster.createClientBuilder().build()) {
       IntStream.range(0, SHARD_COUNT).forEach(shard -> assertBalances(client, shard));
     }
@@ -110,9 +118,20 @@ class LedgerIT {
     var owner = new LedgerProcess(cluster.getEndpoints());
     processes.add(owner);
     sendToEveryShard(owner, "own", "OWNED");
+    List<ShardState> states;
+    try (PuffinClient client = cluster.createClientBuilder().build()) {
+      states =
+          IntStream.range(0, SHARD_COUNT)
+              .mapToObj(shard -> readState(client.openReader("shard-" + shard)))
+              .toList();
+    }
     for (TrackedPayment payment : payments) {
       if (!payment.isAcknowledged()) {
-        payment.answers().add(owner.sendRequest(payment.request()));
+        String suffix =
+            states.get(payment.shard()).containsPayment(payment.payment()) ? " AGAIN" : "";
+        payment
+            .answers()
+            .add(owner.sendRequest(payment.formatRequest()).thenApply(answer -> answer + suffix));
       }
     }
     return owner;
@@ -132,7 +151,7 @@ class LedgerIT {
       }
       TrackedPayment payment = createPayment();
       payments.add(payment);
-      payment.answers().add(owner.sendRequest(payment.request()));
+      payment.answers().add(owner.sendRequest(payment.formatRequest()));
     }
   }
 
@@ -148,7 +167,8 @@ class LedgerIT {
     }
     long number = expectedPaymentCounts[shard][payer]++;
     return new TrackedPayment(
-        "pay shard-%d %d %d %d %d".formatted(shard, payer, number, payee, amountCents),
+        shard,
+        new Payment(payer, number, payee, amountCents),
         isCovered ? "APPLIED" : "DECLINED",
         new ArrayList<>());
   }
@@ -157,22 +177,40 @@ class LedgerIT {
   private static void assertAppliedOnce(TrackedPayment payment) {
     String outcome = payment.expectedOutcome();
     assertThat(payment.answers().stream().map(CompletableFuture::join).toList())
-        .as(payment.request())
+        .as(payment.formatRequest())
         .isIn(
             List.of(outcome),
-            List.of(outcome, "DUPLICATE"),
+            List.of(outcome, outcome + " AGAIN"),
             List.of("ABSENT", outcome),
             List.of(NO_ANSWER, outcome),
-            List.of(NO_ANSWER, "DUPLICATE"));
+            List.of(NO_ANSWER, outcome + " AGAIN"));
+  }
+
+  private static ShardState readState(LogReader reader) {
+    LogRange range = reader.getRange().join();
+    return ShardState.replayLog(
+        reader, range.startSequenceInclusive(), range.endSequenceExclusive());
+  }
+
+  private void assertRetriesGetOriginalOutcomes(LedgerProcess owner) {
+    // These payments precede the shards' last snapshots.
+    for (TrackedPayment payment :
+        payments.subList(payments.size() - 8_000, payments.size() - 7_800)) {
+      assertThat(owner.sendRequest(payment.formatRequest()).join())
+          .isEqualTo(payment.expectedOutcome());
+      assertThat(owner.sendRequest(payment.formatRequest() + "0").join())
+          .startsWith("ERROR")
+          .contains("different payment");
+    }
+    assertThat(owner.sendRequest(payments.getFirst().formatRequest()).join())
+        .startsWith("ERROR")
+        .contains("expired");
   }
 
   private void assertBalances(PuffinClient client, int shard) {
     LogReader reader = client.openReader("shard-" + shard);
     LogRange range = reader.getRange().join();
-    var accounts =
-        ShardState.replayLog(reader, range.startSequenceInclusive(), range.endSequenceExclusive())
-            .getAccounts()
-            .values();
+    var accounts = readState(reader).getAccounts().values();
 
     assertThat(range.startSequenceInclusive()).as("truncation point").isPositive();
     assertThat(accounts.stream().mapToLong(ShardState.Account::balanceCents).toArray())
