@@ -38,6 +38,11 @@ public final class MoveWaitOptions {
                 progress.joiningCount(),
                 progress.historyPartitionCount(),
                 progress.missingRecordCount());
+    if (!progress.unhealthyNodeIds().isEmpty()) {
+      text +=
+          ". Waiting until these nodes are healthy or drained: "
+              + String.join(", ", progress.unhealthyNodeIds());
+    }
     if (!progress.isComplete() && !text.equals(lastProgressText)) {
       System.err.println(text);
       lastProgressText = text;

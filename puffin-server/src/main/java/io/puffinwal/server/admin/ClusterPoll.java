@@ -3,6 +3,7 @@ package io.puffinwal.server.admin;
 import io.puffinwal.protocol.cluster.ClusterState;
 import io.puffinwal.protocol.cluster.Member;
 import io.puffinwal.protocol.cluster.Membership;
+import io.puffinwal.protocol.cluster.NodeInfo;
 import io.puffinwal.protocol.message.GetNodeReport;
 import io.puffinwal.protocol.message.NodeReport;
 import io.puffinwal.protocol.message.TrafficClass;
@@ -92,7 +93,8 @@ public record ClusterPoll(
             .filter(
                 member -> member.nodeId().equals(nodeId) && !member.targetNodeId().equals(nodeId))
             .count(),
-        membership -> membership.formerNodeIds().contains(nodeId));
+        membership -> membership.formerNodeIds().contains(nodeId),
+        List.of());
   }
 
   public MoveProgress computeRebalanceProgress() {
@@ -101,11 +103,21 @@ public record ClusterPoll(
         state.partitions().stream()
             .filter(membership -> membership.countVoters() < state.zones().size())
             .count(),
-        membership -> !membership.formerNodeIds().isEmpty());
+        membership -> !membership.formerNodeIds().isEmpty(),
+        state.nodes().values().stream()
+            .filter(
+                node ->
+                    node.mode() == NodeInfo.Mode.ACTIVE
+                        && node.condition() != NodeInfo.Condition.HEALTHY)
+            .map(NodeInfo::id)
+            .toList());
   }
 
   private MoveProgress computeProgress(
-      int pendingMoveCount, long joiningCount, Predicate<Membership> isMoved) {
+      int pendingMoveCount,
+      long joiningCount,
+      Predicate<Membership> isMoved,
+      List<String> unhealthyNodeIds) {
     Set<String> synchronizedNodeIds = findSynchronizedNodeIds();
     Set<String> voterIds = new TreeSet<>();
     int incompleteCount = 0;
@@ -126,7 +138,8 @@ public record ClusterPoll(
         pendingMoveCount,
         (int) joiningCount,
         incompleteCount,
-        voterIds.stream().mapToLong(this::getMissingRecordCount).sum());
+        voterIds.stream().mapToLong(this::getMissingRecordCount).sum(),
+        unhealthyNodeIds);
   }
 
   private long getMissingRecordCount(String nodeId) {

@@ -1,5 +1,7 @@
 package io.puffinwal.server.admin;
 
+import java.util.List;
+
 /**
  * The work that a drain or a rebalance has left.
  *
@@ -7,10 +9,18 @@ package io.puffinwal.server.admin;
  * @param joiningCount partitions whose new node does not vote yet
  * @param historyPartitionCount moved partitions not yet known to be complete on every voter
  * @param missingRecordCount records that the voters of the moved partitions have yet to copy
+ * @param unhealthyNodeIds active nodes that get their share only once they are healthy
  */
 public record MoveProgress(
-    int pendingMoveCount, int joiningCount, int historyPartitionCount, long missingRecordCount) {
+    int pendingMoveCount,
+    int joiningCount,
+    int historyPartitionCount,
+    long missingRecordCount,
+    List<String> unhealthyNodeIds) {
   public boolean isComplete() {
-    return pendingMoveCount == 0 && joiningCount == 0 && historyPartitionCount == 0;
+    return pendingMoveCount == 0
+        && joiningCount == 0
+        && historyPartitionCount == 0
+        && unhealthyNodeIds.isEmpty();
   }
 }

@@ -148,6 +148,20 @@ class AdminClientTest {
   }
 
   @Test
+  void rebalanceIsIncompleteUntilAnAddedNodeHasItsShare() {
+    NodeRegistration newNode = ClusterStates.createRegistration("a3");
+    changeNode(new ChangeNode(Operation.ADD, newNode.id(), newNode.zone(), newNode.address()));
+    assertThat(waitForResult(client::pollCluster).computeRebalanceProgress().isComplete())
+        .isFalse();
+
+    cluster.startNode(newNode.id());
+    cluster.time.runUntil(
+        () -> waitForResult(client::pollCluster).computeRebalanceProgress().isComplete(), TIMEOUT);
+
+    assertThat(cluster.countPartitions(newNode.id())).isEqualTo(21);
+  }
+
+  @Test
   void refusesInvalidChanges() {
     changeNode(ChangeNode.of(Operation.DRAIN, "a1"));
     assertThat(expectRefusal(ChangeNode.of(Operation.DRAIN, "a2")))
