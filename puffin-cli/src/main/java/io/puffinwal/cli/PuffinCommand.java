@@ -9,6 +9,9 @@ import io.puffinwal.cli.local.LocalCommand;
 import io.puffinwal.cli.log.LogCommand;
 import io.puffinwal.cli.node.NodeCommand;
 import io.puffinwal.cli.zookeeper.ZooKeeperCommand;
+import io.puffinwal.console.CommandException;
+import io.puffinwal.console.ExitCodes;
+import io.puffinwal.console.ReadOnlyCommand;
 import io.puffinwal.console.UnitConverters;
 import java.time.Duration;
 import java.util.List;
@@ -31,7 +34,7 @@ import picocli.CommandLine.Spec;
       "%nExit codes: 0 success, 1 failure, 2 usage error, 3 outcome unknown, 4 node superseded.",
       "To get started, run: puffin demo"
     })
-public final class PuffinCommand {
+public final class PuffinCommand implements ReadOnlyCommand {
   private static final List<Class<?>> SUBCOMMANDS =
       List.of(
           DemoCommand.class,
@@ -84,9 +87,28 @@ public final class PuffinCommand {
         .setCaseInsensitiveEnumValuesAllowed(true)
         // A log name may start with '@'.
         .setExpandAtFiles(false)
+        .setExecutionStrategy(PuffinCommand::executeAndCheckOutput)
         .setParameterExceptionHandler(ErrorReporter::reportUsageError)
         .setExecutionExceptionHandler(
             (exception, commandLine, _) -> ErrorReporter.reportFailure(exception, commandLine));
+  }
+
+  /**
+   * {@link System#out} swallows write errors, but success must mean that the result was written.
+   */
+  private static int executeAndCheckOutput(CommandLine.ParseResult parseResult) {
+    int exitCode = new CommandLine.RunLast().execute(parseResult);
+    if (exitCode != ExitCodes.SUCCESS || !System.out.checkError()) {
+      return exitCode;
+    }
+    CommandLine subcommand = parseResult.asCommandLineList().getLast();
+    return ErrorReporter.reportFailure(
+        subcommand.getCommand() instanceof ReadOnlyCommand || subcommand.isUsageHelpRequested()
+            ? new CommandException("cannot write the result to stdout")
+            : new CommandException(
+                ExitCodes.OUTCOME_UNKNOWN,
+                "the command took effect, but its result cannot be written to stdout"),
+        subcommand);
   }
 
   @Command(

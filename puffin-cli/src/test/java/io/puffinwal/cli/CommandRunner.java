@@ -60,8 +60,14 @@ final class CommandRunner {
   }
 
   Result runCommand(String commandLine, String stdin) throws Exception {
+    Path stdoutFile = Files.createTempFile(directory, "output", "");
+    Result result = runCommand(commandLine, stdin, stdoutFile);
+    return new Result(result.exitCode(), Files.readString(stdoutFile, UTF_8), result.stderr());
+  }
+
+  /** Writes the command's stdout to {@code stdoutFile} instead of the result. */
+  Result runCommand(String commandLine, String stdin, Path stdoutFile) throws Exception {
     Path stdinFile = Files.writeString(Files.createTempFile(directory, "stdin", ""), stdin);
-    Path stdoutFile = Files.createTempFile(directory, "stdout", "");
     Path stderrFile = Files.createTempFile(directory, "stderr", "");
     Process process =
         createBuilder(commandLine)
@@ -74,10 +80,7 @@ final class CommandRunner {
     } finally {
       process.destroy();
     }
-    return new Result(
-        process.exitValue(),
-        Files.readString(stdoutFile, UTF_8),
-        Files.readString(stderrFile, UTF_8));
+    return new Result(process.exitValue(), "", Files.readString(stderrFile, UTF_8));
   }
 
   /** Starts a command whose standard streams are pipes. */

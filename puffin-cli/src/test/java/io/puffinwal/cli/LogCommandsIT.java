@@ -18,6 +18,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class LogCommandsIT {
+  private static final Path FULL_DEVICE = Path.of("/dev/full");
   private static CommandRunner runner;
 
   @BeforeAll
@@ -47,6 +48,25 @@ class LogCommandsIT {
 
     assertThat(appendLines("many", lines)).isEqualTo(lines);
     assertThat(readLines("many")).isEqualTo(lines);
+  }
+
+  @Test
+  void namesTheCommittedLinesIfStdoutFails() throws Exception {
+    String lines = IntStream.range(0, 200_000).mapToObj(index -> index + "\n").collect(joining());
+
+    String stderr =
+        runner.runCommand("log append no-stdout", lines, FULL_DEVICE).assertExitCode(3).stderr();
+
+    assertThat(stderr)
+        .contains(
+            "The first %d input lines are committed, from sequence 0"
+                .formatted(readLines("no-stdout").lines().count()));
+  }
+
+  @Test
+  void neverSucceedsIfTheResultCannotBeWritten() throws Exception {
+    runner.runCommand("log recover no-result --yes", "", FULL_DEVICE).assertExitCode(3);
+    runner.runCommand("log describe no-result", "", FULL_DEVICE).assertExitCode(1);
   }
 
   @Test

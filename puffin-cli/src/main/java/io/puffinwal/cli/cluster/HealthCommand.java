@@ -3,6 +3,7 @@ package io.puffinwal.cli.cluster;
 import io.puffinwal.cli.admin.AdminCommand;
 import io.puffinwal.cli.admin.HealthSummary;
 import io.puffinwal.console.CommandException;
+import io.puffinwal.console.ReadOnlyCommand;
 import io.puffinwal.server.admin.ClusterAdmin;
 import java.time.Duration;
 import picocli.CommandLine.Command;
@@ -16,7 +17,7 @@ import picocli.CommandLine.Option;
           + " every zone."
     },
     footer = {"%nExample:", "  puffin cluster health --wait 30s"})
-final class HealthCommand extends AdminCommand {
+final class HealthCommand extends AdminCommand implements ReadOnlyCommand {
   @Option(
       names = "--wait",
       paramLabel = "DURATION",

@@ -2,6 +2,7 @@ package io.puffinwal.cli.cluster;
 
 import io.puffinwal.cli.admin.AdminCommand;
 import io.puffinwal.console.CommandException;
+import io.puffinwal.console.ReadOnlyCommand;
 import io.puffinwal.server.admin.ClusterAdmin;
 import picocli.CommandLine.Command;
 
@@ -12,7 +13,7 @@ import picocli.CommandLine.Command;
       "A '!' marks those with a problem. Exits with 1 if the cluster is not healthy."
     },
     footer = {"%nExample:", "  watch puffin cluster status"})
-final class StatusCommand extends AdminCommand {
+final class StatusCommand extends AdminCommand implements ReadOnlyCommand {
   @Override
   protected void runWithAdmin(ClusterAdmin admin) {
     ClusterOverview overview = ClusterOverview.fromReport(admin.checkHealth());

@@ -5,6 +5,7 @@ import io.puffinwal.client.LogDescription.Replica;
 import io.puffinwal.client.LogDescription.ReplicaStatus;
 import io.puffinwal.client.LogDescription.Segment;
 import io.puffinwal.client.PuffinClient;
+import io.puffinwal.console.ReadOnlyCommand;
 import io.puffinwal.console.Table;
 import java.util.List;
 import picocli.CommandLine.Command;
@@ -13,7 +14,7 @@ import picocli.CommandLine.Command;
     name = "describe",
     description = "Show a log's range, segments and replicas. Never fences.",
     footer = {"%nExample:", "  puffin log describe shard-17 --output json"})
-final class DescribeCommand extends SingleLogCommand {
+final class DescribeCommand extends SingleLogCommand implements ReadOnlyCommand {
   record Result(
       String name,
       long epoch,

@@ -15,10 +15,12 @@ import java.io.OutputStream;
 import java.time.Duration;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Appends the lines of a stream, pipelined, and prints each committed sequence. One thread reads
@@ -38,6 +40,10 @@ final class LineAppender {
   private final LogWriter writer;
   private final RecordEncoding encoding;
   private final Duration timeout;
+  private boolean isInputStopped;
+  private long acceptedCount;
+  private long committedCount;
+  private @Nullable CommandException lineFailure;
 
   LineAppender(LogWriter writer, RecordEncoding encoding, Duration timeout) {
     this.writer = writer;
@@ -50,23 +56,62 @@ final class LineAppender {
    *
    * @throws CommandException naming the first line that is not known to be committed
    */
-  @SuppressWarnings("ReferenceEquality") // endOfInput is a sentinel.
-  void appendLines(InputStream input, OutputStream output)
-      throws IOException, InterruptedException {
+  void appendLines(InputStream input, OutputStream output) throws InterruptedException {
     Thread.ofPlatform().name("stdin-reader").daemon().start(() -> submitLines(input));
-    for (long lineNumber = 1; ; lineNumber++) {
+    try {
+      printSequences(output);
+    } catch (IOException e) {
+      throw new CommandException(
+          ExitCodes.OUTCOME_UNKNOWN,
+          "cannot write the sequences to stdout: %s. %s"
+              .formatted(e.getMessage(), settlePendingLines()));
+    }
+    if (lineFailure != null) {
+      throw lineFailure;
+    }
+  }
+
+  private void printSequences(OutputStream output) throws IOException, InterruptedException {
+    while (true) {
       CompletableFuture<Long> outcome = outcomes.peek();
-      if (outcome == null || !outcome.isDone() || outcome.isCompletedExceptionally()) {
+      if (outcome == null || !outcome.isDone()) {
         output.flush();
       }
-      outcome = outcomes.take();
-      if (outcome == endOfInput) {
+      if (!waitForCommit(outcomes.take())) {
         output.flush();
         return;
       }
-      output.write(Long.toString(waitForSequence(outcome, lineNumber)).getBytes(US_ASCII));
+      output.write(
+          Long.toString(writer.getSettledEndSequence() + committedCount - 1).getBytes(US_ASCII));
       output.write('\n');
     }
+  }
+
+  /** Appends no further line, waits for the accepted ones and describes which are committed. */
+  private String settlePendingLines() throws InterruptedException {
+    long finalAcceptedCount = stopInput();
+    while (lineFailure == null && committedCount < finalAcceptedCount) {
+      waitForCommit(outcomes.take());
+    }
+    return "The first %d input lines are committed, from sequence %d; %s"
+        .formatted(
+            committedCount,
+            writer.getSettledEndSequence(),
+            lineFailure == null ? "later lines were not appended." : lineFailure.getMessage());
+  }
+
+  private synchronized long stopInput() {
+    isInputStopped = true;
+    return acceptedCount;
+  }
+
+  private synchronized CompletableFuture<Long> appendUnlessStopped(byte[] payload) {
+    if (isInputStopped) {
+      throw new CancellationException("stdout has failed");
+    }
+    CompletableFuture<Long> outcome = writer.appendRecord(payload);
+    acceptedCount++;
+    return outcome;
   }
 
   private void submitLines(InputStream input) {
@@ -77,7 +122,7 @@ final class LineAppender {
           outcomes.put(appendWithBackpressure(encoding.decodeLine(line)));
         }
         outcomes.put(endOfInput);
-      } catch (IOException | RuntimeException e) {
+      } catch (IOException | RuntimeException | Error e) {
         outcomes.put(CompletableFuture.failedFuture(e));
       }
     } catch (InterruptedException _) {
@@ -89,7 +134,7 @@ final class LineAppender {
       throws InterruptedException {
     while (true) {
       try {
-        return writer.appendRecord(payload);
+        return appendUnlessStopped(payload);
       } catch (QueueFullException _) {
         // The timeout of the oldest pending append bounds this wait.
         writer.waitForCapacity(payload.length).join();
@@ -101,19 +146,26 @@ final class LineAppender {
     }
   }
 
-  private long waitForSequence(CompletableFuture<Long> outcome, long lineNumber)
-      throws InterruptedException {
+  /** Returns false at the end of the input, or after it has set {@link #lineFailure}. */
+  @SuppressWarnings("ReferenceEquality") // endOfInput is a sentinel.
+  private boolean waitForCommit(CompletableFuture<Long> outcome) throws InterruptedException {
+    if (outcome == endOfInput) {
+      return false;
+    }
     String timeoutReason = waitForCompletion(outcome) ? null : explainTimeout();
     if (timeoutReason != null) {
       // Closing completes every pending append as unknown or rejected.
       writer.close();
     }
     try {
-      return outcome.get();
+      outcome.get();
+      committedCount++;
+      return true;
     } catch (ExecutionException e) {
       Throwable cause = outcome.exceptionNow();
       String reason = timeoutReason != null ? timeoutReason : String.valueOf(cause.getMessage());
-      throw createFailure(cause, lineNumber, reason);
+      lineFailure = createFailure(cause, committedCount + 1, reason);
+      return false;
     }
   }
 

@@ -2,6 +2,7 @@ package io.puffinwal.cli.log;
 
 import io.puffinwal.client.PuffinClient;
 import io.puffinwal.console.ClientOptions;
+import io.puffinwal.console.ReadOnlyCommand;
 import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -11,7 +12,7 @@ import picocli.CommandLine.Option;
     name = "list",
     description = "Print the names of logs in sorted order.",
     footer = {"%nExample:", "  puffin log list --prefix shard-"})
-final class ListCommand implements Runnable {
+final class ListCommand implements Runnable, ReadOnlyCommand {
   @Option(
       names = "--prefix",
       paramLabel = "TEXT",

@@ -9,6 +9,7 @@ import io.puffinwal.client.PuffinClient;
 import io.puffinwal.client.TruncatedException;
 import io.puffinwal.console.CommandException;
 import io.puffinwal.console.ExitCodes;
+import io.puffinwal.console.ReadOnlyCommand;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Duration;
@@ -29,7 +30,7 @@ import picocli.CommandLine.Option;
       "  puffin log read shard-17 --from 100 --to 200",
       "  puffin log read shard-17 --follow --encoding base64"
     })
-final class ReadCommand extends SingleLogCommand {
+final class ReadCommand extends SingleLogCommand implements ReadOnlyCommand {
   private static final Duration CREATION_POLL_INTERVAL = Duration.ofMillis(100);
 
   @Option(

@@ -1,6 +1,7 @@
 package io.puffinwal.cli.log;
 
 import io.puffinwal.client.PuffinClient;
+import io.puffinwal.console.ReadOnlyCommand;
 import java.util.Locale;
 import java.util.Map;
 import picocli.CommandLine.Command;
@@ -13,7 +14,7 @@ import picocli.CommandLine.Option;
       "Exits with 3 if the append is undecided; 'log recover' decides it."
     },
     footer = {"%nExample:", "  puffin log resolve shard-17 --epoch 4 --sequence 1032"})
-final class ResolveCommand extends SingleLogCommand {
+final class ResolveCommand extends SingleLogCommand implements ReadOnlyCommand {
   @Option(names = "--epoch", required = true, paramLabel = "E", description = "The writer's epoch.")
   private long epoch;
 

@@ -2,6 +2,7 @@ package io.puffinwal.cli.node;
 
 import io.puffinwal.console.ExitCodes;
 import io.puffinwal.console.OutputOptions;
+import io.puffinwal.console.ReadOnlyCommand;
 import io.puffinwal.console.Table;
 import io.puffinwal.protocol.text.Units;
 import io.puffinwal.storage.InspectionReport;
@@ -20,7 +21,7 @@ import picocli.CommandLine.Option;
       "Changes nothing. Exits with 1 if it finds damage."
     },
     footer = {"%nExample:", "  puffin node inspect --directory /var/lib/puffin/data"})
-final class InspectCommand implements Callable<Integer> {
+final class InspectCommand implements Callable<Integer>, ReadOnlyCommand {
   @Option(
       names = "--directory",
       required = true,
