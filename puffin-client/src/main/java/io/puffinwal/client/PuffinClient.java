@@ -47,7 +47,7 @@ public interface PuffinClient extends AutoCloseable {
    * Like {@link #openWriter(String)}, at the application's own fencing token. An epoch can be used
    * by one call only, whether or not that call succeeds.
    *
-   * @param epoch at least 1
+   * @param epoch from 1 to 2^62
    * @return the writer; fails with {@link FencedException} unless {@code epoch} exceeds every epoch
    *     that has opened the log
    */
@@ -62,8 +62,9 @@ public interface PuffinClient extends AutoCloseable {
    *
    * @return the outcome; fails with {@link OutcomeUnknownException} while the append is not
    *     provably committed and no later epoch has finished opening the log, with {@link
-   *     OutcomeExpiredException} if the epoch has no retained records and is not among the last
-   *     256, and with {@link LogNotFoundException} if the log was never created
+   *     OutcomeExpiredException} if the epoch has no retained records, is not among the last 256
+   *     and ended before the outcome retention period, and with {@link LogNotFoundException} if the
+   *     log was never created
    */
   CompletableFuture<AppendOutcome> resolveAppend(String name, long epoch, long sequence);
 

@@ -1,6 +1,7 @@
 package io.puffinwal.runtime;
 
 import java.time.Duration;
+import java.time.Instant;
 import java.util.concurrent.Executor;
 import java.util.random.RandomGenerator;
 
@@ -25,6 +26,14 @@ public interface EventLoop extends Executor {
 
   /** Returns monotonic time. Only liveness may depend on it. */
   long getNanoTime();
+
+  /**
+   * Returns the calendar time, which may be wrong and may step back. Only retention may depend on
+   * it.
+   */
+  default Instant getWallClockTime() {
+    return Instant.now();
+  }
 
   /**
    * Returns the CPU time that the loop's thread has used, or 0 if it is not measured. Call it on

@@ -2,6 +2,8 @@ package io.puffinwal.protocol.metadatalog;
 
 import static java.util.Objects.requireNonNull;
 
+import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
@@ -82,7 +84,21 @@ public record MetadataEntry(
         committedTruncationPoint,
         false,
         List.copyOf(newSegments),
-        history.addEpoch(epoch, epochStartSequence, endSequence, truncationPoint));
+        history.addEpoch(epoch, epochStartSequence, endSequence));
+  }
+
+  /**
+   * Keeps the outcomes of newly finished epochs for {@code retention}, and forgets expired ones.
+   */
+  public MetadataEntry expireOutcomes(Instant now, Duration retention) {
+    return new MetadataEntry(
+        epoch,
+        epochStartSequence,
+        truncationPoint,
+        committedTruncationPoint,
+        isDeleted,
+        segments,
+        history.expireRanges(truncationPoint, now, retention));
   }
 
   /** R11: closes the open segment at {@code endSequence} and opens one in {@code partition}. */

@@ -4,23 +4,25 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.puffinwal.protocol.MalformedDataException;
 import io.puffinwal.protocol.Wire;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Format 1 of a {@link MetadataEntry}. Every field but the first is a varint. A delta is relative
- * to the previous element's epoch or end, and to 0 for the first element.
+ * Format 2 of a {@link MetadataEntry}. Every field but the first is a varint. A delta is relative
+ * to the previous element's epoch, end or expiry, and to 0 for the first element. Format 1 has no
+ * expiryDelta.
  *
  * <pre>
  * entry   = formatVersion:u8  isDeleted  epoch  epochStartSequence  committedTruncationPoint
  *           truncationDelta  segmentCount  segment*  oldestResolvableEpoch  rangeCount  range*
  * segment = epochDelta  ordinal  partition  startDelta  recordCount  closing
  * closing = 0 if the segment is open, else 1 + closingEpoch - epoch
- * range   = epochDelta  startDelta  recordCount
+ * range   = epochDelta  startDelta  recordCount  expiryDelta (zigzag-encoded)
  * </pre>
  */
 public final class MetadataEntryCodec {
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
 
   private MetadataEntryCodec() {}
 
@@ -72,12 +74,16 @@ public final class MetadataEntryCodec {
     writeFields(out, history.oldestResolvableEpoch(), history.ranges().size());
     long previousEpoch = 0;
     long previousEnd = 0;
+    long previousExpiry = 0;
     for (EpochHistory.Range range : history.ranges()) {
+      long expiryDelta = range.expirySeconds() - previousExpiry;
       writeFields(
           out,
           range.epoch() - previousEpoch,
           range.startSequence() - previousEnd,
-          range.endSequence() - range.startSequence());
+          range.endSequence() - range.startSequence(),
+          (expiryDelta << 1) ^ (expiryDelta >> 63));
+      previousExpiry = range.expirySeconds();
       previousEpoch = range.epoch();
       previousEnd = range.endSequence();
     }
@@ -91,7 +97,7 @@ public final class MetadataEntryCodec {
 
   private static MetadataEntry readEntry(ByteBuf in) {
     int formatVersion = in.readUnsignedByte();
-    if (formatVersion != FORMAT_VERSION) {
+    if (formatVersion < 1 || formatVersion > FORMAT_VERSION) {
       throw new MalformedDataException(
           "Unsupported metadata entry format: version=%d supportedVersion=%d. Upgrade the client."
               .formatted(formatVersion, FORMAT_VERSION));
@@ -108,7 +114,7 @@ public final class MetadataEntryCodec {
             committedTruncationPoint,
             isDeleted,
             readSegments(in),
-            readHistory(in));
+            readHistory(in, formatVersion));
     checkInvariants(entry);
     return entry;
   }
@@ -132,16 +138,23 @@ public final class MetadataEntryCodec {
     return List.copyOf(segments);
   }
 
-  private static EpochHistory readHistory(ByteBuf in) {
+  private static EpochHistory readHistory(ByteBuf in, int formatVersion) {
     long oldestResolvableEpoch = Wire.readVarLong(in);
     List<EpochHistory.Range> ranges = new ArrayList<>();
+    long expiry = EpochHistory.UNSET_EXPIRY;
     long epoch = 0;
     long end = 0;
     for (int count = Wire.readLength(in); count > 0; count--) {
       epoch = readDelta(in, epoch);
       long start = readDelta(in, end);
       end = readDelta(in, start);
-      ranges.add(new EpochHistory.Range(epoch, start, end));
+      if (formatVersion > 1) {
+        long zigzagDelta = Wire.readVarLong(in);
+        expiry += (zigzagDelta >>> 1) ^ -(zigzagDelta & 1);
+        check(
+            expiry >= 0 && expiry <= Instant.MAX.getEpochSecond(), "an expiry is not a valid time");
+      }
+      ranges.add(new EpochHistory.Range(epoch, start, end, expiry));
     }
     return new EpochHistory(oldestResolvableEpoch, List.copyOf(ranges));
   }

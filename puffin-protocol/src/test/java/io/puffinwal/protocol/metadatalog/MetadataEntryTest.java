@@ -8,12 +8,15 @@ import io.puffinwal.protocol.Position;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.LongStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
@@ -38,7 +41,9 @@ final class MetadataEntryTest {
       switch (entry.isDeleted() ? 0 : random.nextInt(8)) {
         case 0, 1 ->
             entry =
-                entry.startEpoch(entry.epoch() + random.nextInt(1, 4), end, random.nextInt(1024));
+                entry
+                    .startEpoch(entry.epoch() + random.nextInt(1, 4), end, random.nextInt(1024))
+                    .expireOutcomes(Instant.ofEpochSecond(entry.epoch() + end % 7), Duration.ZERO);
         case 2 -> entry = entry.rollSegment(end, random.nextInt(1024));
         case 3 ->
             entry =
@@ -111,13 +116,47 @@ final class MetadataEntryTest {
       entry =
           entry
               .startEpoch(epoch, end, 7)
+              .expireOutcomes(Instant.ofEpochSecond(epoch), Duration.ofMinutes(1))
               .truncateBelow(end)
               .removeSegments(segment -> segment.isObsolete(end));
     }
 
-    assertThat(MetadataEntryCodec.encode(entry)).hasSizeLessThan(1024);
+    assertThat(MetadataEntryCodec.encode(entry))
+        .hasSizeLessThan(1024 + EpochHistory.MIN_RANGE_COUNT);
     assertThat(entry.history().oldestResolvableEpoch())
         .isEqualTo(20_000 - EpochHistory.MIN_RANGE_COUNT);
+  }
+
+  @Test
+  void keepsTruncatedEpochsUntilTheirRetentionEnds() {
+    MetadataEntry entry = MetadataEntry.NONE;
+    for (long epoch = 1; epoch <= 300; epoch++) {
+      entry = entry.startEpoch(epoch, epoch - 1, 0).truncateBelow(epoch - 1);
+    }
+    Instant startTime = Instant.parse("2027-01-01T00:00:00Z");
+    entry = entry.expireOutcomes(startTime, Duration.ofDays(1));
+    Instant endTime = startTime.plus(Duration.ofDays(1));
+
+    assertThat(entry.expireOutcomes(endTime, Duration.ZERO).history().ranges()).hasSize(299);
+    assertThat(entry.expireOutcomes(endTime.plusSeconds(1), Duration.ZERO).history().ranges())
+        .hasSize(256);
+  }
+
+  @Test
+  void boundsTheHistoryIfTheClockNeverAdvances() {
+    int rangeCount = EpochHistory.MAX_RANGE_COUNT + 5;
+    var history =
+        new EpochHistory(
+            0,
+            LongStream.range(0, rangeCount)
+                .mapToObj(index -> new EpochHistory.Range(index + 1, index, index + 1))
+                .toList());
+
+    assertThat(
+            history
+                .expireRanges(rangeCount, Instant.EPOCH, Duration.ofDays(1))
+                .oldestResolvableEpoch())
+        .isEqualTo(6);
   }
 
   @Test
@@ -150,9 +189,9 @@ final class MetadataEntryTest {
 
   @Test
   void refusesALaterFormat() {
-    assertThatThrownBy(() -> MetadataEntryCodec.decode(new byte[] {2}))
+    assertThatThrownBy(() -> MetadataEntryCodec.decode(new byte[] {3}))
         .isInstanceOf(MalformedDataException.class)
-        .hasMessageContaining("version=2");
+        .hasMessageContaining("version=3");
   }
 
   private static MetadataEntry createSampleEntry() {

@@ -1,6 +1,7 @@
 package io.puffinwal.simulation.runtime;
 
 import io.puffinwal.runtime.EventLoop;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.random.RandomGenerator;
@@ -13,6 +14,7 @@ public final class SimulatedProcess implements EventLoop {
   private final double clockRate;
   private final List<Scheduler.Event> deferredEvents = new ArrayList<>();
   private long clockOffsetNanos;
+  private long clockStepNanos;
   private long cpuNanos;
   private boolean isAlive = true;
   private boolean isPaused;
@@ -34,6 +36,11 @@ public final class SimulatedProcess implements EventLoop {
   @Override
   public long getNanoTime() {
     return clockOffsetNanos + (long) (scheduler.getNowNanos() * clockRate);
+  }
+
+  @Override
+  public Instant getWallClockTime() {
+    return Instant.EPOCH.plusNanos((long) (scheduler.getNowNanos() * clockRate) + clockStepNanos);
   }
 
   @Override
@@ -102,6 +109,7 @@ public final class SimulatedProcess implements EventLoop {
   public void stepClock(long stepNanos) {
     scheduler.writeTrace(host, "steps its clock: nanos =", stepNanos);
     clockOffsetNanos += stepNanos;
+    clockStepNanos += stepNanos;
     scheduler.advanceTimers(this, (long) (stepNanos / clockRate) - 2);
   }
 

@@ -139,7 +139,7 @@ class DeletionScenarioTest extends Scenario {
   }
 
   @RepeatedTest(1)
-  void outcomeOfATruncatedEpochExpiresExplicitlyAfter256LaterOnes() {
+  void outcomeOfATruncatedEpochExpiresExplicitlyAfter256LaterOnesAndADay() {
     startCluster(1);
     SimulatedClient client = startClient();
     List<AppendHistory> appends = new ArrayList<>();
@@ -149,12 +149,27 @@ class DeletionScenarioTest extends Scenario {
       waitForValue(writer.truncateLog(writer.getCommittedEndSequence()));
     }
 
+    assertThat(waitForValue(client.resolveAppend(appends.getFirst())))
+        .isEqualTo(AppendOutcome.COMMITTED);
+
+    client.getProcess().stepClock(Duration.ofHours(25).toNanos());
+    waitForValue(client.openWriter(log, 0));
     Operation<AppendOutcome> oldest = client.resolveAppend(appends.getFirst());
     waitUntil(oldest::isDone);
 
     assertThat(oldest.getFailure()).isInstanceOf(OutcomeExpiredException.class);
     assertThat(waitForValue(client.resolveAppend(appends.get(4))))
         .isEqualTo(AppendOutcome.COMMITTED);
+  }
+
+  @RepeatedTest(1)
+  void resolvesAnEpochAboveTheGreatestRequestableOne() {
+    startCluster(1);
+    SimulatedClient client = startClient();
+    waitForValue(client.openWriter(log, 1L << 62));
+    AppendHistory append = commitRecords(waitForValue(client.openWriter(log, 0)), 1).getFirst();
+
+    assertThat(waitForValue(client.resolveAppend(append))).isEqualTo(AppendOutcome.COMMITTED);
   }
 
   @RepeatedTest(SEED_COUNT)

@@ -21,6 +21,7 @@ import io.puffinwal.protocol.message.Seal;
 import io.puffinwal.protocol.message.StatusResponse;
 import io.puffinwal.protocol.metadatalog.MetadataEntry;
 import io.puffinwal.protocol.metadatalog.Segment;
+import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -186,7 +187,10 @@ final class LogOpener {
           endSequence -> {
             int partition = service.getPlacement().choosePartition(metadataLogId);
             commitEntry(
-                cleaner.removeDeleted(entry).startEpoch(epoch, endSequence, partition),
+                cleaner
+                    .removeDeleted(entry)
+                    .startEpoch(epoch, endSequence, partition)
+                    .expireOutcomes(cluster.getLoop().getWallClockTime(), Duration.ofDays(1)),
                 entryIndex,
                 commit);
           };
