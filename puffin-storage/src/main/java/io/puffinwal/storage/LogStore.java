@@ -49,7 +49,23 @@ public interface LogStore {
 
   DiskMark getDurableMark();
 
-  /** Starts writing under {@code incarnation}. The store modifies no file before this call. */
+  /**
+   * Returns the value of the last {@link #writeNodeMetadata}, durable or not, which the caller must
+   * not modify. It is empty if there was none, and may be empty if {@link #hasLostState}.
+   */
+  byte[] getNodeMetadata();
+
+  /**
+   * Atomically replaces the opaque node metadata, independently of the order of other writes. Also
+   * allowed before {@link #beginIncarnation} and while the store is full.
+   *
+   * @param onDurable runs, in the order of the calls, once this value or a later one is durable
+   */
+  void writeNodeMetadata(byte[] value, Runnable onDurable);
+
+  /**
+   * Starts writing under {@code incarnation}. Only the node metadata can change before this call.
+   */
   void beginIncarnation(long incarnation);
 
   /** Returns a snapshot of all logs, in a deterministic order. */

@@ -135,4 +135,14 @@ final class ObservedStore implements LogStore {
   public StoreStatistics getStatistics() {
     return store.getStatistics();
   }
+
+  @Override
+  public byte[] getNodeMetadata() {
+    return store.getNodeMetadata();
+  }
+
+  @Override
+  public void writeNodeMetadata(byte[] value, Runnable onDurable) {
+    store.writeNodeMetadata(value, onDurable);
+  }
 }

@@ -3,6 +3,8 @@ package io.puffinwal.storage.disk;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.SortedMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,6 +40,9 @@ public interface Disk extends AutoCloseable {
   record Read(
       String fileName, long fileOffset, int length, byte[] destination, int destinationOffset) {}
 
+  /** A read whose result is unknown: its destination range holds arbitrary bytes. */
+  record ReadFailure(Read read, IOException cause) {}
+
   /** Returns the alignment of write offsets, write lengths and file sizes; a power of two. */
   int getBlockBytes();
 
@@ -62,11 +67,8 @@ public interface Disk extends AutoCloseable {
   void write(
       String fileName, long offset, ByteBuffer[] buffers, IoClass ioClass, Completion completion);
 
-  /**
-   * Performs {@code reads}. The destination of an unreadable range is left unchanged, so the
-   * caller's checksum reports it as damage.
-   */
-  void read(List<Read> reads, IoClass ioClass, Runnable completion);
+  /** Performs {@code reads}, and passes those that failed to {@code completion}. */
+  void read(List<Read> reads, IoClass ioClass, Consumer<List<ReadFailure>> completion);
 
   /**
    * Atomically creates a file that reads as {@code sizeBytes} zeros.
@@ -81,11 +83,17 @@ public interface Disk extends AutoCloseable {
 
   void deleteFile(String fileName, Completion completion);
 
-  /** Returns the file names in ascending order. Blocks. */
-  List<String> listFiles() throws IOException;
+  /**
+   * Reports the files that something else has changed since this disk was opened. A {@link
+   * FileChange.Kind#MODIFIED} change is reported once.
+   */
+  void findChangedFiles(Consumer<List<FileChange>> completion);
+
+  /** Returns the size in bytes of each file, by name. Blocks. */
+  SortedMap<String, Long> listFiles() throws IOException;
 
   /** The blocking form of {@link #read}. */
-  void readBlocking(List<Read> reads);
+  List<ReadFailure> readBlocking(List<Read> reads);
 
   /** Atomically and durably creates a file with {@code content}. Blocks. */
   void createFileBlocking(String fileName, byte[] content) throws IOException;

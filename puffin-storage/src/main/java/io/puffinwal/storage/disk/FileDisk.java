@@ -1,8 +1,6 @@
 package io.puffinwal.storage.disk;
 
 import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.DSYNC;
-import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
 
@@ -12,27 +10,23 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.List;
-import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import java.util.stream.Stream;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * A locked directory whose files are accessed with O_DIRECT and O_DSYNC on dedicated threads. The
  * page cache is never involved, so a read returns what the device holds.
  */
 public final class FileDisk implements Disk {
-  private static final Logger LOGGER = LoggerFactory.getLogger(FileDisk.class);
 
   private static final int ZERO_FILL_BYTES = 1 << 20;
 
@@ -42,7 +36,7 @@ public final class FileDisk implements Disk {
   private static final int MAX_BULK_THREAD_COUNT =
       ReadThrottle.MAX_BUDGET_BYTES / ReadGroup.MIN_COST_BYTES;
 
-  private static final String LOCK_FILE = "lock";
+  public static final String LOCK_FILE = "lock";
   private static final String TEMPORARY_FILE = "temporary";
   private static final String PREALLOCATING_FILE = "preallocating";
 
@@ -54,10 +48,11 @@ public final class FileDisk implements Disk {
   private final Path directory;
   private final Executor loop;
   private final FileChannel lockChannel;
-  private final Map<String, FileChannel> channels = new ConcurrentHashMap<>();
+  private final FileTable files;
   private final ExecutorService journalWriter = createThreads("journal", 1);
   private final ExecutorService maintenanceWriter = createThreads("archive", 1);
   private final ExecutorService fileManager = createThreads("files", 1);
+  private final ExecutorService fileChecker = createThreads("check", 1);
   private final ExecutorService preallocator = createThreads("preallocate", 1);
   private final ExecutorService tailReaders = createThreads("tail-read", READ_THREAD_COUNT);
   private final ExecutorService bulkReaders = createThreads("bulk-read", MAX_BULK_THREAD_COUNT);
@@ -76,7 +71,8 @@ public final class FileDisk implements Disk {
   private final WriteTimer journalTimer = new WriteTimer(System::nanoTime);
   private volatile boolean isClosed;
 
-  private FileDisk(Path directory, Executor loop, FileChannel lockChannel) {
+  private FileDisk(Path directory, Executor loop, FileChannel lockChannel, FileTable files) {
+    this.files = files;
     this.directory = directory;
     this.loop = loop;
     this.lockChannel = lockChannel;
@@ -92,6 +88,8 @@ public final class FileDisk implements Disk {
         throw new OverlappingFileLockException();
       }
       syncDirectory(directory);
+      FileTable files = new FileTable(directory, readFileSizes(directory).keySet());
+      return new FileDisk(directory, loop, lockChannel, files);
     } catch (OverlappingFileLockException e) {
       lockChannel.close();
       throw new IOException(
@@ -100,7 +98,6 @@ public final class FileDisk implements Disk {
       lockChannel.close();
       throw e;
     }
-    return new FileDisk(directory, loop, lockChannel);
   }
 
   /** Makes the entries of {@code directory} durable. */
@@ -143,7 +140,7 @@ public final class FileDisk implements Disk {
   public void write(
       String fileName, long offset, ByteBuffer[] buffers, IoClass ioClass, Completion completion) {
     if (ioClass != IoClass.JOURNAL) {
-      submit(maintenanceWriter, () -> writeFully(fileName, offset, buffers), completion);
+      submit(maintenanceWriter, () -> files.writeFully(fileName, offset, buffers), completion);
       return;
     }
     // The throttle's time includes waiting for a core and for the loop, which reads lengthen too.
@@ -153,7 +150,7 @@ public final class FileDisk implements Disk {
         journalWriter,
         () -> {
           journalTimer.startWrite();
-          writeFully(fileName, offset, buffers);
+          files.writeFully(fileName, offset, buffers);
           journalTimer.finishWrite();
         },
         failure -> {
@@ -162,15 +159,8 @@ public final class FileDisk implements Disk {
         });
   }
 
-  private void writeFully(String fileName, long offset, ByteBuffer[] buffers) throws IOException {
-    FileChannel channel = getChannel(fileName).position(offset);
-    while (buffers[buffers.length - 1].hasRemaining()) {
-      channel.write(buffers);
-    }
-  }
-
   @Override
-  public void read(List<Read> reads, IoClass ioClass, Runnable completion) {
+  public void read(List<Read> reads, IoClass ioClass, Consumer<List<ReadFailure>> completion) {
     if (isClosed) {
       return;
     }
@@ -180,39 +170,38 @@ public final class FileDisk implements Disk {
           case BULK -> bulkQueue;
           case MAINTENANCE -> maintenanceQueue;
         };
-    CompletableFuture<Void> result = queue.submitGroups(ReadGroup.groupReads(reads));
+    List<ReadGroup> groups = ReadGroup.groupReads(reads);
+    CompletableFuture<Void> result = queue.submitGroups(groups);
     var _ =
         result.whenComplete(
             (_, _) ->
                 runOnLoop(
                     () -> {
                       result.join();
-                      completion.run();
+                      completion.accept(ReadGroup.listFailures(groups));
                     }));
   }
 
   @Override
-  public void readBlocking(List<Read> reads) {
-    bulkQueue.submitGroups(ReadGroup.groupReads(reads)).join();
+  public List<ReadFailure> readBlocking(List<Read> reads) {
+    List<ReadGroup> groups = ReadGroup.groupReads(reads);
+    bulkQueue.submitGroups(groups).join();
+    return ReadGroup.listFailures(groups);
   }
 
   private void readGroup(ReadGroup group) {
-    if (isClosed) {
-      return;
-    }
-    FileChannel channel;
     try {
-      channel = getChannel(group.getFileName());
-    } catch (NoSuchFileException e) {
-      return;
+      group.readFrom(files.getChannel(group.getFileName()));
     } catch (IOException e) {
-      // A descriptor limit or a missing permission is not damage to the data.
-      throw new UncheckedIOException(e);
+      group.setFailure(e);
     }
-    try {
-      group.readFrom(channel);
-    } catch (IOException e) {
-      LOGGER.warn("Read failed: path={} cause={}", directory.resolve(group.getFileName()), e + "");
+  }
+
+  @Override
+  public void findChangedFiles(Consumer<List<FileChange>> completion) {
+    if (!isClosed) {
+      var result = CompletableFuture.supplyAsync(files::findChangedFiles, fileChecker);
+      var _ = result.whenComplete((_, _) -> runOnLoop(() -> completion.accept(result.join())));
     }
   }
 
@@ -269,15 +258,7 @@ public final class FileDisk implements Disk {
   }
 
   private void moveFile(String oldName, String newName) throws IOException {
-    synchronized (channels) {
-      Files.move(
-          directory.resolve(oldName), directory.resolve(newName), StandardCopyOption.ATOMIC_MOVE);
-      closeChannel(newName);
-      FileChannel channel = channels.remove(oldName);
-      if (channel != null) {
-        channels.put(newName, channel);
-      }
-    }
+    files.moveFile(oldName, newName);
     syncDirectory(directory);
   }
 
@@ -286,27 +267,34 @@ public final class FileDisk implements Disk {
     submit(
         fileManager,
         () -> {
-          closeChannel(fileName);
-          Files.delete(directory.resolve(fileName));
+          files.deleteFile(fileName);
           syncDirectory(directory);
         },
         completion);
   }
 
   @Override
-  public List<String> listFiles() throws IOException {
+  public SortedMap<String, Long> listFiles() throws IOException {
+    SortedMap<String, Long> fileSizes = readFileSizes(directory);
+    fileSizes.remove(LOCK_FILE);
+    return fileSizes;
+  }
+
+  private static SortedMap<String, Long> readFileSizes(Path directory) throws IOException {
+    SortedMap<String, Long> fileSizes = new TreeMap<>();
     try (Stream<Path> paths = Files.list(directory)) {
-      return paths
-          .map(path -> path.getFileName().toString())
-          .filter(name -> !List.of(LOCK_FILE, TEMPORARY_FILE, PREALLOCATING_FILE).contains(name))
-          .sorted()
-          .toList();
+      for (Path path : paths.toList()) {
+        fileSizes.put(path.getFileName().toString(), Files.size(path));
+      }
     }
+    fileSizes.remove(TEMPORARY_FILE);
+    fileSizes.remove(PREALLOCATING_FILE);
+    return fileSizes;
   }
 
   @Override
   public void syncFileBlocking(String fileName) throws IOException {
-    getChannel(fileName).force(false);
+    files.getChannel(fileName).force(false);
   }
 
   /** Waits for the running system calls, so that no write follows the release of the lock. */
@@ -318,6 +306,7 @@ public final class FileDisk implements Disk {
             journalWriter,
             maintenanceWriter,
             fileManager,
+            fileChecker,
             preallocator,
             bufferAllocator,
             tailReaders,
@@ -325,34 +314,9 @@ public final class FileDisk implements Disk {
             maintenanceReaders)
         .forEach(ExecutorService::close);
     try (lockChannel) {
-      for (String fileName : channels.keySet()) {
-        closeChannel(fileName);
-      }
+      files.closeChannels();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
-    }
-  }
-
-  private FileChannel getChannel(String fileName) throws IOException {
-    FileChannel channel = channels.get(fileName);
-    if (channel != null) {
-      return channel;
-    }
-    synchronized (channels) {
-      channel = channels.get(fileName);
-      if (channel == null) {
-        channel =
-            FileChannel.open(directory.resolve(fileName), READ, WRITE, DSYNC, DirectIo.OPTION);
-        channels.put(fileName, channel);
-      }
-      return channel;
-    }
-  }
-
-  private void closeChannel(String fileName) throws IOException {
-    FileChannel channel = channels.remove(fileName);
-    if (channel != null) {
-      channel.close();
     }
   }
 
@@ -368,7 +332,7 @@ public final class FileDisk implements Disk {
     }
     try {
       task.run();
-    } catch (IOException | RuntimeException e) {
+    } catch (IOException | RuntimeException | Error e) {
       IOException failure =
           new IOException("Disk write failed: directory=%s cause=%s".formatted(directory, e), e);
       runOnLoop(() -> completion.complete(failure));

@@ -9,7 +9,10 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +42,13 @@ public final class MemoryDisk {
     }
   }
 
+  private record UnreadableRange(String fileName, long startOffset, long endOffset) {
+    boolean overlapsRange(String otherFileName, long offset, int length) {
+      return fileName.equals(otherFileName) && offset < endOffset && startOffset < offset + length;
+    }
+  }
+
+  private final List<UnreadableRange> unreadableRanges = new ArrayList<>();
   private final RandomGenerator random;
   private final int blockBytes;
   private final List<Operation> pendingOperations = new ArrayList<>();
@@ -50,6 +60,7 @@ public final class MemoryDisk {
   private long minLatencyNanos = 50_000;
   private long maxLatencyNanos = 500_000;
   private boolean isNextWriteFailing;
+  private int failingReadCount;
   private @Nullable Handle openHandle;
 
   /** {@code blockBytes} is a power of two of at least 64. */
@@ -75,6 +86,41 @@ public final class MemoryDisk {
   /** Makes the next write report an I/O error. It stays readable, but is not durable. */
   public void failNextWrite() {
     isNextWriteFailing = true;
+  }
+
+  /**
+   * Makes the next {@code readCount} ranges that are read, retries included, report an I/O error.
+   */
+  public void failNextReads(int readCount) {
+    failingReadCount = readCount;
+  }
+
+  /** Fails every read that overlaps the range, until a write overlaps it or the file is renamed. */
+  public void setUnreadable(String fileName, long offset, long length) {
+    unreadableRanges.add(new UnreadableRange(fileName, offset, offset + length));
+  }
+
+  /** Ends the effects of {@link #failNextReads} and {@link #setUnreadable}. */
+  public void clearReadFaults() {
+    failingReadCount = 0;
+    unreadableRanges.clear();
+  }
+
+  /** Unlinks a file. An attached process's later writes to it succeed, and are lost. */
+  public void deleteFile(String fileName) {
+    files.remove(fileName);
+  }
+
+  /** Shortens a file. An attached process's later writes to it succeed, and are lost. */
+  public void truncateFile(String fileName, int sizeBytes) {
+    replaceFile(fileName, Arrays.copyOf(getContent(fileName), sizeBytes));
+  }
+
+  /**
+   * Like {@link #deleteFile}, followed by the creation of a file with a copy of {@code content}.
+   */
+  public void replaceFile(String fileName, byte[] content) {
+    files.put(fileName, content.clone());
   }
 
   /** Detaches the process. Its writes in progress may become readable without being durable. */
@@ -139,6 +185,7 @@ public final class MemoryDisk {
   public void erase() {
     losePower();
     files.clear();
+    clearReadFaults();
   }
 
   private static Map<String, byte[]> copyFiles(Map<String, byte[]> source) {
@@ -156,12 +203,9 @@ public final class MemoryDisk {
   }
 
   private void recordUndo(Write write) {
-    byte[] content = files.get(write.fileName);
-    if (content != null) {
-      byte[] oldBytes =
-          Arrays.copyOfRange(content, write.offset, write.offset + write.bytes.length);
-      undoWrites.add(new Write(content, write.fileName, write.offset, oldBytes));
-    }
+    byte[] oldBytes =
+        Arrays.copyOfRange(write.content, write.offset, write.offset + write.bytes.length);
+    undoWrites.add(new Write(write.content, write.fileName, write.offset, oldBytes));
   }
 
   private byte[] removeFile(String fileName) throws IOException {
@@ -214,6 +258,9 @@ public final class MemoryDisk {
     private final EventLoop loop;
     private final WriteTimer journalTimer;
 
+    /** The files as this process left them. An array's identity stands for an inode. */
+    private final Map<String, byte[]> openFiles = new TreeMap<>(files);
+
     Handle(EventLoop loop) {
       this.loop = loop;
       journalTimer = new WriteTimer(loop::getNanoTime);
@@ -245,7 +292,7 @@ public final class MemoryDisk {
         return;
       }
       int length = Arrays.stream(buffers).mapToInt(ByteBuffer::remaining).sum();
-      byte[] content = getContent(fileName);
+      byte[] content = Objects.requireNonNull(openFiles.get(fileName), fileName);
       if (offset % blockBytes != 0
           || length % blockBytes != 0
           || offset + length > content.length) {
@@ -271,6 +318,7 @@ public final class MemoryDisk {
               journalTimer.finishWrite();
             }
             undoWrites.removeIf(undo -> undo.fileName.equals(fileName));
+            unreadableRanges.removeIf(range -> range.overlapsRange(fileName, offset, length));
             completion.complete(failure);
           });
     }
@@ -282,49 +330,112 @@ public final class MemoryDisk {
     }
 
     @Override
-    public void read(List<Read> reads, IoClass ioClass, Runnable completion) {
-      submit(() -> readBlocking(reads), failure -> completion.run());
+    public void read(List<Read> reads, IoClass ioClass, Consumer<List<ReadFailure>> completion) {
+      List<ReadFailure> failures = new ArrayList<>();
+      submit(() -> failures.addAll(readBlocking(reads)), _ -> completion.accept(failures));
     }
 
     @Override
     public void createFile(
         String fileName, long sizeBytes, boolean isPreallocated, Completion completion) {
-      submit(() -> files.put(fileName, new byte[Math.toIntExact(sizeBytes)]), completion);
+      submit(() -> putFile(fileName, new byte[Math.toIntExact(sizeBytes)]), completion);
+    }
+
+    private void putFile(String fileName, byte[] content) {
+      files.put(fileName, content);
+      openFiles.put(fileName, content);
     }
 
     @Override
     public void renameFile(String oldName, String newName, Completion completion) {
-      submit(() -> files.put(newName, removeFile(oldName)), completion);
+      submit(
+          () -> {
+            files.put(newName, removeFile(oldName));
+            openFiles.put(newName, Objects.requireNonNull(openFiles.remove(oldName), oldName));
+          },
+          completion);
     }
 
     @Override
     public void deleteFile(String fileName, Completion completion) {
-      submit(() -> removeFile(fileName), completion);
+      submit(
+          () -> {
+            removeFile(fileName);
+            openFiles.remove(fileName);
+          },
+          completion);
     }
 
     @Override
-    public List<String> listFiles() {
-      return MemoryDisk.this.listFiles();
+    public void findChangedFiles(Consumer<List<FileChange>> completion) {
+      loop.execute(
+          () -> {
+            if (isOpen()) {
+              completion.accept(listChanges());
+            }
+          });
+    }
+
+    @SuppressWarnings("ReferenceEquality")
+    private List<FileChange> listChanges() {
+      List<FileChange> changes = new ArrayList<>();
+      openFiles.forEach(
+          (fileName, expected) -> {
+            byte[] actual = files.get(fileName);
+            if (actual == null) {
+              changes.add(new FileChange(fileName, FileChange.Kind.MISSING));
+            } else if (actual != expected) {
+              changes.add(new FileChange(fileName, FileChange.Kind.REPLACED));
+            }
+          });
+      return changes;
     }
 
     @Override
-    public void readBlocking(List<Read> reads) {
+    public SortedMap<String, Long> listFiles() {
+      SortedMap<String, Long> fileSizes = new TreeMap<>();
+      files.forEach((fileName, content) -> fileSizes.put(fileName, (long) content.length));
+      return fileSizes;
+    }
+
+    @Override
+    public List<ReadFailure> readBlocking(List<Read> reads) {
+      List<ReadFailure> failures = new ArrayList<>();
       for (Read read : reads) {
-        byte[] content = files.get(read.fileName());
-        if (content != null && read.fileOffset() + read.length() <= content.length) {
-          System.arraycopy(
-              content,
-              (int) read.fileOffset(),
-              read.destination(),
-              read.destinationOffset(),
-              read.length());
+        try {
+          readRange(read);
+        } catch (IOException e) {
+          failures.add(new ReadFailure(read, e));
         }
       }
+      return failures;
+    }
+
+    private void readRange(Read read) throws IOException {
+      byte[] content = files.get(read.fileName());
+      if (content == null || read.fileOffset() + read.length() > content.length) {
+        throw new IOException("File is missing or truncated: fileName=" + read.fileName());
+      }
+      if (failingReadCount > 0) {
+        failingReadCount--;
+        throw new IOException("Injected transient read failure: fileName=" + read.fileName());
+      }
+      for (UnreadableRange range : unreadableRanges) {
+        if (range.overlapsRange(read.fileName(), read.fileOffset(), read.length())) {
+          throw new IOException("Injected read failure: " + range);
+        }
+      }
+      System.arraycopy(
+          content,
+          (int) read.fileOffset(),
+          read.destination(),
+          read.destinationOffset(),
+          read.length());
     }
 
     @Override
     public void createFileBlocking(String fileName, byte[] content) {
-      files.put(fileName, content.clone());
+      putFile(fileName, content.clone());
     }
 
     @Override

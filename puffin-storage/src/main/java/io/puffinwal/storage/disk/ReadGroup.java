@@ -9,6 +9,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Nearby, ascending reads of one file that share aligned direct I/O requests. */
 final class ReadGroup {
@@ -26,6 +27,7 @@ final class ReadGroup {
       ThreadLocal.withInitial(() -> DirectIo.allocateAlignedBuffer(BUFFER_BYTES));
 
   private final List<Read> reads;
+  private volatile @Nullable IOException failure;
 
   private ReadGroup(List<Read> reads) {
     this.reads = reads;
@@ -53,6 +55,22 @@ final class ReadGroup {
 
   private static long getEndOffset(Read read) {
     return read.fileOffset() + read.length();
+  }
+
+  /** Returns the reads of the completed {@code groups} that failed. */
+  static List<Disk.ReadFailure> listFailures(List<ReadGroup> groups) {
+    List<Disk.ReadFailure> failures = new ArrayList<>();
+    for (ReadGroup group : groups) {
+      IOException cause = group.failure;
+      if (cause != null) {
+        group.reads.forEach(read -> failures.add(new Disk.ReadFailure(read, cause)));
+      }
+    }
+    return failures;
+  }
+
+  void setFailure(IOException cause) {
+    failure = cause;
   }
 
   String getFileName() {

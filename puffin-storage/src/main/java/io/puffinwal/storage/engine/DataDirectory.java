@@ -75,6 +75,14 @@ public final class DataDirectory {
     }
   }
 
+  /** Returns the value of {@link JournalStore#getNodeMetadata} without replaying the journal. */
+  public static byte[] readNodeMetadata(Path directory) throws IOException {
+    requireFormatted(directory);
+    try (FileDisk disk = FileDisk.open(directory, Runnable::run)) {
+      return JournalStore.readNodeMetadata(disk);
+    }
+  }
+
   private static void requireFormatted(Path directory) throws IOException {
     if (!isFormatted(directory)) {
       throw new IOException(

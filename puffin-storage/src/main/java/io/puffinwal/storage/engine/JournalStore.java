@@ -16,6 +16,7 @@ import io.puffinwal.storage.journal.JournalEntries;
 import io.puffinwal.storage.journal.JournalWriter;
 import io.puffinwal.storage.journal.Manifest;
 import io.puffinwal.storage.journal.ManifestFiles;
+import io.puffinwal.storage.journal.NodeMetadataFiles;
 import io.puffinwal.storage.stream.FailureLatch;
 import io.puffinwal.storage.stream.Streams;
 import java.io.IOException;
@@ -82,22 +83,30 @@ public final class JournalStore implements LogStore, AutoCloseable {
   public static void format(
       Disk disk, UUID clusterId, String nodeId, StoreSettings settings, RandomGenerator random)
       throws IOException {
-    for (String fileName : disk.listFiles()) {
+    for (String fileName : disk.listFiles().keySet()) {
       if (!fileName.equals("lost+found")) {
         throw new IOException(
             "Data directory is not empty: file=%s. Only an empty directory can be formatted."
                 .formatted(fileName));
       }
     }
-    ManifestFiles.create(
-        disk,
+    Manifest manifest =
         new Manifest(
             clusterId,
             nodeId,
             settings.fileBytes(),
             disk.getBlockBytes(),
             random.nextLong(),
-            Manifest.Checkpoint.INITIAL));
+            Manifest.Checkpoint.INITIAL);
+    ManifestFiles.create(disk, manifest);
+    NodeMetadataFiles.createFiles(disk, manifest);
+  }
+
+  /** Returns {@link #getNodeMetadata} without a replay. Blocks, and does not close {@code disk}. */
+  public static byte[] readNodeMetadata(Disk disk) throws IOException {
+    Manifest manifest =
+        ManifestFiles.read(disk, List.copyOf(disk.listFiles().keySet())).getManifest();
+    return new NodeMetadataFiles(disk, manifest).getValue();
   }
 
   /**
@@ -142,6 +151,16 @@ public final class JournalStore implements LogStore, AutoCloseable {
   @Override
   public DiskMark getDurableMark() {
     return journal.getDurableMark();
+  }
+
+  @Override
+  public byte[] getNodeMetadata() {
+    return recovery.nodeMetadata().getValue();
+  }
+
+  @Override
+  public void writeNodeMetadata(byte[] value, Runnable onDurable) {
+    recovery.nodeMetadata().writeValue(value, latch, onDurable);
   }
 
   @Override
@@ -266,7 +285,7 @@ public final class JournalStore implements LogStore, AutoCloseable {
         streams,
         buffers,
         isCacheAllowed,
-        (reads, completion) -> disk.read(reads, ioClass, completion));
+        (reads, completion) -> disk.read(reads, ioClass, _ -> completion.run()));
   }
 
   private IndexedLog requireWritable(StoredLog storedLog) {

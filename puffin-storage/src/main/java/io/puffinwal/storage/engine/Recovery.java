@@ -9,6 +9,7 @@ import io.puffinwal.storage.journal.JournalEntries.Gap;
 import io.puffinwal.storage.journal.JournalScanner;
 import io.puffinwal.storage.journal.Manifest;
 import io.puffinwal.storage.journal.ManifestFiles;
+import io.puffinwal.storage.journal.NodeMetadataFiles;
 import io.puffinwal.storage.stream.FailureLatch;
 import io.puffinwal.storage.stream.StreamFiles;
 import io.puffinwal.storage.stream.StreamId;
@@ -28,13 +29,14 @@ import org.jspecify.annotations.Nullable;
 record Recovery(
     List<String> fileNames,
     ManifestFiles manifestFiles,
+    NodeMetadataFiles nodeMetadata,
     LogTable table,
     JournalScanner.Result scan,
     boolean hasLostState) {
 
   /** Reads {@code disk} without modifying it. Blocks. */
   static Recovery readDirectory(Disk disk) throws IOException {
-    List<String> fileNames = disk.listFiles();
+    List<String> fileNames = List.copyOf(disk.listFiles().keySet());
     ManifestFiles manifestFiles = ManifestFiles.read(disk, fileNames);
     Manifest manifest = manifestFiles.getManifest();
     if (manifest.blockBytes() != disk.getBlockBytes()) {
@@ -46,7 +48,13 @@ record Recovery(
     Replayer replayer = new Replayer();
     JournalScanner.Result scan = new JournalScanner(disk, files, manifest).replayEntries(replayer);
     boolean hasLostState = !replayer.reportedGaps.containsAll(scan.gaps());
-    return new Recovery(fileNames, manifestFiles, replayer.table, scan, hasLostState);
+    return new Recovery(
+        fileNames,
+        manifestFiles,
+        new NodeMetadataFiles(disk, manifest),
+        replayer.table,
+        scan,
+        hasLostState);
   }
 
   Streams openStreams(Disk disk, FailureLatch latch, long cacheBytes) {
