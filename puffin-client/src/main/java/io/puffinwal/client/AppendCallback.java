@@ -4,7 +4,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Receives the outcomes of one writer's appends, in sequence order, on an I/O thread. It must not
- * block. An exception that it throws is logged and otherwise ignored.
+ * block. Anything that it throws, including an {@link Error}, is logged and otherwise ignored.
  */
 @FunctionalInterface
 public interface AppendCallback {

@@ -4,6 +4,7 @@ import io.puffinwal.client.internal.cluster.ClientSettings;
 import io.puffinwal.client.internal.core.ClientCore;
 import io.puffinwal.client.internal.core.ThreadedClient;
 import io.puffinwal.protocol.Limits;
+import io.puffinwal.protocol.message.Hello;
 import io.puffinwal.runtime.EventLoop;
 import io.puffinwal.runtime.Network;
 import io.puffinwal.runtime.transport.Addresses;
@@ -12,6 +13,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,11 +22,12 @@ import org.jspecify.annotations.Nullable;
  */
 public final class PuffinClientBuilder {
   private final List<String> endpoints;
+  private UUID clusterId = Hello.ANY_CLUSTER;
   private String zone = "";
   private Duration operationTimeout = Duration.ofSeconds(10);
   private int maxInFlightAppendsPerLog = 64;
   private int maxPendingAppendsPerLog = 4096;
-  private long maxPendingBytes = 256L << 20;
+  private long maxPendingBytes = Math.min(256L << 20, Runtime.getRuntime().maxMemory() / 4);
   private int readAheadBytes = 4 << 20;
   private int ioThreadCount =
       Math.min(4, Math.max(1, Runtime.getRuntime().availableProcessors() / 4));
@@ -35,6 +38,20 @@ public final class PuffinClientBuilder {
   PuffinClientBuilder(String endpoints) {
     this.endpoints = Arrays.stream(endpoints.split(",", -1)).map(String::strip).toList();
     this.endpoints.forEach(Addresses::parse);
+  }
+
+  /**
+   * Sets the id of the only cluster that the client may use, as {@code puffin cluster status}
+   * prints it. Endpoints of other clusters are then ignored. Default: the cluster that the
+   * reachable endpoints belong to; if they disagree, operations fail with {@link
+   * RequestRefusedException}.
+   */
+  public PuffinClientBuilder setClusterId(UUID clusterId) {
+    if (clusterId.equals(Hello.ANY_CLUSTER)) {
+      throw new IllegalArgumentException("clusterId must not be the nil UUID: value=" + clusterId);
+    }
+    this.clusterId = clusterId;
+    return this;
   }
 
   /** Sets the zone of this process, whose replicas readers then prefer. Default: none. */
@@ -75,9 +92,9 @@ public final class PuffinClientBuilder {
 
   /**
    * Sets the heap memory that the pending appends of all logs may use. A further append throws
-   * {@link QueueFullException}. Default: 256 MiB; minimum: 4 MiB. Each I/O thread in use gets an
-   * equal share, but at least the minimum. The last quarter goes to the logs with the fewest
-   * pending bytes.
+   * {@link QueueFullException}. Default: 256 MiB, or a quarter of the maximum heap if that is less;
+   * minimum: 4 MiB. Each I/O thread in use gets an equal share, but at least the minimum. The last
+   * quarter goes to the logs with the fewest pending bytes.
    */
   public PuffinClientBuilder setMaxPendingBytes(long byteCount) {
     checkMinimum("maxPendingBytes", byteCount, Limits.MAX_TAIL_BYTES);
@@ -140,12 +157,14 @@ public final class PuffinClientBuilder {
    * and the TLS files do not apply, and {@link PuffinClient#close} does not wait.
    */
   public PuffinClient build(EventLoop loop, Network network) {
-    return new ClientCore(List.of(new ClientCore.Transport(loop, network)), 1, createSettings());
+    return new ClientCore(
+        List.of(new ClientCore.Transport(loop, network, () -> {})), 1, createSettings());
   }
 
   private ClientSettings createSettings() {
     return new ClientSettings(
         endpoints,
+        clusterId,
         zone,
         operationTimeout,
         maxInFlightAppendsPerLog,

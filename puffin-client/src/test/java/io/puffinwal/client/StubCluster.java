@@ -29,6 +29,7 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 
 /**
@@ -36,12 +37,13 @@ import java.util.function.UnaryOperator;
  * nothing. It isolates the client's own behavior and cost from those of real nodes.
  */
 final class StubCluster implements AutoCloseable {
-  private static final UUID CLUSTER_ID = new UUID(1, 1);
   private static final List<String> ZONES = List.of("a", "b", "c");
 
+  private final UUID clusterId = UUID.randomUUID();
   private final List<NettyRuntime> runtimes = new ArrayList<>();
   private final ClusterState state;
   private volatile UnaryOperator<Message> responseFilter = response -> response;
+  private volatile Consumer<Message> requestListener = request -> {};
 
   StubCluster() throws IOException {
     SortedMap<String, NodeInfo> nodes = new TreeMap<>();
@@ -64,11 +66,24 @@ final class StubCluster implements AutoCloseable {
     }
     state =
         new ClusterState(
-            CLUSTER_ID, 1, 0, "", ZONES, nodes, List.of(new Membership(1, members, List.of())));
+            clusterId, 1, 0, "", ZONES, nodes, List.of(new Membership(1, members, List.of())));
   }
 
   PuffinClientBuilder createBuilder() {
     return PuffinClient.createBuilder(state.getNode("a").address());
+  }
+
+  UUID getClusterId() {
+    return clusterId;
+  }
+
+  String getAddress(String nodeId) {
+    return state.getNode(nodeId).address();
+  }
+
+  /** Calls {@code listener} on a node's thread before that node answers a request. */
+  void setRequestListener(Consumer<Message> listener) {
+    requestListener = listener;
   }
 
   /** Replaces each later response to a seal or an append; a null result drops the response. */
@@ -101,6 +116,7 @@ final class StubCluster implements AutoCloseable {
       } else if (message instanceof Append append) {
         idByStreamId.put(requestId, append.id());
       }
+      requestListener.accept(message);
       Message response = createResponse(message);
       if (response != null) {
         connection.send(requestId, response);
@@ -122,7 +138,7 @@ final class StubCluster implements AutoCloseable {
             new StatusResponse(Result.OK, 1, 1, 0, promised, Position.ZERO, 0));
       }
       return switch (request.getType()) {
-        case HELLO -> new Welcome(Frames.PROTOCOL_VERSION, CLUSTER_ID, nodeId);
+        case HELLO -> new Welcome(Frames.PROTOCOL_VERSION, clusterId, nodeId);
         case PING -> new StateNotice(state.version());
         case GET_CLUSTER_STATE, GET_CLUSTER_DELTA -> new ClusterStateResponse(state);
         default -> null;

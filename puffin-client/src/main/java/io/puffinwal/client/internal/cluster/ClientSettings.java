@@ -3,10 +3,12 @@ package io.puffinwal.client.internal.cluster;
 import io.puffinwal.client.PlacementPolicy;
 import java.time.Duration;
 import java.util.List;
+import java.util.UUID;
 
 /** The validated values of a client builder, which documents them. An empty zone means none. */
 public record ClientSettings(
     List<String> endpoints,
+    UUID clusterId,
     String zone,
     Duration operationTimeout,
     int maxInFlightAppendsPerLog,

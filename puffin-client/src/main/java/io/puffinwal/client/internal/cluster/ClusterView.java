@@ -17,6 +17,7 @@ import io.puffinwal.protocol.message.TrafficClass;
 import io.puffinwal.runtime.EventLoop;
 import io.puffinwal.runtime.Network;
 import io.puffinwal.runtime.rpc.ChannelListener;
+import io.puffinwal.runtime.rpc.EndpointProbe;
 import io.puffinwal.runtime.rpc.NodeChannel;
 import io.puffinwal.runtime.rpc.NodePool;
 import java.time.Duration;
@@ -28,6 +29,8 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -52,6 +55,7 @@ public final class ClusterView implements ChannelListener {
   private final EventLoop loop;
   private final Network network;
   private final ClientSettings settings;
+  private final AtomicReference<UUID> clusterId;
   private final OperationTable operations;
   private final Counters counters = new Counters();
   private final StreamTable streams = new StreamTable();
@@ -71,11 +75,17 @@ public final class ClusterView implements ChannelListener {
   private boolean isStateSuspect;
   private boolean isClosed;
 
-  public ClusterView(EventLoop loop, Network network, ClientSettings settings) {
+  /**
+   * All views of a client share {@code clusterId}. The first state sets it, unless it is pinned.
+   */
+  public ClusterView(
+      EventLoop loop, Network network, ClientSettings settings, AtomicReference<UUID> clusterId) {
+    this.clusterId = clusterId;
     this.loop = loop;
     this.network = network;
     this.settings = settings;
-    operations = new OperationTable(settings.operationTimeout());
+    operations =
+        new OperationTable(loop, settings.operationTimeout(), this::listUnresponsiveNodeIds);
   }
 
   /** Starts the tick and fetches the first state. Must run on the event loop. */
@@ -208,6 +218,16 @@ public final class ClusterView implements ChannelListener {
         partition, key -> new Route(partition, trafficClass, getState(), requireNonNull(pool)));
   }
 
+  private List<String> listUnresponsiveNodeIds() {
+    return pool == null
+        ? List.of()
+        : pool.listChannels().stream()
+            .filter(channel -> !channel.isResponsive())
+            .map(NodeChannel::getNodeId)
+            .distinct()
+            .toList();
+  }
+
   private void advanceTick() {
     tick++;
     if (endpointProbe != null && !waitingTasks.isEmpty()) {
@@ -295,10 +315,15 @@ public final class ClusterView implements ChannelListener {
             loop,
             network,
             List.copyOf(addresses),
-            state == null ? Hello.ANY_CLUSTER : state.clusterId(),
+            requireNonNull(clusterId.get()),
             newState -> {
               stopEndpointProbe();
-              applyState(newState);
+              clusterId.compareAndSet(Hello.ANY_CLUSTER, newState.clusterId());
+              if (newState.clusterId().equals(clusterId.get())) {
+                applyState(newState);
+              } else {
+                startEndpointProbe();
+              }
             },
             refusal -> operations.failAll(new RequestRefusedException(refusal.description())));
   }

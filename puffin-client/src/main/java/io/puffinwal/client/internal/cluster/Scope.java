@@ -15,7 +15,11 @@ public final class Scope {
   private final Consumer<PuffinException> onFailure;
   private @Nullable List<Runnable> endListeners;
   private @Nullable Runnable blockListener;
+  private @Nullable Scope problemReceiver;
   private String lastProblem = "";
+  private int queuedTaskCount;
+  private long queueWaitStartNanos;
+  private long queueWaitNanos;
   private boolean isEnded;
 
   /** Creates a scope without a timeout. {@code onFailure} is called at most once. */
@@ -25,6 +29,7 @@ public final class Scope {
 
   private Scope(@Nullable Scope parent, Consumer<PuffinException> onFailure) {
     this.parent = parent;
+    problemReceiver = parent;
     this.onFailure = onFailure;
   }
 
@@ -71,9 +76,14 @@ public final class Scope {
   /** Records why the operation is retrying, for the message of a later timeout. */
   public void recordProblem(String problem) {
     lastProblem = problem;
-    if (parent != null) {
-      parent.recordProblem(problem);
+    if (problemReceiver != null) {
+      problemReceiver.recordProblem(problem);
     }
+  }
+
+  /** Records the problems of this root scope in {@code receiver} too, which waits for it. */
+  public void forwardProblemsTo(Scope receiver) {
+    problemReceiver = receiver;
   }
 
   /** Runs {@code listener} at the first {@link #reportBlocked} of this scope or a descendant. */
@@ -95,6 +105,23 @@ public final class Scope {
 
   Scope getRoot() {
     return parent == null ? this : parent.getRoot();
+  }
+
+  void startQueueWait(long nowNanos) {
+    if (queuedTaskCount++ == 0) {
+      queueWaitStartNanos = nowNanos;
+    }
+  }
+
+  void endQueueWait(long nowNanos) {
+    if (--queuedTaskCount == 0) {
+      queueWaitNanos += nowNanos - queueWaitStartNanos;
+    }
+  }
+
+  /** Returns the time for which any task of the operation has waited in a {@link TaskLimiter}. */
+  long getQueueWaitNanos(long nowNanos) {
+    return queueWaitNanos + (queuedTaskCount == 0 ? 0 : nowNanos - queueWaitStartNanos);
   }
 
   String getLastProblem() {

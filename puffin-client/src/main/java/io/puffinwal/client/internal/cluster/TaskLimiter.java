@@ -8,7 +8,10 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Bounds the number of concurrent operations of one kind, so that thousands of them do not delay
- * the live appends on the same event loop. Starts them in order. Not thread-safe.
+ * the live appends on the same event loop. Not thread-safe.
+ *
+ * <p>Calls and streams wait in separate queues, which take turns, so neither delays the other by
+ * its number. Each queue starts its operations in order.
  *
  * <p>Round trips across zones need many concurrent operations, but on a busy loop each one
  * lengthens every iteration. So while operations wait, the limit rises as long as a timer fires on
@@ -24,18 +27,28 @@ public final class TaskLimiter implements Watcher {
   /** The lowest limit, and the step by which it rises, is this fraction of the highest. */
   private static final int MIN_LIMIT_DIVISOR = 8;
 
+  /** Selects the queue of an operation. */
+  public enum Source {
+    CALL,
+    STREAM,
+    /** Continues a stream's finished operation, ahead of the waiting streams. */
+    ADMITTED_STREAM
+  }
+
   private record Task(Scope scope, Runnable body) {}
 
   private final EventLoop loop;
   private final int minLimit;
   private final int maxLimit;
   private final int maxHoldTicks;
-  private final ArrayDeque<Task> waitingTasks = new ArrayDeque<>();
+  private final ArrayDeque<Task> waitingCalls = new ArrayDeque<>();
+  private final ArrayDeque<Task> waitingStreams = new ArrayDeque<>();
   private final Map<Scope, Long> startTickByScope = new LinkedHashMap<>();
   private @Nullable TaskLimiter precedingLimiter;
   private int limit;
   private long tick;
   private boolean isStarting;
+  private boolean isStreamNext;
   private boolean isAdjustmentScheduled;
 
   public TaskLimiter(EventLoop loop, int maxLimit, int maxHoldTicks) {
@@ -53,13 +66,18 @@ public final class TaskLimiter implements Watcher {
 
   /** Runs {@code body} once a permit is free, unless {@code scope} has ended by then. */
   public void submit(Scope scope, Runnable body) {
-    waitingTasks.add(new Task(scope, body));
-    startTasks();
+    submit(Source.CALL, scope, body);
   }
 
-  /** Like {@link #submit}, ahead of the waiting tasks. For the continuation of a finished task. */
-  public void submitFirst(Scope scope, Runnable body) {
-    waitingTasks.addFirst(new Task(scope, body));
+  /** Like {@link #submit(Scope, Runnable)}, in the queue of {@code source}. */
+  public void submit(Source source, Scope scope, Runnable body) {
+    Task task = new Task(scope, body);
+    switch (source) {
+      case CALL -> waitingCalls.add(task);
+      case STREAM -> waitingStreams.add(task);
+      case ADMITTED_STREAM -> waitingStreams.addFirst(task);
+    }
+    scope.getRoot().startQueueWait(loop.getNanoTime());
     startTasks();
   }
 
@@ -67,7 +85,7 @@ public final class TaskLimiter implements Watcher {
   public void handleTick() {
     tick++;
     startTickByScope.values().removeIf(startTick -> tick - startTick > maxHoldTicks);
-    if (startTickByScope.isEmpty() && waitingTasks.isEmpty()) {
+    if (startTickByScope.isEmpty() && !hasWaitingTasks()) {
       limit = minLimit;
     }
     startTasks();
@@ -78,11 +96,12 @@ public final class TaskLimiter implements Watcher {
       return;
     }
     isStarting = true;
-    if (precedingLimiter != null && !precedingLimiter.waitingTasks.isEmpty()) {
+    if (precedingLimiter != null && precedingLimiter.hasWaitingTasks()) {
       limit = 1;
     }
-    while (startTickByScope.size() < limit && !waitingTasks.isEmpty()) {
-      Task task = waitingTasks.removeFirst();
+    while (startTickByScope.size() < limit && hasWaitingTasks()) {
+      Task task = removeNextTask();
+      task.scope.getRoot().endQueueWait(loop.getNanoTime());
       if (!task.scope.isEnded()) {
         startTickByScope.put(task.scope, tick);
         task.scope.addEndListener(() -> releasePermit(task.scope));
@@ -90,11 +109,21 @@ public final class TaskLimiter implements Watcher {
       }
     }
     isStarting = false;
-    if (!waitingTasks.isEmpty() && !isAdjustmentScheduled) {
+    if (hasWaitingTasks() && !isAdjustmentScheduled) {
       isAdjustmentScheduled = true;
       long dueNanos = loop.getNanoTime() + ADJUSTMENT_INTERVAL_NANOS;
       loop.schedule(ADJUSTMENT_INTERVAL_NANOS, () -> adjustLimit(loop.getNanoTime() - dueNanos));
     }
+  }
+
+  private boolean hasWaitingTasks() {
+    return !waitingCalls.isEmpty() || !waitingStreams.isEmpty();
+  }
+
+  private Task removeNextTask() {
+    boolean isStream = waitingCalls.isEmpty() || (isStreamNext && !waitingStreams.isEmpty());
+    isStreamNext = !isStream;
+    return (isStream ? waitingStreams : waitingCalls).removeFirst();
   }
 
   private void adjustLimit(long latenessNanos) {

@@ -2,6 +2,7 @@ package io.puffinwal.client.internal.core;
 
 import io.puffinwal.client.AppendOutcome;
 import io.puffinwal.client.ClientMetrics;
+import io.puffinwal.client.ClosedException;
 import io.puffinwal.client.LogDescription;
 import io.puffinwal.client.LogReader;
 import io.puffinwal.client.LogWriter;
@@ -9,15 +10,12 @@ import io.puffinwal.client.PuffinClient;
 import io.puffinwal.client.PuffinException;
 import io.puffinwal.client.internal.cluster.ClientSettings;
 import io.puffinwal.client.internal.cluster.Counters;
-import io.puffinwal.client.internal.cluster.LoopGate;
 import io.puffinwal.client.internal.reader.ReaderHandle;
 import io.puffinwal.protocol.LogName;
 import io.puffinwal.runtime.EventLoop;
 import io.puffinwal.runtime.Network;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.Consumer;
 
 /**
  * Implements {@link PuffinClient} on one or more event loops that the caller owns. {@link
@@ -27,12 +25,12 @@ public class ClientCore implements PuffinClient {
   /** Leaves room for the epochs of later opens. */
   private static final long MAX_EPOCH = 1L << 62;
 
-  /** An event loop and its network. */
-  public record Transport(EventLoop loop, Network network) {}
+  /**
+   * An event loop and its network. {@code onClosed} runs on the loop after the client's last task.
+   */
+  public record Transport(EventLoop loop, Network network, Runnable onClosed) {}
 
   private final ShardPool pool;
-  private final CompletableFuture<Void> closed = new CompletableFuture<>();
-  private final AtomicInteger closedShardCount = new AtomicInteger();
 
   /** Uses the first {@code initialCount} transports at once, and the others on demand. */
   public ClientCore(List<Transport> transports, int initialCount, ClientSettings settings) {
@@ -106,29 +104,17 @@ public class ClientCore implements PuffinClient {
 
   @Override
   public void close() {
-    closeShards(LoopGate.createClosedException()).isDone();
+    closeShards(new ClosedException("Client is closed."));
   }
 
-  /** Returns a future that completes when every shard has failed its pending operations. */
-  CompletableFuture<Void> closeShards(PuffinException cause) {
-    List<ClientShard> shards = pool.freezeShards();
-    for (ClientShard shard : shards) {
-      shard.close(
-          cause,
-          () -> {
-            if (closedShardCount.incrementAndGet() == shards.size()) {
-              closed.complete(null);
-            }
-          });
-    }
-    return closed;
+  /** Makes every shard fail its pending calls with {@code cause}. Idempotent; does not wait. */
+  final void closeShards(PuffinException cause) {
+    pool.closeShards(cause);
   }
 
-  /** Runs the queued tasks of the shard, if it has started, after its loop has failed. */
-  final void runRemainingTasks(int shardIndex, Consumer<RuntimeException> onError) {
-    if (shardIndex < pool.getShards().size()) {
-      pool.getShards().get(shardIndex).gate().runRemainingTasks(onError);
-    }
+  /** Ends the pending calls of a closed shard whose loop has failed. Runs on that loop's thread. */
+  final void abortShard(int shardIndex) {
+    pool.abortShard(shardIndex);
   }
 
   private CompletableFuture<LogWriter> submitOpen(LogName name, long epoch) {

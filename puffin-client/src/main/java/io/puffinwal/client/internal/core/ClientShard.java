@@ -11,8 +11,10 @@ import io.puffinwal.client.internal.writer.WriteService;
 import io.puffinwal.protocol.LogName;
 import io.puffinwal.runtime.EventLoop;
 import io.puffinwal.runtime.Network;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 
 /** The deterministic client of one event loop. Its methods may be called from any thread. */
 record ClientShard(
@@ -21,11 +23,13 @@ record ClientShard(
     ReadService reads,
     WriteService writes,
     AtomicInteger pendingOpenCount) {
-  static ClientShard start(EventLoop loop, Network network, ClientSettings settings) {
+  static ClientShard start(
+      EventLoop loop, Network network, ClientSettings settings, AtomicReference<UUID> clusterId) {
     LoopGate gate = new LoopGate(loop);
-    ClusterView cluster = new ClusterView(loop, network, settings);
+    ClusterView cluster = new ClusterView(loop, network, settings, clusterId);
     ReadService reads = new ReadService(cluster);
     WriteService writes = new WriteService(cluster, gate, reads);
+    cluster.addWatcher(gate);
     gate.tryExecute(cluster::start);
     return new ClientShard(gate, cluster, reads, writes, new AtomicInteger());
   }
@@ -50,14 +54,14 @@ record ClientShard(
   /** Fails everything that is pending with {@code cause}, then runs {@code onClosed}. */
   void close(PuffinException cause, Runnable onClosed) {
     gate.close(
+        cause,
         () -> {
-          try {
-            writes.close(cause);
-            reads.close(cause);
-            cluster.close(cause);
-          } finally {
-            onClosed.run();
-          }
+          writes.close(cause);
+          reads.close(cause);
+          // Before the channels close, which a call would report as unreachable nodes.
+          gate.abortPendingCalls();
+          cluster.close(cause);
+          onClosed.run();
         });
   }
 }

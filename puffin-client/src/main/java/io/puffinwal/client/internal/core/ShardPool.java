@@ -1,10 +1,13 @@
 package io.puffinwal.client.internal.core;
 
+import io.puffinwal.client.PuffinException;
 import io.puffinwal.client.internal.cluster.ClientSettings;
 import io.puffinwal.protocol.Limits;
 import io.puffinwal.protocol.LogName;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicReference;
 
 /**
  * Assigns logs to shards, and starts a further shard only when the running ones serve many logs:
@@ -17,11 +20,16 @@ final class ShardPool {
   private final List<ClientCore.Transport> transports;
   private final ClientSettings settings;
   private final List<ClientShard> shards = new CopyOnWriteArrayList<>();
-  private boolean isFrozen;
+
+  /** All shards use one cluster: the configured one, or else the first that any shard reaches. */
+  private final AtomicReference<UUID> clusterId;
+
+  private boolean isClosed;
 
   ShardPool(List<ClientCore.Transport> transports, int initialCount, ClientSettings settings) {
     this.transports = transports;
     this.settings = settings;
+    clusterId = new AtomicReference<>(settings.clusterId());
     for (int count = 0; count < initialCount; count++) {
       startShard();
     }
@@ -32,10 +40,25 @@ final class ShardPool {
     return shards;
   }
 
-  /** Prevents the start of further shards and returns the running ones. */
-  synchronized List<ClientShard> freezeShards() {
-    isFrozen = true;
-    return shards;
+  /** Closes the running shards and the unused transports. No further shard starts. */
+  synchronized void closeShards(PuffinException cause) {
+    isClosed = true;
+    for (int index = 0; index < transports.size(); index++) {
+      ClientCore.Transport transport = transports.get(index);
+      if (index < shards.size()) {
+        shards.get(index).close(cause, transport.onClosed());
+      } else {
+        transport.loop().execute(transport.onClosed());
+      }
+    }
+  }
+
+  /** Replaces the task that {@link #closeShards} queued, for a loop that has failed. */
+  void abortShard(int index) {
+    if (index < shards.size()) {
+      shards.get(index).gate().abortPendingCalls();
+    }
+    transports.get(index).onClosed().run();
   }
 
   /** Returns the shard with the fewest writers. */
@@ -57,12 +80,13 @@ final class ShardPool {
   }
 
   private boolean canGrow() {
-    return !isFrozen && shards.size() < transports.size();
+    return !isClosed && shards.size() < transports.size();
   }
 
   private ClientShard startShard() {
     ClientCore.Transport transport = transports.get(shards.size());
-    ClientShard started = ClientShard.start(transport.loop(), transport.network(), settings);
+    ClientShard started =
+        ClientShard.start(transport.loop(), transport.network(), settings, clusterId);
     shards.add(started);
     long shareBytes = Math.max(Limits.MAX_TAIL_BYTES, settings.maxPendingBytes() / shards.size());
     shards.forEach(shard -> shard.writes().setMaxPendingBytes(shareBytes));

@@ -1,31 +1,39 @@
 package io.puffinwal.client.internal.core;
 
+import io.puffinwal.client.AppendRejectedException;
 import io.puffinwal.client.ClosedException;
-import io.puffinwal.client.PuffinException;
+import io.puffinwal.client.OutcomeUnknownException;
+import io.puffinwal.client.internal.cluster.ApplicationCalls;
 import io.puffinwal.client.internal.cluster.ClientSettings;
-import io.puffinwal.client.internal.cluster.LoopGate;
+import io.puffinwal.client.internal.cluster.HeapBackoff;
 import io.puffinwal.runtime.transport.NettyRuntime;
 import io.puffinwal.runtime.transport.TlsSettings;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
-/** A {@link ClientCore} that owns its I/O threads. Thread-safe. */
+/** A {@link ClientCore} that owns its I/O threads, and uses no other executor. Thread-safe. */
 public final class ThreadedClient extends ClientCore {
-  private static final Logger LOG = LoggerFactory.getLogger(ThreadedClient.class);
+  private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(10);
 
-  private final List<NettyRuntime> runtimes;
+  private final List<Thread> threads;
+  private final HeapBackoff heapBackoff = new HeapBackoff();
 
-  private ThreadedClient(List<NettyRuntime> runtimes, int initialCount, ClientSettings settings) {
+  private ThreadedClient(
+      List<NettyRuntime> runtimes,
+      List<Thread> threads,
+      int initialCount,
+      ClientSettings settings) {
     super(
-        runtimes.stream().map(runtime -> new Transport(runtime, runtime)).toList(),
+        runtimes.stream().map(runtime -> new Transport(runtime, runtime, runtime::close)).toList(),
         initialCount,
         settings);
-    this.runtimes = runtimes;
+    this.threads = threads;
   }
 
   /**
@@ -36,40 +44,94 @@ public final class ThreadedClient extends ClientCore {
    */
   public static ThreadedClient start(
       int threadCount, int initialCount, @Nullable TlsSettings tls, ClientSettings settings) {
+    initializeFailureClasses();
     CompletableFuture<ThreadedClient> started = new CompletableFuture<>();
     List<NettyRuntime> runtimes = new ArrayList<>();
+    List<Thread> threads = new ArrayList<>();
     try {
       for (int index = 0; index < threadCount; index++) {
         int shardIndex = index;
         Consumer<Throwable> onFatalError =
             cause -> started.join().handleFatalError(shardIndex, cause);
-        runtimes.add(NettyRuntime.start("puffin-client-" + index, tls, onFatalError));
+        NettyRuntime runtime = NettyRuntime.start("puffin-client-" + index, tls, onFatalError);
+        runtimes.add(runtime);
+        runtime.execute(ApplicationCalls::markIoThread);
+        threads.add(CompletableFuture.supplyAsync(Thread::currentThread, runtime).join());
       }
-    } catch (RuntimeException e) {
+      started.complete(new ThreadedClient(runtimes, threads, initialCount, settings));
+    } catch (RuntimeException | Error e) {
+      started.completeExceptionally(e);
       runtimes.forEach(NettyRuntime::close);
       throw e;
     }
-    started.complete(new ThreadedClient(runtimes, initialCount, settings));
     return started.join();
   }
 
   @Override
   public void close() {
-    CompletableFuture<Void> closed = closeShards(LoopGate.createClosedException());
-    if (runtimes.stream().noneMatch(NettyRuntime::isLoopThread)) {
-      closed.join();
+    close(CLOSE_TIMEOUT);
+  }
+
+  /** Closes the client, and interrupts each I/O thread that is still running after the timeout. */
+  public void close(Duration timeout) {
+    super.close();
+    if (ApplicationCalls.isIoThread()) {
+      return;
+    }
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    for (Thread thread : threads) {
+      joinUninterruptibly(thread, deadlineNanos);
+      if (thread.isAlive()) {
+        TimeoutException blocked = new TimeoutException("close timed out: timeout=" + timeout);
+        blocked.setStackTrace(thread.getStackTrace());
+        thread.interrupt();
+        ApplicationCalls.logThrowable(
+            "Interrupted a blocked I/O thread; its pending calls end when it resumes: thread={}",
+            thread.getName(),
+            blocked);
+      }
     }
   }
 
-  @Override
-  CompletableFuture<Void> closeShards(PuffinException cause) {
-    return super.closeShards(cause).thenRunAsync(() -> runtimes.forEach(NettyRuntime::close));
+  /**
+   * Closes the client, so that no caller waits for a thread that has stopped. The heap may be
+   * exhausted, so every statement that allocates is inside the retry loop.
+   */
+  private void handleFatalError(int shardIndex, Throwable cause) {
+    while (true) {
+      try {
+        heapBackoff.waitForFreeHeap();
+        closeShards(new ClosedException("Client stopped after an internal error: " + cause));
+        abortShard(shardIndex);
+        ApplicationCalls.logThrowable(
+            "Client stopped after an internal error: thread={}",
+            Thread.currentThread().getName(),
+            cause);
+        return;
+      } catch (VirtualMachineError e) {
+        // Linking a lambda wraps an OutOfMemoryError in an InternalError.
+        HeapBackoff.delayRetry();
+      }
+    }
   }
 
-  /** Closes the client, so that no caller waits for a thread that has stopped. */
-  private void handleFatalError(int shardIndex, Throwable cause) {
-    LOG.error("Client stopped after an internal error", cause);
-    closeShards(new ClosedException("Client stopped after an internal error: " + cause)).isDone();
-    runRemainingTasks(shardIndex, error -> LOG.error("Error while stopping", error));
+  /** A class whose initializer runs out of memory stays unusable, and so would every failure. */
+  private static void initializeFailureClasses() {
+    var unused =
+        new AppendRejectedException(new OutcomeUnknownException("", 1, 0, new ClosedException("")));
+  }
+
+  private static void joinUninterruptibly(Thread thread, long deadlineNanos) {
+    boolean isInterrupted = false;
+    while (thread.isAlive() && deadlineNanos - System.nanoTime() > 0) {
+      try {
+        TimeUnit.NANOSECONDS.timedJoin(thread, deadlineNanos - System.nanoTime());
+      } catch (InterruptedException e) {
+        isInterrupted = true;
+      }
+    }
+    if (isInterrupted) {
+      Thread.currentThread().interrupt();
+    }
   }
 }

@@ -2,6 +2,7 @@ package io.puffinwal.client.internal.reader;
 
 import io.puffinwal.client.LogRecord;
 import io.puffinwal.client.internal.cluster.Scope;
+import io.puffinwal.client.internal.cluster.TaskLimiter;
 import io.puffinwal.client.internal.quorum.ReadWindow;
 import io.puffinwal.protocol.Limits;
 import io.puffinwal.protocol.LogName;
@@ -117,7 +118,7 @@ final class PagePrefetcher {
         page.start,
         page.end,
         pageBytes,
-        isAdmitted,
+        isAdmitted ? TaskLimiter.Source.ADMITTED_STREAM : TaskLimiter.Source.STREAM,
         records -> handleRecords(page, records),
         () -> handleDiscardedRecords(true));
     isAdmitted = false;

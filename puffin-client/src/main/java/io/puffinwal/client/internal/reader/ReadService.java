@@ -63,7 +63,15 @@ public final class ReadService {
   /** R13. */
   public void resolveAppend(
       LogName name, long epoch, long sequence, CompletableFuture<AppendOutcome> future) {
-    Scope scope = startOperation("resolveAppend", name, future);
+    resolveAppend(startOperation("resolveAppend", name, future), name, epoch, sequence, future);
+  }
+
+  private void resolveAppend(
+      Scope scope,
+      LogName name,
+      long epoch,
+      long sequence,
+      CompletableFuture<AppendOutcome> future) {
     queryLog(
         scope,
         name,
@@ -131,6 +139,20 @@ public final class ReadService {
 
   /** Finds the log's segments and tail. The query holds a permit only until it has a result. */
   public void queryLog(Scope scope, LogName name, LogQuery.Goal goal, Consumer<LogView> onView) {
+    submitQuery(TaskLimiter.Source.CALL, scope, name, goal, onView);
+  }
+
+  /** Like {@link #queryLog}, for a replay or a tail. */
+  void queryLogForStream(Scope scope, LogName name, LogQuery.Goal goal, Consumer<LogView> onView) {
+    submitQuery(TaskLimiter.Source.STREAM, scope, name, goal, onView);
+  }
+
+  private void submitQuery(
+      TaskLimiter.Source source,
+      Scope scope,
+      LogName name,
+      LogQuery.Goal goal,
+      Consumer<LogView> onView) {
     Scope query = scope.createChild();
     Consumer<LogView> onResult =
         view -> {
@@ -140,7 +162,8 @@ public final class ReadService {
     cluster.runWhenReady(
         scope,
         () ->
-            queryLimiter.submit(query, new LogQuery(cluster, query, name, goal, onResult)::start));
+            queryLimiter.submit(
+                source, query, new LogQuery(cluster, query, name, goal, onResult)::start));
   }
 
   /** Like {@link #queryLog}, for a replay that holds a permit from {@link ReplayAdmission}. */
@@ -157,7 +180,6 @@ public final class ReadService {
    * {@code scope}. The timeout starts when it is the page's turn, and restarts while the nodes that
    * it waits for deliver other pages.
    *
-   * @param isAdmitted true for a replay's first page, which has waited in {@link ReplayAdmission}
    * @param onDiscarded called instead of {@code onRecords} if the first record has been truncated
    */
   void fetchPage(
@@ -167,7 +189,7 @@ public final class ReadService {
       long start,
       long end,
       int maxBytes,
-      boolean isAdmitted,
+      TaskLimiter.Source source,
       Consumer<List<LogRecord>> onRecords,
       Runnable onDiscarded) {
     long base = segment.startSequence();
@@ -188,14 +210,11 @@ public final class ReadService {
           Scope operation =
               cluster.getOperations().startOperation("Reading records", name, scope::fail);
           scope.addEndListener(operation::end);
+          operation.forwardProblemsTo(scope);
           new RecordFetcher(cluster, operation, read, onBatch, onTruncated)
               .startBulkRead(this::getWindow);
         };
-    if (isAdmitted) {
-      pageLimiter.submitFirst(scope, fetch);
-    } else {
-      pageLimiter.submit(scope, fetch);
-    }
+    pageLimiter.submit(source, scope, fetch);
   }
 
   List<LogRecord> convertRecords(Segment segment, RecordBatch batch) {
@@ -245,7 +264,7 @@ public final class ReadService {
                   start,
                   limit,
                   maxBytes,
-                  /* isAdmitted= */ false,
+                  TaskLimiter.Source.CALL,
                   onRecords,
                   () -> retryLater(retry));
             }
@@ -277,8 +296,7 @@ public final class ReadService {
           if (entry.epoch() == epoch && range.contains(sequence)) {
             completeResolve(scope, range, sequence, future);
           } else if (entry.findFinalRange(epoch) != null) {
-            scope.end();
-            resolveAppend(name, epoch, sequence, future);
+            resolveAppend(scope, name, epoch, sequence, future);
           } else {
             scope.fail(new OutcomeUnknownException(name.toString(), epoch, sequence, null));
           }

@@ -62,10 +62,7 @@ public final class ReaderHandle implements LogReader {
     return subscriber -> {
       RecordStream stream =
           new RecordStream(gate, service, name, start, end, isTailing, requireNonNull(subscriber));
-      if (!gate.tryExecute(stream::start)) {
-        subscriber.onSubscribe(stream);
-        subscriber.onError(LoopGate.createClosedException());
-      }
+      gate.startStream(stream, stream::start);
     };
   }
 

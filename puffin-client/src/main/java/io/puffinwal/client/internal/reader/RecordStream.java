@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.puffinwal.client.LogRecord;
 import io.puffinwal.client.PuffinException;
 import io.puffinwal.client.UnavailableException;
+import io.puffinwal.client.internal.cluster.ApplicationCalls;
 import io.puffinwal.client.internal.cluster.LoopGate;
 import io.puffinwal.client.internal.cluster.Scope;
 import io.puffinwal.protocol.LogName;
@@ -13,17 +14,13 @@ import java.util.List;
 import java.util.concurrent.Flow;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * One subscription to a replay or a tail. A {@link PagePrefetcher} reads the records that are known
  * to be committed; after them, a {@link TailFollower} receives pushes. The methods of {@link
  * Flow.Subscription} are thread-safe, and the others run on the event loop.
  */
-final class RecordStream implements Flow.Subscription {
-  private static final Logger LOG = LoggerFactory.getLogger(RecordStream.class);
-
+final class RecordStream implements Flow.Subscription, LoopGate.PendingCall {
   /** A blocked replay keeps its permit this long, which paces the start of thousands of them. */
   private static final long BLOCKED_PERMIT_NANOS = 1_000_000;
 
@@ -31,12 +28,14 @@ final class RecordStream implements Flow.Subscription {
   private final ReadService service;
   private final LogName name;
   private final Flow.Subscriber<? super List<LogRecord>> subscriber;
-  private final Scope scope = new Scope(this::reportFailure);
+  private final Scope scope = new Scope(this::signalEnd);
   private final ArrayDeque<List<LogRecord>> readyPages = new ArrayDeque<>();
   private final PagePrefetcher prefetcher;
   private final @Nullable TailFollower follower;
   private final AtomicLong demand = new AtomicLong();
   private volatile boolean isCancelled;
+  private boolean isSubscribed;
+  private boolean isEndSignalled;
 
   /** The sequence after the last record in {@link #readyPages} or delivered. */
   private long nextSequence;
@@ -78,23 +77,35 @@ final class RecordStream implements Flow.Subscription {
   @Override
   public void request(long count) {
     if (count < 1) {
-      gate.tryExecute(
-          () -> abort(new IllegalArgumentException("Demand must be at least 1: count=" + count)));
+      gate.executeStreamTask(
+          () ->
+              endWithError(
+                  new IllegalArgumentException("Demand must be at least 1: count=" + count)));
     } else if (demand.getAndUpdate(old -> old + count < 0 ? Long.MAX_VALUE : old + count) == 0) {
-      gate.tryExecute(this::advance);
+      gate.executeStreamTask(this::advance);
     }
   }
 
   @Override
   public void cancel() {
     isCancelled = true;
-    gate.tryExecute(scope::end);
+    gate.executeStreamTask(
+        () -> {
+          scope.end();
+          gate.unregisterCall(this);
+        });
+  }
+
+  @Override
+  public void abort(PuffinException cause) {
+    signalSubscription();
+    signalEnd(cause);
   }
 
   void start() {
     service.addStream(this);
     scope.addEndListener(this::releaseResources);
-    callSubscriber(() -> subscriber.onSubscribe(this));
+    signalSubscription();
     if (follower != null) {
       refreshView();
     } else if (!scope.isEnded()) {
@@ -167,7 +178,7 @@ final class RecordStream implements Flow.Subscription {
       return;
     }
     Scope query = startQueryOperation();
-    service.queryLog(
+    service.queryLogForStream(
         query,
         name,
         createGoal(),
@@ -232,7 +243,7 @@ final class RecordStream implements Flow.Subscription {
       refreshView();
     } else {
       scope.end();
-      callSubscriber(subscriber::onComplete);
+      signalEnd(null);
     }
   }
 
@@ -283,26 +294,51 @@ final class RecordStream implements Flow.Subscription {
     }
   }
 
-  private void abort(RuntimeException cause) {
-    if (!scope.isEnded()) {
-      scope.end();
-      reportFailure(cause);
+  private void endWithError(Throwable cause) {
+    scope.end();
+    signalEnd(cause);
+  }
+
+  private void signalSubscription() {
+    if (!isSubscribed) {
+      callSubscriber(
+          () -> {
+            isSubscribed = true;
+            subscriber.onSubscribe(this);
+          });
     }
   }
 
-  private void reportFailure(RuntimeException cause) {
-    callSubscriber(() -> subscriber.onError(cause));
+  /** Calls {@code onComplete} or {@code onError}, at most once and not after a cancellation. */
+  private void signalEnd(@Nullable Throwable failure) {
+    if (!isEndSignalled && !isCancelled) {
+      isEndSignalled = true;
+      try {
+        if (failure == null) {
+          subscriber.onComplete();
+        } else {
+          subscriber.onError(failure);
+        }
+      } catch (Throwable thrown) {
+        logSubscriberFailure(thrown);
+      }
+      ApplicationCalls.clearInterrupt();
+    }
+    gate.unregisterCall(this);
   }
 
+  /** A subscriber that throws receives its own exception in {@code onError}. */
   private void callSubscriber(Runnable call) {
     try {
-      if (!isCancelled) {
-        call.run();
-      }
-    } catch (RuntimeException e) {
-      LOG.error("Subscriber threw an exception; its stream is cancelled: log={}", name, e);
-      isCancelled = true;
-      scope.end();
+      call.run();
+    } catch (Throwable thrown) {
+      logSubscriberFailure(thrown);
+      endWithError(thrown);
     }
+    ApplicationCalls.clearInterrupt();
+  }
+
+  private void logSubscriberFailure(Throwable thrown) {
+    ApplicationCalls.logThrowable("Subscriber threw an exception: log={}", name, thrown);
   }
 }

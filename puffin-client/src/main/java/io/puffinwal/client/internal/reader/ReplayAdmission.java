@@ -39,7 +39,7 @@ final class ReplayAdmission {
     if (!isPermitRequested && !waitingReplays.isEmpty()) {
       isPermitRequested = true;
       Scope permit = new Scope(failure -> {});
-      pageLimiter.submit(permit, () -> startReplay(permit));
+      pageLimiter.submit(TaskLimiter.Source.STREAM, permit, () -> startReplay(permit));
     }
   }
 

@@ -2,7 +2,7 @@ package io.puffinwal.client.internal.writer;
 
 import io.puffinwal.client.internal.cluster.StreamTable;
 import io.puffinwal.protocol.message.AppendBatchResponse;
-import java.util.List;
+import java.util.ArrayDeque;
 
 /**
  * Loads the state of several logs into the CPU cache. Each log is a chain of about five dependent
@@ -14,7 +14,7 @@ final class AppendPrefetcher {
   @SuppressWarnings("UnusedVariable")
   private long loadedSum;
 
-  void prefetchSends(List<PendingAppend> appends) {
+  void prefetchSends(ArrayDeque<PendingAppend> appends) {
     long sum = 0;
     for (PendingAppend append : appends) {
       sum += append.payload.length + append.queue.prefetchForSend();

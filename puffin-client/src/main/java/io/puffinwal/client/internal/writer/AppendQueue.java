@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.puffinwal.client.AppendRejectedException;
 import io.puffinwal.client.OutcomeUnknownException;
 import io.puffinwal.client.PuffinException;
+import io.puffinwal.client.internal.cluster.ApplicationCalls;
 import io.puffinwal.client.internal.cluster.ClientSettings;
 import io.puffinwal.client.internal.cluster.Counters;
 import io.puffinwal.protocol.Limits;
@@ -14,17 +15,17 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLongFieldUpdater;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * The pending appends of one log, in sequence order: first the sent ones, then the unsent ones. It
  * reports their outcomes and notifies those who wait for a commit or for capacity. Only the methods
  * that say so may be called outside the event loop.
+ *
+ * <p>Invariant: an outcome depends only on the append's own sequence. It is committed below {@code
+ * committedEnd}, and no byte of it has been sent at or above {@code sentEnd}. Both advance before
+ * their effects, so this holds wherever an error interrupts the event loop.
  */
 final class AppendQueue {
-  private static final Logger LOG = LoggerFactory.getLogger(AppendQueue.class);
-
   private static final AtomicLongFieldUpdater<AppendQueue> RELEASED_BYTES =
       AtomicLongFieldUpdater.newUpdater(AppendQueue.class, "releasedBytes");
 
@@ -164,19 +165,23 @@ final class AppendQueue {
     }
     committedEnd = endSequence;
     counters.add(Counters.Name.COMMITTED_APPENDS, endSequence - startSequence);
-    for (long sequence = startSequence; sequence < endSequence; sequence++) {
-      PendingAppend append = removeFirst();
-      inFlightBytes -= append.getEncodedBytes();
-      counters.add(Counters.Name.COMMITTED_PAYLOAD_BYTES, append.payloadBytes);
-      reportOutcome(append, sequence, null);
+    reportCommittedAppends();
+    notifyCapacityWaiters();
+    budget.notifyWaitingQueues();
+  }
+
+  private void reportCommittedAppends() {
+    long endSequence = committedEnd;
+    while (first != null && first.sequence < endSequence) {
+      inFlightBytes -= first.getEncodedBytes();
+      counters.add(Counters.Name.COMMITTED_PAYLOAD_BYTES, first.payloadBytes);
+      reportOutcome(removeFirst(), null);
     }
     while (commitWaiters != null
         && !commitWaiters.isEmpty()
         && commitWaiters.getFirst().endSequence <= endSequence) {
       commitWaiters.removeFirst().callback.accept(null);
     }
-    notifyCapacityWaiters();
-    budget.notifyWaitingQueues();
   }
 
   /** Notes that the writer accepts no more appends, so nobody need wait for capacity. */
@@ -186,14 +191,16 @@ final class AppendQueue {
   }
 
   /**
-   * Fails all pending appends.
+   * Fails all uncommitted appends. If it throws, a further call continues.
    *
    * @param areSentAbsent whether R13 has shown that the sent ones are absent
    */
   void failAppends(PuffinException cause, boolean areSentAbsent) {
+    reportCommittedAppends();
     AppendRejectedException rejection = new AppendRejectedException(cause);
     firstUnsent = null;
-    for (long sequence = committedEnd; first != null; sequence++) {
+    while (first != null) {
+      long sequence = first.sequence;
       boolean isUnknown = sequence < sentEnd && !areSentAbsent;
       PuffinException failure =
           isUnknown
@@ -201,7 +208,7 @@ final class AppendQueue {
               : rejection;
       firstFailure = firstFailure == null ? failure : firstFailure;
       counters.add(isUnknown ? Counters.Name.UNKNOWN_APPENDS : Counters.Name.REJECTED_APPENDS, 1);
-      reportOutcome(removeFirst(), sequence, failure);
+      reportOutcome(removeFirst(), failure);
     }
     while (commitWaiters != null && !commitWaiters.isEmpty()) {
       commitWaiters.removeFirst().callback.accept(firstFailure);
@@ -272,12 +279,12 @@ final class AppendQueue {
     return append;
   }
 
-  private void reportOutcome(
-      PendingAppend append, long sequence, @Nullable PuffinException failure) {
+  private void reportOutcome(PendingAppend append, @Nullable PuffinException failure) {
     try {
-      append.callback.handleOutcome(sequence, failure);
-    } catch (RuntimeException e) {
-      LOG.error("Append callback threw an exception: log={} sequence={}", name, sequence, e);
+      append.callback.handleOutcome(append.sequence, failure);
+    } catch (Throwable thrown) {
+      ApplicationCalls.logThrowable("Append callback threw an exception: log={}", name, thrown);
     }
+    ApplicationCalls.clearInterrupt();
   }
 }

@@ -7,7 +7,6 @@ import io.puffinwal.client.internal.placement.LagMonitor;
 import io.puffinwal.runtime.EventLoop;
 import io.puffinwal.runtime.rpc.NodeChannel;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -15,7 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
-import org.jctools.queues.MpscUnboundedArrayQueue;
+import org.jctools.queues.atomic.MpscUnboundedAtomicArrayQueue;
 
 /**
  * Moves appends from application threads to the network for all logs of one event loop, with one
@@ -39,8 +38,12 @@ final class AppendScheduler implements Watcher {
   private final EventLoop loop;
   private final LagMonitor lagMonitor;
 
-  private final MpscUnboundedArrayQueue<PendingAppend> submittedAppends =
-      new MpscUnboundedArrayQueue<>(256);
+  private final MpscUnboundedAtomicArrayQueue<PendingAppend> submittedAppends =
+      new MpscUnboundedAtomicArrayQueue<>(256);
+
+  /** Never grows, so an append is in some queue whenever an allocation fails. */
+  private final ArrayDeque<PendingAppend> collectedAppends = new ArrayDeque<>(MAX_APPENDS_PER_TASK);
+
   private final AtomicBoolean isTaskScheduled = new AtomicBoolean();
   private final Runnable sendTask = this::runSendTask;
 
@@ -93,13 +96,21 @@ final class AppendScheduler implements Watcher {
   /** Schedules the send task unless it is scheduled. Thread-safe. */
   void wakeLoop() {
     if (!isTaskScheduled.get() && isTaskScheduled.compareAndSet(false, true)) {
-      loop.executeBeforeFlush(sendTask);
+      try {
+        loop.executeBeforeFlush(sendTask);
+      } catch (OutOfMemoryError e) {
+        // The caller's append is accepted, so the call must not throw. The next tick retries.
+        isTaskScheduled.set(false);
+      }
     }
   }
 
   /** Moves all appends that were submitted before this call into their logs' queues. */
   void collectSubmittedAppends() {
-    collectAppends(submittedAppends.size());
+    distributeCollectedAppends();
+    for (int count = submittedAppends.size(); count > 0; count -= MAX_APPENDS_PER_TASK) {
+      collectAppends(Math.min(count, MAX_APPENDS_PER_TASK));
+    }
   }
 
   void scheduleSend(SegmentAppender appender) {
@@ -121,6 +132,9 @@ final class AppendScheduler implements Watcher {
 
   @Override
   public void handleTick() {
+    if (!submittedAppends.isEmpty() || !readyAppenders.isEmpty()) {
+      wakeLoop();
+    }
     lagMonitor.checkSamples();
     Iterator<SegmentAppender> newestFirst = watchedAppenders.descendingIterator();
     for (int count = 0; count < MAX_LAG_SAMPLES_PER_TICK && newestFirst.hasNext(); count++) {
@@ -163,16 +177,22 @@ final class AppendScheduler implements Watcher {
   }
 
   private void collectAppends(int maxCount) {
-    List<PendingAppend> appends = new ArrayList<>();
     for (int count = 0; count < maxCount; count++) {
       PendingAppend append = submittedAppends.poll();
       if (append == null) {
         break;
       }
-      appends.add(append);
+      collectedAppends.add(append);
     }
-    prefetcher.prefetchSends(appends);
-    appends.forEach(append -> append.queue.add(append));
+    prefetcher.prefetchSends(collectedAppends);
+    distributeCollectedAppends();
+  }
+
+  private void distributeCollectedAppends() {
+    while (!collectedAppends.isEmpty()) {
+      PendingAppend append = collectedAppends.removeFirst();
+      append.queue.add(append);
+    }
   }
 
   /** Logs that wait for a congested route are served in order, so none of them starves. */

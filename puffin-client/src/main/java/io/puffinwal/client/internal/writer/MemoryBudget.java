@@ -62,6 +62,11 @@ final class MemoryBudget {
     }
   }
 
+  /** Reverts a successful {@link #tryReserve}. */
+  void cancelReservation(int byteCount) {
+    totals.addAndGet(RESERVED, -byteCount);
+  }
+
   boolean hasCapacity(int byteCount, long logPendingBytes) {
     return getUsedBytes() + byteCount + getHeadroomBytes(logPendingBytes) <= limitBytes;
   }

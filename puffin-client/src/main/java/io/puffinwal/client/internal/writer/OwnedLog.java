@@ -5,8 +5,10 @@ import static java.util.Objects.requireNonNull;
 import io.puffinwal.client.ClosedException;
 import io.puffinwal.client.FencedException;
 import io.puffinwal.client.PuffinException;
+import io.puffinwal.client.internal.cluster.ClientFuture;
 import io.puffinwal.client.internal.cluster.ClusterView;
 import io.puffinwal.client.internal.cluster.Counters;
+import io.puffinwal.client.internal.cluster.LoopGate;
 import io.puffinwal.client.internal.cluster.Route;
 import io.puffinwal.client.internal.cluster.Scope;
 import io.puffinwal.client.internal.quorum.TombstoneGenerationLease;
@@ -32,7 +34,7 @@ import org.slf4j.LoggerFactory;
  * any state -&gt; terminated (closed, deleted or refused)
  * </pre>
  */
-final class OwnedLog {
+final class OwnedLog implements LoopGate.PendingCall {
   private static final Logger LOG = LoggerFactory.getLogger(OwnedLog.class);
   private static final long FIRST_RESOLVE_DELAY_NANOS = 2_000_000;
   private static final long MAX_RESOLVE_DELAY_NANOS = 200_000_000;
@@ -53,7 +55,7 @@ final class OwnedLog {
   private final MetadataLogWriter metadataLog;
   private final AppendQueue queue;
   private final WriterHandle handle;
-  private final CompletableFuture<PuffinException> termination = new CompletableFuture<>();
+  private final CompletableFuture<PuffinException> termination = new ClientFuture<>();
   private final List<Scope> operations = new ArrayList<>(0);
   private SegmentAppender appender;
   private @Nullable PuffinException stopCause;
@@ -162,6 +164,15 @@ final class OwnedLog {
     finishTermination(/* areSentAbsent= */ false);
   }
 
+  @Override
+  public void abort(PuffinException cause) {
+    stopCause = stopCause == null ? cause : stopCause;
+    stopQueue(stopCause);
+    queue.failAppends(stopCause, /* areSentAbsent= */ false);
+    service.removeLog(this);
+    termination.complete(stopCause);
+  }
+
   private void commitDeletion(
       long endSequence, ClosedException cause, Scope operation, CompletableFuture<Void> future) {
     if (scope.isEnded()) {
@@ -266,12 +277,17 @@ final class OwnedLog {
     }
     stopCause = cause;
     scope.end();
-    handle.stopAccepting(cause);
     appender.close();
+    stopQueue(cause);
+    List.copyOf(operations).forEach(operation -> operation.fail(cause));
+  }
+
+  /** Afterwards the queue holds every accepted append that has no outcome. */
+  private void stopQueue(PuffinException cause) {
+    handle.stopAccepting(cause);
     queue.setAppender(null);
     service.getScheduler().collectSubmittedAppends();
     queue.stopWaitingForCapacity();
-    List.copyOf(operations).forEach(operation -> operation.fail(cause));
   }
 
   private void finishTermination(boolean areSentAbsent) {
@@ -282,5 +298,6 @@ final class OwnedLog {
     queue.failAppends(requireNonNull(stopCause), areSentAbsent);
     service.removeLog(this);
     termination.complete(stopCause);
+    service.getGate().unregisterCall(this);
   }
 }

@@ -2,7 +2,7 @@ package io.puffinwal.client.internal.writer;
 
 import java.util.ArrayList;
 import java.util.List;
-import org.jctools.queues.SpmcArrayQueue;
+import org.jctools.queues.atomic.SpmcAtomicArrayQueue;
 
 /**
  * Reuses the arrays that hold pending payloads, which would otherwise be most of a writer's garbage
@@ -17,11 +17,12 @@ final class PayloadPool {
   /** Each queue rounds its capacity up to a power of two, so all hold less than 7 MiB. */
   private static final int FREE_BYTES_PER_CLASS = 128 << 10;
 
-  private final List<SpmcArrayQueue<byte[]>> freeArraysByClass = new ArrayList<>();
+  private final List<SpmcAtomicArrayQueue<byte[]>> freeArraysByClass = new ArrayList<>();
 
   PayloadPool() {
     for (int size = MIN_POOLED_BYTES; isPooled(size); size = getArrayLength(size) + 1) {
-      freeArraysByClass.add(new SpmcArrayQueue<>(FREE_BYTES_PER_CLASS / getArrayLength(size)));
+      freeArraysByClass.add(
+          new SpmcAtomicArrayQueue<>(FREE_BYTES_PER_CLASS / getArrayLength(size)));
     }
   }
 
@@ -54,7 +55,7 @@ final class PayloadPool {
     return Integer.SIZE - 3 - Integer.numberOfLeadingZeros(payloadBytes - 1);
   }
 
-  private SpmcArrayQueue<byte[]> getFreeArrays(int payloadBytes) {
+  private SpmcAtomicArrayQueue<byte[]> getFreeArrays(int payloadBytes) {
     int shift = getStepShift(payloadBytes);
     return freeArraysByClass.get(
         4 * (shift - getStepShift(MIN_POOLED_BYTES)) + (((payloadBytes - 1) >> shift) & 3));

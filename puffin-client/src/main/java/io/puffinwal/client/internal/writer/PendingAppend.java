@@ -16,6 +16,9 @@ final class PendingAppend {
   /** The payload's length; the array may be longer. */
   final int payloadBytes;
 
+  /** Assigned on acceptance, before the event loop can see the append. */
+  long sequence;
+
   @Nullable PendingAppend next;
 
   PendingAppend(AppendQueue queue, byte[] payload, int payloadBytes, AppendCallback callback) {

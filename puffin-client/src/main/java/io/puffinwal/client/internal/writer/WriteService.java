@@ -85,6 +85,7 @@ public final class WriteService implements Watcher {
         opened -> {
           operation.end();
           OwnedLog log = new OwnedLog(this, opened);
+          gate.registerCall(log);
           logs.add(log);
           cluster.getCounters().add(Counters.Name.OPENED_WRITERS, 1);
           cluster.getCounters().add(Counters.Name.ACTIVE_WRITERS, 1);
@@ -165,8 +166,9 @@ public final class WriteService implements Watcher {
   }
 
   void removeLog(OwnedLog log) {
-    logs.remove(log);
-    cluster.getCounters().add(Counters.Name.ACTIVE_WRITERS, -1);
+    if (logs.remove(log)) {
+      cluster.getCounters().add(Counters.Name.ACTIVE_WRITERS, -1);
+    }
   }
 
   private void scheduleMoves() {

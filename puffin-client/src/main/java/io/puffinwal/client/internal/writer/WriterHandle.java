@@ -10,11 +10,15 @@ import io.puffinwal.client.LogWriter;
 import io.puffinwal.client.PuffinException;
 import io.puffinwal.client.QueueFullException;
 import io.puffinwal.client.StorageFullException;
+import io.puffinwal.client.internal.cluster.ClientFuture;
 import io.puffinwal.client.internal.cluster.ClientSettings;
+import io.puffinwal.client.internal.cluster.HeapBackoff;
 import io.puffinwal.protocol.LogName;
 import io.puffinwal.protocol.metadatalog.MetadataEntry;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,14 +27,24 @@ import org.jspecify.annotations.Nullable;
  */
 public final class WriterHandle implements LogWriter {
   /** Saves one object per append. */
-  private static final class AppendFuture extends CompletableFuture<Long>
-      implements AppendCallback {
+  private static final class AppendFuture extends ClientFuture<Long> implements AppendCallback {
     @Override
     public void handleOutcome(long sequence, @Nullable PuffinException failure) {
       if (failure == null) {
-        complete(sequence);
+        complete(boxSequence(sequence));
       } else {
         completeExceptionally(failure);
+      }
+    }
+
+    /** An outcome is reported only once, so it must not be lost to a failed allocation. */
+    private static Long boxSequence(long sequence) {
+      while (true) {
+        try {
+          return sequence;
+        } catch (OutOfMemoryError e) {
+          HeapBackoff.delayRetry();
+        }
       }
     }
   }
@@ -43,7 +57,12 @@ public final class WriterHandle implements LogWriter {
   private final long settledEndSequence;
   private volatile long startSequence;
 
-  // Guarded by this. The order of submission to the scheduler is the order of the sequences.
+  /**
+   * The event loop takes it, so it is not this object's monitor, which the application can hold.
+   */
+  private final Object lock = new Object();
+
+  // Guarded by lock. The order of submission to the scheduler is the order of the sequences.
   private long nextSequence;
   private long reservedBytes;
   private @Nullable PuffinException stopCause;
@@ -110,11 +129,14 @@ public final class WriterHandle implements LogWriter {
   @Override
   public CompletableFuture<Void> waitForCapacity(int payloadBytes) {
     checkPayloadBytes(payloadBytes);
-    CompletableFuture<Void> future = new CompletableFuture<>();
-    if (hasCapacity(payloadBytes) || !execute(() -> queue.waitForCapacity(payloadBytes, future))) {
-      future.complete(null);
+    if (hasCapacity(payloadBytes)) {
+      CompletableFuture<Void> completed = new ClientFuture<>();
+      completed.complete(null);
+      return completed;
     }
-    return future;
+    return submit(
+        future -> queue.waitForCapacity(payloadBytes, future),
+        (future, cause) -> future.complete(null));
   }
 
   @Override
@@ -125,9 +147,8 @@ public final class WriterHandle implements LogWriter {
   @Override
   public CompletableFuture<Void> waitForCommit() {
     long endSequence = getNextSequence();
-    CompletableFuture<Void> future = new CompletableFuture<>();
-    Runnable wait =
-        () ->
+    Consumer<CompletableFuture<Void>> wait =
+        future ->
             queue.waitForCommit(
                 endSequence,
                 failure -> {
@@ -137,10 +158,12 @@ public final class WriterHandle implements LogWriter {
                     future.completeExceptionally(failure);
                   }
                 });
-    // After the client has closed, the queue no longer changes and any thread may read it.
-    return execute(wait)
-        ? future
-        : log.getTermination().thenRun(wait).thenCompose(unused -> future);
+    // After termination, the queue no longer changes and any thread may read it.
+    return submit(
+        wait,
+        (future, cause) -> {
+          var unused = log.getTermination().thenRun(() -> wait.accept(future));
+        });
   }
 
   @Override
@@ -160,7 +183,9 @@ public final class WriterHandle implements LogWriter {
         new ClosedException("Writer has deleted its log: log=%s epoch=%d.".formatted(name, epoch));
     PuffinException earlierCause = stopAccepting(cause);
     if (earlierCause != null) {
-      return CompletableFuture.failedFuture(earlierCause);
+      CompletableFuture<Void> failed = new ClientFuture<>();
+      failed.completeExceptionally(earlierCause);
+      return failed;
     }
     return service.getGate().submit(future -> log.deleteLog(getNextSequence(), cause, future));
   }
@@ -188,47 +213,61 @@ public final class WriterHandle implements LogWriter {
   }
 
   /** Rejects all further appends. Returns the cause of an earlier call, or null. */
-  synchronized @Nullable PuffinException stopAccepting(PuffinException cause) {
-    PuffinException earlierCause = stopCause;
-    stopCause = earlierCause == null ? cause : earlierCause;
-    return earlierCause;
+  @Nullable PuffinException stopAccepting(PuffinException cause) {
+    synchronized (lock) {
+      PuffinException earlierCause = stopCause;
+      stopCause = earlierCause == null ? cause : earlierCause;
+      return earlierCause;
+    }
   }
 
-  private synchronized long getNextSequence() {
-    return nextSequence;
+  private long getNextSequence() {
+    synchronized (lock) {
+      return nextSequence;
+    }
   }
 
-  private synchronized long accept(PendingAppend append) {
-    if (stopCause != null) {
-      throw new AppendRejectedException(stopCause);
+  private long accept(PendingAppend append) {
+    synchronized (lock) {
+      if (stopCause != null) {
+        throw new AppendRejectedException(stopCause);
+      }
+      ClientSettings settings = service.getCluster().getSettings();
+      if (queue.isStorageFull()) {
+        throw countRefusal(new StorageFullException(name));
+      }
+      if (isQueueFull()) {
+        throw countRefusal(
+            new QueueFullException(
+                name, "maxPendingAppendsPerLog", settings.maxPendingAppendsPerLog()));
+      }
+      int memoryBytes = PendingAppend.getMemoryBytes(append.payloadBytes);
+      if (!service.getBudget().tryReserve(memoryBytes, getPendingBytes())) {
+        throw countRefusal(
+            new QueueFullException(
+                name, "maxPendingBytesPerIoThread", service.getBudget().getLimitBytes()));
+      }
+      append.sequence = nextSequence;
+      try {
+        service.getScheduler().submit(append);
+      } catch (OutOfMemoryError e) {
+        service.getBudget().cancelReservation(memoryBytes);
+        throw e;
+      }
+      reservedBytes += memoryBytes;
+      return nextSequence++;
     }
-    ClientSettings settings = service.getCluster().getSettings();
-    if (queue.isStorageFull()) {
-      throw countRefusal(new StorageFullException(name));
-    }
-    if (isQueueFull()) {
-      throw countRefusal(
-          new QueueFullException(
-              name, "maxPendingAppendsPerLog", settings.maxPendingAppendsPerLog()));
-    }
-    int memoryBytes = PendingAppend.getMemoryBytes(append.payloadBytes);
-    if (!service.getBudget().tryReserve(memoryBytes, getPendingBytes())) {
-      throw countRefusal(
-          new QueueFullException(
-              name, "maxPendingBytesPerIoThread", service.getBudget().getLimitBytes()));
-    }
-    reservedBytes += memoryBytes;
-    service.getScheduler().submit(append);
-    return nextSequence++;
   }
 
-  private synchronized boolean hasCapacity(int payloadBytes) {
-    return stopCause != null
-        || (!queue.isStorageFull()
-            && !isQueueFull()
-            && service
-                .getBudget()
-                .hasCapacity(PendingAppend.getMemoryBytes(payloadBytes), getPendingBytes()));
+  private boolean hasCapacity(int payloadBytes) {
+    synchronized (lock) {
+      return stopCause != null
+          || (!queue.isStorageFull()
+              && !isQueueFull()
+              && service
+                  .getBudget()
+                  .hasCapacity(PendingAppend.getMemoryBytes(payloadBytes), getPendingBytes()));
+    }
   }
 
   private long getPendingBytes() {
@@ -245,15 +284,22 @@ public final class WriterHandle implements LogWriter {
     return refusal;
   }
 
-  /** Runs {@code task} on the event loop, after the appends that were accepted before it. */
-  private boolean execute(Runnable task) {
+  /** Runs {@code operation} on the event loop, after the appends that were accepted before it. */
+  private CompletableFuture<Void> submit(
+      Consumer<CompletableFuture<Void>> operation,
+      BiConsumer<CompletableFuture<Void>, PuffinException> onAbort) {
     return service
         .getGate()
-        .tryExecute(
-            () -> {
-              service.getScheduler().collectSubmittedAppends();
-              task.run();
-            });
+        .submit(future -> runAfterAppends(() -> operation.accept(future)), onAbort);
+  }
+
+  private void execute(Runnable task) {
+    service.getGate().tryExecute(() -> runAfterAppends(task));
+  }
+
+  private void runAfterAppends(Runnable task) {
+    service.getScheduler().collectSubmittedAppends();
+    task.run();
   }
 
   private void checkPayloadBytes(int length) {

@@ -60,6 +60,21 @@ final class TaskLimiterTest {
   }
 
   @Test
+  void alternatesBetweenCallsAndStreams() {
+    List<Scope> streamScopes = new ArrayList<>();
+    for (int count = 0; count < 100; count++) {
+      Scope scope = new Scope(failure -> {});
+      limiter.submit(TaskLimiter.Source.STREAM, scope, () -> streamScopes.add(scope));
+    }
+
+    runningScopes.remove(0).end();
+    runningScopes.remove(0).end();
+
+    assertThat(streamScopes).hasSize(1);
+    assertThat(runningScopes).hasSize(1);
+  }
+
+  @Test
   void raisesTheLimitWhileTimersAreOnTimeAndHalvesItWhenOneIsLate() {
     assertThat(runningScopes).hasSize(2);
     IntStream.range(0, 20).forEach(index -> loop.fireTimer(0));

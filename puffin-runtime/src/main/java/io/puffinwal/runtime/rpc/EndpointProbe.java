@@ -1,17 +1,19 @@
-package io.puffinwal.client.internal.cluster;
+package io.puffinwal.runtime.rpc;
 
 import io.puffinwal.protocol.cluster.ClusterState;
+import io.puffinwal.protocol.cluster.NodeInfo;
 import io.puffinwal.protocol.message.ClusterStateResponse;
 import io.puffinwal.protocol.message.Failure;
 import io.puffinwal.protocol.message.GetClusterState;
+import io.puffinwal.protocol.message.Hello;
 import io.puffinwal.protocol.message.Message;
 import io.puffinwal.protocol.message.TrafficClass;
 import io.puffinwal.runtime.EventLoop;
 import io.puffinwal.runtime.Network;
-import io.puffinwal.runtime.rpc.ChannelListener;
-import io.puffinwal.runtime.rpc.NodeChannel;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -19,13 +21,25 @@ import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 
 /**
  * Fetches the cluster state from the configured endpoints: at first, and again whenever no known
  * node is reachable. Asks one more endpoint after each failure and at each tick. Not thread-safe.
+ *
+ * <p>While the cluster id is unknown, it asks all endpoints at once and refuses if two belong to
+ * different clusters. It accepts a state once every endpoint has answered, has failed or is a node
+ * address in that state. If a majority confirms the state, it waits only briefly for the others.
  */
-final class EndpointProbe {
+public final class EndpointProbe {
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
+
+  private static final int CONFIRMATION_WAIT_TICKS = 10;
+
+  private final boolean isClusterKnown;
+
+  /** A later failure removes no entry, so an outage cannot hide a disagreement. */
+  private final Map<NodeChannel, ClusterState> states = new LinkedHashMap<>();
 
   private final List<NodeChannel> channels = new ArrayList<>();
   private final Set<NodeChannel> pendingChannels = new LinkedHashSet<>();
@@ -33,9 +47,10 @@ final class EndpointProbe {
   private final Consumer<ClusterState> onState;
   private final Consumer<Failure> onRefusal;
   private int nextIndex;
+  private int ticksSinceFirstState;
   private boolean isClosed;
 
-  EndpointProbe(
+  public EndpointProbe(
       EventLoop loop,
       Network network,
       List<String> endpoints,
@@ -50,16 +65,27 @@ final class EndpointProbe {
           new NodeChannel(loop, network, address, clusterId, "", TrafficClass.CONTROL, listener));
     }
     nextIndex = loop.getRandom().nextInt(channels.size());
-    askNextEndpoint();
+    isClusterKnown = !clusterId.equals(Hello.ANY_CLUSTER);
+    for (int count = isClusterKnown ? 1 : channels.size(); count > 0; count--) {
+      askNextEndpoint();
+    }
   }
 
-  void advanceTick() {
+  public void advanceTick() {
     channels.forEach(NodeChannel::advanceTick);
+    if (!states.isEmpty() && !isClosed) {
+      ticksSinceFirstState++;
+      evaluateStates();
+    }
     askNextEndpoint();
   }
 
-  /** Returns why no endpoint has answered so far. */
-  String describeProblem() {
+  /** Returns why no state has been accepted so far. */
+  public String describeProblem() {
+    if (!states.isEmpty()) {
+      return "endpoints %s have not confirmed the cluster id; remove them or set the cluster id"
+          .formatted(listUnconfirmedChannels().stream().map(NodeChannel::getAddress).toList());
+    }
     List<String> problems = new ArrayList<>();
     for (NodeChannel channel : channels.subList(0, Math.min(3, channels.size()))) {
       Failure failure = failures.get(channel);
@@ -69,7 +95,7 @@ final class EndpointProbe {
     return "no endpoint is reachable (" + String.join("; ", problems) + ")";
   }
 
-  void close() {
+  public void close() {
     isClosed = true;
     channels.forEach(NodeChannel::close);
   }
@@ -89,10 +115,13 @@ final class EndpointProbe {
       return;
     }
     if (response instanceof ClusterStateResponse stateResponse) {
-      onState.accept(stateResponse.state());
+      states.put(channel, stateResponse.state());
+      evaluateStates();
     } else if (response instanceof Failure failure) {
       boolean isFirstFailure = failures.put(channel, failure) == null;
-      if (failures.size() == channels.size()) {
+      if (!states.isEmpty()) {
+        evaluateStates();
+      } else if (failures.size() == channels.size()) {
         failures.values().stream()
             .filter(candidate -> candidate.code() != Failure.Code.UNAVAILABLE)
             .findFirst()
@@ -102,6 +131,51 @@ final class EndpointProbe {
         askNextEndpoint();
       }
     }
+  }
+
+  private void evaluateStates() {
+    if (states.values().stream().map(ClusterState::clusterId).distinct().count() > 1) {
+      onRefusal.accept(new Failure(Failure.Code.WRONG_IDENTITY, describeDisagreement()));
+      return;
+    }
+    List<NodeChannel> unconfirmed = listUnconfirmedChannels();
+    boolean hasMajority = 2 * unconfirmed.size() < channels.size();
+    boolean haveAllFailed = failures.keySet().containsAll(unconfirmed);
+    // The wait exceeds a channel's backoff, so each failed endpoint is tried again before a
+    // minority
+    // decides.
+    boolean hasWaited = ticksSinceFirstState >= CONFIRMATION_WAIT_TICKS;
+    if (isClusterKnown
+        || (hasWaited ? hasMajority || haveAllFailed : hasMajority && haveAllFailed)) {
+      onState.accept(getNewestState());
+    }
+  }
+
+  private ClusterState getNewestState() {
+    return Collections.max(states.values(), Comparator.comparingLong(ClusterState::version));
+  }
+
+  private List<NodeChannel> listUnconfirmedChannels() {
+    List<String> nodeAddresses =
+        getNewestState().nodes().values().stream().map(NodeInfo::address).toList();
+    return channels.stream()
+        .filter(
+            channel ->
+                !states.containsKey(channel) && !nodeAddresses.contains(channel.getAddress()))
+        .toList();
+  }
+
+  private String describeDisagreement() {
+    return "Endpoints belong to different clusters: %s. Correct the endpoints or set the cluster id."
+        .formatted(
+            states.entrySet().stream()
+                .map(
+                    entry ->
+                        entry.getKey().getAddress()
+                            + " has clusterId="
+                            + entry.getValue().clusterId())
+                .sorted()
+                .collect(Collectors.joining(", ")));
   }
 
   /** One reused address may lead to another cluster while the other endpoints are restarting. */

@@ -1,0 +1,61 @@
+package io.puffinwal.client.internal.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.puffinwal.runtime.rpc.NodeChannel;
+import io.puffinwal.testing.ManualLoop;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+
+final class OperationTableTest {
+  private static final Duration TIMEOUT = Duration.ofSeconds(10);
+
+  private final ManualLoop loop = new ManualLoop(new SplittableRandom(1));
+  private final List<String> unresponsiveNodeIds = new ArrayList<>();
+  private final OperationTable table = new OperationTable(loop, TIMEOUT, () -> unresponsiveNodeIds);
+  private final List<String> messages = new ArrayList<>();
+  private final Scope operation =
+      table.startOperation("getRange", "log", failure -> messages.add(failure.getMessage()));
+
+  @Test
+  void expiresByElapsedTimeWhenTicksAreLate() {
+    loop.schedulePeriodically(Duration.ofSeconds(1), table::advanceTick);
+    loop.runFor(TIMEOUT.minusMillis(1));
+    assertThat(messages).isEmpty();
+
+    loop.runFor(Duration.ofMillis(2));
+
+    assertThat(messages)
+        .singleElement()
+        .asString()
+        .contains("I/O thread was delayed for 9500 ms")
+        .doesNotContain("zones");
+  }
+
+  @Test
+  void namesTheWaitInALimiter() {
+    TaskLimiter limiter = new TaskLimiter(loop, 8, 1);
+    for (int count = 0; count < 8; count++) {
+      limiter.submit(new Scope(failure -> {}), () -> {});
+    }
+    limiter.submit(operation.createChild(), () -> {});
+
+    assertThat(waitForTimeoutMessage()).contains("queued for 10000 ms").doesNotContain("zones");
+  }
+
+  @Test
+  void namesUnresponsiveNodes() {
+    unresponsiveNodeIds.addAll(List.of("a1", "b1"));
+
+    assertThat(waitForTimeoutMessage()).contains("unresponsiveNodes=[a1, b1]");
+  }
+
+  private String waitForTimeoutMessage() {
+    loop.schedulePeriodically(NodeChannel.TICK, table::advanceTick);
+    loop.runUntil(() -> !messages.isEmpty());
+    return messages.get(0);
+  }
+}
