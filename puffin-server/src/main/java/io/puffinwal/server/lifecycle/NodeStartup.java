@@ -251,7 +251,7 @@ public final class NodeStartup {
       } else if (isLost) {
         partitions.add(membership.markLost(zoneIndex));
       } else {
-        partitions.add(membership.removeVoter(zoneIndex, member.targetNodeId()));
+        partitions.add(membership.markRestarted(zoneIndex));
       }
     }
     return state.withPartitions(partitions);

@@ -61,7 +61,7 @@ class NodeStartupTest {
   @Test
   void keepsIntactDiskAsJoinSource() {
     NodeProcess second = startProcess(createStore(first.store.mark));
-    assertThat(getMemberStates()).containsOnly(Member.State.REMOVED);
+    assertThat(getMemberStates()).containsOnly(Member.State.RESTARTED);
     assertThat(second.stateStore.getState().getNode("a1").address()).isEqualTo("a1:2");
     assertThat(getRecordedMark()).isEqualTo(second.store.mark).isGreaterThan(first.store.mark);
     assertThat(first.fatalError).isInstanceOf(NodeSupersededException.class);
@@ -154,7 +154,7 @@ class NodeStartupTest {
     first.startup.stop(first.loop::pause);
     runUntilIdle();
     assertThat(getRecordedMark().offset()).isEqualTo(300);
-    assertThat(getMemberStates()).containsOnly(Member.State.REMOVED);
+    assertThat(getMemberStates()).containsOnly(Member.State.RESTARTED);
   }
 
   @Test
