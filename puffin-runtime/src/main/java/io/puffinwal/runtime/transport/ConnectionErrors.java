@@ -1,5 +1,7 @@
 package io.puffinwal.runtime.transport;
 
+import io.puffinwal.protocol.message.Failure;
+import org.jspecify.annotations.Nullable;
 import io.netty.handler.ssl.NotSslRecordException;
 import java.nio.channels.ClosedChannelException;
 import java.security.cert.CertificateException;
@@ -8,12 +10,33 @@ import javax.net.ssl.SSLException;
 
 /** Turns the exceptions of sockets and TLS into descriptions that name the correction. */
 final class ConnectionErrors {
-  /** Starts the description of an error that TLS settings cause, and that a retry would repeat. */
+  /** Starts the description of a refusal of the client, which a retry would repeat. */
   static final String REFUSAL_PREFIX = "TLS handshake failed: ";
 
-  private static final Pattern CERTIFICATE_ALERT = Pattern.compile("_ALERT_\\w*(CERTIFICATE|_CA)");
+  /**
+   * Starts the description of a failure to authenticate the other end. Its address may have been
+   * reassigned, so this says nothing about the intended node, and a retry can succeed.
+   */
+  static final String UNVERIFIED_PEER_PREFIX = "TLS verification failed: ";
+
+  /** Matches the wording of BoringSSL and of the JDK. */
+  private static final Pattern CERTIFICATE_ALERT =
+      Pattern.compile("(?i)(_ALERT_|fatal alert: )\\w*(CERTIFICATE|_CA)");
+
+  private static final Pattern MISSING_CERTIFICATE =
+      Pattern.compile("PEER_DID_NOT_RETURN_A_CERTIFICATE|Empty client certificate chain");
 
   private ConnectionErrors() {}
+
+  /** Returns the {@link Failure} that a client receives for a TLS error, or null for any other. */
+  static @Nullable Failure toHandshakeFailure(String description) {
+    if (description.startsWith(UNVERIFIED_PEER_PREFIX)) {
+      return new Failure(Failure.Code.WRONG_IDENTITY, description);
+    }
+    return description.startsWith(REFUSAL_PREFIX)
+        ? new Failure(Failure.Code.PERMISSION_DENIED, description)
+        : null;
+  }
 
   static String describeError(Throwable error) {
     boolean isTlsError = false;
@@ -21,11 +44,11 @@ final class ConnectionErrors {
     for (Throwable cause = error; cause != null; cause = cause.getCause()) {
       if (cause instanceof NotSslRecordException) {
         // Its message is a hex dump of the input, which may contain record payloads.
-        return REFUSAL_PREFIX
+        return UNVERIFIED_PEER_PREFIX
             + "the other end does not use TLS. Configure TLS on both ends or on neither";
       }
       if (cause instanceof CertificateException) {
-        return REFUSAL_PREFIX
+        return UNVERIFIED_PEER_PREFIX
             + "the other end's certificate is not accepted: "
             + cause.getMessage();
       }
@@ -36,13 +59,13 @@ final class ConnectionErrors {
       return "connection closed by the other end";
     }
     String description = root.getMessage() != null ? root.getMessage() : root.toString();
-    if (description.contains("PEER_DID_NOT_RETURN_A_CERTIFICATE")) {
+    if (MISSING_CERTIFICATE.matcher(description).find()) {
       return REFUSAL_PREFIX + "the client has no certificate from a trusted authority";
     }
     if (isTlsError && CERTIFICATE_ALERT.matcher(description).find()) {
       return REFUSAL_PREFIX
           + "the other end refused this process's certificate (%s). Check that it is current and signed by an authority that the other end trusts"
-              .formatted(description.substring(description.lastIndexOf(':') + 1));
+              .formatted(description.substring(description.lastIndexOf(':') + 1).strip());
     }
     return isTlsError ? "TLS failed: " + description : description;
   }

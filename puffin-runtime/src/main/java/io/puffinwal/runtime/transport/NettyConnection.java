@@ -165,8 +165,9 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
           () -> {
             closeChannel();
             if (listener != null) {
-              if (!isIncoming && cause.startsWith(ConnectionErrors.REFUSAL_PREFIX)) {
-                listener.handleMessage(0, new Failure(Failure.Code.PERMISSION_DENIED, cause));
+              Failure failure = ConnectionErrors.toHandshakeFailure(cause);
+if (!isIncoming && failure != null) {
+                listener.handleMessage(0, failure);
               }
               listener.handleClose(cause);
             }

@@ -1,5 +1,7 @@
 package io.puffinwal.runtime.transport;
 
+import java.net.InetAddress;
+import java.util.List;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.ByteBufAllocator;
@@ -27,7 +29,6 @@ import io.puffinwal.runtime.Network;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.net.InetSocketAddress;
-import java.net.UnknownHostException;
 import java.time.Duration;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -45,7 +46,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class NettyRuntime implements EventLoop, Network, AutoCloseable {
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(2);
-  private static final Duration TLS_RELOAD_INTERVAL = Duration.ofSeconds(2);
   private static final ByteBufAllocator ALLOCATOR = PooledByteBufAllocator.DEFAULT;
 
   /** Nodes run on Linux; applications that embed the client may be developed elsewhere. */
@@ -56,6 +56,7 @@ public final class NettyRuntime implements EventLoop, Network, AutoCloseable {
   private final @Nullable TlsContexts tls;
   private final ExecutorService helperExecutor;
   private final IoLoop loop;
+  private final HostResolver resolver;
   private final ChannelGroup serverChannels;
 
   private NettyRuntime(
@@ -69,6 +70,7 @@ public final class NettyRuntime implements EventLoop, Network, AutoCloseable {
             HAS_EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory(),
             flushScheduler,
             onFatalError);
+    resolver = new HostResolver(this, helperExecutor, InetAddress::getAllByName);
     serverChannels = new DefaultChannelGroup(loop.getNettyLoop(), true);
   }
 
@@ -141,15 +143,12 @@ public final class NettyRuntime implements EventLoop, Network, AutoCloseable {
     NettyConnection connection = createConnection(false);
     connection.setListener(listener);
     connection.setTrafficClass(trafficClass);
-    helperExecutor.execute(
-        () -> {
-          try {
-            InetSocketAddress resolved = Addresses.resolve(address);
-            execute(() -> connectChannel(connection, resolved));
-          } catch (UnknownHostException | IllegalArgumentException e) {
-            execute(() -> connection.closeWithCause(String.valueOf(e.getMessage())));
-          }
-        });
+    try {
+      InetSocketAddress name = Addresses.parse(address);
+      resolver.resolveHost(name.getHostString(), addresses -> connectChannel(connection, name, addresses));
+    } catch (IllegalArgumentException e) {
+      connection.closeWithCause(String.valueOf(e.getMessage()));
+    }
     return connection;
   }
 
@@ -205,7 +204,10 @@ public final class NettyRuntime implements EventLoop, Network, AutoCloseable {
     return new NettyConnection(loop, flushScheduler, statistics, ALLOCATOR, isIncoming);
   }
 
-  private void connectChannel(NettyConnection connection, InetSocketAddress address) {
+  private void connectChannel(NettyConnection connection, InetSocketAddress name, List<InetAddress> addresses) {
+    if (addresses.isEmpty()) {
+      connection.closeWithCause("cannot resolve host '" + name.getHostString() + "'");
+    }
     if (connection.isClosed()) {
       return;
     }
@@ -217,8 +219,9 @@ public final class NettyRuntime implements EventLoop, Network, AutoCloseable {
             .handler(createInitializer(channel -> {}));
     HedgedConnect.start(
         loop,
-        () -> bootstrap.connect(address),
-        attempt -> handleConnectResult(connection, address, attempt));
+        addresses,
+address -> bootstrap.connect(address, name.getPort()),
+        attempt -> handleConnectResult(connection, name, attempt));
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // Nothing was sent on the closed channel.
@@ -236,7 +239,7 @@ public final class NettyRuntime implements EventLoop, Network, AutoCloseable {
       SslHandler handler =
           tls.getClientContext()
               .newHandler(ALLOCATOR, address.getHostString(), address.getPort(), helperExecutor);
-      TlsHandshake.startOutgoing(channel, handler, tls.getSettings(), connection, statistics);
+      TlsHandshake.startOutgoing(channel, handler, tls.getFiles(), connection, statistics);
       configureChannel(channel, connection);
     }
   }
@@ -277,9 +280,9 @@ public final class NettyRuntime implements EventLoop, Network, AutoCloseable {
   private void scheduleTlsReload(TlsContexts contexts) {
     Runnable reload =
         () -> {
-          contexts.reloadFiles();
+          contexts.getFiles().reloadFiles();
           scheduleTlsReload(contexts);
         };
-    execute(() -> schedule(TLS_RELOAD_INTERVAL.toNanos(), () -> helperExecutor.execute(reload)));
+    execute(() -> schedule(TlsFiles.RELOAD_INTERVAL.toNanos(), () -> helperExecutor.execute(reload)));
   }
 }

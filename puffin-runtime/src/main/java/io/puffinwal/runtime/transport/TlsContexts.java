@@ -4,28 +4,27 @@ import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.OpenSslContextOption;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
-import io.netty.handler.ssl.SslProvider;
 import java.security.cert.X509Certificate;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import javax.net.ssl.SSLSession;
-import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
-/** BoringSSL contexts for mutual TLS 1.3 that follow changes of their files. Thread-safe. */
+/**
+ * Contexts for mutual TLS 1.3 that follow changes of their files. They use BoringSSL, or the JDK's
+ * implementation where that native library cannot be loaded. Thread-safe.
+ */
 public final class TlsContexts {
-  private static final Logger LOG = LoggerFactory.getLogger(TlsContexts.class);
+  private record Snapshot(SslContext client, SslContext server) {}
 
-  private record Snapshot(TlsMaterial material, SslContext client, SslContext server) {}
+  private final TlsFiles files;
 
-  private final TlsSettings settings;
+  @SuppressWarnings("NullAway.Init") // addValidator applies the current material.
   private volatile Snapshot snapshot;
-  private volatile @Nullable String reloadError;
 
   TlsContexts(TlsSettings settings) {
-    this.settings = settings;
-    snapshot = createSnapshot(TlsMaterial.load(settings));
+    files = new TlsFiles(settings);
+    // The first validator runs last, so it receives only material that all others have accepted.
+    files.addValidator(material -> snapshot = createSnapshot(material));
   }
 
   /** Returns the principal of the other end of a completed handshake. */
@@ -34,11 +33,15 @@ public final class TlsContexts {
   }
 
   public TlsSettings getSettings() {
-    return settings;
+    return files.getSettings();
+  }
+
+  public TlsFiles getFiles() {
+    return files;
   }
 
   public TlsMaterial getMaterial() {
-    return snapshot.material;
+    return files.getMaterial();
   }
 
   /** Returns a context that requires a trusted client certificate. */
@@ -53,31 +56,12 @@ public final class TlsContexts {
 
   /** Returns true while the files are invalid, and their last valid contents remain in use. */
   public boolean hasReloadError() {
-    return reloadError != null;
+    return files.getReloadError() != null;
   }
 
-  /** Reads the files, which may block, and applies them if they are valid and have changed. */
-  synchronized void reloadFiles() {
-    try {
-      TlsMaterial material = TlsMaterial.load(settings);
-      if (!material.equals(snapshot.material)) {
-        snapshot = createSnapshot(material);
-        LOG.info("Reloaded TLS files: {}", material);
-      }
-      reloadError = null;
-    } catch (IllegalArgumentException e) {
-      String error = String.valueOf(e.getMessage());
-      if (!error.equals(reloadError)) {
-        LOG.warn("Keeping the previous TLS certificate. {}", error);
-      }
-      reloadError = error;
-    }
-  }
-
-  private Snapshot createSnapshot(TlsMaterial material) {
+  private static Snapshot createSnapshot(TlsMaterial material) {
     try {
       return new Snapshot(
-          material,
           buildContext(
               material,
               SslContextBuilder.forClient()
@@ -89,16 +73,15 @@ public final class TlsContexts {
                   .clientAuth(ClientAuth.REQUIRE)));
     } catch (SSLException e) {
       throw new IllegalArgumentException(
-          "Cannot use TLS certificate %s: %s".formatted(settings.certificateFile(), e), e);
+          e.toString(), e);
     }
   }
 
   private static SslContext buildContext(TlsMaterial material, SslContextBuilder builder)
       throws SSLException {
     return builder
-        .sslProvider(SslProvider.OPENSSL)
         .protocols("TLSv1.3")
-        .trustManager(material.trustedCertificates())
+        .trustManager(new PeerTrustManager(material::trustedCertificates))
         .option(OpenSslContextOption.USE_TASKS, true)
         .build();
   }

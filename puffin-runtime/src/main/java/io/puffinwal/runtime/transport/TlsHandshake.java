@@ -1,5 +1,6 @@
 package io.puffinwal.runtime.transport;
 
+import java.time.Instant;
 import io.netty.channel.Channel;
 import io.netty.handler.ssl.SslHandler;
 import io.puffinwal.runtime.Connection;
@@ -18,7 +19,7 @@ final class TlsHandshake {
   static void startOutgoing(
       Channel channel,
       SslHandler handler,
-      TlsSettings settings,
+      TlsFiles files,
       NettyConnection connection,
       TransportStatistics statistics) {
     Consumer<String> onFailure =
@@ -26,13 +27,18 @@ final class TlsHandshake {
           statistics.handshakeFailureCount++;
           connection.closeWithCause(cause);
         };
+    TlsSettings settings = files.getSettings();
+    CertificateValidity ownValidity = files.getMaterial().getChainValidity();
     Consumer<String> onAuthenticated =
         principal -> {
-          if (settings.isNodePrincipal(principal)) {
+          if (Instant.now().isAfter(ownValidity.notAfter())) {
+            // A server refuses a resumed session without an alert that would name the cause.
+            onFailure.accept(ConnectionErrors.REFUSAL_PREFIX + "this process's certificate has expired: " + ownValidity);
+          } else if (settings.isNodePrincipal(principal)) {
             connection.establish(principal, null);
           } else {
             onFailure.accept(
-                ConnectionErrors.REFUSAL_PREFIX
+                ConnectionErrors.UNVERIFIED_PEER_PREFIX
                     + "the server is not a node: principal='%s' expectedPrefix='%s'"
                         .formatted(principal, settings.nodePrincipalPrefix()));
           }

@@ -1,24 +1,18 @@
 package io.puffinwal.runtime.transport;
 
-import java.io.ByteArrayInputStream;
-import java.io.IOException;
-import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
+import io.netty.util.NetUtil;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
-import java.security.KeyFactory;
 import java.security.PrivateKey;
-import java.security.PublicKey;
-import java.security.Signature;
 import java.security.cert.CertificateException;
-import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
-import java.security.spec.PKCS8EncodedKeySpec;
+import java.time.Instant;
 import java.util.ArrayList;
-import java.util.Base64;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
+import java.util.Optional;
 import javax.naming.InvalidNameException;
 import javax.naming.ldap.LdapName;
 import javax.naming.ldap.Rdn;
@@ -26,23 +20,36 @@ import javax.naming.ldap.Rdn;
 /** The validated contents of the files of {@link TlsSettings}. Immutable. */
 public record TlsMaterial(
     List<X509Certificate> chain, PrivateKey privateKey, List<X509Certificate> trustedCertificates) {
-  private static final Pattern CERTIFICATE =
-      Pattern.compile("-----BEGIN CERTIFICATE-----[^-]+-----END CERTIFICATE-----");
-  private static final Pattern PRIVATE_KEY =
-      Pattern.compile("-----BEGIN PRIVATE KEY-----([^-]+)-----END PRIVATE KEY-----");
+  private static final Integer DNS_NAME_TYPE = 2;
+  private static final Integer IP_ADDRESS_TYPE = 7;
 
   /**
-   * Reads the files.
+   * Reads the files. The certificates of the chain may be in any order.
    *
-   * @throws IllegalArgumentException if a file is unreadable or invalid, or if the key does not
-   *     belong to the certificate
+   * @throws IllegalArgumentException if a file is unreadable or malformed, if the key does not
+   *     belong to the certificate, or if the chain or every trusted certificate is outside its
+   *     validity period
    */
   public static TlsMaterial load(TlsSettings settings) {
-    List<X509Certificate> chain = readCertificates(settings.certificateFile());
-    return new TlsMaterial(
-        chain,
-        readPrivateKey(settings, chain.get(0).getPublicKey()),
-        readCertificates(settings.trustedCertificatesFile()));
+    Instant now = Instant.now();
+    List<X509Certificate> certificates = readValidFirst(settings.certificateFile(), now);
+    PemFiles.CertifiedKey key = PemFiles.readPrivateKey(settings, certificates);
+    List<X509Certificate> trusted = readValidFirst(settings.trustedCertificatesFile(), now);
+    requireValid(settings.trustedCertificatesFile(), trusted.get(0), now);
+
+    List<X509Certificate> chain = new ArrayList<>();
+    Optional<X509Certificate> next = Optional.of(key.certificate());
+    while (next.isPresent() && !chain.contains(next.get())) {
+      X509Certificate certificate = next.get();
+      requireValid(settings.certificateFile(), certificate, now);
+      chain.add(certificate);
+      // Bundles may end in an expired cross-signature of an authority that is trusted itself.
+      boolean isAnchored = findIssuer(certificate, trusted).isPresent();
+      next =
+          findIssuer(certificate, certificates)
+              .filter(issuer -> !isAnchored || CertificateValidity.of(issuer).isValidAt(now));
+    }
+    return new TlsMaterial(List.copyOf(chain), key.privateKey(), trusted);
   }
 
   /** Returns the most specific common name of the subject, or the empty string if it has none. */
@@ -65,70 +72,122 @@ public record TlsMaterial(
     return chain.get(0);
   }
 
-  @Override
-  public String toString() {
-    return "principal=%s notAfter=%s"
-        .formatted(getPrincipal(getCertificate()), getCertificate().getNotAfter().toInstant());
+  /** Returns the validity of the certificate in the chain that expires first. */
+  public CertificateValidity getChainValidity() {
+    return CertificateValidity.ofChain(chain);
   }
 
-  /** Skips other PEM blocks, so one file may hold both the key and the certificates. */
-  private static List<X509Certificate> readCertificates(Path file) {
+  /**
+   * Returns the validity of the trusted certificate that expires next after {@code time}, or of the
+   * last one if all have expired. One that was reissued for the same key does not count.
+   */
+  public CertificateValidity getAuthorityValidity(Instant time) {
+    List<CertificateValidity> validities =
+        trustedCertificates.stream()
+            .filter(certificate -> !isReissued(certificate))
+            .map(CertificateValidity::of)
+            .sorted(Comparator.comparing(CertificateValidity::notAfter))
+            .toList();
+    return validities.stream()
+        .filter(validity -> validity.notAfter().isAfter(time))
+        .findFirst()
+        .orElse(validities.get(validities.size() - 1));
+  }
+
+  /**
+   * Checks that a peer with the same trusted certificates accepts the chain, both from a client and
+   * from a server at {@code host}.
+   *
+   * @throws IllegalArgumentException if it does not
+   */
+  public void validateForServer(String host) {
+    var trustManager = new PeerTrustManager(this::trustedCertificates);
+    X509Certificate[] certificates = chain.toArray(X509Certificate[]::new);
     try {
-      CertificateFactory factory = CertificateFactory.getInstance("X.509");
-      List<X509Certificate> certificates = new ArrayList<>();
-      Matcher matcher = CERTIFICATE.matcher(readFile(file));
-      while (matcher.find()) {
-        byte[] block = matcher.group().getBytes(StandardCharsets.US_ASCII);
-        certificates.add(
-            (X509Certificate) factory.generateCertificate(new ByteArrayInputStream(block)));
+      trustManager.checkClientTrusted(certificates, PeerTrustManager.TLS13_AUTH_TYPE);
+      trustManager.checkServerTrusted(certificates, PeerTrustManager.TLS13_AUTH_TYPE);
+      if (!matchesHost(host)) {
+        throw new IllegalArgumentException(
+            "it does not name host=%s: dnsNames=%s ipAddresses=%s"
+                .formatted(host, listNames(DNS_NAME_TYPE), listNames(IP_ADDRESS_TYPE)));
       }
-      if (certificates.isEmpty()) {
-        throw new CertificateException("found no complete BEGIN CERTIFICATE block");
-      }
-      return List.copyOf(certificates);
     } catch (CertificateException e) {
       throw new IllegalArgumentException(
-          "TLS file %s must contain PEM certificates: %s".formatted(file, e.getMessage()), e);
-    }
-  }
-
-  private static PrivateKey readPrivateKey(TlsSettings settings, PublicKey publicKey) {
-    Path file = settings.privateKeyFile();
-    Matcher matcher = PRIVATE_KEY.matcher(readFile(file));
-    if (!matcher.find()) {
-      throw new IllegalArgumentException(
-          "TLS file %s must contain an unencrypted PKCS#8 key (BEGIN PRIVATE KEY). Convert it with: openssl pkcs8 -topk8 -nocrypt"
-              .formatted(file));
-    }
-    try {
-      String algorithm = publicKey.getAlgorithm();
-      PrivateKey key =
-          KeyFactory.getInstance(algorithm)
-              .generatePrivate(
-                  new PKCS8EncodedKeySpec(Base64.getMimeDecoder().decode(matcher.group(1))));
-      Signature signature =
-          Signature.getInstance(algorithm.equals("EC") ? "SHA256withECDSA" : "SHA256withRSA");
-      signature.initSign(key);
-      byte[] proof = signature.sign();
-      signature.initVerify(publicKey);
-      if (!signature.verify(proof)) {
-        throw new GeneralSecurityException("signature mismatch");
-      }
-      return key;
-    } catch (GeneralSecurityException | IllegalArgumentException e) {
-      throw new IllegalArgumentException(
-          "TLS file %s is not the EC or RSA key of certificate %s: %s"
-              .formatted(file, settings.certificateFile(), e.getMessage()),
+          "it needs a complete chain to a trusted certificate, and the usages serverAuth and clientAuth: "
+              + e.getMessage(),
           e);
     }
   }
 
-  private static String readFile(Path file) {
-    try {
-      return Files.readString(file, StandardCharsets.ISO_8859_1);
-    } catch (IOException e) {
+  @Override
+  public String toString() {
+    return "principal=%s notAfter=%s"
+        .formatted(getPrincipal(getCertificate()), getChainValidity().notAfter());
+  }
+
+  /** Applies the rules of HTTPS, which the JDK exposes only within a handshake. */
+  private boolean matchesHost(String host) throws CertificateException {
+    byte[] address = NetUtil.createByteArrayFromIpAddressString(host);
+    if (address != null) {
+      return listNames(IP_ADDRESS_TYPE).stream()
+          .map(NetUtil::createByteArrayFromIpAddressString)
+          .anyMatch(candidate -> Arrays.equals(address, candidate));
+    }
+    List<String> dnsNames = listNames(DNS_NAME_TYPE);
+    String hostName = host.replaceFirst("\\.$", "");
+    String wildcard = hostName.replaceFirst("^[^.]+", "*");
+    return (dnsNames.isEmpty() ? List.of(getPrincipal(getCertificate())) : dnsNames)
+        .stream().anyMatch(name -> name.equalsIgnoreCase(hostName) || name.equalsIgnoreCase(wildcard));
+  }
+
+  private List<String> listNames(Integer nameType) throws CertificateException {
+    Collection<List<?>> names = getCertificate().getSubjectAlternativeNames();
+    return names == null
+        ? List.of()
+        : names.stream()
+            .filter(name -> nameType.equals(name.get(0)))
+            .map(name -> String.valueOf(name.get(1)))
+            .toList();
+  }
+
+  private boolean isReissued(X509Certificate certificate) {
+    Instant notAfter = certificate.getNotAfter().toInstant();
+    return trustedCertificates.stream()
+        .filter(other -> other.getPublicKey().equals(certificate.getPublicKey()))
+        .anyMatch(other -> other.getNotAfter().toInstant().isAfter(notAfter));
+  }
+
+  private static List<X509Certificate> readValidFirst(Path file, Instant now) {
+    return PemFiles.readCertificates(file).stream()
+        .sorted(Comparator.comparing(certificate -> !CertificateValidity.of(certificate).isValidAt(now)))
+        .toList();
+  }
+
+  private static void requireValid(Path file, X509Certificate certificate, Instant now) {
+    CertificateValidity validity = CertificateValidity.of(certificate);
+    if (!validity.isValidAt(now)) {
+      String state = now.isAfter(validity.notAfter()) ? "has expired" : "is not valid yet";
       throw new IllegalArgumentException(
-          "Cannot read TLS file %s: %s".formatted(file, e.getClass().getSimpleName()), e);
+          "TLS file %s contains a certificate that %s: %s. Renew it, or correct the system clock"
+              .formatted(file, state, validity));
+    }
+  }
+
+  private static Optional<X509Certificate> findIssuer(
+      X509Certificate certificate, List<X509Certificate> candidates) {
+    return candidates.stream().filter(issuer -> isIssuedBy(certificate, issuer)).findFirst();
+  }
+
+  private static boolean isIssuedBy(X509Certificate certificate, X509Certificate issuer) {
+    if (!certificate.getIssuerX500Principal().equals(issuer.getSubjectX500Principal())) {
+      return false;
+    }
+    try {
+      certificate.verify(issuer.getPublicKey());
+      return true;
+    } catch (GeneralSecurityException e) {
+      // An authority keeps its name when its key is replaced.
+      return false;
     }
   }
 }

@@ -6,8 +6,8 @@ import java.nio.file.Path;
  * The PEM files of one end of a mutual TLS connection. Changed files are reloaded within seconds
  * and apply to new connections. A certificate's principal is its subject's common name.
  *
- * @param certificateFile the certificate, followed by its intermediate certificates
- * @param privateKeyFile the certificate's unencrypted PKCS#8 key, EC or RSA
+ * @param certificateFile the certificate and its intermediate certificates
+ * @param privateKeyFile the certificate's unencrypted EC or RSA key: PKCS#8, PKCS#1 or SEC1
  * @param trustedCertificatesFile the certificate authorities that sign the other end's certificate
  * @param nodePrincipalPrefix the prefix of every node's principal and of no other. A connection is
  *     refused unless the server is a node and its certificate names the host that was dialed

@@ -1,5 +1,8 @@
 package io.puffinwal.runtime.transport;
 
+import io.netty.util.NetUtil;
+import java.net.InetAddress;
+import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.bootstrap.Bootstrap;
@@ -26,13 +29,16 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 @SuppressWarnings("FutureReturnValueIgnored") // Embedded channels run listeners at once.
 class HedgedConnectTest implements EventLoop {
+  private static final List<InetAddress> ADDRESSES =
+      Stream.of("127.0.0.1", "127.0.0.2", "127.0.0.3").map(NetUtil::createInetAddressFromIpAddressString).toList();
+
+  private final List<InetAddress> attemptedAddresses = new ArrayList<>();
   private final ArrayDeque<Runnable> timers = new ArrayDeque<>();
   private final List<ChannelPromise> attempts = new ArrayList<>();
   private final List<ChannelFuture> results = new ArrayList<>();
 
-  @BeforeEach
-  void startFourAttempts() {
-    HedgedConnect.start(this, this::startAttempt, results::add);
+  private void startFourAttempts() {
+    HedgedConnect.start(this, ADDRESSES.subList(0, 1), this::startAttempt, results::add);
     for (int count = 0; count < 3; count++) {
       timers.remove().run();
     }
@@ -41,6 +47,7 @@ class HedgedConnectTest implements EventLoop {
   @ParameterizedTest
   @CsvSource({"0, true", "0, false", "3, true", "3, false"})
   void reportsTheFirstOrLatestAttemptAndClosesTheOthers(int attemptIndex, boolean isSuccess) {
+    startFourAttempts();
     assertThat(listOpenAttempts()).containsExactly(attempts.get(0), attempts.get(3));
     assertThat(results).isEmpty();
     ChannelPromise attempt = attempts.get(attemptIndex);
@@ -55,6 +62,32 @@ class HedgedConnectTest implements EventLoop {
     assertThat(results).containsExactly(attempt);
     assertThat(listOpenAttempts()).containsExactly(attempt);
     assertThat(timers).isEmpty();
+  }
+
+  @Test
+  void reachesThirdAddressWhenFirstRefusesAndSecondIsSilent() {
+    HedgedConnect.start(this, ADDRESSES, this::startAttempt, results::add);
+
+    attempts.get(0).channel().close();
+    timers.remove().run();
+    attempts.get(2).setSuccess();
+
+    assertThat(attemptedAddresses).isEqualTo(ADDRESSES);
+    assertThat(results).containsExactly(attempts.get(2));
+    assertThat(listOpenAttempts()).containsExactly(attempts.get(2));
+  }
+
+  @Test
+  void failsOnlyAfterEveryAddressHasFailed() {
+    HedgedConnect.start(this, ADDRESSES, this::startAttempt, results::add);
+
+    for (int index = 0; index < ADDRESSES.size(); index++) {
+      assertThat(results).isEmpty();
+      attempts.get(index).channel().close();
+    }
+
+    assertThat(attemptedAddresses).isEqualTo(ADDRESSES);
+    assertThat(results).containsExactly(attempts.get(2));
   }
 
   /** Netty reports this failure on a thread of its own, with a channel that cannot be closed. */
@@ -73,7 +106,8 @@ class HedgedConnectTest implements EventLoop {
 
     HedgedConnect.start(
         this,
-        () -> bootstrap.connect(new LocalAddress("unused")),
+        ADDRESSES,
+address -> bootstrap.connect(new LocalAddress("unused")),
         attempt -> callbackThread.complete(Thread.currentThread()));
 
     assertThat(callbackThread.join()).isSameAs(Thread.currentThread());
@@ -101,7 +135,8 @@ class HedgedConnectTest implements EventLoop {
   }
 
   /** Like a socket's, the attempt fails when its channel is closed. */
-  private ChannelFuture startAttempt() {
+  private ChannelFuture startAttempt(InetAddress address) {
+    attemptedAddresses.add(address);
     EmbeddedChannel channel = new EmbeddedChannel();
     ChannelPromise attempt = channel.newPromise();
     channel.closeFuture().addListener(closed -> attempt.tryFailure(new ConnectException()));

@@ -1,5 +1,17 @@
 package io.puffinwal.server.access;
 
+import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLException;
+import javax.net.ssl.SSLSocket;
+import java.net.SocketException;
+import java.util.concurrent.atomic.AtomicInteger;
+import io.puffinwal.runtime.transport.Addresses;
+import io.puffinwal.runtime.transport.TlsMaterial;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -33,6 +45,7 @@ class MutualTlsTest {
   private final List<NettyRuntime> runtimes = new ArrayList<>();
   private final List<Throwable> fatalErrors = new CopyOnWriteArrayList<>();
   private final List<Message> receivedRequests = new CopyOnWriteArrayList<>();
+  private final AtomicInteger acceptedCount = new AtomicInteger();
   @TempDir Path directory;
   private CertificateAuthority authority;
   private CertificateAuthority foreignAuthority;
@@ -66,12 +79,26 @@ class MutualTlsTest {
     assertRefused(foreign, nodeTls, "the other end refused this process's certificate");
   }
 
+  /** Each client connects before the expiry, so it offers to resume its session afterwards. */
   @Test
-  void refusesExpiredClientCertificate() throws Exception {
-    TlsSettings expired =
-        authority.issueCertificate("ledger", List.of(), Instant.now().minusSeconds(60));
+  void refusesResumedSessionsAfterEitherCertificateHasExpired() throws Exception {
+    String address = startServer(nodeTls);
+    NettyRuntime client = startRuntime(clientTls);
+    assertThat(sendRequestFrom(client, address)).isEqualTo("principal=ledger");
+    Instant notAfter = Instant.now().plusSeconds(10);
+    TlsSettings expiringTls = authority.issueCertificate("puffin-node-a2", HOSTS, notAfter);
+    String expiringAddress = startServer(expiringTls);
+    NettyRuntime expiringClient = startRuntime(expiringTls);
+    SSLContext expiringContext = createJdkContext(expiringTls);
+    assertThat(sendRequestFrom(client, expiringAddress)).isEqualTo("principal=ledger");
+    assertThat(sendRequestFrom(expiringClient, address)).isEqualTo("principal=puffin-node-a2");
+    assertThat(isAdmitted(expiringContext, address)).isTrue();
 
-    assertRefused(expired, nodeTls, "the other end refused this process's certificate");
+    waitUntil(() -> Instant.now().isAfter(notAfter.plusSeconds(1)));
+
+    assertThat(isAdmitted(expiringContext, address)).isFalse();
+    assertThat(sendRequestFrom(expiringClient, address)).contains("certificate has expired");
+    assertThat(sendRequestFrom(client, expiringAddress)).contains("certificate is not accepted");
   }
 
   @Test
@@ -173,8 +200,8 @@ class MutualTlsTest {
         startRuntime(settings)
             .listen(
                 "127.0.0.1:0",
-                connection ->
-                    new ConnectionListener() {
+                connection -> { acceptedCount.incrementAndGet();
+                    return new ConnectionListener() {
                       @Override
                       public void handleMessage(long requestId, Message message) {
                         receivedRequests.add(message);
@@ -184,13 +211,16 @@ class MutualTlsTest {
 
                       @Override
                       public void handleClose(String cause) {}
-                    });
+                    };});
     return "127.0.0.1:" + address.getPort();
   }
 
   /** Returns the description in the response, or the cause of the close. */
   private String sendRequest(TlsSettings settings, String address) throws Exception {
-    NettyRuntime client = startRuntime(settings);
+    return sendRequestFrom(startRuntime(settings), address);
+  }
+
+  private static String sendRequestFrom(NettyRuntime client, String address) throws Exception {
     CompletableFuture<String> outcome = new CompletableFuture<>();
     ConnectionListener listener =
         new ConnectionListener() {
@@ -210,6 +240,30 @@ class MutualTlsTest {
                 .connect(address, TrafficClass.APPEND, listener)
                 .send(2, Failure.ofUnavailable(REQUEST)));
     return outcome.get();
+  }
+
+  private static SSLContext createJdkContext(TlsSettings settings) throws IOException {
+    TlsMaterial material = TlsMaterial.load(settings);
+    SslContextBuilder builder =
+        SslContextBuilder.forClient()
+            .sslProvider(SslProvider.JDK)
+            .keyManager(material.privateKey(), material.chain())
+            .trustManager(material.trustedCertificates());
+    return ((JdkSslContext) builder.build()).context();
+  }
+
+  /** Connects without the runtime's check of its own certificate, and waits for the close. */
+  private boolean isAdmitted(SSLContext context, String address) throws IOException {
+    int previousCount = acceptedCount.get();
+    int port = Addresses.parse(address).getPort();
+    try (var socket = (SSLSocket) context.getSocketFactory().createSocket(HOSTS.getFirst(), port)) {
+      // The server closes an admitted connection after this malformed frame.
+      socket.getOutputStream().write(new byte[64]);
+      socket.getInputStream().readAllBytes();
+    } catch (SSLException | SocketException expected) {
+      // A refusal arrives as an alert, a reset or the end of the stream.
+    }
+    return acceptedCount.get() > previousCount;
   }
 
   private static void waitUntil(BooleanSupplier condition) throws InterruptedException {
