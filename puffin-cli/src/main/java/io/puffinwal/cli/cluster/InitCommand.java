@@ -1,14 +1,13 @@
 package io.puffinwal.cli.cluster;
 
 import io.puffinwal.cli.admin.RegistrationConverter;
+import io.puffinwal.cli.zookeeper.ZooKeeperClientOptions;
 import io.puffinwal.cli.zookeeper.ZooKeeperTimeoutOptions;
-import io.puffinwal.cli.zookeeper.ZooKeeperTlsOptions;
 import io.puffinwal.console.OutputOptions;
 import io.puffinwal.protocol.cluster.ClusterState;
 import io.puffinwal.server.lifecycle.ClusterBootstrap;
 import io.puffinwal.server.lifecycle.InitialClusterState;
 import io.puffinwal.server.lifecycle.NodeRegistration;
-import io.puffinwal.server.metadata.ZooKeeperSettings;
 import java.util.List;
 import java.util.UUID;
 import picocli.CommandLine.Command;
@@ -51,13 +50,13 @@ final class InitCommand implements Runnable {
       description = "Fixed for the cluster's lifetime. Default: ${DEFAULT-VALUE}.")
   private int partitionCount = InitialClusterState.DEFAULT_PARTITION_COUNT;
 
-  @Mixin private ZooKeeperTlsOptions tlsOptions;
+  @Mixin private ZooKeeperClientOptions zooKeeperOptions;
   @Mixin private ZooKeeperTimeoutOptions timeoutOptions;
   @Mixin private OutputOptions outputOptions;
 
   @Override
   public void run() {
-    var settings = new ZooKeeperSettings(connectString, tlsOptions.getFiles());
+    var settings = zooKeeperOptions.createSettings(connectString);
     try (ClusterBootstrap bootstrap =
         ClusterBootstrap.open(settings, timeoutOptions.getTimeout())) {
       ClusterState state = bootstrap.initializeCluster(nodes, partitionCount);

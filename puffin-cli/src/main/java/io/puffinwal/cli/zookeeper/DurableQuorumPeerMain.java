@@ -13,11 +13,12 @@ import org.apache.zookeeper.server.quorum.QuorumPeer;
 import org.apache.zookeeper.server.quorum.QuorumPeerMain;
 
 /**
- * A ZooKeeper server that writes every snapshot atomically and durably.
+ * A ZooKeeper server whose snapshots, transaction logs and epochs survive a power loss.
  *
  * <p>ZooKeeper itself syncs only a snapshot that it receives from a leader, and a new leader
  * rewrites its latest one in place. After a power loss a server can thus have no valid snapshot,
- * and then it refuses to start.
+ * and then it refuses to start. Nor does it sync the directory entry of a new transaction log or
+ * epoch file.
  */
 final class DurableQuorumPeerMain extends QuorumPeerMain {
   private final Path directory;
@@ -37,6 +38,18 @@ final class DurableQuorumPeerMain extends QuorumPeerMain {
           throw new UncheckedIOException(e);
         }
       }
+
+      @Override
+      public void setAcceptedEpoch(long epoch) throws IOException {
+        super.setAcceptedEpoch(epoch);
+        FileDisk.syncDirectory(getTxnFactory().getSnapDir().toPath());
+      }
+
+      @Override
+      public void setCurrentEpoch(long epoch) throws IOException {
+        super.setCurrentEpoch(epoch);
+        FileDisk.syncDirectory(getTxnFactory().getSnapDir().toPath());
+      }
     };
   }
 
@@ -46,6 +59,13 @@ final class DurableQuorumPeerMain extends QuorumPeerMain {
     DurableSnapLog(Path directory) throws IOException {
       super(directory.toFile(), directory.toFile());
       this.directory = directory;
+    }
+
+    /** Transactions are acknowledged after this call, and may be in a new file. */
+    @Override
+    public void commit() throws IOException {
+      super.commit();
+      FileDisk.syncDirectory(getDataLogDir().toPath());
     }
 
     @Override

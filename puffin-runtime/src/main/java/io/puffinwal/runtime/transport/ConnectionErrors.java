@@ -1,12 +1,12 @@
 package io.puffinwal.runtime.transport;
 
-import io.puffinwal.protocol.message.Failure;
-import org.jspecify.annotations.Nullable;
 import io.netty.handler.ssl.NotSslRecordException;
+import io.puffinwal.protocol.message.Failure;
 import java.nio.channels.ClosedChannelException;
 import java.security.cert.CertificateException;
 import java.util.regex.Pattern;
 import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
 
 /** Turns the exceptions of sockets and TLS into descriptions that name the correction. */
 final class ConnectionErrors {

@@ -166,7 +166,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
             closeChannel();
             if (listener != null) {
               Failure failure = ConnectionErrors.toHandshakeFailure(cause);
-if (!isIncoming && failure != null) {
+              if (!isIncoming && failure != null) {
                 listener.handleMessage(0, failure);
               }
               listener.handleClose(cause);

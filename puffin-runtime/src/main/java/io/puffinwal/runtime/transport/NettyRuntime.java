@@ -1,7 +1,5 @@
 package io.puffinwal.runtime.transport;
 
-import java.net.InetAddress;
-import java.util.List;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.ByteBufAllocator;
@@ -28,8 +26,10 @@ import io.puffinwal.runtime.EventLoop;
 import io.puffinwal.runtime.Network;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
@@ -145,7 +145,8 @@ public final class NettyRuntime implements EventLoop, Network, AutoCloseable {
     connection.setTrafficClass(trafficClass);
     try {
       InetSocketAddress name = Addresses.parse(address);
-      resolver.resolveHost(name.getHostString(), addresses -> connectChannel(connection, name, addresses));
+      resolver.resolveHost(
+          name.getHostString(), addresses -> connectChannel(connection, name, addresses));
     } catch (IllegalArgumentException e) {
       connection.closeWithCause(String.valueOf(e.getMessage()));
     }
@@ -204,7 +205,8 @@ public final class NettyRuntime implements EventLoop, Network, AutoCloseable {
     return new NettyConnection(loop, flushScheduler, statistics, ALLOCATOR, isIncoming);
   }
 
-  private void connectChannel(NettyConnection connection, InetSocketAddress name, List<InetAddress> addresses) {
+  private void connectChannel(
+      NettyConnection connection, InetSocketAddress name, List<InetAddress> addresses) {
     if (addresses.isEmpty()) {
       connection.closeWithCause("cannot resolve host '" + name.getHostString() + "'");
     }
@@ -220,7 +222,7 @@ public final class NettyRuntime implements EventLoop, Network, AutoCloseable {
     HedgedConnect.start(
         loop,
         addresses,
-address -> bootstrap.connect(address, name.getPort()),
+        address -> bootstrap.connect(address, name.getPort()),
         attempt -> handleConnectResult(connection, name, attempt));
   }
 
@@ -283,6 +285,7 @@ address -> bootstrap.connect(address, name.getPort()),
           contexts.getFiles().reloadFiles();
           scheduleTlsReload(contexts);
         };
-    execute(() -> schedule(TlsFiles.RELOAD_INTERVAL.toNanos(), () -> helperExecutor.execute(reload)));
+    execute(
+        () -> schedule(TlsFiles.RELOAD_INTERVAL.toNanos(), () -> helperExecutor.execute(reload)));
   }
 }

@@ -72,8 +72,7 @@ public final class TlsContexts {
               SslContextBuilder.forServer(material.privateKey(), material.chain())
                   .clientAuth(ClientAuth.REQUIRE)));
     } catch (SSLException e) {
-      throw new IllegalArgumentException(
-          e.toString(), e);
+      throw new IllegalArgumentException(e.toString(), e);
     }
   }
 

@@ -1,9 +1,9 @@
 package io.puffinwal.runtime.transport;
 
-import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -61,7 +61,8 @@ public final class TlsFiles {
   @SuppressWarnings("FutureReturnValueIgnored") // A failure becomes the reload error.
   public void scheduleReloads(ScheduledExecutorService executor) {
     long intervalMillis = RELOAD_INTERVAL.toMillis();
-    executor.scheduleWithFixedDelay(this::reloadFiles, intervalMillis, intervalMillis, TimeUnit.MILLISECONDS);
+    executor.scheduleWithFixedDelay(
+        this::reloadFiles, intervalMillis, intervalMillis, TimeUnit.MILLISECONDS);
   }
 
   /** Reads the files, which may block, and applies them if they are usable and have changed. */

@@ -1,10 +1,10 @@
 package io.puffinwal.runtime.transport;
 
-import java.time.Instant;
 import io.netty.channel.Channel;
 import io.netty.handler.ssl.SslHandler;
 import io.puffinwal.runtime.Connection;
 import io.puffinwal.runtime.ConnectionListener;
+import java.time.Instant;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.slf4j.Logger;
@@ -33,7 +33,10 @@ final class TlsHandshake {
         principal -> {
           if (Instant.now().isAfter(ownValidity.notAfter())) {
             // A server refuses a resumed session without an alert that would name the cause.
-            onFailure.accept(ConnectionErrors.REFUSAL_PREFIX + "this process's certificate has expired: " + ownValidity);
+            onFailure.accept(
+                ConnectionErrors.REFUSAL_PREFIX
+                    + "this process's certificate has expired: "
+                    + ownValidity);
           } else if (settings.isNodePrincipal(principal)) {
             connection.establish(principal, null);
           } else {

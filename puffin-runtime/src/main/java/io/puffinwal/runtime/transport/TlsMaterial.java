@@ -137,7 +137,8 @@ public record TlsMaterial(
     String hostName = host.replaceFirst("\\.$", "");
     String wildcard = hostName.replaceFirst("^[^.]+", "*");
     return (dnsNames.isEmpty() ? List.of(getPrincipal(getCertificate())) : dnsNames)
-        .stream().anyMatch(name -> name.equalsIgnoreCase(hostName) || name.equalsIgnoreCase(wildcard));
+        .stream()
+            .anyMatch(name -> name.equalsIgnoreCase(hostName) || name.equalsIgnoreCase(wildcard));
   }
 
   private List<String> listNames(Integer nameType) throws CertificateException {
@@ -159,7 +160,9 @@ public record TlsMaterial(
 
   private static List<X509Certificate> readValidFirst(Path file, Instant now) {
     return PemFiles.readCertificates(file).stream()
-        .sorted(Comparator.comparing(certificate -> !CertificateValidity.of(certificate).isValidAt(now)))
+        .sorted(
+            Comparator.comparing(
+                certificate -> !CertificateValidity.of(certificate).isValidAt(now)))
         .toList();
   }
 

@@ -1,8 +1,5 @@
 package io.puffinwal.runtime.transport;
 
-import io.netty.util.NetUtil;
-import java.net.InetAddress;
-import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.bootstrap.Bootstrap;
@@ -14,15 +11,17 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelPromise;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.channel.local.LocalAddress;
+import io.netty.util.NetUtil;
 import io.puffinwal.runtime.EventLoop;
 import java.net.ConnectException;
+import java.net.InetAddress;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
-import org.junit.jupiter.api.BeforeEach;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -30,7 +29,9 @@ import org.junit.jupiter.params.provider.CsvSource;
 @SuppressWarnings("FutureReturnValueIgnored") // Embedded channels run listeners at once.
 class HedgedConnectTest implements EventLoop {
   private static final List<InetAddress> ADDRESSES =
-      Stream.of("127.0.0.1", "127.0.0.2", "127.0.0.3").map(NetUtil::createInetAddressFromIpAddressString).toList();
+      Stream.of("127.0.0.1", "127.0.0.2", "127.0.0.3")
+          .map(NetUtil::createInetAddressFromIpAddressString)
+          .toList();
 
   private final List<InetAddress> attemptedAddresses = new ArrayList<>();
   private final ArrayDeque<Runnable> timers = new ArrayDeque<>();
@@ -107,7 +108,7 @@ class HedgedConnectTest implements EventLoop {
     HedgedConnect.start(
         this,
         ADDRESSES,
-address -> bootstrap.connect(new LocalAddress("unused")),
+        address -> bootstrap.connect(new LocalAddress("unused")),
         attempt -> callbackThread.complete(Thread.currentThread()));
 
     assertThat(callbackThread.join()).isSameAs(Thread.currentThread());

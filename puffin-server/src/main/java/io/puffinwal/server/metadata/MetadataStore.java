@@ -1,5 +1,6 @@
 package io.puffinwal.server.metadata;
 
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -30,14 +31,20 @@ public interface MetadataStore {
     return true;
   }
 
+  /** Returns the {@code host:port} of each of the store's servers that is not known to serve. */
+  default List<String> listUnavailableServers() {
+    return List.of();
+  }
+
   /** Reads a value at least as recent as this call, or yields null if the store is unreachable. */
   void read(String key, Consumer<@Nullable VersionedValue> callback);
 
   void compareAndSet(String key, int expectedVersion, byte[] value, Consumer<WriteResult> callback);
 
   /**
-   * Passes new values of {@code key} to {@code listener}, in order. It may skip values, but
-   * delivers the latest one whenever the store is reachable.
+   * Passes new values of {@code key} to {@code listener}. It may skip values, and may deliver an
+   * older one after a reconnect or a restore, but delivers the latest one whenever the store is
+   * reachable.
    */
   void watch(String key, Consumer<VersionedValue> listener);
 }

@@ -1,27 +1,29 @@
 package io.puffinwal.server.metadata;
 
+import io.puffinwal.runtime.transport.TlsFiles;
+import io.puffinwal.server.metadata.EnsembleMonitor.ServerStatus;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import javax.net.ssl.SSLContext;
 import org.apache.curator.framework.CuratorFramework;
 import org.apache.curator.framework.CuratorFrameworkFactory;
 import org.apache.curator.framework.recipes.cache.ChildData;
 import org.apache.curator.framework.recipes.cache.CuratorCache;
 import org.apache.curator.framework.recipes.cache.CuratorCacheListener;
+import org.apache.curator.framework.state.ConnectionState;
 import org.apache.curator.retry.RetryForever;
-import org.apache.zookeeper.ClientCnxnSocketNetty;
 import org.apache.zookeeper.CreateMode;
 import org.apache.zookeeper.KeeperException.Code;
-import org.apache.zookeeper.ZooDefs;
 import org.apache.zookeeper.ZooKeeper;
-import org.apache.zookeeper.client.ZKClientConfig;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -45,10 +47,13 @@ public final class ZooKeeperMetadataStore implements MetadataStore, AutoCloseabl
 
   private static final int OPERATION_TIMEOUT_MILLIS = 3000;
   private static final int WATCH_RETRY_MILLIS = 200;
-  private static final int CLOSE_TIMEOUT_MILLIS = 1000;
+  private static final Set<String> OWN_TOP_LEVEL_ZNODES = Set.of("puffin", "zookeeper");
 
   private final CuratorFramework curator;
   private final Executor callbackExecutor;
+  private final ZnodeAccess access;
+  private final @Nullable TlsFiles tlsFiles;
+  private final @Nullable SSLContext sslContext;
   private final List<CuratorCache> caches = new ArrayList<>();
 
   /** Obtains the handle, which takes a lock that Curator holds while it replaces a session. */
@@ -56,18 +61,25 @@ public final class ZooKeeperMetadataStore implements MetadataStore, AutoCloseabl
       Executors.newSingleThreadExecutor(
           Thread.ofPlatform().name("zookeeper-requests").daemon().factory());
 
+  private final ScheduledExecutorService reloadExecutor =
+      Executors.newSingleThreadScheduledExecutor(
+          Thread.ofPlatform().name("zookeeper-tls-reload").daemon().factory());
+
+  private volatile @Nullable EnsembleMonitor monitor;
+  private volatile boolean isAclApplied;
+  private volatile boolean isAccessDenied;
+  private volatile boolean isUnprotected;
   private volatile boolean isClosed;
 
-  private ZooKeeperMetadataStore(CuratorFramework curator, Executor callbackExecutor) {
-    this.curator = curator;
+  private ZooKeeperMetadataStore(ZooKeeperSettings settings, Executor callbackExecutor) {
     this.callbackExecutor = callbackExecutor;
-  }
-
-  /** Starts to connect. Callbacks run on {@code callbackExecutor}, a node's event loop. */
-  public static ZooKeeperMetadataStore open(ZooKeeperSettings settings, Executor callbackExecutor) {
-    CuratorFramework curator =
+    access = ZnodeAccess.load(settings.secretFile());
+    tlsFiles = settings.tls() == null ? null : settings.tls().loadFiles();
+    sslContext = tlsFiles == null ? null : new ReloadingSslContext(tlsFiles);
+    curator =
         CuratorFrameworkFactory.builder()
             .connectString(settings.connectString())
+            .authorization(access.listAuthInfos())
             .ensembleTracker(false)
             .zookeeperFactory(
                 (connectString, sessionTimeoutMillis, watcher, canBeReadOnly) ->
@@ -77,35 +89,72 @@ public final class ZooKeeperMetadataStore implements MetadataStore, AutoCloseabl
                         watcher,
                         canBeReadOnly,
                         new FastRetryHostProvider(connectString),
-                        createClientConfig(settings.tls())))
+                        new ZooKeeperClientConfig(sslContext)))
             .sessionTimeoutMs(SESSION_TIMEOUT_MILLIS)
             .connectionTimeoutMs(SESSION_TIMEOUT_MILLIS)
             .retryPolicy(new RetryForever(WATCH_RETRY_MILLIS))
             .build();
-    curator.start();
-    return new ZooKeeperMetadataStore(curator, callbackExecutor);
   }
 
-  private static ZKClientConfig createClientConfig(ZooKeeperSettings.@Nullable Tls tls) {
-    ZKClientConfig config = new ZKClientConfig();
-    config.setProperty(ZKClientConfig.ENABLE_CLIENT_SASL_KEY, "false");
-    config.setProperty(ZKClientConfig.ZOOKEEPER_REQUEST_TIMEOUT, "" + CLOSE_TIMEOUT_MILLIS);
-    if (tls != null) {
-      config.setProperty(ZKClientConfig.SECURE_CLIENT, "true");
-      config.setProperty(
-          ZKClientConfig.ZOOKEEPER_CLIENT_CNXN_SOCKET, ClientCnxnSocketNetty.class.getName());
-      config.setProperty("zookeeper.ssl.keyStore.location", tls.keyStoreFile().toString());
-      config.setProperty("zookeeper.ssl.keyStore.type", "PEM");
-      config.setProperty("zookeeper.ssl.trustStore.location", tls.trustStoreFile().toString());
-      config.setProperty("zookeeper.ssl.trustStore.type", "PEM");
+  /**
+   * Starts to connect. Callbacks run on {@code callbackExecutor}, a node's event loop.
+   *
+   * @throws IllegalArgumentException if a TLS file or the secret file is unusable
+   */
+  public static ZooKeeperMetadataStore open(ZooKeeperSettings settings, Executor callbackExecutor) {
+    var store = new ZooKeeperMetadataStore(settings, callbackExecutor);
+    if (store.tlsFiles != null) {
+      store.tlsFiles.scheduleReloads(store.reloadExecutor);
     }
-    return config;
+    store
+        .curator
+        .getConnectionStateListenable()
+        .addListener((_, state) -> store.handleConnectionState(state));
+    store.curator.start();
+    return store;
   }
 
-  /** A server without a quorum closes its connections, and a silent one is abandoned after 2 s. */
+  /** Starts to poll all servers, for {@link #listServerStatuses}. May be called once. */
+  public void startMonitor() {
+    monitor =
+        new EnsembleMonitor(curator.getZookeeperClient().getCurrentConnectionString(), sslContext);
+  }
+
+  /**
+   * A server without a quorum closes its connections, and a silent one is abandoned after 2 s. A
+   * session that lacks access to the znodes does not count.
+   */
   @Override
   public boolean isConnected() {
-    return curator.getZookeeperClient().isConnected();
+    return curator.getZookeeperClient().isConnected() && !isAccessDenied;
+  }
+
+  @Override
+  public List<String> listUnavailableServers() {
+    return listServerStatuses().stream()
+        .filter(ServerStatus::isUnavailable)
+        .map(ServerStatus::server)
+        .distinct()
+        .toList();
+  }
+
+  /** Returns the latest status of each server, or none before {@link #startMonitor}. */
+  public List<ServerStatus> listServerStatuses() {
+    EnsembleMonitor currentMonitor = monitor;
+    return currentMonitor == null ? List.of() : currentMonitor.listStatuses();
+  }
+
+  /** Returns this client's TLS files, or null for plaintext. */
+  public @Nullable TlsFiles getTlsFiles() {
+    return tlsFiles;
+  }
+
+  /**
+   * Returns true if the ACL could not be set, or if there is no secret although the ensemble holds
+   * other applications' znodes.
+   */
+  public boolean isUnprotected() {
+    return isUnprotected;
   }
 
   /**
@@ -170,15 +219,12 @@ public final class ZooKeeperMetadataStore implements MetadataStore, AutoCloseabl
 
   @Override
   public synchronized void watch(String key, Consumer<VersionedValue> listener) {
-    // A new session may reach a server that is behind the previous one.
-    AtomicInteger deliveredVersion = new AtomicInteger(ABSENT_VERSION);
     Consumer<ChildData> deliverValue =
-        znode -> {
-          int version = znode.getStat().getVersion();
-          if (deliveredVersion.getAndAccumulate(version, Math::max) < version) {
-            executeCallback(() -> listener.accept(new VersionedValue(znode.getData(), version)));
-          }
-        };
+        znode ->
+            executeCallback(
+                () ->
+                    listener.accept(
+                        new VersionedValue(znode.getData(), znode.getStat().getVersion())));
     CuratorCache cache =
         CuratorCache.build(curator, getPath(key), CuratorCache.Options.SINGLE_NODE_CACHE);
     cache
@@ -196,8 +242,38 @@ public final class ZooKeeperMetadataStore implements MetadataStore, AutoCloseabl
   public synchronized void close() {
     isClosed = true;
     requestExecutor.shutdownNow();
+    reloadExecutor.shutdown();
+    if (monitor != null) {
+      monitor.close();
+    }
     caches.forEach(CuratorCache::close);
     curator.close();
+  }
+
+  private void handleConnectionState(ConnectionState state) {
+    if (state.isConnected() && !isAclApplied) {
+      submitRequest(new CompletableFuture<>(), false, _ -> {}, this::protectZnodes);
+    }
+  }
+
+  /** Protects znodes that were created without the current secret. A reconnect retries it. */
+  @SuppressWarnings("FutureReturnValueIgnored") // The callbacks record the results.
+  private void protectZnodes(ZooKeeper zooKeeper) {
+    if (!access.hasSecret()) {
+      ZnodeAccess.listChildren(zooKeeper, "/")
+          .thenAccept(children -> isUnprotected = !OWN_TOP_LEVEL_ZNODES.containsAll(children));
+      return;
+    }
+    access
+        .protectTree(zooKeeper, ROOT_PATH)
+        .whenComplete(
+            (_, error) -> {
+              isAclApplied = error == null;
+              isUnprotected = error != null;
+              if (error != null && !isClosed) {
+                LOGGER.warn("Cannot set the ACL of the znodes: {}", error.getMessage());
+              }
+            });
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // The callback is the only consumer.
@@ -229,40 +305,45 @@ public final class ZooKeeperMetadataStore implements MetadataStore, AutoCloseabl
     }
   }
 
-  private static void createZnode(
+  private void createZnode(
       ZooKeeper zooKeeper, String path, byte[] value, CompletableFuture<WriteResult> result) {
     zooKeeper.create(
         path,
         value,
-        ZooDefs.Ids.OPEN_ACL_UNSAFE,
+        access.getAcl(),
         CreateMode.PERSISTENT,
         (code, requestPath, context, name) -> result.complete(toWriteResult(code, path)),
         null);
   }
 
-  private static WriteResult toWriteResult(int code, String path) {
+  private WriteResult toWriteResult(int code, String path) {
+    recordResult(Code.get(code), path);
     return switch (Code.get(code)) {
       case OK -> WriteResult.SUCCESS;
       case BADVERSION, NODEEXISTS, NONODE -> WriteResult.CONFLICT;
-      default -> {
-        logFailure(Code.get(code), path);
-        yield WriteResult.UNKNOWN;
-      }
+      default -> WriteResult.UNKNOWN;
     };
   }
 
-  private static boolean isAnswered(Code code, String path) {
-    if (code == Code.OK || code == Code.NONODE) {
-      return true;
-    }
-    logFailure(code, path);
-    return false;
+  private boolean isAnswered(Code code, String path) {
+    recordResult(code, path);
+    return code == Code.OK || code == Code.NONODE;
   }
 
-  private static void logFailure(Code code, String path) {
-    // Curator logs the changes of the connection state.
-    if (code != Code.CONNECTIONLOSS && code != Code.SESSIONEXPIRED) {
-      LOGGER.warn("ZooKeeper request failed: path={} code={}", path, code);
+  private void recordResult(Code code, String path) {
+    switch (code) {
+      case OK -> isAccessDenied = false;
+      case NOAUTH -> {
+        if (!isAccessDenied) {
+          LOGGER.error(
+              "ZooKeeper denies access to path={}. Set zookeeper.secretFile or --zookeeper-secret-file to the cluster's secret",
+              path);
+        }
+        isAccessDenied = true;
+      }
+      // Curator logs the changes of the connection state.
+      case BADVERSION, NODEEXISTS, NONODE, CONNECTIONLOSS, SESSIONEXPIRED -> {}
+      default -> LOGGER.warn("ZooKeeper request failed: path={} code={}", path, code);
     }
   }
 

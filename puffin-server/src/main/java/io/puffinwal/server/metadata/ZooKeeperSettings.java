@@ -1,5 +1,7 @@
 package io.puffinwal.server.metadata;
 
+import io.puffinwal.runtime.transport.TlsFiles;
+import io.puffinwal.runtime.transport.TlsSettings;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 
@@ -8,15 +10,39 @@ import org.jspecify.annotations.Nullable;
  *
  * @param connectString {@code host:port,...}, optionally followed by an existing chroot path
  * @param tls the files for mutual TLS, or null for plaintext
+ * @param secretFile the secrets that protect the znodes, or null if every client may access them
  */
-public record ZooKeeperSettings(String connectString, @Nullable Tls tls) {
+public record ZooKeeperSettings(
+    String connectString, @Nullable Tls tls, @Nullable Path secretFile) {
   /**
-   * PEM files, read again for every connection.
+   * PEM files, which are reloaded when they change.
    *
-   * @param keyStoreFile the unencrypted PKCS #8 private key and its certificate chain
+   * @param keyStoreFile the unencrypted private key and its certificate chain
    * @param trustStoreFile the certificates of the trusted authorities
    */
-  public record Tls(Path keyStoreFile, Path trustStoreFile) {}
+  public record Tls(Path keyStoreFile, Path trustStoreFile) {
+    /**
+     * Reads the files.
+     *
+     * @throws IllegalArgumentException if they are unusable
+     */
+    public TlsFiles loadFiles() {
+      return new TlsFiles(new TlsSettings(keyStoreFile, keyStoreFile, trustStoreFile));
+    }
+  }
+
+  public ZooKeeperSettings {
+    if (secretFile == null && connectString.matches("[^/]*/.+")) {
+      throw new IllegalArgumentException(
+          "connectString=%s has a chroot path, so other clients of the ensemble could change the cluster's membership. Set zookeeper.secretFile or --zookeeper-secret-file to a file from: openssl rand -hex 32"
+              .formatted(connectString));
+    }
+  }
+
+  /** Creates the settings for a dedicated ensemble, which needs no secret. */
+  public ZooKeeperSettings(String connectString, @Nullable Tls tls) {
+    this(connectString, tls, null);
+  }
 
   public static ZooKeeperSettings ofPlaintext(String connectString) {
     return new ZooKeeperSettings(connectString, null);

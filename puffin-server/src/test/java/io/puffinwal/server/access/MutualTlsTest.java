@@ -1,27 +1,21 @@
 package io.puffinwal.server.access;
 
-import io.netty.handler.ssl.JdkSslContext;
-import io.netty.handler.ssl.SslContextBuilder;
-import io.netty.handler.ssl.SslProvider;
-import javax.net.ssl.SSLContext;
-import javax.net.ssl.SSLException;
-import javax.net.ssl.SSLSocket;
-import java.net.SocketException;
-import java.util.concurrent.atomic.AtomicInteger;
-import io.puffinwal.runtime.transport.Addresses;
-import io.puffinwal.runtime.transport.TlsMaterial;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
 import io.puffinwal.protocol.message.Failure;
 import io.puffinwal.protocol.message.Message;
 import io.puffinwal.protocol.message.TrafficClass;
 import io.puffinwal.runtime.ConnectionListener;
+import io.puffinwal.runtime.transport.Addresses;
 import io.puffinwal.runtime.transport.NettyRuntime;
+import io.puffinwal.runtime.transport.TlsMaterial;
 import io.puffinwal.runtime.transport.TlsSettings;
 import java.io.IOException;
+import java.net.SocketException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -29,7 +23,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLException;
+import javax.net.ssl.SSLSocket;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -200,18 +198,20 @@ class MutualTlsTest {
         startRuntime(settings)
             .listen(
                 "127.0.0.1:0",
-                connection -> { acceptedCount.incrementAndGet();
-                    return new ConnectionListener() {
-                      @Override
-                      public void handleMessage(long requestId, Message message) {
-                        receivedRequests.add(message);
-                        connection.send(
-                            2, Failure.ofUnavailable("principal=" + connection.getPrincipal()));
-                      }
+                connection -> {
+                  acceptedCount.incrementAndGet();
+                  return new ConnectionListener() {
+                    @Override
+                    public void handleMessage(long requestId, Message message) {
+                      receivedRequests.add(message);
+                      connection.send(
+                          2, Failure.ofUnavailable("principal=" + connection.getPrincipal()));
+                    }
 
-                      @Override
-                      public void handleClose(String cause) {}
-                    };});
+                    @Override
+                    public void handleClose(String cause) {}
+                  };
+                });
     return "127.0.0.1:" + address.getPort();
   }
 

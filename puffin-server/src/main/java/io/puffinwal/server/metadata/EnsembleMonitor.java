@@ -1,0 +1,204 @@
+package io.puffinwal.server.metadata;
+
+import io.puffinwal.runtime.transport.Addresses;
+import io.puffinwal.runtime.transport.CertificateValidity;
+import java.io.IOException;
+import java.net.Inet4Address;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Proxy;
+import java.net.Socket;
+import java.net.UnknownHostException;
+import java.nio.charset.StandardCharsets;
+import java.security.cert.X509Certificate;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLParameters;
+import javax.net.ssl.SSLSocket;
+import org.apache.zookeeper.client.ConnectStringParser;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Polls every server of a connect string with ZooKeeper's four-letter commands. A session shows the
+ * state of only one of them. Thread-safe; no method blocks.
+ */
+public final class EnsembleMonitor implements AutoCloseable {
+  /** The gauge that {@code puffin zookeeper start} adds to the response to {@code mntr}. */
+  public static final String RELOAD_FAILING_GAUGE = "tls_reload_failing";
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(EnsembleMonitor.class);
+  private static final long MIN_INTERVAL_MILLIS = 2000;
+  private static final long MAX_INTERVAL_MILLIS = 30_000;
+
+  /** Limits the polls of all nodes together to about 20 per second and server. */
+  private static final long INTERVAL_PER_CONNECTION_MILLIS = 50;
+
+  private static final int TIMEOUT_MILLIS = 3000;
+  private static final int MAX_RESPONSE_BYTES = 1 << 20;
+  private static final Pattern SERVING_STATE =
+      Pattern.compile("(?:zk_server_state|Mode:)\\s(?:leader|follower|observer|standalone)");
+  private static final Pattern CONNECTION_COUNT =
+      Pattern.compile("(?:zk_num_alive_connections|Connections:)\\s(\\d{1,9})");
+
+  /**
+   * The result of polling one IP address of a server.
+   *
+   * @param server its {@code host:port} in the connect string
+   * @param error why it does not serve clients as a member of a quorum, or null if it does
+   * @param certificate null without TLS, or if it did not respond
+   */
+  public record ServerStatus(
+      String server,
+      @Nullable String error,
+      @Nullable CertificateValidity certificate,
+      boolean isReloadFailing,
+      int connectionCount) {
+    static ServerStatus ofError(String server, String error) {
+      return new ServerStatus(server, error, null, false, 0);
+    }
+
+    public boolean isUnavailable() {
+      return error != null;
+    }
+  }
+
+  private final @Nullable SSLContext sslContext;
+  private final Map<String, List<ServerStatus>> statusesByServer = new ConcurrentSkipListMap<>();
+  private final List<Thread> threads;
+
+  /** Starts to poll. Each server has its own thread, so a timeout delays no other's status. */
+  EnsembleMonitor(String connectString, @Nullable SSLContext sslContext) {
+    this.sslContext = sslContext;
+    for (InetSocketAddress address : new ConnectStringParser(connectString).getServerAddresses()) {
+      String server = Addresses.format(address.getHostString(), address.getPort());
+      statusesByServer.put(server, List.of(ServerStatus.ofError(server, "not polled yet")));
+    }
+    Thread.Builder builder = Thread.ofPlatform().name("zookeeper-monitor-", 0).daemon();
+    threads =
+        statusesByServer.keySet().stream()
+            .map(server -> builder.start(() -> pollUntilInterrupted(server)))
+            .toList();
+  }
+
+  /** Returns the latest status of every address of every server. */
+  public List<ServerStatus> listStatuses() {
+    return statusesByServer.values().stream().flatMap(List::stream).toList();
+  }
+
+  @Override
+  public void close() {
+    threads.forEach(Thread::interrupt);
+  }
+
+  private void pollUntilInterrupted(String server) {
+    boolean wasAvailable = true;
+    try {
+      while (true) {
+        List<ServerStatus> statuses = pollServer(server);
+        statusesByServer.put(server, statuses);
+        var unavailable = statuses.stream().filter(ServerStatus::isUnavailable).findFirst();
+        if (wasAvailable && unavailable.isPresent()) {
+          LOGGER.warn("ZooKeeper server {} is unavailable: {}", server, unavailable.get().error());
+        }
+        wasAvailable = unavailable.isEmpty();
+        long connectionCount =
+            listStatuses().stream().mapToLong(ServerStatus::connectionCount).sum();
+        long intervalMillis = connectionCount * INTERVAL_PER_CONNECTION_MILLIS;
+        Thread.sleep(Math.clamp(intervalMillis, MIN_INTERVAL_MILLIS, MAX_INTERVAL_MILLIS));
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  /**
+   * One name may stand for several servers. A dual-stack server may listen on only one IP version,
+   * so the version with fewer unavailable addresses counts.
+   */
+  private List<ServerStatus> pollServer(String server) {
+    InetSocketAddress name = Addresses.parse(server);
+    try {
+      return Arrays.stream(InetAddress.getAllByName(name.getHostString()))
+          .collect(
+              Collectors.groupingBy(
+                  Inet4Address.class::isInstance,
+                  Collectors.mapping(address -> pollAddress(server, address), Collectors.toList())))
+          .values()
+          .stream()
+          .min(
+              Comparator.comparingLong(
+                  statuses -> statuses.stream().filter(ServerStatus::isUnavailable).count()))
+          .orElseThrow();
+    } catch (UnknownHostException e) {
+      return List.of(ServerStatus.ofError(server, e.toString()));
+    }
+  }
+
+  private ServerStatus pollAddress(String server, InetAddress address) {
+    ServerStatus status = sendCommand(server, address, "mntr");
+    // Every ZooKeeper server allows srvr, which lacks the gauges.
+    boolean isDisabled = status.error != null && status.error.startsWith("mntr is not executed");
+    return isDisabled ? sendCommand(server, address, "srvr") : status;
+  }
+
+  private ServerStatus sendCommand(String server, InetAddress address, String command) {
+    InetSocketAddress name = Addresses.parse(server);
+    try (Socket tcpSocket = new Socket(Proxy.NO_PROXY)) {
+      tcpSocket.connect(new InetSocketAddress(address, name.getPort()), TIMEOUT_MILLIS);
+      tcpSocket.setSoTimeout(TIMEOUT_MILLIS);
+      Socket socket = tcpSocket;
+      CertificateValidity certificate = null;
+      if (sslContext != null) {
+        SSLSocket sslSocket = performHandshake(sslContext, tcpSocket, name);
+        certificate =
+            CertificateValidity.ofChain(
+                Arrays.stream(sslSocket.getSession().getPeerCertificates())
+                    .map(X509Certificate.class::cast)
+                    .toList());
+        socket = sslSocket;
+      }
+      socket.getOutputStream().write(command.getBytes(StandardCharsets.US_ASCII));
+      byte[] response = socket.getInputStream().readNBytes(MAX_RESPONSE_BYTES);
+      return parseResponse(server, certificate, new String(response, StandardCharsets.US_ASCII));
+    } catch (IOException | RuntimeException e) {
+      // No exception may end the thread, which would freeze the status.
+      return ServerStatus.ofError(server, address.getHostAddress() + ": " + e);
+    }
+  }
+
+  private static SSLSocket performHandshake(
+      SSLContext context, Socket tcpSocket, InetSocketAddress name) throws IOException {
+    var socket =
+        (SSLSocket)
+            context
+                .getSocketFactory()
+                .createSocket(tcpSocket, name.getHostString(), name.getPort(), true);
+    SSLParameters parameters = socket.getSSLParameters();
+    parameters.setEndpointIdentificationAlgorithm("HTTPS");
+    socket.setSSLParameters(parameters);
+    socket.startHandshake();
+    return socket;
+  }
+
+  private static ServerStatus parseResponse(
+      String server, @Nullable CertificateValidity certificate, String response) {
+    Matcher connectionCount = CONNECTION_COUNT.matcher(response);
+    return new ServerStatus(
+        server,
+        SERVING_STATE.matcher(response).find()
+            ? null
+            : response.lines().findFirst().orElse("empty response"),
+        certificate,
+        response.contains("zk_" + RELOAD_FAILING_GAUGE + "\t1"),
+        connectionCount.find() ? Integer.parseInt(connectionCount.group(1)) : 0);
+  }
+}
