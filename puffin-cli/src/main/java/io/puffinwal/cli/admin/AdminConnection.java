@@ -13,12 +13,13 @@ import org.jspecify.annotations.Nullable;
 
 /** A {@link ClusterAdmin} together with the I/O thread that it runs on. Thread-safe. */
 public final class AdminConnection implements AutoCloseable {
+  private final List<String> addresses;
   private final NettyRuntime runtime;
   private final ClusterAdmin admin;
 
   /** Connects on first use to the comma-separated {@code endpoints}. */
   public AdminConnection(String endpoints, @Nullable TlsSettings tls, Duration timeout) {
-    List<String> addresses = Arrays.stream(endpoints.split(",", -1)).map(String::strip).toList();
+    addresses = Arrays.stream(endpoints.split(",", -1)).map(String::strip).toList();
     addresses.forEach(Addresses::parse);
     Thread caller = Thread.currentThread();
     runtime =
@@ -40,6 +41,14 @@ public final class AdminConnection implements AutoCloseable {
 
   public ClusterAdmin getAdmin() {
     return admin;
+  }
+
+  public NettyRuntime getRuntime() {
+    return runtime;
+  }
+
+  public List<String> getAddresses() {
+    return addresses;
   }
 
   @Override
