@@ -25,6 +25,7 @@ public final class PuffinClientBuilder {
   private UUID clusterId = Hello.ANY_CLUSTER;
   private String zone = "";
   private Duration operationTimeout = Duration.ofSeconds(10);
+  private Duration outcomeRetention = Duration.ofDays(1);
   private int maxInFlightAppendsPerLog = 64;
   private int maxPendingAppendsPerLog = 4096;
   private long maxPendingBytes = Math.min(256L << 20, Runtime.getRuntime().maxMemory() / 4);
@@ -67,6 +68,20 @@ public final class PuffinClientBuilder {
           "operationTimeout must be positive and at most 365 days: value=" + timeout);
     }
     operationTimeout = timeout;
+    return this;
+  }
+
+  /**
+   * Sets how long {@link PuffinClient#resolveAppend} answers for an epoch that this client has
+   * taken over, although its records are truncated. Each retained epoch adds about six bytes to
+   * every takeover and truncation of its log. Default: 1 day.
+   */
+  public PuffinClientBuilder setOutcomeRetention(Duration retention) {
+    if (retention.isNegative() || retention.toDays() > 365) {
+      throw new IllegalArgumentException(
+          "outcomeRetention must be from 0 to 365 days: value=" + retention);
+    }
+    outcomeRetention = retention;
     return this;
   }
 
@@ -167,6 +182,7 @@ public final class PuffinClientBuilder {
         clusterId,
         zone,
         operationTimeout,
+        outcomeRetention,
         maxInFlightAppendsPerLog,
         maxPendingAppendsPerLog,
         maxPendingBytes,

@@ -11,6 +11,7 @@ public record ClientSettings(
     UUID clusterId,
     String zone,
     Duration operationTimeout,
+    Duration outcomeRetention,
     int maxInFlightAppendsPerLog,
     int maxPendingAppendsPerLog,
     long maxPendingBytes,

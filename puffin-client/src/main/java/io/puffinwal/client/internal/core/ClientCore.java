@@ -23,7 +23,7 @@ import java.util.concurrent.CompletableFuture;
  */
 public class ClientCore implements PuffinClient {
   /** Leaves room for the epochs of later opens. */
-  private static final long MAX_EPOCH = 1L << 62;
+  private static final long MAX_REQUESTED_EPOCH = 1L << 62;
 
   /**
    * An event loop and its network. {@code onClosed} runs on the loop after the client's last task.
@@ -44,7 +44,7 @@ public class ClientCore implements PuffinClient {
 
   @Override
   public CompletableFuture<LogWriter> openWriter(String name, long epoch) {
-    checkEpoch(epoch);
+    checkEpoch(epoch, MAX_REQUESTED_EPOCH);
     return submitOpen(LogName.of(name), epoch);
   }
 
@@ -57,7 +57,7 @@ public class ClientCore implements PuffinClient {
 
   @Override
   public CompletableFuture<AppendOutcome> resolveAppend(String name, long epoch, long sequence) {
-    checkEpoch(epoch);
+    checkEpoch(epoch, Long.MAX_VALUE);
     if (sequence < 0) {
       throw new IllegalArgumentException("sequence must be at least 0: value=" + sequence);
     }
@@ -127,10 +127,10 @@ public class ClientCore implements PuffinClient {
         .sum();
   }
 
-  private static void checkEpoch(long epoch) {
-    if (epoch < 1 || epoch > MAX_EPOCH) {
+  private static void checkEpoch(long epoch, long maxEpoch) {
+    if (epoch < 1 || epoch > maxEpoch) {
       throw new IllegalArgumentException(
-          "epoch must be from 1 to %d: value=%d".formatted(MAX_EPOCH, epoch));
+          "epoch must be from 1 to %d: value=%d".formatted(maxEpoch, epoch));
     }
   }
 }

@@ -21,7 +21,6 @@ import io.puffinwal.protocol.message.Seal;
 import io.puffinwal.protocol.message.StatusResponse;
 import io.puffinwal.protocol.metadatalog.MetadataEntry;
 import io.puffinwal.protocol.metadatalog.Segment;
-import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -190,7 +189,9 @@ final class LogOpener {
                 cleaner
                     .removeDeleted(entry)
                     .startEpoch(epoch, endSequence, partition)
-                    .expireOutcomes(cluster.getLoop().getWallClockTime(), Duration.ofDays(1)),
+                    .expireOutcomes(
+                        cluster.getLoop().getWallClockTime(),
+                        cluster.getSettings().outcomeRetention()),
                 entryIndex,
                 commit);
           };
