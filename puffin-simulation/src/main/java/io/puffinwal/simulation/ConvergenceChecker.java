@@ -7,19 +7,25 @@ import io.puffinwal.simulation.cluster.SimulatedCluster;
 import io.puffinwal.simulation.cluster.SimulatedNode;
 import io.puffinwal.simulation.oracle.AppendHistory;
 import io.puffinwal.simulation.oracle.LogHistory;
+import io.puffinwal.simulation.runtime.Violation.Invariant;
+import io.puffinwal.storage.LogStore;
 import io.puffinwal.storage.StoredLog;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Compares the nodes' stores with what a fully repaired cluster holds, no more and no less. */
 final class ConvergenceChecker {
   private final SimulatedCluster cluster;
+  private int pendingReadCount;
 
   ConvergenceChecker(SimulatedCluster cluster) {
     this.cluster = cluster;
@@ -45,6 +51,63 @@ final class ConvergenceChecker {
       }
     }
     return null;
+  }
+
+  /**
+   * Reads every retained record that a running store lists. Only latent damage, which no check
+   * short of a scrub can find, may make one unreadable once the cluster reports itself healthy.
+   */
+  void checkRecordsAreReadable() {
+    Map<QuorumLogId, List<AppendHistory>> retainedBySegment = groupRetainedRecords();
+    for (SimulatedNode node : cluster.listNodes()) {
+      if (node.isUp() && !node.hasLatentDamage()) {
+        for (StoredLog log : node.getStore().listLogs()) {
+          readRecords(node, log, retainedBySegment.getOrDefault(log.getId(), List.of()));
+        }
+      }
+    }
+    cluster
+        .getScheduler()
+        .pollUntilResolved(
+            () ->
+                pendingReadCount == 0
+                    ? null
+                    : "Store reads do not complete: count=" + pendingReadCount,
+            Duration.ofMillis(5),
+            Duration.ofSeconds(90));
+  }
+
+  private void readRecords(SimulatedNode node, StoredLog log, List<AppendHistory> expected) {
+    if (expected.isEmpty()) {
+      return;
+    }
+    pendingReadCount++;
+    node.getStore()
+        .readRecords(
+            log,
+            expected.getFirst().getIndex(),
+            expected.getLast().getIndex() + 1,
+            1 << 20,
+            LogStore.ReadPriority.TAIL,
+            records -> {
+              pendingReadCount--;
+              List<byte[]> payloads = records.copyPayloads();
+              if (!payloads.isEmpty()
+                  && IntStream.range(0, payloads.size())
+                      .allMatch(
+                          index ->
+                              Arrays.equals(
+                                  payloads.get(index), expected.get(index).getPayload()))) {
+                readRecords(node, log, expected.subList(payloads.size(), expected.size()));
+              } else {
+                cluster
+                    .getScheduler()
+                    .reportViolation(
+                        Invariant.STORE_RECOVERY,
+                        "The cluster is healthy, but %s cannot read the records from %s"
+                            .formatted(node, expected.getFirst()));
+              }
+            });
   }
 
   private Map<QuorumLogId, List<AppendHistory>> groupRetainedRecords() {

@@ -32,6 +32,10 @@ import org.jspecify.annotations.Nullable;
 public final class ProgressChecker {
   private static final Duration TIMEOUT = Duration.ofSeconds(90);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
+
+  /** A running node must notice within this time that its files were unlinked. */
+  private static final Duration FILE_CHECK_TIMEOUT = Duration.ofSeconds(3);
+
   private static final int MAX_RESOLVES_PER_LOG = 12;
 
   private final SimulatedCluster cluster;
@@ -55,6 +59,9 @@ public final class ProgressChecker {
   public void checkProgress() {
     // No seal from the time of the faults may arrive after the final takeover.
     scheduler.runFor(cluster.getNetwork().getRemainingDelay().plus(POLL_INTERVAL.multipliedBy(2)));
+    if (cluster.listNodes().stream().anyMatch(SimulatedNode::hasChangedFiles)) {
+      scheduler.runFor(FILE_CHECK_TIMEOUT);
+    }
     waitUntilResolved(this::findPendingCall);
     SimulatedClient client =
         cluster.startClient(0, builder -> builder.setOperationTimeout(TIMEOUT.dividedBy(2)));
@@ -75,8 +82,10 @@ public final class ProgressChecker {
       }
     }
     waitUntilResolved(this::findLaggingStream);
-    waitUntilResolved(new ConvergenceChecker(cluster)::findIncompleteRepair);
+    ConvergenceChecker convergence = new ConvergenceChecker(cluster);
+    waitUntilResolved(convergence::findIncompleteRepair);
     waitUntilResolved(cluster.getOperator()::findHealthProblem);
+    convergence.checkRecordsAreReadable();
     oracle.listLogs().forEach(log -> checkReplay(client, log));
     client.close();
   }

@@ -44,6 +44,9 @@ public final class SimulatedNode {
   private DiskMark lastDurableMark = new DiskMark(0, 0);
   private boolean isDamaged;
   private boolean hasLatentDamage;
+  private boolean hasBadSectors;
+  private boolean hasChangedFiles;
+  private int transientReadFaultCount;
   private int injectedWriteFailureCount;
   private boolean isRetired;
 
@@ -111,6 +114,10 @@ public final class SimulatedNode {
     cluster.getNetwork().restorePower(host);
     SimulatedProcess process = cluster.createProcess(host);
     LogStore store = openStore(process);
+    if (store == null) {
+      scheduleRestart();
+      return;
+    }
     StorageNode node =
         new StorageNode(
             new NodeEnvironment(
@@ -202,6 +209,37 @@ public final class SimulatedNode {
     return hasLatentDamage;
   }
 
+  /** Makes the disk's present and future unreadable ranges permanent. */
+  public void markBadSectors() {
+    hasBadSectors = true;
+    hasLatentDamage = true;
+  }
+
+  /** Records that files were deleted, truncated or replaced, which the node must find by itself. */
+  public void markChangedFiles() {
+    hasChangedFiles = true;
+  }
+
+  /** Returns true if files were changed since the store was last opened. */
+  public boolean hasChangedFiles() {
+    return hasChangedFiles;
+  }
+
+  /** Expects read errors until the returned task runs, which ends them. */
+  public Runnable beginTransientReadErrors() {
+    scheduler.writeTrace(host, "has transient read errors");
+    transientReadFaultCount++;
+    return () -> {
+      if (--transientReadFaultCount == 0) {
+        scheduler.writeTrace(host, "has no more transient read errors");
+        disk.failNextReads(0);
+        if (!hasBadSectors) {
+          disk.clearReadFaults();
+        }
+      }
+    };
+  }
+
   public void flipBit(String fileName, int offset, int bitIndex) {
     scheduler.writeTrace(host, "flips bit", bitIndex, "of", fileName, "at", offset);
     hasLatentDamage = true;
@@ -237,6 +275,7 @@ public final class SimulatedNode {
       history.advanceDurability();
       if (instance.store.getDurableMark().compareTo(lastDurableMark) > 0) {
         lastDurableMark = instance.store.getDurableMark();
+        isDamaged = false;
       }
       cluster.getNetwork().killProcess(instance.process, isPowerLoss);
       instance = null;
@@ -257,12 +296,19 @@ public final class SimulatedNode {
     }
   }
 
-  private LogStore openStore(SimulatedProcess process) {
+  /** Returns null if a transient read error may have prevented the opening. */
+  private @Nullable LogStore openStore(SimulatedProcess process) {
+    isDamaged |= hasChangedFiles;
+    hasChangedFiles = false;
     LogStore store;
     try {
       store = JournalStore.open(disk.open(process), process, cluster.getSettings().store());
     } catch (IOException e) {
-      if (!hasLatentDamage) {
+      scheduler.writeTrace(host, "cannot open its store:", e);
+      if (transientReadFaultCount > 0) {
+        return null;
+      }
+      if (!hasLatentDamage && !isDamaged) {
         throw new Violation(Invariant.STORE_RECOVERY, host + " cannot open its store: " + e, e);
       }
       return openEmptyStore(process);
@@ -285,11 +331,12 @@ public final class SimulatedNode {
     }
     history.setMustDeclareLoss(isDetected);
     lastDurableMark = mark;
-    isDamaged = false;
+    // Until the store writes again, a further fault may undo the loss, as a second bit flip does.
+    isDamaged = !hasAllState;
     return store;
   }
 
-  private LogStore openEmptyStore(SimulatedProcess process) {
+  private @Nullable LogStore openEmptyStore(SimulatedProcess process) {
     scheduler.writeTrace(host, "gets an empty disk");
     isDamaged = true;
     formatDisk();
@@ -306,10 +353,16 @@ public final class SimulatedNode {
     } else if (cause instanceof IOException && injectedWriteFailureCount > 0) {
       injectedWriteFailureCount--;
       oracle.countPath(RarePath.NODE_STOPPED_ON_DISK_ERROR);
+    } else if (cause instanceof IOException && hasChangedFiles) {
+      oracle.countPath(RarePath.NODE_STOPPED_ON_DISK_ERROR);
     } else {
       scheduler.reportViolation(Invariant.NO_UNEXPECTED_ERROR, host + " stopped: " + cause, cause);
     }
     crash();
+    scheduleRestart();
+  }
+
+  private void scheduleRestart() {
     scheduler.schedule(scheduler.getRandom().drawNanos(1, 500), this::start);
   }
 

@@ -45,7 +45,7 @@ final class DataLossFaults {
    */
   boolean injectFault(Fault fault, SimulatedNode preferred) {
     SimulatedNode node = selectUnreliableNode(preferred);
-    if (node.isRetired() || node.getDisk().listFiles().isEmpty()) {
+    if (node.isRetired()) {
       return false;
     }
     FileDamage damage = new FileDamage(cluster, node, random);
@@ -68,6 +68,12 @@ final class DataLossFaults {
         damage.createBackup();
         scheduleStep(() -> restartAfter(node, damage::restoreFiles));
       }
+      case BAD_SECTORS -> {
+        node.markBadSectors();
+        damage.makeRangeUnreadable();
+      }
+      case MISSING_FILES -> restartAfter(node, damage::unlinkFiles);
+      case UNLINKED_FILES -> damage.unlinkFiles();
       case EMPTY_DISK -> restartAfter(node, node::wipeDisk);
       case UNMOUNTED_DISK -> {
         node.losePower();

@@ -15,6 +15,10 @@ public enum Fault {
   SWAPPED_ADDRESSES(Scope.NODE),
   SLOW_DISK(Scope.NODE),
   FAILED_WRITE(Scope.NODE),
+  /** Some reads fail for a while. No data is damaged. */
+  TRANSIENT_READ_ERRORS(Scope.NODE),
+  /** The same, while the node restarts and replays its journal. */
+  READ_ERRORS_IN_RECOVERY(Scope.NODE),
   ADDED_NODE(Scope.NODE),
   DRAINED_NODE(Scope.NODE),
   MOVED_VOTER(Scope.NODE),
@@ -53,6 +57,12 @@ public enum Fault {
   DAMAGED_LAST_BATCH(Scope.DATA),
   /** Some files of a stopped node are restored from a backup, and the others are kept. */
   PARTIAL_RESTORE(Scope.DATA),
+  /** A range of a file is unreadable until it is written again. */
+  BAD_SECTORS(Scope.DATA),
+  /** Files of a stopped node are deleted or truncated. */
+  MISSING_FILES(Scope.DATA),
+  /** Files of a running node are deleted, truncated or replaced by copies. */
+  UNLINKED_FILES(Scope.DATA),
   EMPTY_DISK(Scope.DATA),
   /** The node runs on an empty, formatted directory, and later on its previous one again. */
   UNMOUNTED_DISK(Scope.DATA),
@@ -77,6 +87,11 @@ public enum Fault {
           REENTRANT_CALLBACK,
           CANCELLED_FUTURE,
           // Journal recovery
+          TRANSIENT_READ_ERRORS,
+          READ_ERRORS_IN_RECOVERY,
+          BAD_SECTORS,
+          MISSING_FILES,
+          UNLINKED_FILES,
           OVERWRITTEN_BLOCKS,
           LOST_WRITE,
           PARTIAL_RESTORE,

@@ -10,6 +10,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 
 /** Changes the content of a node's files, without knowledge of their format. */
@@ -37,18 +38,63 @@ final class FileDamage {
   }
 
   void flipBit() {
-    String fileName = random.pickElement(disk.listFiles());
-    node.flipBit(fileName, pickWrittenOffset(disk.getContent(fileName)), random.nextInt(8));
+    pickFile()
+        .ifPresent(
+            fileName ->
+                node.flipBit(
+                    fileName, pickWrittenOffset(disk.getContent(fileName)), random.nextInt(8)));
+  }
+
+  void makeRangeUnreadable() {
+    pickFile().ifPresent(this::makeRangeUnreadable);
+  }
+
+  private void makeRangeUnreadable(String fileName) {
+    int offset = pickWrittenOffset(disk.getContent(fileName)) & -blockBytes;
+    long length = blockBytes * random.drawLogUniform(1, 512);
+    scheduler.writeTrace(node, "cannot read", length, "bytes of", fileName, "at", offset);
+    disk.setUnreadable(fileName, offset, length);
+  }
+
+  /** Deletes all files, or deletes, truncates or replaces one. */
+  void unlinkFiles() {
+    node.markChangedFiles();
+    if (random.drawChance(0.1)) {
+      scheduler.writeTrace(node, "has all files deleted");
+      disk.listFiles().forEach(disk::deleteFile);
+    } else {
+      pickFile().ifPresent(this::unlinkFile);
+    }
+  }
+
+  private void unlinkFile(String fileName) {
+    byte[] content = disk.getContent(fileName);
+    switch (random.nextInt(4)) {
+      case 0 -> {
+        int sizeBytes = random.pickInt(0, pickWrittenOffset(content));
+        scheduler.writeTrace(node, "has", fileName, "truncated to", sizeBytes);
+        disk.truncateFile(fileName, sizeBytes);
+      }
+      case 1 -> {
+        scheduler.writeTrace(node, "has", fileName, "replaced by a copy");
+        disk.replaceFile(fileName, content);
+      }
+      default -> {
+        scheduler.writeTrace(node, "has", fileName, "deleted");
+        disk.deleteFile(fileName);
+      }
+    }
   }
 
   /** Overwrites consecutive blocks with zeros, or with as many blocks from a random offset. */
   void overwriteBlocks() {
-    String fileName = random.pickElement(disk.listFiles());
+    pickFile().ifPresent(this::overwriteBlocks);
+  }
+
+  private void overwriteBlocks(String fileName) {
     byte[] content = disk.getContent(fileName);
     byte[] source =
-        random.nextBoolean()
-            ? new byte[content.length]
-            : disk.getContent(random.pickElement(disk.listFiles()));
+        random.nextBoolean() ? new byte[content.length] : disk.getContent(pickFile().orElseThrow());
     int offset = pickWrittenOffset(content) & -blockBytes;
     int sourceOffset = pickWrittenOffset(source) & -blockBytes;
     int maxBytes = Math.min(content.length - offset, source.length - sourceOffset);
@@ -114,6 +160,13 @@ final class FileDamage {
 
   private byte[] getBackup(Block block) {
     return Objects.requireNonNull(backup.get(block.fileName));
+  }
+
+  /** Returns the name of a random file that is not empty. */
+  private Optional<String> pickFile() {
+    List<String> fileNames =
+        disk.listFiles().stream().filter(name -> disk.getContent(name).length > 0).toList();
+    return fileNames.isEmpty() ? Optional.empty() : Optional.of(random.pickElement(fileNames));
   }
 
   /** Returns the offset of a nonzero byte, or of any byte if a few attempts find none. */

@@ -51,6 +51,12 @@ final class NodeFaults {
         timer.scheduleRecovery(node::restoreDiskLatency);
       }
       case FAILED_WRITE -> node.failNextWrite();
+      case TRANSIENT_READ_ERRORS -> failReads(node);
+      case READ_ERRORS_IN_RECOVERY -> {
+        node.crash();
+        failReads(node);
+        node.start();
+      }
       case ADDED_NODE -> {
         return addNode(node);
       }
@@ -71,6 +77,15 @@ final class NodeFaults {
       default -> throw new IllegalArgumentException("Unhandled fault: " + fault);
     }
     return true;
+  }
+
+  private void failReads(SimulatedNode node) {
+    timer.scheduleRecovery(node.beginTransientReadErrors());
+    if (random.nextBoolean()) {
+      node.getDisk().failNextReads((int) random.drawLogUniform(1, 100));
+    } else {
+      new FileDamage(cluster, node, random).makeRangeUnreadable();
+    }
   }
 
   private void moveVotersUnnoticed(SimulatedNode target) {
