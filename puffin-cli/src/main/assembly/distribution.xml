@@ -10,6 +10,7 @@
       <outputDirectory/>
       <includes>
         <include>bin/puffin</include>
+        <include>bin/java-server</include>
         <include>examples/ledger/run</include>
       </includes>
       <fileMode>0755</fileMode>

@@ -39,4 +39,9 @@ public interface Connection {
 
   /** Flushes what it can and closes. {@link ConnectionListener#handleClose} follows. */
   void close();
+
+  /** Like {@link #close}, but frees large buffers during the call instead of flushing them. */
+  default void abort() {
+    close();
+  }
 }

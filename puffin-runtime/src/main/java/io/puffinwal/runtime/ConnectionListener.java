@@ -11,6 +11,12 @@ public interface ConnectionListener {
   /** A hint that {@code messages} are handled next. An implementation must not change any state. */
   default void prefetchState(List<Message> messages) {}
 
+  /**
+   * Follows a socket read of {@code receivedBytes} that began, continued or completed a frame that
+   * spans reads. {@code bufferBytes} is the memory now held for an incomplete frame.
+   */
+  default void handlePartialFrame(int receivedBytes, int bufferBytes) {}
+
   /** Called once, last. {@code cause} is a description for error messages. */
   void handleClose(String cause);
 }

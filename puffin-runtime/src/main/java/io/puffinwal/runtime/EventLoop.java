@@ -24,6 +24,22 @@ public interface EventLoop extends Executor {
     execute(task);
   }
 
+  /**
+   * Runs {@code task} in a time slice of {@code group}, after the group's earlier tasks. Call it on
+   * the loop. A loop without a {@link TaskScheduler} runs all groups in submission order.
+   */
+  default void executeInGroup(SchedulingGroup group, Runnable task) {
+    execute(task);
+  }
+
+  /**
+   * Returns true if the caller must submit its remaining work with {@link #executeInGroup}: its
+   * time slice has ended, or it does not run in one.
+   */
+  default boolean shouldYield() {
+    return true;
+  }
+
   /** Returns monotonic time. Only liveness may depend on it. */
   long getNanoTime();
 

@@ -1,6 +1,8 @@
 package io.puffinwal.testing;
 
 import io.puffinwal.runtime.EventLoop;
+import io.puffinwal.runtime.SchedulingGroup;
+import io.puffinwal.runtime.TaskScheduler;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.PriorityQueue;
@@ -14,12 +16,23 @@ public final class ManualLoop implements EventLoop {
   private final PriorityQueue<Task> tasks =
       new PriorityQueue<>(
           Comparator.comparingLong(Task::dueNanos).thenComparingLong(Task::sequence));
+  private final TaskScheduler taskScheduler = TaskScheduler.createSimulated(this);
   private final RandomGenerator random;
   private long nowNanos;
   private long nextSequence;
 
   public ManualLoop(RandomGenerator random) {
     this.random = random;
+  }
+
+  @Override
+  public void executeInGroup(SchedulingGroup group, Runnable task) {
+    taskScheduler.submitTask(group, task);
+  }
+
+  @Override
+  public boolean shouldYield() {
+    return taskScheduler.shouldYield();
   }
 
   @Override

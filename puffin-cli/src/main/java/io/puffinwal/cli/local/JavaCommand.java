@@ -36,7 +36,11 @@ public final class JavaCommand {
             System.getProperty("puffin.home"),
             "system property puffin.home is not set; start this program with bin/puffin");
     var command = new ArrayList<String>();
-    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    Path launcher =
+        profile == Profile.SERVER
+            ? Path.of(home, "bin", "java-server")
+            : Path.of(System.getProperty("java.home"), "bin", "java");
+    command.add(launcher.toString());
     command.add("@" + Path.of(home, "conf", "jvm", "common.options"));
     command.add("@" + Path.of(home, "conf", "jvm", profile.fileName));
     command.addAll(jvmOptions);

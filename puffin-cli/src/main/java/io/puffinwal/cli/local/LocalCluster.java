@@ -2,6 +2,7 @@ package io.puffinwal.cli.local;
 
 import static java.util.stream.Collectors.joining;
 
+import com.sun.management.OperatingSystemMXBean;
 import io.puffinwal.cli.admin.AdminConnection;
 import io.puffinwal.cli.admin.HealthSummary;
 import io.puffinwal.cli.local.JavaCommand.Profile;
@@ -20,6 +21,7 @@ import io.puffinwal.server.metadata.ClusterOperationException;
 import io.puffinwal.server.metadata.ZooKeeperSettings;
 import io.puffinwal.storage.engine.DataDirectory;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -28,7 +30,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,6 +45,7 @@ import org.jspecify.annotations.Nullable;
  * }</pre>
  */
 public final class LocalCluster implements AutoCloseable {
+  private static final long MIN_NODE_MEMORY_BYTES = 1 << 30;
   private static final Duration START_TIMEOUT = Duration.ofMinutes(2);
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration ADMIN_TIMEOUT = Duration.ofSeconds(2);
@@ -195,8 +197,7 @@ public final class LocalCluster implements AutoCloseable {
     startProcess(
         node.process(),
         Profile.SERVER,
-        Stream.concat(layout.createZoneOptions(node.zoneIndex()).stream(), nodeJvmOptions.stream())
-            .toList(),
+        createJvmOptions(node),
         List.of("node", "start", "--config", node.configFile().toString()));
     LocalFiles.writeManifest(layout);
     return true;
@@ -273,6 +274,18 @@ public final class LocalCluster implements AutoCloseable {
 
   private static NodeRegistration createRegistration(LocalNode node) {
     return new NodeRegistration(node.id(), node.zone(), node.address());
+  }
+
+  /** The nodes share three quarters of the machine's memory; ZooKeeper and clients get the rest. */
+  private List<String> createJvmOptions(LocalNode node) {
+    long machineBytes =
+        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+    long nodeBytes =
+        Math.max(MIN_NODE_MEMORY_BYTES, machineBytes / 4 * 3 / layout.getNodes().size());
+    List<String> options = new ArrayList<>(layout.createZoneOptions(node.zoneIndex()));
+    options.add("-XX:MaxRAM=" + nodeBytes);
+    options.addAll(nodeJvmOptions);
+    return options;
   }
 
   private synchronized void startProcess(

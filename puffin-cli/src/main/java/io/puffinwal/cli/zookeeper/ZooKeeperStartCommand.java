@@ -3,6 +3,7 @@ package io.puffinwal.cli.zookeeper;
 import io.puffinwal.console.CommandException;
 import io.puffinwal.console.ExitCodes;
 import io.puffinwal.server.metadata.ZooKeeperSettings;
+import io.puffinwal.server.process.AsyncLogStream;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.nio.file.Files;
@@ -72,6 +73,7 @@ final class ZooKeeperStartCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws Exception {
+    AsyncLogStream.replaceStderr();
     EnsembleMember self = findSelf();
     String clientHost = listenHost == null ? self.host() : listenHost;
     ZooKeeperSettings.Tls tls = tlsOptions.getFiles();

@@ -1,11 +1,13 @@
 package io.puffinwal.runtime.rpc;
 
 import io.netty.buffer.ByteBuf;
+import io.puffinwal.protocol.message.Cancel;
 import io.puffinwal.protocol.message.Failure;
 import io.puffinwal.protocol.message.Frames;
 import io.puffinwal.protocol.message.Hello;
 import io.puffinwal.protocol.message.Message;
 import io.puffinwal.protocol.message.Ping;
+import io.puffinwal.protocol.message.Read;
 import io.puffinwal.protocol.message.TrafficClass;
 import io.puffinwal.protocol.message.Welcome;
 import io.puffinwal.runtime.Connection;
@@ -47,7 +49,8 @@ public final class NodeChannel {
 
   private static final int MAX_BACKOFF_TICKS = 5;
 
-  private record PendingRequest(long deadlineTick, Consumer<Message> callback) {}
+  private record PendingRequest(
+      long requestId, boolean isCancellable, long deadlineTick, Consumer<Message> callback) {}
 
   private final EventLoop loop;
   private final Network network;
@@ -116,7 +119,9 @@ public final class NodeChannel {
     nextRequestId += 2;
     if (send(requestId, message)) {
       long deadlineTick = tick + 1 + timeout.toNanos() / TICK.toNanos();
-      pendingRequests.put(requestId, new PendingRequest(deadlineTick, callback));
+      pendingRequests.put(
+          requestId,
+          new PendingRequest(requestId, message instanceof Read, deadlineTick, callback));
     } else {
       Failure failure = lastFailure != null ? lastFailure : createFailure("send queue is full");
       loop.execute(() -> callback.accept(failure));
@@ -172,7 +177,12 @@ public final class NodeChannel {
         .removeIf(request -> request.deadlineTick <= tick && expired.add(request));
     if (!expired.isEmpty()) {
       Failure failure = createFailure("request timed out");
-      expired.forEach(request -> request.callback.accept(failure));
+      for (PendingRequest request : expired) {
+        if (request.isCancellable && session != null) {
+          session.connection.send(request.requestId, new Cancel());
+        }
+        request.callback.accept(failure);
+      }
     }
   }
 

@@ -49,6 +49,11 @@ final class FrameReader {
     }
   }
 
+  /** Returns the memory that is held for an incomplete frame. */
+  int getBufferBytes() {
+    return partialFrame == null ? 0 : partialFrame.capacity();
+  }
+
   void releaseBuffer() {
     if (partialFrame != null) {
       partialFrame.release();

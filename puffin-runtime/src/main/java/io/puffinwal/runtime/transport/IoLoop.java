@@ -6,13 +6,15 @@ import io.netty.channel.ManualIoEventLoop;
 import io.netty.util.concurrent.FastThreadLocalThread;
 import io.netty.util.concurrent.Future;
 import io.puffinwal.runtime.EventLoop;
+import io.puffinwal.runtime.SchedulingGroup;
+import io.puffinwal.runtime.TaskScheduler;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
-import org.jctools.queues.MpscUnboundedArrayQueue;
+import org.jctools.queues.atomic.MpscUnboundedAtomicArrayQueue;
 
 /**
  * The thread that runs a state machine and its sockets. Each iteration reads every ready socket
@@ -21,13 +23,15 @@ import org.jctools.queues.MpscUnboundedArrayQueue;
 final class IoLoop implements EventLoop {
   private static final long TASK_SLICE_NANOS = 500_000;
 
-  private final MpscUnboundedArrayQueue<Runnable> tasks = new MpscUnboundedArrayQueue<>(4096);
+  private final MpscUnboundedAtomicArrayQueue<Runnable> tasks =
+      new MpscUnboundedAtomicArrayQueue<>(4096);
 
   /** True while the thread may be blocked. Only the producer that clears it makes a syscall. */
   private final AtomicBoolean isWakeupRequired = new AtomicBoolean();
 
   private final RandomGenerator random = new SplittableRandom();
   private final CompletableFuture<Void> termination = new CompletableFuture<>();
+  private final TaskScheduler taskScheduler = new TaskScheduler(this, System::nanoTime);
   private final Thread thread;
   private final ManualIoEventLoop nettyLoop;
   private final FlushScheduler flushScheduler;
@@ -107,6 +111,16 @@ final class IoLoop implements EventLoop {
     if (isWakeupRequired.get() && !isCurrentThread() && isWakeupRequired.getAndSet(false)) {
       nettyLoop.wakeup();
     }
+  }
+
+  @Override
+  public void executeInGroup(SchedulingGroup group, Runnable task) {
+    taskScheduler.submitTask(group, task);
+  }
+
+  @Override
+  public boolean shouldYield() {
+    return taskScheduler.shouldYield();
   }
 
   @Override

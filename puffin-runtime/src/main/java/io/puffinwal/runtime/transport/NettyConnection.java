@@ -28,6 +28,9 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed channel operation closes the channel.
 final class NettyConnection extends ChannelInboundHandlerAdapter implements Connection {
+  /** An aborted connection flushes a queue up to this size, which may end with the cause. */
+  private static final int MAX_ABORT_FLUSH_BYTES = 16 << 10;
+
   private final IoLoop loop;
   private final FlushScheduler flushScheduler;
   private final TransportStatistics statistics;
@@ -45,6 +48,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   private boolean isReadEnabled = true;
   private boolean isFlushScheduled;
   private boolean isClosed;
+  private boolean isReading;
   private int inFlightBytes;
 
   NettyConnection(
@@ -79,6 +83,10 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   /** Returns the kernel's measurement of the TCP handshake, or 0 if it is unavailable. */
   long getRoundTripNanos() {
     return roundTripNanos;
+  }
+
+  boolean isUsable() {
+    return isEstablished && !isClosed;
   }
 
   boolean isClosed() {
@@ -154,6 +162,18 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     closeWithCause("connection closed locally");
   }
 
+  @Override
+  public void abort() {
+    // Other sockets are read before the closing task runs, and may need this memory.
+    if (sendQueue.getSizeBytes() > MAX_ABORT_FLUSH_BYTES) {
+      discardQueue();
+    }
+    if (!isReading) {
+      frameReader.releaseBuffer();
+    }
+    close();
+  }
+
   /**
    * Closes once. The channel and the listener follow in a task, outside the caller's stack. A
    * client learns of a TLS refusal as it does of a node's, by a {@link Failure}.
@@ -215,14 +235,18 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     try {
       statistics.receivedBytes += in.readableBytes();
       if (!isClosed) {
-        frameReader.readFrames(in);
+        readFrames(in);
       }
     } catch (MalformedDataException e) {
       statistics.malformedFrameCount++;
       send(0, new Failure(Failure.Code.INVALID_REQUEST, String.valueOf(e.getMessage())));
       closeWithCause("malformed frame: " + e.getMessage());
     } finally {
+      isReading = false;
       in.release();
+      if (isClosed) {
+        frameReader.releaseBuffer();
+      }
     }
   }
 
@@ -241,6 +265,18 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
     closeWithCause(ConnectionErrors.describeError(cause));
+  }
+
+  private void readFrames(ByteBuf in) {
+    int receivedBytes = in.readableBytes();
+    int previousBufferBytes = frameReader.getBufferBytes();
+    isReading = true;
+    frameReader.readFrames(in);
+    int bufferBytes = frameReader.getBufferBytes();
+    ConnectionListener receiver = listener;
+    if (previousBufferBytes + bufferBytes > 0 && receiver != null && !isClosed) {
+      loop.runGuarded(() -> receiver.handlePartialFrame(receivedBytes, bufferBytes));
+    }
   }
 
   private void prefetchState(List<Message> messages) {

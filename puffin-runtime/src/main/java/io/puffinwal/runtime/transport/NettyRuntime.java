@@ -24,6 +24,7 @@ import io.puffinwal.runtime.Connection;
 import io.puffinwal.runtime.ConnectionListener;
 import io.puffinwal.runtime.EventLoop;
 import io.puffinwal.runtime.Network;
+import io.puffinwal.runtime.SchedulingGroup;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.net.InetAddress;
@@ -103,6 +104,16 @@ public final class NettyRuntime implements EventLoop, Network, AutoCloseable {
   }
 
   @Override
+  public void executeInGroup(SchedulingGroup group, Runnable task) {
+    loop.executeInGroup(group, task);
+  }
+
+  @Override
+  public boolean shouldYield() {
+    return loop.shouldYield();
+  }
+
+  @Override
   public long getNanoTime() {
     return loop.getNanoTime();
   }
@@ -161,12 +172,23 @@ public final class NettyRuntime implements EventLoop, Network, AutoCloseable {
    */
   public InetSocketAddress listen(String address, Function<Connection, ConnectionListener> acceptor)
       throws IOException {
+    return listen(address, Integer.MAX_VALUE, acceptor);
+  }
+
+  /**
+   * Like {@link #listen(String, Function)}. Above {@code maxSocketCount} accepted sockets, it
+   * closes the oldest one that is in its TLS handshake or already closing.
+   */
+  public InetSocketAddress listen(
+      String address, int maxSocketCount, Function<Connection, ConnectionListener> acceptor)
+      throws IOException {
+    SocketLimiter limiter = new SocketLimiter(maxSocketCount);
     ChannelFuture bind =
         new ServerBootstrap()
             .group(loop.getNettyLoop())
             .channel(HAS_EPOLL ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
             .option(ChannelOption.SO_REUSEADDR, true)
-            .childHandler(createInitializer(channel -> acceptChannel(channel, acceptor)))
+            .childHandler(createInitializer(channel -> acceptChannel(channel, limiter, acceptor)))
             .bind(Addresses.resolve(address))
             .awaitUninterruptibly();
     if (!bind.isSuccess()) {
@@ -246,7 +268,8 @@ public final class NettyRuntime implements EventLoop, Network, AutoCloseable {
     }
   }
 
-  private void acceptChannel(Channel channel, Function<Connection, ConnectionListener> acceptor) {
+  private void acceptChannel(
+      Channel channel, SocketLimiter limiter, Function<Connection, ConnectionListener> acceptor) {
     channel.pipeline().addLast(new LingeringClose());
     serverChannels.add(channel);
     NettyConnection connection = createConnection(true);
@@ -258,6 +281,7 @@ public final class NettyRuntime implements EventLoop, Network, AutoCloseable {
     if (tls == null) {
       connection.establish(null, acceptor);
     }
+    limiter.addSocket(channel, () -> !connection.isUsable());
   }
 
   private void configureChannel(Channel channel, NettyConnection connection) {

@@ -1,10 +1,10 @@
 package io.puffinwal.server.config;
 
-/** An invalid configuration. The message names the file and line or the environment variable. */
+/** An invalid configuration. The message names the setting and, if it has one, its source. */
 public final class ConfigException extends IllegalArgumentException {
   private static final long serialVersionUID = 1;
 
-  ConfigException(String message) {
+  public ConfigException(String message) {
     super(message);
   }
 }

@@ -8,11 +8,13 @@ import io.puffinwal.storage.StoreSettings;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The validated configuration of one node; see docs/configuration.md.
  *
+ * @param cacheBytes empty if the node derives it from its memory when it starts
  * @param tls null for plaintext, where every connection holds every right
  * @param isAdminTlsEnabled true only together with {@code tls}
  */
@@ -23,6 +25,7 @@ public record NodeConfig(
     boolean isAdminTlsEnabled,
     Path dataDirectory,
     StoreSettings store,
+    Optional<Long> cacheBytes,
     ZooKeeperSettings zooKeeper,
     @Nullable TlsSettings tls,
     List<AccessRule> accessRules,

@@ -89,13 +89,16 @@ public final class NodeConfigLoader {
     if (!isAdminTlsEnabled) {
       checkPlaintext("admin.address", adminAddress, "tls and admin.useTls");
     }
+    Path dataDirectory = root.getPath("storage.directory");
+    StoreSettings store = readStore();
     return new NodeConfig(
         nodeId,
         listenAddress,
         adminAddress,
         isAdminTlsEnabled,
-        root.getPath("storage.directory"),
-        readStore(),
+        dataDirectory,
+        store,
+        root.findValue("storage.cacheSize", _ -> store.cacheBytes()),
         readZooKeeper(),
         tls,
         readAccessRules(tls),

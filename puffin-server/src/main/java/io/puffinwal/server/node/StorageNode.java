@@ -1,6 +1,7 @@
 package io.puffinwal.server.node;
 
 import io.puffinwal.protocol.message.Failure;
+import io.puffinwal.protocol.message.IdentifyPeer;
 import io.puffinwal.protocol.message.Message;
 import io.puffinwal.protocol.message.TrafficClass;
 import io.puffinwal.runtime.Connection;
@@ -23,6 +24,8 @@ import io.puffinwal.server.replica.NodeContext;
 import io.puffinwal.server.replica.ReplicaService;
 import io.puffinwal.server.replica.ReplicaTable;
 import io.puffinwal.server.session.Dispatcher;
+import io.puffinwal.server.session.SessionBudget;
+import io.puffinwal.server.session.SessionLimits;
 import io.puffinwal.server.session.SessionManager;
 import io.puffinwal.storage.LogStore;
 import io.puffinwal.storage.StoredLog;
@@ -46,12 +49,19 @@ public final class StorageNode {
   private record Services(NodeContext context, SessionManager sessions, RepairService repair) {}
 
   private final NodeEnvironment environment;
+  private final SessionLimits sessionLimits;
   private final DurabilityQueue durability;
   private @Nullable NodeStartup startup;
   private @Nullable Services services;
   private boolean isWarmingUp;
 
+  /** Creates a node that shares its process with others. */
   public StorageNode(NodeEnvironment environment) {
+    this(environment, SessionLimits.EMBEDDED);
+  }
+
+  public StorageNode(NodeEnvironment environment, SessionLimits sessionLimits) {
+    this.sessionLimits = sessionLimits;
     this.environment = environment;
     durability =
         new DurabilityQueue(environment.loop(), environment.store(), environment.metrics());
@@ -133,7 +143,7 @@ public final class StorageNode {
     NodeSettings settings = environment.settings();
     ReplicaTable table = new ReplicaTable(store, cluster.getState());
     NodePool peers =
-        new NodePool(loop, environment.network(), cluster.getState(), new ChannelListener() {});
+        new NodePool(loop, environment.network(), cluster.getState(), new PeerListener());
     // Listeners run in the order of registration, and the others rely on this one.
     cluster.addListener(
         state -> {
@@ -143,6 +153,7 @@ public final class StorageNode {
     NodeContext context =
         new NodeContext(loop, store, table, durability, cluster, peers, environment.metrics());
     Dispatcher dispatcher = new Dispatcher(environment.metrics()::recordFailure);
+    SessionBudget budget = new SessionBudget(loop, sessionLimits);
     SessionManager sessions =
         new SessionManager(
             loop,
@@ -150,11 +161,12 @@ public final class StorageNode {
             cluster,
             environment.accessPolicy(),
             dispatcher,
+            budget,
             this::isOverloaded);
     new ReplicaService(context).registerHandlers(dispatcher);
     new ListingService(context).registerHandlers(dispatcher);
     new LoadService(context).start(dispatcher);
-    ReadService reads = new ReadService(context);
+    ReadService reads = new ReadService(context, budget.getBufferMemory());
     reads.registerHandlers(dispatcher);
     SubscriptionService subscriptions = new SubscriptionService(context, reads);
     subscriptions.registerHandlers(dispatcher);
@@ -178,6 +190,13 @@ public final class StorageNode {
     boolean isAppend = trafficClass == TrafficClass.APPEND;
     return durability.getBacklogBytes() > (isAppend ? MAX_APPEND_BACKLOG_BYTES : MAX_BACKLOG_BYTES)
         || durability.getWaiterCount() > (isAppend ? MAX_APPEND_WAITER_COUNT : MAX_WAITER_COUNT);
+  }
+
+  private static final class PeerListener implements ChannelListener {
+    @Override
+    public void handleConnect(NodeChannel channel) {
+      channel.send(0, new IdentifyPeer());
+    }
   }
 
   private final class StoreListener implements LogStore.Listener {

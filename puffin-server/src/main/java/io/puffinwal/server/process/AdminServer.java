@@ -17,6 +17,7 @@ import io.netty.handler.codec.http.HttpServerKeepAliveHandler;
 import io.netty.handler.timeout.ReadTimeoutHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.puffinwal.runtime.transport.Addresses;
+import io.puffinwal.runtime.transport.SocketLimiter;
 import io.puffinwal.runtime.transport.TlsContexts;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -46,6 +47,7 @@ final class AdminServer implements AutoCloseable {
         new AdminServer(
             new MultiThreadIoEventLoopGroup(
                 1, new DefaultThreadFactory("puffin-admin", true), NioIoHandler.newFactory()));
+    SocketLimiter limiter = new SocketLimiter(ProcessBudget.MAX_ADMIN_SOCKET_COUNT);
     ChannelFuture bind =
         new ServerBootstrap()
             .group(server.group)
@@ -55,6 +57,7 @@ final class AdminServer implements AutoCloseable {
                   @Override
                   protected void initChannel(Channel channel) {
                     addHandlers(channel, tls, routes);
+                    limiter.addSocket(channel, () -> true);
                   }
                 })
             .bind(socketAddress)

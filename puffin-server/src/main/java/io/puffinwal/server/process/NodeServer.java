@@ -41,6 +41,7 @@ public final class NodeServer implements AutoCloseable {
   private record Components(StorageNode node, NodeCollector collector) {}
 
   private final NodeConfig config;
+  private final ProcessBudget budget;
   private final NettyRuntime runtime;
 
   /** Completes with the fatal error, or empty after {@link #close}. */
@@ -56,6 +57,9 @@ public final class NodeServer implements AutoCloseable {
 
   private NodeServer(NodeConfig config) {
     this.config = config;
+    budget =
+        ProcessBudget.divideResources(
+            ProcessResources.readLimits(), config.store(), config.cacheBytes());
     runtime = NettyRuntime.start("puffin-node", config.tls(), this::handleFatalError);
   }
 
@@ -66,7 +70,8 @@ public final class NodeServer implements AutoCloseable {
    *
    * @throws IOException if an address is in use, or the directory is unformatted, in use,
    *     unreadable or that of another node
-   * @throws IllegalArgumentException if a TLS file is invalid
+   * @throws IllegalArgumentException if a TLS file is invalid, or the memory or file descriptor
+   *     limit is too low for {@code config}
    */
   public static NodeServer start(NodeConfig config) throws IOException {
     NodeServer server = new NodeServer(config);
@@ -85,12 +90,14 @@ public final class NodeServer implements AutoCloseable {
    * @return the fatal error, after which the process must exit with a non-zero code
    */
   public static Optional<Throwable> runUntilShutdown(NodeConfig config) throws IOException {
+    AsyncLogStream log = AsyncLogStream.replaceStderr();
     NodeServer server = start(config);
     // After a fatal error nothing is left to record, and closing could block on a failed disk.
     Runnable stop =
         () -> {
           if (!server.termination.isDone()) {
             server.close();
+            log.drainQueue();
           }
         };
     Runtime.getRuntime().addShutdownHook(new Thread(stop, "puffin-shutdown"));
@@ -145,9 +152,10 @@ public final class NodeServer implements AutoCloseable {
     StorageNode node =
         new StorageNode(
             NodeEnvironment.createOnRuntime(
-                runtime, store, metadataStore, accessPolicy, config.node(), metrics));
+                runtime, store, metadataStore, accessPolicy, config.node(), metrics),
+            budget.sessions());
     // Binding first keeps a process that cannot serve from superseding one that does.
-    runtime.listen(config.listenAddress(), node::acceptConnection);
+    runtime.listen(config.listenAddress(), budget.maxSocketCount(), node::acceptConnection);
     runtime.execute(
         () -> {
           components = new Components(node, new NodeCollector(runtime, store, node, metrics));
@@ -163,6 +171,7 @@ public final class NodeServer implements AutoCloseable {
         config.node().advertisedAddress(),
         config.adminAddress(),
         tls != null);
+    LOGGER.info("Node {} has these limits: {}", config.nodeId(), budget.describeLimits());
     var _ = warmUp.thenRunAsync(() -> node.setWarmingUp(false), runtime);
   }
 
@@ -206,7 +215,9 @@ public final class NodeServer implements AutoCloseable {
           "Data directory %s is not formatted. Check that its disk is mounted; for a new or replaced disk, run `puffin node format`."
               .formatted(config.dataDirectory()));
     }
-    JournalStore store = DataDirectory.open(config.dataDirectory(), runtime, config.store());
+    JournalStore store =
+        DataDirectory.open(
+            config.dataDirectory(), runtime, config.store().withCacheBytes(budget.cacheBytes()));
     resources.push(store);
     if (!store.getNodeId().equals(config.nodeId())) {
       throw new IOException(

@@ -1,102 +1,116 @@
 package io.puffinwal.server.read;
 
+import io.puffinwal.protocol.Limits;
+import io.puffinwal.runtime.AsyncSemaphore;
+import io.puffinwal.runtime.AsyncSemaphore.Permit;
+import io.puffinwal.runtime.AsyncSemaphore.Requester;
 import io.puffinwal.runtime.EventLoop;
+import io.puffinwal.runtime.RequestScope;
+import io.puffinwal.runtime.SchedulingGroup;
 import io.puffinwal.server.session.Session;
-import java.time.Duration;
-import java.util.ArrayDeque;
-import java.util.LinkedHashMap;
+import io.puffinwal.storage.LogStore;
+import java.util.HashMap;
 import java.util.Map;
-import java.util.function.IntConsumer;
 
 /**
- * Runs the store reads of one priority: a bounded number at a time, in turn across sessions, only
- * for sessions that keep up with their responses, and in slices that let appends interleave.
+ * Starts a store read once its session is writable, and it has a share of the store's concurrency
+ * and the memory for its response. A read whose scope closes before that never starts.
  */
 final class ReadScheduler {
-  /** Starts a read and reports its size when it is complete, which may be during the call. */
+  /** Starts a read and runs {@code onComplete} after its response, possibly during the call. */
   interface ReadTask {
-    void start(IntConsumer onComplete);
+    void start(Runnable onComplete);
   }
 
-  private static final int MAX_SLICE_BYTES = 512 << 10;
-  private static final int MAX_SLICE_TASK_COUNT = 256;
-  private static final Duration WRITABILITY_CHECK_DELAY = Duration.ofMillis(1);
+  /** One group may hold half of the slots: 128 tail reads or 16 bulk reads. */
+  private static final int SLOT_COUNT = 256;
 
-  private final EventLoop loop;
-  private final int maxRunningCount;
+  private static final int SLOTS_PER_BULK_READ = 8;
 
-  /** Sessions with waiting tasks, the next one to be served first. */
-  private final LinkedHashMap<Session, ArrayDeque<ReadTask>> tasksBySession = new LinkedHashMap<>();
+  /** The size is unknown until the read completes, and one record may exceed its maxBytes. */
+  private static final int RESERVED_RESPONSE_BYTES = Limits.MAX_RECORD_BYTES;
 
-  private int runningCount;
-  private int sliceBytes;
-  private boolean isSliceQueued;
-  private boolean isWritabilityCheckScheduled;
+  private final AsyncSemaphore slots;
+  private final AsyncSemaphore memory;
 
-  ReadScheduler(EventLoop loop, int maxRunningCount) {
-    this.loop = loop;
-    this.maxRunningCount = maxRunningCount;
+  /** Reads request memory in the order of their slots, which is already fair among sessions. */
+  private final Requester memoryRequester;
+
+  private final Map<Session, Requester> slotRequesters = new HashMap<>();
+
+  ReadScheduler(EventLoop loop, AsyncSemaphore memory) {
+    this.memory = memory;
+    slots = new AsyncSemaphore(loop, SLOT_COUNT);
+    memoryRequester = memory.createRequester();
   }
 
-  int getQueuedCount(Session session) {
-    ArrayDeque<ReadTask> tasks = tasksBySession.get(session);
-    return tasks == null ? 0 : tasks.size();
+  static LogStore.ReadPriority getPriority(SchedulingGroup group) {
+    return switch (group) {
+      case APPEND, RECOVERY, TAIL -> LogStore.ReadPriority.TAIL;
+      case BULK, MAINTENANCE -> LogStore.ReadPriority.BULK;
+    };
   }
 
-  void submit(Session session, ReadTask task) {
-    tasksBySession.computeIfAbsent(session, key -> new ArrayDeque<>()).add(task);
-    queueSlice();
+  void submitRead(Session session, SchedulingGroup group, RequestScope scope, ReadTask task) {
+    int slotCount = getPriority(group) == LogStore.ReadPriority.BULK ? SLOTS_PER_BULK_READ : 1;
+    slotRequesters
+        .computeIfAbsent(session, this::registerSession)
+        .acquirePermit(
+            group,
+            slotCount,
+            scope,
+            slot -> new AdmittedRead(slot, task).reserveMemory(group, scope));
   }
 
-  private void queueSlice() {
-    if (!isSliceQueued && !tasksBySession.isEmpty() && runningCount < maxRunningCount) {
-      isSliceQueued = true;
-      loop.execute(this::runSlice);
+  private Requester registerSession(Session session) {
+    Requester requester = slots.createRequester();
+    requester.setSuspended(!session.isWritable());
+    session.setWritabilityListener(() -> requester.setSuspended(!session.isWritable()));
+    session.addCloseListener(() -> slotRequesters.remove(session));
+    return requester;
+  }
+
+  /** A read that holds its slot. Once started, it keeps its permits until the store answers. */
+  private final class AdmittedRead {
+    private final Permit slot;
+    private final ReadTask task;
+    private boolean isStarted;
+
+    AdmittedRead(Permit slot, ReadTask task) {
+      this.slot = slot;
+      this.task = task;
     }
-  }
 
-  private void runSlice() {
-    sliceBytes = 0;
-    int taskCount = 0;
-    int blockedCount = 0;
-    while (blockedCount < tasksBySession.size()
-        && runningCount < maxRunningCount
-        && sliceBytes < MAX_SLICE_BYTES
-        && taskCount < MAX_SLICE_TASK_COUNT) {
-      Map.Entry<Session, ArrayDeque<ReadTask>> next = tasksBySession.pollFirstEntry();
-      Session session = next.getKey();
-      if (session.isClosed()) {
-        continue;
+    void reserveMemory(SchedulingGroup group, RequestScope scope) {
+      Permit reservation = memory.tryAcquirePermit(group, RESERVED_RESPONSE_BYTES);
+      if (reservation != null) {
+        startTask(reservation);
+        return;
       }
-      ArrayDeque<ReadTask> tasks = next.getValue();
-      ReadTask task = session.isWritable() ? tasks.removeFirst() : null;
-      if (!tasks.isEmpty()) {
-        tasksBySession.put(session, tasks);
-      }
-      blockedCount = task == null ? blockedCount + 1 : 0;
-      if (task != null) {
-        taskCount++;
-        runningCount++;
-        task.start(this::handleCompletion);
-      }
-    }
-    isSliceQueued = false;
-    if (blockedCount < tasksBySession.size()) {
-      queueSlice();
-    } else if (blockedCount > 0 && !isWritabilityCheckScheduled) {
-      isWritabilityCheckScheduled = true;
-      loop.schedule(
-          WRITABILITY_CHECK_DELAY.toNanos(),
-          () -> {
-            isWritabilityCheckScheduled = false;
-            queueSlice();
+      RequestScope waitScope = scope.openChild(this::releaseUnusedSlot);
+      memoryRequester.acquirePermit(
+          group,
+          RESERVED_RESPONSE_BYTES,
+          waitScope,
+          permit -> {
+            startTask(permit);
+            waitScope.close();
           });
     }
-  }
 
-  private void handleCompletion(int sizeBytes) {
-    runningCount--;
-    sliceBytes += sizeBytes;
-    queueSlice();
+    private void startTask(Permit reservation) {
+      isStarted = true;
+      task.start(
+          () -> {
+            reservation.release();
+            slot.release();
+          });
+    }
+
+    private void releaseUnusedSlot() {
+      if (!isStarted) {
+        slot.release();
+      }
+    }
   }
 }

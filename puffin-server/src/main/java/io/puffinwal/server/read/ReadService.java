@@ -9,6 +9,10 @@ import io.puffinwal.protocol.message.Read;
 import io.puffinwal.protocol.message.Records;
 import io.puffinwal.protocol.message.Result;
 import io.puffinwal.protocol.message.TrafficClass;
+import io.puffinwal.runtime.AsyncSemaphore;
+import io.puffinwal.runtime.EventLoop;
+import io.puffinwal.runtime.RequestScope;
+import io.puffinwal.runtime.SchedulingGroup;
 import io.puffinwal.server.replica.NodeContext;
 import io.puffinwal.server.replica.NodeMetrics;
 import io.puffinwal.server.replica.Replica;
@@ -17,26 +21,31 @@ import io.puffinwal.server.session.Dispatcher;
 import io.puffinwal.server.session.InvalidRequestException;
 import io.puffinwal.server.session.Session;
 import io.puffinwal.storage.LogStore;
+import java.time.Duration;
 import java.util.function.Consumer;
 
 /** Serves the records that this node stores, as a voter or as a former member. */
 public final class ReadService {
-  private static final int MAX_RUNNING_TAIL_READS = 128;
-  private static final int MAX_RUNNING_BULK_READS = 16;
-  private static final int MAX_QUEUED_READS_PER_SESSION = 65_536;
+  /** A caller cancels a read at its own timeout. This one covers a caller that has stopped. */
+  private static final Duration READ_TIMEOUT = Duration.ofSeconds(60);
+
+  private static final Failure READ_EXPIRED =
+      Failure.ofUnavailable(
+          "The read expired in the node's queue: timeoutSeconds=" + READ_TIMEOUT.toSeconds());
 
   private final ReplicaTable table;
   private final LogStore store;
   private final NodeMetrics metrics;
-  private final ReadScheduler tailScheduler;
-  private final ReadScheduler bulkScheduler;
+  private final EventLoop loop;
+  private final ReadScheduler scheduler;
 
-  public ReadService(NodeContext context) {
+  /** Reads reserve the bytes of their responses from {@code bufferMemory}. */
+  public ReadService(NodeContext context, AsyncSemaphore bufferMemory) {
+    loop = context.loop();
     table = context.table();
     store = context.store();
     metrics = context.metrics();
-    tailScheduler = new ReadScheduler(context.loop(), MAX_RUNNING_TAIL_READS);
-    bulkScheduler = new ReadScheduler(context.loop(), MAX_RUNNING_BULK_READS);
+    scheduler = new ReadScheduler(loop, bufferMemory);
   }
 
   public void registerHandlers(Dispatcher dispatcher) {
@@ -47,42 +56,61 @@ public final class ReadService {
     if (read.id().isMetadataLog() || read.startIndexInclusive() >= read.endIndexExclusive()) {
       throw new InvalidRequestException("A read needs a segment and a non-empty range: " + read);
     }
-    LogStore.ReadPriority priority =
-        session.getTrafficClass() == TrafficClass.BULK
-            ? LogStore.ReadPriority.BULK
-            : LogStore.ReadPriority.TAIL;
-    if (getScheduler(priority).getQueuedCount(session) >= MAX_QUEUED_READS_PER_SESSION) {
-      metrics.recordFailure(Failure.Code.UNAVAILABLE);
-      session.respond(
-          requestId,
-          Failure.ofUnavailable("Too many queued reads: limit=" + MAX_QUEUED_READS_PER_SESSION));
-      return;
+    RequestScope scope = session.openRequest(requestId);
+    if (scope != null) {
+      scope.setDeadline(loop, READ_TIMEOUT, () -> session.respond(requestId, READ_EXPIRED));
+      submitRead(
+          session,
+          read,
+          selectGroup(session),
+          scope,
+          response -> {
+            scope.close();
+            session.respond(requestId, response);
+          });
     }
-    submitRead(session, read, priority, response -> session.respond(requestId, response));
   }
 
-  int getQueuedCount(Session session) {
-    return tailScheduler.getQueuedCount(session) + bulkScheduler.getQueuedCount(session);
+  private static SchedulingGroup selectGroup(Session session) {
+    if (session.getTrafficClass() != TrafficClass.BULK) {
+      return SchedulingGroup.RECOVERY;
+    }
+    return session.isPeer() ? SchedulingGroup.MAINTENANCE : SchedulingGroup.BULK;
   }
 
-  /** Queues {@code read}. The response is valid only during the callback. */
+  /**
+   * Queues {@code read}. The callback runs unless {@code scope} closes first, and the response is
+   * valid only during it.
+   */
   void submitRead(
-      Session session, Read read, LogStore.ReadPriority priority, Consumer<Records> callback) {
-    getScheduler(priority)
-        .submit(
-            session,
-            onComplete ->
-                executeRead(
-                    read,
-                    priority,
-                    response -> {
-                      metrics.recordRead(response.records().getSizeBytes());
-                      if (response.result() != Result.OK) {
-                        metrics.recordResult(response.result());
-                      }
-                      callback.accept(response);
-                      onComplete.accept(response.records().getSizeBytes());
-                    }));
+      Session session,
+      Read read,
+      SchedulingGroup group,
+      RequestScope scope,
+      Consumer<Records> callback) {
+    scheduler.submitRead(
+        session,
+        group,
+        scope,
+        onComplete ->
+            executeRead(
+                read,
+                ReadScheduler.getPriority(group),
+                response -> {
+                  if (!scope.isClosed()) {
+                    recordResponse(response);
+                    session.setResponseGroup(group);
+                    callback.accept(response);
+                  }
+                  onComplete.run();
+                }));
+  }
+
+  private void recordResponse(Records response) {
+    metrics.recordRead(response.records().getSizeBytes());
+    if (response.result() != Result.OK) {
+      metrics.recordResult(response.result());
+    }
   }
 
   private void executeRead(Read read, LogStore.ReadPriority priority, Consumer<Records> callback) {
@@ -104,7 +132,11 @@ public final class ReadService {
 
   private Records explainAbsence(Read read) {
     Replica replica = table.findReplica(read.id());
-    ReplicaState state = ReplicaTable.getStateOrEmpty(replica);
+    // The receiver acts on a tombstone or a trim index, so a lost or former member reports neither.
+    ReplicaState state =
+        replica != null && replica.getPartition().isJoinSource()
+            ? replica.getState()
+            : ReplicaState.EMPTY;
     long startIndex = read.startIndexInclusive();
     if (state.isDeleted()) {
       return new Records(Result.DELETED, RecordBatch.createEmpty(0));
@@ -118,9 +150,5 @@ public final class ReadService {
         Result.NOT_STORED,
         RecordBatch.createEmpty(
             Math.min(storedIndex, Math.min(read.endIndexExclusive(), Long.MAX_VALUE / 2))));
-  }
-
-  private ReadScheduler getScheduler(LogStore.ReadPriority priority) {
-    return priority == LogStore.ReadPriority.BULK ? bulkScheduler : tailScheduler;
   }
 }

@@ -3,20 +3,19 @@ package io.puffinwal.server.read;
 import io.puffinwal.protocol.QuorumLogId;
 import io.puffinwal.protocol.RecordBatch;
 import io.puffinwal.protocol.ReplicaState;
-import io.puffinwal.protocol.message.Failure;
 import io.puffinwal.protocol.message.GrantCredit;
 import io.puffinwal.protocol.message.MessageType;
 import io.puffinwal.protocol.message.Read;
 import io.puffinwal.protocol.message.Records;
 import io.puffinwal.protocol.message.Result;
 import io.puffinwal.protocol.message.Subscribe;
+import io.puffinwal.runtime.RequestScope;
+import io.puffinwal.runtime.SchedulingGroup;
 import io.puffinwal.server.replica.NodeContext;
 import io.puffinwal.server.replica.Replica;
 import io.puffinwal.server.replica.ReplicaTable;
 import io.puffinwal.server.session.Dispatcher;
-import io.puffinwal.server.session.InvalidRequestException;
 import io.puffinwal.server.session.Session;
-import io.puffinwal.storage.LogStore;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -29,8 +28,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Pushes committed records to tailing readers as the commit position advances. */
 public final class SubscriptionService implements ReplicaTable.Observer {
-  private static final int MAX_SUBSCRIPTIONS_PER_SESSION = 1 << 20;
-
   /** A subscription that is further behind is replaying, and must not delay the tailing ones. */
   private static final int MAX_TAILING_LAG_RECORDS = 4096;
 
@@ -38,13 +35,14 @@ public final class SubscriptionService implements ReplicaTable.Observer {
     final Session session;
     final long requestId;
     final QuorumLogId id;
+    final RequestScope scope;
     long nextIndex;
     long confirmedTombstoneGeneration;
     long creditBytes;
     boolean isReading;
-    boolean isEnded;
 
-    Subscription(Session session, long requestId, Subscribe request) {
+    Subscription(Session session, long requestId, Subscribe request, RequestScope scope) {
+      this.scope = scope;
       this.session = session;
       this.requestId = requestId;
       id = request.id();
@@ -71,8 +69,6 @@ public final class SubscriptionService implements ReplicaTable.Observer {
   public void registerHandlers(Dispatcher dispatcher) {
     dispatcher.register(MessageType.SUBSCRIBE, Subscribe.class, this::handleSubscribe);
     dispatcher.register(MessageType.GRANT_CREDIT, GrantCredit.class, this::handleGrantCredit);
-    dispatcher.register(
-        MessageType.UNSUBSCRIBE, (session, requestId, request) -> unsubscribe(session, requestId));
   }
 
   @Override
@@ -91,37 +87,30 @@ public final class SubscriptionService implements ReplicaTable.Observer {
 
   private void handleSubscribe(Session session, long requestId, Subscribe request) {
     table.getPartition(request.id().partition());
-    unsubscribe(session, requestId);
-    Map<Long, Subscription> sessionSubscriptions =
-        subscriptionsBySession.computeIfAbsent(session, this::registerSession);
-    if (sessionSubscriptions.size() >= MAX_SUBSCRIPTIONS_PER_SESSION) {
-      throw new InvalidRequestException(
-          "Too many subscriptions on one connection: limit=" + MAX_SUBSCRIPTIONS_PER_SESSION);
+    Subscription replaced = findSubscription(session, requestId);
+    if (replaced != null) {
+      replaced.scope.close();
     }
-    // The read of an ended subscription stays queued until the session is writable.
-    if (reads.getQueuedCount(session) >= MAX_SUBSCRIPTIONS_PER_SESSION) {
-      session.respond(
-          requestId,
-          Failure.ofUnavailable("Too many queued reads: limit=" + MAX_SUBSCRIPTIONS_PER_SESSION));
+    RequestScope scope = session.openRequest(requestId);
+    if (scope == null) {
       return;
     }
-    Subscription subscription = new Subscription(session, requestId, request);
-    sessionSubscriptions.put(requestId, subscription);
+    Subscription subscription = new Subscription(session, requestId, request, scope);
+    subscriptionsBySession
+        .computeIfAbsent(session, this::registerSession)
+        .put(requestId, subscription);
     subscriptionsByLog
         .computeIfAbsent(request.id(), id -> LinkedHashSet.newLinkedHashSet(1))
         .add(subscription);
+    scope.openChild(() -> remove(subscription));
     updateObserved(request.id());
     pushRecords(subscription, table.findReplica(request.id()));
   }
 
   private Map<Long, Subscription> registerSession(Session session) {
-    Map<Long, Subscription> subscriptions = new LinkedHashMap<>();
-    session.addCloseListener(
-        () -> {
-          List.copyOf(subscriptions.values()).forEach(this::remove);
-          subscriptionsBySession.remove(session);
-        });
-    return subscriptions;
+    // The scopes of its subscriptions have closed by then.
+    session.addCloseListener(() -> subscriptionsBySession.remove(session));
+    return new LinkedHashMap<>();
   }
 
   private void handleGrantCredit(Session session, long requestId, GrantCredit grant) {
@@ -137,7 +126,9 @@ public final class SubscriptionService implements ReplicaTable.Observer {
   }
 
   private void pushRecords(Subscription subscription, @Nullable Replica replica) {
-    if (subscription.isEnded || subscription.isReading || endIfInadmissible(subscription)) {
+    if (subscription.scope.isClosed()
+        || subscription.isReading
+        || endIfInadmissible(subscription)) {
       return;
     }
     ReplicaState state = ReplicaTable.getStateOrEmpty(replica);
@@ -174,16 +165,14 @@ public final class SubscriptionService implements ReplicaTable.Observer {
         subscription.session,
         new Read(subscription.id, subscription.nextIndex, commitEnd, maxBytes),
         commitEnd - subscription.nextIndex > MAX_TAILING_LAG_RECORDS
-            ? LogStore.ReadPriority.BULK
-            : LogStore.ReadPriority.TAIL,
+            ? SchedulingGroup.BULK
+            : SchedulingGroup.TAIL,
+        subscription.scope,
         response -> handleRecords(subscription, response));
   }
 
   private void handleRecords(Subscription subscription, Records response) {
     subscription.isReading = false;
-    if (subscription.isEnded) {
-      return;
-    }
     if (response.result() != Result.OK) {
       end(subscription, response);
       return;
@@ -211,14 +200,7 @@ public final class SubscriptionService implements ReplicaTable.Observer {
 
   private void end(Subscription subscription, Records response) {
     subscription.session.respond(subscription.requestId, response);
-    remove(subscription);
-  }
-
-  private void unsubscribe(Session session, long requestId) {
-    Subscription subscription = findSubscription(session, requestId);
-    if (subscription != null) {
-      remove(subscription);
-    }
+    subscription.scope.close();
   }
 
   private @Nullable Subscription findSubscription(Session session, long requestId) {
@@ -227,7 +209,6 @@ public final class SubscriptionService implements ReplicaTable.Observer {
   }
 
   private void remove(Subscription subscription) {
-    subscription.isEnded = true;
     Objects.requireNonNull(subscriptionsBySession.get(subscription.session))
         .remove(subscription.requestId);
     Set<Subscription> remaining = Objects.requireNonNull(subscriptionsByLog.get(subscription.id));

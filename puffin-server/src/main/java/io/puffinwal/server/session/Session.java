@@ -2,7 +2,10 @@ package io.puffinwal.server.session;
 
 import io.puffinwal.protocol.message.Message;
 import io.puffinwal.protocol.message.TrafficClass;
+import io.puffinwal.runtime.RequestScope;
+import io.puffinwal.runtime.SchedulingGroup;
 import io.puffinwal.server.access.AccessPolicy;
+import org.jspecify.annotations.Nullable;
 
 /** An incoming connection that has completed its handshake. */
 public interface Session {
@@ -17,6 +20,22 @@ public interface Session {
   String getRemoteHost();
 
   AccessPolicy.Rights getRights();
+
+  /** Returns true if another node opened the connection. */
+  boolean isPeer();
+
+  /**
+   * Charges a request that outlives its handler to the node's budget, until the returned scope
+   * closes. The handler closes it on completion; it also closes when the caller cancels the request
+   * or disconnects. Returns null after it has refused the request.
+   */
+  @Nullable RequestScope openRequest(long requestId);
+
+  /** Charges the unsent responses to {@code group}, from the next response on. */
+  void setResponseGroup(SchedulingGroup group);
+
+  /** Sets the one listener that runs whenever {@link #isWritable} changes. */
+  void setWritabilityListener(Runnable listener);
 
   /** Returns true while the other end keeps up with the responses. */
   boolean isWritable();

@@ -8,41 +8,33 @@ import io.puffinwal.protocol.message.Hello;
 import io.puffinwal.protocol.message.Message;
 import io.puffinwal.protocol.message.MessageType;
 import io.puffinwal.protocol.message.Ping;
-import io.puffinwal.protocol.message.Records;
 import io.puffinwal.protocol.message.StateNotice;
 import io.puffinwal.protocol.message.TrafficClass;
 import io.puffinwal.protocol.message.Welcome;
 import io.puffinwal.runtime.Connection;
 import io.puffinwal.runtime.ConnectionListener;
 import io.puffinwal.runtime.EventLoop;
+import io.puffinwal.runtime.RequestScope;
+import io.puffinwal.runtime.SchedulingGroup;
 import io.puffinwal.server.access.AccessPolicy;
 import io.puffinwal.server.metadata.ClusterStateStore;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Accepts connections, verifies their handshake, applies backpressure and announces new states. */
 public final class SessionManager {
-  /** A session with more unsent response bytes gets no further records. */
-  private static final int WRITABLE_BYTES = 2 << 20;
-
-  /** A session with more unsent response bytes is not read. */
-  private static final int MAX_QUEUED_BYTES = 16 << 20;
-
-  /**
-   * Pausing does not stop the requests that were already read, and their responses can be far
-   * larger. Above this size they get a failure. Records are exempt, because their reads are
-   * bounded.
-   */
-  private static final int MAX_RESPONSE_QUEUE_BYTES = 64 << 20;
-
-  private static final Failure QUEUE_FULL =
-      Failure.ofUnavailable("Too many unread responses: limitBytes=" + MAX_RESPONSE_QUEUE_BYTES);
+  private static final Logger LOGGER = LoggerFactory.getLogger(SessionManager.class);
   private static final Duration RESUME_CHECK_DELAY = Duration.ofMillis(1);
   private static final Duration HANDSHAKE_TIMEOUT = Duration.ofSeconds(30);
 
@@ -51,6 +43,7 @@ public final class SessionManager {
   private final ClusterStateStore cluster;
   private final AccessPolicy accessPolicy;
   private final Dispatcher dispatcher;
+  private final SessionBudget budget;
   private final Predicate<TrafficClass> isOverloaded;
   private final Set<ServerSession> sessions = new LinkedHashSet<>();
   private final ArrayDeque<ServerSession> pausedSessions = new ArrayDeque<>();
@@ -63,13 +56,21 @@ public final class SessionManager {
       ClusterStateStore cluster,
       AccessPolicy accessPolicy,
       Dispatcher dispatcher,
+      SessionBudget budget,
       Predicate<TrafficClass> isOverloaded) {
     this.loop = loop;
     this.nodeId = nodeId;
     this.cluster = cluster;
     this.accessPolicy = accessPolicy;
     this.dispatcher = dispatcher;
+    this.budget = budget;
     this.isOverloaded = isOverloaded;
+    dispatcher.register(
+        MessageType.CANCEL,
+        (session, requestId, request) -> ((ServerSession) session).cancelRequest(requestId));
+    dispatcher.register(
+        MessageType.IDENTIFY_PEER,
+        (session, requestId, request) -> ((ServerSession) session).account.markAsPeer());
     dispatcher.register(
         MessageType.GET_CLUSTER_STATE,
         (session, requestId, request) ->
@@ -83,7 +84,9 @@ public final class SessionManager {
   }
 
   public ConnectionListener acceptConnection(Connection connection) {
-    return new ServerSession(connection);
+    ServerSession session = new ServerSession(connection);
+    budget.addAccount(session.account);
+    return session;
   }
 
   public int getSessionCount() {
@@ -104,8 +107,7 @@ public final class SessionManager {
   }
 
   private void pause(ServerSession session) {
-    session.isPaused = true;
-    session.connection.setReadEnabled(false);
+    session.setPaused(true);
     if (pausedSessions.isEmpty()) {
       loop.schedule(RESUME_CHECK_DELAY.toNanos(), this::resumeSessions);
     }
@@ -119,8 +121,7 @@ public final class SessionManager {
       if (!session.isClosed && session.mustPause()) {
         pausedSessions.add(session);
       } else {
-        session.isPaused = false;
-        session.connection.setReadEnabled(true);
+        session.setPaused(false);
       }
     }
     if (!pausedSessions.isEmpty()) {
@@ -131,6 +132,8 @@ public final class SessionManager {
   private final class ServerSession implements Session, ConnectionListener {
     private final long id = ++lastSessionId;
     private final Connection connection;
+    private final SessionAccount account;
+    private final Map<Long, RequestScope> openRequests = new HashMap<>();
     private final EventLoop.Timer handshakeTimer;
     private final List<Runnable> closeListeners = new ArrayList<>();
     private AccessPolicy.Rights rights = (right, name) -> false;
@@ -141,6 +144,7 @@ public final class SessionManager {
 
     ServerSession(Connection connection) {
       this.connection = connection;
+      account = new SessionAccount(loop, budget, connection, this::disconnect);
       handshakeTimer = loop.schedule(HANDSHAKE_TIMEOUT.toNanos(), connection::close);
     }
 
@@ -152,8 +156,9 @@ public final class SessionManager {
       if (!isAccepted) {
         handleHello(message);
       } else if (message instanceof Ping) {
-        connection.send(requestId, new StateNotice(cluster.getState().version()));
+        account.sendMessage(requestId, new StateNotice(cluster.getState().version()));
       } else {
+        account.recordRequest();
         dispatcher.dispatch(this, requestId, message);
       }
       if (!isPaused && mustPause()) {
@@ -166,6 +171,11 @@ public final class SessionManager {
       if (isAccepted) {
         dispatcher.prefetchState(messages);
       }
+    }
+
+    @Override
+    public void handlePartialFrame(int receivedBytes, int bufferBytes) {
+      account.recordSocketRead(receivedBytes, bufferBytes);
     }
 
     private void handleHello(Message message) {
@@ -206,14 +216,65 @@ public final class SessionManager {
       connection.close();
     }
 
+    private void disconnect(String cause) {
+      LOGGER.warn("Disconnecting client={}: {}", account.getClientName(), cause);
+      isClosed = true;
+      dispatcher.countFailure(Failure.Code.UNAVAILABLE);
+      account.close();
+      connection.send(0, Failure.ofUnavailable(cause));
+      connection.abort();
+    }
+
+    void setPaused(boolean isPaused) {
+      this.isPaused = isPaused;
+      account.setReadPaused(isPaused);
+      connection.setReadEnabled(!isPaused);
+    }
+
+    @Override
+    public @Nullable RequestScope openRequest(long requestId) {
+      RequestScope scope = account.tryOpenRequest();
+      if (scope == null) {
+        dispatcher.countFailure(Failure.Code.UNAVAILABLE);
+        respond(requestId, Failure.ofUnavailable(budget.describeRequestLimit(account)));
+        return null;
+      }
+      openRequests.put(requestId, scope);
+      scope.openChild(() -> openRequests.remove(requestId, scope));
+      return scope;
+    }
+
+    void cancelRequest(long requestId) {
+      RequestScope scope = openRequests.get(requestId);
+      if (scope != null) {
+        scope.close();
+      }
+    }
+
+    @Override
+    public boolean isPeer() {
+      return account.isPeer();
+    }
+
+    @Override
+    public void setResponseGroup(SchedulingGroup group) {
+      account.setBufferGroup(group);
+    }
+
+    @Override
+    public void setWritabilityListener(Runnable listener) {
+      account.setWritabilityListener(listener);
+    }
+
     void announceState() {
       if (isWritable()) {
-        connection.send(0, new StateNotice(cluster.getState().version()));
+        account.sendMessage(0, new StateNotice(cluster.getState().version()));
       }
     }
 
     boolean mustPause() {
-      return connection.getQueuedBytes() > MAX_QUEUED_BYTES || isOverloaded.test(trafficClass);
+      return (!account.isWritable() && budget.isBufferMemoryLow())
+          || isOverloaded.test(trafficClass);
     }
 
     @Override
@@ -221,16 +282,14 @@ public final class SessionManager {
       isClosed = true;
       handshakeTimer.cancel();
       sessions.remove(this);
+      account.close();
       closeListeners.forEach(Runnable::run);
     }
 
     @Override
     public void respond(long requestId, Message response) {
       if (requestId != 0 && !isClosed) {
-        boolean isRefused =
-            connection.getQueuedBytes() > MAX_RESPONSE_QUEUE_BYTES
-                && !(response instanceof Records);
-        connection.send(requestId, isRefused ? QUEUE_FULL : response);
+        account.sendMessage(requestId, response);
       }
     }
 
@@ -256,7 +315,7 @@ public final class SessionManager {
 
     @Override
     public boolean isWritable() {
-      return connection.getQueuedBytes() <= WRITABLE_BYTES;
+      return account.isWritable();
     }
 
     @Override

@@ -20,6 +20,7 @@ import io.puffinwal.protocol.message.Message;
 import io.puffinwal.protocol.message.NodeLoad;
 import io.puffinwal.protocol.message.NodeReport;
 import io.puffinwal.protocol.message.Read;
+import io.puffinwal.protocol.message.Records;
 import io.puffinwal.protocol.message.ReportSlowNode;
 import io.puffinwal.protocol.message.Result;
 import io.puffinwal.protocol.message.Seal;
@@ -129,9 +130,9 @@ class FaultyClientTest {
 
     for (int count = 0; count < 200; count++) {
       reader.sendRequest(2, new GetStatus(METADATA_LOG_ID, ANY_TOMBSTONE_GENERATION));
+      assertThat(reader.getQueuedBytes()).isLessThan(70 << 20);
     }
 
-    assertThat(reader.getQueuedBytes()).isLessThan(70 << 20);
     assertFailure(reader, Failure.Code.UNAVAILABLE);
   }
 
@@ -152,16 +153,28 @@ class FaultyClientTest {
   }
 
   @Test
-  void boundsTheReadsOfReplacedSubscriptions() throws IOException {
-    StorageNode node = startCluster(1).getNode("a1");
+  void cancelsTheReadsOfReplacedSubscriptions() throws IOException {
+    List<Integer> readSizes = new ArrayList<>();
+    StorageCluster cluster =
+        startCluster(
+            1,
+            new NodeMetrics() {
+              @Override
+              public void recordRead(int sizeBytes) {
+                readSizes.add(sizeBytes);
+              }
+            });
+    StorageNode node = cluster.getNode("a1");
     new RawClient(node, "writer").sendRequest(2, createFirstAppend());
     RawClient reader = new RawClient(node, "reader");
 
     for (int count = 0; count <= 1 << 20; count++) {
       reader.sendRequest(1, new Subscribe(SEGMENT_ID, 0, ANY_TOMBSTONE_GENERATION, 1));
     }
+    cluster.time.runFor(Duration.ofMillis(1));
 
-    assertFailure(reader, Failure.Code.UNAVAILABLE);
+    assertThat(readSizes).hasSize(1);
+    assertThat(((Records) reader.getLastResponse()).result()).isEqualTo(Result.OK);
   }
 
   @Test

@@ -1,6 +1,8 @@
 package io.puffinwal.simulation.runtime;
 
 import io.puffinwal.runtime.EventLoop;
+import io.puffinwal.runtime.SchedulingGroup;
+import io.puffinwal.runtime.TaskScheduler;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -9,6 +11,7 @@ import java.util.random.RandomGenerator;
 /** The event loop of one process, with its own clock. It can be paused, resumed and killed. */
 public final class SimulatedProcess implements EventLoop {
   private final Scheduler scheduler;
+  private final TaskScheduler taskScheduler = TaskScheduler.createSimulated(this);
   private final Host host;
   private final RandomSource random;
   private final double clockRate;
@@ -31,6 +34,16 @@ public final class SimulatedProcess implements EventLoop {
 
   public Host getHost() {
     return host;
+  }
+
+  @Override
+  public void executeInGroup(SchedulingGroup group, Runnable task) {
+    taskScheduler.submitTask(group, task);
+  }
+
+  @Override
+  public boolean shouldYield() {
+    return taskScheduler.shouldYield();
   }
 
   @Override

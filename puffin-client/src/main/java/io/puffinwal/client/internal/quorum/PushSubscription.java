@@ -6,12 +6,12 @@ import io.puffinwal.client.internal.cluster.Route;
 import io.puffinwal.client.internal.cluster.StreamTable;
 import io.puffinwal.protocol.QuorumLogId;
 import io.puffinwal.protocol.RecordBatch;
+import io.puffinwal.protocol.message.Cancel;
 import io.puffinwal.protocol.message.GrantCredit;
 import io.puffinwal.protocol.message.Message;
 import io.puffinwal.protocol.message.Records;
 import io.puffinwal.protocol.message.Result;
 import io.puffinwal.protocol.message.Subscribe;
-import io.puffinwal.protocol.message.Unsubscribe;
 import io.puffinwal.runtime.rpc.NodeChannel;
 import org.jspecify.annotations.Nullable;
 
@@ -103,7 +103,7 @@ public final class PushSubscription implements StreamTable.Handler {
     if (!isEnded) {
       isEnded = true;
       cluster.getStreams().unregister(streamId);
-      channel.send(streamId, new Unsubscribe());
+      channel.send(streamId, new Cancel());
     }
   }
 

@@ -2,11 +2,11 @@ package io.puffinwal.protocol.message;
 
 import io.netty.buffer.ByteBuf;
 
-/** Ends the subscription with this request id. */
-public record Unsubscribe() implements Message {
+/** Ends the subscription or read with this request id. It has no response. */
+public record Cancel() implements Message {
   @Override
   public MessageType getType() {
-    return MessageType.UNSUBSCRIBE;
+    return MessageType.CANCEL;
   }
 
   @Override

@@ -1,0 +1,75 @@
+package io.puffinwal.runtime;
+
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.function.LongSupplier;
+
+/**
+ * Divides a loop's CPU time among scheduling groups, in production and in simulation. At most one
+ * time slice is in the loop's queue, so an ungrouped task waits for at most one. Not thread-safe.
+ */
+public final class TaskScheduler {
+  private static final long SLICE_NANOS = 200_000;
+  private static final long SIMULATED_STEP_NANOS = SLICE_NANOS / 16;
+
+  private final Executor loop;
+  private final LongSupplier clock;
+  private final GroupSelector selector = new GroupSelector();
+  private final List<ArrayDeque<Runnable>> queues =
+      Arrays.stream(SchedulingGroup.values()).map(group -> new ArrayDeque<Runnable>()).toList();
+  private boolean isSliceQueued;
+  private boolean isSliceRunning;
+  private long sliceStartNanos;
+
+  /**
+   * Runs its slices as tasks of {@code loop}, and measures them in nanoseconds of {@code clock}.
+   */
+  public TaskScheduler(Executor loop, LongSupplier clock) {
+    this.loop = loop;
+    this.clock = clock;
+  }
+
+  /** For a loop whose tasks take no time: each task and each yield check has a fixed cost. */
+  public static TaskScheduler createSimulated(Executor loop) {
+    long[] elapsedNanos = {0};
+    return new TaskScheduler(loop, () -> elapsedNanos[0] += SIMULATED_STEP_NANOS);
+  }
+
+  /** See {@link EventLoop#executeInGroup}. */
+  public void submitTask(SchedulingGroup group, Runnable task) {
+    queues.get(group.getIndex()).add(task);
+    if (!isSliceQueued) {
+      isSliceQueued = true;
+      loop.execute(this::runSlice);
+    }
+  }
+
+  /** See {@link EventLoop#shouldYield}. */
+  public boolean shouldYield() {
+    return !isSliceRunning || clock.getAsLong() - sliceStartNanos >= SLICE_NANOS;
+  }
+
+  private boolean hasTasks(SchedulingGroup group) {
+    return !queues.get(group.getIndex()).isEmpty();
+  }
+
+  private void runSlice() {
+    SchedulingGroup group = selector.selectGroup(this::hasTasks);
+    if (group != null) {
+      isSliceRunning = true;
+      sliceStartNanos = clock.getAsLong();
+      do {
+        queues.get(group.getIndex()).remove().run();
+      } while (hasTasks(group) && !shouldYield());
+      isSliceRunning = false;
+      // A longer slice is usually a pause of the process, which must not suspend one group.
+      selector.chargeGroup(group, Math.min(clock.getAsLong() - sliceStartNanos, 8 * SLICE_NANOS));
+    }
+    isSliceQueued = selector.selectGroup(this::hasTasks) != null;
+    if (isSliceQueued) {
+      loop.execute(this::runSlice);
+    }
+  }
+}

@@ -1,0 +1,113 @@
+package io.puffinwal.server.process;
+
+import static io.puffinwal.protocol.text.Units.formatByteSize;
+
+import io.puffinwal.protocol.Limits;
+import io.puffinwal.protocol.message.TrafficClass;
+import io.puffinwal.server.config.ConfigException;
+import io.puffinwal.server.session.SessionLimits;
+import io.puffinwal.storage.StoreSettings;
+import java.util.Optional;
+
+/**
+ * The division of a node's memory and file descriptors. These are limits: memory is allocated only
+ * when it is used. docs/configuration.md states the same formulas.
+ *
+ * @param maxSocketCount accepted sockets, including those in a TLS handshake or a lingering close
+ */
+record ProcessBudget(long cacheBytes, int maxSocketCount, SessionLimits sessions) {
+  static final int MAX_ADMIN_SOCKET_COUNT = 32;
+
+  private static final long MIN_HEAP_BYTES = 128 << 20;
+
+  /** Compiled code, class metadata and thread stacks. The collector adds 1/16 of the heap. */
+  private static final long JVM_OVERHEAD_BYTES = 160 << 20;
+
+  /** The journal's backlog, the other streams' write buffers and the disk's read buffers. */
+  private static final long STORAGE_BUFFER_BYTES = 128 << 20;
+
+  private static final long MIN_BUFFER_BYTES = 32 << 20;
+  private static final long MAX_BUFFER_BYTES = 2L << 30;
+  private static final long MIN_CACHE_BYTES = 4 << 20;
+  private static final int BYTES_PER_SOCKET = 32 << 10;
+  private static final int HEAP_BYTES_PER_REQUEST = 1 << 10;
+
+  /** Jar files, selectors, ZooKeeper, the admin listener and the warm-up. */
+  private static final int FIXED_DESCRIPTOR_COUNT = 256;
+
+  private static final int MIN_SOCKET_DESCRIPTOR_COUNT = 64;
+
+  /**
+   * Divides {@code resources}.
+   *
+   * @throws ConfigException if they are too small for a node with these settings
+   */
+  static ProcessBudget divideResources(
+      ProcessResources resources, StoreSettings store, Optional<Long> configuredCacheBytes) {
+    long heapBytes = resources.maxHeapBytes();
+    if (heapBytes < MIN_HEAP_BYTES) {
+      throw new ConfigException(
+          "The heap is too small: maxHeap=%s required=%s. Raise -Xmx or the container's memory."
+              .formatted(formatByteSize(heapBytes), formatByteSize(MIN_HEAP_BYTES)));
+    }
+    long offHeapBytes =
+        Math.min(
+            resources.maxDirectBytes(),
+            resources.memoryBytes() - heapBytes - heapBytes / 16 - JVM_OVERHEAD_BYTES);
+    // A running read holds its records on the heap, so the heap bounds the buffers too.
+    long bufferBytes =
+        Math.clamp(Math.min(offHeapBytes / 8, heapBytes / 4), MIN_BUFFER_BYTES, MAX_BUFFER_BYTES);
+    // The second bufferBytes covers BYTES_PER_SOCKET and the allocator's fragmentation.
+    long reservedBytes = STORAGE_BUFFER_BYTES + 2 * bufferBytes;
+    long cacheBytes =
+        configuredCacheBytes.orElse(
+            Math.max(
+                MIN_CACHE_BYTES,
+                Math.min((offHeapBytes - reservedBytes) / 2, store.capacityBytes() / 4)));
+    if (cacheBytes > offHeapBytes - reservedBytes) {
+      throw new ConfigException(
+          "Not enough memory outside the heap: storage.cacheSize=%s buffers=%s available=%s. %s"
+              .formatted(
+                  formatByteSize(cacheBytes),
+                  formatByteSize(reservedBytes),
+                  formatByteSize(Math.max(0, offHeapBytes)),
+                  offHeapBytes == resources.maxDirectBytes()
+                      ? "Lower storage.cacheSize, or raise -XX:MaxDirectMemorySize."
+                      : "Lower storage.cacheSize or -Xmx, or add memory: memory=%s maxHeap=%s."
+                          .formatted(
+                              formatByteSize(resources.memoryBytes()), formatByteSize(heapBytes))));
+    }
+    int socketCount =
+        (int) Math.min(countIncomingDescriptors(resources, store), bufferBytes / BYTES_PER_SOCKET);
+    return new ProcessBudget(
+        cacheBytes,
+        socketCount,
+        new SessionLimits(
+            socketCount - socketCount / 8, bufferBytes, heapBytes / 4 / HEAP_BYTES_PER_REQUEST));
+  }
+
+  String describeLimits() {
+    return "cacheSize=%s connectionBuffers=%s connectionCount=%d requestCount=%d"
+        .formatted(
+            formatByteSize(cacheBytes),
+            formatByteSize(sessions.bufferBytes()),
+            sessions.maxConnectionCount(),
+            sessions.maxRequestCount());
+  }
+
+  /** Returns what remains after the store's files and the outgoing connections to peers. */
+  private static long countIncomingDescriptors(ProcessResources resources, StoreSettings store) {
+    long fileCount = store.capacityBytes() / store.fileBytes();
+    long socketCount = resources.maxDescriptorCount() - FIXED_DESCRIPTOR_COUNT - fileCount;
+    if (socketCount < MIN_SOCKET_DESCRIPTOR_COUNT) {
+      throw new ConfigException(
+          "The file descriptor limit is too low: limit=%d required=%d, of which storage.capacity needs %d. Raise it with `ulimit -n` or systemd's LimitNOFILE."
+              .formatted(
+                  resources.maxDescriptorCount(),
+                  FIXED_DESCRIPTOR_COUNT + fileCount + MIN_SOCKET_DESCRIPTOR_COUNT,
+                  fileCount));
+    }
+    long maxOutgoingCount = (long) Limits.MAX_NODE_COUNT * TrafficClass.values().length;
+    return socketCount - Math.min(socketCount / 4, maxOutgoingCount);
+  }
+}

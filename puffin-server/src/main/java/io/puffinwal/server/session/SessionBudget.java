@@ -1,0 +1,159 @@
+package io.puffinwal.server.session;
+
+import io.puffinwal.runtime.AsyncSemaphore;
+import io.puffinwal.runtime.EventLoop;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** Enforces {@link SessionLimits} across all connections, and selects the one to disconnect. */
+public final class SessionBudget {
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(1);
+
+  /** Longer than one TCP retransmission. Applies only while reads wait for buffer memory. */
+  private static final Duration STALL_TIMEOUT = Duration.ofMillis(500);
+
+  private final EventLoop loop;
+  private final SessionLimits limits;
+  private final AsyncSemaphore bufferMemory;
+  private final Set<SessionAccount> accounts = new LinkedHashSet<>();
+  private final Set<SessionAccount> bufferingAccounts = new LinkedHashSet<>();
+  private final Map<String, Integer> connectionCountByClient = new HashMap<>();
+  private long requestCount;
+  private boolean isPollScheduled;
+
+  public SessionBudget(EventLoop loop, SessionLimits limits) {
+    this.loop = loop;
+    this.limits = limits;
+    // Reads wait at half of the limit. The rest is for requests and responses that cannot wait.
+    bufferMemory = new AsyncSemaphore(loop, limits.bufferBytes() / 2);
+  }
+
+  /** Returns the semaphore, in bytes, from which a read reserves its response before it starts. */
+  public AsyncSemaphore getBufferMemory() {
+    return bufferMemory;
+  }
+
+  /**
+   * A new connection is always admitted, because it may be a peer or a log's new owner. At the
+   * limit it replaces the longest idle connection of the client that has the most.
+   */
+  void addAccount(SessionAccount account) {
+    if (accounts.size() >= limits.maxConnectionCount()) {
+      long nowNanos = loop.getNanoTime();
+      SessionAccount evicted =
+          Collections.max(
+              accounts,
+              Comparator.comparing((SessionAccount candidate) -> !candidate.isPeer())
+                  .thenComparingInt(this::getClientConnectionCount)
+                  .thenComparingLong(candidate -> candidate.measureIdleNanos(nowNanos)));
+      evicted.disconnect(
+          "Too many connections: limit=%d clientConnectionCount=%d. Close unused clients, or raise the node's file descriptor limit and memory."
+              .formatted(limits.maxConnectionCount(), getClientConnectionCount(evicted)));
+    }
+    accounts.add(account);
+    connectionCountByClient.merge(account.getClientName(), 1, Integer::sum);
+  }
+
+  boolean isBufferMemoryLow() {
+    return bufferMemory.getUsedWeight() > limits.bufferBytes() / 4;
+  }
+
+  void removeAccount(SessionAccount account) {
+    accounts.remove(account);
+    bufferingAccounts.remove(account);
+    connectionCountByClient.computeIfPresent(
+        account.getClientName(), (_, count) -> count == 1 ? null : count - 1);
+  }
+
+  /** The last quarter of the limit is reserved for connections that hold less than their share. */
+  boolean tryAddRequest(SessionAccount account) {
+    long limit = limits.maxRequestCount();
+    if (requestCount >= limit - limit / 4
+        && account.getRequestCount() > limit / 2 / accounts.size()) {
+      return false;
+    }
+    if (requestCount >= limit) {
+      SessionAccount evicted =
+          Collections.max(accounts, Comparator.comparingLong(SessionAccount::getRequestCount));
+      evicted.disconnect(describeRequestLimit(evicted));
+    }
+    requestCount++;
+    return true;
+  }
+
+  void removeRequest() {
+    requestCount--;
+  }
+
+  String describeRequestLimit(SessionAccount account) {
+    return "Too many queued reads and subscriptions: nodeLimit="
+        + limits.maxRequestCount()
+        + " connectionRequestCount="
+        + account.getRequestCount();
+  }
+
+  /** Polls {@code account} until its buffers are empty, and keeps the total within the limit. */
+  void handleBufferGrowth(SessionAccount account) {
+    bufferingAccounts.add(account);
+    schedulePoll();
+    while (bufferMemory.getUsedWeight() > limits.bufferBytes() && !bufferingAccounts.isEmpty()) {
+      long nextPollNanos = loop.getNanoTime() + POLL_INTERVAL.toNanos();
+      disconnectForMemory(
+          Collections.max(
+              bufferingAccounts,
+              Comparator.comparingDouble(
+                  candidate ->
+                      (double) candidate.getChargedBytes()
+                          * candidate.getStallNanos(nextPollNanos))));
+    }
+  }
+
+  private int getClientConnectionCount(SessionAccount account) {
+    return connectionCountByClient.getOrDefault(account.getClientName(), 0);
+  }
+
+  private void schedulePoll() {
+    if (!isPollScheduled && !bufferingAccounts.isEmpty()) {
+      isPollScheduled = true;
+      loop.schedule(POLL_INTERVAL.toNanos(), this::pollBuffers);
+    }
+  }
+
+  private void pollBuffers() {
+    List.copyOf(bufferingAccounts).forEach(SessionAccount::updateCharge);
+    bufferingAccounts.removeIf(account -> account.getChargedBytes() == 0);
+    if (bufferMemory.hasWaiters()) {
+      disconnectStalledAccounts();
+    }
+    isPollScheduled = false;
+    schedulePoll();
+  }
+
+  private void disconnectStalledAccounts() {
+    long nowNanos = loop.getNanoTime();
+    List<SessionAccount> stalledAccounts =
+        bufferingAccounts.stream()
+            .filter(account -> account.getStallNanos(nowNanos) >= STALL_TIMEOUT.toNanos())
+            .toList();
+    // Below this share, the waiters are waiting for running reads and not for stalled connections.
+    if (stalledAccounts.stream().mapToLong(SessionAccount::getChargedBytes).sum()
+        > limits.bufferBytes() / 16) {
+      stalledAccounts.forEach(this::disconnectForMemory);
+    }
+  }
+
+  private void disconnectForMemory(SessionAccount account) {
+    account.disconnect(
+        "The node's connection buffers are full, and this connection holds unread responses or an incomplete request: heldBytes=%d stalledMillis=%d nodeLimitBytes=%d"
+            .formatted(
+                account.getChargedBytes(),
+                account.getStallNanos(loop.getNanoTime()) / 1_000_000,
+                limits.bufferBytes()));
+  }
+}

@@ -1,0 +1,68 @@
+package io.puffinwal.server.process;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.puffinwal.storage.StoreSettings;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ProcessBudgetTest {
+  private static final long MIB = 1 << 20;
+  private static final StoreSettings STORE = StoreSettings.createDefault(500L << 30);
+
+  @ParameterizedTest
+  @CsvSource({
+    "512, 12, 32",
+    "1024, 168, 64",
+    "4096, 1104, 256",
+    "16384, 4848, 1024",
+    "65536, 21872, 2048"
+  })
+  void scalesWithMemory(long memoryMib, long expectedCacheMib, long expectedBufferMib) {
+    var resources =
+        new ProcessResources(memoryMib * MIB, memoryMib * MIB / 4, Long.MAX_VALUE, 1 << 20);
+
+    ProcessBudget budget = ProcessBudget.divideResources(resources, STORE, Optional.empty());
+
+    assertThat(budget.cacheBytes()).isEqualTo(expectedCacheMib * MIB);
+    assertThat(budget.sessions().bufferBytes()).isEqualTo(expectedBufferMib * MIB);
+  }
+
+  @Test
+  void reservesDescriptorsForStorageAndPeers() {
+    var resources = new ProcessResources(16_384 * MIB, 4096 * MIB, Long.MAX_VALUE, 1024);
+
+    ProcessBudget budget =
+        ProcessBudget.divideResources(
+            resources, StoreSettings.createDefault(8L << 30), Optional.empty());
+
+    assertThat(budget.maxSocketCount()).isEqualTo(384);
+    assertThat(budget.sessions().maxConnectionCount()).isEqualTo(336);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "16384, 1024, 1024, 2048, 65536, raise -XX:MaxDirectMemorySize",
+    "2048, 512, 99999, 2048, 65536, Lower storage.cacheSize or -Xmx",
+    "1024, 1024, 99999, , 65536, add memory",
+    "16384, 64, 99999, , 65536, The heap is too small",
+    "16384, 1024, 99999, , 1024, limit=1024 required=8320"
+  })
+  void refusesImpossibleSettings(
+      long memoryMib,
+      long heapMib,
+      long directMib,
+      Long cacheMib,
+      long descriptorCount,
+      String expectedText) {
+    var resources =
+        new ProcessResources(memoryMib * MIB, heapMib * MIB, directMib * MIB, descriptorCount);
+    Optional<Long> cacheBytes = Optional.ofNullable(cacheMib).map(size -> size * MIB);
+
+    assertThatThrownBy(() -> ProcessBudget.divideResources(resources, STORE, cacheBytes))
+        .hasMessageContaining(expectedText);
+  }
+}
