@@ -13,6 +13,7 @@ import io.puffinwal.console.CommandException;
 import io.puffinwal.console.ExitCodes;
 import io.puffinwal.console.ReadOnlyCommand;
 import io.puffinwal.console.UnitConverters;
+import java.security.Security;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -68,6 +69,9 @@ public final class PuffinCommand implements ReadOnlyCommand {
   }
 
   public static void main(String[] arguments) {
+    // By default the JVM caches an address for 30 s and a failed lookup for 10 s.
+    Security.setProperty("networkaddress.cache.ttl", "1");
+    Security.setProperty("networkaddress.cache.negative.ttl", "1");
     System.exit(createCommandLine(arguments).execute(arguments));
   }
 

@@ -13,7 +13,9 @@ public record Failure(Code code, String description) implements Message {
     WRONG_IDENTITY,
     PERMISSION_DENIED,
     /** Temporary; a request that was sent may or may not have been executed. */
-    UNAVAILABLE
+    UNAVAILABLE,
+    /** TLS could not authenticate the server, whose address may be stale. Never sent by a node. */
+    UNVERIFIED_PEER
   }
 
   public static Failure ofUnavailable(String description) {

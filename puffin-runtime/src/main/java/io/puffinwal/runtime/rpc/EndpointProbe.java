@@ -122,11 +122,7 @@ public final class EndpointProbe {
       if (!states.isEmpty()) {
         evaluateStates();
       } else if (failures.size() == channels.size()) {
-        failures.values().stream()
-            .filter(candidate -> candidate.code() != Failure.Code.UNAVAILABLE)
-            .findFirst()
-            .filter(refusal -> refusal.code() != Failure.Code.WRONG_IDENTITY || isUnanimous())
-            .ifPresent(onRefusal);
+        failures.values().stream().filter(this::isRefusal).findFirst().ifPresent(onRefusal);
       } else if (isFirstFailure) {
         askNextEndpoint();
       }
@@ -178,9 +174,18 @@ public final class EndpointProbe {
                 .collect(Collectors.joining(", ")));
   }
 
+  private boolean isRefusal(Failure failure) {
+    return switch (failure.code()) {
+      case UNAVAILABLE -> false;
+      case WRONG_IDENTITY -> isUnanimous(failure.code());
+      // After nodes have exchanged addresses, no certificate matches until DNS has been updated.
+      case UNVERIFIED_PEER -> !isClusterKnown && isUnanimous(failure.code());
+      default -> true;
+    };
+  }
+
   /** One reused address may lead to another cluster while the other endpoints are restarting. */
-  private boolean isUnanimous() {
-    return failures.values().stream()
-        .allMatch(failure -> failure.code() != Failure.Code.UNAVAILABLE);
+  private boolean isUnanimous(Failure.Code code) {
+    return failures.values().stream().allMatch(failure -> failure.code() == code);
   }
 }

@@ -31,7 +31,7 @@ final class ConnectionErrors {
   /** Returns the {@link Failure} that a client receives for a TLS error, or null for any other. */
   static @Nullable Failure toHandshakeFailure(String description) {
     if (description.startsWith(UNVERIFIED_PEER_PREFIX)) {
-      return new Failure(Failure.Code.WRONG_IDENTITY, description);
+      return new Failure(Failure.Code.UNVERIFIED_PEER, description);
     }
     return description.startsWith(REFUSAL_PREFIX)
         ? new Failure(Failure.Code.PERMISSION_DENIED, description)

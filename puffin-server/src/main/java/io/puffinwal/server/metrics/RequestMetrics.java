@@ -50,7 +50,9 @@ public final class RequestMetrics implements NodeMetrics {
       }
     }
     for (Failure.Code code : Failure.Code.values()) {
-      failures.initLabelValues(formatLabel(code));
+      if (code != Failure.Code.UNVERIFIED_PEER) {
+        failures.initLabelValues(formatLabel(code));
+      }
     }
   }
 

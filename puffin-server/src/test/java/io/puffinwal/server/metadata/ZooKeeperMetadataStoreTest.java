@@ -8,6 +8,8 @@ import io.puffinwal.server.lifecycle.ClusterBootstrap;
 import io.puffinwal.server.lifecycle.NodeRegistration;
 import io.puffinwal.server.metadata.MetadataStore.VersionedValue;
 import io.puffinwal.server.metadata.MetadataStore.WriteResult;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -15,16 +17,24 @@ import java.util.UUID;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
+import org.apache.curator.framework.CuratorFramework;
+import org.apache.curator.framework.CuratorFrameworkFactory;
+import org.apache.curator.retry.RetryForever;
 import org.apache.curator.test.InstanceSpec;
 import org.apache.curator.test.TestingServer;
+import org.apache.zookeeper.KeeperException.NoAuthException;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(120)
 class ZooKeeperMetadataStoreTest {
   private static final String KEY = "key";
   private static final int TICK_MILLIS = 250;
+  private static final String SECRET = "0123456789abcdef";
+
+  @TempDir private Path secretDirectory;
 
   @AutoClose
   private final TestingServer server =
@@ -129,6 +139,98 @@ class ZooKeeperMetadataStoreTest {
           .isEqualTo(1);
       assertThat(bootstrap.readClusterId("a2")).isEqualTo(clusterId);
     }
+  }
+
+  @Test
+  void deniesNewZnodesToClientWithoutSecret() throws Exception {
+    try (var store = openProtectedStore(SECRET);
+        var otherClient = openOtherClient()) {
+      readValue(store);
+      assertThat(startWrite(store, -1, 1).get()).isEqualTo(WriteResult.SUCCESS);
+
+      assertAccessDenied(otherClient);
+    }
+  }
+
+  @Test
+  void protectsExistingZnodesAndRotatesSecret() throws Exception {
+    try (var openStore = openStore(server.getConnectString());
+        var otherClient = openOtherClient()) {
+      readValue(openStore);
+      assertThat(startWrite(openStore, -1, 1).get()).isEqualTo(WriteResult.SUCCESS);
+      try (var oldStore = openProtectedStore(SECRET)) {
+        waitUntilDenied(openStore);
+        assertAccessDenied(otherClient);
+        assertThat(readValue(oldStore).value()).containsExactly(1);
+
+        try (var newStore = openProtectedStore("\uFEFFnew-" + SECRET + "\r\n" + SECRET + "\r\n")) {
+          waitUntilDenied(oldStore);
+          assertThat(readValue(newStore).version()).isZero();
+        }
+      }
+      try (var store = openProtectedStore("new-" + SECRET)) {
+        assertThat(readValue(store).value()).containsExactly(1);
+      }
+    }
+  }
+
+  @Test
+  void requiresSecretOnSharedEnsemble() throws Exception {
+    assertThatThrownBy(() -> openStore(server.getConnectString() + "/payments"))
+        .hasMessageContaining("zookeeper.secretFile");
+    assertThatThrownBy(() -> openProtectedStore("short")).hasMessageContaining("at least 16");
+    try (var otherClient = openOtherClient()) {
+      otherClient.create().forPath("/other");
+    }
+    try (var store = openStore(server.getConnectString())) {
+      while (!store.isUnprotected()) {
+        readValue(store);
+      }
+    }
+  }
+
+  @Test
+  void reportsStoppedServer() throws Exception {
+    try (var store = openStore(server.getConnectString())) {
+      store.startMonitor();
+      while (!store.isConnected() || !store.listUnavailableServers().isEmpty()) {
+        Thread.sleep(50);
+      }
+
+      server.stop();
+
+      while (store.isConnected() || store.listUnavailableServers().isEmpty()) {
+        Thread.sleep(50);
+      }
+      assertThat(store.listUnavailableServers()).containsExactly(server.getConnectString());
+    }
+  }
+
+  private ZooKeeperMetadataStore openProtectedStore(String secrets) throws Exception {
+    Path secretFile = Files.writeString(secretDirectory.resolve("secret"), secrets);
+    return ZooKeeperMetadataStore.open(
+        new ZooKeeperSettings(server.getConnectString(), null, secretFile), Runnable::run);
+  }
+
+  private CuratorFramework openOtherClient() {
+    var client = CuratorFrameworkFactory.newClient(server.getConnectString(), new RetryForever(50));
+    client.start();
+    return client;
+  }
+
+  /** The expected version never matches, so no write is applied. */
+  private static void waitUntilDenied(ZooKeeperMetadataStore store) throws Exception {
+    while (startWrite(store, 99, 0).get() != WriteResult.UNKNOWN || store.isConnected()) {
+      Thread.sleep(50);
+    }
+  }
+
+  private static void assertAccessDenied(CuratorFramework client) {
+    String path = "/puffin/" + KEY;
+    assertThatThrownBy(() -> client.getData().forPath(path)).isInstanceOf(NoAuthException.class);
+    assertThatThrownBy(() -> client.setData().forPath(path)).isInstanceOf(NoAuthException.class);
+    assertThatThrownBy(() -> client.delete().forPath(path)).isInstanceOf(NoAuthException.class);
+    assertThatThrownBy(() -> client.create().forPath(path + 2)).isInstanceOf(NoAuthException.class);
   }
 
   private static ZooKeeperMetadataStore openStore(String connectString) {

@@ -173,7 +173,8 @@ public final class ClusterView implements ChannelListener {
    */
   public static boolean isPermanent(Failure failure) {
     return failure.code() != Failure.Code.UNAVAILABLE
-        && failure.code() != Failure.Code.WRONG_IDENTITY;
+        && failure.code() != Failure.Code.WRONG_IDENTITY
+        && failure.code() != Failure.Code.UNVERIFIED_PEER;
   }
 
   /** Fails all operations with {@code cause} and closes all channels. */
