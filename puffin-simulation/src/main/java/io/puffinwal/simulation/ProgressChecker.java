@@ -4,7 +4,6 @@ import io.puffinwal.client.AppendOutcome;
 import io.puffinwal.client.FencedException;
 import io.puffinwal.client.LogNotFoundException;
 import io.puffinwal.client.LogRange;
-import io.puffinwal.client.OutcomeExpiredException;
 import io.puffinwal.protocol.LogName;
 import io.puffinwal.protocol.QuorumLogId;
 import io.puffinwal.protocol.cluster.Member;
@@ -122,12 +121,7 @@ public final class ProgressChecker {
     for (AppendHistory append : selectAppendsToResolve(log)) {
       resolves.add(client.resolveAppend(append));
     }
-    for (Operation<AppendOutcome> resolve : resolves) {
-      scheduler.runUntil(resolve::isDone, TIMEOUT);
-      if (!(resolve.getFailure() instanceof OutcomeExpiredException)) {
-        resolve.getValue();
-      }
-    }
+    resolves.forEach(this::waitForValue);
     if (mayBeFull) {
       Operation<?> truncation = writer.truncateLog(writer.getCommittedEndSequence());
       scheduler.runUntil(truncation::isDone, TIMEOUT);

@@ -81,11 +81,6 @@ public enum Fault {
   /** Faults that are known to violate an invariant. Only {@code --faults} enables them. */
   public static final Set<Fault> KNOWN_FAILING =
       Set.of(
-          // Application code
-          THROWING_CALLBACK,
-          THROWING_SUBSCRIBER,
-          REENTRANT_CALLBACK,
-          CANCELLED_FUTURE,
           // Journal recovery
           TRANSIENT_READ_ERRORS,
           READ_ERRORS_IN_RECOVERY,

@@ -20,6 +20,7 @@ import io.puffinwal.simulation.oracle.RarePath;
 import io.puffinwal.simulation.runtime.Scheduler;
 import io.puffinwal.simulation.runtime.SimulatedProcess;
 import io.puffinwal.simulation.runtime.Violation.Invariant;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -182,9 +183,10 @@ public final class SimulatedClient {
           if (failure instanceof OutcomeUnknownException) {
             log.checkUndecided(before, append);
           }
-          // The last 256 epochs stay resolvable.
+          // The last 256 epochs stay resolvable, and all others for a day. Wall clocks start at 0.
           return failure instanceof OutcomeUnknownException
               || (failure instanceof OutcomeExpiredException
+                  && process.getWallClockTime().getEpochSecond() >= Duration.ofDays(1).toSeconds()
                   && log.getBounds().epoch() - append.getEpoch() >= 255);
         });
   }
