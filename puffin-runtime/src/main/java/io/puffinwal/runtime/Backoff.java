@@ -3,7 +3,9 @@ package io.puffinwal.runtime;
 import java.time.Duration;
 import java.util.random.RandomGenerator;
 
-/** The delays between the attempts of one operation: exponential, with jitter. Not thread-safe. */
+/**
+ * The delays between the attempts of one operation: exponential, with full jitter. Not thread-safe.
+ */
 public final class Backoff {
   private final long initialDelayNanos;
   private final long maxDelayNanos;
@@ -20,9 +22,9 @@ public final class Backoff {
     limitNanos = initialDelayNanos;
   }
 
-  /** Returns a delay in the upper half of the current limit, and doubles the limit. */
+  /** Returns a random delay below the current limit, and doubles the limit. */
   public long computeNextDelayNanos(RandomGenerator random) {
-    long delayNanos = limitNanos - random.nextLong(limitNanos / 2 + 1);
+    long delayNanos = random.nextLong(limitNanos);
     limitNanos = limitNanos > maxDelayNanos / 2 ? maxDelayNanos : limitNanos * 2;
     return delayNanos;
   }

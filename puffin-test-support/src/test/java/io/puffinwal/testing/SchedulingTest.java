@@ -7,6 +7,7 @@ import io.puffinwal.runtime.RequestScope;
 import io.puffinwal.runtime.SchedulingGroup;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -60,13 +61,16 @@ class SchedulingTest {
 
   @Test
   void doublesBackoffUpToItsMaximum() {
-    Backoff backoff = new Backoff(Duration.ofNanos(100), Duration.ofNanos(1000));
-    for (long expectedLimit : new long[] {100, 200, 400, 800, 1000, 1000}) {
-      assertThat(backoff.computeNextDelayNanos(loop.getRandom()))
-          .isBetween(expectedLimit / 2, expectedLimit);
+    Backoff backoff = new Backoff(Duration.ofNanos(2), Duration.ofNanos(10));
+    long[] maxDelays = new long[5];
+    for (int round = 0; round < 1000; round++) {
+      backoff.resetDelay();
+      Arrays.setAll(
+          maxDelays,
+          index -> Math.max(maxDelays[index], backoff.computeNextDelayNanos(loop.getRandom())));
     }
-    backoff.resetDelay();
-    assertThat(backoff.computeNextDelayNanos(loop.getRandom())).isBetween(50L, 100L);
+
+    assertThat(maxDelays).containsExactly(1, 3, 7, 9, 9);
   }
 
   private void runContinuously(SchedulingGroup group) {
