@@ -140,8 +140,10 @@ public final class LocalCluster implements AutoCloseable {
           List.of(),
           List.of("local", "proxy", "--directory", layout.getDirectory().toString()));
     }
+    boolean isEnsembleEmpty =
+        IntStream.range(0, zooKeepers.size()).noneMatch(this::hasZooKeeperData);
     for (int zoneIndex = 0; zoneIndex < zooKeepers.size(); zoneIndex++) {
-      startZooKeeper(zoneIndex);
+      startZooKeeper(zoneIndex, isEnsembleEmpty);
     }
     var startedNodes = new ArrayList<LocalNode>();
     for (LocalNode node : registerNodes()) {
@@ -150,25 +152,33 @@ public final class LocalCluster implements AutoCloseable {
       }
     }
     try (AdminConnection connection = connectAdmin()) {
-      new StartupMonitor(connection.getAdmin(), startedNodes).waitUntilServing(START_TIMEOUT);
+      new StartupMonitor(connection.getAdmin(), startedNodes, layout.getZooKeeperSettings())
+          .waitUntilServing(START_TIMEOUT);
     }
   }
 
   /** Starts the zone's ZooKeeper server unless it is running. Does not wait. */
   public void startZooKeeper(int zoneIndex) {
+    startZooKeeper(zoneIndex, false);
+  }
+
+  /** Like {@link #startZooKeeper(int)}, for a server of an ensemble that has lost all its data. */
+  public void bootstrapZooKeeper(int zoneIndex) {
+    startZooKeeper(zoneIndex, true);
+  }
+
+  private void startZooKeeper(int zoneIndex, boolean isEnsembleEmpty) {
     if (zooKeepers.get(zoneIndex).isRunning()) {
       return;
     }
-    Path directory =
-        layout.getDirectory().resolve("zookeeper").resolve(LocalLayout.getZoneName(zoneIndex));
     var arguments = new ArrayList<>(List.of("zookeeper", "start"));
     arguments.add("--id=" + (zoneIndex + 1));
     arguments.add(
         "--ensemble="
             + layout.getEnsemble().stream().map(EnsembleMember::toString).collect(joining(",")));
-    arguments.add("--directory=" + directory);
+    arguments.add("--directory=" + getZooKeeperDirectory(zoneIndex));
     arguments.add("--listen-host=" + layout.getListenHost());
-    if (!Files.exists(clusterIdFile)) {
+    if (isEnsembleEmpty || !Files.exists(clusterIdFile)) {
       arguments.add("--bootstrap");
     }
     ZooKeeperSettings.Tls tls = layout.getZooKeeperSettings().tls();
@@ -247,6 +257,14 @@ public final class LocalCluster implements AutoCloseable {
   private List<LocalNode> registerNodes() throws IOException {
     try (var bootstrap = ClusterBootstrap.open(layout.getZooKeeperSettings(), START_TIMEOUT)) {
       Optional<ClusterState> storedState = bootstrap.findClusterState();
+      List<LocalNode> formattedNodes =
+          getNodes().stream()
+              .filter(node -> DataDirectory.isFormatted(node.dataDirectory()))
+              .toList();
+      if (storedState.isEmpty() && !formattedNodes.isEmpty()) {
+        // ZooKeeper has lost the cluster that these directories belong to. Their nodes rebuild it.
+        return formattedNodes;
+      }
       ClusterState state =
           storedState.orElseGet(
               () ->
@@ -270,6 +288,14 @@ public final class LocalCluster implements AutoCloseable {
       zooKeepers.forEach(BackgroundProcess::requireRunning);
       throw e;
     }
+  }
+
+  private Path getZooKeeperDirectory(int zoneIndex) {
+    return layout.getDirectory().resolve("zookeeper").resolve(LocalLayout.getZoneName(zoneIndex));
+  }
+
+  private boolean hasZooKeeperData(int zoneIndex) {
+    return Files.exists(getZooKeeperDirectory(zoneIndex).resolve("version-2"));
   }
 
   private static NodeRegistration createRegistration(LocalNode node) {

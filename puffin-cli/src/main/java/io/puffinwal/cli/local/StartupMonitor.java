@@ -9,6 +9,8 @@ import io.puffinwal.server.admin.HealthCause;
 import io.puffinwal.server.admin.HealthReport;
 import io.puffinwal.server.admin.NodeStatus;
 import io.puffinwal.server.metadata.ClusterOperationException;
+import io.puffinwal.server.metadata.MetadataRefusal;
+import io.puffinwal.server.metadata.ZooKeeperSettings;
 import java.time.Duration;
 import java.util.List;
 import org.slf4j.Logger;
@@ -21,9 +23,11 @@ final class StartupMonitor {
 
   private final ClusterAdmin admin;
   private final List<LocalNode> startedNodes;
+  private final ZooKeeperSettings zooKeeper;
   private String lastFinding = "";
 
-  StartupMonitor(ClusterAdmin admin, List<LocalNode> startedNodes) {
+  StartupMonitor(ClusterAdmin admin, List<LocalNode> startedNodes, ZooKeeperSettings zooKeeper) {
+    this.zooKeeper = zooKeeper;
     this.admin = admin;
     this.startedNodes = startedNodes;
   }
@@ -46,10 +50,10 @@ final class StartupMonitor {
     try {
       report = admin.checkHealth();
     } catch (ClusterOperationException e) {
-      lastFinding = String.valueOf(e.getMessage());
+      recordFinding(String.valueOf(e.getMessage()));
       return false;
     }
-    lastFinding = HealthSummary.fromReport(report).formatText().strip();
+    recordFinding(HealthSummary.fromReport(report).formatText().strip());
     List<NodeStatus> statuses = report.nodes().stream().filter(this::isStarted).toList();
     if (statuses.stream().anyMatch(status -> status.report() == null)) {
       return false;
@@ -65,6 +69,23 @@ final class StartupMonitor {
       LOG.warn("The nodes are running, but the cluster is {}", lastFinding);
     }
     return isJoinBlocked;
+  }
+
+  /** Throws if the nodes wait for an operator to rebuild the metadata. They keep running. */
+  private void recordFinding(String finding) {
+    lastFinding = finding;
+    if (finding.contains(MetadataRefusal.REBUILD_COMMAND)) {
+      ZooKeeperSettings.Tls tls = zooKeeper.tls();
+      throw new CommandException(
+          "ZooKeeper's data is missing or older than the nodes' data directories. The nodes are running; rebuild it with:%n  %s --zookeeper %s%s"
+              .formatted(
+                  MetadataRefusal.REBUILD_COMMAND,
+                  zooKeeper.connectString(),
+                  tls == null
+                      ? ""
+                      : " --zookeeper-key-store %s --zookeeper-trust-store %s"
+                          .formatted(tls.keyStoreFile(), tls.trustStoreFile())));
+    }
   }
 
   private boolean isStarted(NodeStatus status) {

@@ -57,6 +57,8 @@ public enum MessageType {
   NODE_REPORT(43, Right.NONE, NodeReport::decode),
   CHANGE_NODE(44, Right.ADMIN, ChangeNode::decode),
   START_REBALANCE(45, Right.ADMIN, in -> new StartRebalance()),
+  GET_NODE_METADATA(50, Right.CONNECT, in -> new GetNodeMetadata()),
+  NODE_METADATA(51, Right.NONE, NodeMetadata::decode),
   ;
 
   /** What the sender of a message to a node must be allowed to do. */

@@ -1,5 +1,6 @@
 package io.puffinwal.server.lifecycle;
 
+import io.puffinwal.server.metadata.ClusterOperationException;
 import io.puffinwal.server.metadata.MetadataStore;
 import io.puffinwal.server.metadata.NodeSupersededException;
 import io.puffinwal.storage.DiskMark;
@@ -10,8 +11,8 @@ import java.util.function.Consumer;
 
 /**
  * R20: copies the store's durable mark to the metadata store. Every write is conditional on a
- * version at which this incarnation owned the entry, so it never overwrites a successor's mark. Not
- * thread-safe.
+ * version at which no later incarnation owned the entry, so it never overwrites a successor's mark.
+ * Not thread-safe.
  */
 final class MarkRecorder {
   private final LogStore store;
@@ -84,7 +85,8 @@ final class MarkRecorder {
             return;
           }
           RecordedMark recorded = RecordedMark.decode(value);
-          if (recorded.ownerIncarnation() != incarnation) {
+          // An earlier owner means that the metadata store was restored or rebuilt.
+          if (recorded.ownerIncarnation() > incarnation) {
             onFatalError.accept(
                 new NodeSupersededException(
                     "Incarnation %d owns the disk mark".formatted(recorded.ownerIncarnation()),
@@ -102,7 +104,15 @@ final class MarkRecorder {
 
   private void writeMark(Consumer<Boolean> onComplete) {
     DiskMark mark = store.getDurableMark();
-    if (mark.compareTo(recordedMark) <= 0) {
+    if (mark.compareTo(recordedMark) < 0) {
+      onFatalError.accept(
+          new ClusterOperationException(
+              "The disk of running node %s is behind its recorded mark: diskMark=%s recordedMark=%s. Start the node again; it then rejoins from the other zones."
+                  .formatted(store.getNodeId(), mark, recordedMark)));
+      onComplete.accept(false);
+      return;
+    }
+    if (mark.equals(recordedMark)) {
       onComplete.accept(true);
       return;
     }

@@ -4,19 +4,25 @@ import io.puffinwal.protocol.cluster.ClusterState;
 import io.puffinwal.protocol.cluster.Member;
 import io.puffinwal.protocol.cluster.Membership;
 import io.puffinwal.protocol.cluster.NodeInfo;
+import io.puffinwal.protocol.message.MessageType;
+import io.puffinwal.protocol.message.NodeMetadata;
 import io.puffinwal.runtime.EventLoop;
+import io.puffinwal.runtime.rpc.NodePool;
 import io.puffinwal.server.metadata.BatchingClusterStateStore;
 import io.puffinwal.server.metadata.ClusterOperationException;
 import io.puffinwal.server.metadata.ClusterStateStore;
+import io.puffinwal.server.metadata.MetadataRefusal;
 import io.puffinwal.server.metadata.MetadataStore;
 import io.puffinwal.server.metadata.NodeSupersededException;
 import io.puffinwal.server.metadata.RetryTimer;
 import io.puffinwal.server.metadata.StoredClusterState;
+import io.puffinwal.server.session.Dispatcher;
 import io.puffinwal.storage.DiskMark;
 import io.puffinwal.storage.LogStore;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -27,11 +33,12 @@ import org.slf4j.LoggerFactory;
  * disk mark recorded. Not thread-safe.
  *
  * <ol>
- *   <li>Read the recorded mark and compare the disk with it.
+ *   <li>Read the recorded mark and compare the disk with it. Wait for as long as the cluster state
+ *       does not descend from the copy on the disk (R23).
  *   <li>In one write, raise the incarnation and vacate the node's voters, as lost if the disk is
  *       behind the mark or damaged.
  *   <li>Claim the mark's entry, on condition that it has not changed since step 1.
- *   <li>Begin the incarnation on disk and record its first mark.
+ *   <li>Store the cluster state, begin the incarnation on disk and record its first mark.
  * </ol>
  *
  * <p>Steps 1 to 3 start over unless both writes are acknowledged: a process that finds its intended
@@ -53,6 +60,8 @@ public final class NodeStartup {
   private final Consumer<ClusterStateStore> onStarted;
   private final RetryTimer retryTimer;
   private final String nodeId;
+  private final @Nullable StoredClusterState diskState;
+  private @Nullable MetadataRefusal refusal;
   private @Nullable MarkRecorder markRecorder;
   private @Nullable BatchingClusterStateStore stateStore;
   private EventLoop.@Nullable Timer markTimer;
@@ -76,10 +85,12 @@ public final class NodeStartup {
     this.onStarted = onStarted;
     retryTimer = new RetryTimer(loop);
     nodeId = store.getNodeId();
+    diskState = StoredClusterState.decodeCopy(store.getNodeMetadata());
   }
 
   /**
-   * Starts the sequence, which waits for as long as the metadata store is unreachable.
+   * Starts the sequence, which waits for as long as the metadata store is unreachable, empty or
+   * older than the disk.
    *
    * @param whenDurable runs a task once all writes so far are durable
    * @param onFatalError called at most once, with a {@link ClusterOperationException} if the start
@@ -116,9 +127,45 @@ public final class NodeStartup {
     stateStore.close();
     MarkRecorder recorder = markRecorder;
     announceShutdown(
-        stateStore.getState().getNode(nodeId).incarnation(),
+        stateStore.getLatest(),
         MAX_SHUTDOWN_ATTEMPTS,
         () -> recorder.recordMark(isRecorded -> onStopped.run()));
+  }
+
+  /** Lets the running node supply its state, and fetch those of {@code peers} when it needs to. */
+  public void startStateExchange(Dispatcher dispatcher, NodePool peers) {
+    dispatcher.register(
+        MessageType.GET_NODE_METADATA,
+        (session, requestId, _) -> session.respond(requestId, createNodeMetadata()));
+    var poller = new PeerStatePoller(nodeId, Objects.requireNonNull(stateStore), peers);
+    loop.schedulePeriodically(PeerStatePoller.INTERVAL, poller::pollNextPeer);
+  }
+
+  /** Returns why the node does not serve yet. */
+  public String describeWait() {
+    return refusal == null
+        ? "the node is starting and needs the metadata store"
+        : refusal.formatMessage();
+  }
+
+  /** Returns this node's copy of the cluster state. */
+  public NodeMetadata createNodeMetadata() {
+    if (stateStore != null) {
+      return new NodeMetadata(
+          store.getClusterId(),
+          nodeId,
+          NodeMetadata.Status.SERVING,
+          stateStore.getLatest().encodeValue());
+    }
+    return new NodeMetadata(
+        store.getClusterId(),
+        nodeId,
+        isDiskEmpty() ? NodeMetadata.Status.EMPTY : NodeMetadata.Status.STARTING,
+        store.getNodeMetadata());
+  }
+
+  private boolean isDiskEmpty() {
+    return store.getDurableMark().incarnation() == 0;
   }
 
   private void readMetadata() {
@@ -149,15 +196,20 @@ public final class NodeStartup {
 
   private void raiseIncarnation(
       MetadataStore.VersionedValue markValue, MetadataStore.VersionedValue stateValue) {
-    StoredClusterState stored;
-    try {
-      stored = validateCluster(stateValue);
-    } catch (ClusterOperationException | NodeSupersededException e) {
-      fail(e);
+    if (stateValue.version() == MetadataStore.ABSENT_VERSION) {
+      waitForRebuild(MetadataRefusal.ABSENT);
+      return;
+    }
+    StoredClusterState stored = StoredClusterState.decode(stateValue);
+    if (!acceptState(stored)) {
       return;
     }
     DiskMark recordedMark = RecordedMark.decode(markValue).mark();
-    boolean isLost = store.hasLostState() || store.getDurableMark().compareTo(recordedMark) < 0;
+    // The last condition needs no mark, which a rebuilt metadata store lacks.
+    boolean isLost =
+        store.hasLostState()
+            || store.getDurableMark().compareTo(recordedMark) < 0
+            || (isDiskEmpty() && hasJoinedPartition(stored.state()));
     StoredClusterState successor = stored.createSuccessor(restartNode(stored.state(), isLost));
     RecordedMark claim = new RecordedMark(successor.state().version(), recordedMark);
     Runnable onClaimed =
@@ -197,35 +249,55 @@ public final class NodeStartup {
     };
   }
 
-  private StoredClusterState validateCluster(MetadataStore.VersionedValue stateValue) {
-    if (stateValue.version() == MetadataStore.ABSENT_VERSION) {
-      throw new ClusterOperationException(
-          "The metadata store holds no cluster, but node %s belongs to cluster %s. Check the ZooKeeper connect string."
-              .formatted(nodeId, store.getClusterId()));
-    }
-    StoredClusterState stored = StoredClusterState.decode(stateValue);
+  /** Returns true if the node may start on {@code stored}. Otherwise the start fails or waits. */
+  private boolean acceptState(StoredClusterState stored) {
     ClusterState state = stored.state();
     if (!state.clusterId().equals(store.getClusterId())) {
-      throw new ClusterOperationException(
-          ("The data directory of node %s belongs to cluster %s, but the metadata store holds "
-                  + "cluster %s. Check the data directory and the ZooKeeper connect string.")
-              .formatted(nodeId, store.getClusterId(), state.clusterId()));
+      fail(
+          new ClusterOperationException(
+              ("The data directory of node %s belongs to cluster %s, but the metadata store holds "
+                      + "cluster %s. Check the data directory and the ZooKeeper connect string.")
+                  .formatted(nodeId, store.getClusterId(), state.clusterId())));
+      return false;
     }
-    // Formatting requires a registered node, so this one has been removed since.
-    if (!state.nodes().containsKey(nodeId)) {
-      throw new NodeSupersededException(
-          "The node is not registered, because it has been removed from the cluster",
-          nodeId,
-          store.getDurableMark().incarnation());
-    }
+    NodeInfo node = state.nodes().get(nodeId);
     long diskIncarnation = store.getDurableMark().incarnation();
-    if (diskIncarnation > state.version()) {
-      throw new ClusterOperationException(
-          ("The metadata store is older than the data directory of node %s: stateVersion=%d "
-                  + "diskIncarnation=%d. Restore ZooKeeper's latest data.")
-              .formatted(nodeId, state.version(), diskIncarnation));
+    long maxIncarnation =
+        Math.max(
+            node == null ? state.version() : node.incarnation(), stored.lineage().horizonVersion());
+    // A disk without a copy of the state still shows the version of its last start.
+    MetadataRefusal newRefusal =
+        diskState == null && diskIncarnation > maxIncarnation
+            ? MetadataRefusal.flagRollback(metadataStore, stored, diskIncarnation, false)
+            : MetadataRefusal.verifyState(metadataStore, stored, diskState);
+    if (newRefusal != null) {
+      waitForRebuild(newRefusal);
+      return false;
     }
-    return stored;
+    refusal = null;
+    // Formatting requires a registered node, so this one has been removed since.
+    if (node == null) {
+      fail(
+          new NodeSupersededException(
+              "The node is not registered, because it has been removed from the cluster",
+              nodeId,
+              diskIncarnation));
+    }
+    return node != null;
+  }
+
+  private void waitForRebuild(MetadataRefusal newRefusal) {
+    if (refusal == null) {
+      LOGGER.error("Node {} waits before it serves. {}", nodeId, newRefusal.formatMessage());
+    }
+    refusal = newRefusal;
+    retryTimer.scheduleRetry(this::readMetadata);
+  }
+
+  private boolean hasJoinedPartition(ClusterState state) {
+    return state.partitions().stream()
+        .flatMap(membership -> membership.members().stream())
+        .anyMatch(member -> member.nodeId().equals(nodeId) && member.memberId() > 0);
   }
 
   private ClusterState restartNode(ClusterState state, boolean isLost) {
@@ -257,7 +329,7 @@ public final class NodeStartup {
     return state.withPartitions(partitions);
   }
 
-  private void announceShutdown(long incarnation, int attemptCount, Runnable onComplete) {
+  private void announceShutdown(StoredClusterState known, int attemptCount, Runnable onComplete) {
     metadataStore.read(
         StoredClusterState.KEY,
         value -> {
@@ -267,7 +339,9 @@ public final class NodeStartup {
           }
           StoredClusterState stored = StoredClusterState.decode(value);
           NodeInfo node = stored.state().nodes().get(nodeId);
-          if (node == null || node.incarnation() != incarnation) {
+          if (node == null
+              || node.incarnation() != known.state().getNode(nodeId).incarnation()
+              || !stored.isAcceptableAfter(known)) {
             onComplete.run();
             return;
           }
@@ -278,7 +352,7 @@ public final class NodeStartup {
                   result -> {
                     if (result == MetadataStore.WriteResult.CONFLICT && attemptCount > 1) {
                       retryTimer.scheduleRetry(
-                          () -> announceShutdown(incarnation, attemptCount - 1, onComplete));
+                          () -> announceShutdown(known, attemptCount - 1, onComplete));
                     } else {
                       onComplete.run();
                     }
@@ -289,9 +363,15 @@ public final class NodeStartup {
   private void beginIncarnation(StoredClusterState stored, RecordedMark claim, int markKeyVersion) {
     MarkRecorder recorder =
         new MarkRecorder(store, metadataStore, claim, markKeyVersion, this::fail);
-    store.beginIncarnation(claim.ownerIncarnation());
     retryTimer.resetBackoff();
-    whenDurable.accept(() -> recordFirstMark(recorder, stored));
+    store.writeNodeMetadata(
+        stored.encodeValue(),
+        () -> {
+          if (!isStopped) {
+            store.beginIncarnation(claim.ownerIncarnation());
+            whenDurable.accept(() -> recordFirstMark(recorder, stored));
+          }
+        });
   }
 
   private void recordFirstMark(MarkRecorder recorder, StoredClusterState stored) {
@@ -307,7 +387,8 @@ public final class NodeStartup {
           markRecorder = recorder;
           markTimer = loop.schedulePeriodically(MARK_INTERVAL, recorder::recordMarkIfIdle);
           stateStore =
-              BatchingClusterStateStore.start(loop, metadataStore, nodeId, stored, this::fail);
+              BatchingClusterStateStore.start(
+                  loop, metadataStore, nodeId, stored, store::writeNodeMetadata, this::fail);
           LOGGER.info("Node {} serves: incarnation={}", nodeId, stored.state().version());
           onStarted.accept(stateStore);
         });

@@ -4,10 +4,15 @@ import io.puffinwal.protocol.cluster.ClusterState;
 import io.puffinwal.protocol.cluster.NodeInfo;
 import io.puffinwal.protocol.message.Message;
 import io.puffinwal.runtime.EventLoop;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The {@link ClusterStateStore} of one incarnation of a node. All queued changes share one
@@ -16,6 +21,8 @@ import java.util.function.UnaryOperator;
  * <p>Invariants:
  *
  * <ul>
+ *   <li>Every accepted state descends from the previous one. A metadata store that holds any other
+ *       value is treated as unreachable, and the node stops if the history has forked.
  *   <li>A change completes only after it has run on a state that was current at some time after its
  *       submission, so "nothing to do" is never concluded from a stale cache.
  *   <li>A change completes only when no write that includes it can still be applied. After an
@@ -25,6 +32,14 @@ import java.util.function.UnaryOperator;
  * </ul>
  */
 public final class BatchingClusterStateStore implements ClusterStateStore {
+  private static final Logger LOGGER = LoggerFactory.getLogger(BatchingClusterStateStore.class);
+
+  /** A watch need not report a restored or deleted value, so the key is also read periodically. */
+  private static final Duration MIN_VERIFICATION_INTERVAL = Duration.ofSeconds(1);
+
+  /** Larger clusters verify less often, which bounds the metadata store's read rate. */
+  private static final int MAX_VERIFICATIONS_PER_INTERVAL = 50;
+
   private record Update(UnaryOperator<ClusterState> change, Runnable onComplete) {}
 
   private final EventLoop loop;
@@ -32,30 +47,33 @@ public final class BatchingClusterStateStore implements ClusterStateStore {
   private final String nodeId;
   private final long incarnation;
   private final Consumer<Throwable> onFatalError;
+  private final DurableStatePublisher publisher;
   private final RetryTimer readRetryTimer;
   private final RetryTimer writeRetryTimer;
-  private final List<Consumer<ClusterState>> listeners = new ArrayList<>();
   private final List<Update> updates = new ArrayList<>();
-  private final List<Runnable> refreshCallbacks = new ArrayList<>();
-  private StoredClusterState current;
+  private final List<Runnable> readCallbacks = new ArrayList<>();
 
-  /** The expected version of the last write with an unknown outcome. */
-  private int unresolvedKeyVersion = MetadataStore.ABSENT_VERSION;
+  /** The version of the base state of the last write with an unknown outcome. */
+  private long unresolvedVersion = -1;
 
+  private long writerId;
+  private @Nullable MetadataRefusal refusal;
+  private boolean hasReadFailed;
   private boolean isStopped;
 
   private BatchingClusterStateStore(
       EventLoop loop,
       MetadataStore metadataStore,
       String nodeId,
-      StoredClusterState initial,
+      DurableStatePublisher publisher,
       Consumer<Throwable> onFatalError) {
     this.loop = loop;
     this.metadataStore = metadataStore;
     this.nodeId = nodeId;
+    this.publisher = publisher;
     this.onFatalError = onFatalError;
-    current = initial;
-    incarnation = initial.state().getNode(nodeId).incarnation();
+    incarnation = publisher.getLatest().state().getNode(nodeId).incarnation();
+    writerId = loop.getRandom().nextLong();
     readRetryTimer = new RetryTimer(loop);
     writeRetryTimer = new RetryTimer(loop);
   }
@@ -63,33 +81,52 @@ public final class BatchingClusterStateStore implements ClusterStateStore {
   /**
    * Starts to watch the cluster state.
    *
-   * @param initial the state that this process wrote to begin its incarnation
-   * @param onFatalError called once if the node is removed or started again; no callback follows
+   * @param initial the state that this process wrote to begin its incarnation; it is durable
+   * @param onFatalError called once if the node is removed or started again, or the history has
+   *     forked; no callback follows
    */
   public static BatchingClusterStateStore start(
       EventLoop loop,
       MetadataStore metadataStore,
       String nodeId,
       StoredClusterState initial,
+      DurableStatePublisher.StateWriter stateWriter,
       Consumer<Throwable> onFatalError) {
-    var store = new BatchingClusterStateStore(loop, metadataStore, nodeId, initial, onFatalError);
-    metadataStore.watch(StoredClusterState.KEY, store::acceptValue);
+    var publisher = new DurableStatePublisher(stateWriter, initial);
+    var store = new BatchingClusterStateStore(loop, metadataStore, nodeId, publisher, onFatalError);
+    metadataStore.watch(StoredClusterState.KEY, store::handleWatchedValue);
+    store.scheduleVerification();
     return store;
   }
 
   @Override
   public ClusterState getState() {
-    return current.state();
+    return publisher.getPublished().state();
+  }
+
+  /** Returns the latest accepted state, which {@link #getState} returns once it is durable. */
+  public StoredClusterState getLatest() {
+    return publisher.getLatest();
+  }
+
+  @Override
+  public Optional<MetadataRefusal> findRefusal() {
+    return Optional.ofNullable(refusal);
+  }
+
+  /** Returns false while the metadata store is unreachable or refused. */
+  public boolean isFollowingMetadataStore() {
+    return !hasReadFailed && refusal == null && metadataStore.isConnected();
   }
 
   @Override
   public Message describeChanges(long baseVersion) {
-    return current.ages().describeChanges(current.state(), baseVersion);
+    return publisher.getPublished().ages().describeChanges(getState(), baseVersion);
   }
 
   @Override
   public void addListener(Consumer<ClusterState> listener) {
-    listeners.add(listener);
+    publisher.addListener(listener);
   }
 
   @Override
@@ -102,15 +139,47 @@ public final class BatchingClusterStateStore implements ClusterStateStore {
 
   @Override
   public void refresh(Runnable onComplete) {
-    refreshCallbacks.add(onComplete);
-    if (refreshCallbacks.size() == 1) {
-      loop.execute(this::readState);
+    requestRead(() -> publisher.runWhenPublished(onComplete));
+  }
+
+  /** Accepts the state of a peer in this cluster if it is later, and stops if it has forked. */
+  public void handlePeerState(String peerId, StoredClusterState peerState) {
+    if (getLatest().includesState(peerState)) {
+      return;
+    }
+    if (peerState.includesState(getLatest())) {
+      acceptState(peerState);
+    } else {
+      setRefusal(
+          new MetadataRefusal(
+              "The metadata store was rolled back, and node %s holds another history: peerVersion=%d nodeVersion=%d"
+                  .formatted(peerId, peerState.state().version(), getLatest().state().version()),
+              true));
     }
   }
 
   /** Ends all callbacks and writes. One write may still be in flight. */
   public void close() {
     isStopped = true;
+    publisher.close();
+  }
+
+  private void scheduleVerification() {
+    int intervalCount = Math.ceilDiv(getState().nodes().size(), MAX_VERIFICATIONS_PER_INTERVAL);
+    loop.schedule(
+        intervalCount * MIN_VERIFICATION_INTERVAL.toNanos(),
+        () -> {
+          if (!isStopped) {
+            requestVerification();
+            scheduleVerification();
+          }
+        });
+  }
+
+  private void requestVerification() {
+    if (readCallbacks.isEmpty()) {
+      requestRead(() -> {});
+    }
   }
 
   /** Applies the queued updates; the first {@code refreshedCount} precede the last read. */
@@ -118,47 +187,61 @@ public final class BatchingClusterStateStore implements ClusterStateStore {
     if (isStopped) {
       return;
     }
-    StoredClusterState base = current;
+    StoredClusterState base = getLatest();
+    if (refusal != null || base.keyVersion() == MetadataStore.ABSENT_VERSION) {
+      readAndWriteUpdates();
+      return;
+    }
     int updateCount = updates.size();
     ClusterState changedState = base.state();
     for (int index = 0; index < updateCount; index++) {
       changedState = updates.get(index).change().apply(changedState);
     }
-    if (changedState.equals(base.state()) && base.keyVersion() > unresolvedKeyVersion) {
+    if (changedState.equals(base.state()) && base.state().version() > unresolvedVersion) {
       completeUpdates(refreshedCount);
       return;
     }
-    StoredClusterState successor = base.createSuccessor(changedState);
+    StoredClusterState successor = base.createSuccessor(changedState, writerId);
     successor.write(
         metadataStore,
         result -> {
           if (result == MetadataStore.WriteResult.SUCCESS) {
-            writeRetryTimer.resetBackoff();
-            publishState(successor);
-            completeUpdates(updateCount);
-            return;
+            acceptState(successor);
+            if (getLatest().includesState(successor)) {
+              writeRetryTimer.resetBackoff();
+              completeUpdates(updateCount);
+              return;
+            }
           }
-          if (result == MetadataStore.WriteResult.UNKNOWN) {
-            unresolvedKeyVersion = base.keyVersion();
+          if (result != MetadataStore.WriteResult.CONFLICT) {
+            // A rollback may have discarded this write, so the next one need not descend from it.
+            writerId = loop.getRandom().nextLong();
+            unresolvedVersion = base.state().version();
           }
-          writeRetryTimer.scheduleRetry(this::refreshAndWriteUpdates);
+          writeRetryTimer.scheduleRetry(this::readAndWriteUpdates);
         });
   }
 
-  private void refreshAndWriteUpdates() {
+  private void readAndWriteUpdates() {
     int updateCount = updates.size();
-    refresh(() -> writeUpdates(updateCount));
+    requestRead(() -> writeUpdates(updateCount));
   }
 
   private void completeUpdates(int updateCount) {
     List<Update> completed = removeFirst(updates, updateCount);
     if (updateCount == 0) {
-      refreshAndWriteUpdates();
+      readAndWriteUpdates();
     } else if (!updates.isEmpty()) {
       loop.execute(() -> writeUpdates(0));
     }
-    if (!isStopped) {
-      completed.forEach(update -> update.onComplete().run());
+    completed.forEach(update -> publisher.runWhenPublished(update.onComplete()));
+  }
+
+  /** Calls {@code onRead} after a read that starts later has yielded an acceptable state. */
+  private void requestRead(Runnable onRead) {
+    readCallbacks.add(onRead);
+    if (readCallbacks.size() == 1) {
+      loop.execute(this::readState);
     }
   }
 
@@ -166,56 +249,106 @@ public final class BatchingClusterStateStore implements ClusterStateStore {
     if (isStopped) {
       return;
     }
-    int callbackCount = refreshCallbacks.size();
+    int callbackCount = readCallbacks.size();
+    StoredClusterState known = getLatest();
     metadataStore.read(
         StoredClusterState.KEY,
         value -> {
-          if (value == null) {
+          if (isStopped) {
+            return;
+          }
+          hasReadFailed = value == null;
+          if (value == null || !verifyValue(value, known)) {
             readRetryTimer.scheduleRetry(this::readState);
             return;
           }
-          if (value.version() < 0) {
-            stop("The metadata store no longer holds the cluster state");
-          }
           readRetryTimer.resetBackoff();
-          acceptValue(value);
-          List<Runnable> completed = removeFirst(refreshCallbacks, callbackCount);
-          if (!refreshCallbacks.isEmpty()) {
+          List<Runnable> completed = removeFirst(readCallbacks, callbackCount);
+          if (!readCallbacks.isEmpty()) {
             loop.execute(this::readState);
           }
-          if (!isStopped) {
-            completed.forEach(Runnable::run);
-          }
+          completed.forEach(Runnable::run);
         });
   }
 
-  private void acceptValue(MetadataStore.VersionedValue value) {
-    if (value.version() > current.keyVersion()) {
-      publishState(StoredClusterState.decode(value));
+  /** Accepts or refuses the result of a read that started when {@code known} was the latest. */
+  private boolean verifyValue(MetadataStore.VersionedValue value, StoredClusterState known) {
+    if (value.version() == MetadataStore.ABSENT_VERSION) {
+      setRefusal(MetadataRefusal.ABSENT);
+      return false;
+    }
+    StoredClusterState stored = StoredClusterState.decode(value);
+    if (!stored.state().clusterId().equals(known.state().clusterId())) {
+      setRefusal(
+          new MetadataRefusal(
+              "The metadata store holds another cluster: clusterId=" + stored.state().clusterId(),
+              false));
+      return false;
+    }
+    setRefusal(MetadataRefusal.verifyState(metadataStore, stored, known));
+    if (refusal != null) {
+      return false;
+    }
+    acceptState(stored);
+    return getLatest().includesState(stored);
+  }
+
+  /** A watch may lag, so only a read can show that the metadata store was rolled back. */
+  private void handleWatchedValue(MetadataStore.VersionedValue value) {
+    if (isStopped || value.version() == getLatest().keyVersion()) {
+      return;
+    }
+    StoredClusterState stored = StoredClusterState.decode(value);
+    if (stored.isAcceptableAfter(getLatest())) {
+      acceptState(stored);
+    } else {
+      requestVerification();
     }
   }
 
-  private void publishState(StoredClusterState stored) {
-    if (isStopped || stored.keyVersion() <= current.keyVersion()) {
+  /** Makes {@code stored} the latest state, if it includes the present one. */
+  private void acceptState(StoredClusterState stored) {
+    if (isStopped || !stored.includesState(getLatest())) {
       return;
     }
     NodeInfo node = stored.state().nodes().get(nodeId);
-    if (!stored.state().clusterId().equals(current.state().clusterId())) {
-      stop("The metadata store holds another cluster, " + stored.state().clusterId());
-    } else if (node == null) {
-      stop("The node has been removed from the cluster");
-    } else if (node.incarnation() != incarnation) {
-      stop("Another process has started as this node at " + node.address());
+    if (node == null) {
+      stopSuperseded("The node has been removed from the cluster");
+    } else if (node.incarnation() == incarnation) {
+      publisher.submitState(stored);
+    } else if (node.incarnation() < incarnation
+        || node.incarnation() == stored.lineage().horizonVersion()) {
+      stopNode(
+          new ClusterOperationException(
+              "The metadata was rebuilt and node %s must rejoin its partitions. Start it again."
+                  .formatted(nodeId)));
     } else {
-      current = stored;
-      List.copyOf(listeners).forEach(listener -> listener.accept(stored.state()));
+      stopSuperseded("Another process has started as this node at " + node.address());
     }
   }
 
-  private void stop(String cause) {
+  private void setRefusal(@Nullable MetadataRefusal newRefusal) {
+    if (newRefusal != null && newRefusal.isForked()) {
+      stopNode(
+          new ClusterOperationException(
+              "%s Start node %s again first; it then waits for the rebuild."
+                  .formatted(newRefusal.formatMessage(), nodeId)));
+    } else if (newRefusal != null && refusal == null) {
+      LOGGER.error("Node {} keeps its last membership. {}", nodeId, newRefusal.formatMessage());
+    } else if (newRefusal == null && refusal != null) {
+      LOGGER.info("Node {} accepts the metadata store again", nodeId);
+    }
+    refusal = newRefusal;
+  }
+
+  private void stopSuperseded(String cause) {
+    stopNode(new NodeSupersededException(cause, nodeId, incarnation));
+  }
+
+  private void stopNode(Throwable cause) {
     if (!isStopped) {
-      isStopped = true;
-      onFatalError.accept(new NodeSupersededException(cause, nodeId, incarnation));
+      close();
+      onFatalError.accept(cause);
     }
   }
 

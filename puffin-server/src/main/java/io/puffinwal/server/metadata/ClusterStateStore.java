@@ -3,13 +3,17 @@ package io.puffinwal.server.metadata;
 import io.puffinwal.protocol.cluster.ClusterState;
 import io.puffinwal.protocol.message.GetClusterDelta;
 import io.puffinwal.protocol.message.Message;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 
 /** A running node's view of the cluster state. Used on its event loop, where callbacks run too. */
 public interface ClusterStateStore {
-  /** Returns the latest known state. Its version never decreases. */
+  /** Returns the latest state that is durable on this node. It descends from all earlier ones. */
   ClusterState getState();
+
+  /** Returns why this node refuses the metadata store's content, if it does. */
+  Optional<MetadataRefusal> findRefusal();
 
   /** Returns the response to a {@link GetClusterDelta} with {@code baseVersion}. */
   Message describeChanges(long baseVersion);

@@ -4,15 +4,39 @@ import io.netty.buffer.Unpooled;
 import io.puffinwal.protocol.Wire;
 import io.puffinwal.protocol.cluster.ClusterState;
 import io.puffinwal.protocol.cluster.ClusterStateCodec;
+import java.util.List;
+import java.util.UUID;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * A cluster state and the version of its key in the {@link MetadataStore}. The key's value is the
- * state followed by its {@code ages}; without them, everything counts as just changed. Immutable.
+ * A cluster state as the {@link MetadataStore} and the nodes' disks hold it. Immutable.
+ *
+ * <p>Layout: {@code state [ages [lineage rollback]]}. Without ages, everything counts as just
+ * changed.
+ *
+ * @param keyVersion the version of {@link #KEY}; {@link MetadataStore#ABSENT_VERSION} for a node's
+ *     copy
  */
-public record StoredClusterState(ClusterState state, ChangeAges ages, int keyVersion) {
+public record StoredClusterState(
+    ClusterState state, ChangeAges ages, Lineage lineage, Rollback rollback, int keyVersion) {
   /** The key of the cluster state. */
   public static final String KEY = "cluster";
+
+  private static final int MIN_WRITER_COUNT = 256;
+
+  /** A restart of a node uses three writer ids. */
+  private static final int WRITER_COUNT_PER_NODE = 4;
+
+  /** What a node has found out about this value. No node accepts a value that is flagged. */
+  public enum Rollback {
+    NONE,
+    /** A node holds a later state of the same history. */
+    OUTDATED,
+    /** A node holds changes that this state lacks, and this state has changes of its own. */
+    FORKED
+  }
 
   /** Decodes a value of {@link #KEY}, which must exist. */
   public static StoredClusterState decode(MetadataStore.VersionedValue value) {
@@ -21,19 +45,93 @@ public record StoredClusterState(ClusterState state, ChangeAges ages, int keyVer
         in -> {
           ClusterState state = ClusterStateCodec.decode(in);
           ChangeAges ages = in.isReadable() ? ChangeAges.decode(state, in) : new ChangeAges(state);
-          return new StoredClusterState(state, ages, value.version());
+          boolean hasLineage = in.isReadable();
+          return new StoredClusterState(
+              state,
+              ages,
+              hasLineage ? Lineage.decode(in) : Lineage.EMPTY,
+              hasLineage ? Wire.readEnum(in, Rollback.values()) : Rollback.NONE,
+              value.version());
         });
+  }
+
+  /** Decodes a node's copy. Returns null if {@code value} is empty. */
+  public static @Nullable StoredClusterState decodeCopy(byte[] value) {
+    return value.length == 0
+        ? null
+        : decode(new MetadataStore.VersionedValue(value, MetadataStore.ABSENT_VERSION));
   }
 
   /** Returns the first state of a cluster. */
   public static StoredClusterState createFirst(ClusterState state) {
-    return new StoredClusterState(state, new ChangeAges(state), MetadataStore.ABSENT_VERSION + 1);
+    return new StoredClusterState(
+        state,
+        new ChangeAges(state),
+        Lineage.EMPTY,
+        Rollback.NONE,
+        MetadataStore.ABSENT_VERSION + 1);
+  }
+
+  /** Returns a state that supersedes every earlier version of every history. */
+  public static StoredClusterState createRebuilt(
+      ClusterState state, long writerId, int replacedKeyVersion) {
+    var lineage =
+        new Lineage(state.version() - 1, List.of(new Lineage.Write(writerId, state.version())));
+    return new StoredClusterState(
+        state, new ChangeAges(state), lineage, Rollback.NONE, replacedKeyVersion + 1);
+  }
+
+  /** Returns the successor for a single write, whose writer id is a hash of its content. */
+  public StoredClusterState createSuccessor(ClusterState changedState) {
+    byte[] content =
+        Wire.encode(
+            out -> {
+              lineage.encode(out);
+              ClusterStateCodec.encode(changedState, out);
+            });
+    return createSuccessor(changedState, UUID.nameUUIDFromBytes(content).getLeastSignificantBits());
   }
 
   /** Returns {@code changedState} with the versions that follow this state's. */
-  public StoredClusterState createSuccessor(ClusterState changedState) {
+  public StoredClusterState createSuccessor(ClusterState changedState, long writerId) {
     ClusterState next = changedState.withVersion(state.version() + 1);
-    return new StoredClusterState(next, ages.createSuccessor(state, next), keyVersion + 1);
+    return new StoredClusterState(
+        next,
+        ages.createSuccessor(state, next),
+        lineage.addWrite(
+            new Lineage.Write(writerId, next.version()),
+            MIN_WRITER_COUNT + WRITER_COUNT_PER_NODE * next.nodes().size()),
+        Rollback.NONE,
+        keyVersion + 1);
+  }
+
+  /** Returns the next value of the key: the same state, flagged with {@code newRollback}. */
+  StoredClusterState flagRollback(Rollback newRollback) {
+    return new StoredClusterState(state, ages, lineage, newRollback, keyVersion + 1);
+  }
+
+  /**
+   * Returns true if this state is {@code other} or descends from it. Below the lineage's horizon,
+   * it suffices that no partition's generation has decreased.
+   */
+  public boolean includesState(StoredClusterState other) {
+    if (!state.clusterId().equals(other.state.clusterId())
+        || state.version() < other.state.version()) {
+      return false;
+    }
+    if (other.state.version() > lineage.horizonVersion()) {
+      return lineage.includesLastWrite(other.lineage);
+    }
+    return IntStream.range(0, state.partitions().size())
+        .allMatch(
+            partition ->
+                state.getMembership(partition).generation()
+                    >= other.state.getMembership(partition).generation());
+  }
+
+  /** Returns true if a node that has accepted {@code known} may use this state. */
+  public boolean isAcceptableAfter(StoredClusterState known) {
+    return rollback == Rollback.NONE && includesState(known);
   }
 
   /** Returns the value of {@link #KEY}. */
@@ -42,6 +140,8 @@ public record StoredClusterState(ClusterState state, ChangeAges ages, int keyVer
         out -> {
           ClusterStateCodec.encode(state, out);
           ages.encode(out);
+          lineage.encode(out);
+          Wire.writeEnum(out, rollback);
         });
   }
 

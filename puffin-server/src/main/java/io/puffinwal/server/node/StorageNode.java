@@ -29,6 +29,7 @@ import io.puffinwal.server.session.SessionLimits;
 import io.puffinwal.server.session.SessionManager;
 import io.puffinwal.storage.LogStore;
 import io.puffinwal.storage.StoredLog;
+import java.util.Objects;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -103,7 +104,10 @@ public final class StorageNode {
     if (services != null) {
       return services.sessions.acceptConnection(connection);
     }
-    connection.send(0, Failure.ofUnavailable("the node is starting and needs the metadata store"));
+    if (startup != null) {
+      return new StartupSession(environment, startup, connection);
+    }
+    connection.send(0, Failure.ofUnavailable("the node is starting"));
     connection.close();
     return new ConnectionListener() {
       @Override
@@ -163,6 +167,7 @@ public final class StorageNode {
             dispatcher,
             budget,
             this::isOverloaded);
+    Objects.requireNonNull(startup).startStateExchange(dispatcher, peers);
     new ReplicaService(context).registerHandlers(dispatcher);
     new ListingService(context).registerHandlers(dispatcher);
     new LoadService(context).start(dispatcher);

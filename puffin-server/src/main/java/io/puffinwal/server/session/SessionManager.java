@@ -154,7 +154,7 @@ public final class SessionManager {
         return;
       }
       if (!isAccepted) {
-        handleHello(message);
+        handleHello(requestId, message);
       } else if (message instanceof Ping) {
         account.sendMessage(requestId, new StateNotice(cluster.getState().version()));
       } else {
@@ -178,10 +178,12 @@ public final class SessionManager {
       account.recordSocketRead(receivedBytes, bufferBytes);
     }
 
-    private void handleHello(Message message) {
+    private void handleHello(long requestId, Message message) {
       rights = accessPolicy.getRights(connection.getPrincipal());
       UUID clusterId = cluster.getState().clusterId();
-      if (!(message instanceof Hello hello)) {
+      if (message.getType() == MessageType.GET_NODE_METADATA) {
+        dispatcher.dispatch(this, requestId, message);
+      } else if (!(message instanceof Hello hello)) {
         refuse(Failure.Code.INVALID_REQUEST, "Expected HELLO, received " + message.getType());
       } else if (hello.minVersion() > Frames.PROTOCOL_VERSION
           || hello.maxVersion() < Frames.PROTOCOL_VERSION) {

@@ -10,9 +10,11 @@ import io.puffinwal.server.fixture.MemoryMetadata;
 import io.puffinwal.server.fixture.VirtualTime;
 import io.puffinwal.server.metadata.ClusterStateStore;
 import io.puffinwal.server.metadata.NodeSupersededException;
+import io.puffinwal.server.metadata.StoredClusterState;
 import io.puffinwal.storage.DiskMark;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -83,6 +85,35 @@ class NodeStartupTest {
                     .toList()));
     startProcess(createStore(new DiskMark(first.store.mark.incarnation(), 99)));
     assertThat(getMemberStates()).containsOnly(Member.State.LOST);
+  }
+
+  @Test
+  void marksEmptyDiskLostWithoutRecordedMark() {
+    first.loop.pause();
+    metadata.restoreBackup(
+        Map.of(StoredClusterState.KEY, metadata.getValue(StoredClusterState.KEY)));
+
+    startProcess(createStore(new DiskMark(0, 0)));
+
+    assertThat(getMemberStates()).containsOnly(Member.State.LOST);
+  }
+
+  @Test
+  void stopsIfRunningDiskFallsBehindItsMark() {
+    advanceFirstDisk(99);
+    runUntilIdle();
+
+    assertThat(first.fatalError).hasMessageContaining("behind its recorded mark");
+  }
+
+  @Test
+  void recordsMarkAgainAfterMetadataLoss() {
+    metadata.restoreBackup(Map.of());
+    advanceFirstDisk(200);
+    runUntilIdle();
+
+    assertThat(first.fatalError).isNull();
+    assertThat(getRecordedMark()).isEqualTo(first.store.mark);
   }
 
   @Test
@@ -164,8 +195,10 @@ class NodeStartupTest {
         .hasMessageContaining("belongs to cluster");
     assertThat(startProcess(new FakeStore(ClusterStates.CLUSTER_ID, "a9")).fatalError)
         .hasMessageContaining("not registered");
-    assertThat(startProcess(createStore(new DiskMark(1000, 0))).fatalError)
-        .hasMessageContaining("metadata store is older");
+    NodeProcess newerDisk = startProcess(createStore(new DiskMark(1000, 0)));
+    assertThat(newerDisk.stateStore).isNull();
+    assertThat(newerDisk.store.mark).isEqualTo(new DiskMark(1000, 0));
+    assertThat(newerDisk.startup.describeWait()).contains("metadata store is older");
     assertThat(metadata.getState()).isEqualTo(expectedState);
   }
 

@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class BatchingClusterStateStoreTest {
@@ -26,7 +27,10 @@ class BatchingClusterStateStoreTest {
           client,
           "a1",
           StoredClusterState.createFirst(metadata.getState()),
+          this::writeState,
           fatalErrors::add);
+  private final List<Runnable> stalledDiskWrites = new ArrayList<>();
+  private boolean isDiskStalled;
   private int completedCount;
 
   @Test
@@ -110,6 +114,64 @@ class BatchingClusterStateStoreTest {
     assertThat(completedCount).isZero();
     assertThat(metadata.getState().tombstoneGeneration()).isZero();
     assertThat(store.getState().version()).isZero();
+  }
+
+  @Test
+  void publishesStateOnlyOnceItIsDurable() {
+    isDiskStalled = true;
+    store.update(state -> state.withController("a1"), () -> completedCount++);
+    runUntilIdle();
+
+    assertThat(metadata.getState().controllerNodeId()).isEqualTo("a1");
+    assertThat(store.getState().version()).isZero();
+    assertThat(completedCount).isZero();
+
+    stalledDiskWrites.getFirst().run();
+
+    assertThat(store.getState()).isEqualTo(metadata.getState());
+    assertThat(completedCount).isEqualTo(1);
+  }
+
+  @Test
+  void stopsOnForkThatHasOvertakenItsVersion() {
+    var backup = metadata.createBackup();
+    metadata.changeState(state -> state.withController("a1"));
+    runUntilIdle();
+
+    metadata.restoreBackup(backup);
+    metadata.changeState(state -> state.withController("b1"));
+    metadata.changeState(state -> state.withController("c1"));
+    runUntilIdle();
+
+    assertThat(store.getState().controllerNodeId()).isEqualTo("a1");
+    assertThat(fatalErrors).singleElement().asString().contains("rebuild-metadata");
+  }
+
+  @Test
+  void resumesWhenLatestDataReturns() {
+    metadata.changeState(state -> state.withController("a1"));
+    var latestData = metadata.createBackup();
+    runUntilIdle();
+
+    metadata.restoreBackup(Map.of());
+    store.update(state -> state.withController("b1"), () -> completedCount++);
+    runUntilIdle();
+    assertThat(store.findRefusal()).contains(MetadataRefusal.ABSENT);
+    assertThat(completedCount).isZero();
+
+    metadata.restoreBackup(latestData);
+    runUntilIdle();
+    assertThat(store.findRefusal()).isEmpty();
+    assertThat(completedCount).isEqualTo(1);
+    assertThat(fatalErrors).isEmpty();
+  }
+
+  private void writeState(byte[] value, Runnable onDurable) {
+    if (isDiskStalled) {
+      stalledDiskWrites.add(onDurable);
+    } else {
+      loop.execute(onDurable);
+    }
   }
 
   private void runUntilIdle() {

@@ -1,0 +1,146 @@
+package io.puffinwal.cli.cluster;
+
+import io.puffinwal.cli.admin.AdminConnection;
+import io.puffinwal.cli.zookeeper.ZooKeeperClientOptions;
+import io.puffinwal.console.ClientOptions;
+import io.puffinwal.console.ConfirmationOptions;
+import io.puffinwal.runtime.transport.NettyRuntime;
+import io.puffinwal.server.lifecycle.MetadataRebuild;
+import io.puffinwal.server.lifecycle.RebuildPlan;
+import io.puffinwal.server.metadata.ClusterOperationException;
+import io.puffinwal.server.metadata.MetadataStore;
+import io.puffinwal.server.metadata.ZooKeeperMetadataStore;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "rebuild-metadata",
+    description = {
+      "Rebuild the cluster state in ZooKeeper from the nodes' own copies.",
+      "Use it after ZooKeeper's data was lost or restored from a backup. ZooKeeper and the nodes"
+          + " must be running. Changes nothing if ZooKeeper is current."
+    },
+    footer = {
+      "%nExample:",
+      "  puffin cluster rebuild-metadata --zookeeper zk-a:2181,zk-b:2181,zk-c:2181"
+    })
+final class RebuildMetadataCommand implements Runnable {
+  private static final Duration RETRY_DELAY = Duration.ofMillis(500);
+
+  record Result(
+      boolean rebuilt,
+      UUID clusterId,
+      long version,
+      boolean forked,
+      List<String> reachedNodes,
+      Map<String, String> unreachableNodes) {}
+
+  @Option(
+      names = "--zookeeper",
+      required = true,
+      paramLabel = "HOST:PORT,...",
+      description = "The ZooKeeper servers, as in the nodes' zookeeper.connectString.")
+  private String connectString;
+
+  @Option(
+      names = "--accept-unreachable",
+      description =
+          "Proceed although unreachable nodes could hold a later state. This can lose records if"
+              + " a disk of the other nodes was restored from a snapshot.")
+  private boolean acceptsUnreachable;
+
+  @Mixin private ZooKeeperClientOptions zooKeeperOptions;
+  @Mixin private ConfirmationOptions confirmationOptions;
+  @Mixin private ClientOptions clientOptions;
+
+  @Override
+  public void run() {
+    try (AdminConnection connection = AdminConnection.open(clientOptions);
+        ZooKeeperMetadataStore metadataStore =
+            ZooKeeperMetadataStore.open(
+                zooKeeperOptions.createSettings(connectString), connection.getRuntime())) {
+      NettyRuntime runtime = connection.getRuntime();
+      MetadataRebuild rebuild = prepareRebuild(connection, metadataStore);
+      RebuildPlan plan = rebuild.getPlan();
+      if (plan.isNeeded()) {
+        confirmationOptions.confirmChange(() -> formatPreview(plan));
+        runOnLoop(runtime, () -> rebuild.apply().thenApply(_ -> plan));
+      }
+      clientOptions.printResult(
+          new Result(
+              plan.isNeeded(),
+              plan.state().clusterId(),
+              plan.state().version(),
+              plan.isForked(),
+              plan.reachedNodeIds(),
+              plan.failureByNodeId()),
+          () ->
+              plan.isNeeded()
+                  ? "Rebuilt the state of cluster %s from %d nodes. Next: puffin cluster health --wait 5m"
+                      .formatted(plan.state().clusterId(), plan.reachedNodeIds().size())
+                  : "ZooKeeper is as recent as the %d of %d nodes that answered; nothing was changed."
+                      .formatted(plan.reachedNodeIds().size(), plan.state().nodes().size()));
+    }
+  }
+
+  /** Retries until the timeout, because nodes that were just started do not listen yet. */
+  private MetadataRebuild prepareRebuild(AdminConnection connection, MetadataStore metadataStore) {
+    NettyRuntime runtime = connection.getRuntime();
+    long deadlineNanos = System.nanoTime() + clientOptions.getTimeout().toNanos();
+    while (true) {
+      try {
+        return runOnLoop(
+            runtime,
+            () ->
+                MetadataRebuild.prepare(
+                    runtime,
+                    runtime,
+                    metadataStore,
+                    connection.getAddresses(),
+                    acceptsUnreachable));
+      } catch (CompletionException e) {
+        if (!(e.getCause() instanceof ClusterOperationException)
+            || System.nanoTime() - deadlineNanos >= 0) {
+          throw e;
+        }
+        LockSupport.parkNanos(RETRY_DELAY.toNanos());
+      }
+    }
+  }
+
+  private static <T> T runOnLoop(NettyRuntime runtime, Supplier<CompletableFuture<T>> operation) {
+    return CompletableFuture.completedFuture(operation)
+        .thenComposeAsync(Supplier::get, runtime)
+        .join();
+  }
+
+  private String formatPreview(RebuildPlan plan) {
+    List<String> lines = new ArrayList<>();
+    lines.add(
+        "This writes the state of cluster %s to ZooKeeper at %s."
+            .formatted(plan.state().clusterId(), connectString));
+    lines.add(
+        "  Version in ZooKeeper: "
+            + (plan.storeVersion().isPresent() ? plan.storeVersion().getAsLong() : "none"));
+    lines.add("  Latest version found: " + plan.latestVersion());
+    lines.add("  Nodes that answered:  " + String.join(", ", plan.reachedNodeIds()));
+    plan.failureByNodeId()
+        .forEach(
+            (nodeId, failure) ->
+                lines.add("  Unreachable:          %s at %s".formatted(nodeId, failure)));
+    if (plan.isForked()) {
+      lines.add("The history has forked. The histories are merged, and every node rejoins.");
+    }
+    return String.join(System.lineSeparator(), lines);
+  }
+}

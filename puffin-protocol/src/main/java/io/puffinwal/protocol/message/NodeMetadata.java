@@ -1,0 +1,67 @@
+package io.puffinwal.protocol.message;
+
+import io.netty.buffer.ByteBuf;
+import io.puffinwal.protocol.Wire;
+import java.util.Arrays;
+import java.util.Objects;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A node's own copy of the metadata store's content.
+ *
+ * @param storedState the latest cluster state that the node has accepted, encoded as in the
+ *     metadata store; empty if it has none
+ */
+@SuppressWarnings("ArrayRecordComponent") // Never modified; equals compares its content.
+public record NodeMetadata(UUID clusterId, String nodeId, Status status, byte[] storedState)
+    implements Message {
+  /** The progress of the node's start. */
+  public enum Status {
+    /** No node has ever served from this data directory. */
+    EMPTY,
+    STARTING,
+    SERVING
+  }
+
+  static NodeMetadata decode(ByteBuf in) {
+    return new NodeMetadata(
+        Wire.readUuid(in),
+        Wire.readString(in),
+        Wire.readEnum(in, Status.values()),
+        Wire.readBytes(in));
+  }
+
+  @Override
+  public MessageType getType() {
+    return MessageType.NODE_METADATA;
+  }
+
+  @Override
+  public void encode(ByteBuf out) {
+    Wire.writeUuid(out, clusterId);
+    Wire.writeString(out, nodeId);
+    Wire.writeEnum(out, status);
+    Wire.writeBytes(out, storedState);
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof NodeMetadata metadata
+        && clusterId.equals(metadata.clusterId)
+        && nodeId.equals(metadata.nodeId)
+        && status == metadata.status
+        && Arrays.equals(storedState, metadata.storedState);
+  }
+
+  @Override
+  public int hashCode() {
+    return Objects.hash(clusterId, nodeId, status, Arrays.hashCode(storedState));
+  }
+
+  @Override
+  public String toString() {
+    return "NodeMetadata[clusterId=%s, nodeId=%s, status=%s, storedStateBytes=%d]"
+        .formatted(clusterId, nodeId, status, storedState.length);
+  }
+}

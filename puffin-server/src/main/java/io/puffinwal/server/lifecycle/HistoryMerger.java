@@ -1,0 +1,85 @@
+package io.puffinwal.server.lifecycle;
+
+import io.puffinwal.protocol.cluster.ClusterState;
+import io.puffinwal.protocol.cluster.Member;
+import io.puffinwal.protocol.cluster.Membership;
+import io.puffinwal.protocol.cluster.NodeInfo;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+
+/**
+ * Merges the latest states of forked histories. A join needs sources that hold its history on disk,
+ * so in each partition the history with the latest join has every commit. See
+ * journal/metadata-rollback.md.
+ */
+final class HistoryMerger {
+  private HistoryMerger() {}
+
+  /** Returns a state whose version and generations are the greatest of {@code states}. */
+  static ClusterState mergeStates(List<ClusterState> states) {
+    if (states.size() == 1) {
+      return states.getFirst();
+    }
+    // The history with the most joins decides the nodes' modes and breaks ties.
+    List<ClusterState> ranked =
+        states.stream()
+            .sorted(
+                Comparator.comparingLong(HistoryMerger::sumLatestMemberIds)
+                    .thenComparingLong(ClusterState::version)
+                    .reversed())
+            .toList();
+    SortedMap<String, NodeInfo> nodes = new TreeMap<>();
+    ranked.reversed().forEach(state -> nodes.putAll(state.nodes()));
+    ClusterState first = ranked.getFirst();
+    return first
+        .withVersion(states.stream().mapToLong(ClusterState::version).max().orElseThrow())
+        .withTombstoneGeneration(
+            states.stream().mapToLong(ClusterState::tombstoneGeneration).max().orElseThrow())
+        .withNodes(nodes)
+        .withPartitions(
+            IntStream.range(0, first.partitions().size())
+                .mapToObj(
+                    index -> ranked.stream().map(state -> state.getMembership(index)).toList())
+                .map(HistoryMerger::mergeMemberships)
+                .toList());
+  }
+
+  private static Membership mergeMemberships(List<Membership> memberships) {
+    Membership latest =
+        memberships.stream()
+            .max(Comparator.comparingLong(HistoryMerger::getLatestMemberId))
+            .orElseThrow();
+    List<Member> members = new ArrayList<>(latest.members());
+    Set<String> formerNodeIds = new LinkedHashSet<>();
+    for (Membership membership : memberships) {
+      formerNodeIds.addAll(membership.formerNodeIds());
+      for (int zoneIndex = 0; zoneIndex < members.size(); zoneIndex++) {
+        Member member = membership.members().get(zoneIndex);
+        formerNodeIds.add(member.nodeId());
+        // A start that found its disk damaged has declared that in one history only.
+        if (member.isLost() && member.nodeId().equals(members.get(zoneIndex).nodeId())) {
+          members.set(zoneIndex, latest.markLost(zoneIndex).members().get(zoneIndex));
+        }
+      }
+    }
+    members.forEach(member -> formerNodeIds.remove(member.nodeId()));
+    return new Membership(
+        memberships.stream().mapToLong(Membership::generation).max().orElseThrow(),
+        members,
+        List.copyOf(formerNodeIds));
+  }
+
+  private static long sumLatestMemberIds(ClusterState state) {
+    return state.partitions().stream().mapToLong(HistoryMerger::getLatestMemberId).sum();
+  }
+
+  private static long getLatestMemberId(Membership membership) {
+    return membership.members().stream().mapToLong(Member::memberId).max().orElseThrow();
+  }
+}

@@ -1,0 +1,177 @@
+package io.puffinwal.server.lifecycle;
+
+import io.puffinwal.protocol.cluster.NodeInfo;
+import io.puffinwal.protocol.message.Failure;
+import io.puffinwal.protocol.message.Message;
+import io.puffinwal.protocol.message.NodeMetadata;
+import io.puffinwal.runtime.EventLoop;
+import io.puffinwal.runtime.Network;
+import io.puffinwal.server.metadata.ClusterOperationException;
+import io.puffinwal.server.metadata.MetadataStore;
+import io.puffinwal.server.metadata.RetryTimer;
+import io.puffinwal.server.metadata.StoredClusterState;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One attempt to rebuild the metadata store from the nodes' copies of the cluster state. Used only
+ * on its event loop, where its futures complete. They fail with {@link ClusterOperationException};
+ * a new attempt is always safe.
+ */
+public final class MetadataRebuild {
+  private static final Duration READ_TIMEOUT = Duration.ofSeconds(10);
+
+  private final EventLoop loop;
+  private final Network network;
+  private final MetadataStore metadataStore;
+  private final Set<String> queriedAddresses = new HashSet<>();
+  private final SortedMap<String, RebuildPlanner.NodeCopy> copyByNodeId = new TreeMap<>();
+  private final SortedMap<String, String> failureByAddress = new TreeMap<>();
+  private @Nullable UUID clusterId;
+  private @Nullable RebuildPlan plan;
+  private int keyVersion;
+
+  private MetadataRebuild(EventLoop loop, Network network, MetadataStore metadataStore) {
+    this.loop = loop;
+    this.network = network;
+    this.metadataStore = metadataStore;
+  }
+
+  /**
+   * Queries {@code endpoints} and every node that their states name, and computes the plan. Changes
+   * nothing.
+   *
+   * @param acceptsUnreachable true if the operator states that no unreachable node holds a later
+   *     state. A majority of each partition's members must answer in any case
+   */
+  public static CompletableFuture<MetadataRebuild> prepare(
+      EventLoop loop,
+      Network network,
+      MetadataStore metadataStore,
+      List<String> endpoints,
+      boolean acceptsUnreachable) {
+    var rebuild = new MetadataRebuild(loop, network, metadataStore);
+    // The store is read last, so that a current store includes every state that a node reported.
+    return rebuild
+        .queryNodes(endpoints)
+        .thenCompose(_ -> rebuild.readStore())
+        .thenApply(value -> rebuild.computePlan(value, acceptsUnreachable));
+  }
+
+  public RebuildPlan getPlan() {
+    return Objects.requireNonNull(plan);
+  }
+
+  /** Writes the planned state, if it is needed and the metadata store has not changed since. */
+  public CompletableFuture<@Nullable Void> apply() {
+    CompletableFuture<@Nullable Void> completion = new CompletableFuture<>();
+    if (!getPlan().isNeeded()) {
+      completion.complete(null);
+      return completion;
+    }
+    StoredClusterState.createRebuilt(getPlan().state(), loop.getRandom().nextLong(), keyVersion)
+        .write(
+            metadataStore,
+            result -> {
+              switch (result) {
+                case SUCCESS -> completion.complete(null);
+                case CONFLICT ->
+                    completion.completeExceptionally(
+                        new ClusterOperationException(
+                            "Nothing was written, because ZooKeeper's content has changed since the preview or the chroot path does not exist. Run the command again."));
+                case UNKNOWN ->
+                    completion.completeExceptionally(
+                        new ClusterOperationException(
+                            "ZooKeeper did not acknowledge the rebuilt state, which may have been written. Run the command again.",
+                            true));
+              }
+            });
+    return completion;
+  }
+
+  private CompletableFuture<?> queryNodes(List<String> addresses) {
+    return CompletableFuture.allOf(
+        addresses.stream()
+            .filter(queriedAddresses::add)
+            .map(
+                address ->
+                    NodeMetadataQuery.queryNode(loop, network, address)
+                        .thenCompose(response -> queryNodes(recordResponse(address, response))))
+            .toArray(CompletableFuture<?>[]::new));
+  }
+
+  /** Returns the addresses of the nodes that {@code response} names. */
+  private List<String> recordResponse(String address, Message response) {
+    if (!(response instanceof NodeMetadata metadata)) {
+      failureByAddress.put(
+          address,
+          response instanceof Failure failure
+              ? failure.description()
+              : "unexpected response " + response.getType());
+      return List.of();
+    }
+    if (clusterId != null && !clusterId.equals(metadata.clusterId())) {
+      throw new ClusterOperationException(
+          "The node at %s belongs to cluster %s, but others belong to cluster %s. Check the endpoints."
+              .formatted(address, metadata.clusterId(), clusterId));
+    }
+    clusterId = metadata.clusterId();
+    StoredClusterState stored = StoredClusterState.decodeCopy(metadata.storedState());
+    copyByNodeId.merge(
+        metadata.nodeId(),
+        new RebuildPlanner.NodeCopy(metadata.status(), stored),
+        RebuildPlanner.NodeCopy::selectLater);
+    return stored == null
+        ? List.of()
+        : stored.state().nodes().values().stream().map(NodeInfo::address).toList();
+  }
+
+  private CompletableFuture<MetadataStore.VersionedValue> readStore() {
+    CompletableFuture<MetadataStore.VersionedValue> result = new CompletableFuture<>();
+    attemptRead(result, new RetryTimer(loop), loop.getNanoTime() + READ_TIMEOUT.toNanos());
+    return result;
+  }
+
+  private void attemptRead(
+      CompletableFuture<MetadataStore.VersionedValue> result,
+      RetryTimer retryTimer,
+      long deadlineNanos) {
+    metadataStore.read(
+        StoredClusterState.KEY,
+        value -> {
+          if (value != null) {
+            result.complete(value);
+          } else if (loop.getNanoTime() - deadlineNanos < 0) {
+            retryTimer.scheduleRetry(() -> attemptRead(result, retryTimer, deadlineNanos));
+          } else {
+            result.completeExceptionally(
+                new ClusterOperationException(
+                    "ZooKeeper did not answer within %d ms. Check that a majority of its servers is running."
+                        .formatted(READ_TIMEOUT.toMillis())));
+          }
+        });
+  }
+
+  private MetadataRebuild computePlan(
+      MetadataStore.VersionedValue value, boolean acceptsUnreachable) {
+    keyVersion = value.version();
+    StoredClusterState stored =
+        keyVersion == MetadataStore.ABSENT_VERSION ? null : StoredClusterState.decode(value);
+    if (stored != null && clusterId != null && !stored.state().clusterId().equals(clusterId)) {
+      throw new ClusterOperationException(
+          "ZooKeeper holds cluster %s, but the nodes belong to cluster %s; nothing was changed. Check the connect string, or start ZooKeeper with empty data directories."
+              .formatted(stored.state().clusterId(), clusterId));
+    }
+    plan =
+        new RebuildPlanner(copyByNodeId, failureByAddress, stored).createPlan(acceptsUnreachable);
+    return this;
+  }
+}

@@ -1,0 +1,53 @@
+package io.puffinwal.server.lifecycle;
+
+import io.puffinwal.protocol.message.Failure;
+import io.puffinwal.protocol.message.GetNodeMetadata;
+import io.puffinwal.protocol.message.Message;
+import io.puffinwal.protocol.message.NodeMetadata;
+import io.puffinwal.protocol.message.TrafficClass;
+import io.puffinwal.runtime.Connection;
+import io.puffinwal.runtime.ConnectionListener;
+import io.puffinwal.runtime.EventLoop;
+import io.puffinwal.runtime.Network;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+
+/** Asks one node for its {@link NodeMetadata}, whether it serves or is still starting. */
+final class NodeMetadataQuery {
+  private static final Duration TIMEOUT = Duration.ofSeconds(5);
+  private static final long REQUEST_ID = 2;
+
+  private NodeMetadataQuery() {}
+
+  /** Returns a future with the response or a {@link Failure}, completed on {@code loop}. */
+  static CompletableFuture<Message> queryNode(EventLoop loop, Network network, String address) {
+    CompletableFuture<Message> response = new CompletableFuture<>();
+    Connection connection =
+        network.connect(
+            address,
+            TrafficClass.CONTROL,
+            new ConnectionListener() {
+              @Override
+              public void handleMessage(long requestId, Message message) {
+                response.complete(message);
+              }
+
+              @Override
+              public void handleClose(String cause) {
+                response.complete(Failure.ofUnavailable(cause));
+              }
+            });
+    connection.send(REQUEST_ID, new GetNodeMetadata());
+    EventLoop.Timer timer =
+        loop.schedule(
+            TIMEOUT.toNanos(),
+            () ->
+                response.complete(
+                    Failure.ofUnavailable("no response for " + TIMEOUT.toMillis() + " ms")));
+    return response.whenComplete(
+        (_, _) -> {
+          timer.cancel();
+          connection.close();
+        });
+  }
+}

@@ -1,0 +1,25 @@
+package io.puffinwal.server.lifecycle;
+
+import io.puffinwal.protocol.cluster.ClusterState;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.SortedMap;
+
+/**
+ * What a {@link MetadataRebuild} has found and would write.
+ *
+ * @param isNeeded false if every node that answered accepts the metadata store as it is
+ * @param isForked true if the copies belong to several histories, so that all nodes must rejoin
+ * @param storeVersion the version of the metadata store's state; empty if it holds none
+ * @param latestVersion the greatest version of any copy
+ * @param failureByNodeId why each unreachable node did not supply a copy
+ * @param state the content of the metadata store after the rebuild
+ */
+public record RebuildPlan(
+    boolean isNeeded,
+    boolean isForked,
+    OptionalLong storeVersion,
+    long latestVersion,
+    List<String> reachedNodeIds,
+    SortedMap<String, String> failureByNodeId,
+    ClusterState state) {}

@@ -1,0 +1,217 @@
+package io.puffinwal.server.lifecycle;
+
+import io.puffinwal.protocol.cluster.ClusterState;
+import io.puffinwal.protocol.cluster.Member;
+import io.puffinwal.protocol.cluster.Membership;
+import io.puffinwal.protocol.cluster.NodeInfo;
+import io.puffinwal.protocol.message.NodeMetadata.Status;
+import io.puffinwal.server.metadata.ClusterOperationException;
+import io.puffinwal.server.metadata.StoredClusterState;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** Derives a {@link RebuildPlan} from the nodes' copies of the cluster state, without I/O. */
+final class RebuildPlanner {
+  /**
+   * Added to the version and to all generations. It exceeds what an unreachable node or a client
+   * can have seen beyond the reached nodes, so no version, generation or member id is reused.
+   */
+  private static final long COUNTER_GAP = 1 << 20;
+
+  /** The answer of one node. */
+  record NodeCopy(Status status, @Nullable StoredClusterState stored) {
+    /** Chooses between two answers for one node id, from two addresses or from a clone. */
+    NodeCopy selectLater(NodeCopy other) {
+      return other.getVersion() > getVersion() ? other : this;
+    }
+
+    private long getVersion() {
+      return stored == null ? -1 : stored.state().version();
+    }
+  }
+
+  private final SortedMap<String, NodeCopy> copyByNodeId;
+  private final Map<String, String> failureByAddress;
+  private final @Nullable StoredClusterState storeState;
+
+  /** The states that no other state includes: one per history. */
+  private final List<StoredClusterState> heads = new ArrayList<>();
+
+  RebuildPlanner(
+      SortedMap<String, NodeCopy> copyByNodeId,
+      Map<String, String> failureByAddress,
+      @Nullable StoredClusterState storeState) {
+    this.copyByNodeId = copyByNodeId;
+    this.failureByAddress = failureByAddress;
+    this.storeState = storeState;
+  }
+
+  /** Throws {@link ClusterOperationException} if the copies do not prove the latest state. */
+  RebuildPlan createPlan(boolean acceptsUnreachable) {
+    copyByNodeId.values().forEach(copy -> addHead(copy.stored));
+    if (heads.isEmpty()) {
+      throw new ClusterOperationException(
+          "No node supplied a cluster state: nodesWithoutState=%s failures=%s. Start the nodes, which then wait for the rebuild, and check the endpoints."
+              .formatted(copyByNodeId.keySet(), failureByAddress));
+    }
+    boolean isNeeded =
+        storeState == null || !heads.stream().allMatch(storeState::isAcceptableAfter);
+    addHead(storeState);
+    ClusterState latest =
+        HistoryMerger.mergeStates(heads.stream().map(StoredClusterState::state).toList());
+    if (isNeeded) {
+      requireProof(latest, acceptsUnreachable);
+    }
+    return new RebuildPlan(
+        isNeeded,
+        isForked(),
+        storeState == null ? OptionalLong.empty() : OptionalLong.of(storeState.state().version()),
+        latest.version(),
+        latest.nodes().keySet().stream().filter(this::isReached).toList(),
+        describeFailures(latest, List.copyOf(latest.nodes().keySet())),
+        isNeeded ? createState(latest) : latest);
+  }
+
+  private void addHead(@Nullable StoredClusterState stored) {
+    if (stored != null && heads.stream().noneMatch(head -> head.includesState(stored))) {
+      heads.removeIf(stored::includesState);
+      heads.add(stored);
+    }
+  }
+
+  private boolean isForked() {
+    return heads.size() > 1;
+  }
+
+  private boolean hasStatus(String nodeId, Status status) {
+    NodeCopy copy = copyByNodeId.get(nodeId);
+    return copy != null && copy.status == status;
+  }
+
+  /** A used disk without a copy, as an earlier release leaves it, reveals nothing. */
+  private boolean isReached(String nodeId) {
+    NodeCopy copy = copyByNodeId.get(nodeId);
+    return copy != null && (copy.stored != null || copy.status == Status.EMPTY);
+  }
+
+  /** Returns true if the node's process is known to have used no state beyond the latest one. */
+  private boolean keepsServing(String nodeId) {
+    return !isForked() && hasStatus(nodeId, Status.SERVING);
+  }
+
+  private void requireProof(ClusterState latest, boolean acceptsUnreachable) {
+    List<Membership> unproven =
+        latest.partitions().stream()
+            .filter(
+                membership ->
+                    !isMajorityReached(membership) || !(acceptsUnreachable || isProven(membership)))
+            .toList();
+    if (unproven.isEmpty()) {
+      return;
+    }
+    List<String> nodeIds =
+        unproven.stream()
+            .flatMap(membership -> membership.members().stream())
+            .map(Member::nodeId)
+            .toList();
+    throw new ClusterOperationException(
+        "The nodes that answered cannot prove the latest membership of %d partitions; nothing was changed. Start these nodes: %s.%s"
+            .formatted(
+                unproven.size(),
+                describeFailures(latest, nodeIds),
+                unproven.stream().allMatch(this::isMajorityReached)
+                    ? " If they are destroyed and no other disk was restored from a snapshot, pass --accept-unreachable."
+                    : ""));
+  }
+
+  private SortedMap<String, String> describeFailures(ClusterState latest, List<String> nodeIds) {
+    SortedMap<String, String> failureByNodeId = new TreeMap<>();
+    for (String nodeId : nodeIds) {
+      if (!isReached(nodeId)) {
+        String address = latest.getNode(nodeId).address();
+        String cause =
+            copyByNodeId.containsKey(nodeId)
+                ? "its data directory holds no cluster state"
+                : failureByAddress.getOrDefault(address, "the node was not found there");
+        failureByNodeId.put(nodeId, address + ": " + cause);
+      }
+    }
+    return failureByNodeId;
+  }
+
+  private boolean isMajorityReached(Membership membership) {
+    return Integer.bitCount(selectReachedZones(membership)) >= membership.getQuorumSize();
+  }
+
+  private int selectReachedZones(Membership membership) {
+    return membership.selectZones(member -> isReached(member.nodeId()));
+  }
+
+  /**
+   * A later join has left its generation on the disks of its sources. As in a join (R21), only a
+   * process that has run throughout is certain not to have forgotten that.
+   */
+  private boolean isProven(Membership membership) {
+    Membership sources = membership;
+    for (int zoneIndex = 0; zoneIndex < membership.members().size(); zoneIndex++) {
+      String nodeId = membership.members().get(zoneIndex).nodeId();
+      if (hasStatus(nodeId, Status.EMPTY)) {
+        sources = sources.markLost(zoneIndex);
+      } else if (!hasStatus(nodeId, Status.SERVING)) {
+        sources = sources.markRestarted(zoneIndex);
+      }
+    }
+    int reachedZoneMask = selectReachedZones(membership);
+    return Integer.bitCount(reachedZoneMask) == membership.members().size()
+        || sources.hasSufficientSources(reachedZoneMask);
+  }
+
+  private ClusterState createState(ClusterState latest) {
+    long version = latest.version() + COUNTER_GAP;
+    SortedMap<String, NodeInfo> nodes = new TreeMap<>(latest.nodes());
+    // No process has the new incarnation, so one that is still running stops.
+    nodes.replaceAll(
+        (nodeId, node) ->
+            keepsServing(nodeId) || node.incarnation() == 0
+                ? node
+                : new NodeInfo(
+                    nodeId,
+                    node.zone(),
+                    node.address(),
+                    version - 1,
+                    node.mode(),
+                    node.condition()));
+    return latest
+        .withVersion(version)
+        .withTombstoneGeneration(latest.tombstoneGeneration() + COUNTER_GAP)
+        .withNodes(nodes)
+        .withPartitions(latest.partitions().stream().map(this::createMembership).toList());
+  }
+
+  /**
+   * A zone whose member or target may have used an unknown state could have been in any quorum, and
+   * its last voter may be stale. It rejoins like a restarted disk.
+   */
+  private Membership createMembership(Membership latest) {
+    Membership membership = latest;
+    int commitZoneMask = latest.commitZoneMask();
+    for (int zoneIndex = 0; zoneIndex < latest.members().size(); zoneIndex++) {
+      Member member = latest.members().get(zoneIndex);
+      if (!keepsServing(member.nodeId()) || !keepsServing(member.targetNodeId())) {
+        membership = membership.markRestarted(zoneIndex);
+        commitZoneMask |= 1 << zoneIndex;
+      }
+    }
+    return new Membership(
+        latest.generation() + COUNTER_GAP,
+        membership.members(),
+        membership.formerNodeIds(),
+        commitZoneMask,
+        0);
+  }
+}

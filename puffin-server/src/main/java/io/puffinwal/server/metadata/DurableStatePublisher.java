@@ -1,0 +1,95 @@
+package io.puffinwal.server.metadata;
+
+import io.puffinwal.protocol.cluster.ClusterState;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * Writes each cluster state to the node's disk before the node uses it, so that no member id,
+ * generation or deletion rests on a state that only the metadata store holds. One write is in
+ * flight, and states that arrive meanwhile are coalesced. Not thread-safe.
+ */
+public final class DurableStatePublisher {
+  /** The node's disk. */
+  public interface StateWriter {
+    /** Replaces the stored value and calls {@code onDurable} once it survives a crash. */
+    void writeState(byte[] value, Runnable onDurable);
+  }
+
+  private record Waiter(long version, Runnable task) {}
+
+  private final StateWriter writer;
+  private final List<Consumer<ClusterState>> listeners = new ArrayList<>();
+  private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
+  private StoredClusterState published;
+  private StoredClusterState latest;
+  private boolean isWriting;
+  private boolean isClosed;
+
+  /** Continues from {@code durableState}, which {@code writer} has written. */
+  DurableStatePublisher(StateWriter writer, StoredClusterState durableState) {
+    this.writer = writer;
+    published = durableState;
+    latest = durableState;
+  }
+
+  StoredClusterState getPublished() {
+    return published;
+  }
+
+  /** Returns the last submitted state, which may not be durable yet. */
+  StoredClusterState getLatest() {
+    return latest;
+  }
+
+  void addListener(Consumer<ClusterState> listener) {
+    listeners.add(listener);
+  }
+
+  /** Publishes {@code stored} or a later state. It must include {@link #getLatest}. */
+  void submitState(StoredClusterState stored) {
+    latest = stored;
+    writeLatest();
+  }
+
+  /** Runs {@code task} once the latest state is published, which may be during this call. */
+  void runWhenPublished(Runnable task) {
+    waiters.add(new Waiter(latest.state().version(), task));
+    runWaiters();
+  }
+
+  /** Ends all callbacks and writes. */
+  void close() {
+    isClosed = true;
+  }
+
+  private void writeLatest() {
+    StoredClusterState written = latest;
+    if (isClosed || isWriting || written.state().version() == published.state().version()) {
+      return;
+    }
+    isWriting = true;
+    writer.writeState(
+        written.encodeValue(),
+        () -> {
+          if (isClosed) {
+            return;
+          }
+          published = written;
+          List.copyOf(listeners).forEach(listener -> listener.accept(written.state()));
+          isWriting = false;
+          runWaiters();
+          writeLatest();
+        });
+  }
+
+  private void runWaiters() {
+    while (!isClosed
+        && !waiters.isEmpty()
+        && waiters.getFirst().version <= published.state().version()) {
+      waiters.removeFirst().task.run();
+    }
+  }
+}

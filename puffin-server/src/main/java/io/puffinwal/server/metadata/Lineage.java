@@ -1,0 +1,64 @@
+package io.puffinwal.server.metadata;
+
+import io.netty.buffer.ByteBuf;
+import io.puffinwal.protocol.Wire;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The version vector of a cluster state. Versions alone cannot order two states, because a restored
+ * metadata store assigns them again. See journal/metadata-rollback.md. Immutable.
+ *
+ * <p>Invariant: the applied writes of one writer id form a chain. A writer builds only on states
+ * that include its previous write, and takes a new id after a write with an unknown outcome.
+ *
+ * @param horizonVersion the writers of versions up to this one may no longer be listed
+ * @param writes the last write of each recent writer, in version order
+ */
+public record Lineage(long horizonVersion, List<Write> writes) {
+  /** The lineage of a new cluster, and of a state that was stored without one. */
+  static final Lineage EMPTY = new Lineage(0, List.of());
+
+  /** The creation of state {@code version} by {@code writerId}. */
+  public record Write(long writerId, long version) {}
+
+  public Lineage {
+    writes = List.copyOf(writes);
+  }
+
+  static Lineage decode(ByteBuf in) {
+    return new Lineage(
+        Wire.readVarLong(in),
+        Wire.readList(in, buffer -> new Write(buffer.readLong(), Wire.readVarLong(buffer))));
+  }
+
+  void encode(ByteBuf out) {
+    Wire.writeVarLong(out, horizonVersion);
+    Wire.writeList(
+        out,
+        writes,
+        (write, buffer) -> Wire.writeVarLong(buffer.writeLong(write.writerId), write.version));
+  }
+
+  /** Returns the lineage after {@code write}, without the writers beyond {@code maxWriterCount}. */
+  Lineage addWrite(Write write, int maxWriterCount) {
+    List<Write> newWrites = new ArrayList<>(writes);
+    newWrites.removeIf(earlier -> earlier.writerId == write.writerId);
+    newWrites.add(write);
+    long newHorizonVersion = horizonVersion;
+    while (newWrites.size() > maxWriterCount) {
+      newHorizonVersion = newWrites.removeFirst().version;
+    }
+    return new Lineage(newHorizonVersion, newWrites);
+  }
+
+  /** Returns true if this lineage lists the last write of {@code other}, and so all its writes. */
+  boolean includesLastWrite(Lineage other) {
+    if (other.writes.isEmpty()) {
+      return true;
+    }
+    Write last = other.writes.getLast();
+    return writes.reversed().stream()
+        .anyMatch(write -> write.writerId == last.writerId && write.version >= last.version);
+  }
+}

@@ -1,0 +1,66 @@
+package io.puffinwal.server.metadata;
+
+import io.puffinwal.server.metadata.StoredClusterState.Rollback;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Why a node does not use what the metadata store holds.
+ *
+ * @param isForked true if two histories exist, in which one generation may name different members
+ */
+public record MetadataRefusal(String cause, boolean isForked) {
+  /** The command that ends a refusal. */
+  public static final String REBUILD_COMMAND = "puffin cluster rebuild-metadata";
+
+  /** The refusal of a metadata store without {@link StoredClusterState#KEY}. */
+  public static final MetadataRefusal ABSENT =
+      new MetadataRefusal(
+          "The metadata store holds no cluster: ZooKeeper has lost its data, or zookeeper.connectString is wrong",
+          false);
+
+  /**
+   * Returns null if a node that has accepted {@code known} may use {@code stored}. Otherwise it
+   * also flags {@code stored}, so that nodes which never saw {@code known} refuse it too.
+   *
+   * @param stored the result of a read that started after {@code known} was accepted
+   */
+  public static @Nullable MetadataRefusal verifyState(
+      MetadataStore metadataStore, StoredClusterState stored, @Nullable StoredClusterState known) {
+    if (known != null && !stored.includesState(known)) {
+      return flagRollback(
+          metadataStore, stored, known.state().version(), !known.includesState(stored));
+    }
+    return stored.rollback() == Rollback.NONE
+        ? null
+        : new MetadataRefusal(
+            "The metadata store is older than the data directory of another node: storeVersion="
+                + stored.state().version(),
+            stored.rollback() == Rollback.FORKED);
+  }
+
+  /**
+   * Makes one attempt to flag {@code stored}, which lacks this node's state of {@code nodeVersion},
+   * and returns the refusal. Callers verify the store periodically, which repeats a failed attempt.
+   */
+  public static MetadataRefusal flagRollback(
+      MetadataStore metadataStore, StoredClusterState stored, long nodeVersion, boolean isForked) {
+    Rollback rollback =
+        isForked || stored.rollback() == Rollback.FORKED ? Rollback.FORKED : Rollback.OUTDATED;
+    if (rollback != stored.rollback()) {
+      stored.flagRollback(rollback).write(metadataStore, _ -> {});
+    }
+    return new MetadataRefusal(
+        "The metadata store is older than this node's data directory%s: storeVersion=%d nodeVersion=%d"
+            .formatted(
+                isForked ? " and has been changed since it was restored" : "",
+                stored.state().version(),
+                nodeVersion),
+        rollback == Rollback.FORKED);
+  }
+
+  /** Returns the cause and the corrective action. */
+  public String formatMessage() {
+    return "%s. Run `%s`, unless ZooKeeper's latest data can be brought back."
+        .formatted(cause, REBUILD_COMMAND);
+  }
+}

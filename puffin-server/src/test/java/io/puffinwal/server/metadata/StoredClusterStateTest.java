@@ -1,0 +1,68 @@
+package io.puffinwal.server.metadata;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.puffinwal.protocol.cluster.ClusterState;
+import io.puffinwal.server.fixture.ClusterStates;
+import java.util.HexFormat;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class StoredClusterStateTest {
+  /** The value that release 0.1.0 stores after the first joins of a1, b1 and c1. */
+  private static final String FORMAT_1_VALUE =
+      "0100000000000000010000000000000001010000030161016201630302613101610461313a3100000002623101620462313a3100000002633101630463313a310000000203000100000102000102030002000300010000010200010203000200010101010000";
+
+  private final StoredClusterState base =
+      StoredClusterState.createFirst(ClusterStates.createInitial(3, 1, 2));
+
+  @Test
+  void includesAncestorsAcrossSkippedVersions() {
+    StoredClusterState ancestor = appendWrites(base, 1, 2);
+    StoredClusterState descendant = appendWrites(ancestor, 3, 2, 1, 1);
+
+    assertThat(descendant.includesState(ancestor)).isTrue();
+    assertThat(descendant.includesState(descendant)).isTrue();
+    assertThat(ancestor.includesState(descendant)).isFalse();
+  }
+
+  @Test
+  void excludesForkWithEqualContentOrGreaterVersion() {
+    StoredClusterState backup = appendWrites(base, 1);
+    StoredClusterState original = appendWrites(backup, 1);
+
+    assertThat(appendWrites(backup, 2).includesState(original)).isFalse();
+    assertThat(appendWrites(backup, 2, 2, 3).includesState(original)).isFalse();
+  }
+
+  @Test
+  void comparesGenerationsBelowHorizon() {
+    ClusterState joined = ClusterStates.completeJoins(base.state(), _ -> true);
+    StoredClusterState original = base.createSuccessor(joined);
+    long[] writerIds = LongStream.range(0, 400).toArray();
+    StoredClusterState descendant = appendWrites(original, writerIds);
+
+    assertThat(descendant.lineage().writes()).hasSizeLessThan(writerIds.length);
+    assertThat(descendant.includesState(original)).isTrue();
+    assertThat(appendWrites(base, writerIds).includesState(original)).isFalse();
+  }
+
+  @Test
+  void continuesFromFormat1() {
+    StoredClusterState stored =
+        StoredClusterState.decodeCopy(HexFormat.of().parseHex(FORMAT_1_VALUE));
+
+    assertThat(stored.state())
+        .isEqualTo(ClusterStates.completeJoins(base.state(), _ -> true).withVersion(1));
+    assertThat(appendWrites(stored, 1).isAcceptableAfter(stored)).isTrue();
+    assertThat(stored.isAcceptableAfter(appendWrites(stored, 1))).isFalse();
+  }
+
+  private static StoredClusterState appendWrites(StoredClusterState first, long... writerIds) {
+    StoredClusterState stored = first;
+    for (long writerId : writerIds) {
+      stored = stored.createSuccessor(stored.state(), writerId);
+    }
+    return StoredClusterState.decodeCopy(stored.encodeValue());
+  }
+}
