@@ -18,10 +18,16 @@ public interface LogStore {
     /** Reports that {@link #getDurableOffset} has advanced. */
     void handleDurable();
 
-    /** Reports that records of {@code log} failed their checksum and are no longer stored. */
+    /**
+     * Reports that the stored records of {@code log} changed without a write: some failed their
+     * checksum, became unreadable, or are readable again.
+     */
     void handleDamagedRecords(StoredLog log);
 
-    /** Reports a failed write or fsync. Nothing becomes durable any more; the node must stop. */
+    /**
+     * Reports a failed write or fsync, or a removed file. Nothing becomes durable any more; the
+     * node must stop.
+     */
     void handleFailure(Throwable cause);
   }
 
@@ -42,8 +48,10 @@ public interface LogStore {
   String getNodeId();
 
   /**
-   * Returns true if damage found while opening may have destroyed a durable state change (R20).
-   * Opening again gives the same answer until a later {@link #beginIncarnation} is durable.
+   * Returns true if damage found while opening may have destroyed a durable state change (R20). A
+   * log may then be absent or have an outdated state; only its records can be trusted. The caller
+   * must record the loss elsewhere before it calls {@link #beginIncarnation} or {@link
+   * #writeNodeMetadata}, because opening again may then return false.
    */
   boolean hasLostState();
 
@@ -116,6 +124,12 @@ public interface LogStore {
 
   /** Writes an empty batch, so that the statistics show the latency of an otherwise idle disk. */
   void probeDisk();
+
+  /**
+   * Makes one durable write and checks all files now. {@code onVerified} runs after any damage that
+   * this finds has been reported, and never if the store fails.
+   */
+  void verifyDisk(Runnable onVerified);
 
   StoreStatistics getStatistics();
 }

@@ -9,7 +9,7 @@ package io.puffinwal.storage;
  * @param syncCount group commits since the start
  * @param syncNanos their total duration at the device, without event loop delays
  * @param pendingSyncNanos the age of the group commit that the device is working on, or 0
- * @param damagedRecordCount records found damaged since the start
+ * @param damagedRecordCount records found damaged or unreadable since the start
  */
 public record StoreStatistics(
     long capacityBytes,

@@ -14,7 +14,7 @@ public interface StoredLog {
 
   /**
    * Returns the first index at or after {@code startIndex} whose record is not stored. Skipped,
-   * discarded and damaged records are not stored. Reads no disk.
+   * discarded, damaged and currently unreadable records are not stored. Reads no disk.
    */
   long findMissingIndex(long startIndex);
 

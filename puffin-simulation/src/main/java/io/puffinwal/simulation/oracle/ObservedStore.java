@@ -145,4 +145,9 @@ final class ObservedStore implements LogStore {
   public void writeNodeMetadata(byte[] value, Runnable onDurable) {
     store.writeNodeMetadata(value, onDurable);
   }
+
+  @Override
+  public void verifyDisk(Runnable onVerified) {
+    store.verifyDisk(onVerified);
+  }
 }

@@ -27,7 +27,7 @@ final class BufferPool {
       return new byte[sizeBytes];
     }
     idleBytes -= sizeBytes;
-    // An unreadable range is left unchanged, and an earlier copy of it would pass its checksum.
+    // A missing file's range is left unchanged, and an earlier copy of it would pass its checksum.
     Arrays.fill(buffer, 0, length, (byte) 0);
     return buffer;
   }

@@ -1,6 +1,7 @@
 package io.puffinwal.storage.engine;
 
 import io.puffinwal.storage.index.Extent;
+import io.puffinwal.storage.journal.JournalEntries;
 import io.puffinwal.storage.journal.Manifest;
 import io.puffinwal.storage.journal.ManifestFiles;
 import io.puffinwal.storage.stream.StreamId;
@@ -73,7 +74,7 @@ final class Checkpointer {
     int extentCount = 0;
     while (nextPosition < endPosition && extentCount < stepFactor * STEP_EXTENT_COUNT) {
       IndexedLog log = logs.get(nextPosition++);
-      if (log.isJournaled && !log.isRemoved()) {
+      if (log.isJournaled() && !log.isRemoved()) {
         extentCount += log.getExtentCount();
         writeSnapshot(log);
       }
@@ -83,10 +84,7 @@ final class Checkpointer {
       context.scheduleStep(
           isBehind ? StoreContext.STEP_DELAY_NANOS : PACED_STEP_DELAY_NANOS, this::writeSnapshots);
     } else {
-      context
-          .streams()
-          .archive()
-          .flush(() -> context.journal().runWhenDurable(this::writeManifest));
+      context.streams().archive().flush(this::writeFingerprints);
     }
   }
 
@@ -99,6 +97,12 @@ final class Checkpointer {
       Extent extent = log.getExtent(position);
       (extent.stream() == StreamId.JOURNAL ? journalUsage : archiveUsage).addExtent(extent);
     }
+  }
+
+  private void writeFingerprints() {
+    context.journal().runWhenDurable(this::writeManifest);
+    JournalEntries.encodeFingerprints(
+        context.journal().getEntries(), context.streams().listFingerprints());
   }
 
   private void writeManifest() {

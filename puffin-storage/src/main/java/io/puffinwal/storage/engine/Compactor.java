@@ -3,6 +3,7 @@ package io.puffinwal.storage.engine;
 import io.netty.buffer.Unpooled;
 import io.puffinwal.protocol.MalformedDataException;
 import io.puffinwal.protocol.RecordBatch;
+import io.puffinwal.storage.disk.Disk;
 import io.puffinwal.storage.index.Extent;
 import io.puffinwal.storage.index.ExtentCodec;
 import io.puffinwal.storage.index.StreamPrefix;
@@ -13,7 +14,8 @@ import java.util.function.Consumer;
 
 /**
  * Moves every live record in a stream prefix to the archive, log by log. It follows the index and
- * never parses a file, so a damaged file cannot stop it.
+ * never parses a file, so a damaged file cannot stop it. A log with an unreadable range is left for
+ * a later pass, and keeps its files.
  */
 final class Compactor {
   private static final int WORKER_COUNT = 32;
@@ -91,10 +93,19 @@ final class Compactor {
       return;
     }
     long startIndex = log.getExtent(position).firstIndex();
+    Extent unreadable = log.findUnreadable(startIndex);
+    long unreadableIndex = unreadable == null ? Long.MAX_VALUE : unreadable.firstIndex();
+    if (unreadableIndex == startIndex) {
+      context.writer().foldIndex(log);
+      context.scheduleStep(StoreContext.STEP_DELAY_NANOS, () -> compactNextLog(0));
+      return;
+    }
     long endIndex = startIndex;
     for (long bytes = 0; position < log.getExtentCount() && bytes < READ_BYTES; position++) {
       Extent extent = log.getExtent(position);
-      if (extent.firstIndex() != endIndex || !prefix.overlaps(extent)) {
+      if (extent.firstIndex() != endIndex
+          || endIndex >= unreadableIndex
+          || !prefix.overlaps(extent)) {
         break;
       }
       if (extent.isNode()) {
@@ -119,24 +130,29 @@ final class Compactor {
   private void unfoldNode(IndexedLog log, Extent node, int loadCount) {
     loader.loadExtents(
         List.of(node),
-        content -> {
+        result -> {
           // The node may have been clipped or discarded during the load.
           int position = log.findPosition(node.firstIndex());
           Extent current = position < log.getExtentCount() ? log.getExtent(position) : null;
           if (current != null
               && current.offset() == node.offset()
               && current.stream() == node.stream()) {
-            replaceWithChildren(log, current, content);
+            replaceWithChildren(log, current, result);
           }
-          loader.releaseContent(content);
+          loader.releaseContent(result.content());
           compactLog(log, loadCount + 1);
         });
   }
 
-  private void replaceWithChildren(IndexedLog log, Extent node, byte[] content) {
+  private void replaceWithChildren(IndexedLog log, Extent node, ExtentLoader.Result result) {
+    Disk.ReadFailure failure = result.findFailure(0, node);
+    if (failure != null) {
+      context.damageHandler().handleUnreadable(log, node, failure);
+      return;
+    }
     try {
       for (Extent child :
-          ExtentCodec.decodeNode(log.getId(), node, Unpooled.wrappedBuffer(content))) {
+          ExtentCodec.decodeNode(log.getId(), node, Unpooled.wrappedBuffer(result.content()))) {
         context.table().putExtent(log, child);
       }
     } catch (MalformedDataException e) {

@@ -50,7 +50,9 @@ public final class DataDirectory {
       throws IOException {
     long availableBytes = Files.getFileStore(directory).getUsableSpace();
     try (Stream<Path> files = Files.list(directory)) {
-      availableBytes += files.mapToLong(file -> file.toFile().length()).sum();
+      for (Path file : files.toList()) {
+        availableBytes += Files.size(file);
+      }
     }
     long capacityBytes =
         Math.max(
@@ -80,6 +82,18 @@ public final class DataDirectory {
     requireFormatted(directory);
     try (FileDisk disk = FileDisk.open(directory, Runnable::run)) {
       return JournalStore.readNodeMetadata(disk);
+    }
+  }
+
+  /** Opens {@code directory} read-only, and locks it until the result is closed. */
+  public static OfflineStore openOffline(Path directory) throws IOException {
+    requireFormatted(directory);
+    FileDisk disk = FileDisk.open(directory, Runnable::run);
+    try {
+      return new OfflineStore(disk);
+    } catch (IOException | RuntimeException e) {
+      disk.close();
+      throw e;
     }
   }
 

@@ -1,21 +1,41 @@
 package io.puffinwal.storage.engine;
 
+import io.puffinwal.storage.disk.Disk;
 import io.puffinwal.storage.disk.Disk.Read;
+import io.puffinwal.storage.disk.RetryingReader;
 import io.puffinwal.storage.index.Extent;
 import io.puffinwal.storage.stream.StreamId;
 import io.puffinwal.storage.stream.Streams;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Fetches the unverified bytes of extents from the cache or the disk. */
 final class ExtentLoader {
+  /**
+   * Concatenated chunks or nodes. Bytes of a missing or truncated file are zero.
+   *
+   * @param content may be longer; the receiver should pass it to {@link #releaseContent}
+   */
+  @SuppressWarnings("ArrayRecordComponent") // Never compared.
+  record Result(byte[] content, List<Disk.ReadFailure> failures) {
+    /** Returns the error that makes the content of {@code extent}, at {@code offset}, unknown. */
+    Disk.@Nullable ReadFailure findFailure(int offset, Extent extent) {
+      for (Disk.ReadFailure failure : failures) {
+        int failedOffset = failure.read().destinationOffset();
+        if (failedOffset >= offset && failedOffset < offset + extent.length()) {
+          return failure;
+        }
+      }
+      return null;
+    }
+  }
+
   private final Streams streams;
   private final BufferPool buffers;
   private final boolean isCacheAllowed;
-  private final BiConsumer<List<Read>, Runnable> readFromDisk;
+  private final RetryingReader reader;
 
   /** Kept between passes, because allocating them for each one makes the heap grow. */
   private final List<byte[]> readAheadPages = new ArrayList<>();
@@ -23,20 +43,16 @@ final class ExtentLoader {
   private @Nullable ReadAheadBuffer readAhead;
   private long diskReadCount;
 
-  ExtentLoader(
-      Streams streams,
-      BufferPool buffers,
-      boolean isCacheAllowed,
-      BiConsumer<List<Read>, Runnable> readFromDisk) {
+  ExtentLoader(Streams streams, BufferPool buffers, boolean isCacheAllowed, RetryingReader reader) {
     this.streams = streams;
     this.buffers = buffers;
     this.isCacheAllowed = isCacheAllowed;
-    this.readFromDisk = readFromDisk;
+    this.reader = reader;
   }
 
   /** Returns a new, empty buffer that this loader consults until {@link #stopReadAhead}. */
   ReadAheadBuffer startReadAhead(StreamId stream) {
-    readAhead = new ReadAheadBuffer(streams.getStream(stream), readFromDisk, readAheadPages);
+    readAhead = new ReadAheadBuffer(streams.getStream(stream), reader, readAheadPages);
     return readAhead;
   }
 
@@ -53,12 +69,8 @@ final class ExtentLoader {
     return log.removalCount + streams.pool().getReleaseCount();
   }
 
-  /**
-   * Passes the concatenated chunks or nodes to {@code callback}, during this call if all are
-   * cached. Unreadable bytes are zero. The array may be longer, and the receiver should pass it to
-   * {@link #releaseContent} when it no longer needs it.
-   */
-  void loadExtents(List<Extent> extents, Consumer<byte[]> callback) {
+  /** Loads {@code extents}. {@code callback} runs during this call if all are cached. */
+  void loadExtents(List<Extent> extents, Consumer<Result> callback) {
     int totalLength = 0;
     for (Extent extent : extents) {
       totalLength += extent.length();
@@ -76,11 +88,20 @@ final class ExtentLoader {
       contentOffset += extent.length();
     }
     if (reads.isEmpty()) {
-      callback.accept(content);
-    } else {
-      diskReadCount += reads.size();
-      readFromDisk.accept(reads, () -> callback.accept(content));
+      callback.accept(new Result(content, List.of()));
+      return;
     }
+    diskReadCount += reads.size();
+    long releaseCount = streams.pool().getReleaseCount();
+    reader.readRanges(
+        reads,
+        failures -> {
+          // A read also fails if its file has just been released.
+          if (releaseCount == streams.pool().getReleaseCount()) {
+            failures.forEach(failure -> streams.pool().markDefective(failure.read().fileName()));
+          }
+          callback.accept(new Result(content, failures));
+        });
   }
 
   void releaseContent(byte[] content) {

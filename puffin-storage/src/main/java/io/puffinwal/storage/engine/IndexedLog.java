@@ -4,7 +4,9 @@ import io.puffinwal.protocol.Position;
 import io.puffinwal.protocol.QuorumLogId;
 import io.puffinwal.protocol.ReplicaState;
 import io.puffinwal.storage.StoredLog;
+import io.puffinwal.storage.index.Extent;
 import io.puffinwal.storage.index.ExtentList;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Everything that the store keeps in memory for one quorum log. It extends its index root instead
@@ -15,8 +17,11 @@ import io.puffinwal.storage.index.ExtentList;
  */
 final class IndexedLog extends ExtentList implements StoredLog {
   static final int REMOVED = -1;
+  private static final long NO_NUMBER = -1;
 
-  final long number;
+  /** Stands for the log in journal entries, from its first snapshot on. */
+  long number = NO_NUMBER;
+
   private final QuorumLogId id;
   final boolean isMetadataLog;
   long lastWriteOffset;
@@ -30,8 +35,11 @@ final class IndexedLog extends ExtentList implements StoredLog {
   /** The number of extents added since the last fold. */
   int unfoldedCount;
 
-  /** True once the journal has a snapshot entry that defines {@link #number}. */
-  boolean isJournaled;
+  /**
+   * The ranges whose last read failed, or null if there are none. They count as not stored, so that
+   * repair replaces them, but they stay in the index and in checkpoints until it does.
+   */
+  private @Nullable ExtentList unreadableExtents;
 
   private long promisedEpoch;
   private long ownerId;
@@ -43,8 +51,7 @@ final class IndexedLog extends ExtentList implements StoredLog {
   private boolean isDeleted;
   private byte[] entry = ReplicaState.EMPTY.entry();
 
-  IndexedLog(long number, QuorumLogId id) {
-    this.number = number;
+  IndexedLog(QuorumLogId id) {
     this.id = id;
     isMetadataLog = id.isMetadataLog();
   }
@@ -90,6 +97,56 @@ final class IndexedLog extends ExtentList implements StoredLog {
   @Override
   public long prefetchIndex() {
     return readNextWord() + promisedEpoch + trimIndex;
+  }
+
+  @Override
+  public long findMissingIndex(long startIndex) {
+    long index = super.findMissingIndex(startIndex);
+    return unreadableExtents == null
+        ? index
+        : Math.min(index, unreadableExtents.findStoredIndex(startIndex));
+  }
+
+  @Override
+  public long findStoredIndex(long startIndex) {
+    long index = super.findStoredIndex(startIndex);
+    while (unreadableExtents != null && unreadableExtents.findMissingIndex(index) > index) {
+      index = super.findStoredIndex(unreadableExtents.findMissingIndex(index));
+    }
+    return index;
+  }
+
+  /** Returns the first unreadable range at or after {@code startIndex}. */
+  @Nullable Extent findUnreadable(long startIndex) {
+    if (unreadableExtents == null || startIndex >= unreadableExtents.getStoredEndIndex()) {
+      return null;
+    }
+    return unreadableExtents
+        .getExtent(unreadableExtents.findPosition(startIndex))
+        .clipTo(startIndex, Long.MAX_VALUE);
+  }
+
+  void markUnreadable(Extent extent) {
+    if (unreadableExtents == null) {
+      unreadableExtents = new ExtentList();
+    }
+    unreadableExtents.putExtent(extent);
+  }
+
+  /** Returns true if a record of [startIndex, endIndex) was marked as unreadable. */
+  boolean clearUnreadable(long startIndex, long endIndex) {
+    if (unreadableExtents == null || unreadableExtents.removeRange(startIndex, endIndex) == 0) {
+      return false;
+    }
+    if (unreadableExtents.getExtentCount() == 0) {
+      unreadableExtents = null;
+    }
+    return true;
+  }
+
+  /** Returns true once the journal has a snapshot entry that defines {@link #number}. */
+  boolean isJournaled() {
+    return number != NO_NUMBER;
   }
 
   boolean isRemoved() {

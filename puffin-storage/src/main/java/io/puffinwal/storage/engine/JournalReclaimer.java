@@ -27,6 +27,8 @@ final class JournalReclaimer {
   /** About 0.1 ms of work. */
   private static final int STEP_SLOT_COUNT = 2048;
 
+  private static final long NO_CHECKPOINT = -1;
+
   private final StoreContext context;
   private final LogTable table;
   private final List<Watermark> watermarks;
@@ -50,7 +52,7 @@ final class JournalReclaimer {
   private long trimmedOffset;
 
   /** Conditions 3 and 4 hold below this offset. */
-  private long checkpointOffset;
+  private long checkpointOffset = NO_CHECKPOINT;
 
   JournalReclaimer(StoreContext context) {
     this.context = context;
@@ -70,12 +72,12 @@ final class JournalReclaimer {
 
   /** Must precede a relocation. No file is released until the next {@link #handleCheckpoint}. */
   void suspendReleases() {
-    checkpointOffset = 0;
+    checkpointOffset = NO_CHECKPOINT;
   }
 
   /** Returns the journal bytes that hold no record and are kept only for a restart to replay. */
   long getReplayOnlyBytes() {
-    return checkpointOffset == 0 ? 0 : Math.max(0, trimmedOffset - checkpointOffset);
+    return checkpointOffset == NO_CHECKPOINT ? 0 : Math.max(0, trimmedOffset - checkpointOffset);
   }
 
   /** Returns true if the oldest files are being trimmed much more slowly than the journal grows. */

@@ -11,6 +11,7 @@ import io.puffinwal.storage.StoreStatistics;
 import io.puffinwal.storage.StoredLog;
 import io.puffinwal.storage.disk.Disk;
 import io.puffinwal.storage.disk.Disk.IoClass;
+import io.puffinwal.storage.disk.RetryingReader;
 import io.puffinwal.storage.disk.WriteTimer;
 import io.puffinwal.storage.journal.JournalEntries;
 import io.puffinwal.storage.journal.JournalWriter;
@@ -21,10 +22,8 @@ import io.puffinwal.storage.stream.FailureLatch;
 import io.puffinwal.storage.stream.Streams;
 import java.io.IOException;
 import java.util.Collections;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.SequencedSet;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -48,10 +47,11 @@ public final class JournalStore implements LogStore, AutoCloseable {
   private final Maintenance maintenance;
   private final ExtentLoader tailLoader;
   private final ExtentLoader bulkLoader;
-  private final SequencedSet<IndexedLog> damagedLogs = new LinkedHashSet<>();
+  private final DamageTracker damage;
+  private final ReadRetrier retrier;
+  private final FileMonitor fileMonitor;
   private @Nullable Listener listener;
   private boolean isWritable;
-  private long damagedRecordCount;
 
   private JournalStore(Disk disk, EventLoop loop, StoreSettings settings, Recovery recovery) {
     this.disk = disk;
@@ -60,19 +60,17 @@ public final class JournalStore implements LogStore, AutoCloseable {
     streams = recovery.openStreams(disk, latch, settings.cacheBytes());
     journal =
         new JournalWriter(
-            loop,
-            streams.journal(),
-            getManifest().salt(),
-            recovery.scan().mark(),
-            this::handleDurable);
+            loop, streams.journal(), getManifest().salt(), recovery.scan(), this::handleDurable);
     writer = new LogUpdater(table, streams, journal, settings);
-    context =
-        new StoreContext(
-            loop, settings, latch, table, streams, journal, writer, this::handleDamage);
+    damage = new DamageTracker(table);
+    context = new StoreContext(loop, settings, latch, table, streams, journal, writer, damage);
     maintenance =
         new Maintenance(context, recovery.manifestFiles(), createLoader(IoClass.MAINTENANCE, true));
     tailLoader = createLoader(IoClass.TAIL, true);
     bulkLoader = createLoader(IoClass.BULK, true);
+    ExtentLoader uncachedLoader = createLoader(IoClass.MAINTENANCE, false);
+    retrier = new ReadRetrier(context, uncachedLoader);
+    fileMonitor = new FileMonitor(context, disk, uncachedLoader, this::rewriteState);
   }
 
   /**
@@ -104,28 +102,42 @@ public final class JournalStore implements LogStore, AutoCloseable {
 
   /** Returns {@link #getNodeMetadata} without a replay. Blocks, and does not close {@code disk}. */
   public static byte[] readNodeMetadata(Disk disk) throws IOException {
-    Manifest manifest =
-        ManifestFiles.read(disk, List.copyOf(disk.listFiles().keySet())).getManifest();
+    Manifest manifest = new ManifestFiles(disk).getManifest();
     return new NodeMetadataFiles(disk, manifest).getValue();
   }
 
   /**
-   * Replays the journal. Blocks, and may run on any thread. The store owns {@code disk}, and closes
-   * it if opening fails.
+   * Replays the journal, and finds the records of missing or replaced files. Blocks, and may run on
+   * any thread. The store owns {@code disk}, and closes it if opening fails.
    */
   public static JournalStore open(Disk disk, EventLoop loop, StoreSettings settings)
       throws IOException {
     try {
       Recovery recovery = Recovery.readDirectory(disk);
       if (recovery.hasLostState()) {
-        LOGGER.warn("Journal is damaged and state may be lost: gaps={}", recovery.scan().gaps());
+        LOGGER.warn(
+            "State may be lost: journalGaps={} intactMetadataCopyCount={}",
+            recovery.scan().gaps(),
+            recovery.nodeMetadata().getIntactCopyCount());
       }
       int fileBytes = recovery.manifestFiles().getManifest().fileBytes();
-      return new JournalStore(disk, loop, settings.withFileBytes(fileBytes), recovery);
+      JournalStore store =
+          new JournalStore(disk, loop, settings.withFileBytes(fileBytes), recovery);
+      store.verifyFiles();
+      return store;
     } catch (IOException | RuntimeException e) {
       disk.close();
       throw e;
     }
+  }
+
+  private void verifyFiles() {
+    ExtentLoader loader =
+        new ExtentLoader(streams, buffers, false, RetryingReader.createBlocking(disk));
+    FileVerifier.verifyBlocking(context, loader, recovery.findSuspectFiles(disk));
+    // The listener first sees the logs without these records.
+    var _ = damage.takeChangedLogs();
+    damage.setChangeListener(() -> context.scheduleStep(0, this::reportChangedLogs));
   }
 
   @Override
@@ -171,17 +183,34 @@ public final class JournalStore implements LogStore, AutoCloseable {
               .formatted(incarnation, getDurableMark()));
     }
     isWritable = true;
-    journal.setIncarnation(incarnation);
+    // This flush writes nothing, but creates the file of the first batch.
+    streams
+        .journal()
+        .flush(() -> writeNodeMetadata(getNodeMetadata(), () -> recordStart(incarnation)));
     journal.openBatch();
     JournalEntries.encodeStart(journal.getEntries(), recovery.scan().gaps());
     for (IndexedLog log : table.listLogs()) {
       writer.foldIndex(log);
       log.trimCapacity();
+      retrier.addLog(log);
     }
     journal.finishWrite();
     maintenance.startTimer();
     new Scrubber(context, createLoader(IoClass.MAINTENANCE, false), maintenance::requestCheckpoint)
         .scheduleCycle();
+    fileMonitor.scheduleChecks();
+  }
+
+  /** From here on, a restart requires the file of the first batch and the node metadata. */
+  private void recordStart(long incarnation) {
+    var start = new Manifest.Start(recovery.scan().startCount() + 1, recovery.scan().endOffset());
+    recovery
+        .manifestFiles()
+        .writeStart(start, latch, () -> journal.startWriting(incarnation, start.count()));
+  }
+
+  private void rewriteState() {
+    writeNodeMetadata(getNodeMetadata(), maintenance::requestCheckpoint);
   }
 
   @Override
@@ -249,6 +278,11 @@ public final class JournalStore implements LogStore, AutoCloseable {
   }
 
   @Override
+  public void verifyDisk(Runnable onVerified) {
+    journal.runWhenDurable(() -> fileMonitor.checkFiles(onVerified));
+  }
+
+  @Override
   public StoreStatistics getStatistics() {
     WriteTimer.Timings timings = disk.getJournalTimings();
     return new StoreStatistics(
@@ -259,7 +293,7 @@ public final class JournalStore implements LogStore, AutoCloseable {
         timings.writeCount(),
         timings.totalNanos(),
         timings.pendingNanos(),
-        damagedRecordCount);
+        damage.getDamagedRecordCount());
   }
 
   /**
@@ -282,10 +316,7 @@ public final class JournalStore implements LogStore, AutoCloseable {
 
   private ExtentLoader createLoader(IoClass ioClass, boolean isCacheAllowed) {
     return new ExtentLoader(
-        streams,
-        buffers,
-        isCacheAllowed,
-        (reads, completion) -> disk.read(reads, ioClass, _ -> completion.run()));
+        streams, buffers, isCacheAllowed, RetryingReader.createAsynchronous(disk, ioClass));
   }
 
   private IndexedLog requireWritable(StoredLog storedLog) {
@@ -302,24 +333,10 @@ public final class JournalStore implements LogStore, AutoCloseable {
     getListener().handleDurable();
   }
 
-  private void handleDamage(IndexedLog log, long startIndex, long endIndex) {
-    table.discardRecords(log, startIndex, endIndex);
-    damagedRecordCount += endIndex - startIndex;
-    if (damagedLogs.isEmpty()) {
-      context.scheduleStep(0, this::reportDamagedLogs);
-    }
-    if (damagedLogs.add(log)) {
-      LOGGER.warn("Discarded damaged records: id={} firstIndex={}", log.getId(), startIndex);
-    }
-  }
-
-  private void reportDamagedLogs() {
-    List<IndexedLog> logs = List.copyOf(damagedLogs);
-    damagedLogs.clear();
-    for (IndexedLog log : logs) {
-      if (!log.isRemoved()) {
-        getListener().handleDamagedRecords(log);
-      }
+  private void reportChangedLogs() {
+    for (IndexedLog log : damage.takeChangedLogs()) {
+      retrier.addLog(log);
+      getListener().handleDamagedRecords(log);
     }
   }
 }

@@ -45,18 +45,21 @@ final class LogTable {
     return Arrays.asList(logs.toArray(new IndexedLog[0]));
   }
 
-  /** Ensures that {@link #createLog} never assigns {@code logNumber}. */
+  /** Ensures that {@link #assignLogNumber} never assigns {@code logNumber}. */
   void reserveLogNumber(long logNumber) {
     nextLogNumber = Math.max(nextLogNumber, logNumber + 1);
   }
 
-  IndexedLog createLog(QuorumLogId id) {
-    return addLog(nextLogNumber, id);
+  /**
+   * Must be followed by the log's first snapshot. Each number thus takes journal space and is below
+   * the offset after its snapshot, so numbers above the journal's end are unused, even in a gap.
+   */
+  void assignLogNumber(IndexedLog log) {
+    log.number = nextLogNumber++;
   }
 
-  IndexedLog addLog(long logNumber, QuorumLogId id) {
-    reserveLogNumber(logNumber);
-    IndexedLog log = new IndexedLog(logNumber, id);
+  IndexedLog createLog(QuorumLogId id) {
+    IndexedLog log = new IndexedLog(id);
     log.slot = logs.size();
     logs.add(log);
     return log;
@@ -86,6 +89,7 @@ final class LogTable {
     liveBytes += extent.getRecordBytes();
     log.unfoldedCount++;
     recordRemoval(log, log.putExtent(extent));
+    log.clearUnreadable(extent.firstIndex(), extent.endIndex());
   }
 
   void discardRecords(IndexedLog log, long startIndex, long endIndex) {
@@ -93,6 +97,7 @@ final class LogTable {
     recordRemoval(log, removedBytes);
     if (removedBytes > 0) {
       discardedBytes += removedBytes;
+      log.clearUnreadable(startIndex, endIndex);
     }
   }
 

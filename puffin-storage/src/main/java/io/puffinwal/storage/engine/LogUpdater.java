@@ -56,7 +56,8 @@ final class LogUpdater {
   }
 
   void writeRecords(IndexedLog log, ReplicaState state, RecordBatch records) {
-    if (!log.isJournaled) {
+    if (!log.isJournaled()) {
+      table.assignLogNumber(log);
       writeSnapshot(log);
     }
     journal.openBatch();
@@ -70,7 +71,7 @@ final class LogUpdater {
 
   void writeRemoval(IndexedLog log) {
     table.removeLog(log);
-    if (log.isJournaled) {
+    if (log.isJournaled()) {
       journal.openBatch();
       JournalEntries.encodeRemoval(journal.getEntries(), log.number);
       log.lastWriteOffset = journal.finishWrite();
@@ -81,7 +82,6 @@ final class LogUpdater {
     journal.openBatch();
     JournalEntries.encodeSnapshot(
         journal.getEntries(), log.number, log.getId(), log.getState(), log);
-    log.isJournaled = true;
   }
 
   /** Moves stored records to the archive. The next checkpoint makes the move durable. */

@@ -1,16 +1,16 @@
 package io.puffinwal.storage.engine;
 
 import io.puffinwal.storage.disk.Disk.Read;
+import io.puffinwal.storage.disk.RetryingReader;
 import io.puffinwal.storage.index.Extent;
 import io.puffinwal.storage.stream.DataStream;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.BiConsumer;
 
 /**
- * An unverified copy of a durable range of one stream, loaded with large sequential requests.
- * Unreadable bytes are zero. Not thread-safe.
+ * An unverified copy of a durable range of one stream, loaded with large sequential requests. It
+ * ends before the first request that fails. Not thread-safe.
  */
 final class ReadAheadBuffer {
   private static final int PAGE_BYTES = 128 << 10;
@@ -19,17 +19,16 @@ final class ReadAheadBuffer {
   private static final int REQUEST_PAGE_COUNT = 16;
 
   private final DataStream stream;
-  private final BiConsumer<List<Read>, Runnable> readFromDisk;
+  private final RetryingReader reader;
   private final List<byte[]> pages;
   private long startOffset;
   private long endOffset;
 
   /** Overwrites the arrays in {@code pages}, and adds more as needed. */
-  ReadAheadBuffer(
-      DataStream stream, BiConsumer<List<Read>, Runnable> readFromDisk, List<byte[]> pages) {
+  ReadAheadBuffer(DataStream stream, RetryingReader reader, List<byte[]> pages) {
     this.pages = pages;
     this.stream = stream;
-    this.readFromDisk = readFromDisk;
+    this.reader = reader;
   }
 
   /** Replaces the content with the stream range [newStartOffset, newEndOffset). */
@@ -51,11 +50,15 @@ final class ReadAheadBuffer {
       byte[] page = prepareEmptyPage((int) ((offset - startOffset) / PAGE_BYTES));
       stream.addReads(offset, length, page, 0, true, reads);
     }
-    readFromDisk.accept(
+    reader.readRanges(
         reads,
-        () -> {
-          endOffset = requestEndOffset;
-          loadNextPages(targetOffset, onLoaded);
+        failures -> {
+          if (failures.isEmpty()) {
+            endOffset = requestEndOffset;
+            loadNextPages(targetOffset, onLoaded);
+          } else {
+            onLoaded.run();
+          }
         });
   }
 

@@ -1,11 +1,10 @@
 package io.puffinwal.storage.engine;
 
-import static io.puffinwal.protocol.RecordBatch.RECORD_HEADER_BYTES;
-
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.puffinwal.protocol.MalformedDataException;
 import io.puffinwal.protocol.RecordBatch;
+import io.puffinwal.storage.disk.Disk;
 import io.puffinwal.storage.index.Extent;
 import io.puffinwal.storage.index.ExtentCodec;
 import java.util.ArrayList;
@@ -14,8 +13,9 @@ import java.util.function.Consumer;
 
 /**
  * One read of consecutive records. Each round plans extents from the index root, expands nodes one
- * level at a time, then loads and verifies the chunks. A checksum failure is damage only if neither
- * the log nor the set of files changed during the round; otherwise the round is repeated.
+ * level at a time, then loads and verifies the chunks. A checksum failure or read error counts only
+ * if neither the log nor the set of files changed during the round; otherwise the round is
+ * repeated.
  */
 final class RecordRead {
   private static final int MAX_ROUND_EXTENTS = 1024;
@@ -75,13 +75,14 @@ final class RecordRead {
     if (plan.hasNodes) {
       loader.loadExtents(
           plan.extents.stream().filter(Extent::isNode).toList(),
-          content -> expandNodes(plan.extents, content));
+          result -> expandNodes(plan.extents, result));
     } else {
-      loader.loadExtents(plan.extents, content -> collectRecords(plan.extents, content));
+      loader.loadExtents(plan.extents, result -> collectRecords(plan.extents, result));
     }
   }
 
-  private void expandNodes(List<Extent> extents, byte[] content) {
+  private void expandNodes(List<Extent> extents, ExtentLoader.Result result) {
+    byte[] content = result.content();
     isRoundStale = version != loader.getVersion(log);
     Plan plan = new Plan();
     int offset = 0;
@@ -89,6 +90,9 @@ final class RecordRead {
       if (!extent.isNode()) {
         plan.addExtent(extent);
         continue;
+      }
+      if (reportIfUnreadable(extent, offset, result)) {
+        break;
       }
       List<Extent> children;
       try {
@@ -111,44 +115,35 @@ final class RecordRead {
     loadPlan(plan);
   }
 
-  /** Moves the verified records that the caller asked for to the start of {@code content}. */
-  private void collectRecords(List<Extent> chunks, byte[] content) {
+  private void collectRecords(List<Extent> chunks, ExtentLoader.Result result) {
     isRoundStale = version != loader.getVersion(log);
-    ByteBuf data = Unpooled.wrappedBuffer(content);
-    int collectedBytes = 0;
-    int chunkEnd = 0;
+    ByteBuf data = Unpooled.wrappedBuffer(result.content());
+    RecordCollector collector = new RecordCollector(result.content());
+    int offset = 0;
     for (Extent chunk : chunks) {
-      int offset = chunkEnd;
-      chunkEnd += chunk.length();
-      for (long index = chunk.firstIndex() - chunk.detail();
-          index < chunk.endIndex() && !isLimitReached;
-          index++) {
-        int maxPayloadBytes = chunkEnd - offset - RECORD_HEADER_BYTES;
-        int payloadBytes = maxPayloadBytes < 0 ? -1 : data.getInt(offset);
-        if (payloadBytes < 0 || payloadBytes > maxPayloadBytes) {
-          reportDamage(Math.max(index, chunk.firstIndex()), chunk.endIndex());
-          break;
-        }
-        int recordBytes = RECORD_HEADER_BYTES + payloadBytes;
-        if (index >= chunk.firstIndex()) {
-          if (!RecordBatch.isRecordIntact(data, offset, log.getId(), index)) {
-            reportDamage(index, index + 1);
-          } else if (index == nextIndex && acceptRecord(recordBytes)) {
-            if (offset != collectedBytes) {
-              System.arraycopy(content, offset, content, collectedBytes, recordBytes);
-            }
-            collectedBytes += recordBytes;
-          }
-        }
-        offset += recordBytes;
+      if (!reportIfUnreadable(chunk, offset, result) && !isLimitReached) {
+        ChunkVerifier.verifyChunk(log.getId(), chunk, data, offset, collector);
       }
+      offset += chunk.length();
     }
-    if (collectedBytes > 0) {
-      parts.add(data.writerIndex(collectedBytes));
+    if (collector.collectedBytes > 0) {
+      parts.add(data.writerIndex(collector.collectedBytes));
     } else {
-      loader.releaseContent(content);
+      loader.releaseContent(result.content());
     }
     startRound();
+  }
+
+  /**
+   * Returns true if the load of {@code extent} failed. The read ends when it reaches that extent.
+   */
+  private boolean reportIfUnreadable(Extent extent, int offset, ExtentLoader.Result result) {
+    Disk.ReadFailure failure = result.findFailure(offset, extent);
+    if (failure != null && !isRoundStale) {
+      damageHandler.handleUnreadable(log, extent, failure);
+      isLimitReached |= extent.firstIndex() == nextIndex;
+    }
+    return failure != null;
   }
 
   private boolean acceptRecord(int recordBytes) {
@@ -171,6 +166,9 @@ final class RecordRead {
       callback.accept(RecordBatch.createEmpty(startIndex));
       return;
     }
+    if (log.clearUnreadable(startIndex, nextIndex)) {
+      damageHandler.handleReadable(log);
+    }
     ByteBuf data =
         parts.size() == 1
             ? parts.getFirst()
@@ -179,6 +177,32 @@ final class RecordRead {
     callback.accept(
         new RecordBatch(startIndex, (int) (nextIndex - startIndex), data)
             .slice(startIndex, log.findMissingIndex(startIndex)));
+  }
+
+  /** Moves the verified records that the caller asked for to the start of the loaded content. */
+  private final class RecordCollector implements ChunkVerifier.Visitor {
+    private final byte[] content;
+    private int collectedBytes;
+
+    RecordCollector(byte[] content) {
+      this.content = content;
+    }
+
+    @Override
+    public void visitDamage(long damagedStartIndex, long damagedEndIndex) {
+      reportDamage(damagedStartIndex, damagedEndIndex);
+    }
+
+    @Override
+    public boolean visitRecord(long index, int offset, int recordBytes) {
+      if (index == nextIndex && acceptRecord(recordBytes)) {
+        if (offset != collectedBytes) {
+          System.arraycopy(content, offset, content, collectedBytes, recordBytes);
+        }
+        collectedBytes += recordBytes;
+      }
+      return !isLimitReached;
+    }
   }
 
   /** Contiguous extents from the next index on, until their size exceeds the remaining bytes. */

@@ -11,6 +11,8 @@ import io.puffinwal.storage.journal.Manifest;
 import io.puffinwal.storage.journal.ManifestFiles;
 import io.puffinwal.storage.journal.NodeMetadataFiles;
 import io.puffinwal.storage.stream.FailureLatch;
+import io.puffinwal.storage.stream.Fingerprint;
+import io.puffinwal.storage.stream.FingerprintCheck;
 import io.puffinwal.storage.stream.StreamFiles;
 import io.puffinwal.storage.stream.StreamId;
 import io.puffinwal.storage.stream.Streams;
@@ -19,41 +21,67 @@ import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What a data directory holds after replaying its journal.
  *
- * @param hasLostState true if the journal has a gap that no later start has reported
+ * @param hasLostState true if the journal has a gap that no later start has reported, or the node
+ *     metadata is lost
+ * @param fingerprints those of the checkpoint
  */
 record Recovery(
-    List<String> fileNames,
+    Map<String, Long> fileSizes,
+    StreamFiles journalFiles,
+    StreamFiles archiveFiles,
     ManifestFiles manifestFiles,
     NodeMetadataFiles nodeMetadata,
     LogTable table,
     JournalScanner.Result scan,
+    List<Fingerprint> fingerprints,
     boolean hasLostState) {
 
   /** Reads {@code disk} without modifying it. Blocks. */
   static Recovery readDirectory(Disk disk) throws IOException {
-    List<String> fileNames = List.copyOf(disk.listFiles().keySet());
-    ManifestFiles manifestFiles = ManifestFiles.read(disk, fileNames);
+    Map<String, Long> fileSizes = disk.listFiles();
+    ManifestFiles manifestFiles = new ManifestFiles(disk);
     Manifest manifest = manifestFiles.getManifest();
     if (manifest.blockBytes() != disk.getBlockBytes()) {
       throw new IOException(
           "Data directory has blockBytes=%d, but the disk has blockBytes=%d"
               .formatted(manifest.blockBytes(), disk.getBlockBytes()));
     }
-    StreamFiles files = new StreamFiles(StreamId.JOURNAL, manifest.fileBytes(), fileNames);
+    NodeMetadataFiles nodeMetadata = new NodeMetadataFiles(disk, manifest);
+    StreamFiles files = new StreamFiles(StreamId.JOURNAL, manifest.fileBytes(), fileSizes);
+    JournalScanner scanner = new JournalScanner(disk, files, manifest);
     Replayer replayer = new Replayer();
-    JournalScanner.Result scan = new JournalScanner(disk, files, manifest).replayEntries(replayer);
-    boolean hasLostState = !replayer.reportedGaps.containsAll(scan.gaps());
+    JournalScanner.Result scan = scanner.replayEntries(replayer, List.of());
+    List<Gap> reportedGaps =
+        replayer.reportedGaps.stream()
+            .filter(gap -> gap.endOffset() > manifest.checkpoint().startOffset())
+            .toList();
+    if (!scan.gaps().containsAll(reportedGaps)) {
+      // A gap's batches may have reappeared, but the later ones continue a history without them.
+      replayer = new Replayer();
+      scan = scanner.replayEntries(replayer, reportedGaps);
+    }
+    if (!scan.gaps().isEmpty()) {
+      replayer.table.reserveLogNumber(scan.endOffset());
+    }
+    boolean hasLostState =
+        !replayer.reportedGaps.containsAll(scan.gaps())
+            || (scan.startCount() > 0 && nodeMetadata.getIntactCopyCount() == 0);
     return new Recovery(
-        fileNames,
+        fileSizes,
+        files,
+        new StreamFiles(StreamId.ARCHIVE, manifest.fileBytes(), fileSizes),
         manifestFiles,
-        new NodeMetadataFiles(disk, manifest),
+        nodeMetadata,
         replayer.table,
         scan,
+        replayer.fingerprints,
         hasLostState);
   }
 
@@ -61,11 +89,27 @@ record Recovery(
     return Streams.open(
         disk,
         latch,
-        fileNames,
-        manifestFiles.getManifest().fileBytes(),
+        fileSizes,
+        journalFiles,
+        archiveFiles,
         cacheBytes,
         scan.endOffset(),
-        manifestFiles.getManifest().checkpoint().archiveEndOffset());
+        getArchiveEndOffset());
+  }
+
+  /** Returns the names of the data files that may not hold what was written to them. Blocks. */
+  Set<String> findSuspectFiles(Disk disk) {
+    Set<String> fileNames = new TreeSet<>();
+    scan.suspectFiles().forEach(number -> fileNames.add(StreamId.JOURNAL.getFileName(number)));
+    FingerprintCheck.verifyFiles(disk, journalFiles, fingerprints, scan.endOffset())
+        .forEach(number -> fileNames.add(StreamId.JOURNAL.getFileName(number)));
+    FingerprintCheck.verifyFiles(disk, archiveFiles, fingerprints, getArchiveEndOffset())
+        .forEach(number -> fileNames.add(StreamId.ARCHIVE.getFileName(number)));
+    return fileNames;
+  }
+
+  private long getArchiveEndOffset() {
+    return manifestFiles.getManifest().checkpoint().archiveEndOffset();
   }
 
   /**
@@ -77,21 +121,25 @@ record Recovery(
     private final Long2ObjectOpenHashMap<IndexedLog> logsByNumber = new Long2ObjectOpenHashMap<>();
     private final Map<QuorumLogId, IndexedLog> logsById = new HashMap<>();
     private List<Gap> reportedGaps = List.of();
+    private List<Fingerprint> fingerprints = List.of();
     private @Nullable IndexedLog currentLog;
 
     @Override
     public void handleSnapshot(
         long logNumber, QuorumLogId id, ReplicaState state, List<Extent> extents) {
-      if (logsByNumber.containsKey(logNumber)) {
+      IndexedLog previousLog = logsById.get(id);
+      if (previousLog != null && previousLog.number == logNumber) {
         return;
       }
-      IndexedLog previousLog = logsById.get(id);
+      // Only batches from a diverged copy of the directory can have used the number for another
+      // log.
+      handleRemoval(logNumber);
       if (previousLog != null) {
         // Its removal was in a gap.
         handleRemoval(previousLog.number);
       }
-      IndexedLog log = table.addLog(logNumber, id);
-      log.isJournaled = true;
+      IndexedLog log = table.createLog(id);
+      log.number = logNumber;
       logsByNumber.put(logNumber, log);
       logsById.put(id, log);
       extents.forEach(extent -> table.putExtent(log, extent));
@@ -128,6 +176,13 @@ record Recovery(
     @Override
     public void handleStart(List<Gap> gaps) {
       reportedGaps = gaps;
+    }
+
+    @Override
+    public void handleFingerprints(List<Fingerprint> checkpointFingerprints) {
+      if (fingerprints.isEmpty()) {
+        fingerprints = checkpointFingerprints;
+      }
     }
   }
 }

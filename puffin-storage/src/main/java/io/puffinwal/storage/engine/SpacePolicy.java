@@ -2,6 +2,7 @@ package io.puffinwal.storage.engine;
 
 import io.puffinwal.storage.StoreSettings;
 import io.puffinwal.storage.index.StreamPrefix;
+import io.puffinwal.storage.journal.NodeMetadataFiles;
 import io.puffinwal.storage.stream.DataStream;
 import io.puffinwal.storage.stream.StreamId;
 
@@ -51,10 +52,14 @@ final class SpacePolicy {
     return getCompactionLimitBytes() - maxPassBytes;
   }
 
-  /** Leaves room for prepared and partly used files, two checkpoints and state changes. */
+  /**
+   * Leaves room for prepared and partly used files, node metadata, two checkpoints and state
+   * changes.
+   */
   private long getCompactionLimitBytes() {
     return settings.capacityBytes()
         - (LOOKAHEAD_FILE_COUNT + 4L) * settings.fileBytes()
+        - 2L * NodeMetadataFiles.getReservedBytes(settings.fileBytes())
         - 2 * snapshotBytes;
   }
 

@@ -76,7 +76,7 @@ public class ExtentList {
   }
 
   /** Returns the first index at or after {@code startIndex} that no extent covers. */
-  public final long findMissingIndex(long startIndex) {
+  public long findMissingIndex(long startIndex) {
     long index = startIndex;
     for (int position = findPosition(index);
         position < size && words[position * STRIDE] <= index;
@@ -87,7 +87,7 @@ public class ExtentList {
   }
 
   /** Returns the first covered index at or after {@code startIndex}, or Long.MAX_VALUE. */
-  public final long findStoredIndex(long startIndex) {
+  public long findStoredIndex(long startIndex) {
     int position = findPosition(startIndex);
     return position == size ? Long.MAX_VALUE : Math.max(startIndex, words[position * STRIDE]);
   }

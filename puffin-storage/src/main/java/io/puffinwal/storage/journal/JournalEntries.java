@@ -8,6 +8,7 @@ import io.puffinwal.protocol.Wire;
 import io.puffinwal.storage.index.Extent;
 import io.puffinwal.storage.index.ExtentCodec;
 import io.puffinwal.storage.index.ExtentList;
+import io.puffinwal.storage.stream.Fingerprint;
 import io.puffinwal.storage.stream.StreamId;
 import java.util.List;
 
@@ -20,6 +21,7 @@ import java.util.List;
  * 3 chunk    = firstIndex recordCount offsetInBatch length    (of the preceding state entry's log)
  * 4 removal  = logNumber
  * 5 start    = count (startOffset endOffset)*                 (gaps that have been reported)
+ * 6 files    = count (isArchive:u8 blockOffset crc:u32)*      (a checkpoint's file fingerprints)
  * </pre>
  */
 public final class JournalEntries {
@@ -28,8 +30,9 @@ public final class JournalEntries {
   private static final int CHUNK = 3;
   private static final int REMOVAL = 4;
   private static final int START = 5;
+  private static final int FINGERPRINTS = 6;
 
-  /** A range of the journal whose entries are unreadable. */
+  /** A range of the journal whose entries are damaged or missing. */
   public record Gap(long startOffset, long endOffset) {}
 
   /** Receives decoded entries. */
@@ -43,6 +46,8 @@ public final class JournalEntries {
     void handleRemoval(long logNumber);
 
     void handleStart(List<Gap> reportedGaps);
+
+    void handleFingerprints(List<Fingerprint> fingerprints);
   }
 
   private JournalEntries() {}
@@ -81,6 +86,10 @@ public final class JournalEntries {
         });
   }
 
+  public static void encodeFingerprints(ByteBuf out, List<Fingerprint> fingerprints) {
+    Wire.writeList(out.writeByte(FINGERPRINTS), fingerprints, Fingerprint::encode);
+  }
+
   /**
    * Passes all entries of the batch at {@code batchOffset} to {@code handler}.
    *
@@ -112,6 +121,7 @@ public final class JournalEntries {
       case START ->
           handler.handleStart(
               Wire.readList(in, gap -> new Gap(Wire.readVarLong(gap), Wire.readVarLong(gap))));
+      case FINGERPRINTS -> handler.handleFingerprints(Wire.readList(in, Fingerprint::decode));
       default -> throw new MalformedDataException("Unknown journal entry: type=" + type);
     }
   }

@@ -7,26 +7,32 @@ import io.puffinwal.protocol.MalformedDataException;
 import io.puffinwal.protocol.Wire;
 import io.puffinwal.storage.DiskMark;
 import io.puffinwal.storage.disk.Disk;
+import io.puffinwal.storage.disk.RetryingReader;
 import io.puffinwal.storage.journal.JournalEntries.Gap;
 import io.puffinwal.storage.stream.StreamFiles;
+import it.unimi.dsi.fastutil.longs.LongAVLTreeSet;
 import it.unimi.dsi.fastutil.longs.LongSortedSet;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Replays the journal from a checkpoint with blocking reads. A batch is known to have been durable
- * if a later header exists or the checkpoint includes it.
+ * if a later header exists or the manifest includes it. A read error fails the replay.
  *
  * <pre>
- * known durable  header, entries  data     result
- * yes            intact           any      applied; reads find damaged records
- * yes            damaged          any      a gap: state may be lost
- * no             intact           intact   applied
- * no             otherwise                 a torn write: discarded
+ * known durable  header, entries, chain  data     result
+ * yes            intact                  any      applied; damaged data makes its files suspect
+ * yes            damaged                 any      a gap: state may be lost
+ * no             intact                  intact   applied
+ * no             otherwise                        a torn write: discarded
  * </pre>
+ *
+ * <p>A header is ignored if the manifest or a preceding header shows that a later process had taken
+ * over the journal at its offset.
  */
 public final class JournalScanner {
   private static final int MAX_WINDOW_BYTES = 4 << 20;
@@ -35,8 +41,18 @@ public final class JournalScanner {
    * The outcome of a replay.
    *
    * @param endOffset where the next batch is to be written
+   * @param lastHeaderCrc what the next batch is chained to
+   * @param startCount the highest that the manifest or any header has
+   * @param suspectFiles the numbers of the files that overlap a gap or damaged data
    */
-  public record Result(long endOffset, DiskMark mark, List<Gap> gaps, boolean hasTornWrite) {}
+  public record Result(
+      long endOffset,
+      DiskMark mark,
+      List<Gap> gaps,
+      boolean hasTornWrite,
+      int lastHeaderCrc,
+      int startCount,
+      LongSortedSet suspectFiles) {}
 
   private final Disk disk;
   private final StreamFiles files;
@@ -53,24 +69,41 @@ public final class JournalScanner {
     window = new byte[Math.min(MAX_WINDOW_BYTES, files.getFileBytes())];
   }
 
-  /** Passes all entries from the checkpoint on to {@code handler}, and makes them durable. */
-  public Result replayEntries(JournalEntries.Handler handler) throws IOException {
+  /**
+   * Passes all entries from the checkpoint on to {@code handler}, and makes them durable.
+   *
+   * @param excludedGaps ranges whose batches are not applied even if they are intact
+   */
+  public Result replayEntries(JournalEntries.Handler handler, List<Gap> excludedGaps)
+      throws IOException {
     Manifest.Checkpoint checkpoint = manifest.checkpoint();
+    long recordedEndOffset = Math.max(checkpoint.endOffset(), manifest.start().offset());
     List<Gap> gaps = new ArrayList<>();
+    LongSortedSet suspectFiles = new LongAVLTreeSet();
     DiskMark mark = checkpoint.mark();
     long appliedOffset = checkpoint.startOffset();
     long endOffset = appliedOffset;
+    long writtenOffset = recordedEndOffset;
+    int startCount = manifest.start().count();
     boolean hasTornWrite = false;
     BatchHeader lastHeader = null;
-    for (BatchHeader header = findHeader(appliedOffset); header != null; ) {
+    for (BatchHeader header = findNextHeader(null); header != null; ) {
+      boolean isDataIntact =
+          hasCrc(readRange(header.getDataOffset(), header.dataBytes()), header.dataCrc());
       ByteBuf entries =
           Unpooled.wrappedBuffer(
               ByteBufUtil.getBytes(readRange(header.getEntryOffset(), header.entryBytes())));
-      BatchHeader nextHeader = findHeader(header.getEndOffset(blockBytes));
-      boolean wasDurable = nextHeader != null || header.offset() < checkpoint.endOffset();
-      if (hasCrc(entries, header.entryCrc()) && (wasDurable || isDataIntact(header))) {
+      BatchHeader nextHeader = findNextHeader(header);
+      boolean wasDurable = nextHeader != null || header.offset() < recordedEndOffset;
+      if (hasCrc(entries, header.entryCrc())
+          && (wasDurable || isDataIntact)
+          && (nextHeader == null || !nextHeader.contradictsBatch(header, blockBytes))
+          && !containsOffset(excludedGaps, header.offset())) {
         if (header.offset() > appliedOffset) {
           gaps.add(new Gap(appliedOffset, header.offset()));
+        }
+        if (!isDataIntact) {
+          addFileNumbers(header.getDataOffset(), header.getEntryOffset(), suspectFiles);
         }
         applyEntries(header, entries, handler);
         mark = header.mark().compareTo(mark) > 0 ? header.mark() : mark;
@@ -81,16 +114,48 @@ public final class JournalScanner {
         endOffset = header.offset();
         hasTornWrite = !wasDurable;
       }
+      writtenOffset = Math.max(writtenOffset, header.getEndOffset(blockBytes));
+      startCount = Math.max(startCount, header.startCount());
       header = nextHeader;
     }
-    endOffset = Math.max(endOffset, checkpoint.endOffset());
+    endOffset = skipLostFiles(Math.max(endOffset, recordedEndOffset), writtenOffset, startCount);
     if (endOffset > appliedOffset) {
       gaps.add(new Gap(appliedOffset, endOffset));
     }
+    gaps.forEach(gap -> addFileNumbers(gap.startOffset(), gap.endOffset(), suspectFiles));
     if (lastHeader != null) {
       syncFilesFrom(lastHeader.offset());
     }
-    return new Result(endOffset, mark, gaps, hasTornWrite);
+    int lastHeaderCrc = lastHeader == null ? 0 : lastHeader.computeCrc();
+    return new Result(endOffset, mark, gaps, hasTornWrite, lastHeaderCrc, startCount, suspectFiles);
+  }
+
+  /**
+   * Returns the offset after the last missing or truncated file that may have held further batches,
+   * or {@code endOffset}. The file of the next header exists before a batch or a start is written,
+   * so every file up to that of {@code writtenOffset} has existed.
+   */
+  private long skipLostFiles(long endOffset, long writtenOffset, int startCount) {
+    if (startCount == Format1.START_COUNT) {
+      return files.findWritableOffset(endOffset);
+    }
+    long fileBytes = files.getFileBytes();
+    for (long number = writtenOffset / fileBytes; number >= endOffset / fileBytes; number--) {
+      if (!files.isComplete(number)) {
+        return (number + 1) * fileBytes;
+      }
+    }
+    return endOffset;
+  }
+
+  private void addFileNumbers(long startOffset, long endOffset, LongSortedSet fileNumbers) {
+    LongStream.rangeClosed(
+            startOffset / files.getFileBytes(), (endOffset - 1) / files.getFileBytes())
+        .forEach(fileNumbers::add);
+  }
+
+  private static boolean containsOffset(List<Gap> gaps, long offset) {
+    return gaps.stream().anyMatch(gap -> gap.startOffset() <= offset && offset < gap.endOffset());
   }
 
   private static void applyEntries(
@@ -113,8 +178,10 @@ public final class JournalScanner {
     return files.getFileNumbers().tailSet(offset / files.getFileBytes());
   }
 
-  /** Returns the first valid header at or after {@code startOffset}. */
-  private @Nullable BatchHeader findHeader(long startOffset) {
+  /** Returns the first valid header after {@code previous}, or else from the checkpoint on. */
+  private @Nullable BatchHeader findNextHeader(@Nullable BatchHeader previous) throws IOException {
+    long startOffset =
+        previous == null ? manifest.checkpoint().startOffset() : previous.getEndOffset(blockBytes);
     long fileBytes = files.getFileBytes();
     for (var fileNumbers = getFileNumbersFrom(startOffset).iterator(); fileNumbers.hasNext(); ) {
       long fileOffset = fileNumbers.nextLong() * fileBytes;
@@ -123,7 +190,7 @@ public final class JournalScanner {
           offset += blockBytes) {
         BatchHeader header =
             BatchHeader.decode(manifest.salt(), offset, readRange(offset, BatchHeader.SIZE_BYTES));
-        if (header != null) {
+        if (header != null && !isSuperseded(header, previous)) {
           return header;
         }
       }
@@ -131,16 +198,19 @@ public final class JournalScanner {
     return null;
   }
 
-  private boolean isDataIntact(BatchHeader header) {
-    return hasCrc(readRange(header.getDataOffset(), header.dataBytes()), header.dataCrc());
+  private boolean isSuperseded(BatchHeader header, @Nullable BatchHeader previous) {
+    return (previous != null && header.isOlderThan(previous))
+        || header.mark().incarnation() < manifest.checkpoint().mark().incarnation()
+        || (header.startCount() < manifest.start().count()
+            && header.getEndOffset(blockBytes) > manifest.start().offset());
   }
 
   private static boolean hasCrc(ByteBuf content, int expectedCrc) {
     return Wire.computeCrc32c(content, 0, content.readableBytes()) == expectedCrc;
   }
 
-  /** Returns a view that is valid until the next call. Unreadable bytes are zero. */
-  private ByteBuf readRange(long offset, int length) {
+  /** Returns a view that is valid until the next call. Bytes that no file has are zero. */
+  private ByteBuf readRange(long offset, int length) throws IOException {
     if (offset < windowOffset || offset + length > windowOffset + window.length) {
       if (length > window.length) {
         window = new byte[length];
@@ -154,7 +224,7 @@ public final class JournalScanner {
         files.addReads(
             offset + done, Math.min(partBytes, window.length - done), window, done, reads);
       }
-      disk.readBlocking(reads);
+      RetryingReader.readFully(disk, reads);
     }
     return Unpooled.wrappedBuffer(window, (int) (offset - windowOffset), length);
   }

@@ -40,7 +40,12 @@ public final class JournalWriter {
   private long batchOffset = NO_BATCH;
   private long batchOpenNanos;
   private EventLoop.@Nullable Timer delayTimer;
-  private boolean isWriting;
+  private int startCount;
+  private int lastHeaderCrc;
+
+  /** Also true until {@link #startWriting}. */
+  private boolean isWriting = true;
+
   private boolean isLastBatchEmpty = true;
   private long windowStartNanos;
   private long windowBytes;
@@ -49,18 +54,27 @@ public final class JournalWriter {
 
   /** {@code onDurable} runs whenever the durable mark has advanced. */
   public JournalWriter(
-      EventLoop loop, DataStream stream, long salt, DiskMark durableMark, Runnable onDurable) {
+      EventLoop loop,
+      DataStream stream,
+      long salt,
+      JournalScanner.Result scan,
+      Runnable onDurable) {
     this.loop = loop;
     this.stream = stream;
     this.salt = salt;
-    this.durableMark = durableMark;
+    durableMark = scan.mark();
+    lastHeaderCrc = scan.lastHeaderCrc();
     this.onDurable = onDurable;
     incarnation = durableMark.incarnation();
     writeOffset = durableMark.offset();
   }
 
-  public void setIncarnation(long newIncarnation) {
+  /** Releases the first batch. Both manifests must have recorded {@code newStartCount}. */
+  public void startWriting(long newIncarnation, int newStartCount) {
     incarnation = newIncarnation;
+    startCount = newStartCount;
+    isWriting = false;
+    writeBatchOrDelay();
   }
 
   public DiskMark getDurableMark() {
@@ -160,14 +174,17 @@ public final class JournalWriter {
     DiskMark mark = new DiskMark(incarnation, writeOffset);
     long dataOffset = batchOffset + BatchHeader.SIZE_BYTES;
     int entryBytes = entries.writerIndex();
-    new BatchHeader(
-            batchOffset,
-            mark,
-            Math.toIntExact(stream.getEndOffset() - dataOffset),
-            stream.computeCrc32c(dataOffset, stream.getEndOffset()),
-            entryBytes,
-            Wire.computeCrc32c(entries, 0, entryBytes))
-        .encode(salt, header.clear());
+    lastHeaderCrc =
+        new BatchHeader(
+                batchOffset,
+                mark,
+                Math.toIntExact(stream.getEndOffset() - dataOffset),
+                stream.computeCrc32c(dataOffset, stream.getEndOffset()),
+                entryBytes,
+                Wire.computeCrc32c(entries, 0, entryBytes),
+                startCount,
+                lastHeaderCrc)
+            .encode(salt, header.clear());
     stream.setBytes(batchOffset, header);
     stream.appendBytes(entries, 0, entryBytes);
     entries.clear();

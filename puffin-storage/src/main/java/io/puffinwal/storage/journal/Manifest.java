@@ -23,8 +23,10 @@ public record Manifest(
     int fileBytes,
     int blockBytes,
     long salt,
-    Checkpoint checkpoint) {
-  public static final int FORMAT_VERSION = 1;
+    Checkpoint checkpoint,
+    Start start,
+    int formatVersion) {
+  public static final int FORMAT_VERSION = 2;
   public static final int SIZE_BYTES = 4096;
   private static final long MAGIC = 0x505546464e57414cL;
   private static final int CHECKSUM_BYTES = 4;
@@ -38,25 +40,60 @@ public record Manifest(
     public static final Checkpoint INITIAL = new Checkpoint(0, 0, 0, new DiskMark(0, 0));
   }
 
+  /**
+   * The last start of the store, which both copies record before its first batch is written.
+   *
+   * @param count increases with every start of this directory; 0 before the first in format 2
+   * @param offset the journal end that the start found. No batch of an earlier start extends beyond
+   *     it, whatever the files hold.
+   */
+  public record Start(int count, long offset) {}
+
+  /** Creates the manifest of a directory that has not been started. */
+  public Manifest(
+      UUID clusterId,
+      String nodeId,
+      int fileBytes,
+      int blockBytes,
+      long salt,
+      Checkpoint checkpoint) {
+    this(
+        clusterId,
+        nodeId,
+        fileBytes,
+        blockBytes,
+        salt,
+        checkpoint,
+        new Start(0, 0),
+        FORMAT_VERSION);
+  }
+
   /** The manifest is intact, but has a format that this release cannot read. */
   public static final class UnsupportedFormatException extends RuntimeException {
     private static final long serialVersionUID = 1;
 
     UnsupportedFormatException(int formatVersion) {
       super(
-          "Data directory has formatVersion=%d, but this release reads only %d. Upgrade the node."
+          "Data directory has formatVersion=%d, but this release reads only up to %d. Upgrade the node."
               .formatted(formatVersion, FORMAT_VERSION));
     }
   }
 
   public Manifest withCheckpoint(Checkpoint newCheckpoint) {
-    return new Manifest(clusterId, nodeId, fileBytes, blockBytes, salt, newCheckpoint);
+    return new Manifest(
+        clusterId, nodeId, fileBytes, blockBytes, salt, newCheckpoint, start, formatVersion);
+  }
+
+  /** Also migrates the manifest to the current format. */
+  public Manifest withStart(Start newStart) {
+    return new Manifest(
+        clusterId, nodeId, fileBytes, blockBytes, salt, checkpoint, newStart, FORMAT_VERSION);
   }
 
   public byte[] encode() {
     byte[] bytes = new byte[SIZE_BYTES];
     ByteBuf out = Unpooled.wrappedBuffer(bytes).writerIndex(CHECKSUM_BYTES);
-    out.writeLong(MAGIC).writeInt(FORMAT_VERSION);
+    out.writeLong(MAGIC).writeInt(formatVersion);
     Wire.writeUuid(out, clusterId);
     Wire.writeString(out, nodeId);
     out.writeInt(fileBytes).writeInt(blockBytes).writeLong(salt);
@@ -65,6 +102,8 @@ public record Manifest(
     Wire.writeVarLong(out, checkpoint.archiveEndOffset());
     Wire.writeVarLong(out, checkpoint.mark().incarnation());
     Wire.writeVarLong(out, checkpoint.mark().offset());
+    Wire.writeVarLong(out, start.count());
+    Wire.writeVarLong(out, start.offset());
     out.setInt(0, computeChecksum(out));
     return bytes;
   }
@@ -83,7 +122,7 @@ public record Manifest(
       throw new MalformedDataException("Manifest fails its checksum");
     }
     int formatVersion = in.readInt();
-    if (formatVersion != FORMAT_VERSION) {
+    if (formatVersion != FORMAT_VERSION && formatVersion != Format1.VERSION) {
       throw new UnsupportedFormatException(formatVersion);
     }
     Manifest manifest =
@@ -97,7 +136,9 @@ public record Manifest(
                 Wire.readVarLong(in),
                 Wire.readVarLong(in),
                 Wire.readVarLong(in),
-                new DiskMark(Wire.readVarLong(in), Wire.readVarLong(in))));
+                new DiskMark(Wire.readVarLong(in), Wire.readVarLong(in))),
+            new Start(Wire.readVarInt(in), Wire.readVarLong(in)),
+            formatVersion);
     if (manifest.fileBytes < StoreSettings.MIN_FILE_BYTES
         || Integer.bitCount(manifest.fileBytes) != 1) {
       throw new MalformedDataException("Invalid manifest: fileBytes=" + manifest.fileBytes);

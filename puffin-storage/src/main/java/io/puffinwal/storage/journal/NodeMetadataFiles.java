@@ -40,7 +40,7 @@ public final class NodeMetadataFiles {
         new MirroredFiles<>(
             disk,
             FILE_NAMES,
-            getReservedBytes(manifest),
+            getReservedBytes(manifest.fileBytes()),
             content -> decodeCopy(manifest.salt(), content),
             Comparator.comparingLong(Copy::version));
     if (!files.getIntactValues().isEmpty()) {
@@ -53,7 +53,8 @@ public final class NodeMetadataFiles {
   /** Creates both copies with an empty value. Blocks. */
   public static void createFiles(Disk disk, Manifest manifest) throws IOException {
     byte[] content =
-        Arrays.copyOf(encodeCopy(manifest.salt(), 0, new byte[0]), getReservedBytes(manifest));
+        Arrays.copyOf(
+            encodeCopy(manifest.salt(), 0, new byte[0]), getReservedBytes(manifest.fileBytes()));
     for (String fileName : FILE_NAMES) {
       disk.createFileBlocking(fileName, content);
     }
@@ -74,8 +75,9 @@ public final class NodeMetadataFiles {
     value = newValue.clone();
   }
 
-  private static int getReservedBytes(Manifest manifest) {
-    return Math.min(manifest.fileBytes(), MAX_RESERVED_BYTES);
+  /** Returns the size of each copy in a directory whose data files have {@code fileBytes}. */
+  public static int getReservedBytes(int fileBytes) {
+    return Math.min(fileBytes, MAX_RESERVED_BYTES);
   }
 
   private static byte[] encodeCopy(long salt, long version, byte[] value) {

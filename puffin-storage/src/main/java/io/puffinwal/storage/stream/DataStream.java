@@ -7,6 +7,7 @@ import io.puffinwal.storage.disk.Disk.Read;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.stream.LongStream;
 import java.util.zip.CRC32C;
 
 /**
@@ -114,7 +115,7 @@ public final class DataStream {
   public void flush(Runnable onDurable) {
     appendZeros((int) -getEndOffset() & (disk.getBlockBytes() - 1));
     flushes.add(new Flush(getEndOffset(), onDurable));
-    prepareFiles(0, false);
+    prepareFiles(getReservedBytes(), false);
     continueWriting();
   }
 
@@ -122,7 +123,7 @@ public final class DataStream {
   public void prepareFiles(long lookaheadBytes, boolean isPreallocationAllowed) {
     while (nextFileNumber * fileBytes < getEndOffset() + lookaheadBytes) {
       long fileNumber = nextFileNumber++;
-      if (!hasFile(fileNumber)) {
+      if (!files.isComplete(fileNumber)) {
         pool.acquireFile(
             getId().getFileName(fileNumber),
             isPreallocationAllowed,
@@ -134,8 +135,30 @@ public final class DataStream {
     }
   }
 
+  /**
+   * Returns the bytes after a flush whose file must exist before it is written. The file of the
+   * journal's next header thus always exists, and its absence is a loss, not the journal's end.
+   */
+  private int getReservedBytes() {
+    return getId() == StreamId.JOURNAL ? 1 : 0;
+  }
+
+  private boolean hasFilesFor(Flush flush) {
+    long endOffset = flush.endOffset() + getReservedBytes();
+    for (long offset = getDurableOffset();
+        offset < endOffset;
+        offset = (offset | (fileBytes - 1)) + 1) {
+      if (!files.isComplete(offset / fileBytes)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   private void continueWriting() {
-    while (!flushes.isEmpty() && flushes.element().endOffset() <= getDurableOffset()) {
+    while (!flushes.isEmpty()
+        && flushes.element().endOffset() <= getDurableOffset()
+        && hasFilesFor(flushes.element())) {
       flushes.remove().onDurable().run();
     }
     if (isWriting || flushes.isEmpty() || latch.isStopped()) {
@@ -143,7 +166,7 @@ public final class DataStream {
     }
     long start = getDurableOffset();
     String fileName = files.findFileName(start / fileBytes);
-    if (fileName == null) {
+    if (fileName == null || !hasFilesFor(flushes.element())) {
       return;
     }
     long end = Math.min(flushes.getLast().endOffset(), (start | (fileBytes - 1)) + 1);
@@ -157,6 +180,9 @@ public final class DataStream {
             () -> {
               isWriting = false;
               writtenBytes += end - start;
+              long blockOffset = end - disk.getBlockBytes();
+              files.setFingerprint(
+                  new Fingerprint(getId(), blockOffset, computeCrc32c(blockOffset, end)));
               buffer.setDurableOffset(end);
               continueWriting();
             }));
@@ -187,6 +213,17 @@ public final class DataStream {
   /** Returns the numbers of the files that end at or below {@code offset}, in ascending order. */
   public long[] listFilesBelow(long offset) {
     return files.getFileNumbers().headSet(offset / fileBytes).toLongArray();
+  }
+
+  /**
+   * Returns the numbers of the files that are neither missing nor truncated, in ascending order.
+   */
+  public LongStream listCompleteFiles() {
+    return files.getFileNumbers().longStream().filter(files::isComplete);
+  }
+
+  List<Fingerprint> listFingerprints() {
+    return files.listFingerprints();
   }
 
   /** Returns a durable file that nothing refers to any more to the pool. */

@@ -1,6 +1,7 @@
 package io.puffinwal.storage.stream;
 
 import io.puffinwal.storage.disk.Disk;
+import java.io.IOException;
 import java.util.function.Consumer;
 
 /**
@@ -18,16 +19,20 @@ public final class FailureLatch {
   /** Returns a completion that runs {@code onSuccess} unless any operation has failed. */
   public Disk.Completion createCompletion(Runnable onSuccess) {
     return failure -> {
-      if (isStopped) {
-        return;
-      }
-      if (failure == null) {
+      if (failure != null) {
+        reportFailure(failure);
+      } else if (!isStopped) {
         onSuccess.run();
-      } else {
-        isStopped = true;
-        onFailure.accept(failure);
       }
     };
+  }
+
+  /** Stops, and reports {@code cause} if it is the first failure. */
+  public void reportFailure(IOException cause) {
+    if (!isStopped) {
+      isStopped = true;
+      onFailure.accept(cause);
+    }
   }
 
   /** Stops without reporting a failure. */

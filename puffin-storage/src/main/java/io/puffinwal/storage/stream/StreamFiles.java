@@ -5,6 +5,8 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectAVLTreeMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectSortedMap;
 import it.unimi.dsi.fastutil.longs.LongSortedSet;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** The existing files of one stream, by file number. */
@@ -12,17 +14,23 @@ public final class StreamFiles {
   private final StreamId id;
   private final int fileBytes;
   private final Long2ObjectSortedMap<String> names = new Long2ObjectAVLTreeMap<>();
+  private final Map<Long, Long> truncatedSizes = new TreeMap<>();
+  private final Long2ObjectSortedMap<Fingerprint> fingerprints = new Long2ObjectAVLTreeMap<>();
 
-  /** Selects the files of stream {@code id} from {@code fileNames}. */
-  public StreamFiles(StreamId id, int fileBytes, List<String> fileNames) {
+  /** Selects the files of stream {@code id} from {@code fileSizes}, which lists the directory. */
+  public StreamFiles(StreamId id, int fileBytes, Map<String, Long> fileSizes) {
     this.id = id;
     this.fileBytes = fileBytes;
-    for (String fileName : fileNames) {
-      long fileNumber = id.parseFileNumber(fileName);
-      if (fileNumber >= 0) {
-        names.put(fileNumber, fileName);
-      }
-    }
+    fileSizes.forEach(
+        (fileName, sizeBytes) -> {
+          long fileNumber = id.parseFileNumber(fileName);
+          if (fileNumber >= 0) {
+            names.put(fileNumber, fileName);
+            if (sizeBytes < fileBytes) {
+              truncatedSizes.put(fileNumber, sizeBytes);
+            }
+          }
+        });
   }
 
   public StreamId getId() {
@@ -42,26 +50,49 @@ public final class StreamFiles {
     return names.get(fileNumber);
   }
 
-  /** Adds the reads of a stream range to {@code reads}, except for parts whose file is missing. */
+  /** Returns true if the file exists and is not truncated. Only such a file is written. */
+  public boolean isComplete(long fileNumber) {
+    return names.containsKey(fileNumber) && !truncatedSizes.containsKey(fileNumber);
+  }
+
+  /** Returns {@code offset}, or the start of the next file if it is inside an incomplete one. */
+  public long findWritableOffset(long offset) {
+    return isComplete(offset / fileBytes) ? offset : Math.ceilDiv(offset, fileBytes) * fileBytes;
+  }
+
+  /** Adds the reads of a stream range to {@code reads}, except for parts that no file has. */
   public void addReads(
       long offset, int length, byte[] destination, int destinationOffset, List<Read> reads) {
     for (int done = 0; done < length; ) {
       long fileOffset = (offset + done) % fileBytes;
       int partLength = (int) Math.min(length - done, fileBytes - fileOffset);
       String fileName = findFileName((offset + done) / fileBytes);
-      if (fileName != null) {
+      long sizeBytes = truncatedSizes.getOrDefault((offset + done) / fileBytes, (long) fileBytes);
+      if (fileName != null && fileOffset < sizeBytes) {
+        int readLength = (int) Math.min(partLength, sizeBytes - fileOffset);
         reads.add(
-            new Read(fileName, fileOffset, partLength, destination, destinationOffset + done));
+            new Read(fileName, fileOffset, readLength, destination, destinationOffset + done));
       }
       done += partLength;
     }
   }
 
+  List<Fingerprint> listFingerprints() {
+    return List.copyOf(fingerprints.values());
+  }
+
+  void setFingerprint(Fingerprint fingerprint) {
+    fingerprints.put(fingerprint.blockOffset() / fileBytes, fingerprint);
+  }
+
   void addFile(long fileNumber) {
+    truncatedSizes.remove(fileNumber);
     names.put(fileNumber, id.getFileName(fileNumber));
   }
 
   String removeFile(long fileNumber) {
+    truncatedSizes.remove(fileNumber);
+    fingerprints.remove(fileNumber);
     return names.remove(fileNumber);
   }
 }

@@ -2,6 +2,8 @@ package io.puffinwal.storage.stream;
 
 import io.puffinwal.storage.disk.Disk;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
 
 /** The streams of one store and the file pool that they share. */
 public record Streams(DataStream journal, DataStream archive, FilePool pool) {
@@ -9,17 +11,17 @@ public record Streams(DataStream journal, DataStream archive, FilePool pool) {
   public static Streams open(
       Disk disk,
       FailureLatch latch,
-      List<String> fileNames,
-      int fileBytes,
+      Map<String, Long> fileSizes,
+      StreamFiles journalFiles,
+      StreamFiles archiveFiles,
       long cacheBytes,
       long journalEndOffset,
       long archiveEndOffset) {
-    FilePool pool = new FilePool(disk, latch, fileBytes, fileNames);
-    StreamFiles journalFiles = new StreamFiles(StreamId.JOURNAL, fileBytes, fileNames);
-    StreamFiles archiveFiles = new StreamFiles(StreamId.ARCHIVE, fileBytes, fileNames);
+    FilePool pool = new FilePool(disk, latch, journalFiles.getFileBytes(), fileSizes);
     return new Streams(
         new DataStream(journalFiles, pool, disk, latch, cacheBytes, journalEndOffset),
-        new DataStream(archiveFiles, pool, disk, latch, 0, archiveEndOffset),
+        new DataStream(
+            archiveFiles, pool, disk, latch, 0, archiveFiles.findWritableOffset(archiveEndOffset)),
         pool);
   }
 
@@ -29,5 +31,12 @@ public record Streams(DataStream journal, DataStream archive, FilePool pool) {
 
   public long getUsedBytes() {
     return journal.getUsedBytes() + archive.getUsedBytes();
+  }
+
+  /** Returns the fingerprints of the durable content of all files. */
+  public List<Fingerprint> listFingerprints() {
+    return Stream.of(journal, archive)
+        .flatMap(stream -> stream.listFingerprints().stream())
+        .toList();
   }
 }

@@ -68,8 +68,12 @@ class CheckpointScheduleTest {
   }
 
   private static void stallManifestWrites(StoreFixture fixture) {
+    // A start writes the manifest too, before its first batch.
+    long initialOffset = fixture.store.getDurableOffset();
     fixture.isStalled =
         (method, arguments) ->
-            method.equals("write") && arguments.getFirst().toString().startsWith("manifest");
+            method.equals("write")
+                && arguments.getFirst().toString().startsWith("manifest")
+                && fixture.store.getDurableOffset() > initialOffset;
   }
 }

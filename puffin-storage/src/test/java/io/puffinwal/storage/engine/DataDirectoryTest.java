@@ -83,14 +83,14 @@ class DataDirectoryTest {
   void refusesALaterFormatVersion() throws IOException {
     DataDirectory.format(directory, CLUSTER_ID, "node-1", SETTINGS);
     Path manifest = directory.resolve("manifest-a");
-    ByteBuffer content = ByteBuffer.wrap(Files.readAllBytes(manifest)).putInt(12, 2);
+    ByteBuffer content = ByteBuffer.wrap(Files.readAllBytes(manifest)).putInt(12, 3);
     content.putInt(
         0, Wire.computeCrc32c(Unpooled.wrappedBuffer(content), 4, Manifest.SIZE_BYTES - 4));
     Files.write(manifest, content.array());
 
     assertThatThrownBy(() -> DataDirectory.inspect(directory))
         .isInstanceOf(IOException.class)
-        .hasMessageContaining("formatVersion=2");
+        .hasMessageContaining("formatVersion=3");
   }
 
   @Test

@@ -198,6 +198,9 @@ class RecoveryTest {
 
   @Test
   void makesUnsyncedBytesDurableBeforeReportingThem() {
+    // One file holds all batches, so that each is a single write.
+    StoreFixture fixture =
+        new StoreFixture(1, StoreFixture.SMALL_SETTINGS.withFileBytes(32 << 10), 200);
     for (int end = 1; end <= 20; end++) {
       fixture.disk.failNextWrite();
       fixture.appendRecords(fixture.getOrCreateLog(0), 1);

@@ -1,0 +1,109 @@
+package io.puffinwal.storage.engine;
+
+import io.puffinwal.storage.disk.Disk;
+import io.puffinwal.storage.disk.FileChange;
+import io.puffinwal.storage.disk.FileDisk;
+import io.puffinwal.storage.journal.ManifestFiles;
+import io.puffinwal.storage.journal.NodeMetadataFiles;
+import io.puffinwal.storage.stream.FilePool;
+import io.puffinwal.storage.stream.StreamId;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Finds what other processes do to the files of a running store. A removed, replaced or resized
+ * file stops the store, because a restart would not find what it acknowledges; that restart
+ * determines the loss. A file that was written in place has its records verified and its state
+ * rewritten.
+ */
+final class FileMonitor {
+  private static final Logger LOGGER = LoggerFactory.getLogger(FileMonitor.class);
+  private static final long CHECK_INTERVAL_NANOS = 1_000_000_000;
+
+  private final StoreContext context;
+  private final Disk disk;
+  private final ExtentLoader loader;
+  private final Runnable rewriteState;
+  private List<Runnable> pendingCallbacks = new ArrayList<>();
+  private boolean isChecking;
+
+  /** {@code loader} must bypass the cache. */
+  FileMonitor(StoreContext context, Disk disk, ExtentLoader loader, Runnable rewriteState) {
+    this.context = context;
+    this.disk = disk;
+    this.loader = loader;
+    this.rewriteState = rewriteState;
+  }
+
+  void scheduleChecks() {
+    context.scheduleStep(CHECK_INTERVAL_NANOS, () -> checkFiles(this::scheduleChecks));
+  }
+
+  /** Runs {@code onChecked} after a check that starts after this call, unless the store stops. */
+  void checkFiles(Runnable onChecked) {
+    pendingCallbacks.add(onChecked);
+    startPendingCheck();
+  }
+
+  private void startPendingCheck() {
+    if (!isChecking && !pendingCallbacks.isEmpty()) {
+      isChecking = true;
+      List<Runnable> callbacks = pendingCallbacks;
+      pendingCallbacks = new ArrayList<>();
+      disk.findChangedFiles(changes -> handleChanges(changes, () -> finishCheck(callbacks)));
+    }
+  }
+
+  private void finishCheck(List<Runnable> callbacks) {
+    isChecking = false;
+    callbacks.forEach(Runnable::run);
+    startPendingCheck();
+  }
+
+  private void handleChanges(List<FileChange> changes, Runnable onChecked) {
+    Set<String> modifiedFiles = new TreeSet<>();
+    for (FileChange change : changes) {
+      if (!isStoreFile(change.fileName())) {
+        continue;
+      }
+      if (change.kind() == FileChange.Kind.MODIFIED) {
+        modifiedFiles.add(change.fileName());
+      } else {
+        context
+            .latch()
+            .reportFailure(
+                new IOException(
+                    ("A file of the data directory was changed while in use: file=%s change=%s. "
+                            + "Check the mount and other programs, then start the node to repair it.")
+                        .formatted(change.fileName(), change.kind())));
+      }
+    }
+    if (context.latch().isStopped()) {
+      return;
+    }
+    if (modifiedFiles.isEmpty()) {
+      onChecked.run();
+      return;
+    }
+    LOGGER.warn(
+        "Verifying files that another process modified: fileCount={} firstFile={}",
+        modifiedFiles.size(),
+        modifiedFiles.iterator().next());
+    rewriteState.run();
+    FileVerifier.startVerification(context, loader, modifiedFiles, onChecked);
+  }
+
+  private static boolean isStoreFile(String fileName) {
+    return fileName.equals(FileDisk.LOCK_FILE)
+        || ManifestFiles.FILE_NAMES.contains(fileName)
+        || NodeMetadataFiles.FILE_NAMES.contains(fileName)
+        || fileName.startsWith(FilePool.FREE_PREFIX)
+        || Arrays.stream(StreamId.values()).anyMatch(id -> id.parseFileNumber(fileName) >= 0);
+  }
+}

@@ -1,0 +1,142 @@
+package io.puffinwal.storage.engine;
+
+import io.puffinwal.protocol.RecordBatch;
+import io.puffinwal.storage.StoredLog;
+import io.puffinwal.storage.disk.Disk;
+import io.puffinwal.storage.disk.RetryingReader;
+import io.puffinwal.storage.index.Extent;
+import io.puffinwal.storage.journal.NodeMetadataFiles;
+import io.puffinwal.storage.stream.FailureLatch;
+import io.puffinwal.storage.stream.Streams;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.UUID;
+
+/**
+ * Reads the logs of a stopped node, in any supported format, and never modifies its disk. All
+ * methods block. Not thread-safe.
+ */
+public final class OfflineStore implements AutoCloseable {
+  private static final int MAX_PROBLEM_COUNT = 100;
+  private static final int READ_BYTES = 4 << 20;
+
+  private final Disk disk;
+  private final Recovery recovery;
+  private final ExtentLoader loader;
+  private final DamageTracker damage;
+  private final List<String> problems = new ArrayList<>();
+
+  /** Replays the journal. {@link #close} closes {@code disk}. */
+  public OfflineStore(Disk disk) throws IOException {
+    this.disk = disk;
+    recovery = Recovery.readDirectory(disk);
+    damage = new DamageTracker(recovery.table());
+    Streams streams = recovery.openStreams(disk, new FailureLatch(_ -> {}), 0);
+    loader =
+        new ExtentLoader(streams, new BufferPool(), false, RetryingReader.createBlocking(disk));
+    if (recovery.manifestFiles().hasDamagedCopy()) {
+      addProblem("One of the two manifest copies is damaged or missing");
+    }
+    int intactCopyCount = recovery.nodeMetadata().getIntactCopyCount();
+    if (recovery.scan().startCount() > 0 && intactCopyCount < NodeMetadataFiles.FILE_NAMES.size()) {
+      addProblem("Node metadata is damaged or missing: intactCopyCount=" + intactCopyCount);
+    }
+    recovery.scan().gaps().forEach(gap -> addProblem("Journal entries are unreadable: " + gap));
+  }
+
+  public UUID getClusterId() {
+    return recovery.manifestFiles().getManifest().clusterId();
+  }
+
+  public String getNodeId() {
+    return recovery.manifestFiles().getManifest().nodeId();
+  }
+
+  /** See {@link JournalStore#getNodeMetadata}. */
+  public byte[] getNodeMetadata() {
+    return recovery.nodeMetadata().getValue();
+  }
+
+  /** See {@link JournalStore#hasLostState}. */
+  public boolean hasLostState() {
+    return recovery.hasLostState();
+  }
+
+  public List<StoredLog> listLogs() {
+    return Collections.unmodifiableList(recovery.table().listLogs());
+  }
+
+  /**
+   * Returns up to 4 MiB of consecutive, verified records from {@code startIndex} on. If the batch
+   * is empty, {@link StoredLog#findStoredIndex} skips the records that could not be read.
+   */
+  public RecordBatch readRecords(StoredLog log, long startIndex) {
+    List<RecordBatch> results = new ArrayList<>();
+    new RecordRead(
+            loader,
+            new ProblemRecorder(),
+            (IndexedLog) log,
+            startIndex,
+            Long.MAX_VALUE,
+            READ_BYTES,
+            records -> results.add(records.copy()))
+        .startRound();
+    return results.getFirst();
+  }
+
+  /** Returns one description per finding so far, at most 100. */
+  public List<String> listProblems() {
+    return List.copyOf(problems);
+  }
+
+  /** Returns the number of records that reads have found damaged or unreadable. */
+  public long getDamagedRecordCount() {
+    return damage.getDamagedRecordCount();
+  }
+
+  @Override
+  public void close() {
+    disk.close();
+  }
+
+  Recovery getRecovery() {
+    return recovery;
+  }
+
+  private void addProblem(String description) {
+    if (problems.size() < MAX_PROBLEM_COUNT) {
+      problems.add(description);
+    }
+  }
+
+  private final class ProblemRecorder implements DamageHandler {
+    @Override
+    public void handleDamage(IndexedLog log, long startIndex, long endIndex) {
+      damage.handleDamage(log, startIndex, endIndex);
+      addProblem(
+          "Records are damaged: id=%s indexes=[%d,%d)"
+              .formatted(log.getId(), startIndex, endIndex));
+    }
+
+    @Override
+    public void handleUnreadable(IndexedLog log, Extent extent, Disk.ReadFailure failure) {
+      long initialCount = damage.getDamagedRecordCount();
+      damage.handleUnreadable(log, extent, failure);
+      if (damage.getDamagedRecordCount() > initialCount) {
+        addProblem(
+            "Records are unreadable: id=%s indexes=[%d,%d) file=%s cause=%s"
+                .formatted(
+                    log.getId(),
+                    extent.firstIndex(),
+                    extent.endIndex(),
+                    failure.read().fileName(),
+                    failure.cause()));
+      }
+    }
+
+    @Override
+    public void handleReadable(IndexedLog log) {}
+  }
+}

@@ -1,0 +1,129 @@
+package io.puffinwal.storage.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.puffinwal.storage.DiskMark;
+import io.puffinwal.storage.StoredLog;
+import io.puffinwal.storage.disk.MemoryDisk;
+import io.puffinwal.storage.stream.StreamId;
+import java.time.Duration;
+import java.util.Arrays;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Files that change while the store is closed. */
+class MissingFileTest {
+  enum Fault {
+    DELETE,
+    TRUNCATE,
+    ZERO,
+    COPY_OTHER_FILE
+  }
+
+  private final StoreFixture fixture = new StoreFixture(1, StoreFixture.SMALL_SETTINGS, 200);
+
+  /** Leaves records in the archive, before the checkpoint and after it, and released files. */
+  @BeforeEach
+  void writeMixedLifetimes() {
+    StoredLog shortLivedLog = fixture.getOrCreateLog(1);
+    for (int round = 0; round < 300; round++) {
+      fixture.appendRecords(shortLivedLog, 30);
+      fixture.trimLog(shortLivedLog, Math.max(0, shortLivedLog.getState().position().end() - 100));
+      fixture.appendRecords(fixture.getOrCreateLog(0), 1);
+      fixture.loop.runFor(Duration.ofMillis(50));
+    }
+    fixture.loop.runFor(Duration.ofSeconds(1));
+    assertThat(fixture.listFiles("archive-")).isNotEmpty();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void knowsEveryLostRecordAtStartAndStoresItsRepair(Fault fault) {
+    MemoryDisk.Snapshot intact = fixture.disk.createSnapshot();
+    DiskMark mark = fixture.store.getDurableMark();
+    byte[] otherContent = fixture.disk.getContent(fixture.listFiles("journal-").getFirst()).clone();
+    int damagedFileCount = 0;
+
+    for (String fileName : fixture.disk.listFiles()) {
+      fixture.disk.restoreSnapshot(intact);
+      switch (fault) {
+        case DELETE -> fixture.disk.deleteFile(fileName);
+        case TRUNCATE -> fixture.disk.truncateFile(fileName, 1000);
+        case ZERO -> Arrays.fill(fixture.disk.getContent(fileName), (byte) 0);
+        case COPY_OTHER_FILE -> fixture.disk.replaceFile(fileName, otherContent);
+      }
+      fixture.openStore();
+
+      // Other content in the journal's last file is a rollback, which a store cannot detect.
+      if (!fixture.store.hasLostState() && (fault == Fault.DELETE || fault == Fault.TRUNCATE)) {
+        assertThat(fixture.store.getDurableMark()).as(fileName).isEqualTo(mark);
+      }
+      long initialDamagedCount = fixture.store.getStatistics().damagedRecordCount();
+      fixture.store.listLogs().forEach(fixture::countReadableRecords);
+      assertThat(fixture.store.getStatistics().damagedRecordCount())
+          .as(fileName)
+          .isEqualTo(initialDamagedCount);
+      damagedFileCount += initialDamagedCount > 0 ? 1 : 0;
+      assertRepairIsDurable();
+    }
+    assertThat(damagedFileCount).isGreaterThan(5);
+  }
+
+  private void assertRepairIsDurable() {
+    fixture.beginIncarnation();
+    StoredLog log = fixture.getOrCreateLog(0);
+    fixture.store.write(
+        log, TestRecords.createState(0, 1500), fixture.records.createBatch(log.getId(), 0, 1500));
+    fixture.loop.runFor(Duration.ofSeconds(3));
+    fixture.restartAfterPowerLoss();
+
+    assertThat(fixture.failures).isEmpty();
+    assertThat(fixture.store.hasLostState()).isFalse();
+    assertThat(fixture.countReadableRecords(fixture.getOrCreateLog(0))).isEqualTo(1500);
+    assertThat(fixture.disk.listFiles())
+        .contains("manifest-a", "manifest-b", "metadata-a", "metadata-b");
+  }
+
+  @Test
+  void reportsLostStateIfTheLastFilesAreDeletedWhereverTheJournalEnds() {
+    for (int batch = 0; batch < 100; batch++) {
+      fixture.appendRecords(fixture.getOrCreateLog(0), 1);
+      fixture.waitUntilDurable();
+      String lastFile = StreamId.JOURNAL.getFileName((fixture.store.getWriteOffset() - 1) / 8192);
+      MemoryDisk.Snapshot intact = fixture.disk.createSnapshot();
+      fixture.disk.losePower();
+      fixture.listFiles("journal-").stream()
+          .filter(name -> name.compareTo(lastFile) >= 0)
+          .forEach(fixture.disk::deleteFile);
+
+      fixture.openStore();
+
+      assertThat(fixture.store.hasLostState()).isTrue();
+      fixture.disk.restoreSnapshot(intact);
+      fixture.restartAfterPowerLoss();
+    }
+  }
+
+  @Test
+  void reportsLostStateIfBothCopiesOfTheNodeMetadataAreMissing() {
+    fixture.disk.deleteFile("metadata-a");
+    fixture.disk.deleteFile("metadata-b");
+
+    fixture.openStore();
+
+    assertThat(fixture.store.hasLostState()).isTrue();
+    assertRepairIsDurable();
+  }
+
+  @Test
+  void refusesAManifestOfAnotherDirectory() {
+    StoreFixture other = new StoreFixture(2, StoreFixture.SMALL_SETTINGS, 200);
+
+    fixture.disk.replaceFile("manifest-a", other.disk.getContent("manifest-a"));
+
+    assertThatThrownBy(fixture::openStore).hasMessageContaining("different data directories");
+  }
+}
