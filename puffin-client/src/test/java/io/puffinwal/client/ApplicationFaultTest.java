@@ -187,13 +187,15 @@ final class ApplicationFaultTest {
   }
 
   @Test
-  void closesWhileTheCommonPoolIsBlocked() {
+  void closesWhileTheCommonPoolIsBlocked() throws InterruptedException {
     Semaphore permits = new Semaphore(0);
-    int taskCount = 2 * ForkJoinPool.getCommonPoolParallelism();
+    int taskCount = ForkJoinPool.getCommonPoolParallelism();
+    CountDownLatch started = new CountDownLatch(taskCount);
     try {
       for (int count = 0; count < taskCount; count++) {
-        ForkJoinPool.commonPool().execute(permits::acquireUninterruptibly);
+        ForkJoinPool.commonPool().execute(() -> {started.countDown(); permits.acquireUninterruptibly();});
       }
+ started.await();
       client.close();
       assertThat(writer.waitForTermination()).isDone();
     } finally {
