@@ -14,6 +14,9 @@ import java.util.concurrent.Flow;
  *
  * <p>A stream delivers non-empty lists of consecutive records, one list per unit of demand, and
  * prefetches a bounded amount. Each subscription reads independently; cancel it to stop early.
+ *
+ * <p>If {@code onSubscribe} or {@code onNext} throws, the stream ends and {@code onError} receives
+ * that exception.
  */
 public interface LogReader {
   /** Returns the log's name. */
@@ -38,8 +41,8 @@ public interface LogReader {
 
   /**
    * Streams a range, and completes at {@code endSequenceExclusive} or at the end that the log had
-   * at subscription, whichever is lower. Fails with {@link UnavailableException} if the nodes that
-   * hold the next record deliver nothing for the operation timeout.
+   * when the replay started, whichever is lower. Fails with {@link UnavailableException} if the
+   * nodes that hold the next record deliver nothing for the operation timeout.
    */
   Flow.Publisher<List<LogRecord>> replayRecords(
       long startSequenceInclusive, long endSequenceExclusive);

@@ -14,7 +14,9 @@ import java.util.concurrent.CompletableFuture;
  * }</pre>
  *
  * <p>No method blocks, except {@link #close}. Futures, callbacks and subscribers run on one of the
- * client's I/O threads and must not block it. Cancelling a future does not cancel its operation.
+ * client's I/O threads and must not block it: there, waiting for an incomplete future of a client,
+ * or for one of its dependent stages, throws {@link IllegalStateException}. Completing or
+ * cancelling a future does not affect its operation.
  *
  * <p>Every operation except an append fails with {@link UnavailableException} after the operation
  * timeout, with {@link RequestRefusedException} as soon as the cluster refuses it permanently, and
@@ -86,7 +88,8 @@ public interface PuffinClient extends AutoCloseable {
 
   /**
    * Closes all writers as {@link LogWriter#close} does, fails pending operations and streams, and
-   * releases the connections and threads. Waits for that unless it is called on an I/O thread.
+   * releases the connections and threads. Waits for that unless it is called on an I/O thread. If a
+   * callback blocks an I/O thread for 10 s, it interrupts that thread and returns.
    */
   @Override
   void close();

@@ -193,9 +193,14 @@ final class ApplicationFaultTest {
     CountDownLatch started = new CountDownLatch(taskCount);
     try {
       for (int count = 0; count < taskCount; count++) {
-        ForkJoinPool.commonPool().execute(() -> {started.countDown(); permits.acquireUninterruptibly();});
+        ForkJoinPool.commonPool()
+            .execute(
+                () -> {
+                  started.countDown();
+                  permits.acquireUninterruptibly();
+                });
       }
- started.await();
+      started.await();
       client.close();
       assertThat(writer.waitForTermination()).isDone();
     } finally {

@@ -138,8 +138,7 @@ public final class EndpointProbe {
     boolean hasMajority = 2 * unconfirmed.size() < channels.size();
     boolean haveAllFailed = failures.keySet().containsAll(unconfirmed);
     // The wait exceeds a channel's backoff, so each failed endpoint is tried again before a
-    // minority
-    // decides.
+    // minority decides.
     boolean hasWaited = ticksSinceFirstState >= CONFIRMATION_WAIT_TICKS;
     if (isClusterKnown
         || (hasWaited ? hasMajority || haveAllFailed : hasMajority && haveAllFailed)) {

@@ -28,6 +28,8 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed channel operation closes the channel.
 final class NettyConnection extends ChannelInboundHandlerAdapter implements Connection {
+  private static final String OUT_OF_MEMORY_CAUSE = "out of memory";
+
   /** An aborted connection flushes a queue up to this size, which may end with the cause. */
   private static final int MAX_ABORT_FLUSH_BYTES = 16 << 10;
 
@@ -264,7 +266,13 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
 
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-    closeWithCause(ConnectionErrors.describeError(cause));
+    // A partly read stream must close even if the heap has no space for a description.
+    String description = OUT_OF_MEMORY_CAUSE;
+    try {
+      description = ConnectionErrors.describeError(cause);
+    } finally {
+      closeWithCause(description);
+    }
   }
 
   private void readFrames(ByteBuf in) {
