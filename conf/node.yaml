@@ -12,6 +12,7 @@ storage:
 
 zookeeper:
   connectString: zk-a.puffin.example.com:2181,zk-b.puffin.example.com:2181,zk-c.puffin.example.com:2181
+  # secretFile: zookeeper.secret  # Required if the ensemble has other clients.
   tls:
     keyStoreFile: zookeeper-tls/puffin-node-a1.pem
     trustStoreFile: zookeeper-tls/ca.crt

@@ -10,6 +10,41 @@ groups:
         annotations:
           summary: No storage node answers scrapes.
           action: Run `puffin cluster health`. If it succeeds, check the scrape configuration.
+      - alert: PuffinNoScrapeTargets
+        expr: absent(up{job="puffin"})
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: Prometheus has no storage node to scrape, so no other alert can fire.
+          action: Run `puffin cluster health`, and check service discovery.
+      - alert: PuffinScrapeTargetsMissing
+        expr: max(sum by (instance) (puffin_cluster_nodes)) - count(up{job="puffin"}) > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} registered nodes are not scrape targets."
+          action: Compare `puffin cluster status` with Prometheus's targets.
+      - alert: PuffinZooKeeperDisconnected
+        expr: puffin_zookeeper_connected == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} cannot use ZooKeeper, and would not serve after a restart."
+          action: Restart no node. Restore a majority of the ZooKeeper servers, or correct what its log names.
+      - alert: PuffinZooKeeperServerDown
+        expr: max(puffin_zookeeper_unavailable_servers) > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} ZooKeeper servers are unreachable or outside the quorum."
+          action: Run `puffin cluster health` to name them, and restore them before any zone is taken down.
+      - alert: PuffinZnodesUnprotected
+        expr: max(puffin_zookeeper_unprotected) == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: Other clients of the ZooKeeper ensemble can change the cluster's membership.
+          action: Set the same zookeeper.secretFile on all nodes.
       - alert: PuffinQuorumLost
         # An isolated node reaches no quorum either, but its cluster state falls behind.
         expr: >-
@@ -97,15 +132,15 @@ groups:
           summary: "{{ $labels.instance }} keeps refusing requests for lack of a right."
           action: Check that all nodes have the same access rules.
       - alert: PuffinCertificateExpiring
-        expr: puffin_tls_certificate_expiry_timestamp_seconds - time() < 14 * 86400
+        expr: puffin_tls_certificate_expiry_timestamp_seconds - time() and puffin_tls_certificate_expiring == 1
         labels: {severity: warning}
         annotations:
-          summary: The certificate of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}.
-          action: Replace its files; no restart is needed.
+          summary: The {{ $labels.certificate }} certificate on {{ $labels.instance }} expires in {{ $value | humanizeDuration }}.
+          action: Run `puffin cluster health` to name it, and replace its files; no restart is needed.
       - alert: PuffinCertificateReloadFailing
         expr: puffin_tls_reload_failing == 1
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} has invalid TLS files and would not restart."
-          action: Its log names the file.
+          summary: "{{ $labels.instance }} reports unusable {{ $labels.certificate }} TLS files, which would stop a restart."
+          action: Run `puffin cluster health` to name the file or the server.

@@ -88,6 +88,19 @@ final class CommandRunner {
     return createBuilder(commandLine).start();
   }
 
+  /** Starts a command that writes all its output to {@code logFile}. */
+  Process startServer(String commandLine, Path logFile) throws IOException {
+    return createBuilder(commandLine)
+        .redirectErrorStream(true)
+        .redirectOutput(logFile.toFile())
+        .start();
+  }
+
+  /** Sets an environment variable of later commands. */
+  void setVariable(String name, String value) {
+    environment.put(name, value);
+  }
+
   private ProcessBuilder createBuilder(String commandLine) {
     List<String> arguments = List.of(commandLine.strip().split(" +", -1));
     var builder =

@@ -149,7 +149,7 @@ public final class PuffinClientBuilder {
    * Enables mutual TLS. Default: plaintext.
    *
    * @param certificateFile this client's certificate chain, in PEM format
-   * @param privateKeyFile its PKCS #8 private key, in PEM format
+   * @param privateKeyFile its unencrypted private key, in PEM format
    * @param trustedCertificatesFile the authorities that sign the nodes' certificates, in PEM format
    */
   public PuffinClientBuilder setTlsFiles(

@@ -1,18 +1,22 @@
 package io.puffinwal.cli.zookeeper;
 
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
 import io.puffinwal.console.CommandException;
 import io.puffinwal.console.ExitCodes;
 import io.puffinwal.server.metadata.ZooKeeperSettings;
 import io.puffinwal.server.process.AsyncLogStream;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Properties;
 import java.util.concurrent.Callable;
 import org.apache.zookeeper.server.DatadirCleanupManager;
-import org.apache.zookeeper.server.NettyServerCnxnFactory;
+import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
 import org.apache.zookeeper.server.quorum.QuorumPeerConfig;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -82,13 +86,25 @@ final class ZooKeeperStartCommand implements Callable<Integer> {
       requireLoopbackOrPlaintext(self.host());
       requireLoopbackOrPlaintext(clientHost);
     } else {
-      enableTls(properties, tls);
+      ZooKeeperServerTls.enableTls(properties, tls, self.host());
     }
     String portKey = tls == null ? "clientPort" : "secureClientPort";
     properties.setProperty(portKey, Integer.toString(self.clientPort()));
     properties.setProperty(portKey + "Address", clientHost);
-    prepareDirectory();
+    Files.createDirectories(directory);
+    // Without the lock, a second process could delete the log that the first has just created.
+    try (FileChannel lockFile = FileChannel.open(directory.resolve("lock"), CREATE, WRITE)) {
+      if (lockFile.tryLock() == null) {
+        throw new CommandException(
+            "directory %s is in use by another process".formatted(directory));
+      }
+      prepareDirectory();
+      runServer(properties);
+    }
+    throw new CommandException("the ZooKeeper server stopped unexpectedly: id=" + id);
+  }
 
+  private void runServer(Properties properties) throws Exception {
     var config = new QuorumPeerConfig();
     config.parseProperties(properties);
     new DatadirCleanupManager(
@@ -98,7 +114,6 @@ final class ZooKeeperStartCommand implements Callable<Integer> {
             PURGE_INTERVAL_HOURS)
         .start();
     new DurableQuorumPeerMain(directory).runFromConfig(config);
-    throw new CommandException("the ZooKeeper server stopped unexpectedly: id=" + id);
   }
 
   private EnsembleMember findSelf() {
@@ -124,15 +139,17 @@ final class ZooKeeperStartCommand implements Callable<Integer> {
   }
 
   private void prepareDirectory() throws IOException {
-    Files.createDirectories(directory);
     Path idFile = directory.resolve("myid");
-    String storedId = Files.exists(idFile) ? Files.readString(idFile).strip() : "";
+    // Unlike strip, trim removes the zeros that a power loss leaves in an unsynced file.
+    String storedId = Files.exists(idFile) ? Files.readString(idFile).trim() : "";
     if (storedId.isEmpty()) {
       Files.writeString(idFile, id + "\n");
     } else if (!storedId.equals(Integer.toString(id))) {
       throw new CommandException(
           "directory %s belongs to server %s, but --id is %d".formatted(directory, storedId, id));
     }
+    TransactionLogRepair.deleteEmptyLogs(
+        directory.resolve(FileTxnSnapLog.version + FileTxnSnapLog.VERSION));
     if (bootstrap) {
       // ZooKeeper consumes this marker. It has no effect on a directory that holds a snapshot.
       Files.writeString(directory.resolve("initialize"), "");
@@ -156,29 +173,11 @@ final class ZooKeeperStartCommand implements Callable<Integer> {
     properties.setProperty("standaloneEnabled", "false");
     properties.setProperty("db.autocreate", "false");
     properties.setProperty("admin.enableServer", "false");
+    properties.setProperty("4lw.commands.whitelist", "mntr,srvr");
     properties.setProperty("preAllocSize", "4096");
     for (EnsembleMember member : ensemble) {
       properties.setProperty("server." + member.id(), member.formatQuorumAddress());
     }
     return properties;
-  }
-
-  /** Requires certificates from clients and peers, and reloads the files when they change. */
-  private static void enableTls(Properties properties, ZooKeeperSettings.Tls tls) {
-    properties.setProperty("serverCnxnFactory", NettyServerCnxnFactory.class.getName());
-    properties.setProperty("client.certReload", "true");
-    properties.setProperty("sslQuorum", "true");
-    properties.setProperty("sslQuorumReloadCertFiles", "true");
-    // A peer connects from any of its addresses. Its certificate already grants all access.
-    properties.setProperty("ssl.quorum.clientHostnameVerification", "false");
-    for (String prefix : List.of("ssl.", "ssl.quorum.")) {
-      properties.setProperty(
-          prefix + "keyStore.location", tls.keyStoreFile().toAbsolutePath().toString());
-      properties.setProperty(prefix + "keyStore.type", "PEM");
-      properties.setProperty(
-          prefix + "trustStore.location", tls.trustStoreFile().toAbsolutePath().toString());
-      properties.setProperty(prefix + "trustStore.type", "PEM");
-      properties.setProperty(prefix + "clientAuth", "need");
-    }
   }
 }

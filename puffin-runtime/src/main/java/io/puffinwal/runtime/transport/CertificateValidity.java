@@ -3,8 +3,11 @@ package io.puffinwal.runtime.transport;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
+import javax.net.ssl.SSLPeerUnverifiedException;
+import javax.net.ssl.SSLSession;
 
 /** The validity period of a certificate. Immutable. */
 public record CertificateValidity(String subject, Instant notBefore, Instant notAfter) {
@@ -26,6 +29,12 @@ public record CertificateValidity(String subject, Instant notBefore, Instant not
         .map(CertificateValidity::of)
         .min(Comparator.comparing(CertificateValidity::notAfter))
         .orElseThrow();
+  }
+
+  /** Returns {@link #ofChain} for the other end of a completed handshake. */
+  public static CertificateValidity ofPeer(SSLSession session) throws SSLPeerUnverifiedException {
+    return ofChain(
+        Arrays.stream(session.getPeerCertificates()).map(X509Certificate.class::cast).toList());
   }
 
   public boolean isValidAt(Instant time) {

@@ -23,6 +23,7 @@ public final class TlsFiles {
   private Consumer<TlsMaterial> validator = candidate -> {};
   private boolean wasExpiring;
   private volatile TlsMaterial material;
+  private volatile CertificateValidity authorityValidity;
   private volatile @Nullable String reloadError;
 
   /**
@@ -33,6 +34,7 @@ public final class TlsFiles {
   public TlsFiles(TlsSettings settings) {
     this.settings = settings;
     material = TlsMaterial.load(settings);
+    authorityValidity = material.getAuthorityValidity(Instant.now());
   }
 
   /**
@@ -50,6 +52,11 @@ public final class TlsFiles {
 
   public TlsMaterial getMaterial() {
     return material;
+  }
+
+  /** Returns {@link TlsMaterial#getAuthorityValidity} as of the last reload, at no cost. */
+  public CertificateValidity getAuthorityValidity() {
+    return authorityValidity;
   }
 
   /** Returns why the files are unusable while their previous contents remain in use, or null. */
@@ -83,6 +90,7 @@ public final class TlsFiles {
       }
       reloadError = error;
     }
+    authorityValidity = material.getAuthorityValidity(Instant.now());
     CertificateValidity validity = material.getChainValidity();
     boolean isExpiring = validity.isExpiringAt(Instant.now());
     if (isExpiring && !wasExpiring) {

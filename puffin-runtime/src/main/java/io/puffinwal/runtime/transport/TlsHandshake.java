@@ -7,6 +7,7 @@ import io.puffinwal.runtime.ConnectionListener;
 import java.time.Instant;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import javax.net.ssl.SSLSession;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -46,7 +47,7 @@ final class TlsHandshake {
                         .formatted(principal, settings.nodePrincipalPrefix()));
           }
         };
-    addHandler(channel, handler, onAuthenticated, onFailure);
+    addHandler(channel, handler, statistics, onAuthenticated, onFailure);
   }
 
   static void startIncoming(
@@ -66,13 +67,19 @@ final class TlsHandshake {
           connection.closeWithCause(cause);
         };
     channel.pipeline().addLast(new PlaintextRefuser());
-    addHandler(channel, handler, principal -> connection.establish(principal, acceptor), onFailure);
+    addHandler(
+        channel,
+        handler,
+        statistics,
+        principal -> connection.establish(principal, acceptor),
+        onFailure);
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // The listener receives the result.
   private static void addHandler(
       Channel channel,
       SslHandler handler,
+      TransportStatistics statistics,
       Consumer<String> onAuthenticated,
       Consumer<String> onFailure) {
     // Frames are already packed into large buffers, which the handler need not coalesce.
@@ -82,7 +89,10 @@ final class TlsHandshake {
         .addListener(
             result -> {
               if (result.isSuccess()) {
-                onAuthenticated.accept(TlsContexts.getPeerPrincipal(handler.engine().getSession()));
+                SSLSession session = handler.engine().getSession();
+                statistics.recordPeerCertificate(
+                    CertificateValidity.ofPeer(session), Instant.now());
+                onAuthenticated.accept(TlsContexts.getPeerPrincipal(session));
               } else {
                 onFailure.accept(ConnectionErrors.describeError(result.cause()));
               }

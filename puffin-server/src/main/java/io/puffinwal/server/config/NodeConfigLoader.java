@@ -36,6 +36,7 @@ public final class NodeConfigLoader {
           "storage.cacheSize",
           "storage.scrubInterval",
           "zookeeper.connectString",
+          "zookeeper.secretFile",
           "zookeeper.tls.keyStoreFile",
           "zookeeper.tls.trustStoreFile",
           "tls.certificateFile",
@@ -138,16 +139,20 @@ public final class NodeConfigLoader {
   private ZooKeeperSettings readZooKeeper() {
     String key = "zookeeper.connectString";
     List<String> servers = root.getValue(key, NodeConfigLoader::parseZooKeeperServers);
-    String connectString = root.getValue(key, text -> text.replace(" ", ""));
-    if (root.hasSection("zookeeper.tls")) {
-      return new ZooKeeperSettings(
-          connectString,
-          new ZooKeeperSettings.Tls(
-              root.getPath("zookeeper.tls.keyStoreFile"),
-              root.getPath("zookeeper.tls.trustStoreFile")));
+    ZooKeeperSettings.Tls tls =
+        root.hasSection("zookeeper.tls")
+            ? new ZooKeeperSettings.Tls(
+                root.getPath("zookeeper.tls.keyStoreFile"),
+                root.getPath("zookeeper.tls.trustStoreFile"))
+            : null;
+    if (tls == null) {
+      servers.forEach(server -> checkPlaintext(key, server, "zookeeper.tls"));
     }
-    servers.forEach(server -> checkPlaintext(key, server, "zookeeper.tls"));
-    return ZooKeeperSettings.ofPlaintext(connectString);
+    String secretKey = "zookeeper.secretFile";
+    Path secretFile =
+        root.findValue(secretKey, text -> text).isPresent() ? root.getPath(secretKey) : null;
+    return root.getValue(
+        key, text -> new ZooKeeperSettings(text.replace(" ", ""), tls, secretFile));
   }
 
   private List<AccessRule> readAccessRules(@Nullable TlsSettings tls) {

@@ -10,7 +10,6 @@ import java.net.Proxy;
 import java.net.Socket;
 import java.net.UnknownHostException;
 import java.nio.charset.StandardCharsets;
-import java.security.cert.X509Certificate;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
@@ -159,11 +158,7 @@ public final class EnsembleMonitor implements AutoCloseable {
       CertificateValidity certificate = null;
       if (sslContext != null) {
         SSLSocket sslSocket = performHandshake(sslContext, tcpSocket, name);
-        certificate =
-            CertificateValidity.ofChain(
-                Arrays.stream(sslSocket.getSession().getPeerCertificates())
-                    .map(X509Certificate.class::cast)
-                    .toList());
+        certificate = CertificateValidity.ofPeer(sslSocket.getSession());
         socket = sslSocket;
       }
       socket.getOutputStream().write(command.getBytes(StandardCharsets.US_ASCII));

@@ -4,8 +4,8 @@ import io.prometheus.metrics.model.snapshots.MetricSnapshot;
 import io.puffinwal.protocol.cluster.ClusterState;
 import io.puffinwal.protocol.cluster.NodeInfo;
 import io.puffinwal.runtime.transport.NettyRuntime;
-import io.puffinwal.runtime.transport.TlsContexts;
 import io.puffinwal.runtime.transport.TransportStatistics;
+import io.puffinwal.server.metadata.ZooKeeperMetadataStore;
 import io.puffinwal.server.node.NodeGauges;
 import io.puffinwal.server.node.StorageNode;
 import io.puffinwal.server.replica.RepairStatus;
@@ -19,13 +19,19 @@ public final class NodeCollector {
   private final LogStore store;
   private final StorageNode node;
   private final RequestMetrics requests;
+  private final ZooKeeperMetadataStore zooKeeper;
 
   public NodeCollector(
-      NettyRuntime runtime, LogStore store, StorageNode node, RequestMetrics requests) {
+      NettyRuntime runtime,
+      LogStore store,
+      StorageNode node,
+      RequestMetrics requests,
+      ZooKeeperMetadataStore zooKeeper) {
     this.runtime = runtime;
     this.store = store;
     this.node = node;
     this.requests = requests;
+    this.zooKeeper = zooKeeper;
   }
 
   /** Returns immutable snapshots. Those of the cluster and repair are absent until it serves. */
@@ -35,10 +41,8 @@ public final class NodeCollector {
     requests.collectMetrics(builder);
     collectStore(builder, store.getStatistics());
     collectTransport(builder, runtime.getStatistics());
-    TlsContexts tls = runtime.getTlsContexts();
-    if (tls != null) {
-      collectTls(builder, tls);
-    }
+    collectZooKeeper(builder);
+    new SecurityStatus(runtime, zooKeeper).collectMetrics(builder);
     NodeGauges gauges = node.getGauges();
     if (gauges != null) {
       collectQueues(builder, gauges);
@@ -77,13 +81,15 @@ public final class NodeCollector {
         "tls_handshake_failures", "Failed TLS handshakes", statistics.getHandshakeFailureCount());
   }
 
-  private static void collectTls(SnapshotBuilder builder, TlsContexts tls) {
+  private void collectZooKeeper(SnapshotBuilder builder) {
     builder.addGauge(
-        "tls_certificate_expiry_timestamp_seconds",
-        "Expiry of the certificate in use",
-        (double) tls.getMaterial().getCertificate().getNotAfter().toInstant().getEpochSecond());
+        "zookeeper_connected",
+        "1 while the node has a usable session",
+        zooKeeper.isConnected() ? 1 : 0);
     builder.addGauge(
-        "tls_reload_failing", "1 while the TLS files are invalid", tls.hasReloadError() ? 1 : 0);
+        "zookeeper_unavailable_servers",
+        "Servers that are unreachable or outside the quorum",
+        zooKeeper.listUnavailableServers().size());
   }
 
   private static void collectQueues(SnapshotBuilder builder, NodeGauges gauges) {

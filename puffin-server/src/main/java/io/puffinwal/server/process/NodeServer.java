@@ -1,6 +1,7 @@
 package io.puffinwal.server.process;
 
 import io.prometheus.metrics.model.snapshots.MetricSnapshot;
+import io.puffinwal.runtime.transport.Addresses;
 import io.puffinwal.runtime.transport.NettyRuntime;
 import io.puffinwal.runtime.transport.TlsContexts;
 import io.puffinwal.runtime.transport.TlsMaterial;
@@ -147,6 +148,7 @@ public final class NodeServer implements AutoCloseable {
     // The session is established while the journal is recovered.
     ZooKeeperMetadataStore metadataStore = ZooKeeperMetadataStore.open(config.zooKeeper(), runtime);
     resources.push(metadataStore);
+    metadataStore.startMonitor();
     JournalStore store = openStore();
     RequestMetrics metrics = new RequestMetrics();
     StorageNode node =
@@ -158,7 +160,8 @@ public final class NodeServer implements AutoCloseable {
     runtime.listen(config.listenAddress(), budget.maxSocketCount(), node::acceptConnection);
     runtime.execute(
         () -> {
-          components = new Components(node, new NodeCollector(runtime, store, node, metrics));
+          components =
+              new Components(node, new NodeCollector(runtime, store, node, metrics, metadataStore));
           // The first collection loads classes for 25 ms, which must not delay live requests.
           components.collector.collectMetrics();
           node.setWarmingUp(true);
@@ -200,13 +203,18 @@ public final class NodeServer implements AutoCloseable {
 
   private AccessPolicy createAccessPolicy(TlsContexts tls) {
     TlsSettings settings = tls.getSettings();
-    String principal = TlsMaterial.getPrincipal(tls.getMaterial().getCertificate());
+    tls.getFiles().addValidator(material -> validateNodeCertificate(settings, material));
+    return new RuleAccessPolicy(settings, config.accessRules());
+  }
+
+  private void validateNodeCertificate(TlsSettings settings, TlsMaterial material) {
+    String principal = TlsMaterial.getPrincipal(material.getCertificate());
     if (!settings.isNodePrincipal(principal)) {
       throw new IllegalArgumentException(
-          "Certificate %s is not a node's: its common name '%s' must start with tls.nodePrincipalPrefix '%s'"
-              .formatted(settings.certificateFile(), principal, settings.nodePrincipalPrefix()));
+          "it is not a node's: its common name '%s' must start with tls.nodePrincipalPrefix '%s'"
+              .formatted(principal, settings.nodePrincipalPrefix()));
     }
-    return new RuleAccessPolicy(settings, config.accessRules());
+    material.validateForServer(Addresses.parse(config.node().advertisedAddress()).getHostString());
   }
 
   private JournalStore openStore() throws IOException {
