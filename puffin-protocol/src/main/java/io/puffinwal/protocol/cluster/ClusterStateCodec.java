@@ -152,6 +152,7 @@ public final class ClusterStateCodec {
     Wire.writeList(out, membership.formerNodeIds(), nodeEncoder);
     out.writeByte(membership.commitZoneMask());
     out.writeByte(membership.barrierZoneMask());
+    Wire.writeString(out, membership.conflictLogName());
   }
 
   private static Membership decodeMembership(
@@ -172,7 +173,7 @@ public final class ClusterStateCodec {
     }
     Membership membership =
         new Membership(
-            generation, members, formerNodeIds, in.readUnsignedByte(), in.readUnsignedByte());
+            generation, members, formerNodeIds, in.readUnsignedByte(), in.readUnsignedByte(), Wire.readString(in));
     int voterZoneMask = membership.selectZones(Member::isVoter);
     if (membership.commitZoneMask() >> zoneCount != 0
         || (voterZoneMask & ~membership.commitZoneMask()) != 0

@@ -9,20 +9,21 @@ import java.util.function.Predicate;
 /**
  * The immutable membership of one partition.
  *
- * @param generation raised by every change of a member's state
+ * @param generation raised by every change of a member
  * @param members one per zone, in the order of {@link ClusterState#zones}
  * @param formerNodeIds nodes of earlier members that may still hold records (R19)
  * @param commitZoneMask the commit set, with one bit per zone index: the zones that may have been
  *     in a quorum since the last barrier. It includes every voter. Whatever has reached a quorum is
  *     in the state of a quorum of these zones, unless their disks have lost it (R21)
  * @param barrierZoneMask the voters that have finished their part of a barrier at this generation
+ * @param conflictLogName a log whose replicas contradict each other, which stops the partition (R22), or empty
  */
 public record Membership(
     long generation,
     List<Member> members,
     List<String> formerNodeIds,
     int commitZoneMask,
-    int barrierZoneMask) {
+    int barrierZoneMask, String conflictLogName) {
   public Membership {
     members = List.copyOf(members);
     formerNodeIds = List.copyOf(formerNodeIds);
@@ -30,7 +31,7 @@ public record Membership(
 
   /** Creates a membership whose commit set has every zone, which is safe after any history. */
   public Membership(long generation, List<Member> members, List<String> formerNodeIds) {
-    this(generation, members, formerNodeIds, (1 << members.size()) - 1, 0);
+    this(generation, members, formerNodeIds, (1 << members.size()) - 1, 0, "");
   }
 
   /** Returns the membership of a new, empty partition. Each node joins when it first starts. */
@@ -38,9 +39,7 @@ public record Membership(
     return new Membership(
         0,
         nodeIdByZone.stream().map(id -> new Member(id, 0, Member.State.REMOVED, id)).toList(),
-        List.of(),
-        0,
-        0);
+        List.of(), 0, 0, "");
   }
 
   public int getQuorumSize() {
@@ -111,8 +110,8 @@ public record Membership(
     }
     int finishedZoneMask = barrierZoneMask | (1 << zoneIndex);
     return finishedZoneMask == selectZones(Member::isVoter)
-        ? new Membership(generation, members, formerNodeIds, finishedZoneMask, 0)
-        : new Membership(generation, members, formerNodeIds, commitZoneMask, finishedZoneMask);
+        ? new Membership(generation, members, formerNodeIds, finishedZoneMask, 0, conflictLogName)
+        : new Membership(generation, members, formerNodeIds, commitZoneMask, finishedZoneMask, conflictLogName);
   }
 
   /** Returns true if the node is a member, is about to join or holds history. */
@@ -160,24 +159,50 @@ public record Membership(
     formerIds.add(previous.nodeId());
     formerIds.remove(nodeId);
     return new Membership(
-            generation, members, List.copyOf(formerIds), commitZoneMask | (1 << zoneIndex), 0)
+            generation, members, List.copyOf(formerIds), commitZoneMask | (1 << zoneIndex), 0, conflictLogName)
         .replaceMember(zoneIndex, new Member(nodeId, generation + 1, Member.State.VOTER, nodeId));
   }
 
   public Membership removeFormerNode(String nodeId) {
-    return new Membership(
-        generation,
-        members,
-        formerNodeIds.stream().filter(id -> !id.equals(nodeId)).toList(),
-        commitZoneMask,
-        barrierZoneMask);
+    return withFormerNodeIds(formerNodeIds.stream().filter(id -> !id.equals(nodeId)).toList());
+  }
+
+  public boolean hasConflict() {
+    return !conflictLogName.isEmpty();
+  }
+
+  /** R22: vacates every zone. No node joins until an operator has cleared the conflict. */
+  public Membership markConflict(String logName) {
+    if (hasConflict()) {
+      return this;
+    }
+    Membership stopped = withConflictLogName(logName);
+    for (int zoneIndex = 0; zoneIndex < members.size(); zoneIndex++) {
+      stopped = stopped.removeVoter(zoneIndex, members.get(zoneIndex).targetNodeId());
+    }
+    return stopped;
+  }
+
+  public Membership clearConflict() {
+    return hasConflict() ? withConflictLogName("") : this;
+  }
+
+  /** Discards an unfinished barrier, which belongs to one generation. */
+  public Membership withGeneration(long newGeneration) {
+    return new Membership(newGeneration, members, formerNodeIds, commitZoneMask, 0, conflictLogName);
+  }
+
+  public Membership withFormerNodeIds(List<String> nodeIds) {
+    return new Membership(generation, members, nodeIds, commitZoneMask, barrierZoneMask, conflictLogName);
+  }
+
+  private Membership withConflictLogName(String logName) {
+    return new Membership(generation + 1, members, formerNodeIds, commitZoneMask, 0, logName);
   }
 
   private Membership replaceMember(int zoneIndex, Member member) {
     List<Member> newMembers = new ArrayList<>(members);
     Member previous = newMembers.set(zoneIndex, member);
-    return previous.state() == member.state()
-        ? new Membership(generation, newMembers, formerNodeIds, commitZoneMask, barrierZoneMask)
-        : new Membership(generation + 1, newMembers, formerNodeIds, commitZoneMask, 0);
+    return previous.equals(member) ? this : new Membership(generation + 1, newMembers, formerNodeIds, commitZoneMask, 0, conflictLogName);
   }
 }

@@ -1,4 +1,5 @@
 package io.puffinwal.protocol.message;
+import io.puffinwal.protocol.cluster.Member;
 
 import io.netty.buffer.ByteBuf;
 import io.puffinwal.protocol.QuorumLogId;
@@ -6,19 +7,21 @@ import io.puffinwal.protocol.Wire;
 import java.util.List;
 
 /**
- * R18: raises a last voter's generation and asks for a {@link ReplicaPage} of all its quorum logs
- * and tombstones in the partition.
+ * R18: asks a last voter for a {@link ReplicaPage} of all its quorum logs and tombstones in the
+ * partition. It answers once it has reached {@code generation}.
  *
  * @param memberId the member that the joiner expects; any other answers NOT_VOTER
+ * @param memberState the state that the joiner expects; a member in any other answers NOT_VOTER
  * @param after the last id of the previous page, or empty for the first page
  */
-public record JoinRead(int partition, long generation, long memberId, List<QuorumLogId> after)
+public record JoinRead(int partition, long generation, long memberId, Member.State memberState, List<QuorumLogId> after)
     implements Message {
   static JoinRead decode(ByteBuf in) {
     return new JoinRead(
         Wire.readVarInt(in),
         Wire.readVarLong(in),
         Wire.readVarLong(in),
+        Wire.readEnum(in, Member.State.values()),
         Wire.readList(in, QuorumLogId::decode));
   }
 
@@ -32,6 +35,7 @@ public record JoinRead(int partition, long generation, long memberId, List<Quoru
     Wire.writeVarLong(out, partition);
     Wire.writeVarLong(out, generation);
     Wire.writeVarLong(out, memberId);
+    Wire.writeEnum(out, memberState);
     Wire.writeList(out, after, QuorumLogId::encode);
   }
 }

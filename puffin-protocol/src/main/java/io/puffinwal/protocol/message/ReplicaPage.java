@@ -1,19 +1,25 @@
 package io.puffinwal.protocol.message;
+import io.puffinwal.protocol.QuorumLogId;
 
 import io.netty.buffer.ByteBuf;
 import io.puffinwal.protocol.Wire;
 import java.util.List;
 
-/** Durable replica states of one partition, in the order of their ids. */
+/**
+ * Durable replica states of one partition, in the order of their ids.
+ *
+ * @param tombstoneGeneration the sender's, which a peer adopts before it uses the states (R15)
+ * @param damagedTailIds those of {@code replicas} that lack a record above their commit position
+ */
 public record ReplicaPage(
-    Result result, long memberId, long generation, List<ReplicaSummary> replicas, boolean hasMore)
+    Result result, long memberId, long generation, long tombstoneGeneration, List<ReplicaSummary> replicas, List<QuorumLogId> damagedTailIds, boolean hasMore)
     implements Message {
   static ReplicaPage decode(ByteBuf in) {
     return new ReplicaPage(
         Result.decode(in),
         Wire.readVarLong(in),
         Wire.readVarLong(in),
-        Wire.readList(in, ReplicaSummary::decode),
+        Wire.readVarLong(in), Wire.readList(in, ReplicaSummary::decode), Wire.readList(in, QuorumLogId::decode),
         in.readBoolean());
   }
 
@@ -27,7 +33,9 @@ public record ReplicaPage(
     Wire.writeEnum(out, result);
     Wire.writeVarLong(out, memberId);
     Wire.writeVarLong(out, generation);
-    Wire.writeList(out, replicas, ReplicaSummary::encode);
+    Wire.writeVarLong(out, tombstoneGeneration);
+Wire.writeList(out, replicas, ReplicaSummary::encode);
+Wire.writeList(out, damagedTailIds, QuorumLogId::encode);
     out.writeBoolean(hasMore);
   }
 }

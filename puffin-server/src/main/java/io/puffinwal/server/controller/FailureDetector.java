@@ -240,7 +240,8 @@ final class FailureDetector {
   private static Set<String> findRejoiningNodeIds(ClusterState state) {
     return state.partitions().stream()
         .flatMap(membership -> membership.members().stream())
-        .filter(member -> !member.isVoter() && member.nodeId().equals(member.targetNodeId()))
+        .filter(member -> !member.isContinuous() || member.memberId() == 0)
+.filter(member -> !member.isVoter() && member.nodeId().equals(member.targetNodeId()))
         .map(Member::nodeId)
         .collect(Collectors.toSet());
   }

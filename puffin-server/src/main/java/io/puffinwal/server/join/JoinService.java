@@ -16,7 +16,7 @@ import java.util.function.BooleanSupplier;
 
 /**
  * Joins every vacancy that names this node, a bounded number at a time. A join is urgent if its
- * partition has no quorum of responsive voters; see journal/restart-quorum.md. Not thread-safe.
+ * partition has no quorum of responsive voters; see journal/restart-quorum.md. A voter does its part of a barrier (R21) by the same steps, after all joins. Not thread-safe.
  */
 public final class JoinService {
   /** Bounds the memory of the joiner and the work that it adds to its sources' event loops. */
@@ -24,6 +24,9 @@ public final class JoinService {
 
   /** The limit for starting an urgent join. Each round of joins waits for two fsyncs in turn. */
   private static final int MAX_URGENT_COPYING_COUNT = 128;
+
+  /** The limit for starting a barrier, which shares the loop with the takeovers of a lost zone. */
+  private static final int MAX_BARRIER_COPYING_COUNT = 8;
 
   private static final Duration RETRY_DELAY = Duration.ofMillis(50);
 
@@ -35,6 +38,7 @@ public final class JoinService {
   private final BooleanSupplier isWarmingUp;
   private final ArrayDeque<Partition> urgentPartitions = new ArrayDeque<>();
   private final ArrayDeque<Partition> waitingPartitions = new ArrayDeque<>();
+  private final ArrayDeque<Partition> barrierPartitions = new ArrayDeque<>();
 
   /** The joins that are copying or have not been recorded in the cluster state yet. */
   private final Map<Partition, PartitionJoin> joins = new LinkedHashMap<>();
@@ -63,16 +67,27 @@ public final class JoinService {
   private void scanPartitions() {
     urgentPartitions.clear();
     waitingPartitions.clear();
+    barrierPartitions.clear();
+    boolean hasPendingPartition = false;
     for (Partition partition : context.table().getPartitions()) {
       PartitionJoin join = joins.get(partition);
       if (join != null && !join.isCurrent()) {
         abandon(join);
       }
-      if (partition.isJoinTarget() && !joins.containsKey(partition)) {
+      if (joins.containsKey(partition) || partition.getMembership().hasConflict()) {
+        continue;
+      }
+      if (partition.isJoinTarget()) {
+        hasPendingPartition = true;
         (isUrgent(partition) ? urgentPartitions : waitingPartitions).add(partition);
+      } else if (partition.needsBarrier()) {
+        hasPendingPartition = true;
+        if (availability.hasUnresponsiveTarget(partition.getMembership())) {
+          barrierPartitions.add(partition);
+        }
       }
     }
-    if (urgentPartitions.isEmpty() && waitingPartitions.isEmpty() && joins.isEmpty()) {
+    if (!hasPendingPartition && joins.isEmpty()) {
       availability.reset();
       return;
     }
@@ -80,7 +95,7 @@ public final class JoinService {
     rotateByZone(waitingPartitions);
     // A join whose sources have stalled must not delay the joins that have other sources.
     copyingJoins.removeIf(
-        join -> !availability.hasResponsiveMajority(join.getPartition().getMembership()));
+        join -> !availability.hasResponsiveSources(join.getPartition().getMembership()));
     List.copyOf(joins.values()).forEach(PartitionJoin::retrySources);
     startWaitingJoins();
     if (!isRetryScheduled) {
@@ -117,12 +132,13 @@ public final class JoinService {
     if (!isWarmingUp.getAsBoolean()) {
       startJoins(waitingPartitions, MAX_COPYING_COUNT);
     }
+    startJoins(barrierPartitions, MAX_BARRIER_COPYING_COUNT);
   }
 
   private void startJoins(ArrayDeque<Partition> partitions, int maxCopyingCount) {
     while (copyingJoins.size() < maxCopyingCount && !partitions.isEmpty()) {
       Partition partition = partitions.removeFirst();
-      if (availability.hasResponsiveMajority(partition.getMembership())) {
+      if (availability.hasResponsiveSources(partition.getMembership())) {
         PartitionJoin join =
             new PartitionJoin(context, partition, availability, this::handleResult);
         joins.put(partition, join);
@@ -171,7 +187,7 @@ public final class JoinService {
     for (PartitionJoin join : batch) {
       int index = join.getPartition().getIndex();
       if (join.isValidFor(partitions.get(index))) {
-        partitions.set(index, partitions.get(index).completeJoin(context.table().getZoneIndex()));
+        partitions.set(index, join.applyResult(partitions.get(index)));
         hasChanged = true;
       }
     }

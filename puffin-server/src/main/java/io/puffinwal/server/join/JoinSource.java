@@ -1,4 +1,6 @@
 package io.puffinwal.server.join;
+import java.util.HashSet;
+import java.util.Set;
 
 import io.puffinwal.protocol.Limits;
 import io.puffinwal.protocol.QuorumLogId;
@@ -23,7 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 
-/** Fences one last voter on another node and reads its state for one partition. */
+/** Reads one partition's state from a last voter on another node. */
 final class JoinSource {
   /** The progress of the read. */
   enum Status {
@@ -39,22 +41,25 @@ final class JoinSource {
   private final NodeContext context;
   private final SourceAvailability availability;
   private final Member member;
+  private final int zoneIndex;
   private final int partitionIndex;
   private final long generation;
   private final Runnable onStatusChange;
   private final Map<QuorumLogId, ReplicaState> states = new LinkedHashMap<>();
+  private final Set<QuorumLogId> damagedTailIds = new HashSet<>();
   private Status status = Status.READING;
   private long responseGeneration;
 
   JoinSource(
       NodeContext context,
       SourceAvailability availability,
-      Member member,
+      int zoneIndex,
       Partition partition,
       Runnable onStatusChange) {
     this.context = context;
     this.availability = availability;
-    this.member = member;
+    this.zoneIndex = zoneIndex;
+    member = partition.getMembership().members().get(zoneIndex);
     this.onStatusChange = onStatusChange;
     partitionIndex = partition.getIndex();
     generation = partition.getMembership().generation();
@@ -62,6 +67,10 @@ final class JoinSource {
 
   Member getMember() {
     return member;
+  }
+
+  int getZoneIndex() {
+    return zoneIndex;
   }
 
   Status getStatus() {
@@ -73,12 +82,22 @@ final class JoinSource {
   }
 
   /** Records what the source has acknowledged of {@code id} (R5), as it would tell a reader. */
-  void recordAcknowledgement(QuorumLogId id, int zoneIndex, CommitTracker tracker) {
+  void recordAcknowledgement(QuorumLogId id, CommitTracker tracker) {
     ReplicaState state = states.get(id);
     if (state != null && state.isPositionAcknowledged()) {
       tracker.recordAcknowledgement(
           zoneIndex, member.memberId(), responseGeneration, state.position());
     }
+  }
+
+  /** Returns true if the source itself has reported that it lacks a part of the tail. */
+  boolean hasDamagedTail(QuorumLogId id) {
+    return damagedTailIds.contains(id);
+  }
+
+  /** Ignores the source's uncommitted tail of {@code id}, and keeps its promise and commit position. */
+  void dropTail(QuorumLogId id) {
+    states.computeIfPresent(id, (_, state) -> state.withPosition(state.commit(), state.entry()));
   }
 
   /** Stops using this source, and stops reading from it. */
@@ -118,7 +137,7 @@ final class JoinSource {
     availability.recordRequest(member.nodeId());
     getChannel()
         .request(
-            new JoinRead(partitionIndex, generation, member.memberId(), after),
+            new JoinRead(partitionIndex, generation, member.memberId(), member.state(), after),
             TIMEOUT,
             this::handlePage);
   }
@@ -130,6 +149,8 @@ final class JoinSource {
         return;
       }
       responseGeneration = Math.max(responseGeneration, page.generation());
+      context.table().raiseTombstoneGeneration(page.tombstoneGeneration());
+      damagedTailIds.addAll(page.damagedTailIds());
       page.replicas().forEach(summary -> states.put(summary.id(), summary.state()));
       if (page.hasMore()) {
         requestPage(List.of(page.replicas().getLast().id()));

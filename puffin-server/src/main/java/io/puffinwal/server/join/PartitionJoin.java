@@ -25,8 +25,11 @@ import org.jspecify.annotations.Nullable;
  * states into this node's replicas, and reports when the result is durable.
  *
  * <p>If this node holds the last voter, its own replicas are one of the sources and only advance,
- * so they remain a valid source when the attempt is abandoned. Otherwise they are history: their
- * records and what they know to be committed are kept, and the rest is replaced.
+ * so they remain a valid source when the attempt is abandoned. Otherwise their state may come from a
+ * damaged disk and is replaced; only their records, which have checksums, are kept (R20).
+ *
+ * <p>A voter's attempt is its part of a barrier (R21). It keeps voting, so each replica is merged
+ * with the state that it has at the time of the write.
  */
 final class PartitionJoin {
   /** Receives the outcome of an attempt that was not cancelled, never during {@link #start}. */
@@ -36,6 +39,7 @@ final class PartitionJoin {
 
   private static final int MAX_TAIL_FETCH_COUNT = 64;
   private static final int MAX_REPLICAS_PER_TASK = 128;
+  private static final RecordBatch NO_RECORDS = RecordBatch.createEmpty(0);
 
   private final NodeContext context;
   private final ReplicaTable table;
@@ -44,9 +48,13 @@ final class PartitionJoin {
   private final SourceAvailability availability;
   private final Listener listener;
   private final boolean isOwnSource;
+  private final boolean isBarrier;
   private final List<JoinSource> sources = new ArrayList<>();
   private @Nullable Merge merge;
   private boolean isCancelled;
+
+  /** {@link #membership}, but a source whose damaged tail was dropped counts as lost. */
+  private Membership sourceMembership;
 
   PartitionJoin(
       NodeContext context,
@@ -60,21 +68,31 @@ final class PartitionJoin {
     table = context.table();
     membership = partition.getMembership();
     isOwnSource = partition.isJoinSource();
+    isBarrier = partition.isVoter();
+    sourceMembership = membership;
   }
 
   Partition getPartition() {
     return partition;
   }
 
+  /**
+   * A smaller commit set needs fewer sources, but only for reads that follow its barrier. An attempt
+   * that still waits for sources therefore starts again.
+   */
   boolean isCurrent() {
-    return isValidFor(partition.getMembership());
+    Membership current = partition.getMembership();
+    return isValidFor(current) && (merge != null || current.commitZoneMask() == membership.commitZoneMask());
   }
 
   /** Returns true if what this attempt has copied entitles the node to join {@code current}. */
   boolean isValidFor(Membership current) {
-    return !isCancelled
-        && current.generation() == membership.generation()
-        && current.members().get(table.getZoneIndex()).targetNodeId().equals(table.getNodeId());
+    return !isCancelled && current.generation() == membership.generation();
+  }
+
+  /** Records the durable result in {@code current}, for which this attempt must be valid. */
+  Membership applyResult(Membership current) {
+    return isBarrier ? current.completeBarrier(table.getZoneIndex()) : current.completeJoin(table.getZoneIndex());
   }
 
   void cancel() {
@@ -84,10 +102,15 @@ final class PartitionJoin {
   }
 
   void start() {
-    for (Member member : membership.members()) {
-      if (member.state() != Member.State.LOST && !member.nodeId().equals(table.getNodeId())) {
-        sources.add(startSource(member));
+    for (int zoneIndex = 0; zoneIndex < membership.members().size(); zoneIndex++) {
+      Member member = membership.members().get(zoneIndex);
+      if (membership.isInCommitSet(zoneIndex) && (isBarrier ? member.isVoter() : !member.isLost())
+          && !member.nodeId().equals(table.getNodeId())) {
+        sources.add(startSource(zoneIndex));
       }
+    }
+    if (sources.isEmpty()) {
+      context.loop().execute(this::evaluateSources);
     }
   }
 
@@ -97,63 +120,57 @@ final class PartitionJoin {
     // Only a new attempt reads a discarded source again, and this one fails only when no read is
     // pending. Overlapping retries of two silent sources would prevent that indefinitely.
     boolean needsNewAttempt =
-        !hasCompleteMajority() && countSources(JoinSource.Status.DISCARDED) > 0;
+        !isSufficient(sourceMembership, selectSources(JoinSource.Status.COMPLETE)) && !selectSources(JoinSource.Status.DISCARDED).isEmpty();
     if (!isCancelled && merge == null && !needsNewAttempt) {
       sources.replaceAll(
           source ->
               source.getStatus() == JoinSource.Status.FAILED
-                  ? startSource(source.getMember())
+                  ? startSource(source.getZoneIndex())
                   : source);
     }
   }
 
-  private JoinSource startSource(Member member) {
+  private JoinSource startSource(int zoneIndex) {
     JoinSource source =
-        new JoinSource(context, availability, member, partition, this::evaluateSources);
+        new JoinSource(context, availability, zoneIndex, partition, this::evaluateSources);
     source.start();
     return source;
   }
 
   /**
-   * Starts merging once enough sources have answered. A removed member may have restarted on a disk
-   * that was rolled back past its last recorded mark, so a majority that needs one waits for every
-   * reachable source (R21).
+   * Starts merging once the sources are sufficient (R21), which no timeout relaxes. Until a quorum of
+   * voters is read it also waits briefly for further sources, which prove tails to be committed.
    */
   private void evaluateSources() {
     if (isCancelled || merge != null) {
       return;
     }
-    List<JoinSource> complete = new ArrayList<>();
-    int voterCount = 0;
-    boolean isReading = false;
-    boolean hasReadAllReachable = true;
-    for (JoinSource source : sources) {
-      if (source.getStatus() == JoinSource.Status.COMPLETE) {
-        complete.add(source);
-        voterCount += source.getMember().isVoter() ? 1 : 0;
-      } else {
-        isReading |= source.getStatus() == JoinSource.Status.READING;
-        hasReadAllReachable &=
-            source.getStatus() == JoinSource.Status.DISCARDED
-                || availability.isUnreachable(source.getMember().nodeId());
+    List<JoinSource> complete = selectSources(JoinSource.Status.COMPLETE);
+    List<JoinSource> reading = selectSources(JoinSource.Status.READING);
+    if (!isSufficient(sourceMembership, complete)) {
+      if (reading.isEmpty()) {
+        listener.handleResult(this, false);
       }
+      return;
     }
-    boolean hasMajority = hasCompleteMajority();
-    if (voterCount >= membership.getQuorumSize() || (hasMajority && hasReadAllReachable)) {
+    long voterCount = complete.stream().filter(source -> source.getMember().isVoter()).count();
+    if (voterCount >= membership.getQuorumSize()
+        || reading.stream().allMatch(source -> availability.isUnreachable(source.getMember().nodeId()))) {
       merge = new Merge(complete);
       merge.start();
-    } else if (!isReading && !hasMajority) {
-      listener.handleResult(this, false);
     }
   }
 
-  private boolean hasCompleteMajority() {
-    return countSources(JoinSource.Status.COMPLETE) + (isOwnSource ? 1 : 0)
-        >= membership.getQuorumSize();
+  private boolean isSufficient(Membership assumedMembership, List<JoinSource> completeSources) {
+    int readZoneMask = isOwnSource ? 1 << table.getZoneIndex() : 0;
+    for (JoinSource source : completeSources) {
+      readZoneMask |= 1 << source.getZoneIndex();
+    }
+    return assumedMembership.hasSufficientSources(readZoneMask);
   }
 
-  private long countSources(JoinSource.Status status) {
-    return sources.stream().filter(source -> source.getStatus() == status).count();
+  private List<JoinSource> selectSources(JoinSource.Status status) {
+    return sources.stream().filter(source -> source.getStatus() == status).toList();
   }
 
   /** The merge of one set of sources. It is replaced if one of them cannot supply its tail. */
@@ -178,7 +195,7 @@ final class PartitionJoin {
       }
     }
 
-    /** No majority knows these, so they were never committed or their tombstones have expired. */
+    /** No source knows these, so they were never committed or their tombstones have expired. */
     private void removeUnknownReplicas(@Nullable QuorumLogId afterId) {
       if (merge != this) {
         return;
@@ -223,7 +240,7 @@ final class PartitionJoin {
         }
         QuorumLogId id = remainingIds.next();
         if (!isKnown(id, completeSources.subList(0, remainingSources.previousIndex()))) {
-          mergeLog(id);
+          mergeLog(id, NO_RECORDS);
         }
       }
       if (merge == this && fetchCount == 0 && !isFinished) {
@@ -244,26 +261,37 @@ final class PartitionJoin {
       CommitTracker tracker = new CommitTracker(membership.members().size());
       for (JoinSource source : completeSources) {
         merged = ReplicaRules.mergeSources(merged, getSourceState(source, id));
-        source.recordAcknowledgement(id, membership.members().indexOf(source.getMember()), tracker);
+        source.recordAcknowledgement(id, tracker);
       }
       // Commit notices lag, so most tails are committed although no source knows it. Proving that
       // here leaves them to background repair, and the join fetches only records still in flight.
-      merged = ReplicaRules.applyCommit(id, merged, tracker.computeCommit(membership));
-      return ReplicaRules.mergeHistory(id, merged, own);
+      return ReplicaRules.applyCommit(id, merged, tracker.computeCommit(membership));
     }
 
-    private void mergeLog(QuorumLogId id) {
+    /** Stores the merged state if this node has its tail, counting {@code tail}, or fetches the tail. */
+    private void mergeLog(QuorumLogId id, RecordBatch tail) {
       Replica replica = table.findReplica(id);
       ReplicaState merged = computeMergedState(id);
       long startIndex = Replica.findMissingIndex(replica, merged.commit().end());
+      long endIndex = merged.position().end();
       boolean keepsOwnPosition =
           isOwnSource && merged.position().equals(ReplicaTable.getStateOrEmpty(replica).position());
-      if (id.isMetadataLog() || keepsOwnPosition || startIndex >= merged.position().end()) {
-        table.store(id, replica, merged, RecordBatch.createEmpty(0));
-        return;
+      if (id.isMetadataLog() || keepsOwnPosition || startIndex >= endIndex) {
+        storeState(id, merged, NO_RECORDS);
+      } else if (tail.firstIndex() <= startIndex && tail.getEndIndex() >= endIndex) {
+        storeState(id, merged, tail.slice(startIndex, endIndex));
+      } else {
+        fetchCount++;
+        fetchTail(id, startIndex, merged.position(), 0);
       }
-      fetchCount++;
-      fetchTail(id, startIndex, merged.position(), 0);
+    }
+
+    private void storeState(QuorumLogId id, ReplicaState state, RecordBatch records) {
+      if (isOwnSource) {
+        table.store(id, table.findReplica(id), state, records);
+      } else {
+        table.replaceState(id, state, records);
+      }
     }
 
     /** Asks the sources that hold {@code position} in turn, starting at {@code sourceIndex}. */
@@ -273,9 +301,7 @@ final class PartitionJoin {
               .filter(source -> getSourceState(source, id).position().equals(position))
               .toList();
       if (sourceIndex == donors.size()) {
-        donors.forEach(JoinSource::discard);
-        merge = null;
-        evaluateSources();
+        handleUnavailableTail(id, donors);
         return;
       }
       JoinSource donor = donors.get(sourceIndex);
@@ -291,16 +317,39 @@ final class PartitionJoin {
               fetchTail(id, startIndex, position, sourceIndex + 1);
               return;
             }
-            // Only a writer that violates the protocol leaves a tail too large to collect. Backfill
-            // copies it, so that it blocks no other log's join.
-            RecordBatch tail =
-                outcome instanceof RangeCollector.Complete complete
-                    ? complete.records()
-                    : RecordBatch.createEmpty(0);
             fetchCount--;
-            table.store(id, table.findReplica(id), computeMergedState(id), tail);
+            if (outcome instanceof RangeCollector.Complete complete) {
+              mergeLog(id, complete.records());
+            } else {
+              // Only a writer that violates the protocol leaves a tail too large to collect.
+              // Backfill copies it, so that it blocks no other log's join.
+              storeState(id, computeMergedState(id), NO_RECORDS);
+            }
             scheduleMerges();
           });
+    }
+
+    /**
+     * A donor that reports its tail as damaged is one of the faulty minority. If the other sources
+     * suffice without it, they hold whatever part of that tail is committed. Any other failure says
+     * nothing about the donor's disk, so the join must do without the donor or read it again.
+     */
+    private void handleUnavailableTail(QuorumLogId id, List<JoinSource> donors) {
+      Membership withoutDonors = sourceMembership;
+      for (JoinSource donor : donors) {
+        withoutDonors = withoutDonors.markLost(donor.getZoneIndex());
+      }
+      if (!donors.isEmpty() && donors.stream().allMatch(donor -> donor.hasDamagedTail(id)) && isSufficient(withoutDonors, completeSources)) {
+        sourceMembership = withoutDonors;
+        donors.forEach(donor -> donor.dropTail(id));
+        fetchCount--;
+        mergeLog(id, NO_RECORDS);
+        scheduleMerges();
+      } else {
+        donors.forEach(JoinSource::discard);
+        merge = null;
+        evaluateSources();
+      }
     }
 
     private static boolean isKnown(QuorumLogId id, List<JoinSource> sources) {

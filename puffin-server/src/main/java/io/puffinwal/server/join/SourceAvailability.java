@@ -10,7 +10,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Predicate;
 
-/** Tracks, across all joins, which source nodes have been silent for too long to wait for. */
+/** Tracks which source nodes are silent. This orders and paces joins; safety never depends on it. */
 final class SourceAvailability {
   private final NodeContext context;
   private final long timeoutNanos;
@@ -41,23 +41,18 @@ final class SourceAvailability {
   }
 
   /** Returns false if a join could only occupy a slot until its requests fail. */
-  boolean hasResponsiveMajority(Membership membership) {
-    return hasResponsiveMajority(membership, member -> member.state() != Member.State.LOST);
-  }
-
-  private boolean hasResponsiveMajority(Membership membership, Predicate<Member> filter) {
-    int responsiveCount = 0;
-    for (Member member : membership.members()) {
-      if (filter.test(member) && isResponsive(member.nodeId())) {
-        responsiveCount++;
-      }
-    }
-    return responsiveCount >= membership.getQuorumSize();
+  boolean hasResponsiveSources(Membership membership) {
+    return membership.hasSufficientSources(membership.selectZones(member -> isResponsive(member.nodeId())));
   }
 
   /** Returns true if enough voters respond for the partition to commit. */
   boolean hasResponsiveQuorum(Membership membership) {
-    return hasResponsiveMajority(membership, Member::isVoter);
+    return Integer.bitCount(membership.selectZones(member -> member.isVoter() && isResponsive(member.nodeId()))) >= membership.getQuorumSize();
+  }
+
+  /** Returns true if the commit set has a vacancy that no running node is about to fill. */
+  boolean hasUnresponsiveTarget(Membership membership) {
+    return (membership.commitZoneMask() & membership.selectZones(member -> !member.isVoter() && !isResponsive(member.targetNodeId()))) != 0;
   }
 
   private boolean isResponsive(String nodeId) {

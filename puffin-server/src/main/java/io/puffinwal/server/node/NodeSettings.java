@@ -8,7 +8,7 @@ import java.time.Duration;
  * The settings of a node's state machines.
  *
  * @param advertisedAddress the {@code host:port} that clients and peers connect to
- * @param joinSourceTimeout how long a join waits for a last voter beyond a bare majority (R21)
+ * @param joinSourceTimeout how long a join waits for a source that R21 does not require
  */
 public record NodeSettings(
     String advertisedAddress,

@@ -43,4 +43,8 @@ public record NodeAssessment(
   boolean isResponsive() {
     return condition != NodeInfo.Condition.DOWN && !isSuspect;
   }
+
+  boolean isDown() {
+    return condition == NodeInfo.Condition.DOWN;
+  }
 }

@@ -36,6 +36,23 @@ public final class Placement {
         state, assessments, plan -> plan.listNodes().forEach(node -> evictNode(plan, node)));
   }
 
+  /**
+   * R21: removes the voters that are down and have no substitute, where the other zones have a quorum
+   * of responsive voters. Those then pass a barrier, after which no join needs the silent node.
+   */
+  public static ClusterState removeSilentVoters(ClusterState state, Map<String, NodeAssessment> assessments) {
+    if (assessments.values().stream().noneMatch(NodeAssessment::isDown)) {
+      return state;
+    }
+    return planZones(state, assessments, plan -> {
+      for (ZonePlan.Node node : plan.listNodes()) {
+        if (node.assessment.isDown()) {
+          node.partitions.stream().filter(plan::hasQuorumInOtherZones).forEach(plan::vacateZone);
+        }
+      }
+    });
+  }
+
   /** Makes one round of moves that drain nodes and even out the partition counts. */
   public static ClusterState balancePartitions(
       ClusterState state, Map<String, NodeAssessment> assessments) {
@@ -92,7 +109,7 @@ public final class Placement {
     if (!assessment.isEvictable()) {
       return;
     }
-    boolean isDown = assessment.condition() == NodeInfo.Condition.DOWN;
+    boolean isDown = assessment.isDown();
     boolean isFull = assessment.condition() == NodeInfo.Condition.FULL;
     // A node on backoff may still be slow, so it is an improvement only over one that is down.
     Predicate<ZonePlan.Node> isImprovement =

@@ -126,12 +126,19 @@ final class ZonePlan {
         == partitions.get(partition).members().size() - 1;
   }
 
+  boolean hasQuorumInOtherZones(int partition) {
+    return countOtherZones(partition, member -> member.isVoter() && getAssessment(member.nodeId()).isResponsive())
+        >= partitions.get(partition).getQuorumSize();
+  }
+
+  /** Removes the zone's voter, if there is one. The partition stays assigned to its node. */
+  void vacateZone(int partition) {
+    partitions.set(partition, partitions.get(partition).removeVoter(zoneIndex, getMember(partition).targetNodeId()));
+  }
+
   /** Returns true if the other zones alone can serve a join (R18), and none of them is joining. */
   boolean canOtherZonesServeJoin(int partition) {
-    return countOtherZones(
-                partition,
-                member -> member.isVoter() && getAssessment(member.nodeId()).isResponsive())
-            >= partitions.get(partition).getQuorumSize()
+    return hasQuorumInOtherZones(partition)
         && countOtherZones(
                 partition,
                 member ->

@@ -85,8 +85,10 @@ final class OrphanCollector {
     // A random zone in each cycle, because any one may be down.
     String nodeId = members.get(context.loop().getRandom().nextInt(members.size())).nodeId();
     if (nodeId.equals(context.table().getNodeId())) {
-      deleteOrphans(
-          ReplicaTable.getStateOrEmpty(context.table().findReplica(metadataLogId)), segments);
+      // Like a peer, this node answers only as a voter: any other state may be from a damaged disk.
+      if (context.table().getPartition(metadataLogId.partition()).isVoter()) {
+      deleteOrphans(ReplicaTable.getStateOrEmpty(context.table().findReplica(metadataLogId)), segments);
+      }
       return;
     }
     context

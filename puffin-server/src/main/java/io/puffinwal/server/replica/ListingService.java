@@ -1,4 +1,7 @@
 package io.puffinwal.server.replica;
+import io.puffinwal.runtime.EventLoop;
+import java.util.LinkedHashMap;
+import java.util.Map;
 
 import io.puffinwal.protocol.LogName;
 import io.puffinwal.protocol.QuorumLogId;
@@ -21,12 +24,20 @@ public final class ListingService {
   /** Bounds the time for which a page occupies the event loop. Each costs a join a round trip. */
   private static final int MAX_PAGE_REPLICA_COUNT = 512;
 
+  private record Joiner(long sessionId, int partition) {}
+
+  /** The latest read of each joiner that knows a later generation than this node. */
+  private final Map<Joiner, Runnable> deferredReads = new LinkedHashMap<>();
+
+  private final EventLoop loop;
   private final ReplicaTable table;
   private final DurabilityQueue durability;
 
   public ListingService(NodeContext context) {
+    loop = context.loop();
     table = context.table();
     durability = context.durability();
+    context.cluster().addListener(state -> resumeDeferredReads());
   }
 
   public void registerHandlers(Dispatcher dispatcher) {
@@ -36,19 +47,29 @@ public final class ListingService {
   }
 
   /**
-   * R18. The generation is raised before any state is read, so every acknowledgement or grant that
-   * counts in an earlier membership is in one of the pages.
+   * R18. The node has reached the joiner's generation before any state is read, so every
+   * acknowledgement or grant that counts in an earlier membership is in one of the pages.
    */
   private void handleJoinRead(Session session, long requestId, JoinRead request) {
     Partition partition = table.getPartition(request.partition());
-    if (!partition.isJoinSource() || partition.getMemberId() != request.memberId()) {
+    if (partition.getGeneration() < request.generation()) {
+      deferredReads.put(new Joiner(session.getId(), request.partition()), () -> handleJoinRead(session, requestId, request));
+      return;
+    }
+    if (!partition.isJoinSource() || partition.getMemberId() != request.memberId()
+        || partition.getZoneMember().state() != request.memberState()) {
       respondWithPage(session, requestId, Result.NOT_VOTER, partition, Collections.emptyIterator());
       return;
     }
-    partition.raiseGeneration(request.generation());
     QuorumLogId afterId = request.after().isEmpty() ? null : request.after().getFirst();
     respondWithPage(
         session, requestId, Result.OK, partition, partition.getReplicasAfter(afterId).iterator());
+  }
+
+  private void resumeDeferredReads() {
+    List<Runnable> reads = List.copyOf(deferredReads.values());
+    deferredReads.clear();
+    reads.forEach(loop::execute);
   }
 
   private void handleListMetadataLogs(Session session, long requestId, ListMetadataLogs request) {
@@ -84,16 +105,13 @@ public final class ListingService {
       Result result,
       Partition partition,
       Iterator<Replica> replicas) {
-    List<ReplicaSummary> summaries =
-        Partition.takePage(replicas, MAX_PAGE_REPLICA_COUNT).stream()
-            .map(Replica::createSummary)
-            .toList();
+    List<Replica> pageReplicas = Partition.takePage(replicas, MAX_PAGE_REPLICA_COUNT);
     ReplicaPage page =
         new ReplicaPage(
             result,
             partition.getMemberId(),
             partition.getGeneration(),
-            summaries,
+table.getTombstoneGeneration(), pageReplicas.stream().map(Replica::createSummary).toList(), pageReplicas.stream().filter(Replica::hasDamagedTail).map(Replica::getId).toList(),
             replicas.hasNext());
     durability.runWhenDurable(() -> session.respond(requestId, page));
   }

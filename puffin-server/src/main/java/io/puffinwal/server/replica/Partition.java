@@ -64,6 +64,11 @@ public final class Partition {
     return !getZoneMember().isVoter() && getZoneMember().targetNodeId().equals(nodeId);
   }
 
+  /** Returns true if this node votes and has yet to do its part of a barrier (R21). */
+  public boolean needsBarrier() {
+    return isVoter && membership.needsBarrier() && (membership.barrierZoneMask() & (1 << zoneIndex)) == 0;
+  }
+
   /** Returns the member id for responses. Meaningful only for a voter or a join source. */
   public long getMemberId() {
     return memberId;
@@ -72,11 +77,6 @@ public final class Partition {
   /** Returns the generation for responses (R17). */
   public long getGeneration() {
     return generation;
-  }
-
-  /** R18: from now on no response counts in a membership before {@code newGeneration}. */
-  public void raiseGeneration(long newGeneration) {
-    generation = Math.max(generation, newGeneration);
   }
 
   public long getMissingRecordCount() {
@@ -142,7 +142,7 @@ public final class Partition {
     boolean wasVoter = isVoter;
     isVoter = member.isVoter() && member.nodeId().equals(nodeId);
     memberId = member.memberId();
-    raiseGeneration(newMembership.generation());
+    generation = newMembership.generation();
     if (wasVoter && !isVoter) {
       // An acknowledgement belongs to one member; a later member on this node must not repeat it.
       replicas.values().forEach(replica -> replica.earlierAcknowledged = Position.ZERO);

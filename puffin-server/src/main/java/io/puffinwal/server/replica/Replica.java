@@ -81,6 +81,10 @@ public final class Replica extends ReplicaIndex.Entry {
             < Math.min(endIndex, getState().position().end());
   }
 
+  boolean hasDamagedTail() {
+    return missingRecordCount > 0 && hasMissingRecord(getState().commit().end(), Long.MAX_VALUE);
+  }
+
   long countMissingRecords() {
     if (getId().isMetadataLog()) {
       return 0;

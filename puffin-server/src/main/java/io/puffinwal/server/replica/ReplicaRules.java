@@ -122,20 +122,6 @@ public final class ReplicaRules {
   }
 
   /**
-   * R18: adds what is final in the joiner's {@code history} to the {@code merged} state of its
-   * sources. If they contradict a segment's commit position in {@code history}, the joiner keeps
-   * it, as it does when it is a source itself.
-   */
-  public static ReplicaState mergeHistory(
-      QuorumLogId id, ReplicaState merged, ReplicaState history) {
-    ReplicaState state = applyPeerState(id, merged, history);
-    boolean lowersCommit = !mergeCommits(history.commit(), state.commit()).equals(state.commit());
-    return lowersCommit && !id.isMetadataLog()
-        ? mergeSources(applyPeerState(id, ReplicaState.EMPTY, history), merged)
-        : state;
-  }
-
-  /**
    * Raises the commit position, and the position too if it is behind. A quorum has promised the
    * epoch of a committed position, so the replica promises it as well; a stale epoch therefore
    * cannot overwrite a committed prefix that arrived by repair.

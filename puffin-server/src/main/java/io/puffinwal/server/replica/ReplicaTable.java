@@ -218,6 +218,24 @@ public final class ReplicaTable {
     return replica;
   }
 
+  /**
+   * R20: overwrites a state that is not trusted, and keeps the stored records that {@code state}
+   * retains. Unlike {@link #store}, this may lower any field and revoke a tombstone.
+   */
+  public void replaceState(QuorumLogId id, ReplicaState state, RecordBatch records) {
+    Replica replica = findReplica(id);
+    if (replica == null || state.isDeleted()) {
+      store(id, replica, state, records);
+    } else if (replica.getState().isDeleted()) {
+      remove(replica);
+      store(id, null, state, records);
+    } else if (records.count() > 0 || !state.equals(replica.getState())) {
+      store.write(replica.getLog(), state, records);
+      updateMissingCount(replica);
+      markChanged(replica);
+    }
+  }
+
   /** Applies a peer's tombstone, if this node holds the segment. */
   public void deleteIfPresent(QuorumLogId id) {
     if (findReplica(id) != null) {

@@ -141,20 +141,6 @@ class ReplicaRulesTest {
   }
 
   @Test
-  void neverLowersTheCommitInAJoinersHistory() {
-    ReplicaState recreated = createSegmentState(3).withCommit(new Position(1, 3));
-    ReplicaState recovered = createEmptyMarkerState(2);
-    ReplicaState committed = recovered.withCommit(new Position(2, 0));
-    ReplicaState promised = recreated.withPromise(2, ReplicaState.NO_OWNER);
-
-    assertThat(ReplicaRules.mergeHistory(SEGMENT, recreated, committed)).isEqualTo(committed);
-    assertThat(ReplicaRules.mergeHistory(SEGMENT, recovered, recreated)).isEqualTo(promised);
-    assertThat(ReplicaRules.mergeHistory(SEGMENT, committed, recreated)).isEqualTo(promised);
-    assertThat(ReplicaRules.mergeHistory(SEGMENT, ReplicaState.TOMBSTONE, recreated))
-        .isEqualTo(ReplicaState.TOMBSTONE);
-  }
-
-  @Test
   void neverTrimsUncommittedRecords() {
     ReplicaState state = createSegmentState(5).withCommit(new Position(1, 3));
 

@@ -259,10 +259,8 @@ public final class DiskHistory {
             && ((state.promisedEpoch() >= previous.promisedEpoch()
                     && !previous.position().isAfter(state.position()))
                 || !holdsProtocolState(log.id))
-            // A joiner that changes its sources cannot keep a metadata log's commit without its
-            // entry.
-            && (!previous.commit().isAfter(state.commit())
-                || (log.id.isMetadataLog() && !holdsProtocolState(log.id))),
+            // A joiner that is no source replaces its state by that of its sources.
+            && (!previous.commit().isAfter(state.commit()) || !holdsProtocolState(log.id)),
         Invariant.REPLICA_STATE,
         host,
         "changes",
