@@ -22,6 +22,9 @@ public final class ClusterStateCodec {
   private static final int OLDEST_FORMAT_VERSION = 1;
   private static final Member.State[] MEMBER_STATES = Member.State.values();
 
+  /** Shares a byte with the barrier mask, which has at most seven zones. */
+  private static final int CONFLICT_FLAG = 0x80;
+
   private ClusterStateCodec() {}
 
   /** Writes {@code state}. Partitions refer to nodes by their index in the node list. */
@@ -151,8 +154,7 @@ public final class ClusterStateCodec {
     }
     Wire.writeList(out, membership.formerNodeIds(), nodeEncoder);
     out.writeByte(membership.commitZoneMask());
-    out.writeByte(membership.barrierZoneMask());
-    Wire.writeString(out, membership.conflictLogName());
+    out.writeByte(membership.barrierZoneMask() | (membership.hasConflict() ? CONFLICT_FLAG : 0));
   }
 
   private static Membership decodeMembership(
@@ -171,9 +173,11 @@ public final class ClusterStateCodec {
     if (formatVersion == OLDEST_FORMAT_VERSION) {
       return migrateMembership(generation, members, formerNodeIds);
     }
+    int commitZoneMask = in.readUnsignedByte();
+    int barrierByte = in.readUnsignedByte();
     Membership membership =
         new Membership(
-            generation, members, formerNodeIds, in.readUnsignedByte(), in.readUnsignedByte(), Wire.readString(in));
+            generation, members, formerNodeIds, commitZoneMask, barrierByte & ~CONFLICT_FLAG, (barrierByte & CONFLICT_FLAG) != 0);
     int voterZoneMask = membership.selectZones(Member::isVoter);
     if (membership.commitZoneMask() >> zoneCount != 0
         || (voterZoneMask & ~membership.commitZoneMask()) != 0

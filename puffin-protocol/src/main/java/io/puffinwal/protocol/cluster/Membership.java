@@ -1,4 +1,5 @@
 package io.puffinwal.protocol.cluster;
+import java.util.stream.IntStream;
 
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -16,14 +17,14 @@ import java.util.function.Predicate;
  *     in a quorum since the last barrier. It includes every voter. Whatever has reached a quorum is
  *     in the state of a quorum of these zones, unless their disks have lost it (R21)
  * @param barrierZoneMask the voters that have finished their part of a barrier at this generation
- * @param conflictLogName a log whose replicas contradict each other, which stops the partition (R22), or empty
+ * @param hasConflict true if replicas contradict each other, which stops the partition (R22)
  */
 public record Membership(
     long generation,
     List<Member> members,
     List<String> formerNodeIds,
     int commitZoneMask,
-    int barrierZoneMask, String conflictLogName) {
+    int barrierZoneMask, boolean hasConflict) {
   public Membership {
     members = List.copyOf(members);
     formerNodeIds = List.copyOf(formerNodeIds);
@@ -31,7 +32,7 @@ public record Membership(
 
   /** Creates a membership whose commit set has every zone, which is safe after any history. */
   public Membership(long generation, List<Member> members, List<String> formerNodeIds) {
-    this(generation, members, formerNodeIds, (1 << members.size()) - 1, 0, "");
+    this(generation, members, formerNodeIds, (1 << members.size()) - 1, 0, false);
   }
 
   /** Returns the membership of a new, empty partition. Each node joins when it first starts. */
@@ -39,7 +40,7 @@ public record Membership(
     return new Membership(
         0,
         nodeIdByZone.stream().map(id -> new Member(id, 0, Member.State.REMOVED, id)).toList(),
-        List.of(), 0, 0, "");
+        List.of(), 0, 0, false);
   }
 
   public int getQuorumSize() {
@@ -65,6 +66,10 @@ public record Membership(
     return zoneMask;
   }
 
+  public List<Member> listMembers(int zoneMask) {
+    return IntStream.range(0, members.size()).filter(zoneIndex -> (zoneMask & (1 << zoneIndex)) != 0).mapToObj(members::get).toList();
+  }
+
   public boolean isInCommitSet(int zoneIndex) {
     return (commitZoneMask & (1 << zoneIndex)) != 0;
   }
@@ -76,17 +81,23 @@ public record Membership(
    * current.
    */
   public boolean hasSufficientSources(int readZoneMask) {
+    return findUncoveredZones(readZoneMask) == 0;
+  }
+
+  /** Returns a mask of the zones of all quorums that fail {@link #hasSufficientSources}. */
+  public int findUncoveredZones(int readZoneMask) {
+    int uncoveredZoneMask = 0;
     int intactZoneMask = selectZones(member -> !member.isLost());
     int trustedZoneMask = readZoneMask & selectZones(Member::isContinuous);
     for (int subset = commitZoneMask; subset != 0; subset = (subset - 1) & commitZoneMask) {
       if (Integer.bitCount(subset) == getQuorumSize() && (subset & trustedZoneMask) == 0) {
         int requiredZoneMask = subset & intactZoneMask;
         if (requiredZoneMask == 0 || (requiredZoneMask & ~readZoneMask) != 0) {
-          return false;
+uncoveredZoneMask |= subset;
         }
       }
     }
-    return true;
+    return uncoveredZoneMask;
   }
 
   /** R22: returns true if a whole quorum of the commit set is lost, so no join can succeed. */
@@ -110,8 +121,8 @@ public record Membership(
     }
     int finishedZoneMask = barrierZoneMask | (1 << zoneIndex);
     return finishedZoneMask == selectZones(Member::isVoter)
-        ? new Membership(generation, members, formerNodeIds, finishedZoneMask, 0, conflictLogName)
-        : new Membership(generation, members, formerNodeIds, commitZoneMask, finishedZoneMask, conflictLogName);
+        ? new Membership(generation, members, formerNodeIds, finishedZoneMask, 0, hasConflict)
+        : new Membership(generation, members, formerNodeIds, commitZoneMask, finishedZoneMask, hasConflict);
   }
 
   /** Returns true if the node is a member, is about to join or holds history. */
@@ -134,18 +145,17 @@ public record Membership(
 
   /** Vacates the zone and ends its last voter's continuity. A lost member stays lost (R21). */
   public Membership markRestarted(int zoneIndex) {
-    Member member = members.get(zoneIndex);
-    Member.State state = member.isLost() ? Member.State.LOST : Member.State.RESTARTED;
-    return replaceMember(
-        zoneIndex, new Member(member.nodeId(), member.memberId(), state, member.targetNodeId()));
+    return members.get(zoneIndex).isLost() ? this : changeState(zoneIndex, Member.State.RESTARTED);
   }
 
   /** Vacates the zone and excludes its last voter from the sources of joins (R20). */
   public Membership markLost(int zoneIndex) {
-    Member member = members.get(zoneIndex);
-    return replaceMember(
-        zoneIndex,
-        new Member(member.nodeId(), member.memberId(), Member.State.LOST, member.targetNodeId()));
+    return changeState(zoneIndex, Member.State.LOST);
+  }
+
+  /** Makes a lost member a restarted source. Only an operator can know that this is safe. */
+  public Membership revokeLoss(int zoneIndex) {
+    return members.get(zoneIndex).isLost() ? changeState(zoneIndex, Member.State.RESTARTED) : this;
   }
 
   /** Makes the zone's target node its voter. Only a join at this generation may do so (R18). */
@@ -159,7 +169,7 @@ public record Membership(
     formerIds.add(previous.nodeId());
     formerIds.remove(nodeId);
     return new Membership(
-            generation, members, List.copyOf(formerIds), commitZoneMask | (1 << zoneIndex), 0, conflictLogName)
+            generation, members, List.copyOf(formerIds), commitZoneMask | (1 << zoneIndex), 0, hasConflict)
         .replaceMember(zoneIndex, new Member(nodeId, generation + 1, Member.State.VOTER, nodeId));
   }
 
@@ -167,16 +177,12 @@ public record Membership(
     return withFormerNodeIds(formerNodeIds.stream().filter(id -> !id.equals(nodeId)).toList());
   }
 
-  public boolean hasConflict() {
-    return !conflictLogName.isEmpty();
-  }
-
   /** R22: vacates every zone. No node joins until an operator has cleared the conflict. */
-  public Membership markConflict(String logName) {
-    if (hasConflict()) {
+  public Membership markConflict() {
+    if (hasConflict) {
       return this;
     }
-    Membership stopped = withConflictLogName(logName);
+    Membership stopped = withConflict(true);
     for (int zoneIndex = 0; zoneIndex < members.size(); zoneIndex++) {
       stopped = stopped.removeVoter(zoneIndex, members.get(zoneIndex).targetNodeId());
     }
@@ -184,25 +190,30 @@ public record Membership(
   }
 
   public Membership clearConflict() {
-    return hasConflict() ? withConflictLogName("") : this;
+    return hasConflict ? withConflict(false) : this;
   }
 
   /** Discards an unfinished barrier, which belongs to one generation. */
   public Membership withGeneration(long newGeneration) {
-    return new Membership(newGeneration, members, formerNodeIds, commitZoneMask, 0, conflictLogName);
+    return new Membership(newGeneration, members, formerNodeIds, commitZoneMask, 0, hasConflict);
   }
 
   public Membership withFormerNodeIds(List<String> nodeIds) {
-    return new Membership(generation, members, nodeIds, commitZoneMask, barrierZoneMask, conflictLogName);
+    return new Membership(generation, members, nodeIds, commitZoneMask, barrierZoneMask, hasConflict);
   }
 
-  private Membership withConflictLogName(String logName) {
-    return new Membership(generation + 1, members, formerNodeIds, commitZoneMask, 0, logName);
+  private Membership withConflict(boolean newHasConflict) {
+    return new Membership(generation + 1, members, formerNodeIds, commitZoneMask, 0, newHasConflict);
+  }
+
+  private Membership changeState(int zoneIndex, Member.State state) {
+    Member member = members.get(zoneIndex);
+    return replaceMember(zoneIndex, new Member(member.nodeId(), member.memberId(), state, member.targetNodeId()));
   }
 
   private Membership replaceMember(int zoneIndex, Member member) {
     List<Member> newMembers = new ArrayList<>(members);
     Member previous = newMembers.set(zoneIndex, member);
-    return previous.equals(member) ? this : new Membership(generation + 1, newMembers, formerNodeIds, commitZoneMask, 0, conflictLogName);
+    return previous.equals(member) ? this : new Membership(generation + 1, newMembers, formerNodeIds, commitZoneMask, 0, hasConflict);
   }
 }

@@ -1,4 +1,5 @@
 package io.puffinwal.server.admin;
+import io.puffinwal.protocol.message.TrustDisks;
 
 import io.puffinwal.protocol.cluster.ClusterState;
 import io.puffinwal.protocol.message.ChangeNode;
@@ -105,10 +106,20 @@ public final class AdminClient {
    */
   public void changeNode(
       ChangeNode change, Consumer<ClusterState> onSuccess, Consumer<Failure> onFailure) {
+    sendChange(change, List.of(change.nodeId()), onSuccess, onFailure);
+  }
+
+  /** Lets blocked joins proceed from the trusted disks, without the missing nodes. */
+  public void trustDisks(TrustDisks request, Consumer<ClusterState> onSuccess, Consumer<Failure> onFailure) {
+    sendChange(request, List.of(), onSuccess, onFailure);
+  }
+
+  /** Sends {@code change} to the first node that answers, other than {@code excludedNodeIds}. */
+  private void sendChange(Message change, List<String> excludedNodeIds, Consumer<ClusterState> onSuccess, Consumer<Failure> onFailure) {
     fetchState(
         state -> {
           List<String> nodeIds = new ArrayList<>(state.nodes().keySet());
-          nodeIds.remove(change.nodeId());
+          nodeIds.removeAll(excludedNodeIds);
 
           List<Message> responses = new ArrayList<>();
           for (String nodeId : nodeIds) {

@@ -1,4 +1,5 @@
 package io.puffinwal.server.admin;
+import io.puffinwal.protocol.message.TrustDisks;
 
 import io.puffinwal.protocol.cluster.ClusterState;
 import io.puffinwal.protocol.message.ChangeNode;
@@ -14,7 +15,7 @@ import io.puffinwal.server.session.Session;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
-/** Executes {@link ChangeNode} requests on a node. Not thread-safe. */
+/** Executes {@link ChangeNode} and {@link TrustDisks} requests on a node. Not thread-safe. */
 public final class ChangeNodeHandler implements RequestHandler {
   /** Bounds the requests that wait for the metadata store. */
   private static final int MAX_PENDING_COUNT = 64;
@@ -36,9 +37,13 @@ public final class ChangeNodeHandler implements RequestHandler {
       return;
     }
     pendingCount++;
+    PendingChange pending = new PendingChange(session, requestId);
+    if (request instanceof TrustDisks trust) {
+      pending.submit(state -> DiskTrust.trustDisks(state, trust));
+      return;
+    }
     ChangeNode change = (ChangeNode) request;
     String nodeId = change.nodeId();
-    PendingChange pending = new PendingChange(session, requestId);
     switch (change.operation()) {
       case ADD ->
           pending.submit(

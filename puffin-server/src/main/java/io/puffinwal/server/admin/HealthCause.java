@@ -4,8 +4,12 @@ package io.puffinwal.server.admin;
 public record HealthCause(Kind kind, String description) {
   /** The kinds of finding, most serious first. */
   public enum Kind {
+    /** R22: replicas hold contradicting committed state. */
+    CONFLICT,
     /** R22: a majority of zones has lost the partition's protocol state. */
     STATE_LOST,
+    /** R21: joins wait for an unreachable node. */
+    SOURCE_MISSING,
     NO_QUORUM,
     NODE_UNREACHABLE,
     NODE_FULL,

@@ -37,6 +37,7 @@ public final class HealthEvaluator {
 
   private HealthReport createReport() {
     List<NodeStatus> nodes = state.nodes().values().stream().map(this::createStatus).toList();
+    causes.addAll(new BlockedJoins(poll).listCauses());
     checkQuorums();
     checkVacancies();
     SlowNodeDetector slowNodes =
@@ -78,33 +79,16 @@ public final class HealthEvaluator {
   }
 
   private void checkQuorums() {
-    List<Integer> lostPartitions = new ArrayList<>();
     List<Integer> unavailablePartitions = new ArrayList<>();
-    Set<String> lostNodeIds = new TreeSet<>();
     for (int partition = 0; partition < state.partitions().size(); partition++) {
       Membership membership = state.getMembership(partition);
-      List<String> lostIds =
-          membership.members().stream()
-              .filter(member -> member.state() == Member.State.LOST)
-              .map(Member::nodeId)
-              .toList();
       long reachableVoterCount =
           membership.members().stream()
               .filter(member -> member.isVoter() && poll.reports().containsKey(member.nodeId()))
               .count();
-      if (lostIds.size() >= membership.getQuorumSize()) {
-        lostPartitions.add(partition);
-        lostNodeIds.addAll(lostIds);
-      } else if (reachableVoterCount < membership.getQuorumSize()) {
+      if (!membership.isStateLost() && reachableVoterCount < membership.getQuorumSize()) {
         unavailablePartitions.add(partition);
       }
-    }
-    if (!lostPartitions.isEmpty()) {
-      addCause(
-          HealthCause.Kind.STATE_LOST,
-          ("The disks of a majority of zones (nodes %s) were empty, rolled back or damaged. "
-                  + "Acknowledged records may be lost, so these stay unavailable: %s")
-              .formatted(String.join(", ", lostNodeIds), describePartitions(lostPartitions)));
     }
     if (!unavailablePartitions.isEmpty()) {
       addCause(
@@ -118,43 +102,24 @@ public final class HealthEvaluator {
     for (int zoneIndex = 0; zoneIndex < state.zones().size(); zoneIndex++) {
       List<Integer> partitions = new ArrayList<>();
       Set<String> targetIds = new TreeSet<>();
-      Set<String> awaitedSourceIds = new TreeSet<>();
       for (int partition = 0; partition < state.partitions().size(); partition++) {
         Membership membership = state.getMembership(partition);
         Member member = membership.members().get(zoneIndex);
         if (!member.isVoter()) {
           partitions.add(partition);
           targetIds.add(member.targetNodeId());
-          awaitedSourceIds.addAll(findAwaitedSources(membership));
         }
       }
       if (!partitions.isEmpty()) {
         addCause(
             HealthCause.Kind.ZONE_VACANT,
-            "Zone %s has no voter in %s; to be joined by %s%s"
+            "Zone %s has no voter in %s; to be joined by %s"
                 .formatted(
                     state.zones().get(zoneIndex),
                     describePartitions(partitions),
-                    String.join(", ", targetIds),
-                    awaitedSourceIds.isEmpty()
-                        ? ""
-                        : "; waiting for the state on " + String.join(", ", awaitedSourceIds)));
+                    String.join(", ", targetIds)));
       }
     }
-  }
-
-  /** Returns the unreachable last voters if too few others are left for a join (R18). */
-  private List<String> findAwaitedSources(Membership membership) {
-    List<String> sourceIds =
-        membership.members().stream()
-            .filter(member -> member.state() != Member.State.LOST)
-            .map(Member::nodeId)
-            .toList();
-    List<String> unreachableIds =
-        sourceIds.stream().filter(id -> !poll.reports().containsKey(id)).toList();
-    return sourceIds.size() - unreachableIds.size() < membership.getQuorumSize()
-        ? unreachableIds
-        : List.of();
   }
 
   private void checkNode(NodeStatus status, SlowNodeDetector slowNodes) {
@@ -224,7 +189,7 @@ public final class HealthEvaluator {
     causes.add(new HealthCause(kind, description));
   }
 
-  private static String describePartitions(List<Integer> partitions) {
+  static String describePartitions(List<Integer> partitions) {
     String examples =
         partitions.stream()
             .limit(MAX_LISTED_PARTITIONS)

@@ -63,7 +63,9 @@ public final class ControlPlane {
                     response -> session.respond(requestId, response));
           }
         });
-    registry.accept(MessageType.CHANGE_NODE, new ChangeNodeHandler(stateStore, peers));
+    ChangeNodeHandler changeHandler = new ChangeNodeHandler(stateStore, peers);
+    registry.accept(MessageType.CHANGE_NODE, changeHandler);
+    registry.accept(MessageType.TRUST_DISKS, changeHandler);
     registry.accept(
         MessageType.START_REBALANCE,
         (session, requestId, request) -> {

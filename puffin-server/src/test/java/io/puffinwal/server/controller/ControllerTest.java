@@ -1,4 +1,5 @@
 package io.puffinwal.server.controller;
+import io.puffinwal.protocol.cluster.Member;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -230,7 +231,9 @@ class ControllerTest {
     cluster.getNode("a2").store.syncLatency = SLOW_SYNC;
     cluster.getNode("c2").loop.pause();
     runSeconds(30);
-    assertThat(cluster.hasAllVoters()).isTrue();
+    // Zone b is vacated for a barrier, but only where the other two zones respond.
+    assertThat(cluster.getState().partitions()).allSatisfy(membership ->
+        assertThat(membership.selectZones(Member::isVoter)).isEqualTo(membership.involvesNode("c2") ? 0b111 : 0b101));
     assertThat(listAssignments()).isEqualTo(initialAssignments);
   }
 

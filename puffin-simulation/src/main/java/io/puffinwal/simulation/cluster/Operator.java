@@ -1,4 +1,5 @@
 package io.puffinwal.simulation.cluster;
+import io.puffinwal.protocol.message.TrustDisks;
 
 import io.puffinwal.protocol.cluster.NodeInfo;
 import io.puffinwal.protocol.message.ChangeNode;
@@ -24,6 +25,7 @@ public final class Operator {
     this.cluster = cluster;
     process = cluster.createProcess(new Host("operator", 0, false));
     process.schedulePeriodically(RETRY_INTERVAL, this::removeObsoleteNodes);
+    process.schedulePeriodically(RETRY_INTERVAL, this::abandonDestroyedNodes);
   }
 
   /** Returns the nodes that have yet to be removed. */
@@ -54,6 +56,18 @@ public final class Operator {
           state -> process.execute(admin::close),
           failure -> process.execute(admin::close));
     }
+  }
+
+  /** Trusts the remaining disks only where joins wait for a node that can never return (R21). */
+  private void abandonDestroyedNodes() {
+    List<String> destroyedIds = cluster.listNodes().stream().filter(SimulatedNode::isRetired).map(SimulatedNode::getId).toList();
+    if (destroyedIds.isEmpty() || cluster.getState().partitions().stream().allMatch(membership ->
+        membership.hasSufficientSources(membership.selectZones(member -> !destroyedIds.contains(member.nodeId()))))) {
+      return;
+    }
+    List<String> trustedIds = cluster.getState().nodes().keySet().stream().filter(id -> !destroyedIds.contains(id)).toList();
+    AdminClient admin = createAdminClient();
+    admin.trustDisks(new TrustDisks(trustedIds, destroyedIds, false), state -> process.execute(admin::close), failure -> process.execute(admin::close));
   }
 
   private boolean isDraining(SimulatedNode node) {

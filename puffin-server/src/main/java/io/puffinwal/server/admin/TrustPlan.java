@@ -1,0 +1,39 @@
+package io.puffinwal.server.admin;
+
+import io.puffinwal.protocol.cluster.Member;
+import io.puffinwal.protocol.cluster.Membership;
+import io.puffinwal.protocol.message.TrustDisks;
+import java.util.List;
+import java.util.SortedSet;
+import java.util.TreeSet;
+
+/**
+ * A {@link TrustDisks} request and its expected effect.
+ *
+ * @param partitionCount the partitions whose joins it unblocks
+ * @param remainingPartitionCount the partitions whose joins stay blocked
+ * @param abandonedNodeIds the missing nodes whose state it gives up
+ * @param reinstatedNodeIds the trusted nodes whose disks had been found empty, old or damaged
+ */
+public record TrustPlan(TrustDisks request, int partitionCount, int remainingPartitionCount,
+    SortedSet<String> abandonedNodeIds, SortedSet<String> reinstatedNodeIds) {
+  static TrustPlan fromPoll(ClusterPoll poll, List<String> trustedNodeIds) {
+    TrustDisks request = new TrustDisks(trustedNodeIds, List.copyOf(poll.failures().keySet()), true);
+    SortedSet<String> abandonedNodeIds = new TreeSet<>();
+    SortedSet<String> reinstatedNodeIds = new TreeSet<>();
+    int partitionCount = 0;
+    int remainingCount = 0;
+    for (Membership before : poll.state().partitions()) {
+      Membership after = DiskTrust.trustDisks(before, request);
+      partitionCount += after.equals(before) ? 0 : 1;
+      remainingCount += BlockedJoins.isBlocked(after, poll) ? 1 : 0;
+      for (Member member : after.members()) {
+        if (!before.members().contains(member)) {
+          (member.isLost() ? abandonedNodeIds : reinstatedNodeIds).add(member.nodeId());
+        }
+      }
+    }
+    // A loss that is found after the preview must stand.
+    return new TrustPlan(new TrustDisks(trustedNodeIds, request.missingNodeIds(), !reinstatedNodeIds.isEmpty()), partitionCount, remainingCount, abandonedNodeIds, reinstatedNodeIds);
+  }
+}
