@@ -10,6 +10,7 @@ import picocli.CommandLine.Command;
       InitCommand.class,
       StatusCommand.class,
       HealthCommand.class,
-      RebalanceCommand.class
+      RebalanceCommand.class,
+TrustDisksCommand.class
     })
 public final class ClusterCommand {}

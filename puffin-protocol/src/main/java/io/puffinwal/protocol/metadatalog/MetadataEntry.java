@@ -74,9 +74,9 @@ public record MetadataEntry(
   /**
    * R9: returns the first entry of {@code newEpoch}, whose recovery settled {@code endSequence}.
    */
-  public MetadataEntry startEpoch(long newEpoch, long endSequence, int partition) {
+  public MetadataEntry startEpoch(long newEpoch, long ownerId, long endSequence, int partition) {
     List<Segment> newSegments = closeSegments(endSequence, newEpoch);
-    newSegments.add(Segment.createOpen(newEpoch, 0, partition, endSequence));
+    newSegments.add(Segment.createOpen(newEpoch, 0, ownerId, partition, endSequence));
     return new MetadataEntry(
         newEpoch,
         endSequence,
@@ -103,9 +103,9 @@ public record MetadataEntry(
 
   /** R11: closes the open segment at {@code endSequence} and opens one in {@code partition}. */
   public MetadataEntry rollSegment(long endSequence, int partition) {
-    int ordinal = requireNonNull(findOpenSegment()).ordinal() + 1;
+    Segment previous = requireNonNull(findOpenSegment());
     List<Segment> newSegments = closeSegments(endSequence, epoch);
-    newSegments.add(Segment.createOpen(epoch, ordinal, partition, endSequence));
+    newSegments.add(Segment.createOpen(epoch, previous.ordinal() + 1, previous.ownerId(), partition, endSequence));
     return replace(truncationPoint, committedTruncationPoint, false, newSegments);
   }
 

@@ -9,14 +9,14 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Format 2 of a {@link MetadataEntry}. Every field but the first is a varint. A delta is relative
+ * Format 2 of a {@link MetadataEntry}. Every field without a type is a varint. A delta is relative
  * to the previous element's epoch, end or expiry, and to 0 for the first element. Format 1 has no
- * expiryDelta.
+ * ownerId and no expiryDelta.
  *
  * <pre>
  * entry   = formatVersion:u8  isDeleted  epoch  epochStartSequence  committedTruncationPoint
  *           truncationDelta  segmentCount  segment*  oldestResolvableEpoch  rangeCount  range*
- * segment = epochDelta  ordinal  partition  startDelta  recordCount  closing
+ * segment = epochDelta  ordinal  partition  startDelta  recordCount  closing  ownerId:u64
  * closing = 0 if the segment is open, else 1 + closingEpoch - epoch
  * range   = epochDelta  startDelta  recordCount  expiryDelta (zigzag-encoded)
  * </pre>
@@ -49,7 +49,16 @@ public final class MetadataEntryCodec {
    * @throws MalformedDataException if it violates the format or an entry's invariants
    */
   public static MetadataEntry decode(byte[] payload) {
-    return Wire.decode(Unpooled.wrappedBuffer(payload), MetadataEntryCodec::readEntry);
+    return Wire.decode(Unpooled.wrappedBuffer(payload), in -> readEntry(in, /* includesHistory= */ true));
+  }
+
+  /** Like {@link #decode}, but skips the epoch history, which may be long. */
+  public static List<Segment> decodeSegments(ByteBuf payload) {
+    return Wire.decode(payload, in -> {
+      MetadataEntry entry = readEntry(in, /* includesHistory= */ false);
+      in.skipBytes(in.readableBytes());
+      return entry.segments();
+    });
   }
 
   private static void writeSegments(ByteBuf out, List<Segment> segments) {
@@ -65,6 +74,7 @@ public final class MetadataEntryCodec {
           segment.startSequence() - previousEnd,
           segment.endSequence() - segment.startSequence(),
           segment.isClosed() ? 1 + segment.closingEpoch() - segment.epoch() : 0);
+      out.writeLong(segment.ownerId());
       previousEpoch = segment.epoch();
       previousEnd = segment.endSequence();
     }
@@ -95,7 +105,7 @@ public final class MetadataEntryCodec {
     }
   }
 
-  private static MetadataEntry readEntry(ByteBuf in) {
+  private static MetadataEntry readEntry(ByteBuf in, boolean includesHistory) {
     int formatVersion = in.readUnsignedByte();
     if (formatVersion < 1 || formatVersion > FORMAT_VERSION) {
       throw new MalformedDataException(
@@ -113,13 +123,13 @@ public final class MetadataEntryCodec {
             readDelta(in, committedTruncationPoint),
             committedTruncationPoint,
             isDeleted,
-            readSegments(in),
-            readHistory(in, formatVersion));
+            readSegments(in, formatVersion),
+            includesHistory ? readHistory(in, formatVersion) : EpochHistory.EMPTY);
     checkInvariants(entry);
     return entry;
   }
 
-  private static List<Segment> readSegments(ByteBuf in) {
+  private static List<Segment> readSegments(ByteBuf in, int formatVersion) {
     List<Segment> segments = new ArrayList<>();
     long epoch = 0;
     long end = 0;
@@ -131,9 +141,10 @@ public final class MetadataEntryCodec {
       long start = readDelta(in, end);
       end = readDelta(in, start);
       long closingEpoch = readDelta(in, epoch - 1);
+      long ownerId = formatVersion == 1 ? 0 : in.readLong();
       segments.add(
           new Segment(
-              epoch, ordinal, partition, start, end, closingEpoch < epoch ? 0 : closingEpoch));
+              epoch, ordinal, ownerId, partition, start, end, closingEpoch < epoch ? 0 : closingEpoch));
     }
     return List.copyOf(segments);
   }

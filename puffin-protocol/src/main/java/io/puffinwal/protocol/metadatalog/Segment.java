@@ -8,19 +8,21 @@ import io.puffinwal.protocol.QuorumLogId;
  * One segment of a log.
  *
  * @param epoch the epoch that created it
+ * @param ownerId the opener that held {@code epoch}, which reveals a second owner (R22); 0 if the segment was created in format 1
  * @param endSequence its exclusive end if it is closed, otherwise {@code startSequence}
  * @param closingEpoch the epoch in which its end was committed, or 0 while it is open
  */
 public record Segment(
     long epoch,
     int ordinal,
+    long ownerId,
     int partition,
     long startSequence,
     long endSequence,
     long closingEpoch) {
 
-  static Segment createOpen(long epoch, int ordinal, int partition, long startSequence) {
-    return new Segment(epoch, ordinal, partition, startSequence, startSequence, 0);
+  static Segment createOpen(long epoch, int ordinal, long ownerId, int partition, long startSequence) {
+    return new Segment(epoch, ordinal, ownerId, partition, startSequence, startSequence, 0);
   }
 
   public boolean isClosed() {
@@ -50,6 +52,6 @@ public record Segment(
   }
 
   Segment close(long newEndSequence, long newClosingEpoch) {
-    return new Segment(epoch, ordinal, partition, startSequence, newEndSequence, newClosingEpoch);
+    return new Segment(epoch, ordinal, ownerId, partition, startSequence, newEndSequence, newClosingEpoch);
   }
 }

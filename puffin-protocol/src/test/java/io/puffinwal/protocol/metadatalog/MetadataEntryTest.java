@@ -22,6 +22,8 @@ import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
 
 final class MetadataEntryTest {
+  private static final long OWNER_ID = -77;
+
   /** Written by format 1. Every later release must decode it; never regenerate it. */
   private static final String FORMAT_1_RESOURCE = "directory-entry-format-1.hex";
 
@@ -42,7 +44,7 @@ final class MetadataEntryTest {
         case 0, 1 ->
             entry =
                 entry
-                    .startEpoch(entry.epoch() + random.nextInt(1, 4), end, random.nextInt(1024))
+                    .startEpoch(entry.epoch() + random.nextInt(1, 4), OWNER_ID, end, random.nextInt(1024))
                     .expireOutcomes(Instant.ofEpochSecond(entry.epoch() + end % 7), Duration.ZERO);
         case 2 -> entry = entry.rollSegment(end, random.nextInt(1024));
         case 3 ->
@@ -101,7 +103,7 @@ final class MetadataEntryTest {
 
   @Property(tries = 2000, seed = "4")
   void refusesOrDecodesAMutatedEntry(@ForAll Random random) {
-    byte[] payload = MetadataEntryCodec.encode(createSampleEntry());
+    byte[] payload = MetadataEntryCodec.encode(createFormat1Entry());
     payload[random.nextInt(payload.length)] = (byte) random.nextInt();
 
     MetadataEntryFuzzer.fuzzerTestOneInput(
@@ -115,7 +117,7 @@ final class MetadataEntryTest {
       long end = 100 * (epoch - 1);
       entry =
           entry
-              .startEpoch(epoch, end, 7)
+              .startEpoch(epoch, OWNER_ID, end, 7)
               .expireOutcomes(Instant.ofEpochSecond(epoch), Duration.ofMinutes(1))
               .truncateBelow(end)
               .removeSegments(segment -> segment.isObsolete(end));
@@ -131,7 +133,7 @@ final class MetadataEntryTest {
   void keepsTruncatedEpochsUntilTheirRetentionEnds() {
     MetadataEntry entry = MetadataEntry.NONE;
     for (long epoch = 1; epoch <= 300; epoch++) {
-      entry = entry.startEpoch(epoch, epoch - 1, 0).truncateBelow(epoch - 1);
+      entry = entry.startEpoch(epoch, OWNER_ID, epoch - 1, 0).truncateBelow(epoch - 1);
     }
     Instant startTime = Instant.parse("2027-01-01T00:00:00Z");
     entry = entry.expireOutcomes(startTime, Duration.ofDays(1));
@@ -161,7 +163,7 @@ final class MetadataEntryTest {
 
   @Test
   void leavesTheCurrentEpochUndecidedUntilTheLogIsDeleted() {
-    MetadataEntry entry = MetadataEntry.NONE.startEpoch(3, 0, 0);
+    MetadataEntry entry = MetadataEntry.NONE.startEpoch(3, OWNER_ID, 0, 0);
 
     assertThat(entry.findFinalRange(3)).isNull();
     assertThat(entry.deleteLog(5).findFinalRange(3)).isEqualTo(new EpochHistory.Range(3, 0, 5));
@@ -170,7 +172,7 @@ final class MetadataEntryTest {
 
   @Test
   void namesTheClosingEpochInACommitPosition() {
-    MetadataEntry entry = MetadataEntry.NONE.startEpoch(3, 0, 0).startEpoch(9, 10, 0);
+    MetadataEntry entry = MetadataEntry.NONE.startEpoch(3, OWNER_ID, 0, 0).startEpoch(9, OWNER_ID, 10, 0);
 
     assertThat(entry.segments().get(0).getCommit(4)).isEqualTo(new Position(9, 10));
     assertThat(entry.segments().get(1).getCommit(4)).isEqualTo(Position.ZERO);
@@ -183,7 +185,7 @@ final class MetadataEntryTest {
       String text = new String(resource.readAllBytes(), StandardCharsets.UTF_8);
       byte[] payload = HexFormat.of().parseHex(text.replaceAll("#.*|\\s", ""));
 
-      assertThat(MetadataEntryCodec.decode(payload)).isEqualTo(createSampleEntry());
+      assertThat(MetadataEntryCodec.decode(payload)).isEqualTo(createFormat1Entry());
     }
   }
 
@@ -194,12 +196,12 @@ final class MetadataEntryTest {
         .hasMessageContaining("version=3");
   }
 
-  private static MetadataEntry createSampleEntry() {
+  private static MetadataEntry createFormat1Entry() {
     return MetadataEntry.NONE
-        .startEpoch(1, 0, 5)
-        .startEpoch(2, 100, 300)
+        .startEpoch(1, 0, 0, 5)
+        .startEpoch(2, 0, 100, 300)
         .rollSegment(150, 6)
-        .startEpoch(7, 1000, 6)
+        .startEpoch(7, 0, 1000, 6)
         .confirmTruncation(100)
         .truncateBelow(120)
         .removeSegments(segment -> segment.isObsolete(100));

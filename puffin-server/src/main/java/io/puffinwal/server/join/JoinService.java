@@ -74,7 +74,7 @@ public final class JoinService {
       if (join != null && !join.isCurrent()) {
         abandon(join);
       }
-      if (joins.containsKey(partition) || partition.getMembership().hasConflict()) {
+      if (joins.containsKey(partition) || partition.hasConflict()) {
         continue;
       }
       if (partition.isJoinTarget()) {

@@ -87,7 +87,7 @@ final class PartitionJoin {
 
   /** Returns true if what this attempt has copied entitles the node to join {@code current}. */
   boolean isValidFor(Membership current) {
-    return !isCancelled && current.generation() == membership.generation();
+    return !isCancelled && !partition.hasConflict() && current.generation() == membership.generation();
   }
 
   /** Records the durable result in {@code current}, for which this attempt must be valid. */
@@ -260,7 +260,12 @@ final class PartitionJoin {
       ReplicaState merged = isOwnSource ? own : ReplicaState.EMPTY;
       CommitTracker tracker = new CommitTracker(membership.members().size());
       for (JoinSource source : completeSources) {
-        merged = ReplicaRules.mergeSources(merged, getSourceState(source, id));
+        ReplicaState sourceState = getSourceState(source, id);
+        if (!table.checkConsistency(id, merged, sourceState) && id.isMetadataLog()) {
+          // The partition has stopped, and both entries stay where they are for the operator.
+          return own;
+        }
+        merged = ReplicaRules.mergeSources(merged, sourceState);
         source.recordAcknowledgement(id, tracker);
       }
       // Commit notices lag, so most tails are committed although no source knows it. Proving that

@@ -105,20 +105,27 @@ final class OrphanCollector {
   }
 
   private void deleteOrphans(ReplicaState metadataLog, List<Replica> segments) {
-    if (metadataLog.position().end() == 0 || !metadataLog.commit().equals(metadataLog.position())) {
-      return;
-    }
-    MetadataEntry entry;
-    try {
-      entry = MetadataEntryCodec.decode(metadataLog.getEntryBatch().copyPayloads().getFirst());
-    } catch (MalformedDataException e) {
-      // A client of a later format, or a faulty one, wrote it. It proves nothing.
+    MetadataEntry entry = metadataLog.commit().equals(metadataLog.position()) ? decodeEntry(metadataLog) : null;
+    if (entry == null) {
       return;
     }
     for (Replica replica : segments) {
       if (!replica.isRemoved()) {
         context.table().update(replica.getId(), own -> applyEntry(replica.getId(), own, entry));
       }
+    }
+  }
+
+  /** Returns the last entry of {@code metadataLog}, or null if it has none that this node can read. */
+  static @Nullable MetadataEntry decodeEntry(ReplicaState metadataLog) {
+    if (metadataLog.position().end() == 0) {
+      return null;
+    }
+    try {
+      return MetadataEntryCodec.decode(metadataLog.getEntryBatch().copyPayloads().getFirst());
+    } catch (MalformedDataException e) {
+      // A client of a later format, or a faulty one, wrote it. It proves nothing.
+      return null;
     }
   }
 

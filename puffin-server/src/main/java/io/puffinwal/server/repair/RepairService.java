@@ -67,6 +67,7 @@ public final class RepairService {
         CompleteTail.class,
         (session, requestId, request) ->
             tailCompleter.completeTail(context.table().findReplica(request.id())));
+    context.table().setConflictListener(new ConflictReporter(context));
     context.cluster().addListener(state -> handleClusterState());
     handleClusterState();
     context
@@ -128,7 +129,7 @@ public final class RepairService {
         Replica replica = table.findReplica(peer.id());
         if (replica != null && replica.getState().isDeleted()) {
           deletedIds.add(peer.id());
-        } else if (replica != null || !peer.state().isDeleted()) {
+        } else if (replica == null ? !peer.state().isDeleted() : table.checkConsistency(peer.id(), replica.getState(), peer.state())) {
           // A tombstone is copied only over a segment, or peers would restore each other's forever.
           table.update(peer.id(), own -> ReplicaRules.applyPeerState(peer.id(), own, peer.state()));
         }
@@ -136,7 +137,7 @@ public final class RepairService {
     }
     SynchronizeResponse response =
         new SynchronizeResponse(
-            partition.isVoter() ? Result.OK : Result.NOT_VOTER,
+            partition.isServing() ? Result.OK : Result.NOT_VOTER,
             partition.getMemberId(),
             partition.getMissingRecordCount(),
             deletedIds);

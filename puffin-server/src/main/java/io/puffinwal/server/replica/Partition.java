@@ -29,6 +29,7 @@ public final class Partition {
   private long generation;
   private long memberId;
   private boolean isVoter;
+  private boolean hasUnrecordedConflict;
 
   Partition(int index, String nodeId, int zoneIndex, Membership membership) {
     this.index = index;
@@ -52,6 +53,21 @@ public final class Partition {
 
   public boolean isVoter() {
     return isVoter;
+  }
+
+  /** R22: returns true if replicas contradict each other. This node then neither votes nor joins. */
+  public boolean hasConflict() {
+    return hasUnrecordedConflict || membership.hasConflict();
+  }
+
+  /** Returns true if this node answers as a voter. A recorded conflict leaves no voter. */
+  public boolean isServing() {
+    return isVoter && !hasUnrecordedConflict;
+  }
+
+  /** Sets whether this node has found a conflict that the cluster state does not show yet. */
+  public void setUnrecordedConflict(boolean isUnrecorded) {
+    hasUnrecordedConflict = isUnrecorded;
   }
 
   /** Returns true if this node holds the zone's last voter and its protocol state is intact. */

@@ -132,6 +132,9 @@ public final class ReplicaService {
     RequestValidator.validateAppend(append);
     ReplicaState previous = ReplicaTable.getStateOrEmpty(existing);
     RequestValidator.validateCommit(append, previous, append.commit());
+    if (id.isMetadataLog()) {
+ RequestValidator.validateEntry(append, previous);
+}
     ReplicaRules.Transition transition =
         ReplicaRules.applyAppend(
             previous, append, index -> Replica.findMissingIndex(existing, index));

@@ -1,4 +1,5 @@
 package io.puffinwal.server.replica;
+import java.util.Objects;
 
 import io.puffinwal.protocol.QuorumLogId;
 import io.puffinwal.protocol.RecordBatch;
@@ -29,6 +30,11 @@ public final class ReplicaTable {
     void handleProgress(Replica replica);
   }
 
+  /** Receives two states of one quorum log that contradict each other (R22). */
+  public interface ConflictListener {
+    void handleContradiction(QuorumLogId id, ReplicaState left, ReplicaState right);
+  }
+
   /** The most that one replica adds to a sum of missing records, so that no sum overflows. */
   private static final long MAX_SUMMED_MISSING_COUNT = 1L << 32;
 
@@ -40,6 +46,7 @@ public final class ReplicaTable {
   private final ReplicaPrefetcher prefetcher = new ReplicaPrefetcher(replicasById);
   private List<Replica> newTombstones = new ArrayList<>();
   private @Nullable Observer observer;
+  private @Nullable ConflictListener conflictListener;
   private long tombstoneGeneration;
   private long missingRecordCount;
 
@@ -62,6 +69,19 @@ public final class ReplicaTable {
 
   public void setObserver(Observer newObserver) {
     observer = newObserver;
+  }
+
+  public void setConflictListener(ConflictListener listener) {
+    conflictListener = listener;
+  }
+
+  /** Returns false, after reporting them, if two states of {@code id} contradict each other. */
+  public boolean checkConsistency(QuorumLogId id, ReplicaState left, ReplicaState right) {
+    boolean areContradictory = ConflictRules.areContradictory(id, left, right);
+    if (areContradictory) {
+      Objects.requireNonNull(conflictListener).handleContradiction(id, left, right);
+    }
+    return !areContradictory;
   }
 
   public String getNodeId() {
@@ -142,7 +162,7 @@ public final class ReplicaTable {
    * for it.
    */
   public Result checkAdmission(QuorumLogId id, long confirmedTombstoneGeneration) {
-    if (!getPartition(id.partition()).isVoter()) {
+    if (!getPartition(id.partition()).isServing()) {
       return Result.NOT_VOTER;
     }
     return !id.isMetadataLog()

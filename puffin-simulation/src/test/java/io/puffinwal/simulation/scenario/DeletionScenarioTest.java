@@ -192,7 +192,7 @@ class DeletionScenarioTest extends Scenario {
   }
 
   @RepeatedTest(SEED_COUNT)
-  void formerMemberKeepsItsCommitWhenItsSourcesHaveRecreatedTheSegment() {
+  void formerMemberAdoptsTheStateOfSourcesThatHaveRecreatedTheSegment() {
     startCluster(2);
     SimulatedWriter oldWriter = openWriter();
     disconnect(oldWriter.getClient(), ZONE_A, ZONE_C);
@@ -231,7 +231,7 @@ class DeletionScenarioTest extends Scenario {
     cluster.moveVoter(0, formerMember);
     waitUntil(() -> getVoter(ZONE_C) == formerMember);
 
-    assertThat(findCommit(formerMember, append)).isEqualTo(marker);
+    assertThat(findCommit(formerMember, append)).isEqualTo(recreatedCommit);
     network.heal();
     waitUntil(
         () -> cluster.listNodes().stream().allMatch(node -> findReplica(node, append) == null));

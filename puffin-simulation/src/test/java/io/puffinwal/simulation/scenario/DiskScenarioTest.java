@@ -58,6 +58,7 @@ class DiskScenarioTest extends Scenario {
     startCluster(1);
     commitInZonesAAndB();
     isolateZone(ZONE_B);
+    waitUntil(() -> !cluster.getState().getMembership(0).isInCommitSet(ZONE_B));
     getVoter(ZONE_A).losePower();
     getVoter(ZONE_A).start();
 

@@ -73,7 +73,10 @@ class RestartScenarioTest extends Scenario {
 
     cluster.getNode("a0").crash();
     cluster.getNode("a0").start();
-    schedulePause(0, 5000, "b1");
+    // b1 is a source but cannot join, so its partitions have no quorum until a0 joins them.
+    dropMessages(matchType(MessageType.JOIN_READ).and(delivery -> delivery.sender().getHost().equals(cluster.getNode("b1").getHost())));
+    cluster.getNode("b1").crash();
+    cluster.getNode("b1").start();
 
     assertThat(measureLongestOutage(Duration.ofSeconds(10))).isLessThan(Duration.ofSeconds(2));
   }
@@ -102,9 +105,9 @@ class RestartScenarioTest extends Scenario {
         recordMessages(matchType(MessageType.JOIN_READ).and(matchReceiverZones(ZONE_B)));
 
     getVoter(ZONE_A).start();
-    Duration joinDuration = measureDuration(() -> waitUntil(getVoter(ZONE_A)::isReady));
+    runMillis(5000);
+    assertThat(getVoter(ZONE_A).isReady()).isFalse();
 
-    assertThat(joinDuration).isGreaterThan(cluster.getSettings().node().joinSourceTimeout());
     assertThat(reads.getCount()).isEqualTo(1);
   }
 
@@ -140,8 +143,11 @@ class RestartScenarioTest extends Scenario {
     sendRecords(writer, 1);
     runMillis(20);
     killClient(writer.getClient());
+    // Without the metadata store, no barrier takes zone D out of the commit set.
+    Runnable endOutage = cluster.getMetadata().addOutage(host -> true);
     isolateZone(ZONE_D);
     runMillis(3500);
+    endOutage.run();
     isolateZone(ZONE_E);
 
     cluster.moveVoter(0, getVoter(ZONE_A));
@@ -229,7 +235,7 @@ class RestartScenarioTest extends Scenario {
     scheduler.schedule(Duration.ofMillis(delayMillis).toNanos(), task);
   }
 
-  /** Runs for {@code duration} and returns the longest time that a partition had no quorum. */
+  /** Runs for {@code duration} and returns the longest time that a partition had no quorum. Time in which R21 requires a paused or isolated node does not count; time in which a node starts does. */
   private Duration measureLongestOutage(Duration duration) {
     long[] outageMillis = new long[PARTITION_COUNT];
     long longestMillis = 0;
@@ -246,10 +252,11 @@ class RestartScenarioTest extends Scenario {
             membership.members().stream()
                 .filter(member -> member.isVoter() && servingIds.contains(member.nodeId()))
                 .count();
+        boolean isJoinPermitted = membership.hasSufficientSources(membership.selectZones(member -> !unreachableNodes.contains(cluster.getNode(member.nodeId()))));
         outageMillis[partition] =
             voterCount >= membership.getQuorumSize()
                 ? 0
-                : outageMillis[partition] + SAMPLE_INTERVAL_MILLIS;
+                : outageMillis[partition] + (isJoinPermitted ? SAMPLE_INTERVAL_MILLIS : 0);
         longestMillis = Math.max(longestMillis, outageMillis[partition]);
       }
     }

@@ -188,7 +188,7 @@ final class LogOpener {
             commitEntry(
                 cleaner
                     .removeDeleted(entry)
-                    .startEpoch(epoch, endSequence, partition)
+                    .startEpoch(epoch, ownerId, endSequence, partition)
                     .expireOutcomes(
                         cluster.getLoop().getWallClockTime(),
                         cluster.getSettings().outcomeRetention()),

@@ -1,0 +1,129 @@
+package io.puffinwal.server.repair;
+
+import io.puffinwal.protocol.QuorumLogId;
+import io.puffinwal.protocol.ReplicaState;
+import io.puffinwal.protocol.cluster.ClusterState;
+import io.puffinwal.protocol.cluster.Membership;
+import io.puffinwal.protocol.message.GetStatus;
+import io.puffinwal.protocol.message.Message;
+import io.puffinwal.protocol.message.Result;
+import io.puffinwal.protocol.message.StatusResponse;
+import io.puffinwal.protocol.message.TrafficClass;
+import io.puffinwal.protocol.metadatalog.MetadataEntry;
+import io.puffinwal.server.replica.NodeContext;
+import io.puffinwal.server.replica.Partition;
+import io.puffinwal.server.replica.ReplicaTable;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * R22: stops a partition whose replicas contradict each other, on this node at once and on the others
+ * through the cluster state.
+ *
+ * <p>The remains of a deleted segment may contradict each other after its tombstones have expired,
+ * and no client can read them (R15). A segment therefore counts only if a quorum of its metadata log
+ * shows, after the contradiction was seen, that it is still in use.
+ */
+final class ConflictReporter implements ReplicaTable.ConflictListener {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ConflictReporter.class);
+  private static final Duration TIMEOUT = Duration.ofSeconds(3);
+
+  private final NodeContext context;
+  private final Set<QuorumLogId> checkedSegmentIds = new HashSet<>();
+
+  ConflictReporter(NodeContext context) {
+    this.context = context;
+  }
+
+  @Override
+  public void handleContradiction(QuorumLogId id, ReplicaState left, ReplicaState right) {
+    if (id.isMetadataLog()) {
+      stopPartition(id, left, right);
+    } else if (checkedSegmentIds.add(id)) {
+      new SegmentCheck(id, () -> stopPartition(id, left, right)).start();
+    }
+  }
+
+  private void stopPartition(QuorumLogId id, ReplicaState left, ReplicaState right) {
+    Partition partition = context.table().getPartition(id.partition());
+    if (partition.hasConflict()) {
+      return;
+    }
+    LOGGER.error("Contradicting replicas stop partition {}: id={} left=[{}] right=[{}]", id.partition(), id, left, right);
+    partition.setUnrecordedConflict(true);
+    context.cluster().update(state -> markConflict(state, id.partition()), () -> partition.setUnrecordedConflict(false));
+  }
+
+  private static ClusterState markConflict(ClusterState state, int partition) {
+    List<Membership> partitions = new ArrayList<>(state.partitions());
+    partitions.set(partition, partitions.get(partition).markConflict());
+    return state.withPartitions(partitions);
+  }
+
+  /** One read of a segment's metadata log, which is repeated until a quorum answers. */
+  private final class SegmentCheck {
+    private final QuorumLogId segmentId;
+    private final Runnable onInUse;
+    private final QuorumLogId metadataLogId;
+    private final Membership membership;
+    private ReplicaState latestState = ReplicaState.EMPTY;
+    private int missingVoteCount;
+    private boolean isFinished;
+
+    SegmentCheck(QuorumLogId segmentId, Runnable onInUse) {
+      this.segmentId = segmentId;
+      this.onInUse = onInUse;
+      ClusterState state = context.cluster().getState();
+      metadataLogId = state.getMetadataLogId(segmentId.name());
+      membership = state.getMembership(metadataLogId.partition());
+      missingVoteCount = membership.getQuorumSize();
+    }
+
+    void start() {
+      for (int zoneIndex = 0; zoneIndex < membership.members().size(); zoneIndex++) {
+        requestStatus(zoneIndex);
+      }
+      context.loop().schedule(TIMEOUT.toNanos(), this::retryIfUnfinished);
+    }
+
+    private void requestStatus(int zoneIndex) {
+      context.peers().getChannel(membership.members().get(zoneIndex).nodeId(), TrafficClass.CONTROL)
+          .request(new GetStatus(metadataLogId, 0), TIMEOUT, message -> handleResponse(zoneIndex, message));
+    }
+
+    private void retryIfUnfinished() {
+      if (!isFinished) {
+        isFinished = true;
+        new SegmentCheck(segmentId, onInUse).start();
+      }
+    }
+
+    private void handleResponse(int zoneIndex, Message message) {
+      if (isFinished || !(message instanceof StatusResponse response) || response.result() != Result.OK
+          || !membership.isVote(zoneIndex, response.memberId(), response.generation())) {
+        return;
+      }
+      if (response.state().position().isAfter(latestState.position())) {
+        latestState = response.state();
+      }
+      if (--missingVoteCount == 0) {
+        isFinished = true;
+        checkedSegmentIds.remove(segmentId);
+        if (isSegmentInUse()) {
+          onInUse.run();
+        }
+      }
+    }
+
+    private boolean isSegmentInUse() {
+      MetadataEntry entry = OrphanCollector.decodeEntry(latestState);
+      return entry != null && entry.segments().stream()
+          .anyMatch(segment -> segment.getId(segmentId.name()).equals(segmentId) && !segment.isObsolete(entry.truncationPoint()));
+    }
+  }
+}

@@ -1,0 +1,81 @@
+package io.puffinwal.server.replica;
+import org.jspecify.annotations.Nullable;
+
+import io.puffinwal.protocol.MalformedDataException;
+import io.puffinwal.protocol.Position;
+import io.puffinwal.protocol.QuorumLogId;
+import io.puffinwal.protocol.RecordBatch;
+import io.puffinwal.protocol.ReplicaState;
+import io.puffinwal.protocol.metadatalog.MetadataEntryCodec;
+import io.puffinwal.protocol.metadatalog.Segment;
+import java.util.Arrays;
+import java.util.List;
+
+/** R22: recognizes two replica states that no single history produces. Pure functions. */
+final class ConflictRules {
+  private ConflictRules() {}
+
+  /** Symmetric, and independent of how old either state is. */
+  static boolean areContradictory(QuorumLogId id, ReplicaState left, ReplicaState right) {
+    return id.isMetadataLog() ? areEntriesContradictory(left, right) : arePositionsContradictory(left, right);
+  }
+
+  private static boolean arePositionsContradictory(ReplicaState left, ReplicaState right) {
+    return omitsCommit(left, right.commit()) || omitsCommit(right, left.commit());
+  }
+
+  /** Every position after a committed one includes the committed records. */
+  private static boolean omitsCommit(ReplicaState state, Position commit) {
+    return (state.position().isAfter(commit) && state.position().end() < commit.end())
+        || (state.commit().isAfter(commit) && state.commit().end() < commit.end());
+  }
+
+  private static boolean areEntriesContradictory(ReplicaState left, ReplicaState right) {
+    if (left.entry().length == 0 || right.entry().length == 0 || Arrays.equals(left.entry(), right.entry())) {
+      return false;
+    }
+    boolean isLeftEarlier = right.position().isAfter(left.position());
+    ReplicaState earlier = isLeftEarlier ? left : right;
+    boolean isEarlierCommitted = earlier.commit().equals(earlier.position());
+    List<Segment> laterSegments = decodeSegments(isLeftEarlier ? right : left);
+    List<Segment> earlierSegments = decodeSegments(earlier);
+    if (earlierSegments == null || laterSegments == null) {
+      return false;
+    }
+    if (left.position().equals(right.position()) || arePositionsContradictory(left, right)) {
+      return true;
+    }
+    int laterIndex = 0;
+    // Both lists ascend by epoch and ordinal.
+    for (Segment segment : earlierSegments) {
+      while (laterIndex < laterSegments.size() && precedesSegment(laterSegments.get(laterIndex), segment)) {
+        laterIndex++;
+      }
+      if (laterIndex < laterSegments.size()
+          && areSegmentsContradictory(segment, laterSegments.get(laterIndex), isEarlierCommitted)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static boolean precedesSegment(Segment left, Segment right) {
+    return left.epoch() != right.epoch() ? left.epoch() < right.epoch() : left.ordinal() < right.ordinal();
+  }
+
+  /** An epoch has one owner, and later entries copy the closed segments of a committed one. */
+  private static boolean areSegmentsContradictory(Segment earlier, Segment later, boolean isEarlierCommitted) {
+    return earlier.epoch() == later.epoch()
+        && (earlier.ownerId() != later.ownerId()
+            || (isEarlierCommitted && earlier.isClosed() && earlier.ordinal() == later.ordinal() && !earlier.equals(later)));
+  }
+
+  private static @Nullable List<Segment> decodeSegments(ReplicaState state) {
+    try {
+      return MetadataEntryCodec.decodeSegments(state.getEntryBatch().data().skipBytes(RecordBatch.RECORD_HEADER_BYTES));
+    } catch (MalformedDataException e) {
+      // A client of a later format, or a faulty one, wrote it. Clients report that when they read it.
+      return null;
+    }
+  }
+}

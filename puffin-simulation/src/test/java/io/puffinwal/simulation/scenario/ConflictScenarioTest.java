@@ -1,0 +1,100 @@
+package io.puffinwal.simulation.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.buffer.ByteBufUtil;
+import io.puffinwal.protocol.Position;
+import io.puffinwal.protocol.QuorumLogId;
+import io.puffinwal.protocol.RecordBatch;
+import io.puffinwal.protocol.ReplicaState;
+import io.puffinwal.protocol.cluster.Membership;
+import io.puffinwal.protocol.cluster.NodeInfo;
+import io.puffinwal.protocol.message.MessageType;
+import io.puffinwal.protocol.message.ReplicaSummary;
+import io.puffinwal.protocol.message.Synchronize;
+import io.puffinwal.protocol.message.TrustDisks;
+import io.puffinwal.protocol.metadatalog.MetadataEntry;
+import io.puffinwal.protocol.metadatalog.MetadataEntryCodec;
+import io.puffinwal.server.admin.AdminClient;
+import io.puffinwal.simulation.cluster.SimulatedNode;
+import io.puffinwal.simulation.runtime.Host;
+import io.puffinwal.simulation.runtime.SimulatedProcess;
+import io.puffinwal.simulation.workload.SimulatedWriter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.RepeatedTest;
+
+/**
+ * Replicas that contradict each other (R22). No tolerated fault produces them, so the tests replace
+ * the content of a peer's message.
+ */
+class ConflictScenarioTest extends Scenario {
+  @RepeatedTest(SEED_COUNT)
+  void secondOwnerOfAnEpochStopsThePartitionUntilAnOperatorDecides() {
+    startCluster(1);
+    SimulatedWriter writer = openWriter();
+    QuorumLogId id = cluster.getState().getMetadataLogId(commitRecords(writer, 3).getFirst().getSegmentId().name());
+    byte[] payload = MetadataEntryCodec.encode(MetadataEntry.NONE.startEpoch(1, /* ownerId= */ 2, 0, 0));
+    byte[] entry = ByteBufUtil.getBytes(RecordBatch.create(id, 0, List.of(payload)).data());
+
+    deliverPeerStates(id, createCommittedState(new Position(1, 1), entry));
+    waitUntil(() -> getMembership().hasConflict());
+    cluster.listNodes().forEach(SimulatedNode::crash);
+    cluster.listNodes().forEach(SimulatedNode::start);
+    sendRecords(writer, 1);
+    runMillis(10_000);
+
+    assertThat(writer.getPendingCount()).isEqualTo(1);
+    assertThat(cluster.getOperator().findHealthProblem()).contains("CONFLICT");
+
+    trustDisks("a0", "b0");
+    assertThat(getMembership().hasConflict()).isTrue();
+    getVoter(ZONE_C).wipeDisk();
+    getVoter(ZONE_C).start();
+    waitUntil(() -> getMember(ZONE_C).isLost());
+    trustDisks("a0", "b0");
+    waitUntil(() -> writer.getPendingCount() == 0);
+    assertThat(replayLog()).isEqualTo(4);
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void recoveryThatOmitsCommittedRecordsStopsThePartition() {
+    expectsProgress = false;
+    startCluster(1);
+    QuorumLogId id = commitRecords(openWriter(), 3).getFirst().getSegmentId();
+    runMillis(300);
+
+    deliverPeerStates(id, createCommittedState(new Position(2, 2), new byte[0]));
+
+    waitUntil(() -> getMembership().hasConflict());
+    assertThat(getMembership().countVoters()).isZero();
+  }
+
+  private Membership getMembership() {
+    return cluster.getState().getMembership(0);
+  }
+
+  private static ReplicaState createCommittedState(Position position, byte[] entry) {
+    return new ReplicaState(position.epoch(), ReplicaState.NO_OWNER, position, position, 0, false, entry);
+  }
+
+  private void deliverPeerStates(QuorumLogId id, ReplicaState... states) {
+    Synchronize message = new Synchronize(0, 0, Stream.of(states).map(state -> new ReplicaSummary(id, state)).toList());
+    List<Runnable> replays = new ArrayList<>();
+    Runnable stopDropping = dropMessages(matchType(MessageType.SYNCHRONIZE).and(delivery -> replays.add(delivery.captureReplay(message))));
+    waitUntil(() -> !replays.isEmpty());
+    stopDropping.run();
+    replays.getFirst().run();
+  }
+
+  private void trustDisks(String... nodeIds) {
+    SimulatedProcess process = cluster.createProcess(new Host("admin", ZONE_A, false));
+    AdminClient admin = new AdminClient(process, network.createEndpoint(process), cluster.getState().nodes().values().stream().map(NodeInfo::address).toList());
+    List<Boolean> results = new ArrayList<>();
+    admin.trustDisks(new TrustDisks(List.of(nodeIds), List.of(), false), _ -> results.add(true), _ -> results.add(false));
+    waitUntil(() -> !results.isEmpty());
+    admin.close();
+    assertThat(results).containsExactly(true);
+  }
+}
