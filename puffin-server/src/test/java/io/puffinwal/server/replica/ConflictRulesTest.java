@@ -1,0 +1,56 @@
+package io.puffinwal.server.replica;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.buffer.ByteBufUtil;
+import io.puffinwal.protocol.LogName;
+import io.puffinwal.protocol.Position;
+import io.puffinwal.protocol.QuorumLogId;
+import io.puffinwal.protocol.RecordBatch;
+import io.puffinwal.protocol.ReplicaState;
+import io.puffinwal.protocol.metadatalog.MetadataEntry;
+import io.puffinwal.protocol.metadatalog.MetadataEntryCodec;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class ConflictRulesTest {
+  private static final QuorumLogId ID = QuorumLogId.ofMetadataLog(LogName.of("ledger"), 1);
+  private static final MetadataEntry FIRST = MetadataEntry.NONE.startEpoch(1, 11, 0, 0);
+  private static final MetadataEntry SECOND = FIRST.startEpoch(2, 22, 5, 0);
+
+  @Test
+  void detectsTwoOwnersOfAnEpochAlsoAfterALaterTakeover() {
+    MetadataEntry rival = FIRST.startEpoch(2, 23, 5, 0);
+
+    assertThat(areContradictory(createCommitted(SECOND, 2), createCommitted(rival, 2))).isTrue();
+    assertThat(areContradictory(createCommitted(SECOND, 2), createCommitted(rival.startEpoch(3, 33, 6, 0), 3))).isTrue();
+  }
+
+  @Test
+  void detectsAnEpochThatSkipsACommittedEntry() {
+    ReplicaState third = createCommitted(FIRST.startEpoch(3, 33, 5, 0), 2);
+
+    assertThat(areContradictory(createCommitted(SECOND, 2), third)).isTrue();
+    assertThat(areContradictory(createCommitted(SECOND, 2).withCommit(new Position(1, 1)), third)).isFalse();
+  }
+
+  @Test
+  void acceptsEntriesOfOneHistory() {
+    ReplicaState latest = createCommitted(SECOND.rollSegment(7, 3).startEpoch(3, 33, 9, 0), 4);
+
+    assertThat(areContradictory(createCommitted(FIRST, 1), latest)).isFalse();
+    assertThat(areContradictory(createCommitted(SECOND, 2), latest)).isFalse();
+  }
+
+  private static boolean areContradictory(ReplicaState first, ReplicaState second) {
+    boolean result = ConflictRules.areContradictory(ID, first, second);
+    assertThat(ConflictRules.areContradictory(ID, second, first)).isEqualTo(result);
+    return result;
+  }
+
+  private static ReplicaState createCommitted(MetadataEntry entry, long entryCount) {
+    Position position = new Position(entry.epoch(), entryCount);
+    RecordBatch batch = RecordBatch.create(ID, entryCount - 1, List.of(MetadataEntryCodec.encode(entry)));
+    return new ReplicaState(entry.epoch(), ReplicaState.NO_OWNER, position, position, 0, false, ByteBufUtil.getBytes(batch.data()));
+  }
+}
