@@ -11,6 +11,7 @@ import picocli.CommandLine.Command;
       StatusCommand.class,
       HealthCommand.class,
       RebalanceCommand.class,
-TrustDisksCommand.class
+      RebuildMetadataCommand.class,
+      TrustDisksCommand.class
     })
 public final class ClusterCommand {}

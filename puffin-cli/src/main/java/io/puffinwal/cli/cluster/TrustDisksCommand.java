@@ -19,9 +19,13 @@ import picocli.CommandLine.Parameters;
     },
     footer = {"%nExample:", "  puffin cluster trust-disks a1 --yes"})
 final class TrustDisksCommand extends AdminCommand {
-  record Result(int unblockedPartitionCount, int blockedPartitionCount, Set<String> abandonedNodeIds) {}
+  record Result(
+      int unblockedPartitionCount, int blockedPartitionCount, Set<String> abandonedNodeIds) {}
 
-  @Parameters(paramLabel = "ID", arity = "1..*", description = "The nodes whose disks hold everything that they have acknowledged.")
+  @Parameters(
+      paramLabel = "ID",
+      arity = "1..*",
+      description = "The nodes whose disks hold everything that they have acknowledged.")
   private List<String> nodeIds;
 
   @Mixin private ConfirmationOptions confirmationOptions;
@@ -33,24 +37,30 @@ final class TrustDisksCommand extends AdminCommand {
       confirmationOptions.confirmChange(() -> describePlan(plan));
       admin.trustDisks(plan);
     } else if (plan.remainingPartitionCount() > 0) {
-      throw new CommandException("the disks of %s are not sufficient for any of the %d blocked partitions; nothing was changed. See 'puffin cluster health'"
-          .formatted(String.join(", ", nodeIds), plan.remainingPartitionCount()));
+      throw new CommandException(
+          "the disks of %s are not sufficient for any of the %d blocked partitions; nothing was changed. See 'puffin cluster health'"
+              .formatted(String.join(", ", nodeIds), plan.remainingPartitionCount()));
     }
     clientOptions.printResult(
         new Result(plan.partitionCount(), plan.remainingPartitionCount(), plan.abandonedNodeIds()),
-        () -> "Unblocked %d partitions; %d remain blocked.".formatted(plan.partitionCount(), plan.remainingPartitionCount()));
+        () ->
+            "Unblocked %d partitions; %d remain blocked."
+                .formatted(plan.partitionCount(), plan.remainingPartitionCount()));
   }
 
   private String describePlan(TrustPlan plan) {
-    String preview = "This resumes %d partitions from the disks of %s. Acknowledged records that those disks lack are lost."
-        .formatted(plan.partitionCount(), String.join(", ", nodeIds));
+    String preview =
+        "This resumes %d partitions from the disks of %s. Acknowledged records that those disks lack are lost."
+            .formatted(plan.partitionCount(), String.join(", ", nodeIds));
     if (!plan.abandonedNodeIds().isEmpty()) {
-      preview += "%nThe state of these partitions on %s is ignored from now on, even after a return."
-          .formatted(String.join(", ", plan.abandonedNodeIds()));
+      preview +=
+          "%nThe state of these partitions on %s is ignored from now on, even after a return."
+              .formatted(String.join(", ", plan.abandonedNodeIds()));
     }
     if (!plan.reinstatedNodeIds().isEmpty()) {
-      preview += "%nWarning: %s started on an empty, rolled-back or damaged disk. Proceed only if the intact disk is back."
-          .formatted(String.join(", ", plan.reinstatedNodeIds()));
+      preview +=
+          "%nWarning: %s started on an empty, rolled-back or damaged disk. Proceed only if the intact disk is back."
+              .formatted(String.join(", ", plan.reinstatedNodeIds()));
     }
     return preview;
   }

@@ -177,7 +177,12 @@ public final class ClusterStateCodec {
     int barrierByte = in.readUnsignedByte();
     Membership membership =
         new Membership(
-            generation, members, formerNodeIds, commitZoneMask, barrierByte & ~CONFLICT_FLAG, (barrierByte & CONFLICT_FLAG) != 0);
+            generation,
+            members,
+            formerNodeIds,
+            commitZoneMask,
+            barrierByte & ~CONFLICT_FLAG,
+            (barrierByte & CONFLICT_FLAG) != 0);
     int voterZoneMask = membership.selectZones(Member::isVoter);
     if (membership.commitZoneMask() >> zoneCount != 0
         || (voterZoneMask & ~membership.commitZoneMask()) != 0

@@ -1,11 +1,11 @@
 package io.puffinwal.protocol.cluster;
-import java.util.stream.IntStream;
 
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 
 /**
  * The immutable membership of one partition.
@@ -24,7 +24,8 @@ public record Membership(
     List<Member> members,
     List<String> formerNodeIds,
     int commitZoneMask,
-    int barrierZoneMask, boolean hasConflict) {
+    int barrierZoneMask,
+    boolean hasConflict) {
   public Membership {
     members = List.copyOf(members);
     formerNodeIds = List.copyOf(formerNodeIds);
@@ -40,7 +41,10 @@ public record Membership(
     return new Membership(
         0,
         nodeIdByZone.stream().map(id -> new Member(id, 0, Member.State.REMOVED, id)).toList(),
-        List.of(), 0, 0, false);
+        List.of(),
+        0,
+        0,
+        false);
   }
 
   public int getQuorumSize() {
@@ -67,7 +71,10 @@ public record Membership(
   }
 
   public List<Member> listMembers(int zoneMask) {
-    return IntStream.range(0, members.size()).filter(zoneIndex -> (zoneMask & (1 << zoneIndex)) != 0).mapToObj(members::get).toList();
+    return IntStream.range(0, members.size())
+        .filter(zoneIndex -> (zoneMask & (1 << zoneIndex)) != 0)
+        .mapToObj(members::get)
+        .toList();
   }
 
   public boolean isInCommitSet(int zoneIndex) {
@@ -93,7 +100,7 @@ public record Membership(
       if (Integer.bitCount(subset) == getQuorumSize() && (subset & trustedZoneMask) == 0) {
         int requiredZoneMask = subset & intactZoneMask;
         if (requiredZoneMask == 0 || (requiredZoneMask & ~readZoneMask) != 0) {
-uncoveredZoneMask |= subset;
+          uncoveredZoneMask |= subset;
         }
       }
     }
@@ -122,7 +129,8 @@ uncoveredZoneMask |= subset;
     int finishedZoneMask = barrierZoneMask | (1 << zoneIndex);
     return finishedZoneMask == selectZones(Member::isVoter)
         ? new Membership(generation, members, formerNodeIds, finishedZoneMask, 0, hasConflict)
-        : new Membership(generation, members, formerNodeIds, commitZoneMask, finishedZoneMask, hasConflict);
+        : new Membership(
+            generation, members, formerNodeIds, commitZoneMask, finishedZoneMask, hasConflict);
   }
 
   /** Returns true if the node is a member, is about to join or holds history. */
@@ -169,7 +177,12 @@ uncoveredZoneMask |= subset;
     formerIds.add(previous.nodeId());
     formerIds.remove(nodeId);
     return new Membership(
-            generation, members, List.copyOf(formerIds), commitZoneMask | (1 << zoneIndex), 0, hasConflict)
+            generation,
+            members,
+            List.copyOf(formerIds),
+            commitZoneMask | (1 << zoneIndex),
+            0,
+            hasConflict)
         .replaceMember(zoneIndex, new Member(nodeId, generation + 1, Member.State.VOTER, nodeId));
   }
 
@@ -199,21 +212,26 @@ uncoveredZoneMask |= subset;
   }
 
   public Membership withFormerNodeIds(List<String> nodeIds) {
-    return new Membership(generation, members, nodeIds, commitZoneMask, barrierZoneMask, hasConflict);
+    return new Membership(
+        generation, members, nodeIds, commitZoneMask, barrierZoneMask, hasConflict);
   }
 
   private Membership withConflict(boolean newHasConflict) {
-    return new Membership(generation + 1, members, formerNodeIds, commitZoneMask, 0, newHasConflict);
+    return new Membership(
+        generation + 1, members, formerNodeIds, commitZoneMask, 0, newHasConflict);
   }
 
   private Membership changeState(int zoneIndex, Member.State state) {
     Member member = members.get(zoneIndex);
-    return replaceMember(zoneIndex, new Member(member.nodeId(), member.memberId(), state, member.targetNodeId()));
+    return replaceMember(
+        zoneIndex, new Member(member.nodeId(), member.memberId(), state, member.targetNodeId()));
   }
 
   private Membership replaceMember(int zoneIndex, Member member) {
     List<Member> newMembers = new ArrayList<>(members);
     Member previous = newMembers.set(zoneIndex, member);
-    return previous.equals(member) ? this : new Membership(generation + 1, newMembers, formerNodeIds, commitZoneMask, 0, hasConflict);
+    return previous.equals(member)
+        ? this
+        : new Membership(generation + 1, newMembers, formerNodeIds, commitZoneMask, 0, hasConflict);
   }
 }

@@ -1,9 +1,9 @@
 package io.puffinwal.protocol.message;
-import io.puffinwal.protocol.cluster.Member;
 
 import io.netty.buffer.ByteBuf;
 import io.puffinwal.protocol.QuorumLogId;
 import io.puffinwal.protocol.Wire;
+import io.puffinwal.protocol.cluster.Member;
 import java.util.List;
 
 /**
@@ -14,7 +14,12 @@ import java.util.List;
  * @param memberState the state that the joiner expects; a member in any other answers NOT_VOTER
  * @param after the last id of the previous page, or empty for the first page
  */
-public record JoinRead(int partition, long generation, long memberId, Member.State memberState, List<QuorumLogId> after)
+public record JoinRead(
+    int partition,
+    long generation,
+    long memberId,
+    Member.State memberState,
+    List<QuorumLogId> after)
     implements Message {
   static JoinRead decode(ByteBuf in) {
     return new JoinRead(

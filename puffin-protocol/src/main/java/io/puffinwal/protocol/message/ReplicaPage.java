@@ -1,7 +1,7 @@
 package io.puffinwal.protocol.message;
-import io.puffinwal.protocol.QuorumLogId;
 
 import io.netty.buffer.ByteBuf;
+import io.puffinwal.protocol.QuorumLogId;
 import io.puffinwal.protocol.Wire;
 import java.util.List;
 
@@ -12,14 +12,22 @@ import java.util.List;
  * @param damagedTailIds those of {@code replicas} that lack a record above their commit position
  */
 public record ReplicaPage(
-    Result result, long memberId, long generation, long tombstoneGeneration, List<ReplicaSummary> replicas, List<QuorumLogId> damagedTailIds, boolean hasMore)
+    Result result,
+    long memberId,
+    long generation,
+    long tombstoneGeneration,
+    List<ReplicaSummary> replicas,
+    List<QuorumLogId> damagedTailIds,
+    boolean hasMore)
     implements Message {
   static ReplicaPage decode(ByteBuf in) {
     return new ReplicaPage(
         Result.decode(in),
         Wire.readVarLong(in),
         Wire.readVarLong(in),
-        Wire.readVarLong(in), Wire.readList(in, ReplicaSummary::decode), Wire.readList(in, QuorumLogId::decode),
+        Wire.readVarLong(in),
+        Wire.readList(in, ReplicaSummary::decode),
+        Wire.readList(in, QuorumLogId::decode),
         in.readBoolean());
   }
 
@@ -34,8 +42,8 @@ public record ReplicaPage(
     Wire.writeVarLong(out, memberId);
     Wire.writeVarLong(out, generation);
     Wire.writeVarLong(out, tombstoneGeneration);
-Wire.writeList(out, replicas, ReplicaSummary::encode);
-Wire.writeList(out, damagedTailIds, QuorumLogId::encode);
+    Wire.writeList(out, replicas, ReplicaSummary::encode);
+    Wire.writeList(out, damagedTailIds, QuorumLogId::encode);
     out.writeBoolean(hasMore);
   }
 }

@@ -11,9 +11,12 @@ import java.util.List;
  *
  * @param revokesLoss whether the statement also covers members that are marked lost
  */
-public record TrustDisks(List<String> trustedNodeIds, List<String> missingNodeIds, boolean revokesLoss) implements Message {
+public record TrustDisks(
+    List<String> trustedNodeIds, List<String> missingNodeIds, boolean revokesLoss)
+    implements Message {
   static TrustDisks decode(ByteBuf in) {
-    return new TrustDisks(Wire.readList(in, Wire::readString), Wire.readList(in, Wire::readString), in.readBoolean());
+    return new TrustDisks(
+        Wire.readList(in, Wire::readString), Wire.readList(in, Wire::readString), in.readBoolean());
   }
 
   @Override
@@ -25,6 +28,6 @@ public record TrustDisks(List<String> trustedNodeIds, List<String> missingNodeId
   public void encode(ByteBuf out) {
     Wire.writeList(out, trustedNodeIds, (nodeId, buffer) -> Wire.writeString(buffer, nodeId));
     Wire.writeList(out, missingNodeIds, (nodeId, buffer) -> Wire.writeString(buffer, nodeId));
- out.writeBoolean(revokesLoss);
+    out.writeBoolean(revokesLoss);
   }
 }

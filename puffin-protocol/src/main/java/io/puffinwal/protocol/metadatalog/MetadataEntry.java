@@ -105,7 +105,9 @@ public record MetadataEntry(
   public MetadataEntry rollSegment(long endSequence, int partition) {
     Segment previous = requireNonNull(findOpenSegment());
     List<Segment> newSegments = closeSegments(endSequence, epoch);
-    newSegments.add(Segment.createOpen(epoch, previous.ordinal() + 1, previous.ownerId(), partition, endSequence));
+    newSegments.add(
+        Segment.createOpen(
+            epoch, previous.ordinal() + 1, previous.ownerId(), partition, endSequence));
     return replace(truncationPoint, committedTruncationPoint, false, newSegments);
   }
 

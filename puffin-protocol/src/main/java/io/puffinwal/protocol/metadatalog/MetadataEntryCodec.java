@@ -49,16 +49,19 @@ public final class MetadataEntryCodec {
    * @throws MalformedDataException if it violates the format or an entry's invariants
    */
   public static MetadataEntry decode(byte[] payload) {
-    return Wire.decode(Unpooled.wrappedBuffer(payload), in -> readEntry(in, /* includesHistory= */ true));
+    return Wire.decode(
+        Unpooled.wrappedBuffer(payload), in -> readEntry(in, /* includesHistory= */ true));
   }
 
   /** Like {@link #decode}, but skips the epoch history, which may be long. */
   public static List<Segment> decodeSegments(ByteBuf payload) {
-    return Wire.decode(payload, in -> {
-      MetadataEntry entry = readEntry(in, /* includesHistory= */ false);
-      in.skipBytes(in.readableBytes());
-      return entry.segments();
-    });
+    return Wire.decode(
+        payload,
+        in -> {
+          MetadataEntry entry = readEntry(in, /* includesHistory= */ false);
+          in.skipBytes(in.readableBytes());
+          return entry.segments();
+        });
   }
 
   private static void writeSegments(ByteBuf out, List<Segment> segments) {
@@ -144,7 +147,13 @@ public final class MetadataEntryCodec {
       long ownerId = formatVersion == 1 ? 0 : in.readLong();
       segments.add(
           new Segment(
-              epoch, ordinal, ownerId, partition, start, end, closingEpoch < epoch ? 0 : closingEpoch));
+              epoch,
+              ordinal,
+              ownerId,
+              partition,
+              start,
+              end,
+              closingEpoch < epoch ? 0 : closingEpoch));
     }
     return List.copyOf(segments);
   }

@@ -8,7 +8,8 @@ import io.puffinwal.protocol.QuorumLogId;
  * One segment of a log.
  *
  * @param epoch the epoch that created it
- * @param ownerId the opener that held {@code epoch}, which reveals a second owner (R22); 0 if the segment was created in format 1
+ * @param ownerId the opener that held {@code epoch}, which reveals a second owner (R22); 0 if the
+ *     segment was created in format 1
  * @param endSequence its exclusive end if it is closed, otherwise {@code startSequence}
  * @param closingEpoch the epoch in which its end was committed, or 0 while it is open
  */
@@ -21,7 +22,8 @@ public record Segment(
     long endSequence,
     long closingEpoch) {
 
-  static Segment createOpen(long epoch, int ordinal, long ownerId, int partition, long startSequence) {
+  static Segment createOpen(
+      long epoch, int ordinal, long ownerId, int partition, long startSequence) {
     return new Segment(epoch, ordinal, ownerId, partition, startSequence, startSequence, 0);
   }
 
@@ -52,6 +54,7 @@ public record Segment(
   }
 
   Segment close(long newEndSequence, long newClosingEpoch) {
-    return new Segment(epoch, ordinal, ownerId, partition, startSequence, newEndSequence, newClosingEpoch);
+    return new Segment(
+        epoch, ordinal, ownerId, partition, startSequence, newEndSequence, newClosingEpoch);
   }
 }

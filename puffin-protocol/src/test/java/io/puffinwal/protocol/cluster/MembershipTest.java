@@ -9,17 +9,27 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class MembershipTest {
-  /** Zones a, b and c with one node each, and a partition with a voter, a removed and a lost member. */
-  private static final String FORMAT_1_HEX = "010000000000000001000000000000000109020261310301610162016303026131016103613a3101" + "0000026231016203623a31010000026331016303633a310100000105000100000102010102030202" + "00";
+  /**
+   * Zones a, b and c with one node each, and a partition with a voter, a removed and a lost member.
+   */
+  private static final String FORMAT_1_HEX =
+      "010000000000000001000000000000000109020261310301610162016303026131016103613a3101"
+          + "0000026231016203623a31010000026331016303633a310100000105000100000102010102030202"
+          + "00";
 
-  private static final Membership FULL = Membership.createInitial(List.of("a1", "b1", "c1")).completeJoin(0).completeJoin(1).completeJoin(2);
+  private static final Membership FULL =
+      Membership.createInitial(List.of("a1", "b1", "c1"))
+          .completeJoin(0)
+          .completeJoin(1)
+          .completeJoin(2);
 
   @Test
   void needsEveryMemberOfAQuorumWithoutAContinuousSource() {
     assertThat(FULL.removeVoter(0, "a1").hasSufficientSources(0b101)).isTrue();
     assertThat(FULL.markRestarted(0).hasSufficientSources(0b110)).isTrue();
     assertThat(FULL.markRestarted(0).findUncoveredZones(0b101)).isEqualTo(0b011);
-    assertThat(FULL.markRestarted(0).markRestarted(1).markLost(2).hasSufficientSources(0b011)).isTrue();
+    assertThat(FULL.markRestarted(0).markRestarted(1).markLost(2).hasSufficientSources(0b011))
+        .isTrue();
     assertThat(FULL.markLost(0).markLost(1).isStateLost()).isTrue();
   }
 
@@ -38,7 +48,8 @@ class MembershipTest {
   void discardsAnUnfinishedBarrierWhenAMemberChanges() {
     Membership halfway = FULL.removeVoter(2, "c1").completeBarrier(0);
 
-    assertThat(halfway.completeJoin(2).removeVoter(2, "c1").completeBarrier(1).commitZoneMask()).isEqualTo(0b111);
+    assertThat(halfway.completeJoin(2).removeVoter(2, "c1").completeBarrier(1).commitZoneMask())
+        .isEqualTo(0b111);
   }
 
   @Test
@@ -51,10 +62,12 @@ class MembershipTest {
   @Test
   void encodesBarriersAndConflicts() {
     Membership halfway = FULL.markRestarted(2).completeBarrier(1);
-    ClusterState state = decodeState(HexFormat.of().parseHex(FORMAT_1_HEX))
-        .withPartitions(List.of(halfway, halfway.completeBarrier(0), FULL.markConflict()));
+    ClusterState state =
+        decodeState(HexFormat.of().parseHex(FORMAT_1_HEX))
+            .withPartitions(List.of(halfway, halfway.completeBarrier(0), FULL.markConflict()));
 
-    assertThat(decodeState(Wire.encode(out -> ClusterStateCodec.encode(state, out)))).isEqualTo(state);
+    assertThat(decodeState(Wire.encode(out -> ClusterStateCodec.encode(state, out))))
+        .isEqualTo(state);
   }
 
   private static ClusterState decodeState(byte[] bytes) {

@@ -21,7 +21,8 @@ public final class MetadataEntryFuzzer {
       throw new AssertionError("No segment holds the truncation point: " + entry);
     }
     if (entry.epoch() < Long.MAX_VALUE) {
-      MetadataEntry successor = entry.startEpoch(entry.epoch() + 1, 1, entry.getKnownEndSequence(), 0);
+      MetadataEntry successor =
+          entry.startEpoch(entry.epoch() + 1, 1, entry.getKnownEndSequence(), 0);
       MetadataEntryCodec.decode(MetadataEntryCodec.encode(successor));
     }
   }

@@ -44,7 +44,8 @@ final class MetadataEntryTest {
         case 0, 1 ->
             entry =
                 entry
-                    .startEpoch(entry.epoch() + random.nextInt(1, 4), OWNER_ID, end, random.nextInt(1024))
+                    .startEpoch(
+                        entry.epoch() + random.nextInt(1, 4), OWNER_ID, end, random.nextInt(1024))
                     .expireOutcomes(Instant.ofEpochSecond(entry.epoch() + end % 7), Duration.ZERO);
         case 2 -> entry = entry.rollSegment(end, random.nextInt(1024));
         case 3 ->
@@ -172,7 +173,8 @@ final class MetadataEntryTest {
 
   @Test
   void namesTheClosingEpochInACommitPosition() {
-    MetadataEntry entry = MetadataEntry.NONE.startEpoch(3, OWNER_ID, 0, 0).startEpoch(9, OWNER_ID, 10, 0);
+    MetadataEntry entry =
+        MetadataEntry.NONE.startEpoch(3, OWNER_ID, 0, 0).startEpoch(9, OWNER_ID, 10, 0);
 
     assertThat(entry.segments().get(0).getCommit(4)).isEqualTo(new Position(9, 10));
     assertThat(entry.segments().get(1).getCommit(4)).isEqualTo(Position.ZERO);

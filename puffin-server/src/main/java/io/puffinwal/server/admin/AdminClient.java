@@ -1,5 +1,4 @@
 package io.puffinwal.server.admin;
-import io.puffinwal.protocol.message.TrustDisks;
 
 import io.puffinwal.protocol.cluster.ClusterState;
 import io.puffinwal.protocol.message.ChangeNode;
@@ -12,6 +11,7 @@ import io.puffinwal.protocol.message.Message;
 import io.puffinwal.protocol.message.NodeReport;
 import io.puffinwal.protocol.message.StartRebalance;
 import io.puffinwal.protocol.message.TrafficClass;
+import io.puffinwal.protocol.message.TrustDisks;
 import io.puffinwal.runtime.EventLoop;
 import io.puffinwal.runtime.Network;
 import io.puffinwal.runtime.rpc.ChannelListener;
@@ -110,12 +110,17 @@ public final class AdminClient {
   }
 
   /** Lets blocked joins proceed from the trusted disks, without the missing nodes. */
-  public void trustDisks(TrustDisks request, Consumer<ClusterState> onSuccess, Consumer<Failure> onFailure) {
+  public void trustDisks(
+      TrustDisks request, Consumer<ClusterState> onSuccess, Consumer<Failure> onFailure) {
     sendChange(request, List.of(), onSuccess, onFailure);
   }
 
   /** Sends {@code change} to the first node that answers, other than {@code excludedNodeIds}. */
-  private void sendChange(Message change, List<String> excludedNodeIds, Consumer<ClusterState> onSuccess, Consumer<Failure> onFailure) {
+  private void sendChange(
+      Message change,
+      List<String> excludedNodeIds,
+      Consumer<ClusterState> onSuccess,
+      Consumer<Failure> onFailure) {
     fetchState(
         state -> {
           List<String> nodeIds = new ArrayList<>(state.nodes().keySet());

@@ -1,11 +1,11 @@
 package io.puffinwal.server.admin;
-import io.puffinwal.protocol.message.TrustDisks;
 
 import io.puffinwal.protocol.cluster.ClusterState;
 import io.puffinwal.protocol.message.ChangeNode;
 import io.puffinwal.protocol.message.ClusterStateResponse;
 import io.puffinwal.protocol.message.Failure;
 import io.puffinwal.protocol.message.Message;
+import io.puffinwal.protocol.message.TrustDisks;
 import io.puffinwal.runtime.rpc.NodePool;
 import io.puffinwal.server.lifecycle.NodeRegistration;
 import io.puffinwal.server.metadata.ClusterOperationException;

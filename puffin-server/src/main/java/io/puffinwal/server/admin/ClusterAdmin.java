@@ -92,18 +92,24 @@ public final class ClusterAdmin implements AutoCloseable {
     for (String nodeId : nodeIds) {
       NodeChanges.requireNode(poll.state(), nodeId);
       if (!poll.reports().containsKey(nodeId)) {
-        throw new ClusterOperationException("Node %s must be running for its disk to be trusted: %s".formatted(nodeId, poll.failures().get(nodeId)));
+        throw new ClusterOperationException(
+            "Node %s must be running for its disk to be trusted: %s"
+                .formatted(nodeId, poll.failures().get(nodeId)));
       }
     }
     return TrustPlan.fromPoll(poll, nodeIds);
   }
 
-  /** Executes {@code plan}. Refused if it is out of date, for example because a node has returned. */
+  /**
+   * Executes {@code plan}. Refused if it is out of date, for example because a node has returned.
+   */
   public void trustDisks(TrustPlan plan) {
     if (!planDiskTrust(plan.request().trustedNodeIds()).equals(plan)) {
-      throw new ClusterOperationException("The blocked partitions or the unreachable nodes have changed since the preview. Nothing was changed; check 'puffin cluster health' again.");
+      throw new ClusterOperationException(
+          "The blocked partitions or the unreachable nodes have changed since the preview. Nothing was changed; check 'puffin cluster health' again.");
     }
-    this.<ClusterState>execute((onSuccess, onFailure) -> client.trustDisks(plan.request(), onSuccess, onFailure), true);
+    this.<ClusterState>execute(
+        (onSuccess, onFailure) -> client.trustDisks(plan.request(), onSuccess, onFailure), true);
   }
 
   /** Ends the recovery delays of all nodes; the controller balances partitions continuously. */

@@ -11,26 +11,36 @@ final class DiskTrust {
 
   static ClusterState trustDisks(ClusterState state, TrustDisks request) {
     request.trustedNodeIds().forEach(nodeId -> NodeChanges.requireNode(state, nodeId));
-    return state.withPartitions(state.partitions().stream().map(membership -> trustDisks(membership, request)).toList());
+    return state.withPartitions(
+        state.partitions().stream().map(membership -> trustDisks(membership, request)).toList());
   }
 
   /**
    * Makes the trusted members sources, and marks the missing members that joins wait for as lost.
-   * Returns {@code membership} if its joins are not blocked, or if some quorum has neither a trusted
-   * nor a continuous source.
+   * Returns {@code membership} if its joins are not blocked, or if some quorum has neither a
+   * trusted nor a continuous source.
    */
   static Membership trustDisks(Membership membership, TrustDisks request) {
-    int reachableZoneMask = membership.selectZones(member -> !request.missingNodeIds().contains(member.nodeId()));
-    int trustedZoneMask = reachableZoneMask & membership.selectZones(member -> request.trustedNodeIds().contains(member.nodeId()) && (request.revokesLoss() || !member.isLost()));
+    int reachableZoneMask =
+        membership.selectZones(member -> !request.missingNodeIds().contains(member.nodeId()));
+    int trustedZoneMask =
+        reachableZoneMask
+            & membership.selectZones(
+                member ->
+                    request.trustedNodeIds().contains(member.nodeId())
+                        && (request.revokesLoss() || !member.isLost()));
     // Contradicting records have valid checksums, so an untrusted member must have lost its disk.
-    boolean isApplicable = membership.hasConflict()
-        ? (membership.selectZones(member -> !member.isLost()) & ~trustedZoneMask) == 0
-        : !membership.hasSufficientSources(reachableZoneMask);
+    boolean isApplicable =
+        membership.hasConflict()
+            ? (membership.selectZones(member -> !member.isLost()) & ~trustedZoneMask) == 0
+            : !membership.hasSufficientSources(reachableZoneMask);
     if (!isApplicable) {
       return membership;
     }
-    int currentZoneMask = trustedZoneMask | (reachableZoneMask & membership.selectZones(Member::isContinuous));
-    if (Integer.bitCount(membership.commitZoneMask() & ~currentZoneMask) >= membership.getQuorumSize()) {
+    int currentZoneMask =
+        trustedZoneMask | (reachableZoneMask & membership.selectZones(Member::isContinuous));
+    if (Integer.bitCount(membership.commitZoneMask() & ~currentZoneMask)
+        >= membership.getQuorumSize()) {
       return membership;
     }
     int uncoveredZoneMask = membership.findUncoveredZones(reachableZoneMask);

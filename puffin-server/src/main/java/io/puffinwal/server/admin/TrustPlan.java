@@ -15,10 +15,15 @@ import java.util.TreeSet;
  * @param abandonedNodeIds the missing nodes whose state it gives up
  * @param reinstatedNodeIds the trusted nodes whose disks had been found empty, old or damaged
  */
-public record TrustPlan(TrustDisks request, int partitionCount, int remainingPartitionCount,
-    SortedSet<String> abandonedNodeIds, SortedSet<String> reinstatedNodeIds) {
+public record TrustPlan(
+    TrustDisks request,
+    int partitionCount,
+    int remainingPartitionCount,
+    SortedSet<String> abandonedNodeIds,
+    SortedSet<String> reinstatedNodeIds) {
   static TrustPlan fromPoll(ClusterPoll poll, List<String> trustedNodeIds) {
-    TrustDisks request = new TrustDisks(trustedNodeIds, List.copyOf(poll.failures().keySet()), true);
+    TrustDisks request =
+        new TrustDisks(trustedNodeIds, List.copyOf(poll.failures().keySet()), true);
     SortedSet<String> abandonedNodeIds = new TreeSet<>();
     SortedSet<String> reinstatedNodeIds = new TreeSet<>();
     int partitionCount = 0;
@@ -34,6 +39,11 @@ public record TrustPlan(TrustDisks request, int partitionCount, int remainingPar
       }
     }
     // A loss that is found after the preview must stand.
-    return new TrustPlan(new TrustDisks(trustedNodeIds, request.missingNodeIds(), !reinstatedNodeIds.isEmpty()), partitionCount, remainingCount, abandonedNodeIds, reinstatedNodeIds);
+    return new TrustPlan(
+        new TrustDisks(trustedNodeIds, request.missingNodeIds(), !reinstatedNodeIds.isEmpty()),
+        partitionCount,
+        remainingCount,
+        abandonedNodeIds,
+        reinstatedNodeIds);
   }
 }

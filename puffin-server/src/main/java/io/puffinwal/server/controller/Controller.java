@@ -211,7 +211,9 @@ final class Controller {
     if (input.equals(settledInput)) {
       return state;
     }
-    ClusterState newState = Placement.removeSilentVoters(Placement.replaceUnhealthyNodes(state, assessments), assessments);
+    ClusterState newState =
+        Placement.removeSilentVoters(
+            Placement.replaceUnhealthyNodes(state, assessments), assessments);
     if (isBalanceDue) {
       newState = Placement.balancePartitions(newState, assessments);
       settledInput = newState.equals(state) ? input : null;

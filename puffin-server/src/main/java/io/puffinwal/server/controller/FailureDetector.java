@@ -241,7 +241,7 @@ final class FailureDetector {
     return state.partitions().stream()
         .flatMap(membership -> membership.members().stream())
         .filter(member -> !member.isContinuous() || member.memberId() == 0)
-.filter(member -> !member.isVoter() && member.nodeId().equals(member.targetNodeId()))
+        .filter(member -> !member.isVoter() && member.nodeId().equals(member.targetNodeId()))
         .map(Member::nodeId)
         .collect(Collectors.toSet());
   }

@@ -16,7 +16,8 @@ import java.util.function.BooleanSupplier;
 
 /**
  * Joins every vacancy that names this node, a bounded number at a time. A join is urgent if its
- * partition has no quorum of responsive voters; see journal/restart-quorum.md. A voter does its part of a barrier (R21) by the same steps, after all joins. Not thread-safe.
+ * partition has no quorum of responsive voters; see journal/restart-quorum.md. A voter does its
+ * part of a barrier (R21) by the same steps, after all joins. Not thread-safe.
  */
 public final class JoinService {
   /** Bounds the memory of the joiner and the work that it adds to its sources' event loops. */

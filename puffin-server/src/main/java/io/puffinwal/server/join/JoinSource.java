@@ -1,6 +1,4 @@
 package io.puffinwal.server.join;
-import java.util.HashSet;
-import java.util.Set;
 
 import io.puffinwal.protocol.Limits;
 import io.puffinwal.protocol.QuorumLogId;
@@ -20,9 +18,11 @@ import io.puffinwal.runtime.rpc.NodeChannel;
 import io.puffinwal.server.replica.NodeContext;
 import io.puffinwal.server.replica.Partition;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /** Reads one partition's state from a last voter on another node. */
@@ -95,7 +95,9 @@ final class JoinSource {
     return damagedTailIds.contains(id);
   }
 
-  /** Ignores the source's uncommitted tail of {@code id}, and keeps its promise and commit position. */
+  /**
+   * Ignores the source's uncommitted tail of {@code id}, and keeps its promise and commit position.
+   */
   void dropTail(QuorumLogId id) {
     states.computeIfPresent(id, (_, state) -> state.withPosition(state.commit(), state.entry()));
   }

@@ -25,8 +25,8 @@ import org.jspecify.annotations.Nullable;
  * states into this node's replicas, and reports when the result is durable.
  *
  * <p>If this node holds the last voter, its own replicas are one of the sources and only advance,
- * so they remain a valid source when the attempt is abandoned. Otherwise their state may come from a
- * damaged disk and is replaced; only their records, which have checksums, are kept (R20).
+ * so they remain a valid source when the attempt is abandoned. Otherwise their state may come from
+ * a damaged disk and is replaced; only their records, which have checksums, are kept (R20).
  *
  * <p>A voter's attempt is its part of a barrier (R21). It keeps voting, so each replica is merged
  * with the state that it has at the time of the write.
@@ -77,22 +77,27 @@ final class PartitionJoin {
   }
 
   /**
-   * A smaller commit set needs fewer sources, but only for reads that follow its barrier. An attempt
-   * that still waits for sources therefore starts again.
+   * A smaller commit set needs fewer sources, but only for reads that follow its barrier. An
+   * attempt that still waits for sources therefore starts again.
    */
   boolean isCurrent() {
     Membership current = partition.getMembership();
-    return isValidFor(current) && (merge != null || current.commitZoneMask() == membership.commitZoneMask());
+    return isValidFor(current)
+        && (merge != null || current.commitZoneMask() == membership.commitZoneMask());
   }
 
   /** Returns true if what this attempt has copied entitles the node to join {@code current}. */
   boolean isValidFor(Membership current) {
-    return !isCancelled && !partition.hasConflict() && current.generation() == membership.generation();
+    return !isCancelled
+        && !partition.hasConflict()
+        && current.generation() == membership.generation();
   }
 
   /** Records the durable result in {@code current}, for which this attempt must be valid. */
   Membership applyResult(Membership current) {
-    return isBarrier ? current.completeBarrier(table.getZoneIndex()) : current.completeJoin(table.getZoneIndex());
+    return isBarrier
+        ? current.completeBarrier(table.getZoneIndex())
+        : current.completeJoin(table.getZoneIndex());
   }
 
   void cancel() {
@@ -104,7 +109,8 @@ final class PartitionJoin {
   void start() {
     for (int zoneIndex = 0; zoneIndex < membership.members().size(); zoneIndex++) {
       Member member = membership.members().get(zoneIndex);
-      if (membership.isInCommitSet(zoneIndex) && (isBarrier ? member.isVoter() : !member.isLost())
+      if (membership.isInCommitSet(zoneIndex)
+          && (isBarrier ? member.isVoter() : !member.isLost())
           && !member.nodeId().equals(table.getNodeId())) {
         sources.add(startSource(zoneIndex));
       }
@@ -120,7 +126,8 @@ final class PartitionJoin {
     // Only a new attempt reads a discarded source again, and this one fails only when no read is
     // pending. Overlapping retries of two silent sources would prevent that indefinitely.
     boolean needsNewAttempt =
-        !isSufficient(sourceMembership, selectSources(JoinSource.Status.COMPLETE)) && !selectSources(JoinSource.Status.DISCARDED).isEmpty();
+        !isSufficient(sourceMembership, selectSources(JoinSource.Status.COMPLETE))
+            && !selectSources(JoinSource.Status.DISCARDED).isEmpty();
     if (!isCancelled && merge == null && !needsNewAttempt) {
       sources.replaceAll(
           source ->
@@ -138,8 +145,8 @@ final class PartitionJoin {
   }
 
   /**
-   * Starts merging once the sources are sufficient (R21), which no timeout relaxes. Until a quorum of
-   * voters is read it also waits briefly for further sources, which prove tails to be committed.
+   * Starts merging once the sources are sufficient (R21), which no timeout relaxes. Until a quorum
+   * of voters is read it also waits briefly for further sources, which prove tails to be committed.
    */
   private void evaluateSources() {
     if (isCancelled || merge != null) {
@@ -155,7 +162,8 @@ final class PartitionJoin {
     }
     long voterCount = complete.stream().filter(source -> source.getMember().isVoter()).count();
     if (voterCount >= membership.getQuorumSize()
-        || reading.stream().allMatch(source -> availability.isUnreachable(source.getMember().nodeId()))) {
+        || reading.stream()
+            .allMatch(source -> availability.isUnreachable(source.getMember().nodeId()))) {
       merge = new Merge(complete);
       merge.start();
     }
@@ -273,7 +281,10 @@ final class PartitionJoin {
       return ReplicaRules.applyCommit(id, merged, tracker.computeCommit(membership));
     }
 
-    /** Stores the merged state if this node has its tail, counting {@code tail}, or fetches the tail. */
+    /**
+     * Stores the merged state if this node has its tail, counting {@code tail}, or fetches the
+     * tail.
+     */
     private void mergeLog(QuorumLogId id, RecordBatch tail) {
       Replica replica = table.findReplica(id);
       ReplicaState merged = computeMergedState(id);
@@ -344,7 +355,9 @@ final class PartitionJoin {
       for (JoinSource donor : donors) {
         withoutDonors = withoutDonors.markLost(donor.getZoneIndex());
       }
-      if (!donors.isEmpty() && donors.stream().allMatch(donor -> donor.hasDamagedTail(id)) && isSufficient(withoutDonors, completeSources)) {
+      if (!donors.isEmpty()
+          && donors.stream().allMatch(donor -> donor.hasDamagedTail(id))
+          && isSufficient(withoutDonors, completeSources)) {
         sourceMembership = withoutDonors;
         donors.forEach(donor -> donor.dropTail(id));
         fetchCount--;

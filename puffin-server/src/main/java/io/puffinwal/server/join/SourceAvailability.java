@@ -1,6 +1,5 @@
 package io.puffinwal.server.join;
 
-import io.puffinwal.protocol.cluster.Member;
 import io.puffinwal.protocol.cluster.Membership;
 import io.puffinwal.protocol.message.TrafficClass;
 import io.puffinwal.runtime.rpc.NodeChannel;
@@ -8,9 +7,10 @@ import io.puffinwal.server.replica.NodeContext;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.function.Predicate;
 
-/** Tracks which source nodes are silent. This orders and paces joins; safety never depends on it. */
+/**
+ * Tracks which source nodes are silent. This orders and paces joins; safety never depends on it.
+ */
 final class SourceAvailability {
   private final NodeContext context;
   private final long timeoutNanos;
@@ -42,17 +42,23 @@ final class SourceAvailability {
 
   /** Returns false if a join could only occupy a slot until its requests fail. */
   boolean hasResponsiveSources(Membership membership) {
-    return membership.hasSufficientSources(membership.selectZones(member -> isResponsive(member.nodeId())));
+    return membership.hasSufficientSources(
+        membership.selectZones(member -> isResponsive(member.nodeId())));
   }
 
   /** Returns true if enough voters respond for the partition to commit. */
   boolean hasResponsiveQuorum(Membership membership) {
-    return Integer.bitCount(membership.selectZones(member -> member.isVoter() && isResponsive(member.nodeId()))) >= membership.getQuorumSize();
+    return Integer.bitCount(
+            membership.selectZones(member -> member.isVoter() && isResponsive(member.nodeId())))
+        >= membership.getQuorumSize();
   }
 
   /** Returns true if the commit set has a vacancy that no running node is about to fill. */
   boolean hasUnresponsiveTarget(Membership membership) {
-    return (membership.commitZoneMask() & membership.selectZones(member -> !member.isVoter() && !isResponsive(member.targetNodeId()))) != 0;
+    return (membership.commitZoneMask()
+            & membership.selectZones(
+                member -> !member.isVoter() && !isResponsive(member.targetNodeId())))
+        != 0;
   }
 
   private boolean isResponsive(String nodeId) {

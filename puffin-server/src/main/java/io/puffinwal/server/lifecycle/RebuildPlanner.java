@@ -212,6 +212,7 @@ final class RebuildPlanner {
         membership.members(),
         membership.formerNodeIds(),
         commitZoneMask,
-        0);
+        0,
+        latest.hasConflict());
   }
 }

@@ -37,20 +37,27 @@ public final class Placement {
   }
 
   /**
-   * R21: removes the voters that are down and have no substitute, where the other zones have a quorum
-   * of responsive voters. Those then pass a barrier, after which no join needs the silent node.
+   * R21: removes the voters that are down and have no substitute, where the other zones have a
+   * quorum of responsive voters. Those then pass a barrier, after which no join needs the silent
+   * node.
    */
-  public static ClusterState removeSilentVoters(ClusterState state, Map<String, NodeAssessment> assessments) {
+  public static ClusterState removeSilentVoters(
+      ClusterState state, Map<String, NodeAssessment> assessments) {
     if (assessments.values().stream().noneMatch(NodeAssessment::isDown)) {
       return state;
     }
-    return planZones(state, assessments, plan -> {
-      for (ZonePlan.Node node : plan.listNodes()) {
-        if (node.assessment.isDown()) {
-          node.partitions.stream().filter(plan::hasQuorumInOtherZones).forEach(plan::vacateZone);
-        }
-      }
-    });
+    return planZones(
+        state,
+        assessments,
+        plan -> {
+          for (ZonePlan.Node node : plan.listNodes()) {
+            if (node.assessment.isDown()) {
+              node.partitions.stream()
+                  .filter(plan::hasQuorumInOtherZones)
+                  .forEach(plan::vacateZone);
+            }
+          }
+        });
   }
 
   /** Makes one round of moves that drain nodes and even out the partition counts. */

@@ -127,13 +127,16 @@ final class ZonePlan {
   }
 
   boolean hasQuorumInOtherZones(int partition) {
-    return countOtherZones(partition, member -> member.isVoter() && getAssessment(member.nodeId()).isResponsive())
+    return countOtherZones(
+            partition, member -> member.isVoter() && getAssessment(member.nodeId()).isResponsive())
         >= partitions.get(partition).getQuorumSize();
   }
 
   /** Removes the zone's voter, if there is one. The partition stays assigned to its node. */
   void vacateZone(int partition) {
-    partitions.set(partition, partitions.get(partition).removeVoter(zoneIndex, getMember(partition).targetNodeId()));
+    partitions.set(
+        partition,
+        partitions.get(partition).removeVoter(zoneIndex, getMember(partition).targetNodeId()));
   }
 
   /** Returns true if the other zones alone can serve a join (R18), and none of them is joining. */

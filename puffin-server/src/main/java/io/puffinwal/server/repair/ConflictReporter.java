@@ -22,12 +22,12 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * R22: stops a partition whose replicas contradict each other, on this node at once and on the others
- * through the cluster state.
+ * R22: stops a partition whose replicas contradict each other, on this node at once and on the
+ * others through the cluster state.
  *
  * <p>The remains of a deleted segment may contradict each other after its tombstones have expired,
- * and no client can read them (R15). A segment therefore counts only if a quorum of its metadata log
- * shows, after the contradiction was seen, that it is still in use.
+ * and no client can read them (R15). A segment therefore counts only if a quorum of its metadata
+ * log shows, after the contradiction was seen, that it is still in use.
  */
 final class ConflictReporter implements ReplicaTable.ConflictListener {
   private static final Logger LOGGER = LoggerFactory.getLogger(ConflictReporter.class);
@@ -54,9 +54,18 @@ final class ConflictReporter implements ReplicaTable.ConflictListener {
     if (partition.hasConflict()) {
       return;
     }
-    LOGGER.error("Contradicting replicas stop partition {}: id={} left=[{}] right=[{}]", id.partition(), id, left, right);
+    LOGGER.error(
+        "Contradicting replicas stop partition {}: id={} left=[{}] right=[{}]",
+        id.partition(),
+        id,
+        left,
+        right);
     partition.setUnrecordedConflict(true);
-    context.cluster().update(state -> markConflict(state, id.partition()), () -> partition.setUnrecordedConflict(false));
+    context
+        .cluster()
+        .update(
+            state -> markConflict(state, id.partition()),
+            () -> partition.setUnrecordedConflict(false));
   }
 
   private static ClusterState markConflict(ClusterState state, int partition) {
@@ -92,8 +101,13 @@ final class ConflictReporter implements ReplicaTable.ConflictListener {
     }
 
     private void requestStatus(int zoneIndex) {
-      context.peers().getChannel(membership.members().get(zoneIndex).nodeId(), TrafficClass.CONTROL)
-          .request(new GetStatus(metadataLogId, 0), TIMEOUT, message -> handleResponse(zoneIndex, message));
+      context
+          .peers()
+          .getChannel(membership.members().get(zoneIndex).nodeId(), TrafficClass.CONTROL)
+          .request(
+              new GetStatus(metadataLogId, 0),
+              TIMEOUT,
+              message -> handleResponse(zoneIndex, message));
     }
 
     private void retryIfUnfinished() {
@@ -104,7 +118,9 @@ final class ConflictReporter implements ReplicaTable.ConflictListener {
     }
 
     private void handleResponse(int zoneIndex, Message message) {
-      if (isFinished || !(message instanceof StatusResponse response) || response.result() != Result.OK
+      if (isFinished
+          || !(message instanceof StatusResponse response)
+          || response.result() != Result.OK
           || !membership.isVote(zoneIndex, response.memberId(), response.generation())) {
         return;
       }
@@ -122,8 +138,12 @@ final class ConflictReporter implements ReplicaTable.ConflictListener {
 
     private boolean isSegmentInUse() {
       MetadataEntry entry = OrphanCollector.decodeEntry(latestState);
-      return entry != null && entry.segments().stream()
-          .anyMatch(segment -> segment.getId(segmentId.name()).equals(segmentId) && !segment.isObsolete(entry.truncationPoint()));
+      return entry != null
+          && entry.segments().stream()
+              .anyMatch(
+                  segment ->
+                      segment.getId(segmentId.name()).equals(segmentId)
+                          && !segment.isObsolete(entry.truncationPoint()));
     }
   }
 }

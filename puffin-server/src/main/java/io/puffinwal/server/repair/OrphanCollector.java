@@ -87,7 +87,8 @@ final class OrphanCollector {
     if (nodeId.equals(context.table().getNodeId())) {
       // Like a peer, this node answers only as a voter: any other state may be from a damaged disk.
       if (context.table().getPartition(metadataLogId.partition()).isVoter()) {
-      deleteOrphans(ReplicaTable.getStateOrEmpty(context.table().findReplica(metadataLogId)), segments);
+        deleteOrphans(
+            ReplicaTable.getStateOrEmpty(context.table().findReplica(metadataLogId)), segments);
       }
       return;
     }
@@ -105,7 +106,8 @@ final class OrphanCollector {
   }
 
   private void deleteOrphans(ReplicaState metadataLog, List<Replica> segments) {
-    MetadataEntry entry = metadataLog.commit().equals(metadataLog.position()) ? decodeEntry(metadataLog) : null;
+    MetadataEntry entry =
+        metadataLog.commit().equals(metadataLog.position()) ? decodeEntry(metadataLog) : null;
     if (entry == null) {
       return;
     }
@@ -116,7 +118,9 @@ final class OrphanCollector {
     }
   }
 
-  /** Returns the last entry of {@code metadataLog}, or null if it has none that this node can read. */
+  /**
+   * Returns the last entry of {@code metadataLog}, or null if it has none that this node can read.
+   */
   static @Nullable MetadataEntry decodeEntry(ReplicaState metadataLog) {
     if (metadataLog.position().end() == 0) {
       return null;

@@ -129,7 +129,9 @@ public final class RepairService {
         Replica replica = table.findReplica(peer.id());
         if (replica != null && replica.getState().isDeleted()) {
           deletedIds.add(peer.id());
-        } else if (replica == null ? !peer.state().isDeleted() : table.checkConsistency(peer.id(), replica.getState(), peer.state())) {
+        } else if (replica == null
+            ? !peer.state().isDeleted()
+            : table.checkConsistency(peer.id(), replica.getState(), peer.state())) {
           // A tombstone is copied only over a segment, or peers would restore each other's forever.
           table.update(peer.id(), own -> ReplicaRules.applyPeerState(peer.id(), own, peer.state()));
         }

@@ -1,5 +1,4 @@
 package io.puffinwal.server.replica;
-import org.jspecify.annotations.Nullable;
 
 import io.puffinwal.protocol.MalformedDataException;
 import io.puffinwal.protocol.Position;
@@ -10,6 +9,7 @@ import io.puffinwal.protocol.metadatalog.MetadataEntryCodec;
 import io.puffinwal.protocol.metadatalog.Segment;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** R22: recognizes two replica states that no single history produces. Pure functions. */
 final class ConflictRules {
@@ -17,7 +17,9 @@ final class ConflictRules {
 
   /** Symmetric, and independent of how old either state is. */
   static boolean areContradictory(QuorumLogId id, ReplicaState left, ReplicaState right) {
-    return id.isMetadataLog() ? areEntriesContradictory(left, right) : arePositionsContradictory(left, right);
+    return id.isMetadataLog()
+        ? areEntriesContradictory(left, right)
+        : arePositionsContradictory(left, right);
   }
 
   private static boolean arePositionsContradictory(ReplicaState left, ReplicaState right) {
@@ -31,7 +33,9 @@ final class ConflictRules {
   }
 
   private static boolean areEntriesContradictory(ReplicaState left, ReplicaState right) {
-    if (left.entry().length == 0 || right.entry().length == 0 || Arrays.equals(left.entry(), right.entry())) {
+    if (left.entry().length == 0
+        || right.entry().length == 0
+        || Arrays.equals(left.entry(), right.entry())) {
       return false;
     }
     boolean isLeftEarlier = right.position().isAfter(left.position());
@@ -48,7 +52,8 @@ final class ConflictRules {
     int laterIndex = 0;
     // Both lists ascend by epoch and ordinal.
     for (Segment segment : earlierSegments) {
-      while (laterIndex < laterSegments.size() && precedesSegment(laterSegments.get(laterIndex), segment)) {
+      while (laterIndex < laterSegments.size()
+          && precedesSegment(laterSegments.get(laterIndex), segment)) {
         laterIndex++;
       }
       if (laterIndex < laterSegments.size()
@@ -60,21 +65,29 @@ final class ConflictRules {
   }
 
   private static boolean precedesSegment(Segment left, Segment right) {
-    return left.epoch() != right.epoch() ? left.epoch() < right.epoch() : left.ordinal() < right.ordinal();
+    return left.epoch() != right.epoch()
+        ? left.epoch() < right.epoch()
+        : left.ordinal() < right.ordinal();
   }
 
   /** An epoch has one owner, and later entries copy the closed segments of a committed one. */
-  private static boolean areSegmentsContradictory(Segment earlier, Segment later, boolean isEarlierCommitted) {
+  private static boolean areSegmentsContradictory(
+      Segment earlier, Segment later, boolean isEarlierCommitted) {
     return earlier.epoch() == later.epoch()
         && (earlier.ownerId() != later.ownerId()
-            || (isEarlierCommitted && earlier.isClosed() && earlier.ordinal() == later.ordinal() && !earlier.equals(later)));
+            || (isEarlierCommitted
+                && earlier.isClosed()
+                && earlier.ordinal() == later.ordinal()
+                && !earlier.equals(later)));
   }
 
   private static @Nullable List<Segment> decodeSegments(ReplicaState state) {
     try {
-      return MetadataEntryCodec.decodeSegments(state.getEntryBatch().data().skipBytes(RecordBatch.RECORD_HEADER_BYTES));
+      return MetadataEntryCodec.decodeSegments(
+          state.getEntryBatch().data().skipBytes(RecordBatch.RECORD_HEADER_BYTES));
     } catch (MalformedDataException e) {
-      // A client of a later format, or a faulty one, wrote it. Clients report that when they read it.
+      // A client of a later format, or a faulty one, wrote it. Clients report that when they read
+      // it.
       return null;
     }
   }

@@ -1,7 +1,4 @@
 package io.puffinwal.server.replica;
-import io.puffinwal.runtime.EventLoop;
-import java.util.LinkedHashMap;
-import java.util.Map;
 
 import io.puffinwal.protocol.LogName;
 import io.puffinwal.protocol.QuorumLogId;
@@ -9,14 +6,16 @@ import io.puffinwal.protocol.message.JoinRead;
 import io.puffinwal.protocol.message.ListMetadataLogs;
 import io.puffinwal.protocol.message.MessageType;
 import io.puffinwal.protocol.message.ReplicaPage;
-import io.puffinwal.protocol.message.ReplicaSummary;
 import io.puffinwal.protocol.message.Result;
+import io.puffinwal.runtime.EventLoop;
 import io.puffinwal.server.session.Dispatcher;
 import io.puffinwal.server.session.InvalidRequestException;
 import io.puffinwal.server.session.Session;
 import java.util.Collections;
 import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 
 /** Lists the replicas of a partition: all of them for a joiner, and metadata logs for a client. */
@@ -53,10 +52,13 @@ public final class ListingService {
   private void handleJoinRead(Session session, long requestId, JoinRead request) {
     Partition partition = table.getPartition(request.partition());
     if (partition.getGeneration() < request.generation()) {
-      deferredReads.put(new Joiner(session.getId(), request.partition()), () -> handleJoinRead(session, requestId, request));
+      deferredReads.put(
+          new Joiner(session.getId(), request.partition()),
+          () -> handleJoinRead(session, requestId, request));
       return;
     }
-    if (!partition.isJoinSource() || partition.getMemberId() != request.memberId()
+    if (!partition.isJoinSource()
+        || partition.getMemberId() != request.memberId()
         || partition.getZoneMember().state() != request.memberState()) {
       respondWithPage(session, requestId, Result.NOT_VOTER, partition, Collections.emptyIterator());
       return;
@@ -111,7 +113,9 @@ public final class ListingService {
             result,
             partition.getMemberId(),
             partition.getGeneration(),
-table.getTombstoneGeneration(), pageReplicas.stream().map(Replica::createSummary).toList(), pageReplicas.stream().filter(Replica::hasDamagedTail).map(Replica::getId).toList(),
+            table.getTombstoneGeneration(),
+            pageReplicas.stream().map(Replica::createSummary).toList(),
+            pageReplicas.stream().filter(Replica::hasDamagedTail).map(Replica::getId).toList(),
             replicas.hasNext());
     durability.runWhenDurable(() -> session.respond(requestId, page));
   }

@@ -55,7 +55,9 @@ public final class Partition {
     return isVoter;
   }
 
-  /** R22: returns true if replicas contradict each other. This node then neither votes nor joins. */
+  /**
+   * R22: returns true if replicas contradict each other. This node then neither votes nor joins.
+   */
   public boolean hasConflict() {
     return hasUnrecordedConflict || membership.hasConflict();
   }
@@ -82,7 +84,9 @@ public final class Partition {
 
   /** Returns true if this node votes and has yet to do its part of a barrier (R21). */
   public boolean needsBarrier() {
-    return isVoter && membership.needsBarrier() && (membership.barrierZoneMask() & (1 << zoneIndex)) == 0;
+    return isVoter
+        && membership.needsBarrier()
+        && (membership.barrierZoneMask() & (1 << zoneIndex)) == 0;
   }
 
   /** Returns the member id for responses. Meaningful only for a voter or a join source. */

@@ -13,8 +13,8 @@ import java.util.function.LongUnaryOperator;
  * The state transitions of one replica, as pure functions. Each returns its argument if nothing
  * changes. Promise, position, commit position and trim index never decrease.
  *
- * <p>Callers pass the state of another replica through {@link ReplicaTable#checkConsistency} first, so
- * a contradiction that a transition leaves unresolved here has been reported (R22).
+ * <p>Callers pass the state of another replica through {@link ReplicaTable#checkConsistency} first,
+ * so a contradiction that a transition leaves unresolved here has been reported (R22).
  */
 public final class ReplicaRules {
   /** The response's result and the state that must be durable before it is sent. */

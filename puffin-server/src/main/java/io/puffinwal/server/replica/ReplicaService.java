@@ -133,8 +133,8 @@ public final class ReplicaService {
     ReplicaState previous = ReplicaTable.getStateOrEmpty(existing);
     RequestValidator.validateCommit(append, previous, append.commit());
     if (id.isMetadataLog()) {
- RequestValidator.validateEntry(append, previous);
-}
+      RequestValidator.validateEntry(append, previous);
+    }
     ReplicaRules.Transition transition =
         ReplicaRules.applyAppend(
             previous, append, index -> Replica.findMissingIndex(existing, index));

@@ -44,10 +44,16 @@ final class RequestValidator {
         request);
   }
 
-  /** R22: a new entry overwrites the stored one, which may be the only evidence of another history. */
+  /**
+   * R22: a new entry overwrites the stored one, which may be the only evidence of another history.
+   */
   static void validateEntry(Append append, ReplicaState state) {
-    ReplicaState appended = ReplicaRules.applyAppend(ReplicaState.EMPTY, append, index -> index).state();
-    check(!ConflictRules.areContradictory(append.id(), state, appended), "entry contradicts the replica's entry", append);
+    ReplicaState appended =
+        ReplicaRules.applyAppend(ReplicaState.EMPTY, append, index -> index).state();
+    check(
+        !ConflictRules.areContradictory(append.id(), state, appended),
+        "entry contradicts the replica's entry",
+        append);
   }
 
   /** A listing pages by name, so a name must have only one metadata log. */

@@ -1,9 +1,9 @@
 package io.puffinwal.server.controller;
-import io.puffinwal.protocol.cluster.Member;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.puffinwal.protocol.cluster.ClusterState;
+import io.puffinwal.protocol.cluster.Member;
 import io.puffinwal.protocol.cluster.NodeInfo;
 import io.puffinwal.server.fixture.ClusterStates;
 import io.puffinwal.server.fixture.VirtualCluster;
@@ -232,8 +232,11 @@ class ControllerTest {
     cluster.getNode("c2").loop.pause();
     runSeconds(30);
     // Zone b is vacated for a barrier, but only where the other two zones respond.
-    assertThat(cluster.getState().partitions()).allSatisfy(membership ->
-        assertThat(membership.selectZones(Member::isVoter)).isEqualTo(membership.involvesNode("c2") ? 0b111 : 0b101));
+    assertThat(cluster.getState().partitions())
+        .allSatisfy(
+            membership ->
+                assertThat(membership.selectZones(Member::isVoter))
+                    .isEqualTo(membership.involvesNode("c2") ? 0b111 : 0b101));
     assertThat(listAssignments()).isEqualTo(initialAssignments);
   }
 

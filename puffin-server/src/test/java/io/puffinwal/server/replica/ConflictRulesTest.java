@@ -23,7 +23,10 @@ class ConflictRulesTest {
     MetadataEntry rival = FIRST.startEpoch(2, 23, 5, 0);
 
     assertThat(areContradictory(createCommitted(SECOND, 2), createCommitted(rival, 2))).isTrue();
-    assertThat(areContradictory(createCommitted(SECOND, 2), createCommitted(rival.startEpoch(3, 33, 6, 0), 3))).isTrue();
+    assertThat(
+            areContradictory(
+                createCommitted(SECOND, 2), createCommitted(rival.startEpoch(3, 33, 6, 0), 3)))
+        .isTrue();
   }
 
   @Test
@@ -31,7 +34,8 @@ class ConflictRulesTest {
     ReplicaState third = createCommitted(FIRST.startEpoch(3, 33, 5, 0), 2);
 
     assertThat(areContradictory(createCommitted(SECOND, 2), third)).isTrue();
-    assertThat(areContradictory(createCommitted(SECOND, 2).withCommit(new Position(1, 1)), third)).isFalse();
+    assertThat(areContradictory(createCommitted(SECOND, 2).withCommit(new Position(1, 1)), third))
+        .isFalse();
   }
 
   @Test
@@ -50,7 +54,15 @@ class ConflictRulesTest {
 
   private static ReplicaState createCommitted(MetadataEntry entry, long entryCount) {
     Position position = new Position(entry.epoch(), entryCount);
-    RecordBatch batch = RecordBatch.create(ID, entryCount - 1, List.of(MetadataEntryCodec.encode(entry)));
-    return new ReplicaState(entry.epoch(), ReplicaState.NO_OWNER, position, position, 0, false, ByteBufUtil.getBytes(batch.data()));
+    RecordBatch batch =
+        RecordBatch.create(ID, entryCount - 1, List.of(MetadataEntryCodec.encode(entry)));
+    return new ReplicaState(
+        entry.epoch(),
+        ReplicaState.NO_OWNER,
+        position,
+        position,
+        0,
+        false,
+        ByteBufUtil.getBytes(batch.data()));
   }
 }

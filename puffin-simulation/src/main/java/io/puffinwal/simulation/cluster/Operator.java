@@ -1,8 +1,8 @@
 package io.puffinwal.simulation.cluster;
-import io.puffinwal.protocol.message.TrustDisks;
 
 import io.puffinwal.protocol.cluster.NodeInfo;
 import io.puffinwal.protocol.message.ChangeNode;
+import io.puffinwal.protocol.message.TrustDisks;
 import io.puffinwal.server.admin.AdminClient;
 import io.puffinwal.simulation.runtime.Host;
 import io.puffinwal.simulation.runtime.SimulatedProcess;
@@ -60,14 +60,29 @@ public final class Operator {
 
   /** Trusts the remaining disks only where joins wait for a node that can never return (R21). */
   private void abandonDestroyedNodes() {
-    List<String> destroyedIds = cluster.listNodes().stream().filter(SimulatedNode::isRetired).map(SimulatedNode::getId).toList();
-    if (destroyedIds.isEmpty() || cluster.getState().partitions().stream().allMatch(membership ->
-        membership.hasSufficientSources(membership.selectZones(member -> !destroyedIds.contains(member.nodeId()))))) {
+    List<String> destroyedIds =
+        cluster.listNodes().stream()
+            .filter(SimulatedNode::isRetired)
+            .map(SimulatedNode::getId)
+            .toList();
+    if (destroyedIds.isEmpty()
+        || cluster.getState().partitions().stream()
+            .allMatch(
+                membership ->
+                    membership.hasSufficientSources(
+                        membership.selectZones(
+                            member -> !destroyedIds.contains(member.nodeId()))))) {
       return;
     }
-    List<String> trustedIds = cluster.getState().nodes().keySet().stream().filter(id -> !destroyedIds.contains(id)).toList();
+    List<String> trustedIds =
+        cluster.getState().nodes().keySet().stream()
+            .filter(id -> !destroyedIds.contains(id))
+            .toList();
     AdminClient admin = createAdminClient();
-    admin.trustDisks(new TrustDisks(trustedIds, destroyedIds, false), state -> process.execute(admin::close), failure -> process.execute(admin::close));
+    admin.trustDisks(
+        new TrustDisks(trustedIds, destroyedIds, false),
+        state -> process.execute(admin::close),
+        failure -> process.execute(admin::close));
   }
 
   private boolean isDraining(SimulatedNode node) {

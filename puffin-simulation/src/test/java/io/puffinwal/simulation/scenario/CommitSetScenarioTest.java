@@ -131,7 +131,8 @@ class CommitSetScenarioTest extends Scenario {
     isolateZone(ZONE_C);
     waitUntil(() -> pages.getCount() == 2);
 
-    assertThat(measureDuration(() -> commitRecords(writer, RECORD_COUNT))).isLessThan(Duration.ofMillis(15));
+    assertThat(measureDuration(() -> commitRecords(writer, RECORD_COUNT)))
+        .isLessThan(Duration.ofMillis(15));
     commitRecords(openWriter(), RECORD_COUNT);
 
     pages.release();
@@ -145,9 +146,15 @@ class CommitSetScenarioTest extends Scenario {
     startCluster(1);
     SimulatedWriter writer = openWriter();
     SimulatedNode original = getVoter(ZONE_A);
-    var oldHosts = List.of(original.getHost(), getVoter(ZONE_B).getHost(), writer.getClient().getProcess().getHost());
+    var oldHosts =
+        List.of(
+            original.getHost(),
+            getVoter(ZONE_B).getHost(),
+            writer.getClient().getProcess().getHost());
     Runnable endOutage = cluster.getMetadata().addOutage(oldHosts::contains);
-    Runnable heal = network.addPartition((source, destination) -> oldHosts.contains(source) != oldHosts.contains(destination));
+    Runnable heal =
+        network.addPartition(
+            (source, destination) -> oldHosts.contains(source) != oldHosts.contains(destination));
     SimulatedNode clone = cluster.cloneMachine(original, original.getDisk().createSnapshot());
     clone.start();
 
@@ -173,7 +180,10 @@ class CommitSetScenarioTest extends Scenario {
 
     runMillis(60_000);
     assertThat(cluster.getOperator().findHealthProblem())
-        .contains("SOURCE_MISSING", "waiting for the state on " + missing.getId(), "'puffin cluster trust-disks " + restarted.getId() + "'");
+        .contains(
+            "SOURCE_MISSING",
+            "waiting for the state on " + missing.getId(),
+            "'puffin cluster trust-disks " + restarted.getId() + "'");
 
     // The simulated operator trusts the other disks once a node can never return.
     missing.retire();
@@ -188,7 +198,8 @@ class CommitSetScenarioTest extends Scenario {
     SimulatedNode node = getVoter(ZONE_A);
     Runnable resumeRepair = suspendRepair();
     StoredLog replica = findReplica(node, append);
-    node.getStore().write(replica, replica.getState().withTrimIndex(RECORD_COUNT), RecordBatch.createEmpty(0));
+    node.getStore()
+        .write(replica, replica.getState().withTrimIndex(RECORD_COUNT), RecordBatch.createEmpty(0));
     runMillis(100);
     MemoryDisk.Snapshot corruptSnapshot = node.getDisk().createSnapshot();
     waitForValue(startClient().openWriter(cluster.getOracle().getLog("other"), 0));

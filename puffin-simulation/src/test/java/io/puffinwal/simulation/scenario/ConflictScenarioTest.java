@@ -34,8 +34,12 @@ class ConflictScenarioTest extends Scenario {
   void secondOwnerOfAnEpochStopsThePartitionUntilAnOperatorDecides() {
     startCluster(1);
     SimulatedWriter writer = openWriter();
-    QuorumLogId id = cluster.getState().getMetadataLogId(commitRecords(writer, 3).getFirst().getSegmentId().name());
-    byte[] payload = MetadataEntryCodec.encode(MetadataEntry.NONE.startEpoch(1, /* ownerId= */ 2, 0, 0));
+    QuorumLogId id =
+        cluster
+            .getState()
+            .getMetadataLogId(commitRecords(writer, 3).getFirst().getSegmentId().name());
+    byte[] payload =
+        MetadataEntryCodec.encode(MetadataEntry.NONE.startEpoch(1, /* ownerId= */ 2, 0, 0));
     byte[] entry = ByteBufUtil.getBytes(RecordBatch.create(id, 0, List.of(payload)).data());
 
     deliverPeerStates(id, createCommittedState(new Position(1, 1), entry));
@@ -76,13 +80,19 @@ class ConflictScenarioTest extends Scenario {
   }
 
   private static ReplicaState createCommittedState(Position position, byte[] entry) {
-    return new ReplicaState(position.epoch(), ReplicaState.NO_OWNER, position, position, 0, false, entry);
+    return new ReplicaState(
+        position.epoch(), ReplicaState.NO_OWNER, position, position, 0, false, entry);
   }
 
   private void deliverPeerStates(QuorumLogId id, ReplicaState... states) {
-    Synchronize message = new Synchronize(0, 0, Stream.of(states).map(state -> new ReplicaSummary(id, state)).toList());
+    Synchronize message =
+        new Synchronize(
+            0, 0, Stream.of(states).map(state -> new ReplicaSummary(id, state)).toList());
     List<Runnable> replays = new ArrayList<>();
-    Runnable stopDropping = dropMessages(matchType(MessageType.SYNCHRONIZE).and(delivery -> replays.add(delivery.captureReplay(message))));
+    Runnable stopDropping =
+        dropMessages(
+            matchType(MessageType.SYNCHRONIZE)
+                .and(delivery -> replays.add(delivery.captureReplay(message))));
     waitUntil(() -> !replays.isEmpty());
     stopDropping.run();
     replays.getFirst().run();
@@ -90,9 +100,16 @@ class ConflictScenarioTest extends Scenario {
 
   private void trustDisks(String... nodeIds) {
     SimulatedProcess process = cluster.createProcess(new Host("admin", ZONE_A, false));
-    AdminClient admin = new AdminClient(process, network.createEndpoint(process), cluster.getState().nodes().values().stream().map(NodeInfo::address).toList());
+    AdminClient admin =
+        new AdminClient(
+            process,
+            network.createEndpoint(process),
+            cluster.getState().nodes().values().stream().map(NodeInfo::address).toList());
     List<Boolean> results = new ArrayList<>();
-    admin.trustDisks(new TrustDisks(List.of(nodeIds), List.of(), false), _ -> results.add(true), _ -> results.add(false));
+    admin.trustDisks(
+        new TrustDisks(List.of(nodeIds), List.of(), false),
+        _ -> results.add(true),
+        _ -> results.add(false));
     waitUntil(() -> !results.isEmpty());
     admin.close();
     assertThat(results).containsExactly(true);

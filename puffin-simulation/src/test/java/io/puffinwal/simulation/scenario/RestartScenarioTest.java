@@ -74,7 +74,9 @@ class RestartScenarioTest extends Scenario {
     cluster.getNode("a0").crash();
     cluster.getNode("a0").start();
     // b1 is a source but cannot join, so its partitions have no quorum until a0 joins them.
-    dropMessages(matchType(MessageType.JOIN_READ).and(delivery -> delivery.sender().getHost().equals(cluster.getNode("b1").getHost())));
+    dropMessages(
+        matchType(MessageType.JOIN_READ)
+            .and(delivery -> delivery.sender().getHost().equals(cluster.getNode("b1").getHost())));
     cluster.getNode("b1").crash();
     cluster.getNode("b1").start();
 
@@ -235,7 +237,10 @@ class RestartScenarioTest extends Scenario {
     scheduler.schedule(Duration.ofMillis(delayMillis).toNanos(), task);
   }
 
-  /** Runs for {@code duration} and returns the longest time that a partition had no quorum. Time in which R21 requires a paused or isolated node does not count; time in which a node starts does. */
+  /**
+   * Runs for {@code duration} and returns the longest time that a partition had no quorum. Time in
+   * which R21 requires a paused or isolated node does not count; time in which a node starts does.
+   */
   private Duration measureLongestOutage(Duration duration) {
     long[] outageMillis = new long[PARTITION_COUNT];
     long longestMillis = 0;
@@ -252,7 +257,10 @@ class RestartScenarioTest extends Scenario {
             membership.members().stream()
                 .filter(member -> member.isVoter() && servingIds.contains(member.nodeId()))
                 .count();
-        boolean isJoinPermitted = membership.hasSufficientSources(membership.selectZones(member -> !unreachableNodes.contains(cluster.getNode(member.nodeId()))));
+        boolean isJoinPermitted =
+            membership.hasSufficientSources(
+                membership.selectZones(
+                    member -> !unreachableNodes.contains(cluster.getNode(member.nodeId()))));
         outageMillis[partition] =
             voterCount >= membership.getQuorumSize()
                 ? 0
