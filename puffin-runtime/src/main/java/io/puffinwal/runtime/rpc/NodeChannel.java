@@ -8,6 +8,7 @@ import io.puffinwal.protocol.message.Hello;
 import io.puffinwal.protocol.message.Message;
 import io.puffinwal.protocol.message.Ping;
 import io.puffinwal.protocol.message.Read;
+import io.puffinwal.protocol.message.Subscribe;
 import io.puffinwal.protocol.message.TrafficClass;
 import io.puffinwal.protocol.message.Welcome;
 import io.puffinwal.runtime.Connection;
@@ -49,6 +50,8 @@ public final class NodeChannel {
 
   private static final int MAX_BACKOFF_TICKS = 5;
 
+  private static final int UNUSED_TICKS = 20;
+
   private record PendingRequest(
       long requestId, boolean isCancellable, long deadlineTick, Consumer<Message> callback) {}
 
@@ -62,6 +65,7 @@ public final class NodeChannel {
   private @Nullable Failure lastFailure;
   private long nextRequestId = 2;
   private long tick;
+  private long lastSendTick;
   private long reconnectTick;
   private int backoffTicks;
   private boolean isClosed;
@@ -131,7 +135,8 @@ public final class NodeChannel {
   /** Sends {@code message} with an odd stream id or 0. Returns false if it was not queued. */
   public boolean send(long streamId, Message message) {
     Connection connection = prepareToSend(/* expectsResponse= */ streamId != 0);
-    if (connection != null) {
+    if (connection != null && session != null) {
+      session.hasSubscribed |= message instanceof Subscribe;
       connection.send(streamId, message);
     }
     return connection != null;
@@ -193,6 +198,7 @@ public final class NodeChannel {
   }
 
   private @Nullable Connection prepareToSend(boolean expectsResponse) {
+    lastSendTick = tick;
     connect();
     if (session == null || session.connection.getQueuedBytes() > MAX_QUEUED_BYTES) {
       return null;
@@ -228,6 +234,7 @@ public final class NodeChannel {
   private final class Session implements ConnectionListener {
     private final Connection connection;
     private boolean isVerified;
+    private boolean hasSubscribed;
     private boolean isAwaitingResponse;
     private int silentTicks;
 
@@ -264,7 +271,15 @@ public final class NodeChannel {
         return;
       }
       if (requestId == 0 && message instanceof Failure failure) {
+        boolean isEvicted = isVerified && failure.code() == Failure.Code.UNAVAILABLE;
+        boolean isUnused =
+            !hasSubscribed && pendingRequests.isEmpty() && tick - lastSendTick >= UNUSED_TICKS;
         disconnect(new Failure(failure.code(), describeFailure(failure.description())));
+        if (isEvicted && isUnused) {
+          // Reconnecting would evict another connection, so the channel waits for its next use.
+          lastFailure = null;
+          reconnectTick = tick;
+        }
         return;
       }
       if (!isVerified) {

@@ -2,9 +2,13 @@ package io.puffinwal.server.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.puffinwal.protocol.LogName;
+import io.puffinwal.protocol.QuorumLogId;
+import io.puffinwal.protocol.message.Failure;
 import io.puffinwal.protocol.message.Frames;
 import io.puffinwal.protocol.message.Message;
 import io.puffinwal.protocol.message.Ping;
+import io.puffinwal.protocol.message.Subscribe;
 import io.puffinwal.protocol.message.TrafficClass;
 import io.puffinwal.protocol.message.Welcome;
 import io.puffinwal.runtime.Connection;
@@ -27,10 +31,11 @@ final class ChannelLivenessTest {
   private final VirtualTime time = new VirtualTime(1);
   private final VirtualTime.Loop loop = time.createLoop();
   private final List<SilentConnection> connections = new ArrayList<>();
+  private NodeChannel channel;
 
   @BeforeEach
   void sendRequest() {
-    NodeChannel channel =
+    channel =
         new NodeChannel(
             loop,
             this::connect,
@@ -66,6 +71,35 @@ final class ChannelLivenessTest {
 
     time.runFor(Duration.ofMillis(500));
     assertThat(connections).hasSize(2);
+  }
+
+  @Test
+  void reconnectsEvictedIdleChannelOnlyOnUse() {
+    time.runFor(Duration.ofSeconds(2));
+    evictConnection();
+    assertThat(connections).hasSize(1);
+
+    assertThat(channel.send(1, new Ping())).isTrue();
+    assertThat(connections).hasSize(2);
+  }
+
+  @Test
+  void reconnectsEvictedChannelAfterRecentSend() {
+    evictConnection();
+    assertThat(connections).hasSize(2);
+  }
+
+  @Test
+  void reconnectsEvictedChannelWithSubscription() {
+    channel.send(1, new Subscribe(QuorumLogId.ofMetadataLog(LogName.of("log"), 1), 0, 0, 1));
+    time.runFor(Duration.ofSeconds(2));
+    evictConnection();
+    assertThat(connections).hasSize(2);
+  }
+
+  private void evictConnection() {
+    connections.get(0).listener.handleMessage(0, Failure.ofUnavailable("Too many connections"));
+    time.runFor(Duration.ofSeconds(1));
   }
 
   private Connection connect(
