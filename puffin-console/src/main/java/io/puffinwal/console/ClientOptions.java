@@ -5,6 +5,8 @@ import io.puffinwal.client.PuffinClientBuilder;
 import io.puffinwal.runtime.transport.TlsSettings;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
@@ -19,6 +21,14 @@ public final class ClientOptions extends OutputOptions {
   private String endpoints;
 
   @Option(
+      names = "--cluster-id",
+      paramLabel = "UUID",
+      defaultValue = "${env:PUFFIN_CLUSTER_ID}",
+      description =
+          "Use only this cluster. Default: $$PUFFIN_CLUSTER_ID, else the one that the endpoints agree on.")
+  private @Nullable UUID clusterId;
+
+  @Option(
       names = "--timeout",
       paramLabel = "DURATION",
       converter = UnitConverters.TimeSpan.class,
@@ -28,10 +38,13 @@ public final class ClientOptions extends OutputOptions {
 
   @Mixin private TlsOptions tlsOptions;
 
-  /** Returns a client builder with the endpoints, timeout and TLS files of these flags. */
+  /**
+   * Returns a client builder with the endpoints, cluster id, timeout and TLS files of these flags.
+   */
   public PuffinClientBuilder createClientBuilder() {
     PuffinClientBuilder builder =
         PuffinClient.createBuilder(endpoints).setOperationTimeout(timeout);
+    getClusterId().ifPresent(builder::setClusterId);
     getTlsFiles()
         .ifPresent(
             files ->
@@ -49,6 +62,10 @@ public final class ClientOptions extends OutputOptions {
   /** Returns the comma-separated endpoints. */
   public String getEndpoints() {
     return endpoints;
+  }
+
+  public Optional<UUID> getClusterId() {
+    return Optional.ofNullable(clusterId);
   }
 
   public Duration getTimeout() {

@@ -2,6 +2,7 @@ package io.puffinwal.cli.admin;
 
 import io.puffinwal.console.ClientOptions;
 import io.puffinwal.console.ExitCodes;
+import io.puffinwal.protocol.message.Hello;
 import io.puffinwal.runtime.transport.Addresses;
 import io.puffinwal.runtime.transport.NettyRuntime;
 import io.puffinwal.runtime.transport.TlsSettings;
@@ -9,6 +10,7 @@ import io.puffinwal.server.admin.ClusterAdmin;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /** A {@link ClusterAdmin} together with the I/O thread that it runs on. Thread-safe. */
@@ -19,6 +21,11 @@ public final class AdminConnection implements AutoCloseable {
 
   /** Connects on first use to the comma-separated {@code endpoints}. */
   public AdminConnection(String endpoints, @Nullable TlsSettings tls, Duration timeout) {
+    this(endpoints, Hello.ANY_CLUSTER, tls, timeout);
+  }
+
+  private AdminConnection(
+      String endpoints, UUID clusterId, @Nullable TlsSettings tls, Duration timeout) {
     addresses = Arrays.stream(endpoints.split(",", -1)).map(String::strip).toList();
     addresses.forEach(Addresses::parse);
     Thread caller = Thread.currentThread();
@@ -31,12 +38,15 @@ public final class AdminConnection implements AutoCloseable {
               caller.getUncaughtExceptionHandler().uncaughtException(caller, failure);
               System.exit(ExitCodes.FAILURE);
             });
-    admin = ClusterAdmin.connect(runtime, runtime, addresses, timeout);
+    admin = ClusterAdmin.connect(runtime, runtime, addresses, clusterId, timeout);
   }
 
   public static AdminConnection open(ClientOptions options) {
     return new AdminConnection(
-        options.getEndpoints(), options.getTlsFiles().orElse(null), options.getTimeout());
+        options.getEndpoints(),
+        options.getClusterId().orElse(Hello.ANY_CLUSTER),
+        options.getTlsFiles().orElse(null),
+        options.getTimeout());
   }
 
   public ClusterAdmin getAdmin() {

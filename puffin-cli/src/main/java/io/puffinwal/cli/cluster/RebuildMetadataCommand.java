@@ -72,6 +72,13 @@ final class RebuildMetadataCommand implements Runnable {
       NettyRuntime runtime = connection.getRuntime();
       MetadataRebuild rebuild = prepareRebuild(connection, metadataStore);
       RebuildPlan plan = rebuild.getPlan();
+      UUID clusterId = plan.state().clusterId();
+      UUID expectedClusterId = clientOptions.getClusterId().orElse(clusterId);
+      if (!clusterId.equals(expectedClusterId)) {
+        throw new ClusterOperationException(
+            "The nodes belong to cluster %s, but --cluster-id is %s. Nothing was changed."
+                .formatted(clusterId, expectedClusterId));
+      }
       if (plan.isNeeded()) {
         confirmationOptions.confirmChange(() -> formatPreview(plan));
         runOnLoop(runtime, () -> rebuild.apply().thenApply(_ -> plan));

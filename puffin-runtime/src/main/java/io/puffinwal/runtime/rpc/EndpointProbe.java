@@ -95,6 +95,15 @@ public final class EndpointProbe {
     return "no endpoint is reachable (" + String.join("; ", problems) + ")";
   }
 
+  /**
+   * Returns each endpoint's last failure if all have failed and none has answered, else nothing.
+   */
+  public List<Failure> listFailuresIfAllFailed() {
+    return states.isEmpty() && failures.size() == channels.size()
+        ? List.copyOf(failures.values())
+        : List.of();
+  }
+
   public void close() {
     isClosed = true;
     channels.forEach(NodeChannel::close);

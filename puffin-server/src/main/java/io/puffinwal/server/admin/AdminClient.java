@@ -21,6 +21,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -37,27 +38,31 @@ public final class AdminClient {
   private final EventLoop loop;
   private final Network network;
   private final List<NodeChannel> endpointChannels = new ArrayList<>();
+  private final List<String> endpoints;
+  private final boolean isClusterPinned;
+  private final List<ClusterDiscovery> discoveries = new ArrayList<>();
   private final EventLoop.Timer ticker;
   private @Nullable NodePool pool;
   private @Nullable ClusterState latestState;
 
   /** {@code endpoints} are the {@code host:port} addresses of one or more nodes. */
   public AdminClient(EventLoop loop, Network network, List<String> endpoints) {
+    this(loop, network, endpoints, Hello.ANY_CLUSTER);
+  }
+
+  /** Ignores the endpoints of clusters other than {@code clusterId}. */
+  public AdminClient(EventLoop loop, Network network, List<String> endpoints, UUID clusterId) {
     if (endpoints.isEmpty()) {
       throw new IllegalArgumentException("endpoints is empty: expected at least one HOST:PORT");
     }
     this.loop = loop;
     this.network = network;
+    this.endpoints = endpoints;
+    isClusterPinned = !clusterId.equals(Hello.ANY_CLUSTER);
     for (String address : endpoints) {
       endpointChannels.add(
           new NodeChannel(
-              loop,
-              network,
-              address,
-              Hello.ANY_CLUSTER,
-              "",
-              TrafficClass.CONTROL,
-              IGNORING_LISTENER));
+              loop, network, address, clusterId, "", TrafficClass.CONTROL, IGNORING_LISTENER));
     }
     List<NodeChannel> channels = endpointChannels;
     ticker =
@@ -65,8 +70,22 @@ public final class AdminClient {
             NodeChannel.TICK, () -> channels.forEach(NodeChannel::advanceTick));
   }
 
-  /** Yields the state of the first endpoint that answers, or a later one seen before. */
+  /**
+   * Yields the state of the first endpoint that answers, or a later one seen before. Until the
+   * cluster is known, fails if the endpoints disagree about it.
+   */
   public void fetchState(Consumer<ClusterState> onSuccess, Consumer<Failure> onFailure) {
+    if (latestState == null && !isClusterPinned) {
+      discoveries.removeIf(ClusterDiscovery::isClosed);
+      discoveries.add(
+          new ClusterDiscovery(
+              loop,
+              network,
+              endpoints,
+              state -> acceptState(state, "An endpoint", onSuccess, onFailure),
+              failures -> onFailure.accept(combineFailures(failures))));
+      return;
+    }
     List<Failure> failures = new ArrayList<>();
     List<ClusterState> states = new ArrayList<>();
     for (NodeChannel channel : endpointChannels) {
@@ -163,6 +182,7 @@ public final class AdminClient {
 
   public void close() {
     ticker.cancel();
+    discoveries.forEach(ClusterDiscovery::close);
     endpointChannels.forEach(NodeChannel::close);
     if (pool != null) {
       pool.close();
@@ -201,17 +221,26 @@ public final class AdminClient {
         response -> {
           if (!(response instanceof ClusterStateResponse(ClusterState state))) {
             onFailure.accept(toFailure(response));
-          } else if (latestState != null && !latestState.clusterId().equals(state.clusterId())) {
-            onFailure.accept(
-                new Failure(
-                    Failure.Code.WRONG_IDENTITY,
-                    "%s belongs to cluster %s, another endpoint to cluster %s"
-                        .formatted(
-                            channel.getAddress(), state.clusterId(), latestState.clusterId())));
           } else {
-            onSuccess.accept(mergeState(state));
+            acceptState(state, channel.getAddress(), onSuccess, onFailure);
           }
         });
+  }
+
+  private void acceptState(
+      ClusterState state,
+      String sender,
+      Consumer<ClusterState> onSuccess,
+      Consumer<Failure> onFailure) {
+    if (latestState != null && !latestState.clusterId().equals(state.clusterId())) {
+      onFailure.accept(
+          new Failure(
+              Failure.Code.WRONG_IDENTITY,
+              "%s belongs to cluster %s, another endpoint to cluster %s"
+                  .formatted(sender, state.clusterId(), latestState.clusterId())));
+    } else {
+      onSuccess.accept(mergeState(state));
+    }
   }
 
   private ClusterState mergeState(ClusterState state) {

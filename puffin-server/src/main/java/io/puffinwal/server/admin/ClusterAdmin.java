@@ -10,6 +10,7 @@ import io.puffinwal.server.lifecycle.NodeRegistration;
 import io.puffinwal.server.metadata.ClusterOperationException;
 import java.time.Duration;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiConsumer;
@@ -36,10 +37,12 @@ public final class ClusterAdmin implements AutoCloseable {
 
   /** Connects on first use. The caller closes {@code loop} after this object. */
   public static ClusterAdmin connect(
-      EventLoop loop, Network network, List<String> endpoints, Duration timeout) {
+      EventLoop loop, Network network, List<String> endpoints, UUID clusterId, Duration timeout) {
     return new ClusterAdmin(
         loop,
-        CompletableFuture.supplyAsync(() -> new AdminClient(loop, network, endpoints), loop).join(),
+        CompletableFuture.supplyAsync(
+                () -> new AdminClient(loop, network, endpoints, clusterId), loop)
+            .join(),
         timeout);
   }
 
