@@ -1,5 +1,6 @@
 package io.puffinwal.simulation.cluster;
 
+import io.puffinwal.server.metadata.MetadataStore.VersionedValue;
 import io.puffinwal.client.PuffinClient;
 import io.puffinwal.client.PuffinClientBuilder;
 import io.puffinwal.protocol.cluster.ClusterState;
@@ -36,12 +37,15 @@ public final class SimulatedCluster {
   private final SimulatedMetadataService metadata;
   private final Oracle oracle;
   private final Operator operator;
+  private final MetadataOperator metadataOperator;
+  private final MetadataHistory metadataHistory;
   private final List<SimulatedNode> nodes = new ArrayList<>();
   private final List<SimulatedClient> clients = new ArrayList<>();
   private final List<String> addresses = new ArrayList<>();
   private final Map<Host, List<String>> endpointsByHost = new HashMap<>();
   private final int[] nodeCountByZone;
   private int clientCount;
+  private boolean hasRestoredMetadata;
 
   public SimulatedCluster(Scheduler scheduler, ClusterSettings settings) {
     this.scheduler = scheduler;
@@ -49,12 +53,14 @@ public final class SimulatedCluster {
     network = new SimulatedNetwork(scheduler, settings.network().withoutFaults());
     metadata = new SimulatedMetadataService(scheduler);
     oracle = new Oracle(scheduler, settings.zoneCount());
+    metadataHistory = new MetadataHistory(oracle);
+    metadataOperator = new MetadataOperator(this, () -> List.copyOf(addresses));
     nodeCountByZone = new int[settings.zoneCount()];
     network.addObserver(oracle.createMessageChecker());
     metadata.addWriteObserver(
         (key, value) -> {
           if (key.equals(StoredClusterState.KEY)) {
-            oracle.checkClusterState(StoredClusterState.decode(metadata.getValue(key)).state());
+            metadataHistory.observeWrite(StoredClusterState.decode(metadata.getValue(key)));
           }
         });
     for (int index = 0; index < settings.zoneCount() * settings.nodesPerZone(); index++) {
@@ -94,7 +100,7 @@ public final class SimulatedCluster {
     return oracle;
   }
 
-  /** Returns the state in the metadata store. */
+  /** Returns the latest state that the metadata store has held. */
   public ClusterState getState() {
     return oracle.getClusterState();
   }
@@ -206,13 +212,43 @@ public final class SimulatedCluster {
     return node;
   }
 
-  /** Changes the cluster state at once, as an operator or a second controller may. */
+  /** Replaces the metadata store's content by {@code backup}, which is empty if it is lost. */
+  public void restoreMetadata(Map<String, VersionedValue> backup) {
+    hasRestoredMetadata = true;
+    metadata.restoreValues(backup);
+    VersionedValue value = backup.get(StoredClusterState.KEY);
+    if (value == null) {
+      scheduler.writeTrace("metadata store loses its data");
+    } else {
+      StoredClusterState restored = StoredClusterState.decode(value);
+      scheduler.writeTrace("metadata store is restored to version", restored.state().version());
+      metadataHistory.observeRestore(restored);
+    }
+    nodes.forEach(SimulatedNode::handleMetadataRestore);
+    metadataOperator.handleRestore();
+  }
+
+  /** Returns false from {@link #restoreMetadata} until the operator has completed the rebuild. */
+  public boolean isMetadataVerified() {
+    return metadataOperator.isMetadataVerified();
+  }
+
+  boolean hasRestoredMetadata() {
+    return hasRestoredMetadata;
+  }
+
+  /**
+   * Changes the cluster state at once, as an operator or a second controller may. Does nothing
+   * until a restored metadata store is verified.
+   */
   public void changeState(UnaryOperator<ClusterState> change) {
+    if (!isMetadataVerified() || !oracle.listHeadStates().getFirst().equals(getState())) {
+      return;
+    }
     ClusterState changed = change.apply(getState());
-    if (!changed.equals(getState())) {
-      writeState(
-          StoredClusterState.decode(metadata.getValue(StoredClusterState.KEY))
-              .createSuccessor(changed));
+    StoredClusterState stored = StoredClusterState.decode(metadata.getValue(StoredClusterState.KEY));
+    if (!changed.equals(getState()) && stored.rollback() == StoredClusterState.Rollback.NONE) {
+      writeState(stored.createSuccessor(changed));
     }
   }
 

@@ -1,5 +1,7 @@
 package io.puffinwal.simulation.cluster;
 
+import io.puffinwal.server.metadata.NodeSupersededException;
+import io.puffinwal.server.metadata.ClusterOperationException;
 import io.puffinwal.server.access.AccessPolicy;
 import io.puffinwal.server.lifecycle.NodeRegistration;
 import io.puffinwal.server.lifecycle.RecordedMark;
@@ -103,6 +105,12 @@ public final class SimulatedNode {
 
   public @Nullable NodeGauges getGauges() {
     return instance == null ? null : instance.node.getGauges();
+  }
+
+  /** Returns the version of the cluster state that the node uses, or -1 if it does not serve. */
+  public long getServedVersion() {
+    NodeGauges gauges = getGauges();
+    return gauges == null ? -1 : gauges.clusterState().version();
   }
 
   /** Opens the store, checks its content and starts the node, unless it is up or retired. */
@@ -262,6 +270,11 @@ public final class SimulatedNode {
     disk.restoreSnapshot(snapshot);
   }
 
+  /** The recorded mark that revealed a rollback to {@link #openStore} may no longer exist. */
+  void handleMetadataRestore() {
+    history.setMustDeclareLoss(instance != null && instance.store.hasLostState());
+  }
+
   void markDamaged() {
     isDamaged = true;
   }
@@ -347,7 +360,7 @@ public final class SimulatedNode {
   private void handleFatalError(Throwable cause) {
     scheduler.writeTrace(host, "stops:", cause);
     Oracle oracle = cluster.getOracle();
-    if (isRetired || !cluster.getState().nodes().containsKey(id)) {
+    if (isRetired || oracle.listHeadStates().stream().noneMatch(state -> state.nodes().containsKey(id))) {
       oracle.countPath(RarePath.SUPERSEDED_PROCESS_STOPPED);
       isRetired = true;
     } else if (cause instanceof IOException && injectedWriteFailureCount > 0) {
@@ -355,11 +368,17 @@ public final class SimulatedNode {
       oracle.countPath(RarePath.NODE_STOPPED_ON_DISK_ERROR);
     } else if (cause instanceof IOException && hasChangedFiles) {
       oracle.countPath(RarePath.NODE_STOPPED_ON_DISK_ERROR);
-    } else {
+    } else if (!isCausedByRestoredMetadata(cause)) {
       scheduler.reportViolation(Invariant.NO_UNEXPECTED_ERROR, host + " stopped: " + cause, cause);
     }
     crash();
     scheduleRestart();
+  }
+
+  /** A node stops if it finds a forked history, or if a rebuild has not found it serving. */
+  private boolean isCausedByRestoredMetadata(Throwable cause) {
+    return cluster.hasRestoredMetadata()
+        && (cause instanceof ClusterOperationException || cause instanceof NodeSupersededException);
   }
 
   private void scheduleRestart() {

@@ -23,11 +23,17 @@ final class DataLossFaults {
   private final FaultTimer timer;
   private final List<Integer> unreliableZones = new ArrayList<>();
   private final Map<Host, List<MemoryDisk.Snapshot>> snapshotsByHost = new HashMap<>();
+  private long lastLossNanos = -1;
 
   DataLossFaults(SimulatedCluster cluster, RandomSource random, FaultTimer timer) {
     this.cluster = cluster;
     this.random = random;
     this.timer = timer;
+  }
+
+  /** Returns the time of the last loss of data, which may be scheduled for the future. */
+  long getLastLossNanos() {
+    return lastLossNanos;
   }
 
   /** Latent damage may stay unnoticed, so its zone does not become reliable again. */
@@ -48,6 +54,7 @@ final class DataLossFaults {
     if (node.isRetired()) {
       return false;
     }
+    recordLoss(0);
     FileDamage damage = new FileDamage(cluster, node, random);
     switch (fault) {
       case BIT_FLIP -> {
@@ -85,7 +92,7 @@ final class DataLossFaults {
         createSnapshot(node);
         scheduleStep(() -> restartAfter(node, () -> node.rollBackDisk(pickSnapshot(node))));
       }
-      case ROLLED_BACK_ZONE -> rollBackZone(cluster.listZoneNodes(node));
+      case ROLLED_BACK_ZONE -> rollBackZone(node, () -> {});
       case CLONED_MACHINE -> {
         createSnapshot(node);
         scheduleStep(
@@ -120,10 +127,12 @@ final class DataLossFaults {
     return node.getGauges() != null && !node.isRetired() && cluster.listNodes().contains(node);
   }
 
-  private void rollBackZone(List<SimulatedNode> nodes) {
+  /** Snapshots an unreliable zone, and later restores it and calls {@code onRollback}. */
+  void rollBackZone(SimulatedNode preferred, Runnable onRollback) {
+    List<SimulatedNode> nodes = cluster.listZoneNodes(selectUnreliableNode(preferred));
     Map<SimulatedNode, MemoryDisk.Snapshot> snapshotByNode = new LinkedHashMap<>();
     nodes.forEach(node -> snapshotByNode.put(node, createSnapshot(node)));
-    loseWritesOfQuorum(nodes, () -> snapshotByNode.forEach(SimulatedNode::rollBackDisk));
+    loseWritesOfQuorum(nodes, () -> { snapshotByNode.forEach(SimulatedNode::rollBackDisk); onRollback.run(); });
   }
 
   /**
@@ -176,7 +185,13 @@ final class DataLossFaults {
 
   /** Runs the second step of a fault after a random delay, unless faults stop first. */
   private void scheduleStep(Runnable step) {
-    timer.scheduleEnd(random.drawNanos(random.pickInt(1, 100), 3000), step, false);
+    long delayNanos = random.drawNanos(random.pickInt(1, 100), 3000);
+    recordLoss(delayNanos);
+    timer.scheduleEnd(delayNanos, step, false);
+  }
+
+  private void recordLoss(long delayNanos) {
+    lastLossNanos = Math.max(lastLossNanos, cluster.getScheduler().getNowNanos() + delayNanos);
   }
 
   private MemoryDisk.Snapshot createSnapshot(SimulatedNode node) {

@@ -76,11 +76,18 @@ public enum Fault {
   /** A second machine starts from a snapshot of a node's disk while the node runs. */
   CLONED_MACHINE(Scope.DATA),
   REPLACED_MACHINE(Scope.DATA),
-  DESTROYED_NODE(Scope.DATA);
+  DESTROYED_NODE(Scope.DATA),
+  LOST_METADATA(Scope.METADATA),
+  /** Restores a backup of the metadata store of any age. */
+  RESTORED_METADATA(Scope.METADATA),
+  /** {@link #ROLLED_BACK_ZONE}, where the zone's ZooKeeper server then forms a stale quorum. */
+  ROLLED_BACK_ZONE_AND_METADATA(Scope.METADATA);
 
   /** Faults that are known to violate an invariant. Only {@code --faults} enables them. */
   public static final Set<Fault> KNOWN_FAILING =
       Set.of(
+// Metadata
+LOST_METADATA, RESTORED_METADATA, ROLLED_BACK_ZONE_AND_METADATA,
           // Journal recovery
           TRANSIENT_READ_ERRORS,
           READ_ERRORS_IN_RECOVERY,
@@ -103,7 +110,9 @@ public enum Fault {
     NODE,
     CLIENT,
     /** Durable data, in a minority of zones. */
-    DATA
+    DATA,
+    /** The content of the metadata store. */
+    METADATA
   }
 
   final Scope scope;

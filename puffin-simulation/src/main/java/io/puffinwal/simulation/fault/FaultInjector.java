@@ -63,6 +63,7 @@ public final class FaultInjector implements SimulatedNetwork.Observer {
   private final FaultTimer timer;
   private final NodeFaults nodeFaults;
   private final DataLossFaults dataLossFaults;
+  private final MetadataFaults metadataLossFaults;
   private final NetworkFaults networkFaults;
   private final Runnable startClient;
   private final int[] weights;
@@ -87,6 +88,7 @@ public final class FaultInjector implements SimulatedNetwork.Observer {
     nodeFaults = new NodeFaults(cluster, random, timer);
     networkFaults = new NetworkFaults(cluster, random, timer);
     dataLossFaults = new DataLossFaults(cluster, random, timer);
+    metadataLossFaults = new MetadataFaults(cluster, random, timer, dataLossFaults);
     double enabledFraction = random.nextDouble(0.1, 0.7);
     weights =
         Arrays.stream(Fault.values())
@@ -142,7 +144,7 @@ public final class FaultInjector implements SimulatedNetwork.Observer {
     if (delivery.message() instanceof ClusterStateResponse response) {
       recordKnownState(delivery, response.state());
     } else if (delivery.message() instanceof ClusterDelta delta) {
-      recordKnownState(delivery, cluster.getOracle().getClusterState(delta.version()));
+      recordKnownState(delivery, cluster.getOracle().listClusterStates(delta.version()).getLast());
     }
     Fault fault = armedFaults.remove(delivery.getProtocolType());
     if (fault != null) {
@@ -199,10 +201,11 @@ public final class FaultInjector implements SimulatedNetwork.Observer {
     } else {
       SimulatedNode node = pickTarget(cluster.listNodes(), SimulatedNode::getHost, suspects);
       isInjected =
-          fault.scope == Fault.Scope.DATA
-              ? dataLossFaults.injectFault(fault, node)
-              : networkFaults.injectFault(fault, node.getHost())
-                  || nodeFaults.injectFault(fault, node);
+          switch (fault.scope) {
+            case DATA -> metadataLossFaults.allowsDataLoss() && dataLossFaults.injectFault(fault, node);
+            case METADATA -> metadataLossFaults.injectFault(fault, node);
+            default -> networkFaults.injectFault(fault, node.getHost()) || nodeFaults.injectFault(fault, node);
+          };
     }
     countByFault.merge(fault, isInjected ? 1L : 0L, Long::sum);
   }

@@ -123,11 +123,11 @@ final class NodeFaults {
   }
 
   private boolean addNode(SimulatedNode neighbor) {
-    boolean hasRoom = cluster.listZoneNodes(neighbor).size() < MAX_NODES_PER_ZONE;
-    if (hasRoom) {
+    boolean canAdd = cluster.isMetadataVerified() && cluster.listZoneNodes(neighbor).size() < MAX_NODES_PER_ZONE;
+    if (canAdd) {
       cluster.addNode(neighbor.getHost().zoneIndex());
     }
-    return hasRoom;
+    return canAdd;
   }
 
   /** Drains the node, and either ends that or leaves it to be decommissioned when faults stop. */

@@ -97,6 +97,7 @@ public final class DiskHistory {
       // They may exist only in the page cache until the new incarnation is durable.
       survivingWrites.forEach(write -> pendingWrites.add(new Write(0, write.log, write.image)));
     } else {
+      oracle.scheduler.writeTrace(host, "recovers damaged content:", difference);
       acceptDamagedContent();
     }
     return hasAllState;
@@ -245,7 +246,7 @@ public final class DiskHistory {
       log.deletionTombstoneGeneration =
           log.isDeleted
               ? log.deletionTombstoneGeneration
-              : oracle.getClusterState().tombstoneGeneration();
+              : oracle.listHeadStates().stream().mapToLong(ClusterState::tombstoneGeneration).min().orElseThrow();
       log.isDeleted = true;
       oracle.require(!log.id.isMetadataLog(), Invariant.TOMBSTONE, host, "deletes", log.id);
       return;
@@ -295,7 +296,10 @@ public final class DiskHistory {
 
   /** Returns true if this disk belongs to a voter or to a last voter that joins may read. */
   private boolean holdsProtocolState(QuorumLogId id) {
-    ClusterState state = oracle.getClusterState();
+    return oracle.listHeadStates().stream().allMatch(state -> holdsProtocolState(state, id));
+  }
+
+  private boolean holdsProtocolState(ClusterState state, QuorumLogId id) {
     Member member = state.getMembership(id.partition()).members().get(host.zoneIndex());
     return member.nodeId().equals(nodeId)
         && member.state() != Member.State.LOST
@@ -314,6 +318,10 @@ public final class DiskHistory {
     BitSet changed = (BitSet) (previous == null ? ReplicaImage.ABSENT : previous).indexes().clone();
     changed.xor(image.indexes());
     for (int index = changed.nextSetBit(0); index >= 0; index = changed.nextSetBit(index + 1)) {
+      if (!log.hasAppend(index)) {
+        oracle.require(false, Invariant.RECORD_IDENTITY, host, "has a record that was never written to", log.id, "index =", index);
+        return;
+      }
       AppendHistory append = log.getAppend(index);
       boolean isAdded = image.indexes().get(index);
       append.copyCountByZone[host.zoneIndex()] += isAdded ? 1 : -1;

@@ -20,25 +20,51 @@ import org.jspecify.annotations.Nullable;
 final class MembershipChecker {
   private record CommittedPosition(QuorumLogHistory log, Position position) {}
 
+  private record Vacancy(int partition, String nodeId, long memberId) {}
+
   private final Oracle oracle;
   private final Map<Integer, List<QuorumLogHistory>> logsByPartition = new HashMap<>();
 
-  /** For each partition and zone, the commit positions that were known when it became vacant. */
-  private final Map<List<Integer>, List<CommittedPosition>> commitsByVacancy = new HashMap<>();
+  /** The commit positions that were known when each member stopped voting. */
+  private final Map<Vacancy, List<CommittedPosition>> commitsByVacancy = new HashMap<>();
 
-  private final Map<Long, ClusterState> stateByVersion = new HashMap<>();
+  /** A version has several states only after the metadata store was restored. */
+  private final Map<Long, List<ClusterState>> statesByVersion = new HashMap<>();
+
+  /** The last states of the histories that the metadata store has lost since the last rebuild. */
+  private final List<ClusterState> lostHeads = new ArrayList<>();
+
   private @Nullable ClusterState state;
+  long rebuiltVersion;
 
   MembershipChecker(Oracle oracle) {
     this.oracle = oracle;
   }
 
+  /** Returns the head with the greatest version. */
   ClusterState getState() {
-    return Objects.requireNonNull(state);
+    ClusterState latest = Objects.requireNonNull(state);
+    for (ClusterState head : lostHeads) {
+      latest = head.version() > latest.version() ? head : latest;
+    }
+    return latest;
   }
 
-  ClusterState getState(long version) {
-    return Objects.requireNonNull(stateByVersion.get(version));
+  /** Returns the last state of each history that a process may follow, the stored one first. */
+  List<ClusterState> listHeads() {
+    List<ClusterState> heads = new ArrayList<>(lostHeads);
+    heads.addFirst(Objects.requireNonNull(state));
+    return heads;
+  }
+
+  List<ClusterState> listStates(long version) {
+    return Objects.requireNonNull(statesByVersion.get(version));
+  }
+
+  void restoreState(ClusterState restored) {
+    lostHeads.add(Objects.requireNonNull(state));
+    lostHeads.remove(restored);
+    state = restored;
   }
 
   void addQuorumLog(QuorumLogHistory log) {
@@ -48,7 +74,7 @@ final class MembershipChecker {
   void checkState(ClusterState next) {
     ClusterState previous = state;
     state = next;
-    stateByVersion.put(next.version(), next);
+    statesByVersion.computeIfAbsent(next.version(), version -> new ArrayList<>()).add(next);
     if (previous == null) {
       return;
     }
@@ -71,10 +97,41 @@ final class MembershipChecker {
         RarePath.CONTROLLER_CHANGED);
     oracle.countPathIf(next.nodes().size() < previous.nodes().size(), RarePath.NODE_DECOMMISSIONED);
     next.nodes().values().forEach(node -> observeNode(previous.nodes().get(node.id()), node));
+    if (next.version() > previous.version() + 1) {
+      lostHeads.add(previous);
+      checkRebuild(next);
+      lostHeads.clear();
+      return;
+    }
     for (int partition = 0; partition < next.partitions().size(); partition++) {
       if (!previous.getMembership(partition).equals(next.getMembership(partition))) {
         checkMembership(
             partition, previous.getMembership(partition), next.getMembership(partition));
+      }
+    }
+  }
+
+  /** A rebuilt state reuses no version or generation of any history. */
+  private void checkRebuild(ClusterState rebuilt) {
+    oracle.countPath(RarePath.METADATA_REBUILT);
+    rebuiltVersion = rebuilt.version();
+    for (int partition = 0; partition < rebuilt.partitions().size(); partition++) {
+      Membership membership = rebuilt.getMembership(partition);
+      oracle.scheduler.writeTrace("   partition", partition, describeMembership(membership));
+      for (ClusterState head : lostHeads) {
+        oracle.require(
+            rebuilt.version() > head.version()
+                && rebuilt.tombstoneGeneration() >= head.tombstoneGeneration()
+                && membership.generation() > head.getMembership(partition).generation(),
+            Invariant.MEMBERSHIP,
+            "The rebuilt state reuses a version or generation of version",
+            head.version());
+      }
+      for (Member member : membership.members()) {
+        if (!member.isVoter()) {
+          commitsByVacancy.put(
+              new Vacancy(partition, member.nodeId(), member.memberId()), listCommits(partition));
+        }
       }
     }
   }
@@ -130,10 +187,10 @@ final class MembershipChecker {
         logsByPartition.getOrDefault(partition, List.of()).forEach(log -> checkOwners(log, next));
         checkJoin(
             after.nodeId(),
-            commitsByVacancy.getOrDefault(List.of(partition, zoneIndex), List.of()));
+            commitsByVacancy.getOrDefault(new Vacancy(partition, before.nodeId(), before.memberId()), List.of()));
       }
       if ((before.isVoter() || isJoin) && !after.isVoter()) {
-        commitsByVacancy.put(List.of(partition, zoneIndex), listCommits(partition));
+        commitsByVacancy.put(new Vacancy(partition, after.nodeId(), after.memberId()), listCommits(partition));
       }
     }
   }

@@ -85,9 +85,9 @@ final class MessageChecker implements SimulatedNetwork.Observer {
     if (message instanceof ClusterDelta delta && delta.version() > delta.baseVersion()) {
       oracle.countPath(RarePath.STATE_DELTA_RECEIVED);
       oracle.require(
-          delta
-              .applyTo(oracle.getClusterState(delta.baseVersion()))
-              .equals(oracle.getClusterState(delta.version())),
+          oracle.listClusterStates(delta.baseVersion()).stream()
+              .map(delta::applyTo)
+              .anyMatch(oracle.listClusterStates(delta.version())::contains),
           Invariant.MEMBERSHIP,
           "The delta from version",
           delta.baseVersion(),

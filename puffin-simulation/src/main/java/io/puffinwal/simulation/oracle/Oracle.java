@@ -1,5 +1,6 @@
 package io.puffinwal.simulation.oracle;
 
+import java.util.List;
 import io.puffinwal.protocol.QuorumLogId;
 import io.puffinwal.protocol.cluster.ClusterState;
 import io.puffinwal.simulation.runtime.Host;
@@ -62,8 +63,24 @@ public final class Oracle {
     return membershipChecker.getState();
   }
 
-  public ClusterState getClusterState(long version) {
-    return membershipChecker.getState(version);
+  /** Records that the metadata store has returned to {@code state}, which it held earlier. */
+  public void restoreClusterState(ClusterState state) {
+    membershipChecker.restoreState(state);
+  }
+
+  /** Returns the stored state, followed by the last state of each history that the store has lost. */
+  public List<ClusterState> listHeadStates() {
+    return membershipChecker.listHeads();
+  }
+
+  /** Returns the states that have had {@code version}: one per history. */
+  public List<ClusterState> listClusterStates(long version) {
+    return membershipChecker.listStates(version);
+  }
+
+  /** Returns the version of the last rebuilt state, or 0. */
+  public long getRebuiltVersion() {
+    return membershipChecker.rebuiltVersion;
   }
 
   public void countPath(RarePath path) {

@@ -1,5 +1,6 @@
 package io.puffinwal.simulation.oracle;
 
+import io.puffinwal.protocol.cluster.ClusterState;
 import io.puffinwal.protocol.Position;
 import io.puffinwal.protocol.QuorumLogId;
 import io.puffinwal.protocol.RecordBatch;
@@ -130,11 +131,8 @@ final class QuorumLogHistory {
    */
   private void checkCurrentMembers(Position position, Object source) {
     int holderCount = 0;
-    for (Member member : oracle.getClusterState().getMembership(id.partition()).members()) {
-      holderCount +=
-          position.isAfter(maxPositionByNodeId.getOrDefault(member.nodeId(), Position.ZERO))
-              ? 0
-              : 1;
+    for (ClusterState head : oracle.listHeadStates()) {
+      holderCount = Math.max(holderCount, countHolders(head, position));
     }
     oracle.require(
         isDeleted || holderCount >= oracle.quorumSize,
@@ -143,6 +141,15 @@ final class QuorumLogHistory {
         "treats a position as committed that a majority of the current members lacks:",
         id,
         position);
+  }
+
+  private int countHolders(ClusterState state, Position position) {
+    int holderCount = 0;
+    for (Member member : state.getMembership(id.partition()).members()) {
+      Position held = maxPositionByNodeId.getOrDefault(member.nodeId(), Position.ZERO);
+      holderCount += position.isAfter(held) ? 0 : 1;
+    }
+    return holderCount;
   }
 
   /** Returns true if another opener has sent a seal for the same epoch. */

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A linearizable versioned store with everything that {@link MetadataStore} allows to go wrong:
  * outages, slow operations, writes with an unknown outcome that apply late or never, and watches
- * that lag and skip values.
+ * that lag and skip values. Its content can also be replaced by an earlier one.
  */
 public final class SimulatedMetadataService {
   private static final VersionedValue ABSENT =
@@ -105,6 +105,18 @@ public final class SimulatedMetadataService {
         watch.scheduleNotification();
       }
     }
+  }
+
+  /** Returns a backup of all keys. */
+  public Map<String, VersionedValue> copyValues() {
+    return Map.copyOf(valueByKey);
+  }
+
+  /** Replaces all keys, so that their versions are assigned again. */
+  public void restoreValues(Map<String, VersionedValue> backup) {
+    valueByKey.clear();
+    valueByKey.putAll(backup);
+    watches.forEach(Watch::scheduleNotification);
   }
 
   /** Returns the store as {@code process} uses it. */
@@ -201,7 +213,7 @@ public final class SimulatedMetadataService {
     private final SimulatedProcess process;
     private final String key;
     private final Consumer<VersionedValue> listener;
-    private int deliveredVersion = MetadataStore.ABSENT_VERSION;
+    private VersionedValue deliveredValue = ABSENT;
     private boolean isNotifying;
 
     Watch(SimulatedProcess process, String key, Consumer<VersionedValue> listener) {
@@ -210,9 +222,10 @@ public final class SimulatedMetadataService {
       this.listener = listener;
     }
 
+    @SuppressWarnings("ReferenceEquality") // A restored store reuses versions for other values.
     void scheduleNotification() {
       VersionedValue value = getValue(key);
-      if (isNotifying || value.version() <= deliveredVersion || !isReachable(process)) {
+      if (isNotifying || value == deliveredValue || value == ABSENT || !isReachable(process)) {
         return;
       }
       isNotifying = true;
@@ -221,7 +234,7 @@ public final class SimulatedMetadataService {
           drawLatencyNanos(),
           () -> {
             isNotifying = false;
-            deliveredVersion = value.version();
+            deliveredValue = value;
             listener.accept(value);
             scheduleNotification();
           });

@@ -1,0 +1,82 @@
+package io.puffinwal.simulation.cluster;
+
+import org.jspecify.annotations.Nullable;
+import java.util.function.Supplier;
+import java.util.concurrent.CompletableFuture;
+import java.util.List;
+import io.puffinwal.server.metadata.ClusterOperationException;
+import io.puffinwal.server.lifecycle.RebuildPlan;
+import io.puffinwal.server.lifecycle.MetadataRebuild;
+import io.puffinwal.simulation.runtime.Violation.Invariant;
+import io.puffinwal.simulation.runtime.SimulatedProcess;
+import io.puffinwal.simulation.runtime.Host;
+/** Runs the metadata rebuild repeatedly once the metadata store has been restored or lost. */
+final class MetadataOperator {
+  private final SimulatedCluster cluster;
+  private final Supplier<List<String>> addresses;
+  private @Nullable SimulatedProcess currentProcess;
+  private boolean isMetadataVerified = true;
+
+  MetadataOperator(SimulatedCluster cluster, Supplier<List<String>> addresses) {
+    this.cluster = cluster;
+    this.addresses = addresses;
+  }
+
+  /** Returns false from a restore until a rebuild, or until all nodes accept the restored state. */
+  boolean isMetadataVerified() {
+    return isMetadataVerified;
+  }
+
+  void handleRestore() {
+    isMetadataVerified = false;
+    if (currentProcess != null) {
+      cluster.getNetwork().killProcess(currentProcess, false);
+    }
+    currentProcess = cluster.createProcess(new Host("operator", 0, false));
+    scheduleRebuild(currentProcess);
+  }
+
+  private void scheduleRebuild(SimulatedProcess process) {
+    process.schedule(
+        cluster.getScheduler().getRandom().drawNanos(50, 3000), () -> attemptRebuild(process));
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // The last callback handles every failure.
+  private void attemptRebuild(SimulatedProcess process) {
+    boolean acceptsUnreachable = process.getRandom().nextBoolean();
+    MetadataRebuild.prepare(
+            process,
+            cluster.getNetwork().createEndpoint(process),
+            cluster.getMetadata().createClient(process),
+            addresses.get(),
+            acceptsUnreachable)
+        .thenCompose(rebuild -> confirmRebuild(rebuild, acceptsUnreachable))
+        .whenComplete(
+            (result, failure) -> {
+              if (failure != null) {
+                checkFailure(failure);
+              }
+              scheduleRebuild(process);
+            });
+  }
+
+  /** Applies the plan, unless that would declare a node destroyed that is only unreachable. */
+  private CompletableFuture<?> confirmRebuild(MetadataRebuild rebuild, boolean acceptsUnreachable) {
+    RebuildPlan plan = rebuild.getPlan();
+    boolean hasReachedAllSurvivors =
+        plan.failureByNodeId().keySet().stream().allMatch(id -> cluster.getNode(id).isRetired());
+    if (!hasReachedAllSurvivors && (acceptsUnreachable || !plan.isNeeded())) {
+      return CompletableFuture.allOf();
+    }
+    cluster.getScheduler().writeTrace("operator rebuilds the metadata: isNeeded =", plan.isNeeded(), "isForked =", plan.isForked(), "unreachable =", plan.failureByNodeId().keySet());
+    return rebuild.apply().thenRun(() -> isMetadataVerified = true);
+  }
+
+  private void checkFailure(Throwable failure) {
+    cluster.getScheduler().writeTrace("operator cannot rebuild the metadata:", failure);
+    if (!(failure.getCause() instanceof ClusterOperationException)) {
+      cluster.getScheduler().reportViolation(
+          Invariant.NO_UNEXPECTED_ERROR, "The metadata rebuild failed: " + failure, failure);
+    }
+  }
+}
