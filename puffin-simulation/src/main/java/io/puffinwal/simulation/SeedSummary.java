@@ -51,7 +51,6 @@ public final class SeedSummary {
             Arrays.stream(RarePath.values())
                 .filter(path -> seedCountByPath.getOrDefault(path, 0L) == 0),
             Arrays.stream(Fault.values())
-                .filter(fault -> !Fault.KNOWN_FAILING.contains(fault))
                 .filter(fault -> seedCountByFault.getOrDefault(fault, 0L) == 0))
         .toList();
   }

@@ -1,10 +1,11 @@
 package io.puffinwal.simulation.cluster;
 
-import java.util.List;
-import java.util.ArrayList;
 import io.puffinwal.server.metadata.StoredClusterState;
-import io.puffinwal.simulation.oracle.RarePath;
 import io.puffinwal.simulation.oracle.Oracle;
+import io.puffinwal.simulation.oracle.RarePath;
+import java.util.ArrayList;
+import java.util.List;
+
 /** Passes the cluster states that the metadata store accepts to the oracle, across restores. */
 final class MetadataHistory {
   private final Oracle oracle;

@@ -1,15 +1,16 @@
 package io.puffinwal.simulation.cluster;
 
-import org.jspecify.annotations.Nullable;
-import java.util.function.Supplier;
-import java.util.concurrent.CompletableFuture;
-import java.util.List;
-import io.puffinwal.server.metadata.ClusterOperationException;
-import io.puffinwal.server.lifecycle.RebuildPlan;
 import io.puffinwal.server.lifecycle.MetadataRebuild;
-import io.puffinwal.simulation.runtime.Violation.Invariant;
-import io.puffinwal.simulation.runtime.SimulatedProcess;
+import io.puffinwal.server.lifecycle.RebuildPlan;
+import io.puffinwal.server.metadata.ClusterOperationException;
 import io.puffinwal.simulation.runtime.Host;
+import io.puffinwal.simulation.runtime.SimulatedProcess;
+import io.puffinwal.simulation.runtime.Violation.Invariant;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
 /** Runs the metadata rebuild repeatedly once the metadata store has been restored or lost. */
 final class MetadataOperator {
   private final SimulatedCluster cluster;
@@ -68,15 +69,25 @@ final class MetadataOperator {
     if (!hasReachedAllSurvivors && (acceptsUnreachable || !plan.isNeeded())) {
       return CompletableFuture.allOf();
     }
-    cluster.getScheduler().writeTrace("operator rebuilds the metadata: isNeeded =", plan.isNeeded(), "isForked =", plan.isForked(), "unreachable =", plan.failureByNodeId().keySet());
+    cluster
+        .getScheduler()
+        .writeTrace(
+            "operator rebuilds the metadata: isNeeded =",
+            plan.isNeeded(),
+            "isForked =",
+            plan.isForked(),
+            "unreachable =",
+            plan.failureByNodeId().keySet());
     return rebuild.apply().thenRun(() -> isMetadataVerified = true);
   }
 
   private void checkFailure(Throwable failure) {
     cluster.getScheduler().writeTrace("operator cannot rebuild the metadata:", failure);
     if (!(failure.getCause() instanceof ClusterOperationException)) {
-      cluster.getScheduler().reportViolation(
-          Invariant.NO_UNEXPECTED_ERROR, "The metadata rebuild failed: " + failure, failure);
+      cluster
+          .getScheduler()
+          .reportViolation(
+              Invariant.NO_UNEXPECTED_ERROR, "The metadata rebuild failed: " + failure, failure);
     }
   }
 }

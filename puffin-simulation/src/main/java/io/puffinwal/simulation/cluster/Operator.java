@@ -66,6 +66,7 @@ public final class Operator {
             .map(SimulatedNode::getId)
             .toList();
     if (destroyedIds.isEmpty()
+        || !cluster.isMetadataVerified()
         || cluster.getState().partitions().stream()
             .allMatch(
                 membership ->

@@ -1,12 +1,12 @@
 package io.puffinwal.simulation.cluster;
 
-import io.puffinwal.server.metadata.MetadataStore.VersionedValue;
 import io.puffinwal.client.PuffinClient;
 import io.puffinwal.client.PuffinClientBuilder;
 import io.puffinwal.protocol.cluster.ClusterState;
 import io.puffinwal.protocol.cluster.Membership;
 import io.puffinwal.protocol.cluster.NodeInfo;
 import io.puffinwal.server.lifecycle.InitialClusterState;
+import io.puffinwal.server.metadata.MetadataStore.VersionedValue;
 import io.puffinwal.server.metadata.StoredClusterState;
 import io.puffinwal.simulation.oracle.Oracle;
 import io.puffinwal.simulation.runtime.Host;
@@ -246,7 +246,8 @@ public final class SimulatedCluster {
       return;
     }
     ClusterState changed = change.apply(getState());
-    StoredClusterState stored = StoredClusterState.decode(metadata.getValue(StoredClusterState.KEY));
+    StoredClusterState stored =
+        StoredClusterState.decode(metadata.getValue(StoredClusterState.KEY));
     if (!changed.equals(getState()) && stored.rollback() == StoredClusterState.Rollback.NONE) {
       writeState(stored.createSuccessor(changed));
     }

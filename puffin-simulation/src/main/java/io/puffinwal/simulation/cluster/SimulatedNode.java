@@ -1,10 +1,10 @@
 package io.puffinwal.simulation.cluster;
 
-import io.puffinwal.server.metadata.NodeSupersededException;
-import io.puffinwal.server.metadata.ClusterOperationException;
 import io.puffinwal.server.access.AccessPolicy;
 import io.puffinwal.server.lifecycle.NodeRegistration;
 import io.puffinwal.server.lifecycle.RecordedMark;
+import io.puffinwal.server.metadata.ClusterOperationException;
+import io.puffinwal.server.metadata.NodeSupersededException;
 import io.puffinwal.server.node.NodeEnvironment;
 import io.puffinwal.server.node.NodeGauges;
 import io.puffinwal.server.node.StorageNode;
@@ -275,7 +275,8 @@ public final class SimulatedNode {
     history.setMustDeclareLoss(instance != null && instance.store.hasLostState());
   }
 
-  void markDamaged() {
+  /** Records that the stopped node's disk may hold another history than it last wrote. */
+  public void markDamaged() {
     isDamaged = true;
   }
 
@@ -330,7 +331,8 @@ public final class SimulatedNode {
     RecordedMark recorded =
         RecordedMark.decode(cluster.getMetadata().getValue(RecordedMark.getKey(id)));
     boolean isDetected = store.hasLostState() || mark.compareTo(recorded.mark()) < 0;
-    boolean hasAllState = history.checkRecovery(store, isDamaged || hasLatentDamage);
+    boolean hasAllState =
+        history.checkRecovery(store, isDamaged || hasLatentDamage, transientReadFaultCount > 0);
     Oracle oracle = cluster.getOracle();
     oracle.countPathIf(store.hasLostState(), RarePath.DAMAGED_STATE_FOUND);
     oracle.countPathIf(
@@ -345,7 +347,7 @@ public final class SimulatedNode {
     history.setMustDeclareLoss(isDetected);
     lastDurableMark = mark;
     // Until the store writes again, a further fault may undo the loss, as a second bit flip does.
-    isDamaged = !hasAllState;
+    isDamaged = !hasAllState || store.hasLostState();
     return store;
   }
 
@@ -360,13 +362,14 @@ public final class SimulatedNode {
   private void handleFatalError(Throwable cause) {
     scheduler.writeTrace(host, "stops:", cause);
     Oracle oracle = cluster.getOracle();
-    if (isRetired || oracle.listHeadStates().stream().noneMatch(state -> state.nodes().containsKey(id))) {
+    if (isRetired
+        || oracle.listHeadStates().stream().noneMatch(state -> state.nodes().containsKey(id))) {
       oracle.countPath(RarePath.SUPERSEDED_PROCESS_STOPPED);
       isRetired = true;
+    } else if (cause instanceof IOException && hasChangedFiles) {
+      oracle.countPath(RarePath.NODE_STOPPED_ON_DISK_ERROR);
     } else if (cause instanceof IOException && injectedWriteFailureCount > 0) {
       injectedWriteFailureCount--;
-      oracle.countPath(RarePath.NODE_STOPPED_ON_DISK_ERROR);
-    } else if (cause instanceof IOException && hasChangedFiles) {
       oracle.countPath(RarePath.NODE_STOPPED_ON_DISK_ERROR);
     } else if (!isCausedByRestoredMetadata(cause)) {
       scheduler.reportViolation(Invariant.NO_UNEXPECTED_ERROR, host + " stopped: " + cause, cause);

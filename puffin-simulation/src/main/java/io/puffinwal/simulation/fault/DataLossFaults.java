@@ -132,7 +132,12 @@ final class DataLossFaults {
     List<SimulatedNode> nodes = cluster.listZoneNodes(selectUnreliableNode(preferred));
     Map<SimulatedNode, MemoryDisk.Snapshot> snapshotByNode = new LinkedHashMap<>();
     nodes.forEach(node -> snapshotByNode.put(node, createSnapshot(node)));
-    loseWritesOfQuorum(nodes, () -> { snapshotByNode.forEach(SimulatedNode::rollBackDisk); onRollback.run(); });
+    loseWritesOfQuorum(
+        nodes,
+        () -> {
+          snapshotByNode.forEach(SimulatedNode::rollBackDisk);
+          onRollback.run();
+        });
   }
 
   /**

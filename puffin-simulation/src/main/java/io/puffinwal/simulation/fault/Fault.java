@@ -1,7 +1,6 @@
 package io.puffinwal.simulation.fault;
 
 import io.puffinwal.simulation.runtime.NetworkProfile;
-import java.util.Set;
 
 /** The faults that a seed can enable. {@link NetworkProfile} has those of single frames. */
 public enum Fault {
@@ -82,27 +81,6 @@ public enum Fault {
   RESTORED_METADATA(Scope.METADATA),
   /** {@link #ROLLED_BACK_ZONE}, where the zone's ZooKeeper server then forms a stale quorum. */
   ROLLED_BACK_ZONE_AND_METADATA(Scope.METADATA);
-
-  /** Faults that are known to violate an invariant. Only {@code --faults} enables them. */
-  public static final Set<Fault> KNOWN_FAILING =
-      Set.of(
-// Metadata
-LOST_METADATA, RESTORED_METADATA, ROLLED_BACK_ZONE_AND_METADATA,
-          // Journal recovery
-          TRANSIENT_READ_ERRORS,
-          READ_ERRORS_IN_RECOVERY,
-          BAD_SECTORS,
-          MISSING_FILES,
-          UNLINKED_FILES,
-          OVERWRITTEN_BLOCKS,
-          LOST_WRITE,
-          PARTIAL_RESTORE,
-          // Joins after a restart
-          DAMAGED_LAST_BATCH,
-          UNMOUNTED_DISK,
-          ROLLED_BACK_DISK,
-          ROLLED_BACK_ZONE,
-          CLONED_MACHINE);
 
   /** What a fault affects. */
   enum Scope {

@@ -163,7 +163,9 @@ public final class FaultInjector implements SimulatedNetwork.Observer {
     if (fault == Fault.CLIENT_PARTITION) {
       return random.nextInt(1, 20);
     }
-    if (Fault.KNOWN_FAILING.contains(fault) || !random.drawChance(enabledFraction)) {
+    // There are many kinds of data loss, and together they must not displace the other faults.
+    if (!random.drawChance(
+        fault.scope == Fault.Scope.DATA ? enabledFraction / 2 : enabledFraction)) {
       return 0;
     }
     return switch (fault) {
@@ -202,9 +204,12 @@ public final class FaultInjector implements SimulatedNetwork.Observer {
       SimulatedNode node = pickTarget(cluster.listNodes(), SimulatedNode::getHost, suspects);
       isInjected =
           switch (fault.scope) {
-            case DATA -> metadataLossFaults.allowsDataLoss() && dataLossFaults.injectFault(fault, node);
+            case DATA ->
+                metadataLossFaults.allowsDataLoss() && dataLossFaults.injectFault(fault, node);
             case METADATA -> metadataLossFaults.injectFault(fault, node);
-            default -> networkFaults.injectFault(fault, node.getHost()) || nodeFaults.injectFault(fault, node);
+            default ->
+                networkFaults.injectFault(fault, node.getHost())
+                    || nodeFaults.injectFault(fault, node);
           };
     }
     countByFault.merge(fault, isInjected ? 1L : 0L, Long::sum);

@@ -121,6 +121,8 @@ final class FileDamage {
 
   /** Restores a random subset of the files that still exist. */
   void restoreFiles() {
+    // If the subset has every changed file, this is a rollback of the whole disk.
+    node.markDamaged();
     backup.keySet().removeIf(fileName -> random.nextBoolean());
     listChangedBlocks().forEach(this::restoreBlock);
   }

@@ -1,13 +1,14 @@
 package io.puffinwal.simulation.fault;
 
-import java.util.Map;
+import io.puffinwal.protocol.cluster.Member;
+import io.puffinwal.server.metadata.MetadataStore.VersionedValue;
+import io.puffinwal.simulation.cluster.SimulatedCluster;
+import io.puffinwal.simulation.cluster.SimulatedNode;
+import io.puffinwal.simulation.runtime.RandomSource;
 import java.util.ArrayList;
 import java.util.List;
-import io.puffinwal.server.metadata.MetadataStore.VersionedValue;
-import io.puffinwal.protocol.cluster.Member;
-import io.puffinwal.simulation.runtime.RandomSource;
-import io.puffinwal.simulation.cluster.SimulatedNode;
-import io.puffinwal.simulation.cluster.SimulatedCluster;
+import java.util.Map;
+
 /**
  * Restores or erases the metadata store.
  *
@@ -26,7 +27,10 @@ final class MetadataFaults {
   private boolean hasUndoneJoin;
 
   MetadataFaults(
-      SimulatedCluster cluster, RandomSource random, FaultTimer timer, DataLossFaults dataLossFaults) {
+      SimulatedCluster cluster,
+      RandomSource random,
+      FaultTimer timer,
+      DataLossFaults dataLossFaults) {
     this.cluster = cluster;
     this.random = random;
     this.timer = timer;
@@ -77,15 +81,17 @@ final class MetadataFaults {
 
   private Backup createBackup() {
     backups.add(
-        new Backup(cluster.getMetadata().copyValues(), listMemberIds(), cluster.getScheduler().getNowNanos()));
+        new Backup(
+            cluster.getMetadata().copyValues(),
+            listMemberIds(),
+            cluster.getScheduler().getNowNanos()));
     return backups.getLast();
   }
 
   private void restoreRandomBackup() {
     Backup backup = random.nextBoolean() ? backups.getLast() : random.pickElement(backups);
     boolean undoesJoin = !backup.memberIds.equals(listMemberIds());
-    if (canRestore()
-        && !(undoesJoin && dataLossFaults.getLastLossNanos() >= backup.timeNanos)) {
+    if (canRestore() && !(undoesJoin && dataLossFaults.getLastLossNanos() >= backup.timeNanos)) {
       hasUndoneJoin = undoesJoin;
       restoreValues(backup.values);
     }

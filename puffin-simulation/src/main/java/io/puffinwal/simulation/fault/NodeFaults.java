@@ -123,7 +123,8 @@ final class NodeFaults {
   }
 
   private boolean addNode(SimulatedNode neighbor) {
-    boolean canAdd = cluster.isMetadataVerified() && cluster.listZoneNodes(neighbor).size() < MAX_NODES_PER_ZONE;
+    boolean canAdd =
+        cluster.isMetadataVerified() && cluster.listZoneNodes(neighbor).size() < MAX_NODES_PER_ZONE;
     if (canAdd) {
       cluster.addNode(neighbor.getHost().zoneIndex());
     }

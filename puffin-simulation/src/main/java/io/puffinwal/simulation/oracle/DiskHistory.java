@@ -63,9 +63,10 @@ public final class DiskHistory {
    * Compares a store that has just been opened with the model, and continues from its content.
    *
    * @param isDamaged true if an injected fault may have destroyed durable data
+   * @param hasReadErrors true if the store may omit records for now, which it must not discard
    * @return true if the store holds every durable state change, even if it lacks records
    */
-  public boolean checkRecovery(LogStore openedStore, boolean isDamaged) {
+  public boolean checkRecovery(LogStore openedStore, boolean isDamaged, boolean hasReadErrors) {
     store = null;
     latestImages = new LinkedHashMap<>();
     openedStore
@@ -73,13 +74,15 @@ public final class DiskHistory {
         .forEach(log -> latestImages.put(log.getId(), ReplicaImage.fromStoredLog(log)));
     Map<QuorumLogId, ReplicaImage> expected = new LinkedHashMap<>(durableImages);
     List<Write> survivingWrites = new ArrayList<>();
-    String difference = findDifference(expected, ReplicaImage::matchesContent);
+    BiPredicate<ReplicaImage, ReplicaImage> isMatch =
+        hasReadErrors && !isDamaged ? ReplicaImage::includesContent : ReplicaImage::matchesContent;
+    String difference = findDifference(expected, isMatch);
     boolean hasAllState = findDifference(expected, ReplicaImage::matchesState) == null;
     while (difference != null && !pendingWrites.isEmpty()) {
       Write write = pendingWrites.remove();
       expected.put(write.log.id, write.image);
       survivingWrites.add(write);
-      difference = findDifference(expected, ReplicaImage::matchesContent);
+      difference = findDifference(expected, isMatch);
       hasAllState |= findDifference(expected, ReplicaImage::matchesState) == null;
     }
     oracle.require(
@@ -93,6 +96,9 @@ public final class DiskHistory {
     oracle.countPathIf(!pendingWrites.isEmpty(), RarePath.UNSYNCED_WRITES_LOST);
     pendingWrites.clear();
     if (difference == null) {
+      latestImages.replaceAll(
+          (id, image) ->
+              new ReplicaImage(image.state(), expected.getOrDefault(id, image).indexes()));
       oracle.countPathIf(!survivingWrites.isEmpty(), RarePath.UNSYNCED_WRITES_SURVIVED);
       // They may exist only in the page cache until the new incarnation is durable.
       survivingWrites.forEach(write -> pendingWrites.add(new Write(0, write.log, write.image)));
@@ -246,7 +252,10 @@ public final class DiskHistory {
       log.deletionTombstoneGeneration =
           log.isDeleted
               ? log.deletionTombstoneGeneration
-              : oracle.listHeadStates().stream().mapToLong(ClusterState::tombstoneGeneration).min().orElseThrow();
+              : oracle.listHeadStates().stream()
+                  .mapToLong(ClusterState::tombstoneGeneration)
+                  .min()
+                  .orElseThrow();
       log.isDeleted = true;
       oracle.require(!log.id.isMetadataLog(), Invariant.TOMBSTONE, host, "deletes", log.id);
       return;
@@ -319,7 +328,14 @@ public final class DiskHistory {
     changed.xor(image.indexes());
     for (int index = changed.nextSetBit(0); index >= 0; index = changed.nextSetBit(index + 1)) {
       if (!log.hasAppend(index)) {
-        oracle.require(false, Invariant.RECORD_IDENTITY, host, "has a record that was never written to", log.id, "index =", index);
+        oracle.require(
+            false,
+            Invariant.RECORD_IDENTITY,
+            host,
+            "has a record that was never written to",
+            log.id,
+            "index =",
+            index);
         return;
       }
       AppendHistory append = log.getAppend(index);

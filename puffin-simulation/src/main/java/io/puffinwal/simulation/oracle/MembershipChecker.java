@@ -187,10 +187,12 @@ final class MembershipChecker {
         logsByPartition.getOrDefault(partition, List.of()).forEach(log -> checkOwners(log, next));
         checkJoin(
             after.nodeId(),
-            commitsByVacancy.getOrDefault(new Vacancy(partition, before.nodeId(), before.memberId()), List.of()));
+            commitsByVacancy.getOrDefault(
+                new Vacancy(partition, before.nodeId(), before.memberId()), List.of()));
       }
       if ((before.isVoter() || isJoin) && !after.isVoter()) {
-        commitsByVacancy.put(new Vacancy(partition, after.nodeId(), after.memberId()), listCommits(partition));
+        commitsByVacancy.put(
+            new Vacancy(partition, after.nodeId(), after.memberId()), listCommits(partition));
       }
     }
   }

@@ -1,6 +1,5 @@
 package io.puffinwal.simulation.oracle;
 
-import java.util.List;
 import io.puffinwal.protocol.QuorumLogId;
 import io.puffinwal.protocol.cluster.ClusterState;
 import io.puffinwal.simulation.runtime.Host;
@@ -12,6 +11,7 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Collectors;
@@ -68,7 +68,9 @@ public final class Oracle {
     membershipChecker.restoreState(state);
   }
 
-  /** Returns the stored state, followed by the last state of each history that the store has lost. */
+  /**
+   * Returns the stored state, followed by the last state of each history that the store has lost.
+   */
   public List<ClusterState> listHeadStates() {
     return membershipChecker.listHeads();
   }

@@ -1,10 +1,10 @@
 package io.puffinwal.simulation.oracle;
 
-import io.puffinwal.protocol.cluster.ClusterState;
 import io.puffinwal.protocol.Position;
 import io.puffinwal.protocol.QuorumLogId;
 import io.puffinwal.protocol.RecordBatch;
 import io.puffinwal.protocol.ReplicaState;
+import io.puffinwal.protocol.cluster.ClusterState;
 import io.puffinwal.protocol.cluster.Member;
 import io.puffinwal.protocol.message.Seal;
 import io.puffinwal.simulation.runtime.Violation.Invariant;

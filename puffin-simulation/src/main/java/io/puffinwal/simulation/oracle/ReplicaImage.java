@@ -38,6 +38,11 @@ record ReplicaImage(ReplicaState state, BitSet indexes) {
     return state.withCommit(Position.ZERO).equals(other.state.withCommit(Position.ZERO));
   }
 
+  /** Returns true if {@code other} has the same state, and no record that this image lacks. */
+  boolean includesContent(ReplicaImage other) {
+    return matchesState(other) && other.indexes.stream().allMatch(indexes::get);
+  }
+
   boolean matchesContent(ReplicaImage other) {
     return matchesState(other) && indexes.equals(other.indexes);
   }

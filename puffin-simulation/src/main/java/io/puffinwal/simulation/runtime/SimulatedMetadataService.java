@@ -42,6 +42,7 @@ public final class SimulatedMetadataService {
   private int droppedReplyCount;
   private long ambiguousWriteCount;
   private long sentBytes;
+  private int restoreCount;
 
   public SimulatedMetadataService(Scheduler scheduler) {
     this.scheduler = scheduler;
@@ -112,8 +113,9 @@ public final class SimulatedMetadataService {
     return Map.copyOf(valueByKey);
   }
 
-  /** Replaces all keys, so that their versions are assigned again. */
+  /** Replaces all keys, so that their versions are assigned again, and discards pending writes. */
   public void restoreValues(Map<String, VersionedValue> backup) {
+    restoreCount++;
     valueByKey.clear();
     valueByKey.putAll(backup);
     watches.forEach(Watch::scheduleNotification);
@@ -172,6 +174,7 @@ public final class SimulatedMetadataService {
     public void compareAndSet(
         String key, int expectedVersion, byte[] value, Consumer<WriteResult> callback) {
       attemptCountByKey.merge(key, 1L, Long::sum);
+      int initialRestoreCount = restoreCount;
       boolean isReachable = isReachable(process);
       if (!isReachable || random.drawChance(faults.failureProbability)) {
         process.deliverAfter(drawTimeoutNanos(), () -> callback.accept(WriteResult.UNKNOWN));
@@ -179,14 +182,21 @@ public final class SimulatedMetadataService {
           // The write may apply after its caller has given up, or has died.
           scheduler.schedule(
               random.drawNanos(0.2, 3000),
-              () -> ambiguousWriteCount += applyWrite(key, expectedVersion, value) ? 1 : 0);
+              () ->
+                  ambiguousWriteCount +=
+                      restoreCount == initialRestoreCount && applyWrite(key, expectedVersion, value)
+                          ? 1
+                          : 0);
         }
         return;
       }
       scheduler.schedule(
           drawLatencyNanos(),
           () -> {
-            WriteResult result = getReply(applyWrite(key, expectedVersion, value));
+            WriteResult result =
+                restoreCount != initialRestoreCount
+                    ? WriteResult.UNKNOWN
+                    : getReply(applyWrite(key, expectedVersion, value));
             process.deliverAfter(drawLatencyNanos(), () -> callback.accept(result));
           });
     }
