@@ -5,6 +5,7 @@ import io.netty.handler.ssl.OpenSslContextOption;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import java.security.cert.X509Certificate;
+import java.security.interfaces.ECKey;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import javax.net.ssl.SSLSession;
@@ -60,6 +61,11 @@ public final class TlsContexts {
   }
 
   private static Snapshot createSnapshot(TlsMaterial material) {
+    // BoringSSL loads a P-521 key, but offers no signature algorithm for it in a handshake.
+    if (material.privateKey() instanceof ECKey key
+        && key.getParams().getOrder().bitLength() > 384) {
+      throw new IllegalArgumentException("its EC key must be on the curve P-256 or P-384");
+    }
     try {
       return new Snapshot(
           buildContext(

@@ -20,6 +20,8 @@ import javax.naming.ldap.Rdn;
 /** The validated contents of the files of {@link TlsSettings}. Immutable. */
 public record TlsMaterial(
     List<X509Certificate> chain, PrivateKey privateKey, List<X509Certificate> trustedCertificates) {
+  private static final String CLIENT_AUTH_OID = "1.3.6.1.5.5.7.3.2";
+  private static final String ANY_USAGE_OID = "2.5.29.37.0";
   private static final Integer DNS_NAME_TYPE = 2;
   private static final Integer IP_ADDRESS_TYPE = 7;
 
@@ -27,13 +29,14 @@ public record TlsMaterial(
    * Reads the files. The certificates of the chain may be in any order.
    *
    * @throws IllegalArgumentException if a file is unreadable or malformed, if the key does not
-   *     belong to the certificate, or if the chain or every trusted certificate is outside its
-   *     validity period
+   *     belong to the certificate, if the certificate excludes {@code clientAuth}, or if the chain
+   *     or every trusted certificate is outside its validity period
    */
   public static TlsMaterial load(TlsSettings settings) {
     Instant now = Instant.now();
     List<X509Certificate> certificates = readValidFirst(settings.certificateFile(), now);
     PemFiles.CertifiedKey key = PemFiles.readPrivateKey(settings, certificates);
+    requireClientUsage(settings.certificateFile(), key.certificate());
     List<X509Certificate> trusted = readValidFirst(settings.trustedCertificatesFile(), now);
     requireValid(settings.trustedCertificatesFile(), trusted.get(0), now);
 
@@ -119,6 +122,18 @@ public record TlsMaterial(
     }
   }
 
+  /** Returns true if a server with the same trusted certificates accepts the chain. */
+  public boolean isSelfTrusted() {
+    try {
+      new PeerTrustManager(this::trustedCertificates)
+          .checkClientTrusted(
+              chain.toArray(X509Certificate[]::new), PeerTrustManager.TLS13_AUTH_TYPE);
+      return true;
+    } catch (CertificateException e) {
+      return false;
+    }
+  }
+
   @Override
   public String toString() {
     return "principal=%s notAfter=%s"
@@ -173,6 +188,21 @@ public record TlsMaterial(
       throw new IllegalArgumentException(
           "TLS file %s contains a certificate that %s: %s. Renew it, or correct the system clock"
               .formatted(file, state, validity));
+    }
+  }
+
+  /** Every holder opens connections, and some authorities issue only {@code serverAuth}. */
+  private static void requireClientUsage(Path file, X509Certificate certificate) {
+    try {
+      List<String> usages = certificate.getExtendedKeyUsage();
+      if (usages != null && !usages.contains(CLIENT_AUTH_OID) && !usages.contains(ANY_USAGE_OID)) {
+        throw new CertificateException("found " + usages);
+      }
+    } catch (CertificateException e) {
+      throw new IllegalArgumentException(
+          "TLS certificate %s needs the extended key usage clientAuth: %s"
+              .formatted(file, e.getMessage()),
+          e);
     }
   }
 

@@ -27,7 +27,18 @@ public record ZooKeeperSettings(
      * @throws IllegalArgumentException if they are unusable
      */
     public TlsFiles loadFiles() {
-      return new TlsFiles(new TlsSettings(keyStoreFile, keyStoreFile, trustStoreFile));
+      TlsFiles files = new TlsFiles(new TlsSettings(keyStoreFile, keyStoreFile, trustStoreFile));
+      // An ensemble may have another authority for clients, whose chains cannot be checked here.
+      if (files.getMaterial().isSelfTrusted()) {
+        files.addValidator(
+            material -> {
+              if (!material.isSelfTrusted()) {
+                throw new IllegalArgumentException(
+                    "it needs a complete chain to a certificate in " + trustStoreFile);
+              }
+            });
+      }
+      return files;
     }
   }
 

@@ -3,11 +3,16 @@ package io.puffinwal.server.access;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.puffinwal.protocol.message.Message;
+import io.puffinwal.protocol.message.TrafficClass;
+import io.puffinwal.runtime.ConnectionListener;
 import io.puffinwal.runtime.transport.CertificateValidity;
+import io.puffinwal.runtime.transport.NettyRuntime;
 import io.puffinwal.runtime.transport.PeerTrustManager;
 import io.puffinwal.runtime.transport.TlsFiles;
 import io.puffinwal.runtime.transport.TlsMaterial;
 import io.puffinwal.runtime.transport.TlsSettings;
+import io.puffinwal.server.metadata.ZooKeeperSettings;
 import java.io.IOException;
 import java.io.StringWriter;
 import java.math.BigInteger;
@@ -22,9 +27,12 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Date;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import javax.security.auth.x500.X500Principal;
 import org.bouncycastle.asn1.x509.BasicConstraints;
+import org.bouncycastle.asn1.x509.ExtendedKeyUsage;
 import org.bouncycastle.asn1.x509.Extension;
+import org.bouncycastle.asn1.x509.KeyPurposeId;
 import org.bouncycastle.cert.jcajce.JcaX509CertificateConverter;
 import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
 import org.bouncycastle.openssl.jcajce.JcaPEMWriter;
@@ -38,7 +46,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** The formats, validation and reloading of TLS files. */
 class TlsFilesTest {
-  private static final String HOST = "a1.puffin.test";
+  private static final String HOST = "localhost";
 
   private record Identity(KeyPair keys, X509Certificate certificate) {}
 
@@ -63,10 +71,10 @@ class TlsFilesTest {
     "RSA, 2048, RSA PRIVATE KEY",
     "EC, 256, PRIVATE KEY",
     "EC, 256, EC PRIVATE KEY",
-    "EC, 384, EC PRIVATE KEY",
-    "EC, 521, EC PRIVATE KEY"
+    "EC, 384, EC PRIVATE KEY"
   })
-  void readsKeyEncoding(String algorithm, int keySize, String label) throws Exception {
+  void completesHandshakeWithKeyEncoding(String algorithm, int keySize, String label)
+      throws Exception {
     KeyPair keys = generateKeys(algorithm, keySize);
     Identity identity = signKeys(keys, HOST, intermediate, -1, 1);
     writeFiles(settings, identity, intermediate);
@@ -76,6 +84,40 @@ class TlsFilesTest {
 
     assertThat(settings.privateKeyFile()).content().startsWith("-----BEGIN " + label);
     assertThat(TlsMaterial.load(settings).getCertificate()).isEqualTo(identity.certificate);
+    assertThat(connectToSelf()).isEqualTo("principal=" + HOST);
+  }
+
+  @Test
+  void rejectsCurveThatTheTransportCannotNegotiate() throws Exception {
+    writeFiles(settings, signKeys(generateKeys("EC", 521), HOST, root, -1, 1), root);
+
+    assertThatThrownBy(this::connectToSelf).hasMessageContainingAll("tls.crt", "P-256 or P-384");
+  }
+
+  @Test
+  void rejectsCertificateWithoutClientUsage() throws Exception {
+    byte[] usage = new ExtendedKeyUsage(KeyPurposeId.id_kp_serverAuth).getEncoded();
+    Extension extension = new Extension(Extension.extendedKeyUsage, false, usage);
+    writeFiles(settings, signKeys(leaf.keys, HOST, root, -1, 1, extension), root);
+
+    assertThatThrownBy(() -> TlsMaterial.load(settings)).hasMessageContaining("usage clientAuth");
+  }
+
+  @Test
+  void keepsZooKeeperClientCertificateWhenRenewalLacksIntermediate() throws Exception {
+    String keyAndLeaf = formatPem(leaf.keys.getPrivate(), leaf.certificate);
+    Path file =
+        Files.writeString(
+            directory.resolve("key-store.pem"), keyAndLeaf + formatPem(intermediate.certificate));
+    TlsFiles files =
+        new ZooKeeperSettings.Tls(file, settings.trustedCertificatesFile()).loadFiles();
+
+    Files.writeString(file, keyAndLeaf);
+    files.reloadFiles();
+
+    assertThat(files.getReloadError()).contains("needs a complete chain");
+    assertThat(files.getMaterial().chain())
+        .containsExactly(leaf.certificate, intermediate.certificate);
   }
 
   @Test
@@ -111,7 +153,7 @@ class TlsFilesTest {
     "notYetValid, is not valid yet",
     "expiredIntermediate, CN=intermediate",
     "missingIntermediate, needs a complete chain",
-    "otherHost, does not name host=a1.puffin.test",
+    "otherHost, does not name host=localhost",
     "keyWrittenFirst, is not the EC or RSA key of certificate",
     "encryptedKey, contains an encrypted key",
     "expiredAuthority, ca.crt contains a certificate that has expired",
@@ -206,6 +248,33 @@ class TlsFilesTest {
     assertThat(validity.isExpiringAt(validity.notAfter().minus(remaining))).isEqualTo(expected);
   }
 
+  /** Returns the principal that the server has authenticated, or the cause of the failure. */
+  private String connectToSelf() throws Exception {
+    CompletableFuture<String> outcome = new CompletableFuture<>();
+    ConnectionListener listener =
+        new ConnectionListener() {
+          @Override
+          public void handleMessage(long requestId, Message message) {}
+
+          @Override
+          public void handleClose(String cause) {
+            outcome.complete(cause);
+          }
+        };
+    try (var runtime = NettyRuntime.start("test", settings, outcome::completeExceptionally)) {
+      var address =
+          runtime.listen(
+              "127.0.0.1:0",
+              connection -> {
+                outcome.complete("principal=" + connection.getPrincipal());
+                return listener;
+              });
+      runtime.execute(
+          () -> runtime.connect(HOST + ":" + address.getPort(), TrafficClass.CONTROL, listener));
+      return outcome.get();
+    }
+  }
+
   private void injectFault(String fault) throws Exception {
     Path keyFile = settings.privateKeyFile();
     Path trustedFile = settings.trustedCertificatesFile();
@@ -243,7 +312,10 @@ class TlsFilesTest {
 
   private static TlsSettings createSettings(Path directory) {
     return new TlsSettings(
-        directory.resolve("tls.crt"), directory.resolve("tls.key"), directory.resolve("ca.crt"));
+        directory.resolve("tls.crt"),
+        directory.resolve("tls.key"),
+        directory.resolve("ca.crt"),
+        HOST);
   }
 
   private void writeFiles(TlsSettings target, Identity identity, Identity issuer)
@@ -263,7 +335,8 @@ class TlsFilesTest {
 
   /** The days are relative to now. The certificate is self-signed if {@code issuer} is null. */
   private static Identity signKeys(
-      KeyPair keys, String name, Identity issuer, int startDay, int endDay) throws Exception {
+      KeyPair keys, String name, Identity issuer, int startDay, int endDay, Extension... extensions)
+      throws Exception {
     X500Principal subject = new X500Principal("CN=" + name);
     var builder =
         new JcaX509v3CertificateBuilder(
@@ -275,6 +348,9 @@ class TlsFilesTest {
                 keys.getPublic())
             .addExtension(
                 Extension.basicConstraints, true, new BasicConstraints(!name.equals(HOST)));
+    for (Extension extension : extensions) {
+      builder.addExtension(extension);
+    }
     var signer =
         new JcaContentSignerBuilder("SHA256withECDSA")
             .build((issuer == null ? keys : issuer.keys).getPrivate());
