@@ -278,6 +278,7 @@ public final class LocalCluster implements AutoCloseable {
           state = bootstrap.registerNode(createRegistration(node));
           LocalFiles.writeNodeConfig(layout, node);
         }
+        LocalFiles.allowVolatileStorage(node);
         if (state.nodes().containsKey(node.id())) {
           registeredNodes.add(node);
         }

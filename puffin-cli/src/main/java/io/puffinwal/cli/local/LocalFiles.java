@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -138,5 +139,17 @@ final class LocalFiles {
 
   private static void writeJson(Path file, Object value) throws IOException {
     writeAtomically(file, JSON.writerWithDefaultPrettyPrinter().writeValueAsString(value) + "\n");
+  }
+
+  /** Lets the node run on tmpfs, unless its configuration already sets that key. */
+  static void allowVolatileStorage(LocalNode node) throws IOException {
+    String config = Files.readString(node.configFile());
+    if (!config.contains("allowVolatile")) {
+      String separator = config.endsWith("\n") ? "" : "\n";
+      Files.writeString(
+          node.configFile(),
+          separator + "storage.allowVolatile: true\n",
+          StandardOpenOption.APPEND);
+    }
   }
 }

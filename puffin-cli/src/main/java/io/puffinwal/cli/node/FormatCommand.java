@@ -5,6 +5,7 @@ import io.puffinwal.console.ExitCodes;
 import io.puffinwal.console.OutputOptions;
 import io.puffinwal.server.config.NodeConfig;
 import io.puffinwal.server.lifecycle.ClusterBootstrap;
+import io.puffinwal.storage.disk.VolatileStorage;
 import io.puffinwal.storage.engine.DataDirectory;
 import java.io.IOException;
 import java.util.Map;
@@ -27,6 +28,9 @@ final class FormatCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     NodeConfig config = configOptions.loadConfig();
+    if (!config.isVolatileStorageAllowed()) {
+      VolatileStorage.requireDurable(config.dataDirectory());
+    }
     try (ClusterBootstrap bootstrap =
         ClusterBootstrap.open(config.zooKeeper(), timeoutOptions.getTimeout())) {
       DataDirectory.format(

@@ -24,6 +24,7 @@ public record NodeConfig(
     String adminAddress,
     boolean isAdminTlsEnabled,
     Path dataDirectory,
+    boolean isVolatileStorageAllowed,
     StoreSettings store,
     Optional<Long> cacheBytes,
     ZooKeeperSettings zooKeeper,

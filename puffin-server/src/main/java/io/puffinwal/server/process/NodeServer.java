@@ -18,6 +18,7 @@ import io.puffinwal.server.node.NodeEnvironment;
 import io.puffinwal.server.node.NodeGauges;
 import io.puffinwal.server.node.StorageNode;
 import io.puffinwal.server.warmup.WarmUp;
+import io.puffinwal.storage.disk.VolatileStorage;
 import io.puffinwal.storage.engine.DataDirectory;
 import io.puffinwal.storage.engine.JournalStore;
 import java.io.IOException;
@@ -218,6 +219,9 @@ public final class NodeServer implements AutoCloseable {
   }
 
   private JournalStore openStore() throws IOException {
+    if (!config.isVolatileStorageAllowed()) {
+      VolatileStorage.requireDurable(config.dataDirectory());
+    }
     if (!DataDirectory.isFormatted(config.dataDirectory())) {
       throw new IOException(
           "Data directory %s is not formatted. Check that its disk is mounted; for a new or replaced disk, run `puffin node format`."

@@ -43,6 +43,20 @@ class NodeServerLifecycleTest {
   }
 
   @Test
+  void refusesVolatileFileSystemUnlessItIsAllowed() {
+    String path = "/dev/shm/" + UUID.randomUUID();
+    NodeConfig config = cluster.loadConfig("a1", Map.of(DIRECTORY_VARIABLE, path));
+    NodeConfig allowingConfig =
+        cluster.loadConfig(
+            "a1", Map.of(DIRECTORY_VARIABLE, path, "PUFFIN_CONFIG_STORAGE_ALLOW_VOLATILE", "true"));
+
+    assertThatThrownBy(() -> cluster.startNode(config))
+        .hasMessageContaining("volatile file system");
+    assertThatThrownBy(() -> cluster.startNode(allowingConfig))
+        .hasMessageContaining("is not formatted");
+  }
+
+  @Test
   void refusesDirectoryOfAnotherNode() {
     NodeConfig config = cluster.loadConfig("a1", Map.of(DIRECTORY_VARIABLE, "b1"));
 

@@ -65,7 +65,7 @@ final class CompactionPass {
     boolean hasRemainder = false;
     for (int position = 0; position < log.getExtentCount(); position++) {
       Extent extent = log.getExtent(position);
-      if (prefix.overlaps(extent)) {
+      if (log.needsRelocation(extent, prefix)) {
         hasRemainder = true;
         lowestOffset = Math.min(lowestOffset, extent.getLowOffset());
       }

@@ -14,8 +14,8 @@ import java.util.function.Consumer;
 
 /**
  * Moves every live record in a stream prefix to the archive, log by log. It follows the index and
- * never parses a file, so a damaged file cannot stop it. A log with an unreadable range is left for
- * a later pass, and keeps its files.
+ * never parses a file, so a damaged file cannot stop it. An unreadable extent is left for a later
+ * pass, and keeps its files.
  */
 final class Compactor {
   private static final int WORKER_COUNT = 32;
@@ -74,7 +74,8 @@ final class Compactor {
 
   private int findFirstOverlap(IndexedLog log) {
     int position = 0;
-    while (position < log.getExtentCount() && !prefix.overlaps(log.getExtent(position))) {
+    while (position < log.getExtentCount()
+        && !log.needsRelocation(log.getExtent(position), prefix)) {
       position++;
     }
     return position;
@@ -93,19 +94,11 @@ final class Compactor {
       return;
     }
     long startIndex = log.getExtent(position).firstIndex();
-    Extent unreadable = log.findUnreadable(startIndex);
-    long unreadableIndex = unreadable == null ? Long.MAX_VALUE : unreadable.firstIndex();
-    if (unreadableIndex == startIndex) {
-      context.writer().foldIndex(log);
-      context.scheduleStep(StoreContext.STEP_DELAY_NANOS, () -> compactNextLog(0));
-      return;
-    }
     long endIndex = startIndex;
     for (long bytes = 0; position < log.getExtentCount() && bytes < READ_BYTES; position++) {
       Extent extent = log.getExtent(position);
-      if (extent.firstIndex() != endIndex
-          || endIndex >= unreadableIndex
-          || !prefix.overlaps(extent)) {
+      if (extent.firstIndex() != endIndex || !log.needsRelocation(extent, prefix)) {
+
         break;
       }
       if (extent.isNode()) {
@@ -149,6 +142,9 @@ final class Compactor {
     if (failure != null) {
       context.damageHandler().handleUnreadable(log, node, failure);
       return;
+    }
+    if (log.clearUnreadable(node.firstIndex(), node.endIndex())) {
+      context.damageHandler().handleReadable(log);
     }
     try {
       for (Extent child :

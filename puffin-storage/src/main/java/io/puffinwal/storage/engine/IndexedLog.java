@@ -6,6 +6,7 @@ import io.puffinwal.protocol.ReplicaState;
 import io.puffinwal.storage.StoredLog;
 import io.puffinwal.storage.index.Extent;
 import io.puffinwal.storage.index.ExtentList;
+import io.puffinwal.storage.index.StreamPrefix;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -124,6 +125,15 @@ final class IndexedLog extends ExtentList implements StoredLog {
     return unreadableExtents
         .getExtent(unreadableExtents.findPosition(startIndex))
         .clipTo(startIndex, Long.MAX_VALUE);
+  }
+
+  /**
+   * Returns true if {@code extent} depends on {@code prefix} and any part of it may be readable.
+   */
+  boolean needsRelocation(Extent extent, StreamPrefix prefix) {
+    return prefix.overlaps(extent)
+        && (unreadableExtents == null
+            || unreadableExtents.findMissingIndex(extent.firstIndex()) < extent.endIndex());
   }
 
   void markUnreadable(Extent extent) {

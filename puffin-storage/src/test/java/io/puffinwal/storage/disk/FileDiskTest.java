@@ -1,10 +1,13 @@
 package io.puffinwal.storage.disk;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -27,5 +30,22 @@ class FileDiskTest {
 
     assertThatThrownBy(() -> DirectIo.requireBlockSize(directory, 128 << 10))
         .hasMessageContaining("blockBytes=131072 limit=4096");
+  }
+
+  @Test
+  void reportsOnlyTheReadsThatFail() throws IOException {
+    try (FileDisk disk = FileDisk.open(directory, Runnable::run)) {
+      List<Disk.Read> reads = new ArrayList<>();
+      for (String fileName : List.of("deleted", "truncated", "intact")) {
+        disk.createFileBlocking(fileName, new byte[8192]);
+        reads.add(new Disk.Read(fileName, 4096, 100, new byte[100], 0));
+      }
+      Files.delete(directory.resolve("deleted"));
+      Files.write(directory.resolve("truncated"), new byte[4100]);
+
+      assertThat(disk.readBlocking(reads))
+          .extracting(failure -> failure.read().fileName())
+          .containsExactly("deleted", "truncated");
+    }
   }
 }

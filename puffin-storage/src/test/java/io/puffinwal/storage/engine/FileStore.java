@@ -14,6 +14,7 @@ import java.util.function.Consumer;
 /** A store in a real directory on a real event loop, with blocking methods. */
 final class FileStore implements LogStore.Listener, AutoCloseable {
   final JournalStore store;
+  volatile boolean isDamageExpected;
   private final CompletableFuture<Void> failure = new CompletableFuture<>();
   private final NettyRuntime loop = NettyRuntime.start("store", null, this::handleFailure);
   private CompletableFuture<Void> durability = new CompletableFuture<>();
@@ -48,6 +49,18 @@ final class FileStore implements LogStore.Listener, AutoCloseable {
     return waitForResult(result);
   }
 
+  /** Waits for {@link LogStore#verifyDisk}, and throws if the store fails. */
+  void verifyDisk() {
+    CompletableFuture<Void> result = new CompletableFuture<>();
+    loop.execute(() -> store.verifyDisk(() -> result.complete(null)));
+    waitForResult(result);
+  }
+
+  /** Throws the store's failure once it occurs. */
+  void waitForFailure() {
+    waitForResult(failure);
+  }
+
   private <T> T waitForResult(CompletableFuture<T> result) {
     CompletableFuture.anyOf(result, failure).orTimeout(2, TimeUnit.MINUTES).join();
     return result.join();
@@ -62,7 +75,9 @@ final class FileStore implements LogStore.Listener, AutoCloseable {
 
   @Override
   public void handleDamagedRecords(StoredLog log) {
-    handleFailure(new AssertionError("Damaged records: id=" + log.getId()));
+    if (!isDamageExpected) {
+      handleFailure(new AssertionError("Damaged records: id=" + log.getId()));
+    }
   }
 
   @Override
@@ -72,7 +87,7 @@ final class FileStore implements LogStore.Listener, AutoCloseable {
 
   @Override
   public void close() {
-    waitForResult(CompletableFuture.runAsync(store::close, loop));
     loop.close();
+    store.close();
   }
 }

@@ -2,6 +2,7 @@ package io.puffinwal.storage.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.puffinwal.storage.StoreSettings;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -47,5 +48,16 @@ class NodeMetadataTest {
     fixture.disk.getContent(fileName)[24] ^= 1;
 
     assertThat(JournalStore.readNodeMetadata(fixture.disk.open(fixture.loop))).containsExactly(2);
+  }
+
+  @Test
+  void writesAMegabyteWithoutCreatingAFile() {
+    StoreFixture largeFixture = new StoreFixture(1, StoreSettings.createDefault(256 << 20), 200);
+    largeFixture.isStalled = (method, _) -> method.equals("createFile");
+
+    largeFixture.store.writeNodeMetadata(new byte[1 << 20], () -> durableVersion = 1);
+    largeFixture.loop.runFor(Duration.ofSeconds(1));
+
+    assertThat(durableVersion).isEqualTo(1);
   }
 }

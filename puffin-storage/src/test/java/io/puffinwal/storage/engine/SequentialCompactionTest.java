@@ -61,6 +61,18 @@ class SequentialCompactionTest {
     assertThat(countSurvivingRecords()).isEqualTo(10L * recordCountPerLog - damagedCount);
   }
 
+  @Test
+  void compactsAroundAnUnreadableFileAndKeepsItsRecords() {
+    fixture.disk.setUnreadable(fixture.listFiles("journal-").get(10), 0, SETTINGS.fileBytes());
+
+    trimOtherLogsAndCompact();
+
+    assertThat(countSurvivingRecords()).isLessThan(10L * recordCountPerLog);
+    fixture.disk.clearReadFaults();
+    fixture.loop.runFor(Duration.ofSeconds(5));
+    assertThat(countSurvivingRecords()).isEqualTo(10L * recordCountPerLog);
+  }
+
   private void trimOtherLogsAndCompact() {
     List<StoredLog> survivors = listLogs(4);
     for (StoredLog log : listLogs(1)) {

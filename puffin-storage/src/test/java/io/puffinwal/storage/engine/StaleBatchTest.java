@@ -12,7 +12,6 @@ import io.puffinwal.storage.StoredLog;
 import io.puffinwal.storage.disk.MemoryDisk;
 import java.util.Arrays;
 import java.util.Map;
-import java.util.TreeMap;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -134,7 +133,7 @@ class StaleBatchTest {
     restartWithoutCheckpoint();
     fixture.appendRecords(fixture.getOrCreateLog(LOG_COUNT), 1);
     fixture.waitUntilDurable();
-    Map<QuorumLogId, ReplicaState> expectedStates = getStates();
+    Map<QuorumLogId, ReplicaState> expectedStates = fixture.getStates();
     fixture.disk.losePower();
     byte[] current = readJournal();
     byte[] zeros = new byte[StoreFixture.BLOCK_BYTES];
@@ -146,14 +145,8 @@ class StaleBatchTest {
 
     fixture.openStore();
 
-    assertThat(getStates()).isEqualTo(expectedStates);
+    assertThat(fixture.getStates()).isEqualTo(expectedStates);
     assertThat(fixture.store.hasLostState()).isFalse();
-  }
-
-  private Map<QuorumLogId, ReplicaState> getStates() {
-    Map<QuorumLogId, ReplicaState> states = new TreeMap<>();
-    fixture.store.listLogs().forEach(log -> states.put(log.getId(), log.getState()));
-    return states;
   }
 
   private byte[] readJournal() {

@@ -19,7 +19,9 @@ import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.function.BiPredicate;
@@ -47,12 +49,22 @@ final class StoreFixture implements LogStore.Listener {
   JournalStore store;
   private long incarnation;
 
-  StoreFixture(long seed, StoreSettings settings, int maxPayloadBytes) {
+  /** Neither formats nor opens {@code disk}. */
+  StoreFixture(
+      SplittableRandom random, MemoryDisk disk, StoreSettings settings, int maxPayloadBytes) {
+    this.random = random;
+    this.disk = disk;
     this.settings = settings;
-    random = new SplittableRandom(seed);
     records = new TestRecords(maxPayloadBytes);
-    disk = new MemoryDisk(random, BLOCK_BYTES);
     loop = new ManualLoop(random);
+  }
+
+  StoreFixture(long seed, StoreSettings settings, int maxPayloadBytes) {
+    this(new SplittableRandom(seed), settings, maxPayloadBytes);
+  }
+
+  private StoreFixture(SplittableRandom random, StoreSettings settings, int maxPayloadBytes) {
+    this(random, new MemoryDisk(random, BLOCK_BYTES), settings, maxPayloadBytes);
     try {
       JournalStore.format(disk.open(loop), new UUID(1, 2), "node", settings, random);
     } catch (IOException e) {
@@ -112,6 +124,12 @@ final class StoreFixture implements LogStore.Listener {
 
   StoredLog getOrCreateLog(int logNumber) {
     return getOrCreateLog(TestRecords.createSegmentId(logNumber));
+  }
+
+  Map<QuorumLogId, ReplicaState> getStates() {
+    Map<QuorumLogId, ReplicaState> states = new TreeMap<>();
+    store.listLogs().forEach(log -> states.put(log.getId(), log.getState()));
+    return states;
   }
 
   void appendRecords(StoredLog log, int count) {
