@@ -12,7 +12,7 @@ application could pose as a node and acknowledge appends that no disk holds.
 | A second authority for nodes | Sound, but it doubles the files that every process needs |
 | **A common name prefix, plus host name verification** | Chosen. One rule gives a node its rights and lets clients recognize it |
 
-ZooKeeper does need its own authority, because its entries have no access lists.
+ZooKeeper does need its own authority, because every certificate that it trusts may connect to its quorum ports.
 
 Rules are resolved once per connection into arrays of prefix bytes. The check on an append is one comparison per prefix
 of that principal, without allocation. Rules are not reloaded: a rolling restart fails no append, and it also ends the
