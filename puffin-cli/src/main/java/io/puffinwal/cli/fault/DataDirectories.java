@@ -2,6 +2,7 @@ package io.puffinwal.cli.fault;
 
 import java.io.IOException;
 import java.io.RandomAccessFile;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
@@ -9,9 +10,13 @@ import java.util.List;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 
-/** Disk faults on a stopped node's data directory. They assume nothing about its format. */
+/** Disk faults on the data directory of a node or a ZooKeeper server. */
 public final class DataDirectories {
   private static final int MAX_OFFSET_DRAWS = 64;
+  private static final int BLOCK_BYTES = 4096;
+
+  /** The name prefix of a node's journal files. The file number follows it. */
+  static final String JOURNAL_PREFIX = "journal-";
 
   private DataDirectories() {}
 
@@ -43,9 +48,7 @@ public final class DataDirectories {
    */
   static String flipRandomBit(Path directory, RandomGenerator random) throws IOException {
     List<Path> files =
-        listPaths(directory).stream()
-            .filter(path -> Files.isRegularFile(path) && path.toFile().length() > 0)
-            .toList();
+ listFiles(directory, "");
     Path path = files.get(random.nextInt(files.size()));
     try (var file = new RandomAccessFile(path.toFile(), "rw")) {
       long offset = 0;
@@ -59,6 +62,43 @@ public final class DataDirectories {
       file.seek(offset);
       file.write(value ^ (1 << bit));
       return "%s offset=%d bit=%d".formatted(directory.relativize(path), offset, bit);
+    }
+  }
+
+  /**
+   * Flips a bit in the checksum of the journal's last batch, which then looks like a torn write. A
+   * batch starts at a block boundary, with its checksum and its own offset in the journal.
+   *
+   * @return the file name and offset
+   */
+  static String flipBitInLastBatch(Path directory) throws IOException {
+    for (Path path : listFiles(directory, JOURNAL_PREFIX).reversed()) {
+      long fileNumber =
+          Long.parseLong(path.getFileName().toString().substring(JOURNAL_PREFIX.length()));
+      try (var file = new RandomAccessFile(path.toFile(), "rw")) {
+        byte[] header = new byte[2 * Long.BYTES];
+        for (long offset = file.length() - BLOCK_BYTES; offset >= 0; offset -= BLOCK_BYTES) {
+          file.seek(offset);
+          file.readFully(header);
+          if (ByteBuffer.wrap(header).getLong(Long.BYTES) == fileNumber * file.length() + offset) {
+            file.seek(offset);
+            file.write(header[0] ^ 1);
+            return "%s offset=%d".formatted(path.getFileName(), offset);
+          }
+        }
+      }
+    }
+    throw new IOException("The journal has no batch: directory=" + directory);
+  }
+
+  /** Returns the non-empty files whose names start with {@code namePrefix}, sorted by name. */
+  static List<Path> listFiles(Path directory, String namePrefix) throws IOException {
+    try (Stream<Path> paths = Files.list(directory)) {
+      return paths
+          .filter(path -> path.getFileName().toString().startsWith(namePrefix))
+          .filter(path -> Files.isRegularFile(path) && path.toFile().length() > 0)
+          .sorted()
+          .toList();
     }
   }
 

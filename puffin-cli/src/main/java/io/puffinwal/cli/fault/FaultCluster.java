@@ -10,6 +10,7 @@ import io.puffinwal.cli.proxy.ZoneLink;
 import io.puffinwal.cli.proxy.ZoneProxy;
 import io.puffinwal.console.CommandException;
 import io.puffinwal.console.Polling;
+import io.puffinwal.storage.engine.DataDirectory;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -18,6 +19,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -38,9 +40,16 @@ final class FaultCluster implements AutoCloseable {
   /** The nodes that were stopped on purpose. Any other node that is not running has crashed. */
   private final Set<String> stoppedNodeIds = new HashSet<>();
 
+  /** The nodes that may exit by themselves until the cluster is next healthy. */
+  private final Set<LocalNode> supervisedNodes = new HashSet<>();
+
+  private final ReadErrorAgent readErrorAgent;
+
   private FaultCluster(LocalCluster cluster, Duration zoneRoundTrip) throws IOException {
     this.cluster = cluster;
     zoneCount = cluster.getLayout().getSpec().zoneCount();
+    readErrorAgent = new ReadErrorAgent(getDirectory().resolve("read-errors"));
+    cluster.setNodeJvmOptions(List.of(readErrorAgent.createJvmOption()));
     proxy = ZoneProxy.start(cluster.getLayout().getRoutes(), zoneCount + 1, zoneRoundTrip);
   }
 
@@ -65,6 +74,18 @@ final class FaultCluster implements AutoCloseable {
 
   ZoneProxy getProxy() {
     return proxy;
+  }
+
+  ReadErrorAgent getReadErrorAgent() {
+    return readErrorAgent;
+  }
+
+  Path getDirectory() {
+    return cluster.getLayout().getDirectory();
+  }
+
+  Path getZooKeeperDirectory(int zoneIndex) {
+    return getDirectory().resolve("zookeeper").resolve(getZoneNodes(zoneIndex).getFirst().zone());
   }
 
   int getZoneCount() {
@@ -128,40 +149,63 @@ final class FaultCluster implements AutoCloseable {
   void startNodes(List<LocalNode> nodes) throws IOException {
     for (LocalNode node : nodes) {
       if (stoppedNodeIds.remove(node.id())) {
-        cluster.startNode(node);
+        startNode(node);
       }
     }
+  }
+
+  /**
+   * Allows {@code node} to exit by itself, as it may after a disk fault. {@link #waitUntilHealthy}
+   * restarts it as a supervisor would, and ends this permission.
+   */
+  void superviseNode(LocalNode node) {
+    supervisedNodes.add(node);
   }
 
   void pauseNodes(List<LocalNode> nodes) throws IOException, InterruptedException {
-    for (LocalNode node : nodes) {
-      if (node.process().isRunning()) {
-        Signals.pauseProcess(node.process().getPid());
-      }
-    }
+    pauseProcesses(nodes.stream().map(LocalNode::process).toList());
   }
 
   void resumeNodes(List<LocalNode> nodes) throws IOException, InterruptedException {
-    for (LocalNode node : nodes) {
-      if (node.process().isRunning()) {
-        Signals.resumeProcess(node.process().getPid());
+    resumeProcesses(nodes.stream().map(LocalNode::process).toList());
+  }
+
+  static void pauseProcesses(List<BackgroundProcess> processes)
+      throws IOException, InterruptedException {
+    for (BackgroundProcess process : processes) {
+      if (process.isRunning()) {
+        Signals.pauseProcess(process.getPid());
       }
     }
   }
 
-  /** Copies a running node's data directory, which it pauses meanwhile, for {@link #rollBack}. */
-  void saveSnapshot(LocalNode node) throws IOException, InterruptedException {
-    pauseNodes(List.of(node));
-    DataDirectories.replaceContents(node.dataDirectory(), getSnapshotDirectory());
-    resumeNodes(List.of(node));
+  static void resumeProcesses(List<BackgroundProcess> processes)
+      throws IOException, InterruptedException {
+    for (BackgroundProcess process : processes) {
+      if (process.isRunning()) {
+        Signals.resumeProcess(process.getPid());
+      }
+    }
   }
 
-  /** Kills {@code node}, and restores the data directory of {@link #saveSnapshot}. */
-  void rollBack(LocalNode node) throws IOException {
-    killNodes(List.of(node));
-    DataDirectories.replaceContents(getSnapshotDirectory(), node.dataDirectory());
-    DataDirectories.deleteContents(getSnapshotDirectory());
-    Files.delete(getSnapshotDirectory());
+  /** Returns the processes of a zone's nodes, followed by its ZooKeeper server. */
+  List<BackgroundProcess> getZoneProcesses(int zoneIndex) {
+    return Stream.concat(
+            getZoneNodes(zoneIndex).stream().map(LocalNode::process),
+            Stream.of(cluster.getZooKeepers().get(zoneIndex)))
+        .toList();
+  }
+
+  /** Kills a zone's nodes and its ZooKeeper server. */
+  void killZone(int zoneIndex) {
+    killNodes(getZoneNodes(zoneIndex));
+    cluster.getZooKeepers().get(zoneIndex).kill();
+  }
+
+  /** Starts a zone's ZooKeeper server and nodes, and does not wait for them. */
+  void startZone(int zoneIndex) throws IOException {
+    cluster.startZooKeeper(zoneIndex);
+    startNodes(getZoneNodes(zoneIndex));
   }
 
   /** Kills {@code nodes}, and empties their data directories. */
@@ -184,14 +228,16 @@ final class FaultCluster implements AutoCloseable {
   }
 
   /** Waits until the cluster is healthy. Throws {@link CommandException} with the causes if not. */
-  void waitUntilHealthy() {
+  void waitUntilHealthy() throws IOException {
     long deadlineNanos = System.nanoTime() + HEALTH_TIMEOUT.toNanos();
     try (AdminConnection connection = cluster.connectAdmin()) {
       while (true) {
+        restartSupervisedNodes();
         HealthSummary summary =
             HealthSummary.waitUntilHealthy(connection.getAdmin(), HEALTH_REPORT_INTERVAL);
         verifyNoCrash();
         if (summary.healthy()) {
+          supervisedNodes.clear();
           return;
         }
         String causes = summary.formatText().strip();
@@ -207,7 +253,7 @@ final class FaultCluster implements AutoCloseable {
   /** Throws {@link CommandException} if a node has exited by itself. */
   void verifyNoCrash() {
     for (LocalNode node : getNodes()) {
-      if (!stoppedNodeIds.contains(node.id()) && !node.process().isRunning()) {
+      if (!stoppedNodeIds.contains(node.id()) && !supervisedNodes.contains(node) && !node.process().isRunning()) {
         throw new CommandException(
             "Node %s exited by itself; see %s".formatted(node.id(), node.process().getLogFile()));
       }
@@ -220,7 +266,19 @@ final class FaultCluster implements AutoCloseable {
     proxy.close();
   }
 
-  private Path getSnapshotDirectory() {
-    return cluster.getLayout().getDirectory().resolve("snapshot");
+  private void restartSupervisedNodes() throws IOException {
+    for (LocalNode node : supervisedNodes) {
+      if (!stoppedNodeIds.contains(node.id()) && !node.process().isRunning()) {
+        startNode(node);
+      }
+    }
+  }
+
+  /** Treats a data directory without a manifest as a disk that the operator replaces. */
+  private void startNode(LocalNode node) throws IOException {
+    if (!DataDirectory.isFormatted(node.dataDirectory())) {
+      DataDirectories.deleteContents(node.dataDirectory());
+    }
+    cluster.startNode(node);
   }
 }

@@ -166,9 +166,10 @@ record FaultFactory(
   }
 
   private void rollBack(LocalNode node) throws IOException, InterruptedException {
-    cluster.saveSnapshot(node);
+    Snapshot snapshot = Snapshot.saveNode(cluster, node);
     Thread.sleep(ROLLBACK_DISTANCE);
-    cluster.rollBack(node);
+    cluster.killNodes(List.of(node));
+    snapshot.restoreFiles();
   }
 
   private List<LocalNode> listMajorityNodes(int firstZone) {

@@ -151,7 +151,7 @@ final class FaultRun {
     }
   }
 
-  private void waitUntilHealthy() {
+  private void waitUntilHealthy() throws IOException {
     long startNanos = System.nanoTime();
     factory.cluster().waitUntilHealthy();
     long waitMs = Duration.ofNanos(System.nanoTime() - startNanos).toMillis();

@@ -3,7 +3,11 @@ package io.puffinwal.cli.fault;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.puffinwal.bench.history.record.Payloads;
+import io.puffinwal.cli.admin.AdminConnection;
 import io.puffinwal.cli.local.LocalClusterSpec;
+import io.puffinwal.cli.local.LocalNode;
+import io.puffinwal.console.Polling;
+import io.puffinwal.server.admin.ClusterAdmin;
 import io.puffinwal.client.LogReader;
 import io.puffinwal.client.LogRecord;
 import io.puffinwal.client.LogWriter;
@@ -28,6 +32,7 @@ import org.junit.jupiter.api.io.TempDir;
 abstract class ClusterFixture {
   static final Duration OPERATION_TIMEOUT = Duration.ofSeconds(60);
   static final Duration ZONE_ROUND_TRIP = Duration.ofMillis(2);
+  private static final Duration DRAIN_TIMEOUT = Duration.ofMinutes(3);
 
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)
   Path directory;
@@ -44,8 +49,12 @@ abstract class ClusterFixture {
   }
 
   void startCluster(int nodesPerZone) throws IOException {
+    startCluster(createSpec(nodesPerZone));
+  }
+
+  void startCluster(LocalClusterSpec spec) throws IOException {
     cluster =
-        closeAfterTest(FaultCluster.start(directory, createSpec(nodesPerZone), ZONE_ROUND_TRIP));
+        closeAfterTest(FaultCluster.start(directory, spec, ZONE_ROUND_TRIP));
     client = createClient(OPERATION_TIMEOUT);
   }
 
@@ -57,6 +66,20 @@ abstract class ClusterFixture {
   /** Starts a process in the client zone, whose links a test can block separately. */
   ScriptedWriter startWriterProcess(String log) throws IOException {
     return closeAfterTest(new ScriptedWriter(cluster, log));
+  }
+
+  ClusterAdmin connectAdmin() {
+    return closeAfterTest(
+            new AdminConnection(cluster.getCluster().getEndpoints(), null, OPERATION_TIMEOUT))
+        .getAdmin();
+  }
+
+  static void drainNode(ClusterAdmin admin, LocalNode node) {
+    admin.drainNode(node.id());
+    assertThat(
+            Polling.waitUntil(() -> admin.getDrainProgress(node.id()).isComplete(), DRAIN_TIMEOUT))
+        .as("drain of node=%s", node.id())
+        .isTrue();
   }
 
   <T extends AutoCloseable> T closeAfterTest(T resource) {

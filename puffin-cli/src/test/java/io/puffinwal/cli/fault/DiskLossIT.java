@@ -35,19 +35,18 @@ class DiskLossIT extends ClusterFixture {
     LocalNode nodeA = cluster.getZoneNodes(ZONE_A).getFirst();
     ScriptedWriter oldWriter = startWriterProcess(OLD_LOG);
     oldWriter.commitAppends(100);
-    cluster.saveSnapshot(nodeA);
+    Snapshot snapshot = Snapshot.saveNode(cluster, nodeA);
     cluster.waitUntilHealthy();
 
     FaultCluster.setBlocked(cluster.getZoneLinks(ZONE_C), true);
     ScriptedWriter newWriter = startWriterProcess(NEW_LOG);
     oldWriter.commitAppendsAndHalt(100);
     newWriter.commitAppendsAndHalt(50);
-    // The fault model requires that the node has recorded its journal offset since the snapshot.
-    Thread.sleep(Duration.ofSeconds(3));
     if (fault == FaultKind.WIPE_NODE) {
       cluster.wipeNodes(List.of(nodeA));
     } else {
-      cluster.rollBack(nodeA);
+      cluster.killNodes(List.of(nodeA));
+      snapshot.restoreFiles();
     }
     FaultCluster.setBlocked(cluster.getZoneLinks(ZONE_B), true);
     cluster.getProxy().closeConnections();

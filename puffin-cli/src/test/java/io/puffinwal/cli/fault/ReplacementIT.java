@@ -10,8 +10,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class ReplacementIT extends SteadyLoadFixture {
-  private static final Duration DRAIN_TIMEOUT = Duration.ofMinutes(3);
-
   @Test
   void losesNoRecordWhenEveryDiskIsReplaced() throws Exception {
     startLoad(1);
@@ -46,13 +44,5 @@ class ReplacementIT extends SteadyLoadFixture {
     }
 
     verifyAllRecords();
-  }
-
-  private static void drainNode(ClusterAdmin admin, LocalNode node) {
-    admin.drainNode(node.id());
-    assertThat(
-            Polling.waitUntil(() -> admin.getDrainProgress(node.id()).isComplete(), DRAIN_TIMEOUT))
-        .as("drain of node=%s", node.id())
-        .isTrue();
   }
 }

@@ -38,10 +38,4 @@ abstract class SteadyLoadFixture extends ClusterFixture {
     load.stopAndVerify(reader);
     assertLogEquals(reader, IDLE_LOG, idleEpoch, IDLE_RECORD_COUNT);
   }
-
-  ClusterAdmin connectAdmin() {
-    return closeAfterTest(
-            new AdminConnection(cluster.getCluster().getEndpoints(), null, OPERATION_TIMEOUT))
-        .getAdmin();
-  }
 }

@@ -1,0 +1,113 @@
+package io.puffinwal.cli.fault;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.puffinwal.client.AppendOutcome;
+import io.puffinwal.client.LogWriter;
+import io.puffinwal.cli.admin.AdminConnection;
+import io.puffinwal.cli.admin.HealthSummary;
+import io.puffinwal.cli.local.LocalNode;
+import io.puffinwal.console.Polling;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** A node's data files are unreadable or missing. */
+class FileFaultIT extends ClusterFixture {
+  private static final String LOG = "payments";
+
+  @Test
+  void keepsEveryLogAfterOneStartWithReadErrors() throws Exception {
+    startCluster(1);
+    List<String> logs = IntStream.range(0, 20).mapToObj(index -> "log-" + index).toList();
+    for (int start = 0; start < 15; start += 3) {
+      for (String log : logs) {
+        try (LogWriter writer = client.openWriter(log).join()) {
+          appendRecords(writer, start, start + 3).getLast().join();
+          writer.truncateLog(start).join();
+        }
+      }
+    }
+    LocalNode node = cluster.getNodes().getFirst();
+    cluster.stopNode(node);
+    Files.writeString(node.configFile(), "warmUpDuration: 0s\n", StandardOpenOption.APPEND);
+
+    for (Path file : listJournalFiles(node)) {
+      cluster.getReadErrorAgent().injectReadErrors(file);
+    }
+    cluster.superviseNode(node);
+    cluster.startNodes(List.of(node));
+    assertThat(Polling.waitUntil(() -> !node.process().isRunning() || isHealthy(), OPERATION_TIMEOUT))
+        .as("the node exits or rejoins")
+        .isTrue();
+    cluster.stopNode(node);
+    cluster.getReadErrorAgent().clearReadErrors();
+    cluster.startNodes(List.of(node));
+    cluster.waitUntilHealthy();
+
+    // Every quorum now includes the node that had the read errors.
+    cluster.killNodes(cluster.getZoneNodes(2));
+    for (String log : logs) {
+      assertThat(client.openReader(log).readRecords(12, 15, 4 << 20).join())
+          .isEqualTo(createRecords(log, 5, 12, 15));
+      assertThat(client.openWriter(log).join().getSettledEndSequence()).isEqualTo(15);
+      assertThat(client.resolveAppend(log, 5, 14).join()).isEqualTo(AppendOutcome.COMMITTED);
+    }
+  }
+
+  @Test
+  void repairsDeletedJournalFileBeforeHealthSucceeds() throws Exception {
+    startCluster(createSpec(1).withNodeCapacityBytes(128L << 20));
+    LogWriter writer = client.openWriter(LOG).join();
+    for (int start = 0; start < 9_000; start += 1_000) {
+      appendRecords(writer, start, start + 1_000).getLast().join();
+    }
+    // A checkpoint starts after an eighth of the capacity, so no restart replays the oldest file.
+    LogWriter paddingWriter = client.openWriter("padding").join();
+    for (int recordIndex = 0; recordIndex < 40; recordIndex++) {
+      paddingWriter.appendRecord(new byte[1 << 20]).join();
+    }
+
+    for (LocalNode node : cluster.getNodes()) {
+      cluster.waitUntilHealthy();
+      cluster.killNodes(List.of(node));
+      Files.delete(listJournalFiles(node).getFirst());
+      cluster.startNodes(List.of(node));
+    }
+    cluster.waitUntilHealthy();
+
+    assertLogEquals(client, LOG, writer.getEpoch(), 9_000);
+  }
+
+  @Test
+  void failsHealthWhenFilesOfRunningNodeAreUnlinked() throws Exception {
+    startCluster(1);
+    LogWriter writer = client.openWriter(LOG).join();
+    appendRecords(writer, 0, 100).getLast().join();
+    cluster.waitUntilHealthy();
+    LocalNode node = cluster.getNodes().getFirst();
+
+    cluster.superviseNode(node);
+    DataDirectories.deleteContents(node.dataDirectory());
+
+    assertThat(Polling.waitUntil(() -> !isHealthy(), OPERATION_TIMEOUT)).as("health fails").isTrue();
+    cluster.waitUntilHealthy();
+    cluster.killNodes(cluster.getZoneNodes(1));
+    assertLogEquals(client, LOG, writer.getEpoch(), 100);
+  }
+
+  private boolean isHealthy() {
+    try (AdminConnection connection = cluster.getCluster().connectAdmin()) {
+      return HealthSummary.waitUntilHealthy(connection.getAdmin(), Duration.ZERO).healthy();
+    }
+  }
+
+  private static List<Path> listJournalFiles(LocalNode node) throws IOException {
+    return DataDirectories.listFiles(node.dataDirectory(), DataDirectories.JOURNAL_PREFIX);
+  }
+}
