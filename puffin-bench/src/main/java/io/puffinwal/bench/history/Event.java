@@ -22,6 +22,12 @@ public sealed interface Event {
     FINAL
   }
 
+  /** An open starts. */
+  record OpenIntent() implements Event {}
+
+  /** The writer of {@code epoch} stopped because it was fenced. */
+  record Fenced(long epoch) implements Event {}
+
   /** An open returned {@code epoch} and the retained range. The epoch appends from {@code end}. */
   record Opened(long epoch, long start, long end) implements Event {}
 
@@ -33,6 +39,9 @@ public sealed interface Event {
 
   /** A range of appends was resolved to committed or absent. */
   record Resolved(long epoch, long start, long end, boolean committed) implements Event {}
+
+  /** A resolution had no answer: the outcome is {@code expired}, or else not yet known. */
+  record Unresolved(long epoch, long sequence, boolean expired) implements Event {}
 
   /** A tail query returned the retained range. */
   record TailQueried(long start, long end) implements Event {}
@@ -63,6 +72,9 @@ public sealed interface Event {
 
   /** The recorder saw a violation that needs no other entry, such as wrong bytes. */
   record Anomaly(Rule rule, String description) implements Event {}
+
+  /** A callback or a subscriber of the recorder throws on purpose. */
+  record CallbackThrew() implements Event {}
 
   /** A fault was active for the duration of the entry. */
   record FaultInjected(String description) implements Event {}

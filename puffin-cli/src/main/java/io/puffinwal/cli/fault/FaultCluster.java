@@ -33,6 +33,9 @@ final class FaultCluster implements AutoCloseable {
   private static final Duration HEALTH_REPORT_INTERVAL = Duration.ofSeconds(5);
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(60);
 
+  /** Also limits direct memory, so that a faulty client can reach the limit on any machine. */
+  private static final String NODE_HEAP_OPTION = "-Xmx1g";
+
   private final LocalCluster cluster;
   private final ZoneProxy proxy;
   private final int zoneCount;
@@ -44,12 +47,14 @@ final class FaultCluster implements AutoCloseable {
   private final Set<LocalNode> supervisedNodes = new HashSet<>();
 
   private final ReadErrorAgent readErrorAgent;
+  private final CommandLauncher launcher;
 
   private FaultCluster(LocalCluster cluster, Duration zoneRoundTrip) throws IOException {
     this.cluster = cluster;
     zoneCount = cluster.getLayout().getSpec().zoneCount();
+    launcher = new CommandLauncher(cluster.getLayout());
     readErrorAgent = new ReadErrorAgent(getDirectory().resolve("read-errors"));
-    cluster.setNodeJvmOptions(List.of(readErrorAgent.createJvmOption()));
+    cluster.setNodeJvmOptions(List.of(NODE_HEAP_OPTION, readErrorAgent.createJvmOption()));
     proxy = ZoneProxy.start(cluster.getLayout().getRoutes(), zoneCount + 1, zoneRoundTrip);
   }
 
@@ -78,6 +83,10 @@ final class FaultCluster implements AutoCloseable {
 
   ReadErrorAgent getReadErrorAgent() {
     return readErrorAgent;
+  }
+
+  CommandLauncher getLauncher() {
+    return launcher;
   }
 
   Path getDirectory() {
@@ -227,6 +236,10 @@ final class FaultCluster implements AutoCloseable {
     }
   }
 
+  void wipeZooKeepers() throws IOException {}
+
+  void rebuildMetadata() throws IOException, InterruptedException {}
+
   /** Waits until the cluster is healthy. Throws {@link CommandException} with the causes if not. */
   void waitUntilHealthy() throws IOException {
     long deadlineNanos = System.nanoTime() + HEALTH_TIMEOUT.toNanos();
@@ -262,6 +275,7 @@ final class FaultCluster implements AutoCloseable {
 
   @Override
   public void close() throws IOException {
+    launcher.close();
     cluster.close();
     proxy.close();
   }

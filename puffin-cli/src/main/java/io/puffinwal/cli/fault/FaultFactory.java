@@ -20,12 +20,9 @@ record FaultFactory(
     RecorderProcesses recorders,
     HistoryWriter history,
     Consumer<String> progress,
+    DiskFaults diskFaults,
     SplittableRandom random) {
-  /** Far longer than the interval at which a node records its journal offset in ZooKeeper. */
-  private static final Duration ROLLBACK_DISTANCE = Duration.ofSeconds(3);
-
   private static final Duration QUORUM_LOSS_DURATION = Duration.ofSeconds(2);
-  private static final int FLIPPED_BIT_COUNT = 3;
   private static final int MAX_DELAY_MS = 400;
 
   Fault createFault(FaultKind kind) {
@@ -37,10 +34,20 @@ record FaultFactory(
     String pairName = zoneName + " otherZone=" + otherZone;
     String nodeName = kind + " node=" + node.id();
     return switch (kind) {
-      case WIPE_NODE -> createWipe(nodeName, List.of(node));
-      case WIPE_ZONE -> createWipe(zoneName, zoneNodes);
-      case ROLL_BACK_NODE -> createRestart(nodeName, List.of(node), () -> rollBack(node));
-      case CORRUPT_NODE -> createCorruption(nodeName, node);
+      case FILL_DISKS, STALL_READS, LEAK_CONNECTIONS -> ClientFaults.createFault(cluster, kind);
+      case WIPE_NODE -> diskFaults.createWipe(nodeName, List.of(node));
+      case WIPE_ZONE -> diskFaults.createWipe(zoneName, zoneNodes);
+      case ROLL_BACK_NODE -> diskFaults.createNodeRollback(nodeName, node);
+      case CORRUPT_NODE -> diskFaults.createCorruption(nodeName, node);
+      case ROLL_BACK_ZONE -> diskFaults.createZoneRollback(pairName, zone, otherZone);
+      case CORRUPT_LAST_BATCH -> diskFaults.createLastBatchCorruption(pairName, zone, otherZone);
+      case FAIL_READS -> diskFaults.createReadErrors(nodeName, node, false);
+      case FAIL_READS_AT_START -> diskFaults.createReadErrors(nodeName, node, true);
+      case DELETE_FILES -> diskFaults.createDeletion(nodeName, node);
+      case UNLINK_FILES -> diskFaults.createUnlink(nodeName, node);
+      case CLONE_NODE -> diskFaults.createClone(nodeName, node);
+      case RESTORE_ZOOKEEPER -> diskFaults.createZooKeeperRestore(nodeName, node);
+      case WIPE_ZOOKEEPER -> diskFaults.createZooKeeperWipe(kind.name());
       case KILL_NODE -> createKill(nodeName, List.of(node));
       case KILL_ZONE -> createKill(zoneName, zoneNodes);
       case KILL_CLUSTER -> createClusterKill(kind.name());
@@ -86,10 +93,6 @@ record FaultFactory(
     return createRestart(description, nodes, () -> cluster.killNodes(nodes));
   }
 
-  private Fault createWipe(String description, List<LocalNode> nodes) {
-    return createRestart(description, nodes, () -> cluster.wipeNodes(nodes));
-  }
-
   private Fault createClusterKill(String description) {
     return new Fault(
         description,
@@ -100,21 +103,6 @@ record FaultFactory(
         () -> {
           cluster.startNodes(cluster.getNodes());
           cluster.startZooKeepers();
-        });
-  }
-
-  private Fault createCorruption(String description, LocalNode node) {
-    // The number of draws depends on the disk's contents, and must not change the schedule.
-    SplittableRandom offsetRandom = random.split();
-    return createRestart(
-        description,
-        List.of(node),
-        () -> {
-          cluster.killNodes(List.of(node));
-          for (int flip = 0; flip < FLIPPED_BIT_COUNT; flip++) {
-            progress.accept(
-                "flipped " + DataDirectories.flipRandomBit(node.dataDirectory(), offsetRandom));
-          }
         });
   }
 
@@ -160,16 +148,12 @@ record FaultFactory(
           fault.injection().runAction();
           long startMicros = HistoryWriter.getTimeMicros();
           Thread.sleep(QUORUM_LOSS_DURATION);
-          history.writeEvent(HistoryEntry.NO_LOG, startMicros, new Event.QuorumLost());
+          // A clone is neither paused nor behind the proxy, so it may complete a majority.
+          if (!diskFaults.hasClone()) {
+            history.writeEvent(HistoryEntry.NO_LOG, startMicros, new Event.QuorumLost());
+          }
         },
         fault.removal());
-  }
-
-  private void rollBack(LocalNode node) throws IOException, InterruptedException {
-    Snapshot snapshot = Snapshot.saveNode(cluster, node);
-    Thread.sleep(ROLLBACK_DISTANCE);
-    cluster.killNodes(List.of(node));
-    snapshot.restoreFiles();
   }
 
   private List<LocalNode> listMajorityNodes(int firstZone) {

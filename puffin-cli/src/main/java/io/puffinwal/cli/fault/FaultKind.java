@@ -2,10 +2,22 @@ package io.puffinwal.cli.fault;
 
 /** The faults of {@code verify faults}. A round has at most one fault of each {@link Category}. */
 enum FaultKind {
+  FILL_DISKS(Category.CLIENT),
+  STALL_READS(Category.CLIENT),
+  LEAK_CONNECTIONS(Category.CLIENT),
   WIPE_NODE(Category.DISK),
   WIPE_ZONE(Category.DISK),
   ROLL_BACK_NODE(Category.DISK),
   CORRUPT_NODE(Category.DISK),
+  ROLL_BACK_ZONE(Category.DISK),
+  CORRUPT_LAST_BATCH(Category.DISK),
+  FAIL_READS(Category.DISK),
+  FAIL_READS_AT_START(Category.DISK),
+  DELETE_FILES(Category.DISK),
+  UNLINK_FILES(Category.DISK),
+  CLONE_NODE(Category.DISK),
+  RESTORE_ZOOKEEPER(Category.DISK),
+  WIPE_ZOOKEEPER(Category.DISK),
   KILL_NODE(Category.PROCESS),
   KILL_ZONE(Category.PROCESS),
   KILL_CLUSTER(Category.PROCESS),
@@ -27,6 +39,7 @@ enum FaultKind {
 
   /** What a fault acts on, with the probability that a round includes such a fault. */
   enum Category {
+    CLIENT(0.1),
     DISK(0.35),
     PROCESS(0.6),
     NETWORK(0.6),
@@ -37,6 +50,11 @@ enum FaultKind {
 
     Category(double probability) {
       this.probability = probability;
+    }
+
+    /** Returns whether such a fault is injected first, and the cluster is healthy around its round. */
+    boolean requiresHealthyCluster() {
+      return this == CLIENT || this == DISK;
     }
   }
 

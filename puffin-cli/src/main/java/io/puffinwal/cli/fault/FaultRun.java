@@ -1,5 +1,6 @@
 package io.puffinwal.cli.fault;
 
+import io.puffinwal.bench.history.Rule;
 import io.puffinwal.bench.history.Event;
 import io.puffinwal.bench.history.HistoryEntry;
 import io.puffinwal.bench.history.HistoryReader;
@@ -21,13 +22,8 @@ import java.util.function.Consumer;
  * Starts a cluster, injects rounds of overlapping faults under load, and checks the history. The
  * seed determines the faults, their targets and their delays, but not the processes' timing.
  *
- * <p>The rounds stay within the fault model of docs/guarantees.md:
- *
- * <ul>
- *   <li>A round damages disks in one zone at most, and the cluster is healthy before and after it.
- *   <li>The disk fault comes first, so a rollback always passes the node's recorded offset.
- *   <li>Corruption can hit the latest synced writes, so no other zone fails in the same round.
- * </ul>
+ * <p>The rounds stay within the fault model of docs/guarantees.md: a round damages the nodes' disks
+ * in one zone at most, and the cluster is healthy before and after it.
  */
 final class FaultRun {
   /** All processes share one clock, and each reads its offset to the wall clock once. */
@@ -76,10 +72,11 @@ final class FaultRun {
       throws IOException, InterruptedException {
     try (var cluster =
             FaultCluster.start(settings.directory(), settings.spec(), settings.zoneRoundTrip());
-        var recorders = new RecorderProcesses(cluster.getCluster().getLayout(), settings);
         var history = new HistoryWriter(settings.getHistoryDirectory())) {
       var random = new SplittableRandom(settings.seed());
-      new FaultRun(settings, new FaultFactory(cluster, recorders, history, progress, random))
+      var diskFaults = new DiskFaults(cluster, progress, new SplittableRandom(settings.seed()).split());
+      var recorders = new RecorderProcesses(cluster.getLauncher(), settings);
+      new FaultRun(settings, new FaultFactory(cluster, recorders, history, progress, diskFaults, random))
           .runRounds();
     }
     return HistoryChecker.checkHistory(
@@ -98,9 +95,23 @@ final class FaultRun {
     }
     waitUntilHealthy();
     runStablePeriod(settings.stableDuration());
-    factory.progress().accept("final read");
-    factory.recorders().runFinalRead();
-    factory.cluster().verifyNoCrash();
+    for (int zone = 0; zone < factory.cluster().getZoneCount(); zone++) {
+      runFinalReadWithoutZone(zone);
+    }
+  }
+
+  /** Checks that health means what it promises: any one zone can be taken down next. */
+  private void runFinalReadWithoutZone(int zone) throws IOException, InterruptedException {
+    FaultCluster cluster = factory.cluster();
+    cluster.startNodes(cluster.getNodes());
+    waitUntilHealthy();
+    factory.progress().accept("final read without zone=" + zone);
+    cluster.killNodes(cluster.getZoneNodes(zone));
+    if (!factory.recorders().runFinalRead((zone + 1) % cluster.getZoneCount())) {
+      String description = "The cluster was healthy, but the final read failed without zone=" + zone;
+      factory.history().writeEvent(HistoryEntry.NO_LOG, new Event.Anomaly(Rule.PROGRESS, description));
+    }
+    cluster.verifyNoCrash();
   }
 
   /** Returns at least one kind, in the order of {@link Category}. */
@@ -111,8 +122,7 @@ final class FaultRun {
         List<FaultKind> candidates =
             settings.kinds().stream().filter(kind -> kind.category == category).toList();
         if (!candidates.isEmpty()
-            && random.nextDouble() < category.probability
-            && (category == Category.WRITER || !kinds.contains(FaultKind.CORRUPT_NODE))) {
+            && random.nextDouble() < category.probability) {
           kinds.add(candidates.get(random.nextInt(candidates.size())));
         }
       }
@@ -121,10 +131,12 @@ final class FaultRun {
   }
 
   private void runRound(List<FaultKind> kinds) throws IOException, InterruptedException {
-    boolean damagesDisk = kinds.getFirst().category == Category.DISK;
+    int orderedCount = (int) kinds.stream().filter(kind -> kind.category.requiresHealthyCluster()).count();
     List<Fault> faults = new ArrayList<>(kinds.stream().map(factory::createFault).toList());
-    Collections.shuffle(faults.subList(damagesDisk ? 1 : 0, faults.size()), random);
-    if (damagesDisk) {
+    // A client's logs can be deleted only after the metadata is rebuilt.
+    List<Fault> recoveryOrder = List.copyOf(faults.reversed());
+    Collections.shuffle(faults.subList(orderedCount, faults.size()), random);
+    if (orderedCount > 0) {
       waitUntilHealthy();
     }
     long startMicros = HistoryWriter.getTimeMicros();
@@ -145,8 +157,11 @@ final class FaultRun {
               HistoryEntry.NO_LOG, startMicros, new Event.FaultInjected(fault.description()));
       Thread.sleep(random.nextInt(2 * MAX_STEP_INTERVAL_MS));
     }
+    for (Fault fault : recoveryOrder) {
+      fault.recovery().runAction();
+    }
     // Otherwise the next round hits a cluster that is still recovering.
-    if (random.nextBoolean() || damagesDisk) {
+    if (random.nextBoolean() || orderedCount > 0) {
       waitUntilHealthy();
     }
   }

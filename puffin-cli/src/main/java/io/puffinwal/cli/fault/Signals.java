@@ -31,7 +31,8 @@ final class Signals {
     }
   }
 
-  private static boolean isStopped(long pid) {
+  /** Returns whether the process is paused or has exited. */
+  static boolean isStopped(long pid) {
     try (Stream<Path> threads = Files.list(Path.of("/proc", Long.toString(pid), "task"))) {
       for (Path thread : threads.toList()) {
         // The format is "pid (name) state ...".

@@ -13,6 +13,7 @@ import picocli.CommandLine.Command;
       RecordCommand.class,
       FinalReadCommand.class,
       CheckCommand.class,
-      FaultsCommand.class
+      FaultsCommand.class,
+      FaultyClientCommand.class
     })
 public final class VerifyCommand {}

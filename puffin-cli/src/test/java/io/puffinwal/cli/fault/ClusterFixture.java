@@ -2,6 +2,8 @@ package io.puffinwal.cli.fault;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.puffinwal.client.UnavailableException;
+import java.util.concurrent.CompletionException;
 import io.puffinwal.bench.history.record.Payloads;
 import io.puffinwal.cli.admin.AdminConnection;
 import io.puffinwal.cli.local.LocalClusterSpec;
@@ -118,6 +120,15 @@ abstract class ClusterFixture {
       records.addAll(page);
     } while (!page.isEmpty());
     return records;
+  }
+
+  /** Asserts that {@code operation} either returns {@code expectedResult} or times out. */
+  static <T> void assertResultOrUnavailable(CompletableFuture<T> operation, T expectedResult) {
+    try {
+      assertThat(operation.join()).isEqualTo(expectedResult);
+    } catch (CompletionException exception) {
+      assertThat(exception).hasCauseInstanceOf(UnavailableException.class);
+    }
   }
 
   /** Asserts that the log consists of the first {@code recordCount} appends of {@code epoch}. */

@@ -38,11 +38,7 @@ class RestoredMetadataIT extends ClusterFixture {
     PuffinClient earlyClient = createClient(Duration.ofSeconds(20));
     for (CompletableFuture<LogRange> range :
         LOGS.stream().map(log -> earlyClient.openReader(log).getRange()).toList()) {
-      try {
-        assertThat(range.join().endSequenceExclusive()).isEqualTo(3);
-      } catch (CompletionException exception) {
-        assertThat(exception).hasCauseInstanceOf(UnavailableException.class);
-      }
+      assertResultOrUnavailable(range.thenApply(LogRange::endSequenceExclusive), 3L);
     }
 
     //REBUILD

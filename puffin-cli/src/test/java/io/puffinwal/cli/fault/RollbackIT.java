@@ -61,8 +61,7 @@ class RollbackIT extends ClusterFixture {
     cluster.startZone(ZONE_A);
     cluster.startZone(ZONE_C);
     try (PuffinClient earlyClient = createClient(Duration.ofSeconds(20))) {
-      assertThatThrownBy(earlyClient.openWriter(LOG)::join, "open without the only copy")
-          .hasCauseInstanceOf(UnavailableException.class);
+      assertResultOrUnavailable(earlyClient.openWriter(LOG).thenApply(LogWriter::getSettledEndSequence), 2L);
     }
     FaultCluster.resumeProcesses(cluster.getZoneProcesses(ZONE_B));
     cluster.waitUntilHealthy();

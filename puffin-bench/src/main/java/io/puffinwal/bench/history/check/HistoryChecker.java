@@ -1,5 +1,6 @@
 package io.puffinwal.bench.history.check;
 
+import io.puffinwal.bench.history.Event.Anomaly;
 import io.puffinwal.bench.history.HistoryEntry;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -25,6 +26,11 @@ public final class HistoryChecker {
     long clockErrorMicros = TimeUnit.MICROSECONDS.convert(clockError);
     List<Violation> violations =
         new ArrayList<>(IntervalChecker.findViolations(entries, clockErrorMicros));
+    for (HistoryEntry entry : entries) {
+      if (entry.event() instanceof Anomaly anomaly) {
+        violations.add(new Violation(anomaly.rule(), anomaly.description(), entry));
+      }
+    }
     for (List<HistoryEntry> logEntries :
         entries.stream()
             .filter(entry -> !entry.log().equals(HistoryEntry.NO_LOG))
@@ -32,6 +38,8 @@ public final class HistoryChecker {
             .values()) {
       violations.addAll(SequenceChecker.findViolations(logEntries));
       violations.addAll(RealTimeChecker.findViolations(logEntries, clockErrorMicros));
+      violations.addAll(FencingChecker.findViolations(logEntries, clockErrorMicros));
+      violations.addAll(RetentionChecker.findViolations(logEntries, clockErrorMicros));
       violations.addAll(FinalReadChecker.findViolations(logEntries));
     }
     violations.sort(Comparator.comparingLong(violation -> violation.entry().computeEndMicros()));

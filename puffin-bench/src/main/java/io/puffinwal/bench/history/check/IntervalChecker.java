@@ -1,5 +1,9 @@
 package io.puffinwal.bench.history.check;
 
+import io.puffinwal.bench.history.Event.OpenIntent;
+import io.puffinwal.bench.history.Event.Truncated;
+import java.util.Map;
+import java.util.HashMap;
 import io.puffinwal.bench.history.Event;
 import io.puffinwal.bench.history.Event.Appended;
 import io.puffinwal.bench.history.Event.ClusterStable;
@@ -15,7 +19,7 @@ import java.util.Set;
 
 /** Checks the operations that ran entirely while the state of the cluster was known. */
 final class IntervalChecker {
-  /** Tail queries and reads are excluded: after a crashed open they may fail until the next one. */
+  /** The operations that complete even after an opener crashed. Tail queries and reads may not. */
   private static final Set<String> LIVE_OPERATIONS =
       Set.of("open", "append", "truncate", "delete", "tailing");
 
@@ -29,6 +33,12 @@ final class IntervalChecker {
         entries.stream()
             .filter(e -> e.event() instanceof QuorumLost || e.event() instanceof ClusterStable)
             .toList();
+    Map<String, Integer> unfinishedOpenCounts = new HashMap<>();
+    for (HistoryEntry entry : entries) {
+      if (entry.event() instanceof OpenIntent || entry.event() instanceof Opened) {
+        unfinishedOpenCounts.merge(entry.log(), entry.event() instanceof Opened ? -1 : 1, Integer::sum);
+      }
+    }
     List<Violation> violations = new ArrayList<>();
     for (HistoryEntry interval : intervals) {
       for (HistoryEntry entry : entries) {
@@ -38,9 +48,9 @@ final class IntervalChecker {
         }
         Event event = entry.event();
         if (interval.event() instanceof QuorumLost
-            && (isAcknowledgement(event) || event instanceof Opened)) {
+            && (isAcknowledgement(event) || event instanceof Opened || event instanceof Truncated)) {
           violations.add(new Violation(Rule.P5, "Succeeded during " + interval, entry));
-        } else if (interval.event() instanceof ClusterStable && isLivenessFailure(event)) {
+        } else if (interval.event() instanceof ClusterStable && isLivenessFailure(event, unfinishedOpenCounts.getOrDefault(entry.log(), 0))) {
           violations.add(new Violation(Rule.PROGRESS, "Timed out during " + interval, entry));
         }
       }
@@ -52,9 +62,9 @@ final class IntervalChecker {
     return event instanceof Appended appended && appended.outcome() == Outcome.COMMITTED;
   }
 
-  private static boolean isLivenessFailure(Event event) {
+  private static boolean isLivenessFailure(Event event, int unfinishedOpenCount) {
     return event instanceof Failed failed
-        && LIVE_OPERATIONS.contains(failed.operation())
+        && (unfinishedOpenCount == 0 || LIVE_OPERATIONS.contains(failed.operation()))
         && TIMEOUT_TYPES.contains(failed.errorType());
   }
 }

@@ -1,5 +1,8 @@
 package io.puffinwal.bench.history.check;
 
+import io.puffinwal.bench.history.Event.Unresolved;
+import io.puffinwal.bench.history.Event.Fenced;
+import io.puffinwal.bench.history.Event.CallbackThrew;
 import io.puffinwal.bench.history.Event.Appended;
 import io.puffinwal.bench.history.Event.Failed;
 import io.puffinwal.bench.history.Event.FaultInjected;
@@ -56,6 +59,9 @@ final class OutcomeCounts {
               resolved.end() - resolved.start());
       case RecordsRead read ->
           addCount("read." + formatName(read.kind()), read.end() - read.start());
+      case Unresolved unresolved -> addCount(unresolved.expired() ? "resolve.expired" : "resolve.unknown", 1);
+      case Fenced _ -> addCount("fenced", 1);
+      case CallbackThrew _ -> addCount("callbackThrew", 1);
       case TailQueried _ -> addCount("tailQuery", 1);
       case Truncated truncated -> addCount(truncated.deletion() ? "delete" : "truncate", 1);
       case TruncationReported _ -> addCount("truncationReported", 1);

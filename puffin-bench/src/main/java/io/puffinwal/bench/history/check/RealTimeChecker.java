@@ -1,5 +1,6 @@
 package io.puffinwal.bench.history.check;
 
+import io.puffinwal.bench.history.Event.Unresolved;
 import io.puffinwal.bench.history.Event;
 import io.puffinwal.bench.history.Event.AppendIntent;
 import io.puffinwal.bench.history.Event.Appended;
@@ -60,6 +61,15 @@ final class RealTimeChecker {
       case RangeEnded(long requestedEnd, long end) -> {
         long expectedEnd = Math.min(requestedEnd, committedEnd.getValueBefore(entry));
         checkAtLeast(Rule.TAIL, entry, "end", end, expectedEnd);
+      }
+      case RecordsRead read ->
+          checkAtLeast(Rule.TRUNCATION, entry, "start", read.start(), committedStart.getValueBefore(entry));
+      case Unresolved(long epoch, _, boolean expired) -> {
+        long laterEpoch = openedEpoch.getValueBefore(entry);
+        if (!expired && laterEpoch > epoch) {
+          String description = "The outcome is unknown after the open of epoch=" + laterEpoch;
+          violations.add(new Violation(Rule.P4, description, entry));
+        }
       }
       case TruncationReported(long sequence) ->
           checkRequested(Rule.TRUNCATION, entry, "start", sequence + 1, intendedStart);

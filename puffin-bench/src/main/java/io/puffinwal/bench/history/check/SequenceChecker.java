@@ -40,7 +40,6 @@ final class SequenceChecker {
       case Resolved resolved -> checkResolution(entry, resolved);
       case RecordsRead read -> checkRead(entry, read);
       case Truncated truncated -> checkTruncation(entry, truncated);
-      case Anomaly(Rule rule, String description) -> addViolation(rule, entry, description);
       default -> {}
     }
   }

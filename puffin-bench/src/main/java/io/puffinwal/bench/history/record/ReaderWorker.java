@@ -14,6 +14,7 @@ final class ReaderWorker {
   private static final int MAX_PAGE_BYTES = 256 << 10;
   private static final int MAX_TAILING_MS = 4_000;
   private static final int MAX_PAUSE_MS = 100;
+  private static final int THROWING_REPLAY_INTERVAL = 200;
 
   private final LogSet logs;
   private final RandomGenerator random;
@@ -40,6 +41,9 @@ final class ReaderWorker {
       case 3, 4, 5 -> readPage(log, start, end);
       default -> {
         try (var read = new RecordedRead(log, ReadKind.RANGE, start, end)) {
+          if (random.nextInt(THROWING_REPLAY_INTERVAL) == 0) {
+            read.throwAfterFirstPage();
+          }
           log.openReader().replayRecords(start, end).subscribe(read);
           read.waitForCompletion();
         }
@@ -84,11 +88,12 @@ final class ReaderWorker {
     }
   }
 
-  /** Asks about recent epochs, so that answers are compared over time and between processes. */
+  /** Asks about one epoch of any age and the recent ones, to compare answers between processes. */
   private void resolveAppends(RecordedLog log, LogRange range, long sequence)
       throws InterruptedException {
+    log.resolveAppend(random.nextLong(range.epoch()) + 1, sequence);
     for (long epoch = range.epoch(); epoch >= Math.max(1, range.epoch() - 3); epoch--) {
-      if (log.resolveAppend(epoch, sequence).isEmpty() && epoch < range.epoch()) {
+      if (!log.resolveAppend(epoch, sequence) && epoch < range.epoch()) {
         return;
       }
     }

@@ -1,5 +1,10 @@
 package io.puffinwal.bench.history.record;
 
+import io.puffinwal.client.ClosedException;
+import io.puffinwal.client.OutcomeExpiredException;
+import io.puffinwal.client.OutcomeUnknownException;
+import java.util.concurrent.CompletionException;
+import org.jspecify.annotations.Nullable;
 import io.puffinwal.bench.history.Event;
 import io.puffinwal.bench.history.HistoryWriter;
 import io.puffinwal.bench.history.Rule;
@@ -60,12 +65,17 @@ record RecordedLog(String name, PuffinClient client, HistoryWriter history, Dura
             new Event.TailQueried(range.startSequenceInclusive(), range.endSequenceExclusive()));
   }
 
-  Optional<AppendOutcome> resolveAppend(long epoch, long sequence) throws InterruptedException {
-    return recordOperation(
-        "resolve",
-        () -> client.resolveAppend(name, epoch, sequence),
-        outcome ->
-            new Event.Resolved(epoch, sequence, sequence + 1, outcome == AppendOutcome.COMMITTED));
+  /** Returns whether the append was resolved to committed or absent. */
+  boolean resolveAppend(long epoch, long sequence) throws InterruptedException {
+    Optional<Event> result =
+        recordOperation(
+            "resolve",
+            () ->
+                client
+                    .resolveAppend(name, epoch, sequence)
+                    .handle((outcome, failure) -> createResolution(epoch, sequence, outcome, failure)),
+            event -> event);
+    return result.isPresent() && result.get() instanceof Event.Resolved;
   }
 
   /** Runs {@code operation}, and writes either its result or its failure. */
@@ -107,6 +117,8 @@ record RecordedLog(String name, PuffinClient client, HistoryWriter history, Dura
           case TruncatedException truncated ->
               new Event.TruncationReported(truncated.getStartSequence() - 1);
           case LogNotFoundException _ -> new Event.NotFoundReported();
+          case ClosedException _ when operationName.equals("open") ->
+              new Event.Anomaly(Rule.PROGRESS, "The client closed by itself: " + failure);
           case PuffinException _, TimeoutException _ ->
               new Event.Failed(
                   operationName,
@@ -129,12 +141,29 @@ record RecordedLog(String name, PuffinClient client, HistoryWriter history, Dura
     history.writeEvent(name, event);
   }
 
+  /** Throws as faulty application code would. Called from a callback or a subscriber. */
+  void throwApplicationFailure() {
+    writeEvent(new Event.CallbackThrew());
+    ApplicationFailures.throwRandomFailure();
+  }
+
   void writeAnomaly(Rule rule, String description) {
     writeEvent(new Event.Anomaly(rule, description));
   }
 
+  private static Event createResolution(
+      long epoch, long sequence, @Nullable AppendOutcome outcome, @Nullable Throwable failure) {
+    return switch (failure instanceof CompletionException ? failure.getCause() : failure) {
+      case null -> new Event.Resolved(epoch, sequence, sequence + 1, outcome == AppendOutcome.COMMITTED);
+      case OutcomeExpiredException _ -> new Event.Unresolved(epoch, sequence, true);
+      case OutcomeUnknownException _ -> new Event.Unresolved(epoch, sequence, false);
+      case Throwable cause -> throw new CompletionException(cause);
+    };
+  }
+
   private Optional<LogWriter> recordOpen(Supplier<CompletableFuture<LogWriter>> open)
       throws InterruptedException {
+    writeEvent(new Event.OpenIntent());
     return recordOperation(
         "open",
         open,

@@ -28,6 +28,7 @@ final class RecordedRead implements Flow.Subscriber<List<LogRecord>>, AutoClosea
   private Flow.@Nullable Subscription subscription;
   private boolean terminated;
   private boolean completed;
+  private boolean throwsAfterFirstPage;
 
   // The records [runStart, nextSequence) belong to runEpoch, and are not yet written.
   private long runStart;
@@ -41,6 +42,11 @@ final class RecordedRead implements Flow.Subscriber<List<LogRecord>>, AutoClosea
     this.requestedEnd = requestedEnd;
     runStart = start;
     nextSequence = start;
+  }
+
+  /** Makes {@link #onNext} throw. The stream must then terminate. */
+  synchronized void throwAfterFirstPage() {
+    throwsAfterFirstPage = true;
   }
 
   @Override
@@ -59,6 +65,9 @@ final class RecordedRead implements Flow.Subscriber<List<LogRecord>>, AutoClosea
       writeRun();
     }
     notifyAll();
+    if (throwsAfterFirstPage) {
+      log.throwApplicationFailure();
+    }
     requestPage();
   }
 
@@ -68,13 +77,18 @@ final class RecordedRead implements Flow.Subscriber<List<LogRecord>>, AutoClosea
         && truncated.getStartSequence() <= nextSequence) {
       log.writeAnomaly(Rule.TRUNCATION, "A retained record was refused: " + failure.getMessage());
     }
-    log.writeFailure(kind == ReadKind.TAILING ? "subscribe" : "read", startMicros, failure);
+    if (!ApplicationFailures.isInjected(failure)) {
+      log.writeFailure(kind == ReadKind.TAILING ? "subscribe" : "read", startMicros, failure);
+    }
     close();
   }
 
   @Override
   public synchronized void onComplete() {
     log.writeEvent(startMicros, new Event.RangeEnded(requestedEnd, nextSequence));
+    if (kind == ReadKind.TAILING) {
+      log.writeAnomaly(Rule.PROGRESS, "A tailing read completed at sequence=" + nextSequence);
+    }
     completed = true;
     close();
   }

@@ -1,5 +1,7 @@
 package io.puffinwal.bench.history.record;
 
+import io.puffinwal.client.FencedException;
+import java.util.concurrent.ThreadLocalRandom;
 import io.puffinwal.bench.history.Event;
 import io.puffinwal.bench.history.Event.Outcome;
 import io.puffinwal.bench.history.HistoryWriter;
@@ -24,6 +26,9 @@ final class RecordedWriter implements AutoCloseable {
   /** The number of sequences by which an append intent exceeds the burst that needs it. */
   private static final int INTENT_RECORD_COUNT = 256;
 
+  /** The mean number of append callbacks per callback that throws. */
+  private static final int THROWING_CALLBACK_INTERVAL = 5_000;
+
   private final RecordedLog log;
   private final LogWriter writer;
   private final long epoch;
@@ -46,6 +51,15 @@ final class RecordedWriter implements AutoCloseable {
     nextSequence = writer.getSettledEndSequence();
     runStart = nextSequence;
     completedEnd = nextSequence;
+    var _ =
+        writer
+            .waitForTermination()
+            .thenAccept(
+                reason -> {
+                  if (reason instanceof FencedException) {
+                    log.writeEvent(new Event.Fenced(epoch));
+                  }
+                });
   }
 
   /** Returns whether an append has failed, after which no other one can commit. */
@@ -66,7 +80,12 @@ final class RecordedWriter implements AutoCloseable {
     }
     long startMicros = HistoryWriter.getTimeMicros();
     AppendCallback callback =
-        (sequence, failure) -> handleOutcome(sequence, failure, startMicros, burstEnd);
+        (sequence, failure) -> {
+          handleOutcome(sequence, failure, startMicros, burstEnd);
+          if (ThreadLocalRandom.current().nextInt(THROWING_CALLBACK_INTERVAL) == 0) {
+            log.throwApplicationFailure();
+          }
+        };
     try {
       for (; nextSequence < burstEnd; nextSequence++) {
         byte[] payload = Payloads.createPayload(log.name(), epoch, nextSequence);

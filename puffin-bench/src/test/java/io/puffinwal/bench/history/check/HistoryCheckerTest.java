@@ -9,6 +9,9 @@ import static io.puffinwal.bench.history.Event.ReadKind.TAILING;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.params.provider.Arguments.argumentSet;
 
+import io.puffinwal.bench.history.Event.OpenIntent;
+import io.puffinwal.bench.history.Event.Fenced;
+import io.puffinwal.bench.history.Event.Unresolved;
 import io.puffinwal.bench.history.Event;
 import io.puffinwal.bench.history.Event.Anomaly;
 import io.puffinwal.bench.history.Event.AppendIntent;
@@ -111,6 +114,8 @@ class HistoryCheckerTest {
         argumentSet("retained record missing", Rule.TRUNCATION, 140, new TruncationReported(5)),
         argumentSet("log vanishes", Rule.TRUNCATION, 140, new NotFoundReported()),
         argumentSet("failed open has records", Rule.P4, 70, new Resolved(2, 11, 12, true)),
+        argumentSet("unknown after a takeover", Rule.P4, 70, new Unresolved(1, 13, false)),
+        argumentSet("truncated record read", Rule.TRUNCATION, 125, new RecordsRead(1, 4, 6, RANGE)),
         argumentSet("late writer", Rule.PROGRESS, 300, new Appended(4, 20, 21, UNKNOWN)));
   }
 
@@ -165,6 +170,45 @@ class HistoryCheckerTest {
 
     history.add(createEntry(WRITER, 100, new Failed("open", "UnavailableException", "")));
     assertViolated(Rule.PROGRESS);
+  }
+
+  @Test
+  void detectsFencingWithoutAnotherOpen() {
+    List.of(0, 60, 200).forEach(timeMs -> history.add(createEntry(WRITER, timeMs, new OpenIntent())));
+    history.add(createEntry(WRITER, 61, new Fenced(1)));
+    assertThat(checkHistory().passed()).isTrue();
+
+    history.add(createEntry(READER, 150, new Fenced(3)));
+    assertViolated(Rule.EPOCH);
+  }
+
+  @Test
+  void allowsReadTimeoutWhileClusterIsStableOnlyAfterUnfinishedOpen() {
+    List.of(0, 55, 60, 200).forEach(timeMs -> history.add(createEntry(WRITER, timeMs, new OpenIntent())));
+    history.add(
+        new HistoryEntry("faults", HistoryEntry.NO_LOG, 85_000, 90_000, new ClusterStable()));
+    history.add(createEntry(WRITER, 100, new Failed("read", "UnavailableException", "")));
+    assertThat(checkHistory().passed()).isTrue();
+
+    history.remove(createEntry(WRITER, 55, new OpenIntent()));
+    assertViolated(Rule.PROGRESS);
+  }
+
+  @Test
+  void detectsTruncationWithoutQuorum() {
+    history.add(new HistoryEntry("faults", HistoryEntry.NO_LOG, 115_000, 9_000, new QuorumLost()));
+
+    assertViolated(Rule.P5);
+  }
+
+  @Test
+  void detectsOutcomeThatExpiresWithinOneDay() {
+    long dayMs = Duration.ofDays(1).toMillis();
+    history.add(createEntry(WRITER, dayMs + 70, new Unresolved(1, 3, true)));
+    assertThat(checkHistory().passed()).isTrue();
+
+    history.add(createEntry(WRITER, dayMs + 50, new Unresolved(1, 3, true)));
+    assertViolated(Rule.P4);
   }
 
   @Test
