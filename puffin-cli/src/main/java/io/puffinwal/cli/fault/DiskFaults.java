@@ -162,6 +162,8 @@ final class DiskFaults {
           cluster.startNodes(List.of(node));
           sleepRandomDelay();
           cluster.killZooKeepers();
+          // A node exits if another one has written a successor of the restored state.
+          cluster.getNodes().forEach(cluster::superviseNode);
           backup.restoreFiles();
           cluster.startZooKeepers();
         },

@@ -1,5 +1,6 @@
 package io.puffinwal.cli.fault;
 
+import io.puffinwal.server.metadata.ZooKeeperSettings;
 import io.puffinwal.cli.admin.AdminConnection;
 import io.puffinwal.cli.admin.HealthSummary;
 import io.puffinwal.cli.local.BackgroundProcess;
@@ -236,9 +237,34 @@ final class FaultCluster implements AutoCloseable {
     }
   }
 
-  void wipeZooKeepers() throws IOException {}
+  /** Replaces the ensemble by an empty one. */
+  void wipeZooKeepers() throws IOException {
+    killZooKeepers();
+    for (int zoneIndex = 0; zoneIndex < zoneCount; zoneIndex++) {
+      DataDirectories.deleteContents(getZooKeeperDirectory(zoneIndex));
+      cluster.bootstrapZooKeeper(zoneIndex);
+    }
+  }
 
-  void rebuildMetadata() throws IOException, InterruptedException {}
+  /** Repeats {@code cluster rebuild-metadata} while it fails, as it does until the nodes run. */
+  void rebuildMetadata() throws IOException, InterruptedException {
+    ZooKeeperSettings zooKeeper = cluster.getLayout().getZooKeeperSettings();
+    List<String> arguments = new ArrayList<>(List.of("cluster", "rebuild-metadata", "--yes"));
+    arguments.add("--zookeeper=" + zooKeeper.connectString());
+    ZooKeeperSettings.Tls tls = zooKeeper.tls();
+    if (tls != null) {
+      arguments.add("--zookeeper-key-store=" + tls.keyStoreFile());
+      arguments.add("--zookeeper-trust-store=" + tls.trustStoreFile());
+    }
+    long deadlineNanos = System.nanoTime() + HEALTH_TIMEOUT.toNanos();
+    Process process;
+    do {
+      restartSupervisedNodes();
+      verifyNoCrash();
+      process = launcher.startClient("rebuild-metadata", 0, arguments);
+    } while (process.waitFor(HEALTH_TIMEOUT) && process.exitValue() != 0 && System.nanoTime() < deadlineNanos);
+    launcher.waitForSuccess(process, "The metadata rebuild");
+  }
 
   /** Waits until the cluster is healthy. Throws {@link CommandException} with the causes if not. */
   void waitUntilHealthy() throws IOException {

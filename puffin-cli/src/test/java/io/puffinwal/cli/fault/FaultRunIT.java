@@ -2,6 +2,8 @@ package io.puffinwal.cli.fault;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.EnumSet;
+import java.util.stream.Stream;
 import io.puffinwal.bench.history.check.CheckReport;
 import java.time.Duration;
 import java.time.Instant;
@@ -10,12 +12,27 @@ import org.junit.jupiter.api.Test;
 
 class FaultRunIT extends ClusterFixture {
   private static final int RECORDS_PER_SECOND = 9_000;
+  private static final List<FaultKind> STORED_STATE_FAULTS =
+      List.copyOf(EnumSet.range(FaultKind.ROLL_BACK_ZONE, FaultKind.WIPE_ZOOKEEPER));
 
   @Test
   void keepsGuaranteesUnderRandomFaults() throws Exception {
-    CheckReport report = runFaults(1, 2, 5, 64, List.of(FaultKind.values()));
+    List<FaultKind> kinds =
+        Stream.of(FaultKind.values())
+            .filter(kind -> kind.category != FaultKind.Category.CLIENT && !STORED_STATE_FAULTS.contains(kind))
+            .toList();
+
+    CheckReport report = runFaults(1, 2, 5, 64, kinds);
 
     assertThat(report.passed()).as("%s", report).isTrue();
+  }
+
+  @Test
+  void keepsGuaranteesWhenStoredStateIsOldOrUnreadable() throws Exception {
+    CheckReport report = runFaults(3, 1, 4, 64, STORED_STATE_FAULTS);
+
+    assertThat(report.passed()).as("%s", report).isTrue();
+    assertThat(report.outcomeCounts()).containsKey("callbackThrew");
   }
 
   /** 72 writers contend for 12 logs, so every kill or pause interrupts opens. */

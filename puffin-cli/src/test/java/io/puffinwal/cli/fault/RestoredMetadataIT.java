@@ -41,7 +41,7 @@ class RestoredMetadataIT extends ClusterFixture {
       assertResultOrUnavailable(range.thenApply(LogRange::endSequenceExclusive), 3L);
     }
 
-    //REBUILD
+    cluster.rebuildMetadata();
     cluster.waitUntilHealthy();
     for (String log : LOGS) {
       assertLogEquals(client, log, 1, 3);
