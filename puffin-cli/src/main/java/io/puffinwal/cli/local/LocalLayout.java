@@ -110,7 +110,7 @@ public final class LocalLayout {
     return directory.resolve("zookeeper-tls");
   }
 
-  ZooKeeperSettings getZooKeeperSettings() {
+  public ZooKeeperSettings getZooKeeperSettings() {
     Path tlsDirectory = getZooKeeperTlsDirectory();
     return new ZooKeeperSettings(
         getEnsemble().stream()
