@@ -35,6 +35,7 @@ final class ClientFaults {
   }
 
   private static void deleteLogs(FaultCluster cluster) {
+    cluster.verifyNoCrash();
     try (PuffinClient client = cluster.getCluster().createClientBuilder().setOperationTimeout(TIMEOUT).build()) {
       for (String log : client.listLogs(FaultyClientCommand.LOG_PREFIX).join()) {
         client.openWriter(log).join().deleteLog().join();
