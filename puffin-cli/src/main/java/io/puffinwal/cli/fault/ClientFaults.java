@@ -26,9 +26,11 @@ final class ClientFaults {
   /** Returns when the client holds its resources and has paused itself. */
   private static Process runFaultyClient(FaultCluster cluster, FaultKind kind) throws IOException {
     List<String> arguments = List.of("verify", "faulty-client", kind.name(), "--timeout=60s");
-    Process process = cluster.getLauncher().startClient("faulty-client", cluster.getClientZone(), arguments);
+    Process process =
+        cluster.getLauncher().startClient("faulty-client", cluster.getClientZone(), arguments);
     if (!Polling.waitUntil(() -> Signals.isStopped(process.pid()), TIMEOUT)) {
-      throw new CommandException("The client of fault %s did not finish in %s".formatted(kind, TIMEOUT));
+      throw new CommandException(
+          "The client of fault %s did not finish in %s".formatted(kind, TIMEOUT));
     }
     cluster.getLauncher().requireRunning(process, "The faulty client");
     return process;
@@ -36,7 +38,8 @@ final class ClientFaults {
 
   private static void deleteLogs(FaultCluster cluster) {
     cluster.verifyNoCrash();
-    try (PuffinClient client = cluster.getCluster().createClientBuilder().setOperationTimeout(TIMEOUT).build()) {
+    try (PuffinClient client =
+        cluster.getCluster().createClientBuilder().setOperationTimeout(TIMEOUT).build()) {
       for (String log : client.listLogs(FaultyClientCommand.LOG_PREFIX).join()) {
         client.openWriter(log).join().deleteLog().join();
       }

@@ -24,7 +24,8 @@ final class CommandLauncher implements AutoCloseable {
   }
 
   /** Starts a command with the flags that connect it to the cluster as the operator. */
-  Process startClient(String logName, int zoneIndex, List<String> commandArguments) throws IOException {
+  Process startClient(String logName, int zoneIndex, List<String> commandArguments)
+      throws IOException {
     List<String> arguments = new ArrayList<>(commandArguments);
     arguments.add("--endpoints=" + layout.getEndpoints());
     var tls = layout.getOperatorTls();
@@ -37,13 +38,15 @@ final class CommandLauncher implements AutoCloseable {
   }
 
   /** Starts a command whose output is appended to {@code logs/logName.log}. */
-  Process startCommand(String logName, int zoneIndex, List<String> arguments, Map<String, String> environment)
+  Process startCommand(
+      String logName, int zoneIndex, List<String> arguments, Map<String, String> environment)
       throws IOException {
     List<String> jvmOptions = new ArrayList<>(layout.createZoneOptions(zoneIndex));
     jvmOptions.add("-Xmx4g");
     Path logFile = layout.getDirectory().resolve("logs").resolve(logName + ".log");
     var builder =
-        new ProcessBuilder(JavaCommand.buildCommand(JavaCommand.Profile.SERVER, jvmOptions, arguments))
+        new ProcessBuilder(
+                JavaCommand.buildCommand(JavaCommand.Profile.SERVER, jvmOptions, arguments))
             .redirectErrorStream(true)
             .redirectOutput(Redirect.appendTo(logFile.toFile()));
     builder.environment().putAll(environment);
@@ -55,14 +58,16 @@ final class CommandLauncher implements AutoCloseable {
   /** Throws {@link CommandException} unless {@code process} exits with code 0. */
   void waitForSuccess(Process process, String description) throws InterruptedException {
     if (!process.waitFor(EXIT_TIMEOUT) || process.exitValue() != 0) {
-      throw new CommandException("%s failed or timed out; see %s".formatted(description, logFiles.get(process)));
+      throw new CommandException(
+          "%s failed or timed out; see %s".formatted(description, logFiles.get(process)));
     }
   }
 
   /** Throws {@link CommandException} if {@code process} has exited. */
   void requireRunning(Process process, String description) {
     if (!process.isAlive()) {
-      throw new CommandException("%s exited by itself; see %s".formatted(description, logFiles.get(process)));
+      throw new CommandException(
+          "%s exited by itself; see %s".formatted(description, logFiles.get(process)));
     }
   }
 

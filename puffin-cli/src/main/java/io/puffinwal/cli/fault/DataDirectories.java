@@ -47,8 +47,7 @@ public final class DataDirectories {
    * @return the file name, offset and bit
    */
   static String flipRandomBit(Path directory, RandomGenerator random) throws IOException {
-    List<Path> files =
- listFiles(directory, "");
+    List<Path> files = listFiles(directory, "");
     Path path = files.get(random.nextInt(files.size()));
     try (var file = new RandomAccessFile(path.toFile(), "rw")) {
       long offset = 0;

@@ -59,7 +59,8 @@ final class DiskFaults {
         node,
         () -> {
           for (int flip = 0; flip < FLIPPED_BIT_COUNT; flip++) {
-            progress.accept("flipped " + DataDirectories.flipRandomBit(node.dataDirectory(), random));
+            progress.accept(
+                "flipped " + DataDirectories.flipRandomBit(node.dataDirectory(), random));
           }
         });
   }
@@ -80,7 +81,9 @@ final class DiskFaults {
         Fault.Action.NONE);
   }
 
-  /** Makes reads of some files fail, in the running process or, if {@code atStart}, in a new one. */
+  /**
+   * Makes reads of some files fail, in the running process or, if {@code atStart}, in a new one.
+   */
   Fault createReadErrors(String description, LocalNode node, boolean atStart) {
     return new Fault(
         description,
@@ -97,7 +100,9 @@ final class DiskFaults {
         cluster.getReadErrorAgent()::clearReadErrors);
   }
 
-  /** Corrupts the last batch of each node of {@code zone}, of which {@code laggingZone} has no copy. */
+  /**
+   * Corrupts the last batch of each node of {@code zone}, of which {@code laggingZone} has no copy.
+   */
   Fault createLastBatchCorruption(String description, int zone, int laggingZone) {
     return createRestartWithoutLastCopy(
         description,
@@ -113,7 +118,9 @@ final class DiskFaults {
         });
   }
 
-  /** Rolls {@code zone} and its ZooKeeper server back past writes that {@code laggingZone} lacks. */
+  /**
+   * Rolls {@code zone} and its ZooKeeper server back past writes that {@code laggingZone} lacks.
+   */
   Fault createZoneRollback(String description, int zone, int laggingZone) {
     return createRestartWithoutLastCopy(
         description,
@@ -128,7 +135,8 @@ final class DiskFaults {
           }
           sleepRandomDelay();
           cluster.killZone(zone);
-          progress.accept("restoring the snapshot of " + Files.getLastModifiedTime(snapshot.directory()));
+          progress.accept(
+              "restoring the snapshot of " + Files.getLastModifiedTime(snapshot.directory()));
           snapshot.restoreFiles();
         });
   }
@@ -172,7 +180,8 @@ final class DiskFaults {
   }
 
   Fault createZooKeeperWipe(String description) {
-    return new Fault(description, cluster::wipeZooKeepers, Fault.Action.NONE, cluster::rebuildMetadata);
+    return new Fault(
+        description, cluster::wipeZooKeepers, Fault.Action.NONE, cluster::rebuildMetadata);
   }
 
   private Fault createOfflineDamage(String description, LocalNode node, Fault.Action damage) {

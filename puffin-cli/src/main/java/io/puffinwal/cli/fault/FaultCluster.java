@@ -1,6 +1,5 @@
 package io.puffinwal.cli.fault;
 
-import io.puffinwal.server.metadata.ZooKeeperSettings;
 import io.puffinwal.cli.admin.AdminConnection;
 import io.puffinwal.cli.admin.HealthSummary;
 import io.puffinwal.cli.local.BackgroundProcess;
@@ -11,9 +10,9 @@ import io.puffinwal.cli.proxy.ZoneLink;
 import io.puffinwal.cli.proxy.ZoneProxy;
 import io.puffinwal.console.CommandException;
 import io.puffinwal.console.Polling;
+import io.puffinwal.server.metadata.ZooKeeperSettings;
 import io.puffinwal.storage.engine.DataDirectory;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -262,7 +261,9 @@ final class FaultCluster implements AutoCloseable {
       restartSupervisedNodes();
       verifyNoCrash();
       process = launcher.startClient("rebuild-metadata", 0, arguments);
-    } while (process.waitFor(HEALTH_TIMEOUT) && process.exitValue() != 0 && System.nanoTime() < deadlineNanos);
+    } while (process.waitFor(HEALTH_TIMEOUT)
+        && process.exitValue() != 0
+        && System.nanoTime() < deadlineNanos);
     launcher.waitForSuccess(process, "The metadata rebuild");
   }
 
@@ -292,7 +293,9 @@ final class FaultCluster implements AutoCloseable {
   /** Throws {@link CommandException} if a node has exited by itself. */
   void verifyNoCrash() {
     for (LocalNode node : getNodes()) {
-      if (!stoppedNodeIds.contains(node.id()) && !supervisedNodes.contains(node) && !node.process().isRunning()) {
+      if (!stoppedNodeIds.contains(node.id())
+          && !supervisedNodes.contains(node)
+          && !node.process().isRunning()) {
         throw new CommandException(
             "Node %s exited by itself; see %s".formatted(node.id(), node.process().getLogFile()));
       }

@@ -6,7 +6,6 @@ import io.puffinwal.bench.history.HistoryWriter;
 import io.puffinwal.cli.local.LocalNode;
 import io.puffinwal.cli.proxy.ZoneLink;
 import io.puffinwal.cli.proxy.ZoneProxy;
-import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

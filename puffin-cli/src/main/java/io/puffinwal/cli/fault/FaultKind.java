@@ -52,7 +52,9 @@ enum FaultKind {
       this.probability = probability;
     }
 
-    /** Returns whether such a fault is injected first, and the cluster is healthy around its round. */
+    /**
+     * Returns whether such a fault is injected first, and the cluster is healthy around its round.
+     */
     boolean requiresHealthyCluster() {
       return this == CLIENT || this == DISK;
     }

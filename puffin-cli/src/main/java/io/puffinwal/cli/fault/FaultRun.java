@@ -1,10 +1,10 @@
 package io.puffinwal.cli.fault;
 
-import io.puffinwal.bench.history.Rule;
 import io.puffinwal.bench.history.Event;
 import io.puffinwal.bench.history.HistoryEntry;
 import io.puffinwal.bench.history.HistoryReader;
 import io.puffinwal.bench.history.HistoryWriter;
+import io.puffinwal.bench.history.Rule;
 import io.puffinwal.bench.history.check.CheckReport;
 import io.puffinwal.bench.history.check.HistoryChecker;
 import io.puffinwal.cli.fault.FaultKind.Category;
@@ -74,9 +74,11 @@ final class FaultRun {
             FaultCluster.start(settings.directory(), settings.spec(), settings.zoneRoundTrip());
         var history = new HistoryWriter(settings.getHistoryDirectory())) {
       var random = new SplittableRandom(settings.seed());
-      var diskFaults = new DiskFaults(cluster, progress, new SplittableRandom(settings.seed()).split());
+      var diskFaults =
+          new DiskFaults(cluster, progress, new SplittableRandom(settings.seed()).split());
       var recorders = new RecorderProcesses(cluster.getLauncher(), settings);
-      new FaultRun(settings, new FaultFactory(cluster, recorders, history, progress, diskFaults, random))
+      new FaultRun(
+              settings, new FaultFactory(cluster, recorders, history, progress, diskFaults, random))
           .runRounds();
     }
     return HistoryChecker.checkHistory(
@@ -108,8 +110,11 @@ final class FaultRun {
     factory.progress().accept("final read without zone=" + zone);
     cluster.killNodes(cluster.getZoneNodes(zone));
     if (!factory.recorders().runFinalRead((zone + 1) % cluster.getZoneCount())) {
-      String description = "The cluster was healthy, but the final read failed without zone=" + zone;
-      factory.history().writeEvent(HistoryEntry.NO_LOG, new Event.Anomaly(Rule.PROGRESS, description));
+      String description =
+          "The cluster was healthy, but the final read failed without zone=" + zone;
+      factory
+          .history()
+          .writeEvent(HistoryEntry.NO_LOG, new Event.Anomaly(Rule.PROGRESS, description));
     }
     cluster.verifyNoCrash();
   }
@@ -121,8 +126,7 @@ final class FaultRun {
       for (Category category : Category.values()) {
         List<FaultKind> candidates =
             settings.kinds().stream().filter(kind -> kind.category == category).toList();
-        if (!candidates.isEmpty()
-            && random.nextDouble() < category.probability) {
+        if (!candidates.isEmpty() && random.nextDouble() < category.probability) {
           kinds.add(candidates.get(random.nextInt(candidates.size())));
         }
       }
@@ -131,7 +135,8 @@ final class FaultRun {
   }
 
   private void runRound(List<FaultKind> kinds) throws IOException, InterruptedException {
-    int orderedCount = (int) kinds.stream().filter(kind -> kind.category.requiresHealthyCluster()).count();
+    int orderedCount =
+        (int) kinds.stream().filter(kind -> kind.category.requiresHealthyCluster()).count();
     List<Fault> faults = new ArrayList<>(kinds.stream().map(factory::createFault).toList());
     // A client's logs can be deleted only after the metadata is rebuilt.
     List<Fault> recoveryOrder = List.copyOf(faults.reversed());

@@ -1,7 +1,5 @@
 package io.puffinwal.cli.fault;
 
-import java.util.concurrent.CountDownLatch;
-import java.util.concurrent.TimeUnit;
 import io.puffinwal.client.BackpressureException;
 import io.puffinwal.client.LogWriter;
 import io.puffinwal.client.PlacementPolicy;
@@ -15,6 +13,8 @@ import java.net.URI;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -83,7 +83,11 @@ final class FaultyClientCommand implements Callable<Integer> {
             client
                 .openReader(writer.getName())
                 .readRecords(0, 1, payload.length)
-                .thenRun(() -> { stalledClients.countDown(); Polling.waitUntil(() -> false, Polling.UNBOUNDED); });
+                .thenRun(
+                    () -> {
+                      stalledClients.countDown();
+                      Polling.waitUntil(() -> false, Polling.UNBOUNDED);
+                    });
       }
     }
     // A node may refuse or delay the reads of some clients.
@@ -102,8 +106,11 @@ final class FaultyClientCommand implements Callable<Integer> {
   }
 
   private List<LogWriter> openWriters() {
-    PuffinClient client = clientOptions.createClientBuilder().setPlacementPolicy(PlacementPolicy.HASH).build();
-    return IntStream.range(0, LOG_COUNT).mapToObj(index -> client.openWriter(LOG_PREFIX + index).join()).toList();
+    PuffinClient client =
+        clientOptions.createClientBuilder().setPlacementPolicy(PlacementPolicy.HASH).build();
+    return IntStream.range(0, LOG_COUNT)
+        .mapToObj(index -> client.openWriter(LOG_PREFIX + index).join())
+        .toList();
   }
 
   private List<PuffinClient> connectClients() {

@@ -26,7 +26,9 @@ record NodeClone(Process process, Snapshot snapshot) {
     }
     List<String> arguments = List.of("node", "start", "--config", node.configFile().toString());
     return new NodeClone(
-        cluster.getLauncher().startCommand(node.id() + "-clone", node.zoneIndex(), arguments, environment),
+        cluster
+            .getLauncher()
+            .startCommand(node.id() + "-clone", node.zoneIndex(), arguments, environment),
         snapshot);
   }
 

@@ -26,7 +26,8 @@ final class Signals {
     // The shell has kill built in; /bin/kill is an optional package.
     String command = "kill -%s %d".formatted(signalName, pid);
     if (new ProcessBuilder("sh", "-c", command).redirectError(Redirect.INHERIT).start().waitFor()
-        != 0 && ProcessHandle.of(pid).isPresent()) {
+            != 0
+        && ProcessHandle.of(pid).isPresent()) {
       throw new IOException("The command failed: " + command);
     }
   }

@@ -32,7 +32,9 @@ record Snapshot(Path directory, List<Path> dataDirectories) {
     return saveDirectories(
         cluster,
         cluster.getCluster().getZooKeepers(),
-        IntStream.range(0, cluster.getZoneCount()).mapToObj(cluster::getZooKeeperDirectory).toList());
+        IntStream.range(0, cluster.getZoneCount())
+            .mapToObj(cluster::getZooKeeperDirectory)
+            .toList());
   }
 
   /** Returns the copy of the data directory at {@code index}. */
@@ -57,7 +59,8 @@ record Snapshot(Path directory, List<Path> dataDirectories) {
       FaultCluster cluster, List<BackgroundProcess> processes, List<Path> dataDirectories)
       throws IOException, InterruptedException {
     var snapshot =
-        new Snapshot(Files.createTempDirectory(cluster.getDirectory(), "snapshot-"), dataDirectories);
+        new Snapshot(
+            Files.createTempDirectory(cluster.getDirectory(), "snapshot-"), dataDirectories);
     FaultCluster.pauseProcesses(processes);
     for (int index = 0; index < dataDirectories.size(); index++) {
       DataDirectories.replaceContents(dataDirectories.get(index), snapshot.getCopy(index));

@@ -2,18 +2,17 @@ package io.puffinwal.cli.fault;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.puffinwal.client.UnavailableException;
-import java.util.concurrent.CompletionException;
 import io.puffinwal.bench.history.record.Payloads;
 import io.puffinwal.cli.admin.AdminConnection;
 import io.puffinwal.cli.local.LocalClusterSpec;
 import io.puffinwal.cli.local.LocalNode;
-import io.puffinwal.console.Polling;
-import io.puffinwal.server.admin.ClusterAdmin;
 import io.puffinwal.client.LogReader;
 import io.puffinwal.client.LogRecord;
 import io.puffinwal.client.LogWriter;
 import io.puffinwal.client.PuffinClient;
+import io.puffinwal.client.UnavailableException;
+import io.puffinwal.console.Polling;
+import io.puffinwal.server.admin.ClusterAdmin;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -22,6 +21,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
@@ -55,8 +55,7 @@ abstract class ClusterFixture {
   }
 
   void startCluster(LocalClusterSpec spec) throws IOException {
-    cluster =
-        closeAfterTest(FaultCluster.start(directory, spec, ZONE_ROUND_TRIP));
+    cluster = closeAfterTest(FaultCluster.start(directory, spec, ZONE_ROUND_TRIP));
     client = createClient(OPERATION_TIMEOUT);
   }
 

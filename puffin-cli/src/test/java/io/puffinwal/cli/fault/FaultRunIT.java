@@ -2,12 +2,12 @@ package io.puffinwal.cli.fault;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.EnumSet;
-import java.util.stream.Stream;
 import io.puffinwal.bench.history.check.CheckReport;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class FaultRunIT extends ClusterFixture {
@@ -19,7 +19,10 @@ class FaultRunIT extends ClusterFixture {
   void keepsGuaranteesUnderRandomFaults() throws Exception {
     List<FaultKind> kinds =
         Stream.of(FaultKind.values())
-            .filter(kind -> kind.category != FaultKind.Category.CLIENT && !STORED_STATE_FAULTS.contains(kind))
+            .filter(
+                kind ->
+                    kind.category != FaultKind.Category.CLIENT
+                        && !STORED_STATE_FAULTS.contains(kind))
             .toList();
 
     CheckReport report = runFaults(1, 2, 5, 64, kinds);

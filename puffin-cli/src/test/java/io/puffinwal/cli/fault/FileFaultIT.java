@@ -2,11 +2,11 @@ package io.puffinwal.cli.fault;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.puffinwal.client.AppendOutcome;
-import io.puffinwal.client.LogWriter;
 import io.puffinwal.cli.admin.AdminConnection;
 import io.puffinwal.cli.admin.HealthSummary;
 import io.puffinwal.cli.local.LocalNode;
+import io.puffinwal.client.AppendOutcome;
+import io.puffinwal.client.LogWriter;
 import io.puffinwal.console.Polling;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -42,7 +42,8 @@ class FileFaultIT extends ClusterFixture {
     }
     cluster.superviseNode(node);
     cluster.startNodes(List.of(node));
-    assertThat(Polling.waitUntil(() -> !node.process().isRunning() || isHealthy(), OPERATION_TIMEOUT))
+    assertThat(
+            Polling.waitUntil(() -> !node.process().isRunning() || isHealthy(), OPERATION_TIMEOUT))
         .as("the node exits or rejoins")
         .isTrue();
     cluster.stopNode(node);
@@ -95,7 +96,9 @@ class FileFaultIT extends ClusterFixture {
     cluster.superviseNode(node);
     DataDirectories.deleteContents(node.dataDirectory());
 
-    assertThat(Polling.waitUntil(() -> !isHealthy(), OPERATION_TIMEOUT)).as("health fails").isTrue();
+    assertThat(Polling.waitUntil(() -> !isHealthy(), OPERATION_TIMEOUT))
+        .as("health fails")
+        .isTrue();
     cluster.waitUntilHealthy();
     cluster.killNodes(cluster.getZoneNodes(1));
     assertLogEquals(client, LOG, writer.getEpoch(), 100);

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.puffinwal.cli.local.LocalNode;
 import io.puffinwal.client.LogWriter;
 import io.puffinwal.client.UnavailableException;
+import io.puffinwal.console.Polling;
+import io.puffinwal.server.admin.ClusterAdmin;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -57,6 +59,16 @@ class NodeFaultIT extends ClusterFixture {
     SteadyLoad load = closeAfterTest(new SteadyLoad(client));
     cluster.killNodes(cluster.getZoneNodes(2));
     load.waitForProgress();
+    // Until a barrier has excluded the dead zone, it may hold the only current copy of a record.
+    ClusterAdmin admin = connectAdmin();
+    assertThat(
+            Polling.waitUntil(
+                () ->
+                    admin.getClusterState().partitions().stream()
+                        .noneMatch(membership -> membership.isInCommitSet(2)),
+                OPERATION_TIMEOUT))
+        .as("the barrier completes")
+        .isTrue();
 
     cluster.killNodes(cluster.getZoneNodes(1));
     cluster.startNodes(cluster.getZoneNodes(1));

@@ -1,11 +1,7 @@
 package io.puffinwal.cli.fault;
 
-import static org.assertj.core.api.Assertions.assertThat;
-
 import io.puffinwal.cli.local.LocalNode;
-import io.puffinwal.console.Polling;
 import io.puffinwal.server.admin.ClusterAdmin;
-import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

@@ -5,12 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.puffinwal.client.LogRange;
 import io.puffinwal.client.LogWriter;
 import io.puffinwal.client.PuffinClient;
-import io.puffinwal.client.UnavailableException;
 import io.puffinwal.server.admin.ClusterAdmin;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 

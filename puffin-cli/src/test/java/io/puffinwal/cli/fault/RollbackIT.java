@@ -1,11 +1,9 @@
 package io.puffinwal.cli.fault;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.puffinwal.client.LogWriter;
 import io.puffinwal.client.PuffinClient;
-import io.puffinwal.client.UnavailableException;
 import java.time.Duration;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -61,7 +59,8 @@ class RollbackIT extends ClusterFixture {
     cluster.startZone(ZONE_A);
     cluster.startZone(ZONE_C);
     try (PuffinClient earlyClient = createClient(Duration.ofSeconds(20))) {
-      assertResultOrUnavailable(earlyClient.openWriter(LOG).thenApply(LogWriter::getSettledEndSequence), 2L);
+      assertResultOrUnavailable(
+          earlyClient.openWriter(LOG).thenApply(LogWriter::getSettledEndSequence), 2L);
     }
     FaultCluster.resumeProcesses(cluster.getZoneProcesses(ZONE_B));
     cluster.waitUntilHealthy();
@@ -73,7 +72,8 @@ class RollbackIT extends ClusterFixture {
     assertThat(writer.getEpoch()).isGreaterThan(2);
     assertThat(readAllRecords(lateClient, LOG))
         .isEqualTo(
-            Stream.concat(createRecords(LOG, 1, 0, 1).stream(), createRecords(LOG, 2, 1, 2).stream())
+            Stream.concat(
+                    createRecords(LOG, 1, 0, 1).stream(), createRecords(LOG, 2, 1, 2).stream())
                 .toList());
   }
 }

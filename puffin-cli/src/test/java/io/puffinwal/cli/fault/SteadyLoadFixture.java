@@ -2,10 +2,8 @@ package io.puffinwal.cli.fault;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.puffinwal.cli.admin.AdminConnection;
 import io.puffinwal.client.LogWriter;
 import io.puffinwal.client.PuffinClient;
-import io.puffinwal.server.admin.ClusterAdmin;
 
 /** A cluster with busy logs and an idle log, for events that must fail no append. */
 abstract class SteadyLoadFixture extends ClusterFixture {

@@ -1,20 +1,20 @@
 package io.puffinwal.bench.history.check;
 
-import io.puffinwal.bench.history.Event.OpenIntent;
-import io.puffinwal.bench.history.Event.Truncated;
-import java.util.Map;
-import java.util.HashMap;
 import io.puffinwal.bench.history.Event;
 import io.puffinwal.bench.history.Event.Appended;
 import io.puffinwal.bench.history.Event.ClusterStable;
 import io.puffinwal.bench.history.Event.Failed;
+import io.puffinwal.bench.history.Event.OpenIntent;
 import io.puffinwal.bench.history.Event.Opened;
 import io.puffinwal.bench.history.Event.Outcome;
 import io.puffinwal.bench.history.Event.QuorumLost;
+import io.puffinwal.bench.history.Event.Truncated;
 import io.puffinwal.bench.history.HistoryEntry;
 import io.puffinwal.bench.history.Rule;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /** Checks the operations that ran entirely while the state of the cluster was known. */
@@ -36,7 +36,8 @@ final class IntervalChecker {
     Map<String, Integer> unfinishedOpenCounts = new HashMap<>();
     for (HistoryEntry entry : entries) {
       if (entry.event() instanceof OpenIntent || entry.event() instanceof Opened) {
-        unfinishedOpenCounts.merge(entry.log(), entry.event() instanceof Opened ? -1 : 1, Integer::sum);
+        unfinishedOpenCounts.merge(
+            entry.log(), entry.event() instanceof Opened ? -1 : 1, Integer::sum);
       }
     }
     List<Violation> violations = new ArrayList<>();
@@ -48,9 +49,12 @@ final class IntervalChecker {
         }
         Event event = entry.event();
         if (interval.event() instanceof QuorumLost
-            && (isAcknowledgement(event) || event instanceof Opened || event instanceof Truncated)) {
+            && (isAcknowledgement(event)
+                || event instanceof Opened
+                || event instanceof Truncated)) {
           violations.add(new Violation(Rule.P5, "Succeeded during " + interval, entry));
-        } else if (interval.event() instanceof ClusterStable && isLivenessFailure(event, unfinishedOpenCounts.getOrDefault(entry.log(), 0))) {
+        } else if (interval.event() instanceof ClusterStable
+            && isLivenessFailure(event, unfinishedOpenCounts.getOrDefault(entry.log(), 0))) {
           violations.add(new Violation(Rule.PROGRESS, "Timed out during " + interval, entry));
         }
       }

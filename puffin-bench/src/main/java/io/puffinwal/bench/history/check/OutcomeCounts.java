@@ -1,11 +1,10 @@
 package io.puffinwal.bench.history.check;
 
-import io.puffinwal.bench.history.Event.Unresolved;
-import io.puffinwal.bench.history.Event.Fenced;
-import io.puffinwal.bench.history.Event.CallbackThrew;
 import io.puffinwal.bench.history.Event.Appended;
+import io.puffinwal.bench.history.Event.CallbackThrew;
 import io.puffinwal.bench.history.Event.Failed;
 import io.puffinwal.bench.history.Event.FaultInjected;
+import io.puffinwal.bench.history.Event.Fenced;
 import io.puffinwal.bench.history.Event.FinalReadCompleted;
 import io.puffinwal.bench.history.Event.NotFoundReported;
 import io.puffinwal.bench.history.Event.Opened;
@@ -15,6 +14,7 @@ import io.puffinwal.bench.history.Event.Resolved;
 import io.puffinwal.bench.history.Event.TailQueried;
 import io.puffinwal.bench.history.Event.Truncated;
 import io.puffinwal.bench.history.Event.TruncationReported;
+import io.puffinwal.bench.history.Event.Unresolved;
 import io.puffinwal.bench.history.HistoryEntry;
 import java.util.List;
 import java.util.Locale;
@@ -59,7 +59,8 @@ final class OutcomeCounts {
               resolved.end() - resolved.start());
       case RecordsRead read ->
           addCount("read." + formatName(read.kind()), read.end() - read.start());
-      case Unresolved unresolved -> addCount(unresolved.expired() ? "resolve.expired" : "resolve.unknown", 1);
+      case Unresolved unresolved ->
+          addCount(unresolved.expired() ? "resolve.expired" : "resolve.unknown", 1);
       case Fenced _ -> addCount("fenced", 1);
       case CallbackThrew _ -> addCount("callbackThrew", 1);
       case TailQueried _ -> addCount("tailQuery", 1);

@@ -1,6 +1,5 @@
 package io.puffinwal.bench.history.check;
 
-import io.puffinwal.bench.history.Event.Unresolved;
 import io.puffinwal.bench.history.Event;
 import io.puffinwal.bench.history.Event.AppendIntent;
 import io.puffinwal.bench.history.Event.Appended;
@@ -14,6 +13,7 @@ import io.puffinwal.bench.history.Event.TailQueried;
 import io.puffinwal.bench.history.Event.TruncateIntent;
 import io.puffinwal.bench.history.Event.Truncated;
 import io.puffinwal.bench.history.Event.TruncationReported;
+import io.puffinwal.bench.history.Event.Unresolved;
 import io.puffinwal.bench.history.HistoryEntry;
 import io.puffinwal.bench.history.Rule;
 import java.util.ArrayList;
@@ -63,7 +63,8 @@ final class RealTimeChecker {
         checkAtLeast(Rule.TAIL, entry, "end", end, expectedEnd);
       }
       case RecordsRead read ->
-          checkAtLeast(Rule.TRUNCATION, entry, "start", read.start(), committedStart.getValueBefore(entry));
+          checkAtLeast(
+              Rule.TRUNCATION, entry, "start", read.start(), committedStart.getValueBefore(entry));
       case Unresolved(long epoch, _, boolean expired) -> {
         long laterEpoch = openedEpoch.getValueBefore(entry);
         if (!expired && laterEpoch > epoch) {

@@ -17,7 +17,8 @@ final class RetentionChecker {
   private RetentionChecker() {}
 
   static List<Violation> findViolations(List<HistoryEntry> entries, long clockErrorMicros) {
-    List<HistoryEntry> opens = entries.stream().filter(entry -> entry.event() instanceof Opened).toList();
+    List<HistoryEntry> opens =
+        entries.stream().filter(entry -> entry.event() instanceof Opened).toList();
     List<Violation> violations = new ArrayList<>();
     for (HistoryEntry entry : entries) {
       if (entry.event() instanceof Unresolved unresolved && unresolved.expired()) {
@@ -27,7 +28,8 @@ final class RetentionChecker {
                 .mapToLong(HistoryEntry::startMicros)
                 .summaryStatistics();
         if (laterOpenMicros.getCount() <= MAX_RETAINED_EPOCH_COUNT
-            && laterOpenMicros.getMin() > entry.computeEndMicros() + clockErrorMicros - RETENTION_MICROS) {
+            && laterOpenMicros.getMin()
+                > entry.computeEndMicros() + clockErrorMicros - RETENTION_MICROS) {
           violations.add(new Violation(Rule.P4, "The outcome expired within a day", entry));
         }
       }

@@ -1,6 +1,5 @@
 package io.puffinwal.bench.history.check;
 
-import io.puffinwal.bench.history.Event.Anomaly;
 import io.puffinwal.bench.history.Event.Appended;
 import io.puffinwal.bench.history.Event.Opened;
 import io.puffinwal.bench.history.Event.RecordsRead;

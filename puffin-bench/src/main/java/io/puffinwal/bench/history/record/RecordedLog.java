@@ -1,18 +1,16 @@
 package io.puffinwal.bench.history.record;
 
-import io.puffinwal.client.ClosedException;
-import io.puffinwal.client.OutcomeExpiredException;
-import io.puffinwal.client.OutcomeUnknownException;
-import java.util.concurrent.CompletionException;
-import org.jspecify.annotations.Nullable;
 import io.puffinwal.bench.history.Event;
 import io.puffinwal.bench.history.HistoryWriter;
 import io.puffinwal.bench.history.Rule;
 import io.puffinwal.client.AppendOutcome;
+import io.puffinwal.client.ClosedException;
 import io.puffinwal.client.LogNotFoundException;
 import io.puffinwal.client.LogRange;
 import io.puffinwal.client.LogReader;
 import io.puffinwal.client.LogWriter;
+import io.puffinwal.client.OutcomeExpiredException;
+import io.puffinwal.client.OutcomeUnknownException;
 import io.puffinwal.client.PuffinClient;
 import io.puffinwal.client.PuffinException;
 import io.puffinwal.client.RequestRefusedException;
@@ -22,11 +20,13 @@ import java.time.Duration;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -73,7 +73,8 @@ record RecordedLog(String name, PuffinClient client, HistoryWriter history, Dura
             () ->
                 client
                     .resolveAppend(name, epoch, sequence)
-                    .handle((outcome, failure) -> createResolution(epoch, sequence, outcome, failure)),
+                    .handle(
+                        (outcome, failure) -> createResolution(epoch, sequence, outcome, failure)),
             event -> event);
     return result.isPresent() && result.get() instanceof Event.Resolved;
   }
@@ -154,7 +155,8 @@ record RecordedLog(String name, PuffinClient client, HistoryWriter history, Dura
   private static Event createResolution(
       long epoch, long sequence, @Nullable AppendOutcome outcome, @Nullable Throwable failure) {
     return switch (failure instanceof CompletionException ? failure.getCause() : failure) {
-      case null -> new Event.Resolved(epoch, sequence, sequence + 1, outcome == AppendOutcome.COMMITTED);
+      case null ->
+          new Event.Resolved(epoch, sequence, sequence + 1, outcome == AppendOutcome.COMMITTED);
       case OutcomeExpiredException _ -> new Event.Unresolved(epoch, sequence, true);
       case OutcomeUnknownException _ -> new Event.Unresolved(epoch, sequence, false);
       case Throwable cause -> throw new CompletionException(cause);

@@ -1,7 +1,5 @@
 package io.puffinwal.bench.history.record;
 
-import io.puffinwal.client.FencedException;
-import java.util.concurrent.ThreadLocalRandom;
 import io.puffinwal.bench.history.Event;
 import io.puffinwal.bench.history.Event.Outcome;
 import io.puffinwal.bench.history.HistoryWriter;
@@ -9,9 +7,11 @@ import io.puffinwal.bench.history.Rule;
 import io.puffinwal.client.AppendCallback;
 import io.puffinwal.client.AppendRejectedException;
 import io.puffinwal.client.BackpressureException;
+import io.puffinwal.client.FencedException;
 import io.puffinwal.client.LogWriter;
 import io.puffinwal.client.PuffinException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Supplier;

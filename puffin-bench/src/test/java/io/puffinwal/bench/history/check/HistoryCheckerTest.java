@@ -9,17 +9,16 @@ import static io.puffinwal.bench.history.Event.ReadKind.TAILING;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.params.provider.Arguments.argumentSet;
 
-import io.puffinwal.bench.history.Event.OpenIntent;
-import io.puffinwal.bench.history.Event.Fenced;
-import io.puffinwal.bench.history.Event.Unresolved;
 import io.puffinwal.bench.history.Event;
 import io.puffinwal.bench.history.Event.Anomaly;
 import io.puffinwal.bench.history.Event.AppendIntent;
 import io.puffinwal.bench.history.Event.Appended;
 import io.puffinwal.bench.history.Event.ClusterStable;
 import io.puffinwal.bench.history.Event.Failed;
+import io.puffinwal.bench.history.Event.Fenced;
 import io.puffinwal.bench.history.Event.FinalReadCompleted;
 import io.puffinwal.bench.history.Event.NotFoundReported;
+import io.puffinwal.bench.history.Event.OpenIntent;
 import io.puffinwal.bench.history.Event.Opened;
 import io.puffinwal.bench.history.Event.QuorumLost;
 import io.puffinwal.bench.history.Event.RangeEnded;
@@ -29,6 +28,7 @@ import io.puffinwal.bench.history.Event.TailQueried;
 import io.puffinwal.bench.history.Event.TruncateIntent;
 import io.puffinwal.bench.history.Event.Truncated;
 import io.puffinwal.bench.history.Event.TruncationReported;
+import io.puffinwal.bench.history.Event.Unresolved;
 import io.puffinwal.bench.history.HistoryEntry;
 import io.puffinwal.bench.history.Rule;
 import java.time.Duration;
@@ -174,7 +174,8 @@ class HistoryCheckerTest {
 
   @Test
   void detectsFencingWithoutAnotherOpen() {
-    List.of(0, 60, 200).forEach(timeMs -> history.add(createEntry(WRITER, timeMs, new OpenIntent())));
+    List.of(0, 60, 200)
+        .forEach(timeMs -> history.add(createEntry(WRITER, timeMs, new OpenIntent())));
     history.add(createEntry(WRITER, 61, new Fenced(1)));
     assertThat(checkHistory().passed()).isTrue();
 
@@ -184,7 +185,8 @@ class HistoryCheckerTest {
 
   @Test
   void allowsReadTimeoutWhileClusterIsStableOnlyAfterUnfinishedOpen() {
-    List.of(0, 55, 60, 200).forEach(timeMs -> history.add(createEntry(WRITER, timeMs, new OpenIntent())));
+    List.of(0, 55, 60, 200)
+        .forEach(timeMs -> history.add(createEntry(WRITER, timeMs, new OpenIntent())));
     history.add(
         new HistoryEntry("faults", HistoryEntry.NO_LOG, 85_000, 90_000, new ClusterStable()));
     history.add(createEntry(WRITER, 100, new Failed("read", "UnavailableException", "")));
