@@ -10,6 +10,10 @@ import java.util.List;
  * R18: asks a last voter for a {@link ReplicaPage} of all its quorum logs and tombstones in the
  * partition. It answers once it has reached {@code generation}.
  *
+ * @param stateVersion a version of the cluster state in which the joiner has seen {@code
+ *     generation}
+ * @param stateWriterId the writer of that version; a node of another history answers NOT_VOTER
+ *     (R23)
  * @param memberId the member that the joiner expects; any other answers NOT_VOTER
  * @param memberState the state that the joiner expects; a member in any other answers NOT_VOTER
  * @param after the last id of the previous page, or empty for the first page
@@ -17,6 +21,8 @@ import java.util.List;
 public record JoinRead(
     int partition,
     long generation,
+    long stateVersion,
+    long stateWriterId,
     long memberId,
     Member.State memberState,
     List<QuorumLogId> after)
@@ -25,6 +31,8 @@ public record JoinRead(
     return new JoinRead(
         Wire.readVarInt(in),
         Wire.readVarLong(in),
+        Wire.readVarLong(in),
+        in.readLong(),
         Wire.readVarLong(in),
         Wire.readEnum(in, Member.State.values()),
         Wire.readList(in, QuorumLogId::decode));
@@ -39,6 +47,8 @@ public record JoinRead(
   public void encode(ByteBuf out) {
     Wire.writeVarLong(out, partition);
     Wire.writeVarLong(out, generation);
+    Wire.writeVarLong(out, stateVersion);
+    out.writeLong(stateWriterId);
     Wire.writeVarLong(out, memberId);
     Wire.writeEnum(out, memberState);
     Wire.writeList(out, after, QuorumLogId::encode);

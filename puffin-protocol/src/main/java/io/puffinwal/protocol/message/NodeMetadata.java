@@ -18,7 +18,7 @@ public record NodeMetadata(UUID clusterId, String nodeId, Status status, byte[] 
     implements Message {
   /** The progress of the node's start. */
   public enum Status {
-    /** No node has ever served from this data directory. */
+    /** The data directory is new, or damage has destroyed its copy. */
     EMPTY,
     STARTING,
     SERVING

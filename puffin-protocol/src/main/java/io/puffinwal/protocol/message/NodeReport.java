@@ -15,6 +15,7 @@ import java.util.List;
  * @param sustainedSyncLatencyMicros a latency that has lasted longer than a short stall, or 0
  * @param unsynchronizedCount partitions whose state it has not yet delivered to every other voter
  * @param missingRecordCount retained records that its voters have yet to copy
+ * @param metadataRefusal why the node refuses the metadata store's content, or empty
  * @param slowPeers the nodes that writers have continuously reported to this node as slow: one
  *     entry for each reporting host, at most two per node
  */
@@ -32,6 +33,7 @@ public record NodeReport(
     int unsynchronizedCount,
     long missingRecordCount,
     long repairedBytes,
+    String metadataRefusal,
     List<ReportSlowNode> slowPeers)
     implements Message {
   static NodeReport decode(ByteBuf in) {
@@ -49,6 +51,7 @@ public record NodeReport(
         Wire.readVarInt(in),
         Wire.readVarLong(in),
         Wire.readVarLong(in),
+        Wire.readString(in),
         Wire.readList(in, ReportSlowNode::decode));
   }
 
@@ -72,6 +75,7 @@ public record NodeReport(
     Wire.writeVarLong(out, unsynchronizedCount);
     Wire.writeVarLong(out, missingRecordCount);
     Wire.writeVarLong(out, repairedBytes);
+    Wire.writeString(out, metadataRefusal);
     Wire.writeList(out, slowPeers, ReportSlowNode::encode);
   }
 }

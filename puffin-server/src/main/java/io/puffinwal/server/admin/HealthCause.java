@@ -8,6 +8,8 @@ public record HealthCause(Kind kind, String description) {
     CONFLICT,
     /** R22: a majority of zones has lost the partition's protocol state. */
     STATE_LOST,
+    /** R23: the metadata store is empty or older than the nodes' disks. */
+    METADATA_REFUSED,
     /** R21: joins wait for an unreachable node. */
     SOURCE_MISSING,
     NO_QUORUM,

@@ -40,6 +40,7 @@ public final class HealthEvaluator {
     causes.addAll(new BlockedJoins(poll).listCauses());
     checkQuorums();
     checkVacancies();
+    checkMetadata();
     SlowNodeDetector slowNodes =
         new SlowNodeDetector(poll.reports(), SlowNodeDetector.DEFAULT_SLOW_SYNC_THRESHOLD);
     nodes.forEach(status -> checkNode(status, slowNodes));
@@ -96,6 +97,18 @@ public final class HealthEvaluator {
           "No majority of zones has a reachable voter, so appends wait: "
               + describePartitions(unavailablePartitions));
     }
+  }
+
+  /** All nodes refuse the same metadata store, so one of their messages suffices. */
+  private void checkMetadata() {
+    poll.reports().entrySet().stream()
+        .filter(entry -> !entry.getValue().metadataRefusal().isEmpty())
+        .findFirst()
+        .ifPresent(
+            entry ->
+                addCause(
+                    HealthCause.Kind.METADATA_REFUSED,
+                    "Node %s: %s".formatted(entry.getKey(), entry.getValue().metadataRefusal())));
   }
 
   private void checkVacancies() {

@@ -15,6 +15,7 @@ import io.puffinwal.protocol.message.ReplicaPage;
 import io.puffinwal.protocol.message.Result;
 import io.puffinwal.protocol.message.TrafficClass;
 import io.puffinwal.runtime.rpc.NodeChannel;
+import io.puffinwal.server.metadata.Lineage;
 import io.puffinwal.server.replica.NodeContext;
 import io.puffinwal.server.replica.Partition;
 import java.time.Duration;
@@ -44,6 +45,7 @@ final class JoinSource {
   private final int zoneIndex;
   private final int partitionIndex;
   private final long generation;
+  private final Lineage.Write generationOrigin;
   private final Runnable onStatusChange;
   private final Map<QuorumLogId, ReplicaState> states = new LinkedHashMap<>();
   private final Set<QuorumLogId> damagedTailIds = new HashSet<>();
@@ -63,6 +65,7 @@ final class JoinSource {
     this.onStatusChange = onStatusChange;
     partitionIndex = partition.getIndex();
     generation = partition.getMembership().generation();
+    generationOrigin = context.cluster().getGenerationOrigin(partitionIndex);
   }
 
   Member getMember() {
@@ -139,7 +142,14 @@ final class JoinSource {
     availability.recordRequest(member.nodeId());
     getChannel()
         .request(
-            new JoinRead(partitionIndex, generation, member.memberId(), member.state(), after),
+            new JoinRead(
+                partitionIndex,
+                generation,
+                generationOrigin.version(),
+                generationOrigin.writerId(),
+                member.memberId(),
+                member.state(),
+                after),
             TIMEOUT,
             this::handlePage);
   }

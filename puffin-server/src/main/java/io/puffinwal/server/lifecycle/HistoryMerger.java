@@ -69,10 +69,12 @@ final class HistoryMerger {
       }
     }
     members.forEach(member -> formerNodeIds.remove(member.nodeId()));
-    return new Membership(
-        memberships.stream().mapToLong(Membership::generation).max().orElseThrow(),
-        members,
-        List.copyOf(formerNodeIds));
+    var merged =
+        new Membership(
+            memberships.stream().mapToLong(Membership::generation).max().orElseThrow(),
+            members,
+            List.copyOf(formerNodeIds));
+    return memberships.stream().anyMatch(Membership::hasConflict) ? merged.markConflict() : merged;
   }
 
   private static long sumLatestMemberIds(ClusterState state) {

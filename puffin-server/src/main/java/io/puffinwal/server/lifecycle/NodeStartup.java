@@ -56,6 +56,7 @@ public final class NodeStartup {
   private final Consumer<Runnable> whenDurable;
   private final MetadataStore metadataStore;
   private final String advertisedAddress;
+  private final @Nullable String expectedZone;
   private final Consumer<Throwable> onFatalError;
   private final Consumer<ClusterStateStore> onStarted;
   private final RetryTimer retryTimer;
@@ -74,6 +75,7 @@ public final class NodeStartup {
       Consumer<Runnable> whenDurable,
       MetadataStore metadataStore,
       String advertisedAddress,
+      @Nullable String expectedZone,
       Consumer<Throwable> onFatalError,
       Consumer<ClusterStateStore> onStarted) {
     this.loop = loop;
@@ -81,6 +83,7 @@ public final class NodeStartup {
     this.whenDurable = whenDurable;
     this.metadataStore = metadataStore;
     this.advertisedAddress = advertisedAddress;
+    this.expectedZone = expectedZone;
     this.onFatalError = onFatalError;
     this.onStarted = onStarted;
     retryTimer = new RetryTimer(loop);
@@ -93,6 +96,7 @@ public final class NodeStartup {
    * older than the disk.
    *
    * @param whenDurable runs a task once all writes so far are durable
+   * @param expectedZone the zone of this machine, if the configuration states it
    * @param onFatalError called at most once, with a {@link ClusterOperationException} if the start
    *     is refused or a {@link NodeSupersededException} if the node is removed or started elsewhere
    * @param onStarted called when the node may serve
@@ -103,11 +107,19 @@ public final class NodeStartup {
       Consumer<Runnable> whenDurable,
       MetadataStore metadataStore,
       String advertisedAddress,
+      @Nullable String expectedZone,
       Consumer<Throwable> onFatalError,
       Consumer<ClusterStateStore> onStarted) {
     var startup =
         new NodeStartup(
-            loop, store, whenDurable, metadataStore, advertisedAddress, onFatalError, onStarted);
+            loop,
+            store,
+            whenDurable,
+            metadataStore,
+            advertisedAddress,
+            expectedZone,
+            onFatalError,
+            onStarted);
     startup.readMetadata();
     return startup;
   }
@@ -160,7 +172,9 @@ public final class NodeStartup {
     return new NodeMetadata(
         store.getClusterId(),
         nodeId,
-        isDiskEmpty() ? NodeMetadata.Status.EMPTY : NodeMetadata.Status.STARTING,
+        isDiskEmpty() || (diskState == null && store.hasLostState())
+            ? NodeMetadata.Status.EMPTY
+            : NodeMetadata.Status.STARTING,
         store.getNodeMetadata());
   }
 
@@ -282,8 +296,13 @@ public final class NodeStartup {
               "The node is not registered, because it has been removed from the cluster",
               nodeId,
               diskIncarnation));
+    } else if (expectedZone != null && !expectedZone.equals(node.zone())) {
+      fail(
+          new ClusterOperationException(
+              "Node %s is registered in zone %s, but its configuration states zone %s. Run it on a machine of zone %s, or register a new node for this machine."
+                  .formatted(nodeId, node.zone(), expectedZone, node.zone())));
     }
-    return node != null;
+    return !isStopped;
   }
 
   private void waitForRebuild(MetadataRefusal newRefusal) {

@@ -40,6 +40,12 @@ public final class BatchingClusterStateStore implements ClusterStateStore {
   /** Larger clusters verify less often, which bounds the metadata store's read rate. */
   private static final int MAX_VERIFICATIONS_PER_INTERVAL = 50;
 
+  /**
+   * A restored store repeats key versions, so a compare-and-set after a pause or an outage could
+   * replace another history. That would be safe, as any rollback is, but need another rebuild.
+   */
+  private static final Duration KEY_VERSION_LIFETIME = Duration.ofSeconds(2);
+
   private record Update(UnaryOperator<ClusterState> change, Runnable onComplete) {}
 
   private final EventLoop loop;
@@ -57,6 +63,7 @@ public final class BatchingClusterStateStore implements ClusterStateStore {
   private long unresolvedVersion = -1;
 
   private long writerId;
+  private long lastVerificationNanos;
   private @Nullable MetadataRefusal refusal;
   private boolean hasReadFailed;
   private boolean isStopped;
@@ -74,6 +81,7 @@ public final class BatchingClusterStateStore implements ClusterStateStore {
     this.onFatalError = onFatalError;
     incarnation = publisher.getLatest().state().getNode(nodeId).incarnation();
     writerId = loop.getRandom().nextLong();
+    lastVerificationNanos = loop.getNanoTime() - KEY_VERSION_LIFETIME.toNanos();
     readRetryTimer = new RetryTimer(loop);
     writeRetryTimer = new RetryTimer(loop);
   }
@@ -112,6 +120,16 @@ public final class BatchingClusterStateStore implements ClusterStateStore {
   @Override
   public Optional<MetadataRefusal> findRefusal() {
     return Optional.ofNullable(refusal);
+  }
+
+  @Override
+  public Lineage.Write getGenerationOrigin(int partition) {
+    return publisher.getGenerationOrigin(partition);
+  }
+
+  @Override
+  public boolean includesWrite(Lineage.Write write) {
+    return publisher.getPublished().lineage().includesWrite(write);
   }
 
   /** Returns false while the metadata store is unreachable or refused. */
@@ -188,7 +206,9 @@ public final class BatchingClusterStateStore implements ClusterStateStore {
       return;
     }
     StoredClusterState base = getLatest();
-    if (refusal != null || base.keyVersion() == MetadataStore.ABSENT_VERSION) {
+    if (refusal != null
+        || loop.getNanoTime() - lastVerificationNanos >= KEY_VERSION_LIFETIME.toNanos()
+        || base.keyVersion() == MetadataStore.ABSENT_VERSION) {
       readAndWriteUpdates();
       return;
     }
@@ -250,6 +270,7 @@ public final class BatchingClusterStateStore implements ClusterStateStore {
       return;
     }
     int callbackCount = readCallbacks.size();
+    long startNanos = loop.getNanoTime();
     StoredClusterState known = getLatest();
     metadataStore.read(
         StoredClusterState.KEY,
@@ -262,6 +283,7 @@ public final class BatchingClusterStateStore implements ClusterStateStore {
             readRetryTimer.scheduleRetry(this::readState);
             return;
           }
+          lastVerificationNanos = startNanos;
           readRetryTimer.resetBackoff();
           List<Runnable> completed = removeFirst(readCallbacks, callbackCount);
           if (!readCallbacks.isEmpty()) {

@@ -15,6 +15,12 @@ public interface ClusterStateStore {
   /** Returns why this node refuses the metadata store's content, if it does. */
   Optional<MetadataRefusal> findRefusal();
 
+  /** Returns the write of the first state in which this node saw the partition's generation. */
+  Lineage.Write getGenerationOrigin(int partition);
+
+  /** Returns false if {@code write} is later than {@link #getState} or belongs to a fork of it. */
+  boolean includesWrite(Lineage.Write write);
+
   /** Returns the response to a {@link GetClusterDelta} with {@code baseVersion}. */
   Message describeChanges(long baseVersion);
 

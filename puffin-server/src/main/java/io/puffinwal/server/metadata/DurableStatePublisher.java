@@ -3,6 +3,7 @@ package io.puffinwal.server.metadata;
 import io.puffinwal.protocol.cluster.ClusterState;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -23,6 +24,7 @@ public final class DurableStatePublisher {
   private final StateWriter writer;
   private final List<Consumer<ClusterState>> listeners = new ArrayList<>();
   private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
+  private final Lineage.Write[] generationOrigins;
   private StoredClusterState published;
   private StoredClusterState latest;
   private boolean isWriting;
@@ -33,6 +35,12 @@ public final class DurableStatePublisher {
     this.writer = writer;
     published = durableState;
     latest = durableState;
+    generationOrigins = new Lineage.Write[durableState.state().partitions().size()];
+    Arrays.fill(generationOrigins, durableState.lineage().getLastWrite());
+  }
+
+  Lineage.Write getGenerationOrigin(int partition) {
+    return generationOrigins[partition];
   }
 
   StoredClusterState getPublished() {
@@ -77,12 +85,22 @@ public final class DurableStatePublisher {
           if (isClosed) {
             return;
           }
+          updateGenerationOrigins(written);
           published = written;
           List.copyOf(listeners).forEach(listener -> listener.accept(written.state()));
           isWriting = false;
           runWaiters();
           writeLatest();
         });
+  }
+
+  private void updateGenerationOrigins(StoredClusterState next) {
+    for (int partition = 0; partition < generationOrigins.length; partition++) {
+      if (next.state().getMembership(partition).generation()
+          != published.state().getMembership(partition).generation()) {
+        generationOrigins[partition] = next.lineage().getLastWrite();
+      }
+    }
   }
 
   private void runWaiters() {

@@ -52,13 +52,15 @@ public record Lineage(long horizonVersion, List<Write> writes) {
     return new Lineage(newHorizonVersion, newWrites);
   }
 
-  /** Returns true if this lineage lists the last write of {@code other}, and so all its writes. */
-  boolean includesLastWrite(Lineage other) {
-    if (other.writes.isEmpty()) {
-      return true;
-    }
-    Write last = other.writes.getLast();
-    return writes.reversed().stream()
-        .anyMatch(write -> write.writerId == last.writerId && write.version >= last.version);
+  /** Returns the write that created the state. */
+  Write getLastWrite() {
+    return writes.isEmpty() ? new Write(0, 0) : writes.getLast();
+  }
+
+  /** Returns true if the state descends from {@code write}, or that is not above the horizon. */
+  boolean includesWrite(Write write) {
+    return write.version <= horizonVersion
+        || writes.reversed().stream()
+            .anyMatch(last -> last.writerId == write.writerId && last.version >= write.version);
   }
 }

@@ -120,7 +120,7 @@ public record StoredClusterState(
       return false;
     }
     if (other.state.version() > lineage.horizonVersion()) {
-      return lineage.includesLastWrite(other.lineage);
+      return lineage.includesWrite(other.lineage.getLastWrite());
     }
     return IntStream.range(0, state.partitions().size())
         .allMatch(

@@ -3,18 +3,30 @@ package io.puffinwal.server.node;
 import io.puffinwal.server.controller.ControllerSettings;
 import io.puffinwal.server.repair.RepairSettings;
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The settings of a node's state machines.
  *
  * @param advertisedAddress the {@code host:port} that clients and peers connect to
  * @param joinSourceTimeout how long a join waits for a source that R21 does not require
+ * @param zone the zone of this machine, which must be the registered one; null if not configured
  */
 public record NodeSettings(
     String advertisedAddress,
     Duration joinSourceTimeout,
     RepairSettings repair,
-    ControllerSettings controller) {
+    ControllerSettings controller,
+    @Nullable String zone) {
+  /** Creates settings that accept any registered zone. */
+  public NodeSettings(
+      String advertisedAddress,
+      Duration joinSourceTimeout,
+      RepairSettings repair,
+      ControllerSettings controller) {
+    this(advertisedAddress, joinSourceTimeout, repair, controller, null);
+  }
+
   public static NodeSettings createDefault(String advertisedAddress) {
     return new NodeSettings(
         advertisedAddress,

@@ -78,6 +78,7 @@ public final class StorageNode {
             durability::runWhenDurable,
             environment.metadataStore(),
             environment.settings().advertisedAddress(),
+            environment.settings().zone(),
             environment.onFatalError(),
             this::startServices);
   }

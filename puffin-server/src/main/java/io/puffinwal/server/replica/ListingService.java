@@ -8,6 +8,8 @@ import io.puffinwal.protocol.message.MessageType;
 import io.puffinwal.protocol.message.ReplicaPage;
 import io.puffinwal.protocol.message.Result;
 import io.puffinwal.runtime.EventLoop;
+import io.puffinwal.server.metadata.ClusterStateStore;
+import io.puffinwal.server.metadata.Lineage;
 import io.puffinwal.server.session.Dispatcher;
 import io.puffinwal.server.session.InvalidRequestException;
 import io.puffinwal.server.session.Session;
@@ -29,11 +31,13 @@ public final class ListingService {
   private final Map<Joiner, Runnable> deferredReads = new LinkedHashMap<>();
 
   private final EventLoop loop;
+  private final ClusterStateStore cluster;
   private final ReplicaTable table;
   private final DurabilityQueue durability;
 
   public ListingService(NodeContext context) {
     loop = context.loop();
+    cluster = context.cluster();
     table = context.table();
     durability = context.durability();
     context.cluster().addListener(state -> resumeDeferredReads());
@@ -51,13 +55,15 @@ public final class ListingService {
    */
   private void handleJoinRead(Session session, long requestId, JoinRead request) {
     Partition partition = table.getPartition(request.partition());
-    if (partition.getGeneration() < request.generation()) {
+    if (partition.getGeneration() < request.generation()
+        || cluster.getState().version() < request.stateVersion()) {
       deferredReads.put(
           new Joiner(session.getId(), request.partition()),
           () -> handleJoinRead(session, requestId, request));
       return;
     }
-    if (!partition.isJoinSource()
+    if (!cluster.includesWrite(new Lineage.Write(request.stateWriterId(), request.stateVersion()))
+        || !partition.isJoinSource()
         || partition.getMemberId() != request.memberId()
         || partition.getZoneMember().state() != request.memberState()) {
       respondWithPage(session, requestId, Result.NOT_VOTER, partition, Collections.emptyIterator());

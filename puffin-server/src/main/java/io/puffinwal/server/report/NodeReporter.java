@@ -7,6 +7,7 @@ import io.puffinwal.protocol.message.NodeReport;
 import io.puffinwal.protocol.message.ReportSlowNode;
 import io.puffinwal.runtime.EventLoop;
 import io.puffinwal.server.metadata.ClusterStateStore;
+import io.puffinwal.server.metadata.MetadataRefusal;
 import io.puffinwal.server.replica.RepairStatus;
 import io.puffinwal.storage.LogStore;
 import io.puffinwal.storage.StoreStatistics;
@@ -23,6 +24,7 @@ public final class NodeReporter {
 
   private final EventLoop loop;
   private final LogStore store;
+  private final ClusterStateStore stateStore;
   private final Supplier<RepairStatus> repairStatus;
   private final SyncLatencyWindow syncLatencies;
   private final WriterLagReports lagReports;
@@ -35,12 +37,13 @@ public final class NodeReporter {
   private NodeReporter(
       EventLoop loop,
       LogStore store,
-      ClusterState state,
+      ClusterStateStore stateStore,
       Supplier<RepairStatus> repairStatus,
       Duration stallTimeout) {
     this.loop = loop;
     this.store = store;
-    this.state = state;
+    this.stateStore = stateStore;
+    state = stateStore.getState();
     this.repairStatus = repairStatus;
     generationSum = sumGenerations(state);
     syncLatencies =
@@ -59,7 +62,7 @@ public final class NodeReporter {
       ClusterStateStore stateStore,
       Supplier<RepairStatus> repairStatus,
       Duration stallTimeout) {
-    var reporter = new NodeReporter(loop, store, stateStore.getState(), repairStatus, stallTimeout);
+    var reporter = new NodeReporter(loop, store, stateStore, repairStatus, stallTimeout);
     stateStore.addListener(reporter::updateState);
     loop.schedulePeriodically(SAMPLE_INTERVAL, reporter::sampleStore);
     return reporter;
@@ -93,6 +96,7 @@ public final class NodeReporter {
         repair.unsynchronizedCount(),
         repair.missingRecordCount(),
         repair.repairedBytes(),
+        stateStore.findRefusal().map(MetadataRefusal::formatMessage).orElse(""),
         lagReports.listSustained(loop.getNanoTime()));
   }
 

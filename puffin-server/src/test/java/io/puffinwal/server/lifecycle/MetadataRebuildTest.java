@@ -124,6 +124,27 @@ class MetadataRebuildTest {
   }
 
   @Test
+  void forkCannotJoinFromSourcesOfAnotherHistory() throws IOException {
+    startCluster(1, 1);
+    killNodes(List.of("c1"));
+    var backup = cluster.metadata.createBackup();
+    cluster.time.runFor(SETTLING_DURATION);
+    // The sources notice neither the restore nor that they are cut off.
+    for (String nodeId : List.of("a1", "b1")) {
+      cluster.getMetadataClient(nodeId).dropResponses();
+    }
+
+    cluster.metadata.restoreBackup(backup);
+    startNodes(List.of("c1"));
+
+    assertThat(ClusterStates.streamMembers(cluster.metadata.getState()))
+        .filteredOn(member -> member.nodeId().equals("c1"))
+        .hasSize(StorageCluster.PARTITION_COUNT)
+        .allMatch(member -> member.state() == Member.State.RESTARTED);
+    assertThat(cluster.getNode("c1").isReady()).isFalse();
+  }
+
+  @Test
   void runningNodesServeThroughLossAndRebuild() throws IOException {
     startCluster(1, 1);
 

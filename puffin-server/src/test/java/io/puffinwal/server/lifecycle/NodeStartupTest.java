@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.puffinwal.protocol.cluster.ClusterState;
 import io.puffinwal.protocol.cluster.Member;
+import io.puffinwal.protocol.message.NodeMetadata;
 import io.puffinwal.server.fixture.ClusterStates;
 import io.puffinwal.server.fixture.FakeStore;
 import io.puffinwal.server.fixture.MemoryMetadata;
@@ -30,6 +31,7 @@ class NodeStartupTest {
     final VirtualTime.Loop loop = time.createLoop();
     final MemoryMetadata.Client client = metadata.createClient(loop);
     final FakeStore store;
+    String zone = "a";
     NodeStartup startup;
     ClusterStateStore stateStore;
     Throwable fatalError;
@@ -46,6 +48,7 @@ class NodeStartupTest {
               loop::execute,
               client,
               "a1:2",
+              zone,
               error -> fatalError = error,
               started -> stateStore = started);
     }
@@ -114,6 +117,30 @@ class NodeStartupTest {
 
     assertThat(first.fatalError).isNull();
     assertThat(getRecordedMark()).isEqualTo(first.store.mark);
+  }
+
+  @Test
+  void reportsDiskThatLostItsClusterStateAsEmpty() {
+    metadata.restoreBackup(Map.of());
+    FakeStore store = createStore(first.store.mark);
+    store.hasLostState = true;
+
+    assertThat(startProcess(store).startup.createNodeMetadata().status())
+        .isEqualTo(NodeMetadata.Status.EMPTY);
+  }
+
+  @Test
+  void refusesMachineOfAnotherZoneWithoutWriting() {
+    ClusterState expectedState = metadata.getState();
+    NodeProcess second = new NodeProcess(createStore(first.store.mark));
+    second.zone = "b";
+
+    second.start();
+    runUntilIdle();
+
+    assertThat(second.fatalError).hasMessageContaining("registered in zone a");
+    assertThat(second.store.mark).isEqualTo(first.store.mark);
+    assertThat(metadata.getState()).isEqualTo(expectedState);
   }
 
   @Test

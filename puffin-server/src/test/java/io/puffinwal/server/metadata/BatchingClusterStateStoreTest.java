@@ -3,7 +3,6 @@ package io.puffinwal.server.metadata;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.puffinwal.protocol.cluster.NodeInfo;
-import io.puffinwal.runtime.EventLoop;
 import io.puffinwal.server.fixture.ClusterStates;
 import io.puffinwal.server.fixture.MemoryMetadata;
 import io.puffinwal.server.fixture.VirtualTime;
@@ -16,7 +15,7 @@ import org.junit.jupiter.api.Test;
 
 class BatchingClusterStateStoreTest {
   private final VirtualTime time = new VirtualTime(1);
-  private final EventLoop loop = time.createLoop();
+  private final VirtualTime.Loop loop = time.createLoop();
   private final MemoryMetadata metadata =
       new MemoryMetadata(time, ClusterStates.createInitial(3, 1, 4));
   private final MemoryMetadata.Client client = metadata.createClient(loop);
@@ -145,6 +144,24 @@ class BatchingClusterStateStoreTest {
 
     assertThat(store.getState().controllerNodeId()).isEqualTo("a1");
     assertThat(fatalErrors).singleElement().asString().contains("rebuild-metadata");
+  }
+
+  @Test
+  void keepsOtherHistoryWithEqualKeyVersionAfterPause() {
+    var backup = metadata.createBackup();
+    metadata.changeState(state -> state.withController("a1"));
+    runUntilIdle();
+    loop.pause();
+    store.update(state -> state.withTombstoneGeneration(1), () -> completedCount++);
+
+    metadata.restoreBackup(backup);
+    metadata.changeState(state -> state.withController("b1"));
+    runUntilIdle();
+    loop.resume();
+    runUntilIdle();
+
+    assertThat(metadata.getState().controllerNodeId()).isEqualTo("b1");
+    assertThat(completedCount).isZero();
   }
 
   @Test
