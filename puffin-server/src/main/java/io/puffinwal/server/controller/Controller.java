@@ -1,4 +1,5 @@
 package io.puffinwal.server.controller;
+import io.puffinwal.protocol.cluster.Membership;
 
 import io.puffinwal.protocol.cluster.ClusterState;
 import io.puffinwal.protocol.cluster.NodeInfo;
@@ -243,6 +244,12 @@ final class Controller {
             detector.describeCondition(node.id()));
       }
     }
+    boolean needsBarrier = needsBarrier(state);
+    if (needsBarrier != needsBarrier(previous)) {
+      LOGGER.info(needsBarrier
+          ? "A node that restarts now may have to wait for a removed voter"
+          : "No partition with a quorum depends on a removed voter any more");
+    }
     Map<String, Integer> moveCountBySourceId = new TreeMap<>();
     for (int partition = 0; partition < state.partitions().size(); partition++) {
       for (int zoneIndex = 0; zoneIndex < state.zones().size(); zoneIndex++) {
@@ -256,5 +263,9 @@ final class Controller {
     if (!moveCountBySourceId.isEmpty()) {
       LOGGER.info("Moving partitions away from nodes: {}", moveCountBySourceId);
     }
+  }
+
+  private static boolean needsBarrier(ClusterState state) {
+    return state.partitions().stream().anyMatch(Membership::needsBarrier);
   }
 }
