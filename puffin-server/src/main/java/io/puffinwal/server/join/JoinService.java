@@ -34,6 +34,9 @@ public final class JoinService {
   /** Finished copies wait this long for others, because each new state is sent to every client. */
   private static final Duration COMPLETION_BATCH_DELAY = Duration.ofMillis(100);
 
+  /** Bounds a shutdown's wait for a barrier, which cannot finish without the metadata store. */
+  private static final Duration SHUTDOWN_BARRIER_TIMEOUT = Duration.ofSeconds(5);
+
   private final NodeContext context;
   private final SourceAvailability availability;
   private final BooleanSupplier isWarmingUp;
@@ -63,6 +66,29 @@ public final class JoinService {
   public void start() {
     context.cluster().addListener(state -> scanPartitions());
     scanPartitions();
+  }
+
+  /**
+   * Calls {@code onReady}, possibly during this call, once no barrier is pending without which this
+   * node's restart would wait for a silent node (R21), or after a timeout.
+   */
+  public void prepareShutdown(Runnable onReady) {
+    waitForBarriers(context.loop().getNanoTime() + SHUTDOWN_BARRIER_TIMEOUT.toNanos(), onReady);
+  }
+
+  private void waitForBarriers(long deadlineNanos, Runnable onReady) {
+    if (context.loop().getNanoTime() - deadlineNanos < 0
+        && context.table().getPartitions().stream().anyMatch(this::needsBarrierBeforeRestart)) {
+      context.loop().schedule(RETRY_DELAY.toNanos(), () -> waitForBarriers(deadlineNanos, onReady));
+    } else {
+      onReady.run();
+    }
+  }
+
+  private boolean needsBarrierBeforeRestart(Partition partition) {
+    Membership membership = partition.getMembership();
+    return partition.isVoter() && availability.hasResponsiveQuorum(membership)
+        && !availability.hasResponsiveSources(membership.markRestarted(context.table().getZoneIndex()));
   }
 
   private void scanPartitions() {

@@ -1,4 +1,5 @@
 package io.puffinwal.server.join;
+import io.puffinwal.runtime.SchedulingGroup;
 
 import io.puffinwal.protocol.Position;
 import io.puffinwal.protocol.QuorumLogId;
@@ -116,7 +117,7 @@ final class PartitionJoin {
       }
     }
     if (sources.isEmpty()) {
-      context.loop().execute(this::evaluateSources);
+      context.loop().executeInGroup(SchedulingGroup.RECOVERY, this::evaluateSources);
     }
   }
 
@@ -199,7 +200,7 @@ final class PartitionJoin {
       if (isOwnSource) {
         scheduleMerges();
       } else {
-        context.loop().execute(() -> removeUnknownReplicas(null));
+        context.loop().executeInGroup(SchedulingGroup.RECOVERY, () -> removeUnknownReplicas(null));
       }
     }
 
@@ -217,7 +218,7 @@ final class PartitionJoin {
       if (isLastPage) {
         scheduleMerges();
       } else {
-        context.loop().execute(() -> removeUnknownReplicas(page.getLast().getId()));
+        context.loop().executeInGroup(SchedulingGroup.RECOVERY, () -> removeUnknownReplicas(page.getLast().getId()));
       }
     }
 
@@ -232,7 +233,7 @@ final class PartitionJoin {
     private void scheduleMerges() {
       if (!isMergeScheduled) {
         isMergeScheduled = true;
-        context.loop().execute(this::mergeNextLogs);
+        context.loop().executeInGroup(SchedulingGroup.RECOVERY, this::mergeNextLogs);
       }
     }
 

@@ -47,7 +47,7 @@ public final class StorageNode {
   private static final int MAX_APPEND_WAITER_COUNT = 32_768;
   private static final int MAX_WAITER_COUNT = 262_144;
 
-  private record Services(NodeContext context, SessionManager sessions, RepairService repair) {}
+  private record Services(NodeContext context, SessionManager sessions, RepairService repair, JoinService joins) {}
 
   private final NodeEnvironment environment;
   private final SessionLimits sessionLimits;
@@ -89,6 +89,15 @@ public final class StorageNode {
    */
   public void setWarmingUp(boolean isWarmingUp) {
     this.isWarmingUp = isWarmingUp;
+  }
+
+  /** Keeps serving until a restart would not have to wait for a silent node, but only briefly. */
+  public void prepareShutdown(Runnable onReady) {
+    if (services == null) {
+      onReady.run();
+    } else {
+      services.joins.prepareShutdown(onReady);
+    }
   }
 
   /** Records the final disk mark, then calls {@code onStopped}. Close the connections first. */
@@ -179,8 +188,9 @@ public final class StorageNode {
     table.setObserver(subscriptions);
     RepairService repair = new RepairService(context, settings.repair());
     repair.start(dispatcher);
-    services = new Services(context, sessions, repair);
-    new JoinService(context, settings.joinSourceTimeout(), () -> isWarmingUp).start();
+    JoinService joins = new JoinService(context, settings.joinSourceTimeout(), () -> isWarmingUp);
+    services = new Services(context, sessions, repair, joins);
+    joins.start();
     ControlPlane.start(
         loop,
         table.getNodeId(),

@@ -240,12 +240,16 @@ public final class NodeServer implements AutoCloseable {
   }
 
   private void stopNode(Runnable onStopped) {
-    runtime.stopListening();
     if (components == null) {
+      runtime.stopListening();
       onStopped.run();
-    } else {
-      components.node.stop(onStopped);
+      return;
     }
+    StorageNode node = components.node;
+    node.prepareShutdown(() -> {
+      runtime.stopListening();
+      node.stop(onStopped);
+    });
   }
 
   private final class AdminView implements AdminRoutes.NodeView {

@@ -1,4 +1,5 @@
 package io.puffinwal.server.repair;
+import io.puffinwal.protocol.cluster.Membership;
 
 import io.puffinwal.protocol.QuorumLogId;
 import io.puffinwal.protocol.message.CheckRanges;
@@ -94,6 +95,9 @@ public final class RepairService {
     for (Partition partition : context.table().getPartitions()) {
       if (partition.isVoter()) {
         voterCount++;
+        // A new partition's first voter needs no source, but serves nothing until a quorum has joined.
+        Membership membership = partition.getMembership();
+        joiningCount += Integer.bitCount(membership.commitZoneMask()) < membership.getQuorumSize() ? 1 : 0;
       } else if (partition.isJoinTarget()) {
         joiningCount++;
       } else if (partition.getMembership().involvesNode(context.table().getNodeId())) {

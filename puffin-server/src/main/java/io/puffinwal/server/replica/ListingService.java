@@ -1,4 +1,5 @@
 package io.puffinwal.server.replica;
+import io.puffinwal.runtime.SchedulingGroup;
 
 import io.puffinwal.protocol.LogName;
 import io.puffinwal.protocol.QuorumLogId;
@@ -44,7 +45,7 @@ public final class ListingService {
   }
 
   public void registerHandlers(Dispatcher dispatcher) {
-    dispatcher.register(MessageType.JOIN_READ, JoinRead.class, this::handleJoinRead);
+    dispatcher.register(MessageType.JOIN_READ, JoinRead.class, (session, requestId, request) -> scheduleRead(() -> handleJoinRead(session, requestId, request)));
     dispatcher.register(
         MessageType.LIST_METADATA_LOGS, ListMetadataLogs.class, this::handleListMetadataLogs);
   }
@@ -77,8 +78,13 @@ public final class ListingService {
   private void resumeDeferredReads() {
     List<Runnable> reads = List.copyOf(deferredReads.values());
     deferredReads.clear();
-    reads.forEach(loop::execute);
+    reads.forEach(this::scheduleRead);
   }
+
+  /** One socket read holds many requests, whose pages must not delay live appends together. */
+  private void scheduleRead(Runnable read) {
+ loop.executeInGroup(SchedulingGroup.RECOVERY, read);
+}
 
   private void handleListMetadataLogs(Session session, long requestId, ListMetadataLogs request) {
     Partition partition = table.getPartition(request.partition());

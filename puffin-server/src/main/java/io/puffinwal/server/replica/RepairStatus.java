@@ -4,7 +4,7 @@ package io.puffinwal.server.replica;
  * How far a node's voters are from holding every record.
  *
  * @param voterCount partitions in which the node votes
- * @param joiningCount partitions that it has yet to join
+ * @param joiningCount partitions that it has yet to join, or that have never had a quorum
  * @param unsynchronizedCount partitions whose state it has not yet delivered to every other voter
  * @param missingRecordCount retained records that its voters have yet to copy
  * @param historyPartitionCount partitions whose records it holds as a former member

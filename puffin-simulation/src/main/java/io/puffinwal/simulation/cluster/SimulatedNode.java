@@ -168,7 +168,7 @@ public final class SimulatedNode {
   public void shutDown(Runnable onDown) {
     Instance stopping = Objects.requireNonNull(instance);
     stopping.process.execute(
-        () -> {
+        () -> stopping.node.prepareShutdown(() -> {
           scheduler.writeTrace(host, "shuts down");
           cluster.getNetwork().stopListening(address);
           cluster.getNetwork().resetConnections(end -> end.getProcess() == stopping.process);
@@ -177,7 +177,7 @@ public final class SimulatedNode {
                 crash();
                 onDown.run();
               });
-        });
+        }));
   }
 
   public void retire() {

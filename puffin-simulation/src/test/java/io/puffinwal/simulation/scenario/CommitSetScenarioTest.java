@@ -96,6 +96,21 @@ class CommitSetScenarioTest extends Scenario {
   }
 
   @RepeatedTest(SEED_COUNT)
+  void shutdownRightAfterAZoneLossWaitsForTheBarrier() {
+    startCluster(1);
+    commitWithoutZones(openWriter(), ZONE_B);
+    getVoter(ZONE_C).crash();
+    runMillis(20);
+
+    SimulatedNode node = getVoter(ZONE_A);
+    node.shutDown(() -> {});
+    waitUntil(() -> !node.isUp());
+    node.start();
+
+    assertThat(openWriter().getSettledEndSequence()).isEqualTo(RECORD_COUNT);
+  }
+
+  @RepeatedTest(SEED_COUNT)
   void returningZoneJoinsFromOneSurvivor() {
     startCluster(1);
     getVoter(ZONE_C).losePower();

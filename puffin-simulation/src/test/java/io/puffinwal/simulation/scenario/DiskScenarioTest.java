@@ -54,6 +54,30 @@ class DiskScenarioTest extends Scenario {
   }
 
   @RepeatedTest(SEED_COUNT)
+  void damagedUncommittedTailDoesNotBlockAJoinThatNeedsItsNode() {
+    ClusterSettings settings = createSettings(1);
+    startCluster(settings.withStore(settings.store().withCacheBytes(0)));
+    SimulatedWriter writer = openWriter();
+    suspendRepair();
+    disconnect(writer.getClient(), ZONE_B, ZONE_C);
+    AppendHistory append = sendRecords(writer, 1).getFirst();
+    runMillis(20);
+    killClient(writer.getClient());
+    // Later writes evict the record from the journal's buffers.
+    SimulatedWriter other = waitForValue(startClient().openWriter(cluster.getOracle().getLog("other"), 0));
+    for (int count = 0; count < 100; count++) {
+      commitRecords(other, 20);
+    }
+    damageRecord(getVoter(ZONE_A), append);
+
+    getVoter(ZONE_B).crash();
+    getVoter(ZONE_B).start();
+
+    waitUntil(getVoter(ZONE_B)::isReady);
+    assertThat(storesRecord(getVoter(ZONE_B), append)).isFalse();
+  }
+
+  @RepeatedTest(SEED_COUNT)
   void nodeRestartsWhileAnotherZoneIsDown() {
     startCluster(1);
     commitInZonesAAndB();
