@@ -64,7 +64,7 @@ Detection needs evidence. It misses a history whose segments the other history h
 |---|---|
 | Seeds that needed the operator's command, because a node was destroyed around another's restart | 19 of 500 |
 | Longest outage in the overlapping faults of [restart-quorum.md](restart-quorum.md) | Up to about 8.3 s, against under 6 s. For 6.9 s of it a required node is starting or isolated |
-@MEASURE@
+| Barrier of 1,024 partitions with 40,000 logs at 20,000 records/s, 3 x 1 nodes, 32 cores at a load average of 80 | 2.3 s, so it ended 3.0 s after the kill |
 
 A zone that is silent for 0.7 s now loses its voters, and needs ZooKeeper and a join to vote again.
 

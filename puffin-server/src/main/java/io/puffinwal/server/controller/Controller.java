@@ -1,7 +1,7 @@
 package io.puffinwal.server.controller;
-import io.puffinwal.protocol.cluster.Membership;
 
 import io.puffinwal.protocol.cluster.ClusterState;
+import io.puffinwal.protocol.cluster.Membership;
 import io.puffinwal.protocol.cluster.NodeInfo;
 import io.puffinwal.protocol.message.NodeReport;
 import io.puffinwal.runtime.EventLoop;
@@ -246,9 +246,10 @@ final class Controller {
     }
     boolean needsBarrier = needsBarrier(state);
     if (needsBarrier != needsBarrier(previous)) {
-      LOGGER.info(needsBarrier
-          ? "A node that restarts now may have to wait for a removed voter"
-          : "No partition with a quorum depends on a removed voter any more");
+      LOGGER.info(
+          needsBarrier
+              ? "A node that restarts now may have to wait for a removed voter"
+              : "No partition with a quorum depends on a removed voter any more");
     }
     Map<String, Integer> moveCountBySourceId = new TreeMap<>();
     for (int partition = 0; partition < state.partitions().size(); partition++) {

@@ -87,8 +87,10 @@ public final class JoinService {
 
   private boolean needsBarrierBeforeRestart(Partition partition) {
     Membership membership = partition.getMembership();
-    return partition.isVoter() && availability.hasResponsiveQuorum(membership)
-        && !availability.hasResponsiveSources(membership.markRestarted(context.table().getZoneIndex()));
+    return partition.isVoter()
+        && availability.hasResponsiveQuorum(membership)
+        && !availability.hasResponsiveSources(
+            membership.markRestarted(context.table().getZoneIndex()));
   }
 
   private void scanPartitions() {

@@ -1,5 +1,4 @@
 package io.puffinwal.server.join;
-import io.puffinwal.runtime.SchedulingGroup;
 
 import io.puffinwal.protocol.Position;
 import io.puffinwal.protocol.QuorumLogId;
@@ -9,6 +8,7 @@ import io.puffinwal.protocol.ReplicaState;
 import io.puffinwal.protocol.cluster.CommitTracker;
 import io.puffinwal.protocol.cluster.Member;
 import io.puffinwal.protocol.cluster.Membership;
+import io.puffinwal.runtime.SchedulingGroup;
 import io.puffinwal.server.replica.NodeContext;
 import io.puffinwal.server.replica.Partition;
 import io.puffinwal.server.replica.Replica;
@@ -218,7 +218,10 @@ final class PartitionJoin {
       if (isLastPage) {
         scheduleMerges();
       } else {
-        context.loop().executeInGroup(SchedulingGroup.RECOVERY, () -> removeUnknownReplicas(page.getLast().getId()));
+        context
+            .loop()
+            .executeInGroup(
+                SchedulingGroup.RECOVERY, () -> removeUnknownReplicas(page.getLast().getId()));
       }
     }
 

@@ -47,7 +47,8 @@ public final class StorageNode {
   private static final int MAX_APPEND_WAITER_COUNT = 32_768;
   private static final int MAX_WAITER_COUNT = 262_144;
 
-  private record Services(NodeContext context, SessionManager sessions, RepairService repair, JoinService joins) {}
+  private record Services(
+      NodeContext context, SessionManager sessions, RepairService repair, JoinService joins) {}
 
   private final NodeEnvironment environment;
   private final SessionLimits sessionLimits;

@@ -246,10 +246,11 @@ public final class NodeServer implements AutoCloseable {
       return;
     }
     StorageNode node = components.node;
-    node.prepareShutdown(() -> {
-      runtime.stopListening();
-      node.stop(onStopped);
-    });
+    node.prepareShutdown(
+        () -> {
+          runtime.stopListening();
+          node.stop(onStopped);
+        });
   }
 
   private final class AdminView implements AdminRoutes.NodeView {

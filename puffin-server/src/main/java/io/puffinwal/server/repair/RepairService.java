@@ -1,7 +1,7 @@
 package io.puffinwal.server.repair;
-import io.puffinwal.protocol.cluster.Membership;
 
 import io.puffinwal.protocol.QuorumLogId;
+import io.puffinwal.protocol.cluster.Membership;
 import io.puffinwal.protocol.message.CheckRanges;
 import io.puffinwal.protocol.message.CompleteTail;
 import io.puffinwal.protocol.message.MessageType;
@@ -95,9 +95,11 @@ public final class RepairService {
     for (Partition partition : context.table().getPartitions()) {
       if (partition.isVoter()) {
         voterCount++;
-        // A new partition's first voter needs no source, but serves nothing until a quorum has joined.
+        // A new partition's first voter needs no source, but serves nothing until a quorum has
+        // joined.
         Membership membership = partition.getMembership();
-        joiningCount += Integer.bitCount(membership.commitZoneMask()) < membership.getQuorumSize() ? 1 : 0;
+        joiningCount +=
+            Integer.bitCount(membership.commitZoneMask()) < membership.getQuorumSize() ? 1 : 0;
       } else if (partition.isJoinTarget()) {
         joiningCount++;
       } else if (partition.getMembership().involvesNode(context.table().getNodeId())) {

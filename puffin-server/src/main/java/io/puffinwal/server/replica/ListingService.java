@@ -1,5 +1,4 @@
 package io.puffinwal.server.replica;
-import io.puffinwal.runtime.SchedulingGroup;
 
 import io.puffinwal.protocol.LogName;
 import io.puffinwal.protocol.QuorumLogId;
@@ -9,6 +8,7 @@ import io.puffinwal.protocol.message.MessageType;
 import io.puffinwal.protocol.message.ReplicaPage;
 import io.puffinwal.protocol.message.Result;
 import io.puffinwal.runtime.EventLoop;
+import io.puffinwal.runtime.SchedulingGroup;
 import io.puffinwal.server.metadata.ClusterStateStore;
 import io.puffinwal.server.metadata.Lineage;
 import io.puffinwal.server.session.Dispatcher;
@@ -45,7 +45,11 @@ public final class ListingService {
   }
 
   public void registerHandlers(Dispatcher dispatcher) {
-    dispatcher.register(MessageType.JOIN_READ, JoinRead.class, (session, requestId, request) -> scheduleRead(() -> handleJoinRead(session, requestId, request)));
+    dispatcher.register(
+        MessageType.JOIN_READ,
+        JoinRead.class,
+        (session, requestId, request) ->
+            scheduleRead(() -> handleJoinRead(session, requestId, request)));
     dispatcher.register(
         MessageType.LIST_METADATA_LOGS, ListMetadataLogs.class, this::handleListMetadataLogs);
   }
@@ -83,8 +87,8 @@ public final class ListingService {
 
   /** One socket read holds many requests, whose pages must not delay live appends together. */
   private void scheduleRead(Runnable read) {
- loop.executeInGroup(SchedulingGroup.RECOVERY, read);
-}
+    loop.executeInGroup(SchedulingGroup.RECOVERY, read);
+  }
 
   private void handleListMetadataLogs(Session session, long requestId, ListMetadataLogs request) {
     Partition partition = table.getPartition(request.partition());

@@ -168,16 +168,20 @@ public final class SimulatedNode {
   public void shutDown(Runnable onDown) {
     Instance stopping = Objects.requireNonNull(instance);
     stopping.process.execute(
-        () -> stopping.node.prepareShutdown(() -> {
-          scheduler.writeTrace(host, "shuts down");
-          cluster.getNetwork().stopListening(address);
-          cluster.getNetwork().resetConnections(end -> end.getProcess() == stopping.process);
-          stopping.node.stop(
-              () -> {
-                crash();
-                onDown.run();
-              });
-        }));
+        () ->
+            stopping.node.prepareShutdown(
+                () -> {
+                  scheduler.writeTrace(host, "shuts down");
+                  cluster.getNetwork().stopListening(address);
+                  cluster
+                      .getNetwork()
+                      .resetConnections(end -> end.getProcess() == stopping.process);
+                  stopping.node.stop(
+                      () -> {
+                        crash();
+                        onDown.run();
+                      });
+                }));
   }
 
   public void retire() {

@@ -64,7 +64,8 @@ class DiskScenarioTest extends Scenario {
     runMillis(20);
     killClient(writer.getClient());
     // Later writes evict the record from the journal's buffers.
-    SimulatedWriter other = waitForValue(startClient().openWriter(cluster.getOracle().getLog("other"), 0));
+    SimulatedWriter other =
+        waitForValue(startClient().openWriter(cluster.getOracle().getLog("other"), 0));
     for (int count = 0; count < 100; count++) {
       commitRecords(other, 20);
     }
