@@ -1,5 +1,6 @@
 # A storage node. docs/configuration.md describes every key.
 nodeId: a1
+zone: a
 listenAddress: 0.0.0.0:7400
 advertisedAddress: a1.puffin.example.com:7400
 

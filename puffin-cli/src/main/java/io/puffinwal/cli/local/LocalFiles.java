@@ -84,6 +84,7 @@ final class LocalFiles {
     String config =
         """
         nodeId: %s
+        zone: %s
         listenAddress: %s:%d
         advertisedAddress: %s
         admin.address: %s
@@ -94,6 +95,7 @@ final class LocalFiles {
         """
             .formatted(
                 node.id(),
+                node.zone(),
                 layout.getListenHost(),
                 node.port(),
                 node.address(),

@@ -27,6 +27,7 @@ public final class NodeConfigLoader {
           "nodeId",
           "listenAddress",
           "advertisedAddress",
+          "zone",
           "allowPlaintext",
           "warmUpDuration",
           "admin.address",
@@ -206,7 +207,8 @@ public final class NodeConfigLoader {
             readDuration("controller.stallTimeout", controller.stallTimeout()),
             readDuration("controller.restartTimeout", controller.restartTimeout()),
             readDuration("controller.slowSyncThreshold", controller.slowSyncThreshold()),
-            readDuration("controller.recoveryDelay", controller.recoveryDelay())));
+            readDuration("controller.recoveryDelay", controller.recoveryDelay())),
+        root.findValue("zone", ConfigSection::requireNotBlank).orElse(null));
   }
 
   private void checkPlaintext(String key, String address, String tlsKeys) {

@@ -1,0 +1,80 @@
+# A disposable metadata store
+
+## Problem
+
+Release 0.1.0 believed whatever ZooKeeper held, unless its version was below that of the node's last start. With 3 x 2
+nodes: copy ZooKeeper's data, drain a1, b1 and c1, stop everything, restore the copy and start. The cluster was healthy,
+and 10 of 100 logs were gone, because a2, b2 and c2 deleted partitions that the old state did not give them. If ZooKeeper
+lost its data, no command could bring the intact records back.
+
+## Decision (R23)
+
+1. A node writes each cluster state to its disk before it uses it.
+2. It accepts only states that descend from its own, and flags any other in ZooKeeper, so that stale nodes refuse it too.
+3. A source answers a join only once its own durable state includes the write in which the joiner saw the generation.
+4. A node that cannot use ZooKeeper fetches states from its peers. Otherwise point 3 would make it useless as a source.
+5. `cluster rebuild-metadata` writes a state that supersedes all copies.
+
+## Proving descent
+
+A restored store assigns versions again, and its version soon overtakes a stopped node's. Watches skip versions.
+
+| Option | Assessment |
+|---|---|
+| Compare versions, or generations | A fork overtakes both |
+| Hashes of the last N states | A node that is down during a rolling restart falls out of any small window |
+| A version vector by node id | Wrong: a node whose disk was rolled back with ZooKeeper writes in both histories |
+| A version vector by process | Wrong: after a write with an unknown outcome and a restore, one process writes one version twice |
+| **A version vector by random writer id, renewed at each start and unknown outcome** (chosen) | Exact. 9 to 11 bytes per writer; a controller uses one id for any number of writes |
+| Use a state only once a majority of all nodes has stored it | One history by construction. But with 3 x 2 nodes, one zone and one more node down would block every restart, and each change would cost a further round among all nodes. Not built |
+
+The vector keeps 256 + 4 x nodes writers. For a copy that is older than all of them, the test is that no partition's
+generation has decreased. A partition that waits for the node cannot complete a join in a fork, so its generation stays low there.
+
+## Why records survive
+
+**Deletion.** A node deletes a partition's records when its state no longer involves it. That state descends from the one
+in which it voted, so the only way there is its own release, after every voter confirmed that it holds those records.
+
+**A fork.** Let B be the backup, H the history that followed it, and F what stale nodes write after the restore. Nodes
+that stored any state of H never accept F, and by point 3 are no source for it. Every start vacates the node's voters, so F
+commits in a partition only after a join, and with restarted members R21 makes that join read the whole commit set.
+It succeeds only if none of those members stored a state of H. Then H has read no source at a later generation, so it completed
+at most the one join that B had prepared, and each of its quorums contains a member that F reads. F therefore has all of
+H's commits, and its member ids are the greater ones. In every other partition F has no join. This is why a rebuild takes,
+for each partition, the membership with the greatest member id, and keeps the other histories' members as former members.
+
+**Running nodes.** An empty or merely outdated store is an outage: no second history exists, and the flag prevents one.
+Once two exist, a generation may name two memberships, and R17 compares generations as numbers. Nodes that learn of a fork
+therefore exit, and the rebuild makes everyone rejoin.
+
+**The rebuild.** It needs a majority of each partition's members, which must also be sufficient sources by R21, with
+running processes as the continuous ones. A zone restored from a snapshot plus a stale zone is thus refused. Unreachable
+nodes may have used a later state, so their zones are marked restarted and return to the commit set. Version, generations and
+tombstone generation rise by 2^20, above anything that a client has seen.
+
+**Not covered.** A joiner votes as soon as its own disk has the completing state. Suppose that it is the only node to
+learn that state, stays cut off from ZooKeeper and from all its peers but not from clients, and ZooKeeper is restored to just
+before that write while the others keep running. They can then replace it at the same generation. Closing this needs a
+confirmation from the sources before a joiner votes: one more round trip per join, and a voter that cannot vote if its
+source dies in between. Likewise, nobody can notice that ZooKeeper and all reachable disks were rolled back together.
+
+## Wrong guesses
+
+| Guess | What showed it | Now |
+|---|---|---|
+| A source only has to reach the joiner's generation | `forkCannotJoinFromSourcesOfAnotherHistory`: H removed c1 and F restarted c1 at the same generation, and c1 joined | `JoinRead` names a write of the joiner's lineage |
+| A compare-and-set cannot cross histories | The simulator: key versions repeat after a restore, and a paused node overwrote a rebuilt state | A key version is used for 2 s after a read. An overwrite is one more rollback, so safety does not depend on that time |
+| A node without a copy is like an unreachable one | About 1% of the seeds with lost metadata never finished: both copies of one node were damaged | It counts as an empty disk |
+
+## The disk mark stays
+
+R21 no longer needs it while only a minority of zones is faulty. It is still the only evidence when a whole quorum of disks
+is rolled back, and it turns that wrong answer into `STATE_LOST`. It stops advancing while a node cannot reach ZooKeeper,
+which is now reported and costs no guarantee. A running disk that is behind its mark stops the node, where it was ignored. An empty disk is
+recognized without a mark, because a rebuilt store has none.
+
+## Clones
+
+A clone is a restart on a disk of unknown age, so R21 covers it. Refusing to start while the original answers was
+rejected: an operator could then not replace a machine that is half alive.

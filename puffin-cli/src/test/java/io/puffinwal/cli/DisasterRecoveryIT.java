@@ -1,0 +1,177 @@
+package io.puffinwal.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.puffinwal.cli.local.BackgroundProcess;
+import io.puffinwal.cli.local.LocalCluster;
+import io.puffinwal.cli.local.LocalNode;
+import io.puffinwal.console.ExitCodes;
+import io.puffinwal.console.Polling;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The procedures of docs/backup-and-recovery.md, each on its own cluster. */
+@Timeout(value = 600, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class DisasterRecoveryIT {
+  @TempDir private Path directory;
+  private final StringBuilder expectedRecords = new StringBuilder();
+  private CommandRunner runner;
+
+  @BeforeEach
+  void createRunner() {
+    runner = new CommandRunner(directory);
+  }
+
+  @AfterEach
+  void killCluster() throws IOException {
+    openCluster().close();
+  }
+
+  @Test
+  void rebuildsLostMetadataOfStoppedClusterWithTls() throws Exception {
+    startClusterWithRecord("--tls");
+    runner.stopCluster();
+    movePath("cluster/zookeeper", "lost-zookeeper");
+    Files.delete(directory.resolve("cluster/cluster-id"));
+
+    String rebuildCommand = startClusterForRebuild();
+
+    assertThat(runner.runCommand("cluster health --timeout 5s").assertExitCode(1).toString())
+        .contains("holds no cluster", "puffin cluster rebuild-metadata");
+    assertThat(runner.runCommand(rebuildCommand).assertExitCode(ExitCodes.USAGE).stderr())
+        .contains("Version in ZooKeeper: none", "a1, b1, c1", "--yes");
+    runner.runSuccessfully(rebuildCommand + " --yes");
+    assertClusterRecovers();
+    assertThat(runner.runSuccessfully(rebuildCommand).stdout()).contains("nothing was changed");
+  }
+
+  @Test
+  void rebuildsRestoredMetadataWhileNodesKeepServing() throws Exception {
+    startClusterWithRecord("");
+    runner.stopCluster();
+    copyDirectory("cluster/zookeeper", "backup");
+    startClusterWithRecord("");
+    List<Long> expectedPids = listNodePids();
+    openCluster().getZooKeepers().forEach(BackgroundProcess::kill);
+    movePath("cluster/zookeeper", "lost-zookeeper");
+    movePath("backup", "cluster/zookeeper");
+    for (int zoneIndex = 0; zoneIndex < 3; zoneIndex++) {
+      openCluster().startZooKeeper(zoneIndex);
+    }
+
+    try (var connection = openCluster().connectAdmin()) {
+      Polling.waitUntil(
+          () ->
+              connection.getAdmin().checkHealth().causes().toString().contains("rebuild-metadata"),
+          Duration.ofMinutes(2));
+    }
+    assertThat(runner.runCommand("cluster health").assertExitCode(1).stdout())
+        .contains("metadata store is older", "puffin cluster rebuild-metadata");
+    appendRecord();
+    runner.runSuccessfully(startClusterForRebuild() + " --yes");
+
+    assertClusterRecovers();
+    assertThat(listNodePids()).isEqualTo(expectedPids);
+  }
+
+  @Test
+  void bringsBackIntactDisksAfterStartOnEmptyOnes() throws Exception {
+    startClusterWithRecord("");
+    runner.stopCluster();
+    movePath("cluster/data/a1", "intact-a1");
+    movePath("cluster/data/b1", "intact-b1");
+    runner.startCluster("");
+    runner.stopCluster();
+    for (String nodeId : List.of("a1", "b1")) {
+      movePath("cluster/data/" + nodeId, "empty-" + nodeId);
+      movePath("intact-" + nodeId, "cluster/data/" + nodeId);
+    }
+    runner.startCluster("");
+    assertThat(runner.runCommand("cluster health").assertExitCode(1).stdout())
+        .contains("trust-disks");
+
+    runner.runSuccessfully("cluster trust-disks a1 b1 --yes");
+
+    assertClusterRecovers();
+  }
+
+  @Test
+  void staleCloneSupersedesItsOriginalAndIsSupersededAgain() throws Exception {
+    startClusterWithRecord("");
+    runner.stopCluster();
+    copyDirectory("cluster/data/a1", "cluster/data/clone");
+    startClusterWithRecord("");
+    LocalNode original = openCluster().getNodes().getFirst();
+    // Another loopback address lets the clone use the original's ports.
+    Files.writeString(
+        directory.resolve("cluster/clone.yaml"),
+        Files.readString(original.configFile())
+            .replace("data/a1", "data/clone")
+            .replace("ddress: 127.0.0.1", "ddress: 127.0.0.2"));
+
+    Process clone = runner.startCommand("node start --config cluster/clone.yaml");
+    try {
+      assertThat(Polling.waitUntil(() -> !original.process().isRunning(), Duration.ofMinutes(2)))
+          .as("exit of the original")
+          .isTrue();
+      runner.runSuccessfully("cluster health --wait 2m");
+      appendRecord();
+      runner.startCluster("");
+
+      assertThat(clone.waitFor()).isEqualTo(ExitCodes.SUPERSEDED);
+    } finally {
+      clone.destroy();
+    }
+    assertClusterRecovers();
+  }
+
+  private void copyDirectory(String source, String destination) throws Exception {
+    var builder = new ProcessBuilder("cp", "-a", source, destination).directory(directory.toFile());
+    assertThat(builder.start().waitFor()).isZero();
+  }
+
+  private void startClusterWithRecord(String flags) throws Exception {
+    runner.startCluster("--partitions 64 " + flags);
+    appendRecord();
+  }
+
+  /** Returns the arguments of the rebuild command that {@code local start} prints. */
+  private String startClusterForRebuild() throws Exception {
+    String stderr = runner.runCommand("local start --directory cluster").assertExitCode(1).stderr();
+    assertThat(stderr).contains("cluster rebuild-metadata --zookeeper");
+    return stderr.substring(stderr.lastIndexOf("cluster rebuild-metadata")).strip();
+  }
+
+  private void appendRecord() throws Exception {
+    String line = "record-" + expectedRecords.length() + "\n";
+    runner.runCommand("log append orders", line).assertExitCode(0);
+    expectedRecords.append(line);
+  }
+
+  private void assertClusterRecovers() throws Exception {
+    runner.runSuccessfully("cluster health --wait 2m");
+    appendRecord();
+    assertThat(runner.runSuccessfully("log read orders").stdout())
+        .isEqualTo(expectedRecords.toString());
+  }
+
+  private List<Long> listNodePids() throws IOException {
+    return openCluster().getNodes().stream().map(node -> node.process().getPid()).toList();
+  }
+
+  private void movePath(String source, String destination) throws IOException {
+    Files.move(directory.resolve(source), directory.resolve(destination));
+  }
+
+  private LocalCluster openCluster() throws IOException {
+    return LocalCluster.open(directory.resolve("cluster"));
+  }
+}
