@@ -161,6 +161,7 @@ public final class ProgressChecker {
 
   private List<AppendHistory> selectAppendsToResolve(LogHistory log) {
     List<AppendHistory> appends = new ArrayList<>(log.listAcceptedAppends());
+    appends.removeIf(log::mayHaveExpired);
     Collections.shuffle(appends, scheduler.getRandom());
     appends.sort(Comparator.comparing(AppendHistory::isAcknowledged));
     return appends.subList(0, Math.min(appends.size(), MAX_RESOLVES_PER_LOG));

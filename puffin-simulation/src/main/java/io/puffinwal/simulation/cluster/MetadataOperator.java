@@ -78,7 +78,13 @@ final class MetadataOperator {
             plan.isForked(),
             "unreachable =",
             plan.failureByNodeId().keySet());
-    return rebuild.apply().thenRun(() -> isMetadataVerified = true);
+    return rebuild
+        .apply()
+        .thenRun(
+            () -> {
+              isMetadataVerified = true;
+              cluster.getOracle().acceptStoredState();
+            });
   }
 
   private void checkFailure(Throwable failure) {

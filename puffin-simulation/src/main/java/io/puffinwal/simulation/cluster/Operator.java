@@ -4,6 +4,7 @@ import io.puffinwal.protocol.cluster.NodeInfo;
 import io.puffinwal.protocol.message.ChangeNode;
 import io.puffinwal.protocol.message.TrustDisks;
 import io.puffinwal.server.admin.AdminClient;
+import io.puffinwal.simulation.oracle.RarePath;
 import io.puffinwal.simulation.runtime.Host;
 import io.puffinwal.simulation.runtime.SimulatedProcess;
 import java.time.Duration;
@@ -58,8 +59,15 @@ public final class Operator {
     }
   }
 
-  /** Trusts the remaining disks only where joins wait for a node that can never return (R21). */
+  /**
+   * Trusts the remaining disks only where joins wait for a node that can never return, and only if
+   * none of them hides a loss (R21). A disk that does is replaced first.
+   */
   private void abandonDestroyedNodes() {
+    List<SimulatedNode> survivors =
+        cluster.listNodes().stream().filter(node -> !node.isRetired()).toList();
+    List<SimulatedNode> staleNodes =
+        survivors.stream().filter(SimulatedNode::pollUnreportedLoss).toList();
     List<String> destroyedIds =
         cluster.listNodes().stream()
             .filter(SimulatedNode::isRetired)
@@ -75,10 +83,16 @@ public final class Operator {
                             member -> !destroyedIds.contains(member.nodeId()))))) {
       return;
     }
-    List<String> trustedIds =
-        cluster.getState().nodes().keySet().stream()
-            .filter(id -> !destroyedIds.contains(id))
-            .toList();
+    for (SimulatedNode node : staleNodes) {
+      node.wipeDisk();
+      node.start();
+    }
+    if (survivors.stream().anyMatch(node -> node.getGauges() == null)) {
+      return;
+    }
+    List<String> trustedIds = survivors.stream().map(SimulatedNode::getId).toList();
+    cluster.getScheduler().writeTrace("operator trusts", trustedIds, "without", destroyedIds);
+    cluster.getOracle().countPath(RarePath.DISKS_TRUSTED);
     AdminClient admin = createAdminClient();
     admin.trustDisks(
         new TrustDisks(trustedIds, destroyedIds, false),

@@ -46,6 +46,7 @@ public final class SimulatedNode {
   private DiskMark lastDurableMark = new DiskMark(0, 0);
   private boolean isDamaged;
   private boolean hasLatentDamage;
+  private boolean hasUnreportedLoss;
   private boolean hasBadSectors;
   private boolean hasChangedFiles;
   private int transientReadFaultCount;
@@ -237,6 +238,12 @@ public final class SimulatedNode {
     return hasChangedFiles;
   }
 
+  /** Returns true from a start that lost state without noticing it until the node has rejoined. */
+  boolean pollUnreportedLoss() {
+    hasUnreportedLoss = hasUnreportedLoss && !isReady();
+    return hasUnreportedLoss;
+  }
+
   /** Expects read errors until the returned task runs, which ends them. */
   public Runnable beginTransientReadErrors() {
     scheduler.writeTrace(host, "has transient read errors");
@@ -349,6 +356,8 @@ public final class SimulatedNode {
       oracle.countPath(RarePath.ROLLBACK_UNDETECTED);
     }
     history.setMustDeclareLoss(isDetected);
+    hasUnreportedLoss =
+        (hasUnreportedLoss || !hasAllState) && !isDetected && mark.incarnation() > 0;
     lastDurableMark = mark;
     // Until the store writes again, a further fault may undo the loss, as a second bit flip does.
     isDamaged = !hasAllState || store.hasLostState();

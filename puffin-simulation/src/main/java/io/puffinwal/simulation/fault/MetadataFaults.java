@@ -112,6 +112,9 @@ final class MetadataFaults {
         timer.scheduleRecovery(node::start);
       }
     }
+    if (random.nextBoolean()) {
+      timer.scheduleRecovery(cluster.getMetadata().addOutage(host -> true));
+    }
     cluster.restoreMetadata(values);
   }
 

@@ -227,7 +227,8 @@ public final class DiskHistory {
     if (wasTombstone && holdsProtocolState(log.id)) {
       expiredTombstoneIds.add(log.id);
       oracle.require(
-          oracle.getClusterState().tombstoneGeneration() >= log.deletionTombstoneGeneration + 2,
+          oracle.listHeadStates().stream()
+              .anyMatch(head -> head.tombstoneGeneration() >= log.deletionTombstoneGeneration + 2),
           Invariant.TOMBSTONE,
           host,
           "forgets a tombstone before its tombstone generation has expired:",

@@ -4,6 +4,8 @@ import io.puffinwal.client.AppendOutcome;
 import io.puffinwal.client.LogRange;
 import io.puffinwal.client.LogRecord;
 import io.puffinwal.simulation.runtime.Violation.Invariant;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -42,6 +44,7 @@ public final class LogHistory {
   private long deletedEpoch;
   private long deleteRequestEpoch;
   private long maxSealEpoch;
+  private long maxOpenTimeSeconds;
 
   LogHistory(Oracle oracle, String name) {
     this.oracle = oracle;
@@ -72,6 +75,17 @@ public final class LogHistory {
   /** Returns true if an opener may have fenced the last owner without succeeding it. */
   public boolean hasUnfinishedOpen() {
     return maxSealEpoch > provenEpoch;
+  }
+
+  /** Records the wall clock of a process that opens the log. All wall clocks start at 0. */
+  public void addOpenTime(Instant time) {
+    maxOpenTimeSeconds = Math.max(maxOpenTimeSeconds, time.getEpochSecond());
+  }
+
+  /** Returns false for the last 256 epochs, and for all others until a day has passed (P4). */
+  public boolean mayHaveExpired(AppendHistory append) {
+    return provenEpoch - append.epoch >= 255
+        && maxOpenTimeSeconds >= Duration.ofDays(1).toSeconds();
   }
 
   void addSeal(long epoch) {

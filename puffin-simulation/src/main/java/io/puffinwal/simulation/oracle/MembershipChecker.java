@@ -36,16 +36,20 @@ final class MembershipChecker {
 
   private @Nullable ClusterState state;
   long rebuiltVersion;
+  boolean isStoredStateAccepted;
 
   MembershipChecker(Oracle oracle) {
     this.oracle = oracle;
   }
 
-  /** Returns the head with the greatest version. */
+  /**
+   * Returns the stored state if all nodes accept it, and otherwise the head with the greatest
+   * version.
+   */
   ClusterState getState() {
     ClusterState latest = Objects.requireNonNull(state);
     for (ClusterState head : lostHeads) {
-      latest = head.version() > latest.version() ? head : latest;
+      latest = !isStoredStateAccepted && head.version() > latest.version() ? head : latest;
     }
     return latest;
   }
@@ -65,6 +69,16 @@ final class MembershipChecker {
     lostHeads.add(Objects.requireNonNull(state));
     lostHeads.remove(restored);
     state = restored;
+    isStoredStateAccepted = false;
+    // Nodes that have not seen a rebuilt state count tombstone generations without its gap.
+    if (restored.version() < rebuiltVersion) {
+      logsByPartition.values().stream()
+          .flatMap(List::stream)
+          .forEach(
+              log ->
+                  log.deletionTombstoneGeneration =
+                      Math.min(log.deletionTombstoneGeneration, restored.tombstoneGeneration()));
+    }
   }
 
   void addQuorumLog(QuorumLogHistory log) {
@@ -159,6 +173,7 @@ final class MembershipChecker {
     for (int zoneIndex = 0; zoneIndex < oracle.zoneCount; zoneIndex++) {
       Member before = previous.members().get(zoneIndex);
       Member after = next.members().get(zoneIndex);
+      Vacancy vacancy = new Vacancy(partition, before.nodeId(), before.memberId());
       boolean isSameMember =
           before.memberId() == after.memberId() && before.nodeId().equals(after.nodeId());
       // One write may contain a join and the removal of the new voter.
@@ -185,10 +200,13 @@ final class MembershipChecker {
       if (isJoin) {
         oracle.countPathIf(!before.nodeId().equals(after.nodeId()), RarePath.VOTER_REPLACED);
         logsByPartition.getOrDefault(partition, List.of()).forEach(log -> checkOwners(log, next));
-        checkJoin(
-            after.nodeId(),
-            commitsByVacancy.getOrDefault(
-                new Vacancy(partition, before.nodeId(), before.memberId()), List.of()));
+        checkCommitsAreHeld(after.nodeId(), "joined", vacancy);
+      }
+      if (previous.isInCommitSet(zoneIndex) && !next.isInCommitSet(zoneIndex)) {
+        oracle.countPath(RarePath.BARRIER_COMPLETED);
+        next.members().stream()
+            .filter(Member::isVoter)
+            .forEach(voter -> checkCommitsAreHeld(voter.nodeId(), "finished a barrier", vacancy));
       }
       if ((before.isVoter() || isJoin) && !after.isVoter()) {
         commitsByVacancy.put(
@@ -204,21 +222,25 @@ final class MembershipChecker {
         .toList();
   }
 
-  /** A new voter replaces acknowledgements of its predecessor, so it must hold what they proved. */
-  private void checkJoin(String nodeId, List<CommittedPosition> commits) {
+  /**
+   * After a join or a barrier, later joins read {@code nodeId} instead of the vacated member, so it
+   * must hold what that member's acknowledgements proved.
+   */
+  private void checkCommitsAreHeld(String nodeId, String action, Vacancy vacancy) {
     DiskHistory disk = oracle.getLatestDisk(nodeId);
     // The write of a join may apply after its process has died and a fault has struck the disk.
     if (disk.isDamagedAfterIncarnation) {
       return;
     }
-    for (CommittedPosition commit : commits) {
+    for (CommittedPosition commit : commitsByVacancy.getOrDefault(vacancy, List.of())) {
       QuorumLogId id = commit.log.id;
       ReplicaState durable = disk.getDurableState(id);
       oracle.require(
           commit.log.isDeleted || !commit.position.isAfter(durable.position()),
           Invariant.MEMBERSHIP,
           nodeId,
-          "joined without the committed position",
+          action,
+          "without the committed position",
           commit.position,
           "of",
           id,
@@ -254,7 +276,7 @@ final class MembershipChecker {
   }
 
   private static String describeMembership(Membership membership) {
-    return "generation=%d %s former=%s"
+    return "generation=%d %s former=%s commitZoneMask=%d"
         .formatted(
             membership.generation(),
             membership.members().stream()
@@ -267,6 +289,7 @@ final class MembershipChecker {
                                 member.state(),
                                 member.targetNodeId()))
                 .toList(),
-            membership.formerNodeIds());
+            membership.formerNodeIds(),
+            membership.commitZoneMask());
   }
 }

@@ -80,6 +80,11 @@ public final class Oracle {
     return membershipChecker.listStates(version);
   }
 
+  /** Records that no node holds a state that the metadata store has lost. */
+  public void acceptStoredState() {
+    membershipChecker.isStoredStateAccepted = true;
+  }
+
   /** Returns the version of the last rebuilt state, or 0. */
   public long getRebuiltVersion() {
     return membershipChecker.rebuiltVersion;

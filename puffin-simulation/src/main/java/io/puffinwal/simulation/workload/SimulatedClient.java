@@ -20,7 +20,6 @@ import io.puffinwal.simulation.oracle.RarePath;
 import io.puffinwal.simulation.runtime.Scheduler;
 import io.puffinwal.simulation.runtime.SimulatedProcess;
 import io.puffinwal.simulation.runtime.Violation.Invariant;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -87,6 +86,7 @@ public final class SimulatedClient {
   /** Opens the log at {@code epoch}, or at an automatic epoch if that is 0. */
   public Operation<SimulatedWriter> openWriter(LogHistory log, long epoch) {
     LogHistory.Bounds before = log.getBounds();
+    log.addOpenTime(process.getWallClockTime());
     return trackCall(
         "open " + log.getName() + " epoch=" + epoch,
         epoch == 0 ? client.openWriter(log.getName()) : client.openWriter(log.getName(), epoch),
@@ -183,11 +183,8 @@ public final class SimulatedClient {
           if (failure instanceof OutcomeUnknownException) {
             log.checkUndecided(before, append);
           }
-          // The last 256 epochs stay resolvable, and all others for a day. Wall clocks start at 0.
           return failure instanceof OutcomeUnknownException
-              || (failure instanceof OutcomeExpiredException
-                  && process.getWallClockTime().getEpochSecond() >= Duration.ofDays(1).toSeconds()
-                  && log.getBounds().epoch() - append.getEpoch() >= 255);
+              || (failure instanceof OutcomeExpiredException && log.mayHaveExpired(append));
         });
   }
 
