@@ -57,7 +57,8 @@ tombstone generation rise by 2^20, above anything that a client has seen.
 learn that state, stays cut off from ZooKeeper and from all its peers but not from clients, and ZooKeeper is restored to just
 before that write while the others keep running. They can then replace it at the same generation. Closing this needs a
 confirmation from the sources before a joiner votes: one more round trip per join, and a voter that cannot vote if its
-source dies in between. Likewise, nobody can notice that ZooKeeper and all reachable disks were rolled back together.
+source dies in between. Likewise, nobody can notice that ZooKeeper and all reachable disks were rolled back together, or are as old as it.
+Both histories may then commit. A rebuild keeps one membership, and R22 stops the partition only if those members' replicas contradict each other.
 
 ## Wrong guesses
 
