@@ -7,6 +7,8 @@ tests:
     input_series:
       - {series: 'up{job="puffin",instance="a1"}', values: 1x10}
       - {series: 'puffin_cluster_nodes{instance="a1",condition="healthy"}', values: 1x10}
+      - {series: 'puffin_controller_active{instance="a1"}', values: 1x10}
+      - {series: 'puffin_controller_active{instance="b1"}', values: 0x10}
       - {series: 'puffin_zookeeper_connected{instance="a1"}', values: 1x10}
       - {series: 'puffin_zookeeper_unavailable_servers{instance="a1"}', values: 0x10}
     promql_expr_test:
@@ -36,12 +38,14 @@ tests:
     interval: 1m
     input_series:
       - {series: 'up{job="puffin",instance="a1"}', values: 1x10}
+      - {series: 'puffin_controller_active{instance="a1"}', values: 0x10}
       - {series: 'puffin_zookeeper_connected{instance="a1"}', values: 0x10}
       - {series: 'puffin_zookeeper_unavailable_servers{instance="a1"}', values: 3x10}
     promql_expr_test:
       - expr: *firing
         eval_time: 150s
         exp_samples:
+          - {labels: '{alertname="PuffinNoController"}', value: 1}
           - {labels: '{alertname="PuffinZooKeeperDisconnected"}', value: 1}
           - {labels: '{alertname="PuffinZooKeeperServerDown"}', value: 1}
   - name: certificates and ACLs need attention

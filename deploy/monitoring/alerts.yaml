@@ -38,6 +38,13 @@ groups:
         annotations:
           summary: "{{ $value }} ZooKeeper servers are unreachable or outside the quorum."
           action: Run `puffin cluster health` to name them, and restore them before any zone is taken down.
+      - alert: PuffinNoController
+        expr: max(puffin_controller_active) == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: No controller is active, so failed nodes are not replaced.
+          action: Check ZooKeeper, and that a majority of zones reach each other.
       - alert: PuffinZnodesUnprotected
         expr: max(puffin_zookeeper_unprotected) == 1
         for: 5m

@@ -16,6 +16,7 @@ import io.puffinwal.server.session.RequestHandler;
 import io.puffinwal.storage.LogStore;
 import java.time.Duration;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /** Starts the control plane of a node. */
@@ -24,8 +25,12 @@ public final class ControlPlane {
 
   private ControlPlane() {}
 
-  /** Starts the controller and registers the handlers of reports and administration. */
-  public static void start(
+  /**
+   * Starts the controller and registers the handlers of reports and administration.
+   *
+   * @return a supplier of whether this node is the active controller
+   */
+  public static BooleanSupplier start(
       EventLoop loop,
       String nodeId,
       LogStore store,
@@ -72,5 +77,6 @@ public final class ControlPlane {
           controller.endRecoveryBackoff();
           session.respond(requestId, new ClusterStateResponse(stateStore.getState()));
         });
+    return controller::isActive;
   }
 }

@@ -38,6 +38,8 @@ public final class NodeCollector {
   public List<MetricSnapshot> collectMetrics() {
     SnapshotBuilder builder = new SnapshotBuilder();
     builder.addGauge("ready", "1 if the node has joined its partitions", node.isReady() ? 1 : 0);
+    builder.addGauge(
+        "controller_active", "1 on the active controller", node.isActiveController() ? 1 : 0);
     requests.collectMetrics(builder);
     collectStore(builder, store.getStatistics());
     collectTransport(builder, runtime.getStatistics());

@@ -30,6 +30,7 @@ import io.puffinwal.server.session.SessionManager;
 import io.puffinwal.storage.LogStore;
 import io.puffinwal.storage.StoredLog;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -55,6 +56,7 @@ public final class StorageNode {
   private final DurabilityQueue durability;
   private @Nullable NodeStartup startup;
   private @Nullable Services services;
+  private BooleanSupplier isActiveController = () -> false;
   private boolean isWarmingUp;
 
   /** Creates a node that shares its process with others. */
@@ -134,6 +136,14 @@ public final class StorageNode {
     return !isWarmingUp && services != null && services.repair.getStatus().joiningCount() == 0;
   }
 
+  /**
+   * Returns true if the node is the controller, and reaches a majority of zones and the metadata
+   * store.
+   */
+  public boolean isActiveController() {
+    return isActiveController.getAsBoolean();
+  }
+
   /** Returns the node's current gauges, or null until it serves. */
   public @Nullable NodeGauges getGauges() {
     if (services == null) {
@@ -192,15 +202,16 @@ public final class StorageNode {
     JoinService joins = new JoinService(context, settings.joinSourceTimeout(), () -> isWarmingUp);
     services = new Services(context, sessions, repair, joins);
     joins.start();
-    ControlPlane.start(
-        loop,
-        table.getNodeId(),
-        store,
-        cluster,
-        peers,
-        repair::getStatus,
-        settings.controller(),
-        dispatcher::register);
+    isActiveController =
+        ControlPlane.start(
+            loop,
+            table.getNodeId(),
+            store,
+            cluster,
+            peers,
+            repair::getStatus,
+            settings.controller(),
+            dispatcher::register);
   }
 
   private boolean isOverloaded(TrafficClass trafficClass) {
