@@ -65,7 +65,9 @@ final class MetadataOperator {
   private CompletableFuture<?> confirmRebuild(MetadataRebuild rebuild, boolean acceptsUnreachable) {
     RebuildPlan plan = rebuild.getPlan();
     boolean hasReachedAllSurvivors =
-        plan.failureByNodeId().keySet().stream().allMatch(id -> cluster.getNode(id).isRetired());
+        plan.failureByNodeId().keySet().stream()
+            .map(cluster::getNode)
+            .allMatch(MetadataOperator::holdsNoState);
     if (!hasReachedAllSurvivors && (acceptsUnreachable || !plan.isNeeded())) {
       return CompletableFuture.allOf();
     }
@@ -85,6 +87,14 @@ final class MetadataOperator {
               isMetadataVerified = true;
               cluster.getOracle().acceptStoredState();
             });
+  }
+
+  /** A partial restore can leave a used disk that is intact but has the metadata of a new one. */
+  private static boolean holdsNoState(SimulatedNode node) {
+    return node.isRetired()
+        || (node.isUp()
+            && !node.getStore().hasLostState()
+            && node.getStore().getNodeMetadata().length == 0);
   }
 
   private void checkFailure(Throwable failure) {

@@ -360,7 +360,7 @@ public final class SimulatedNode {
         (hasUnreportedLoss || !hasAllState) && !isDetected && mark.incarnation() > 0;
     lastDurableMark = mark;
     // Until the store writes again, a further fault may undo the loss, as a second bit flip does.
-    isDamaged = !hasAllState || store.hasLostState();
+    isDamaged |= !hasAllState || store.hasLostState();
     return store;
   }
 

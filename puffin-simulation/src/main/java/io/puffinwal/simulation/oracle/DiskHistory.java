@@ -53,6 +53,9 @@ public final class DiskHistory {
   private @Nullable LogStore store;
   private boolean mustDeclareLoss;
 
+  /** True if the model was taken from a damaged store while read errors hid some of its records. */
+  private boolean mayLackRecords;
+
   DiskHistory(Oracle oracle, String nodeId, Host host) {
     this.nodeId = nodeId;
     this.oracle = oracle;
@@ -86,7 +89,8 @@ public final class DiskHistory {
       hasAllState |= findDifference(expected, ReplicaImage::matchesState) == null;
     }
     oracle.require(
-        isDamaged || (difference == null && !openedStore.hasLostState()),
+        isDamaged
+            || ((mayLackRecords ? hasAllState : difference == null) && !openedStore.hasLostState()),
         Invariant.STORE_RECOVERY,
         host,
         "recovered no prefix of its writes:",
@@ -95,6 +99,7 @@ public final class DiskHistory {
         openedStore.hasLostState());
     oracle.countPathIf(!pendingWrites.isEmpty(), RarePath.UNSYNCED_WRITES_LOST);
     pendingWrites.clear();
+    mayLackRecords = hasReadErrors && (mayLackRecords || difference != null);
     if (difference == null) {
       latestImages.replaceAll(
           (id, image) ->
@@ -154,7 +159,7 @@ public final class DiskHistory {
   void beginIncarnation(LogStore currentStore, long newIncarnation) {
     incarnation = newIncarnation;
     isDamagedAfterIncarnation = false;
-    ClusterState state = oracle.getClusterState();
+    ClusterState state = oracle.listHeadStates().getFirst();
     boolean isLatest =
         state.nodes().containsKey(nodeId) && state.getNode(nodeId).incarnation() == incarnation;
     for (Membership membership : state.partitions()) {
