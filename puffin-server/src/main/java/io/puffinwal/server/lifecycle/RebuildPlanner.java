@@ -64,9 +64,8 @@ final class RebuildPlanner {
     addHead(storeState);
     ClusterState latest =
         HistoryMerger.mergeStates(heads.stream().map(StoredClusterState::state).toList());
-    if (isNeeded) {
-      requireProof(latest, acceptsUnreachable);
-    }
+    // The store may also look current only because the nodes with a later state are unreachable.
+    requireProof(latest, acceptsUnreachable);
     return new RebuildPlan(
         isNeeded,
         isForked(),

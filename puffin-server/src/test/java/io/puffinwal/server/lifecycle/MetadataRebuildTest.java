@@ -193,6 +193,28 @@ class MetadataRebuildTest {
     assertAllRecordsSurvive();
   }
 
+  @Test
+  void reportsRestoredStoreAsCurrentOnlyWithProof() throws IOException {
+    startCluster(1, 1);
+    killNodes(List.of("c1"));
+    MemoryDisk.Snapshot diskSnapshot = cluster.getDisk("a1").createSnapshot();
+    var backup = cluster.metadata.createBackup();
+    cluster.time.runFor(SETTLING_DURATION);
+    appendToAllLogs();
+    killNodes(nodeIds);
+
+    cluster.getDisk("a1").restoreSnapshot(diskSnapshot);
+    cluster.metadata.restoreBackup(backup);
+    startNodes(List.of("a1", "c1"));
+
+    assertThatThrownBy(() -> rebuildMetadata(false)).hasMessageContainingAll("cannot prove", "b1");
+    startNodes(List.of("b1"));
+    assertThat(stoppedNodeIds).containsExactlyInAnyOrder("a1", "c1");
+    startNodes(nodeIds);
+    assertThat(rebuildMetadata(false).isForked()).isTrue();
+    assertAllRecordsSurvive();
+  }
+
   @ParameterizedTest
   @MethodSource("generateSeeds")
   void keepsRecordsThroughRandomRestores(long seed) throws IOException {
