@@ -54,6 +54,18 @@ string and never by time, so a node would stop reporting a recurring fault for g
 `simpleLogger` properties, and would not cover uncaught exceptions or the final error message. `AsyncLogStream` replaces `System.err` in the two
 server commands only. The 150,000 warnings of the first run above became a log of 214 lines.
 
+## Cost
+
+`bench/run-summary --nodes-per-zone 1 --logs 10000 --rate 50000 --duration 8s`, alternating, with a load average of 60-120 on 32 cores:
+
+| Node CPU per record | Before | After |
+|---|---|---|
+| Cache of 256 MiB | 40.0, 42.2, 40.2 us | 44.2, 37.5, 38.8 us |
+| Default cache, now 2 GiB here | 37.1, 38.5, 36.4 us | 42.9, 41.4, 38.0 us |
+
+The accounting is within the noise. The larger cache costs 3 us on the buffer allocator's thread until it is full, which these runs
+never reach. It raised the final check's replay from 130-135 to 263-390 MB/s.
+
 ## Tests
 
 `ResourceLimitsIT` runs a node with 512 MiB and 1,024 descriptors through 3,000 leaked sockets, 100 incomplete frames and 250 stalled

@@ -16,12 +16,15 @@ import io.puffinwal.protocol.QuorumLogId;
 import io.puffinwal.protocol.RecordBatch;
 import io.puffinwal.protocol.message.Append;
 import io.puffinwal.protocol.message.AppendResponse;
+import io.puffinwal.protocol.message.Failure;
 import io.puffinwal.protocol.message.Frames;
 import io.puffinwal.protocol.message.Hello;
 import io.puffinwal.protocol.message.Message;
 import io.puffinwal.protocol.message.Read;
 import io.puffinwal.protocol.message.Records;
 import io.puffinwal.protocol.message.Result;
+import io.puffinwal.protocol.message.Seal;
+import io.puffinwal.protocol.message.StatusResponse;
 import io.puffinwal.protocol.message.TrafficClass;
 import java.io.DataInputStream;
 import java.io.IOException;
@@ -47,6 +50,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** One node of a local cluster runs with 512 MiB of memory and 1,024 file descriptors. */
 @Timeout(value = 5, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class ResourceLimitsIT {
+  private static final int PARTITION_COUNT = 4;
   private static final int MEMORY_KIB = 512 << 10;
 
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)
@@ -65,7 +69,7 @@ class ResourceLimitsIT {
             directory,
             LocalClusterSpec.createDefault()
                 .withNodeCapacityBytes(256L << 20)
-                .withPartitionCount(4));
+                .withPartitionCount(PARTITION_COUNT));
     cluster.start();
     node = cluster.getNodes().getFirst();
     node.process().kill();
@@ -90,6 +94,7 @@ class ResourceLimitsIT {
     process = createNodeProcess("true").redirectError(logFile.toFile()).start();
     waitUntilReady();
     QuorumLogId id = appendAndRead("first", 1);
+    createLogsUntilRefused();
 
     for (int count = 0; count < 1500; count++) {
       openSocket(node.port() + 1);
@@ -180,6 +185,31 @@ class ResourceLimitsIT {
       assertThat(response.records().count()).isEqualTo(1);
     }
     return id;
+  }
+
+  private void createLogsUntilRefused() throws IOException {
+    Socket socket = connectClient(TrafficClass.CONTROL);
+    int logCount = 0;
+    Message response;
+    do {
+      for (int count = 0; count < 1000; count++) {
+        sendMessage(socket, 0, createSeal(logCount++, 1));
+      }
+      response = executeRequest(socket, createSeal(logCount++, 1));
+    } while (!(response instanceof Failure));
+
+    assertThat(((Failure) response).description()).contains("Too many logs");
+    assertThat(logCount).isGreaterThan(80_000);
+    assertThat(((StatusResponse) executeRequest(socket, createSeal(0, 2))).result())
+        .isEqualTo(Result.OK);
+  }
+
+  private static Seal createSeal(int logIndex, long epoch) {
+    return new Seal(
+        QuorumLogId.ofMetadataLog(LogName.of("log-" + logIndex), PARTITION_COUNT),
+        epoch,
+        1,
+        Long.MAX_VALUE);
   }
 
   private Socket openSocket(int port) throws IOException {

@@ -311,6 +311,8 @@ public final class LocalCluster implements AutoCloseable {
         Math.max(MIN_NODE_MEMORY_BYTES, machineBytes / 4 * 3 / layout.getNodes().size());
     List<String> options = new ArrayList<>(layout.createZoneOptions(node.zoneIndex()));
     options.add("-XX:MaxRAM=" + nodeBytes);
+    // Up to 60% of a small share goes to the heap, because large-heap.options needs 1 GiB.
+    options.add("-XX:MaxRAMPercentage=" + Math.clamp((100L << 30) / nodeBytes + 1, 25, 60));
     options.addAll(nodeJvmOptions);
     return options;
   }

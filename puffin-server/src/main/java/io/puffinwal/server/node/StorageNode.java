@@ -3,6 +3,7 @@ package io.puffinwal.server.node;
 import io.puffinwal.protocol.message.Failure;
 import io.puffinwal.protocol.message.IdentifyPeer;
 import io.puffinwal.protocol.message.Message;
+import io.puffinwal.protocol.message.MessageType;
 import io.puffinwal.protocol.message.TrafficClass;
 import io.puffinwal.runtime.Connection;
 import io.puffinwal.runtime.ConnectionListener;
@@ -190,6 +191,8 @@ public final class StorageNode {
             this::isOverloaded);
     Objects.requireNonNull(startup).startStateExchange(dispatcher, peers);
     new ReplicaService(context).registerHandlers(dispatcher);
+    dispatcher.addAdmissionCheck(
+        MessageType.SEAL, new ReplicaLimit(table, sessionLimits.maxReplicaCount())::findRefusal);
     new ListingService(context).registerHandlers(dispatcher);
     new LoadService(context).start(dispatcher);
     ReadService reads = new ReadService(context, budget.getBufferMemory());

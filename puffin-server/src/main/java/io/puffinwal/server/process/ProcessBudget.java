@@ -31,6 +31,7 @@ record ProcessBudget(long cacheBytes, int maxSocketCount, SessionLimits sessions
   private static final long MIN_CACHE_BYTES = 4 << 20;
   private static final int BYTES_PER_SOCKET = 32 << 10;
   private static final int HEAP_BYTES_PER_REQUEST = 1 << 10;
+  private static final int HEAP_BYTES_PER_REPLICA = 768;
 
   /** Jar files, selectors, ZooKeeper, the admin listener and the warm-up. */
   private static final int FIXED_DESCRIPTOR_COUNT = 256;
@@ -83,16 +84,20 @@ record ProcessBudget(long cacheBytes, int maxSocketCount, SessionLimits sessions
         cacheBytes,
         socketCount,
         new SessionLimits(
-            socketCount - socketCount / 8, bufferBytes, heapBytes / 4 / HEAP_BYTES_PER_REQUEST));
+            socketCount - socketCount / 8,
+            bufferBytes,
+            heapBytes / 4 / HEAP_BYTES_PER_REQUEST,
+            heapBytes / 2 / HEAP_BYTES_PER_REPLICA));
   }
 
   String describeLimits() {
-    return "cacheSize=%s connectionBuffers=%s connectionCount=%d requestCount=%d"
+    return "cacheSize=%s connectionBuffers=%s connectionCount=%d requestCount=%d replicaCount=%d"
         .formatted(
             formatByteSize(cacheBytes),
             formatByteSize(sessions.bufferBytes()),
             sessions.maxConnectionCount(),
-            sessions.maxRequestCount());
+            sessions.maxRequestCount(),
+            sessions.maxReplicaCount());
   }
 
   /** Returns what remains after the store's files and the outgoing connections to peers. */

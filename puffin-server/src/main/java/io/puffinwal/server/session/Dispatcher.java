@@ -10,7 +10,10 @@ import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Authorizes each request and passes it to the handler of its type. */
 public final class Dispatcher {
@@ -39,6 +42,21 @@ public final class Dispatcher {
         type,
         (session, requestId, request) ->
             handler.handleRequest(session, requestId, requestClass.cast(request)));
+  }
+
+  /** Precedes the registered handler of {@code type} with a check that may refuse a request. */
+  public void addAdmissionCheck(MessageType type, Function<Message, @Nullable Failure> check) {
+    RequestHandler handler = Objects.requireNonNull(handlers.get(type));
+    handlers.put(
+        type,
+        (session, requestId, request) -> {
+          Failure refusal = check.apply(request);
+          if (refusal == null) {
+            handler.handleRequest(session, requestId, request);
+          } else {
+            refuse(session, requestId, refusal.code(), refusal.description());
+          }
+        });
   }
 
   /** Sets the receiver of the ids that the next requests of a session refer to. */

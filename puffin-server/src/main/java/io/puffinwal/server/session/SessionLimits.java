@@ -6,8 +6,11 @@ package io.puffinwal.server.session;
  * @param maxConnectionCount connections, including those that have not sent their hello
  * @param bufferBytes running reads, unsent responses and partly received requests
  * @param maxRequestCount queued reads and subscriptions
+ * @param maxReplicaCount replicas, from which on clients cannot create further logs
  */
-public record SessionLimits(int maxConnectionCount, long bufferBytes, long maxRequestCount) {
+public record SessionLimits(
+    int maxConnectionCount, long bufferBytes, long maxRequestCount, long maxReplicaCount) {
   /** For nodes that share a process: the warm-up, simulations and tests. */
-  public static final SessionLimits EMBEDDED = new SessionLimits(4096, 64 << 20, 1 << 20);
+  public static final SessionLimits EMBEDDED =
+      new SessionLimits(4096, 64 << 20, 1 << 20, Long.MAX_VALUE);
 }

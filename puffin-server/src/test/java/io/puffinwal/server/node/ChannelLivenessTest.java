@@ -4,10 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.puffinwal.protocol.LogName;
 import io.puffinwal.protocol.QuorumLogId;
+import io.puffinwal.protocol.message.Cancel;
 import io.puffinwal.protocol.message.Failure;
 import io.puffinwal.protocol.message.Frames;
 import io.puffinwal.protocol.message.Message;
 import io.puffinwal.protocol.message.Ping;
+import io.puffinwal.protocol.message.Read;
 import io.puffinwal.protocol.message.Subscribe;
 import io.puffinwal.protocol.message.TrafficClass;
 import io.puffinwal.protocol.message.Welcome;
@@ -97,6 +99,17 @@ final class ChannelLivenessTest {
     assertThat(connections).hasSize(2);
   }
 
+  @Test
+  void cancelsReadAtItsTimeout() {
+    Read read = new Read(new QuorumLogId(LogName.of("log"), 0, 1, 0), 0, 1, 1);
+    channel.request(read, Duration.ofSeconds(1), response -> {});
+
+    time.runFor(Duration.ofMillis(900));
+    assertThat(connections.get(0).cancelledIds).isEmpty();
+    time.runFor(Duration.ofMillis(200));
+    assertThat(connections.get(0).cancelledIds).containsExactly(2L);
+  }
+
   private void evictConnection() {
     connections.get(0).listener.handleMessage(0, Failure.ofUnavailable("Too many connections"));
     time.runFor(Duration.ofSeconds(1));
@@ -111,6 +124,7 @@ final class ChannelLivenessTest {
 
   private static final class SilentConnection extends StubConnection {
     final ConnectionListener listener;
+    final List<Long> cancelledIds = new ArrayList<>();
     boolean isInBackoff;
     int sentCount;
 
@@ -121,6 +135,9 @@ final class ChannelLivenessTest {
     @Override
     public void send(long requestId, Message message) {
       sentCount++;
+      if (message instanceof Cancel) {
+        cancelledIds.add(requestId);
+      }
     }
 
     @Override

@@ -1,0 +1,31 @@
+package io.puffinwal.server.node;
+
+import io.puffinwal.protocol.message.Failure;
+import io.puffinwal.protocol.message.Message;
+import io.puffinwal.protocol.message.Seal;
+import io.puffinwal.server.replica.ReplicaTable;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Refuses new log names before their replicas exhaust the heap. Existing logs, joins and repair are
+ * exempt. The refusal reports no state, so for the protocol it is a lost request.
+ */
+record ReplicaLimit(ReplicaTable table, long maxReplicaCount) {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaLimit.class);
+
+  @Nullable Failure findRefusal(Message request) {
+    if (table.getReplicaCount() >= maxReplicaCount
+        && request instanceof Seal seal
+        && seal.id().isMetadataLog()
+        && table.findReplica(seal.id()) == null) {
+      String description =
+          "Too many logs for the node's heap: replicaCount=%d limit=%d. Reuse log names, or raise -Xmx."
+              .formatted(table.getReplicaCount(), maxReplicaCount);
+      LOGGER.warn(description);
+      return Failure.ofUnavailable(description);
+    }
+    return null;
+  }
+}
