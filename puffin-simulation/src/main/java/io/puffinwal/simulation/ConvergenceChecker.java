@@ -60,7 +60,7 @@ final class ConvergenceChecker {
   void checkRecordsAreReadable() {
     Map<QuorumLogId, List<AppendHistory>> retainedBySegment = groupRetainedRecords();
     for (SimulatedNode node : cluster.listNodes()) {
-      if (node.isUp() && !node.hasLatentDamage()) {
+      if (node.isUp() && !node.getDiskCondition().hasLatentDamage()) {
         for (StoredLog log : node.getStore().listLogs()) {
           readRecords(node, log, retainedBySegment.getOrDefault(log.getId(), List.of()));
         }

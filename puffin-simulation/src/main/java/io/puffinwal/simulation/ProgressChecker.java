@@ -58,7 +58,7 @@ public final class ProgressChecker {
   public void checkProgress() {
     // No seal from the time of the faults may arrive after the final takeover.
     scheduler.runFor(cluster.getNetwork().getRemainingDelay().plus(POLL_INTERVAL.multipliedBy(2)));
-    if (cluster.listNodes().stream().anyMatch(SimulatedNode::hasChangedFiles)) {
+    if (cluster.listNodes().stream().anyMatch(node -> node.getDiskCondition().hasChangedFiles())) {
       scheduler.runFor(FILE_CHECK_TIMEOUT);
     }
     waitUntilResolved(this::findPendingCall);

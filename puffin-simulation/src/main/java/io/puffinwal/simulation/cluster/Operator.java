@@ -66,8 +66,11 @@ public final class Operator {
   private void abandonDestroyedNodes() {
     List<SimulatedNode> survivors =
         cluster.listNodes().stream().filter(node -> !node.isRetired()).toList();
+    survivors.stream()
+        .filter(SimulatedNode::isReady)
+        .forEach(node -> node.getDiskCondition().markRejoined());
     List<SimulatedNode> staleNodes =
-        survivors.stream().filter(SimulatedNode::pollUnreportedLoss).toList();
+        survivors.stream().filter(node -> node.getDiskCondition().hasUnreportedLoss()).toList();
     List<String> destroyedIds =
         cluster.listNodes().stream()
             .filter(SimulatedNode::isRetired)

@@ -196,8 +196,8 @@ public final class SimulatedCluster {
   public SimulatedNode cloneMachine(SimulatedNode oldNode, MemoryDisk.Snapshot snapshot) {
     SimulatedNode node = createSuccessor(oldNode);
     node.rollBackDisk(snapshot);
-    if (oldNode.hasLatentDamage()) {
-      node.markLatentDamage();
+    if (oldNode.getDiskCondition().hasLatentDamage()) {
+      node.getDiskCondition().markLatentDamage();
     }
     node.start();
     return node;
@@ -207,7 +207,7 @@ public final class SimulatedCluster {
     oldNode.retire();
     Host host = new Host(oldNode.getHost().name() + "'", oldNode.getHost().zoneIndex(), true);
     SimulatedNode node = new SimulatedNode(this, oldNode.getId(), host, createAddress());
-    node.markDamaged();
+    node.getDiskCondition().markDamaged();
     nodes.set(nodes.indexOf(oldNode), node);
     return node;
   }

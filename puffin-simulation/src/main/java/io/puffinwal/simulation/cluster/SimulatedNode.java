@@ -2,7 +2,6 @@ package io.puffinwal.simulation.cluster;
 
 import io.puffinwal.server.access.AccessPolicy;
 import io.puffinwal.server.lifecycle.NodeRegistration;
-import io.puffinwal.server.lifecycle.RecordedMark;
 import io.puffinwal.server.metadata.ClusterOperationException;
 import io.puffinwal.server.metadata.NodeSupersededException;
 import io.puffinwal.server.node.NodeEnvironment;
@@ -15,15 +14,10 @@ import io.puffinwal.simulation.oracle.RarePath;
 import io.puffinwal.simulation.runtime.Host;
 import io.puffinwal.simulation.runtime.Scheduler;
 import io.puffinwal.simulation.runtime.SimulatedProcess;
-import io.puffinwal.simulation.runtime.Violation;
 import io.puffinwal.simulation.runtime.Violation.Invariant;
-import io.puffinwal.storage.DiskMark;
 import io.puffinwal.storage.LogStore;
-import io.puffinwal.storage.disk.Disk;
 import io.puffinwal.storage.disk.MemoryDisk;
-import io.puffinwal.storage.engine.JournalStore;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -41,15 +35,9 @@ public final class SimulatedNode {
   private final Host host;
   private final MemoryDisk disk;
   private final DiskHistory history;
+  private final DiskCondition diskCondition;
   private String address;
   private @Nullable Instance instance;
-  private DiskMark lastDurableMark = new DiskMark(0, 0);
-  private boolean isDamaged;
-  private boolean hasLatentDamage;
-  private boolean hasUnreportedLoss;
-  private boolean hasBadSectors;
-  private boolean hasChangedFiles;
-  private int transientReadFaultCount;
   private int injectedWriteFailureCount;
   private boolean isRetired;
 
@@ -61,8 +49,9 @@ public final class SimulatedNode {
     scheduler = cluster.getScheduler();
     disk = new MemoryDisk(scheduler.getRandom().split(), cluster.getSettings().blockBytes());
     history = cluster.getOracle().addDisk(id, host);
+    diskCondition = new DiskCondition(cluster, id, host, disk, history);
     restoreDiskLatency();
-    formatDisk();
+    diskCondition.formatDisk();
   }
 
   public String getId() {
@@ -75,6 +64,10 @@ public final class SimulatedNode {
 
   public MemoryDisk getDisk() {
     return disk;
+  }
+
+  public DiskCondition getDiskCondition() {
+    return diskCondition;
   }
 
   String getAddress() {
@@ -122,7 +115,7 @@ public final class SimulatedNode {
     scheduler.writeTrace(host, "starts at", address);
     cluster.getNetwork().restorePower(host);
     SimulatedProcess process = cluster.createProcess(host);
-    LogStore store = openStore(process);
+    LogStore store = diskCondition.openStore(process);
     if (store == null) {
       scheduleRestart();
       return;
@@ -211,57 +204,9 @@ public final class SimulatedNode {
     disk.failNextWrite();
   }
 
-  /**
-   * Records that a fault has changed file content, which any later read may be the first to find.
-   */
-  public void markLatentDamage() {
-    hasLatentDamage = true;
-  }
-
-  public boolean hasLatentDamage() {
-    return hasLatentDamage;
-  }
-
-  /** Makes the disk's present and future unreadable ranges permanent. */
-  public void markBadSectors() {
-    hasBadSectors = true;
-    hasLatentDamage = true;
-  }
-
-  /** Records that files were deleted, truncated or replaced, which the node must find by itself. */
-  public void markChangedFiles() {
-    hasChangedFiles = true;
-  }
-
-  /** Returns true if files were changed since the store was last opened. */
-  public boolean hasChangedFiles() {
-    return hasChangedFiles;
-  }
-
-  /** Returns true from a start that lost state without noticing it until the node has rejoined. */
-  boolean pollUnreportedLoss() {
-    hasUnreportedLoss = hasUnreportedLoss && !isReady();
-    return hasUnreportedLoss;
-  }
-
-  /** Expects read errors until the returned task runs, which ends them. */
-  public Runnable beginTransientReadErrors() {
-    scheduler.writeTrace(host, "has transient read errors");
-    transientReadFaultCount++;
-    return () -> {
-      if (--transientReadFaultCount == 0) {
-        scheduler.writeTrace(host, "has no more transient read errors");
-        disk.failNextReads(0);
-        if (!hasBadSectors) {
-          disk.clearReadFaults();
-        }
-      }
-    };
-  }
-
   public void flipBit(String fileName, int offset, int bitIndex) {
     scheduler.writeTrace(host, "flips bit", bitIndex, "of", fileName, "at", offset);
-    hasLatentDamage = true;
+    diskCondition.markLatentDamage();
     disk.getContent(fileName)[offset] ^= (byte) (1 << bitIndex);
   }
 
@@ -269,26 +214,21 @@ public final class SimulatedNode {
   public void wipeDisk() {
     losePower();
     scheduler.writeTrace(host, "gets an empty disk");
-    isDamaged = true;
-    formatDisk();
+    diskCondition.markDamaged();
+    diskCondition.formatDisk();
   }
 
   /** Cuts the power and restores {@code snapshot}. */
   public void rollBackDisk(MemoryDisk.Snapshot snapshot) {
     losePower();
     scheduler.writeTrace(host, "has its disk rolled back");
-    isDamaged = true;
+    diskCondition.markDamaged();
     disk.restoreSnapshot(snapshot);
   }
 
-  /** The recorded mark that revealed a rollback to {@link #openStore} may no longer exist. */
+  /** The recorded mark that revealed a rollback at the start may no longer exist. */
   void handleMetadataRestore() {
     history.setMustDeclareLoss(instance != null && instance.store.hasLostState());
-  }
-
-  /** Records that the stopped node's disk may hold another history than it last wrote. */
-  public void markDamaged() {
-    isDamaged = true;
   }
 
   NodeRegistration getRegistration() {
@@ -298,77 +238,10 @@ public final class SimulatedNode {
   private void killProcess(boolean isPowerLoss) {
     if (instance != null) {
       history.advanceDurability();
-      if (instance.store.getDurableMark().compareTo(lastDurableMark) > 0) {
-        lastDurableMark = instance.store.getDurableMark();
-        isDamaged = false;
-      }
+      diskCondition.recordFinalMark(instance.store.getDurableMark());
       cluster.getNetwork().killProcess(instance.process, isPowerLoss);
       instance = null;
     }
-  }
-
-  private void formatDisk() {
-    disk.erase();
-    try (Disk handle = disk.open(cluster.createProcess(host))) {
-      JournalStore.format(
-          handle,
-          SimulatedCluster.CLUSTER_ID,
-          id,
-          cluster.getSettings().store(),
-          scheduler.getRandom().split());
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-  }
-
-  /** Returns null if a transient read error may have prevented the opening. */
-  private @Nullable LogStore openStore(SimulatedProcess process) {
-    isDamaged |= hasChangedFiles;
-    hasChangedFiles = false;
-    LogStore store;
-    try {
-      store = JournalStore.open(disk.open(process), process, cluster.getSettings().store());
-    } catch (IOException e) {
-      scheduler.writeTrace(host, "cannot open its store:", e);
-      if (transientReadFaultCount > 0) {
-        return null;
-      }
-      if (!hasLatentDamage && !isDamaged) {
-        throw new Violation(Invariant.STORE_RECOVERY, host + " cannot open its store: " + e, e);
-      }
-      return openEmptyStore(process);
-    }
-    DiskMark mark = store.getDurableMark();
-    RecordedMark recorded =
-        RecordedMark.decode(cluster.getMetadata().getValue(RecordedMark.getKey(id)));
-    boolean isDetected = store.hasLostState() || mark.compareTo(recorded.mark()) < 0;
-    boolean hasAllState =
-        history.checkRecovery(store, isDamaged || hasLatentDamage, transientReadFaultCount > 0);
-    Oracle oracle = cluster.getOracle();
-    oracle.countPathIf(store.hasLostState(), RarePath.DAMAGED_STATE_FOUND);
-    oracle.countPathIf(
-        isDetected && mark.incarnation() > 0 && !store.hasLostState(), RarePath.ROLLBACK_DETECTED);
-    if (!hasAllState && !isDetected) {
-      if (!isDamaged && mark.compareTo(lastDurableMark) >= 0) {
-        scheduler.reportViolation(
-            Invariant.STORE_RECOVERY, host + " lost durable state without reporting it: " + mark);
-      }
-      oracle.countPath(RarePath.ROLLBACK_UNDETECTED);
-    }
-    history.setMustDeclareLoss(isDetected);
-    hasUnreportedLoss =
-        (hasUnreportedLoss || !hasAllState) && !isDetected && mark.incarnation() > 0;
-    lastDurableMark = mark;
-    // Until the store writes again, a further fault may undo the loss, as a second bit flip does.
-    isDamaged |= !hasAllState || store.hasLostState();
-    return store;
-  }
-
-  private @Nullable LogStore openEmptyStore(SimulatedProcess process) {
-    scheduler.writeTrace(host, "gets an empty disk");
-    isDamaged = true;
-    formatDisk();
-    return openStore(process);
   }
 
   /** Stops the process as the real one does. A supervisor starts it again. */
@@ -379,7 +252,7 @@ public final class SimulatedNode {
         || oracle.listHeadStates().stream().noneMatch(state -> state.nodes().containsKey(id))) {
       oracle.countPath(RarePath.SUPERSEDED_PROCESS_STOPPED);
       isRetired = true;
-    } else if (cause instanceof IOException && hasChangedFiles) {
+    } else if (cause instanceof IOException && diskCondition.hasChangedFiles()) {
       oracle.countPath(RarePath.NODE_STOPPED_ON_DISK_ERROR);
     } else if (cause instanceof IOException && injectedWriteFailureCount > 0) {
       injectedWriteFailureCount--;

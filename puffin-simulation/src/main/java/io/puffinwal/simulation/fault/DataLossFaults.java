@@ -39,7 +39,7 @@ final class DataLossFaults {
   /** Latent damage may stay unnoticed, so its zone does not become reliable again. */
   void chooseUnreliableZones() {
     int zoneCount = cluster.getSettings().zoneCount();
-    if (cluster.listNodes().stream().noneMatch(SimulatedNode::hasLatentDamage)) {
+    if (cluster.listNodes().stream().noneMatch(node -> node.getDiskCondition().hasLatentDamage())) {
       unreliableZones.clear();
       random.ints(0, zoneCount).distinct().limit(zoneCount / 2).forEach(unreliableZones::add);
     }
@@ -76,7 +76,7 @@ final class DataLossFaults {
         scheduleStep(() -> restartAfter(node, damage::restoreFiles));
       }
       case BAD_SECTORS -> {
-        node.markBadSectors();
+        node.getDiskCondition().markBadSectors();
         damage.makeRangeUnreadable();
       }
       case MISSING_FILES -> restartAfter(node, damage::unlinkFiles);

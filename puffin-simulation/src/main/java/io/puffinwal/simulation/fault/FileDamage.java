@@ -58,7 +58,7 @@ final class FileDamage {
 
   /** Deletes all files, or deletes, truncates or replaces one. */
   void unlinkFiles() {
-    node.markChangedFiles();
+    node.getDiskCondition().markChangedFiles();
     if (random.drawChance(0.1)) {
       scheduler.writeTrace(node, "has all files deleted");
       disk.listFiles().forEach(disk::deleteFile);
@@ -100,7 +100,7 @@ final class FileDamage {
     int maxBytes = Math.min(content.length - offset, source.length - sourceOffset);
     int length = (int) Math.min(maxBytes, blockBytes * random.drawLogUniform(1, 64));
     scheduler.writeTrace(node, "has", length, "bytes of", fileName, "overwritten at", offset);
-    node.markLatentDamage();
+    node.getDiskCondition().markLatentDamage();
     System.arraycopy(source, sourceOffset, content, offset, length);
   }
 
@@ -114,7 +114,7 @@ final class FileDamage {
 
   private void restoreBlock(Block block) {
     scheduler.writeTrace(node, "loses its writes to", block);
-    node.markLatentDamage();
+    node.getDiskCondition().markLatentDamage();
     System.arraycopy(
         getBackup(block), block.offset, disk.getContent(block.fileName), block.offset, blockBytes);
   }
@@ -122,7 +122,7 @@ final class FileDamage {
   /** Restores a random subset of the files that still exist. */
   void restoreFiles() {
     // If the subset has every changed file, this is a rollback of the whole disk.
-    node.markDamaged();
+    node.getDiskCondition().markDamaged();
     backup.keySet().removeIf(fileName -> random.nextBoolean());
     listChangedBlocks().forEach(this::restoreBlock);
   }

@@ -80,7 +80,7 @@ final class NodeFaults {
   }
 
   private void failReads(SimulatedNode node) {
-    timer.scheduleRecovery(node.beginTransientReadErrors());
+    timer.scheduleRecovery(node.getDiskCondition().beginTransientReadErrors());
     if (random.nextBoolean()) {
       node.getDisk().failNextReads((int) random.drawLogUniform(1, 100));
     } else {
