@@ -1,5 +1,6 @@
 package io.puffinwal.cli.log;
 
+import io.puffinwal.console.StandardOutput;
 import io.puffinwal.client.LogWriter;
 import io.puffinwal.client.PuffinClient;
 import io.puffinwal.client.PuffinClientBuilder;

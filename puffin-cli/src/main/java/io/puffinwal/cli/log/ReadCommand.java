@@ -1,5 +1,6 @@
 package io.puffinwal.cli.log;
 
+import io.puffinwal.console.StandardOutput;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.puffinwal.client.LogNotFoundException;

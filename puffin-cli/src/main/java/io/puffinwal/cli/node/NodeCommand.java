@@ -9,7 +9,7 @@ import picocli.CommandLine.Command;
     subcommands = {
       FormatCommand.class,
       StartCommand.class,
-      InspectCommand.class,
+      InspectCommand.class, ExportCommand.class,
       AddCommand.class,
       DrainCommand.class,
       UndrainCommand.class,

@@ -1,4 +1,4 @@
-package io.puffinwal.cli.log;
+package io.puffinwal.console;
 
 import java.io.BufferedOutputStream;
 import java.io.FileDescriptor;
@@ -6,12 +6,12 @@ import java.io.FileOutputStream;
 import java.io.OutputStream;
 
 /** Access to stdout that, unlike {@link System#out}, reports write errors. */
-final class StandardOutput {
+public final class StandardOutput {
   private static final int BUFFER_BYTES = 256 * 1024;
 
   private StandardOutput() {}
 
-  static OutputStream openStream() {
+  public static OutputStream openStream() {
     return new BufferedOutputStream(new FileOutputStream(FileDescriptor.out), BUFFER_BYTES);
   }
 }
