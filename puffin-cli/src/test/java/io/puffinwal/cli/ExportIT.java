@@ -1,37 +1,47 @@
 package io.puffinwal.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import com.fasterxml.jackson.databind.ObjectMapper;
+
 import com.fasterxml.jackson.databind.JsonNode;
-import java.nio.file.Path;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class ExportIT {
-@Test
-void exportsRetainedRecordsOnceWithoutACluster(@TempDir Path directory) throws Exception {
-var runner = new CommandRunner(directory);
-List<String> dataDirectories = runner.startCluster("").findValuesAsText("dataDirectory");
-try {
-runner.runCommand("log append shard", "a\nb\n").assertExitCode(0);
-runner.runCommand("log append shard", "c\n").assertExitCode(0);
-runner.runSuccessfully("log truncate shard --below 1 --yes");
-runner.runCommand("log append deleted", "d\n").assertExitCode(0);
-runner.runSuccessfully("log delete deleted --yes");
-runner.runCommand("log append open", "e\n").assertExitCode(0);
-} finally { runner.stopCluster(); }
-String command = "node export --directory " + String.join(" --directory ", dataDirectories);
+  @Test
+  void exportsRetainedRecordsOnceWithoutACluster(@TempDir Path directory) throws Exception {
+    var runner = new CommandRunner(directory);
+    List<String> dataDirectories = runner.startCluster("").findValuesAsText("dataDirectory");
+    try {
+      runner.runCommand("log append shard", "a\nb\n").assertExitCode(0);
+      runner.runCommand("log append shard", "c\n").assertExitCode(0);
+      runner.runSuccessfully("log truncate shard --below 1 --yes");
+      runner.runCommand("log append deleted", "d\n").assertExitCode(0);
+      runner.runSuccessfully("log delete deleted --yes");
+      runner.runCommand("log append open", "e\n").assertExitCode(0);
+    } finally {
+      runner.stopCluster();
+    }
+    String command = "node export --directory " + String.join(" --directory ", dataDirectories);
 
-List<String> records = new ArrayList<>();
-for (String line : runner.runSuccessfully(command).stdout().lines().toList()) {
-JsonNode record = new ObjectMapper().readTree(line);
-records.add("%s %s %s".formatted(record.get("log").asText(), record.get("sequence"), new String(record.get("payloadBase64").binaryValue(), StandardCharsets.UTF_8)));
-}
+    List<String> records = new ArrayList<>();
+    for (String line : runner.runSuccessfully(command).stdout().lines().toList()) {
+      JsonNode record = new ObjectMapper().readTree(line);
+      records.add(
+          "%s %s %s"
+              .formatted(
+                  record.get("log").asText(),
+                  record.get("sequence"),
+                  new String(record.get("payloadBase64").binaryValue(), StandardCharsets.UTF_8)));
+    }
 
-assertThat(records).containsExactly("open 0 e", "shard 1 b", "shard 2 c");
-assertThat(runner.runSuccessfully(command + " --prefix sh").stdout().lines()).hasSize(2).allMatch(line -> line.contains("\"committed\":true"));
-}
+    assertThat(records).containsExactly("open 0 e", "shard 1 b", "shard 2 c");
+    assertThat(runner.runSuccessfully(command + " --prefix sh").stdout().lines())
+        .hasSize(2)
+        .allMatch(line -> line.contains("\"committed\":true"));
+  }
 }

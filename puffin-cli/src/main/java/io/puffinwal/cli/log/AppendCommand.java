@@ -1,9 +1,9 @@
 package io.puffinwal.cli.log;
 
-import io.puffinwal.console.StandardOutput;
 import io.puffinwal.client.LogWriter;
 import io.puffinwal.client.PuffinClient;
 import io.puffinwal.client.PuffinClientBuilder;
+import io.puffinwal.console.StandardOutput;
 import java.io.IOException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;

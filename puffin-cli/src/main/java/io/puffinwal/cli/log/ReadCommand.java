@@ -1,6 +1,5 @@
 package io.puffinwal.cli.log;
 
-import io.puffinwal.console.StandardOutput;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.puffinwal.client.LogNotFoundException;
@@ -11,6 +10,7 @@ import io.puffinwal.client.TruncatedException;
 import io.puffinwal.console.CommandException;
 import io.puffinwal.console.ExitCodes;
 import io.puffinwal.console.ReadOnlyCommand;
+import io.puffinwal.console.StandardOutput;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Duration;

@@ -9,7 +9,8 @@ import picocli.CommandLine.Command;
     subcommands = {
       FormatCommand.class,
       StartCommand.class,
-      InspectCommand.class, ExportCommand.class,
+      InspectCommand.class,
+      ExportCommand.class,
       AddCommand.class,
       DrainCommand.class,
       UndrainCommand.class,

@@ -12,100 +12,156 @@ import io.puffinwal.protocol.metadatalog.Segment;
 import io.puffinwal.storage.StoredLog;
 import io.puffinwal.storage.engine.OfflineStore;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.Comparator;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Merges the replicas of stopped nodes into each log's retained records. Single use. */
 final class RecordExporter {
-/**
- * One line of an export.
- *
- * @param sequence null if no given directory has a metadata entry that lists the segment
- * @param index the record's offset in the segment
- * @param committed false if these disks do not prove a commit; it may still have been acknowledged
- */
-@SuppressWarnings("ArrayRecordComponent") // Only serialized.
-record ExportedRecord(String log, @Nullable Long sequence, long epoch, int segmentOrdinal, long index, boolean committed, byte[] payloadBase64) {}
+  /**
+   * One line of an export.
+   *
+   * @param sequence null if no given directory has a metadata entry that lists the segment
+   * @param index the record's offset in the segment
+   * @param committed false if these disks do not prove a commit; it may still have been
+   *     acknowledged
+   */
+  @SuppressWarnings("ArrayRecordComponent") // Only serialized.
+  record ExportedRecord(
+      String log,
+      @Nullable Long sequence,
+      long epoch,
+      int segmentOrdinal,
+      long index,
+      boolean committed,
+      byte[] payloadBase64) {}
 
-private record Replica(OfflineStore store, StoredLog log) {}
+  private record Replica(OfflineStore store, StoredLog log) {}
 
-private final Map<LogName, Map<QuorumLogId, List<Replica>>> replicasByName = new TreeMap<>();
-private final List<String> problems = new ArrayList<>();
-private final Consumer<ExportedRecord> output;
+  private final Map<LogName, Map<QuorumLogId, List<Replica>>> replicasByName = new TreeMap<>();
+  private final List<String> problems = new ArrayList<>();
+  private final Consumer<ExportedRecord> output;
 
-RecordExporter(List<OfflineStore> stores, String prefix, Consumer<ExportedRecord> output) {
-this.output = output;
-for (OfflineStore store : stores) { for (StoredLog log : store.listLogs()) {
-if (log.getId().name().toString().startsWith(prefix)) {
-replicasByName.computeIfAbsent(log.getId().name(), _ -> new TreeMap<>()).computeIfAbsent(log.getId(), _ -> new ArrayList<>()).add(new Replica(store, log));
-} } }
-}
+  RecordExporter(List<OfflineStore> stores, String prefix, Consumer<ExportedRecord> output) {
+    this.output = output;
+    for (OfflineStore store : stores) {
+      for (StoredLog log : store.listLogs()) {
+        if (log.getId().name().toString().startsWith(prefix)) {
+          replicasByName
+              .computeIfAbsent(log.getId().name(), _ -> new TreeMap<>())
+              .computeIfAbsent(log.getId(), _ -> new ArrayList<>())
+              .add(new Replica(store, log));
+        }
+      }
+    }
+  }
 
-/** Passes the records to the output by name and sequence, and returns what is known to be missing. */
-List<String> exportRecords() {
-replicasByName.forEach(this::exportLog);
-return problems;
-}
+  /**
+   * Passes the records to the output by name and sequence, and returns what is known to be missing.
+   */
+  List<String> exportRecords() {
+    replicasByName.forEach(this::exportLog);
+    return problems;
+  }
 
-private void exportLog(LogName name, Map<QuorumLogId, List<Replica>> replicasById) {
-MetadataEntry entry = replicasById.keySet().stream().filter(QuorumLogId::isMetadataLog).findFirst().map(id -> decodeLatestEntry(id, replicasById.getOrDefault(id, List.of()))).orElse(MetadataEntry.NONE);
-entry.segments().forEach(segment -> replicasById.putIfAbsent(segment.getId(name), List.of()));
-replicasById.forEach((id, replicas) -> {
-Segment segment = entry.segments().stream().filter(listed -> listed.getId(name).equals(id)).findFirst().orElse(null);
-boolean hasTombstone = replicas.stream().anyMatch(replica -> replica.log.getState().isDeleted());
-if (!id.isMetadataLog() && !hasTombstone && (segment != null || isNewerThanEntry(id, entry))) {
-exportSegment(id, segment, entry.committedTruncationPoint(), replicas);
-}
-});
-}
+  private void exportLog(LogName name, Map<QuorumLogId, List<Replica>> replicasById) {
+    MetadataEntry entry =
+        replicasById.keySet().stream()
+            .filter(QuorumLogId::isMetadataLog)
+            .findFirst()
+            .map(id -> decodeLatestEntry(id, replicasById.getOrDefault(id, List.of())))
+            .orElse(MetadataEntry.NONE);
+    entry.segments().forEach(segment -> replicasById.putIfAbsent(segment.getId(name), List.of()));
+    replicasById.forEach(
+        (id, replicas) -> {
+          Segment segment =
+              entry.segments().stream()
+                  .filter(listed -> listed.getId(name).equals(id))
+                  .findFirst()
+                  .orElse(null);
+          boolean hasTombstone =
+              replicas.stream().anyMatch(replica -> replica.log.getState().isDeleted());
+          if (!id.isMetadataLog()
+              && !hasTombstone
+              && (segment != null || isNewerThanEntry(id, entry))) {
+            exportSegment(id, segment, entry.committedTruncationPoint(), replicas);
+          }
+        });
+  }
 
-private MetadataEntry decodeLatestEntry(QuorumLogId id, List<Replica> replicas) {
-ReplicaState state = replicas.stream().map(replica -> replica.log.getState()).max(Comparator.comparing(ReplicaState::position).thenComparing(ReplicaState::commit)).orElseThrow();
-RecordBatch record = state.getEntryBatch();
-if (record.count() == 0) { return MetadataEntry.NONE; }
-try {
-MetadataEntry entry = MetadataEntryCodec.decode(record.copyPayloads().getFirst());
-return state.commit().equals(state.position()) ? entry.confirmTruncation(entry.truncationPoint()) : entry;
-} catch (MalformedDataException e) {
-problems.add("Metadata entry is invalid: log=%s. %s".formatted(id.name(), e.getMessage()));
-return MetadataEntry.NONE;
-}
-}
+  private MetadataEntry decodeLatestEntry(QuorumLogId id, List<Replica> replicas) {
+    ReplicaState state =
+        replicas.stream()
+            .map(replica -> replica.log.getState())
+            .max(Comparator.comparing(ReplicaState::position).thenComparing(ReplicaState::commit))
+            .orElseThrow();
+    RecordBatch record = state.getEntryBatch();
+    if (record.count() == 0) {
+      return MetadataEntry.NONE;
+    }
+    try {
+      MetadataEntry entry = MetadataEntryCodec.decode(record.copyPayloads().getFirst());
+      return state.commit().equals(state.position())
+          ? entry.confirmTruncation(entry.truncationPoint())
+          : entry;
+    } catch (MalformedDataException e) {
+      problems.add("Metadata entry is invalid: log=%s. %s".formatted(id.name(), e.getMessage()));
+      return MetadataEntry.NONE;
+    }
+  }
 
-/** An unlisted segment that is not newer has been truncated, or was never part of the log. */
-private static boolean isNewerThanEntry(QuorumLogId id, MetadataEntry entry) {
-Segment openSegment = entry.findOpenSegment();
-return id.epoch() > entry.epoch() || (id.epoch() == entry.epoch() && openSegment != null && id.ordinal() > openSegment.ordinal());
-}
+  /** An unlisted segment that is not newer has been truncated, or was never part of the log. */
+  private static boolean isNewerThanEntry(QuorumLogId id, MetadataEntry entry) {
+    Segment openSegment = entry.findOpenSegment();
+    return id.epoch() > entry.epoch()
+        || (id.epoch() == entry.epoch()
+            && openSegment != null
+            && id.ordinal() > openSegment.ordinal());
+  }
 
-private void exportSegment(QuorumLogId id, @Nullable Segment segment, long truncationPoint, List<Replica> replicas) {
-long index = segment == null ? 0 : Math.max(0, truncationPoint - segment.startSequence());
-Position commit = segment == null ? Position.ZERO : segment.getCommit(truncationPoint);
-for (Replica replica : replicas) {
-index = Math.max(index, replica.log.getState().trimIndex());
-commit = Position.max(commit, replica.log.getState().commit());
-}
-// A record beyond a settled end is absent, although a replica may still store it.
-boolean isSettled = commit.epoch() > id.epoch() || (segment != null && segment.isClosed());
-long endIndex = isSettled ? commit.end() : Long.MAX_VALUE;
-while (index < endIndex) {
-long startIndex = index;
-Replica source = replicas.stream().min(Comparator.comparingLong(replica -> replica.log.findStoredIndex(startIndex))).orElse(null);
-index = source == null ? Long.MAX_VALUE : source.log.findStoredIndex(startIndex);
-if (startIndex < Math.min(index, commit.end())) {
-problems.add("Committed records are in no given directory: segment=%s indexes=[%d,%d)".formatted(id, startIndex, Math.min(index, commit.end())));
-}
-if (source == null || index >= endIndex) { return; }
-for (byte[] payload : source.store.readRecords(source.log, index).copyPayloads()) {
-if (index < endIndex) {
-output.accept(new ExportedRecord(id.name().toString(), segment == null ? null : segment.startSequence() + index, id.epoch(), id.ordinal(), index, index < commit.end(), payload));
-}
-index++;
-}
-}
-}
+  private void exportSegment(
+      QuorumLogId id, @Nullable Segment segment, long truncationPoint, List<Replica> replicas) {
+    long index = segment == null ? 0 : Math.max(0, truncationPoint - segment.startSequence());
+    Position commit = segment == null ? Position.ZERO : segment.getCommit(truncationPoint);
+    for (Replica replica : replicas) {
+      index = Math.max(index, replica.log.getState().trimIndex());
+      commit = Position.max(commit, replica.log.getState().commit());
+    }
+    // A record beyond a settled end is absent, although a replica may still store it.
+    boolean isSettled = commit.epoch() > id.epoch() || (segment != null && segment.isClosed());
+    long endIndex = isSettled ? commit.end() : Long.MAX_VALUE;
+    while (index < endIndex) {
+      long startIndex = index;
+      Replica source =
+          replicas.stream()
+              .min(Comparator.comparingLong(replica -> replica.log.findStoredIndex(startIndex)))
+              .orElse(null);
+      index = source == null ? Long.MAX_VALUE : source.log.findStoredIndex(startIndex);
+      if (startIndex < Math.min(index, commit.end())) {
+        problems.add(
+            "Committed records are in no given directory: segment=%s indexes=[%d,%d)"
+                .formatted(id, startIndex, Math.min(index, commit.end())));
+      }
+      if (source == null || index >= endIndex) {
+        return;
+      }
+      for (byte[] payload : source.store.readRecords(source.log, index).copyPayloads()) {
+        if (index < endIndex) {
+          output.accept(
+              new ExportedRecord(
+                  id.name().toString(),
+                  segment == null ? null : segment.startSequence() + index,
+                  id.epoch(),
+                  id.ordinal(),
+                  index,
+                  index < commit.end(),
+                  payload));
+        }
+        index++;
+      }
+    }
+  }
 }

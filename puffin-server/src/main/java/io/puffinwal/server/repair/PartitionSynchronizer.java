@@ -28,6 +28,10 @@ import org.jspecify.annotations.Nullable;
  * Delivers the state of one partition's replicas to its other voters. The cost follows the changes:
  * a replica is sent once when it becomes quiet. All replicas are sent only to a new voter, or to
  * one that may have missed a message.
+ *
+ * <p>A busy replica never becomes quiet, and its writer may be unable to reach a voter. So each
+ * scan also sends a sample of busy replicas as they were one scan earlier. That changes nothing on
+ * a voter that receives the appends, and reveals one that does not.
  */
 final class PartitionSynchronizer {
   private static final Duration TIMEOUT = Duration.ofSeconds(3);
@@ -41,6 +45,7 @@ final class PartitionSynchronizer {
   private static final int MAX_PAGE_REPLICA_COUNT = 128;
 
   private static final int MAX_SCANS_PER_TASK = 256;
+  private static final int MAX_SAMPLE_REPLICA_COUNT = 32;
 
   private final NodeContext context;
   private final Partition partition;
@@ -62,6 +67,8 @@ final class PartitionSynchronizer {
 
   /** The changed replicas that the current scan has yet to visit. */
   private int unscannedCount;
+
+  private List<ReplicaSummary> previousSample = List.of();
 
   PartitionSynchronizer(
       NodeContext context,
@@ -104,6 +111,7 @@ final class PartitionSynchronizer {
     long memberId = partition.isVoter() ? partition.getMemberId() : -1;
     List<Peer> previousPeers = peers;
     peers = new ArrayList<>();
+    previousSample = List.of();
     if (partition.isVoter()) {
       for (Member member : partition.getMembership().members()) {
         if (member.isVoter() && !member.nodeId().equals(context.table().getNodeId())) {
@@ -139,9 +147,31 @@ final class PartitionSynchronizer {
     if (unscannedCount > 0) {
       context.loop().execute(this::continueScan);
     } else {
+      sendBusySample();
       peers.forEach(Peer::finishScan);
       publishSynchronized();
     }
+  }
+
+  private void sendBusySample() {
+    // An old state of a segment that has been deleted since must not recreate it on a peer.
+    List<ReplicaSummary> sample =
+        previousSample.stream()
+            .filter(
+                summary -> {
+                  Replica replica = context.table().findReplica(summary.id());
+                  return replica != null && !replica.getState().isDeleted();
+                })
+            .toList();
+    if (!sample.isEmpty()) {
+      peers.forEach(peer -> peer.sendSample(sample));
+    }
+    previousSample =
+        peers.isEmpty()
+            ? List.of()
+            : partition.sampleChangedReplicas(MAX_SAMPLE_REPLICA_COUNT).stream()
+                .map(Replica::createSummary)
+                .toList();
   }
 
   private boolean hasActivePredecessor(Predicate<NodeInfo> filter) {
@@ -193,6 +223,24 @@ final class PartitionSynchronizer {
       } else {
         restartFromFirstReplica();
       }
+    }
+
+    void sendSample(List<ReplicaSummary> sample) {
+      if (needsAllReplicas) {
+        return;
+      }
+      getChannel()
+          .request(
+              new Synchronize(
+                  partition.getIndex(), context.table().getTombstoneGeneration(), sample),
+              TIMEOUT,
+              message -> {
+                if (message instanceof SynchronizeResponse response
+                    && response.missingRecordCount() > 0) {
+                  suspectScanCount = SUSPECT_SCAN_COUNT;
+                  publishSynchronized();
+                }
+              });
     }
 
     private void queueNextPage() {

@@ -126,8 +126,7 @@ public final class Partition {
 
   /**
    * Scans the next {@code count} changed replicas, and removes and returns those that have not
-   * changed since their previous scan. A replica that keeps changing needs no repair by its peers,
-   * because each append carries its commit position.
+   * changed since their previous scan.
    */
   public List<Replica> takeQuietReplicas(int count) {
     List<Replica> quietReplicas = new ArrayList<>();
@@ -142,6 +141,13 @@ public final class Partition {
       }
     }
     return quietReplicas;
+  }
+
+  /** Returns a page of the changed replicas; successive calls cover all of them. */
+  public List<Replica> sampleChangedReplicas(int maxCount) {
+    List<Replica> sample = takePage(changedReplicas.iterator(), maxCount);
+    sample.forEach(_ -> changedReplicas.add(changedReplicas.removeFirst()));
+    return sample;
   }
 
   /** Consumes and returns as many replicas as fit in one message, at most {@code maxCount}. */

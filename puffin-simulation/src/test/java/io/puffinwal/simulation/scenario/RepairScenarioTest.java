@@ -7,6 +7,7 @@ import io.puffinwal.protocol.message.QuorumLogRequest;
 import io.puffinwal.simulation.cluster.SimulatedNode;
 import io.puffinwal.simulation.oracle.AppendHistory;
 import io.puffinwal.simulation.oracle.RarePath;
+import io.puffinwal.simulation.workload.SimulatedClient;
 import io.puffinwal.simulation.workload.SimulatedWriter;
 import java.time.Duration;
 import java.util.List;
@@ -40,6 +41,24 @@ class RepairScenarioTest extends Scenario {
 
     assertThat(measureDuration(() -> waitUntil(() -> storesRecord(spare, first))))
         .isBetween(Duration.ofSeconds(10), Duration.ofSeconds(13));
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void voterThatTheWriterCannotReachCopiesALogThatIsNeverQuiet() {
+    startCluster(1);
+    SimulatedClient client = startClient();
+    runMillis(3000);
+    disconnect(client, ZONE_C);
+    SimulatedWriter writer = waitForValue(client.openWriter(log, 0));
+    AppendHistory first = commitRecords(writer, 1).getFirst();
+
+    for (int round = 0; round < 100; round++) {
+      commitRecords(writer, 1);
+      runMillis(100);
+    }
+
+    assertThat(storesRecord(getVoter(ZONE_C), first)).isTrue();
+    assertThat(getVoter(ZONE_A).getGauges().repair().unsynchronizedCount()).isPositive();
   }
 
   /** An empty page leaves the cursor at the start, where a restart of the pass also puts it. */
