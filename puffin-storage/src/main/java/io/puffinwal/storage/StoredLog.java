@@ -22,6 +22,15 @@ public interface StoredLog {
   long findStoredIndex(long startIndex);
 
   /**
+   * Returns the first index at or after {@code startIndex} that counts as not stored only because
+   * of a read error, or Long.MAX_VALUE. Its record may be intact, so no decision may assume its
+   * loss.
+   */
+  default long findUnreadableIndex(long startIndex) {
+    return Long.MAX_VALUE;
+  }
+
+  /**
    * Reads the memory that the next write modifies, to load it into the CPU cache. The caller uses
    * the result, which has no meaning, so that the compiler keeps the reads.
    */

@@ -3,9 +3,11 @@ package io.puffinwal.server.repair;
 import io.puffinwal.protocol.message.CheckRanges;
 import io.puffinwal.server.replica.Partition;
 import io.puffinwal.server.replica.Replica;
+import io.puffinwal.storage.StoredLog;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Lists in pages the records that a partition's replicas store. Not thread-safe. */
 final class StoredRangeCursor {
@@ -29,18 +31,30 @@ final class StoredRangeCursor {
     List<CheckRanges.Range> ranges = new ArrayList<>();
     for (int stepCount = 0; stepCount < MAX_STEPS_PER_PAGE && hasNextPage(); stepCount++) {
       Replica replica = remainingReplicas.getFirst();
-      long startIndex =
+      CheckRanges.Range range =
           replica.isRemoved() || replica.getId().isMetadataLog()
-              ? Long.MAX_VALUE
-              : replica.getLog().findStoredIndex(nextIndex);
-      if (startIndex == Long.MAX_VALUE) {
+              ? null
+              : findRange(replica.getLog(), nextIndex);
+      if (range == null) {
         remainingReplicas.removeFirst();
         nextIndex = 0;
       } else {
-        nextIndex = replica.getLog().findMissingIndex(startIndex);
-        ranges.add(new CheckRanges.Range(replica.getId(), startIndex, nextIndex));
+        nextIndex = range.endIndex();
+        ranges.add(range);
       }
     }
     return ranges;
+  }
+
+  /** Includes unreadable records, one per range, because each may be the last intact copy. */
+  static CheckRanges.@Nullable Range findRange(StoredLog log, long startIndex) {
+    long storedIndex = log.findStoredIndex(startIndex);
+    long unreadableIndex = log.findUnreadableIndex(startIndex);
+    if (unreadableIndex < storedIndex) {
+      return new CheckRanges.Range(log.getId(), unreadableIndex, unreadableIndex + 1);
+    }
+    return storedIndex == Long.MAX_VALUE
+        ? null
+        : new CheckRanges.Range(log.getId(), storedIndex, log.findMissingIndex(storedIndex));
   }
 }

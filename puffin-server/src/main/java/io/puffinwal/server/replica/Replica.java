@@ -81,8 +81,11 @@ public final class Replica extends ReplicaIndex.Entry {
             < Math.min(endIndex, getState().position().end());
   }
 
+  /** An unreadable tail may be intact and committed, so a join must not drop it as damaged. */
   boolean hasDamagedTail() {
-    return missingRecordCount > 0 && hasMissingRecord(getState().commit().end(), Long.MAX_VALUE);
+    return missingRecordCount > 0
+        && hasMissingRecord(getState().commit().end(), Long.MAX_VALUE)
+        && log.findUnreadableIndex(getState().commit().end()) == Long.MAX_VALUE;
   }
 
   long countMissingRecords() {

@@ -117,6 +117,12 @@ final class IndexedLog extends ExtentList implements StoredLog {
     return index;
   }
 
+  @Override
+  public long findUnreadableIndex(long startIndex) {
+    Extent range = findUnreadable(startIndex);
+    return range == null ? Long.MAX_VALUE : range.firstIndex();
+  }
+
   /** Returns the first unreadable range at or after {@code startIndex}. */
   @Nullable Extent findUnreadable(long startIndex) {
     if (unreadableExtents == null || startIndex >= unreadableExtents.getStoredEndIndex()) {

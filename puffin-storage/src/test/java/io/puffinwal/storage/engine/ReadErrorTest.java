@@ -44,7 +44,9 @@ class ReadErrorTest {
       fixture.disk.setUnreadable(FIRST_FILE, offset, 1024);
       assertThat(fixture.countReadableRecords(log)).isBetween(1L, RECORD_COUNT - 1L);
       fixture.loop.runFor(Duration.ofSeconds(5));
-      assertThat(log.findMissingIndex(0)).isLessThan(RECORD_COUNT);
+      assertThat(log.findMissingIndex(0))
+          .isLessThan(RECORD_COUNT)
+          .isEqualTo(log.findUnreadableIndex(0));
       assertThat(fixture.damagedLogIds).contains(log.getId());
       fixture.damagedLogIds.clear();
 
