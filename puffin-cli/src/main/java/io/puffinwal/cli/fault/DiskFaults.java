@@ -122,23 +122,27 @@ final class DiskFaults {
    * Rolls {@code zone} and its ZooKeeper server back past writes that {@code laggingZone} lacks.
    */
   Fault createZoneRollback(String description, int zone, int laggingZone) {
-    return createRestartWithoutLastCopy(
-        description,
-        zone,
-        laggingZone,
-        () -> {
-          cluster.killZone(laggingZone);
-          Snapshot snapshot = oldZoneSnapshots.remove(zone);
-          if (snapshot == null) {
-            oldZoneSnapshots.put(zone, Snapshot.saveZone(cluster, zone));
-            snapshot = Snapshot.saveZone(cluster, zone);
-          }
-          sleepRandomDelay();
-          cluster.killZone(zone);
-          progress.accept(
-              "restoring the snapshot of " + Files.getLastModifiedTime(snapshot.directory()));
-          snapshot.restoreFiles();
-        });
+    Fault fault =
+        createRestartWithoutLastCopy(
+            description,
+            zone,
+            laggingZone,
+            () -> {
+              cluster.killZone(laggingZone);
+              Snapshot snapshot = oldZoneSnapshots.remove(zone);
+              if (snapshot == null) {
+                oldZoneSnapshots.put(zone, Snapshot.saveZone(cluster, zone));
+                snapshot = Snapshot.saveZone(cluster, zone);
+              }
+              sleepRandomDelay();
+              cluster.killZone(zone);
+              progress.accept(
+                  "restoring the snapshot of " + Files.getLastModifiedTime(snapshot.directory()));
+              snapshot.restoreFiles();
+              // Two stale ZooKeeper servers can elect a leader, which forks the cluster state.
+              cluster.getNodes().forEach(cluster::superviseNode);
+            });
+    return new Fault(description, fault.injection(), fault.removal(), cluster::rebuildMetadata);
   }
 
   /** Runs a second process on a copy of a running node's disk, and finally discards that copy. */

@@ -30,6 +30,7 @@ class RollbackIT extends ClusterFixture {
     DataDirectories.flipBitInLastBatch(cluster.getZoneNodes(ZONE_A).getFirst().dataDirectory());
 
     assertRestartWaitsForZoneB();
+    assertRecordIsRepaired();
   }
 
   @Test
@@ -42,8 +43,13 @@ class RollbackIT extends ClusterFixture {
     cluster.killZone(ZONE_A);
     client.close();
     snapshot.restoreFiles();
+    // The cluster state forks if it changed after the snapshot. Nodes then exit until it is
+    // rebuilt.
+    cluster.getNodes().forEach(cluster::superviseNode);
 
     assertRestartWaitsForZoneB();
+    cluster.rebuildMetadata();
+    assertRecordIsRepaired();
   }
 
   private void startClusterWithOneRecord() throws Exception {
@@ -63,8 +69,10 @@ class RollbackIT extends ClusterFixture {
           earlyClient.openWriter(LOG).thenApply(LogWriter::getSettledEndSequence), 2L);
     }
     FaultCluster.resumeProcesses(cluster.getZoneProcesses(ZONE_B));
-    cluster.waitUntilHealthy();
+  }
 
+  private void assertRecordIsRepaired() throws Exception {
+    cluster.waitUntilHealthy();
     // Health implies that zone B's copy is no longer needed.
     cluster.killNodes(cluster.getZoneNodes(ZONE_B));
     PuffinClient lateClient = createClient(OPERATION_TIMEOUT);
