@@ -64,9 +64,23 @@ Detection needs evidence. It misses a history whose segments the other history h
 |---|---|
 | Seeds that needed the operator's command, because a node was destroyed around another's restart | 19 of 500 |
 | Longest outage in the overlapping faults of [restart-quorum.md](restart-quorum.md) | Up to about 8.3 s, against under 6 s. For 6.9 s of it a required node is starting or isolated |
-| Barrier of 1,024 partitions with 40,000 logs at 20,000 records/s, 3 x 1 nodes, 32 cores at a load average of 80 | 2.3 s, so it ended 3.0 s after the kill |
 
 A zone that is silent for 0.7 s now loses its voters, and needs ZooKeeper and a join to vote again.
+
+One node of a local 3 x 1 cluster with 1,024 partitions was killed under `puffin bench run --rate 20000`. The machine had 32 cores
+and a load average of 57 to 83, so these figures only compare the variants. The voters were removed 0.7 s after the kill.
+
+| Logs | Barrier | Its duration | Extra CPU time of a survivor's loop | p99 of the worst second |
+|---|---|---|---|---|
+| 40,000 | Disabled, two runs | | None visible | 28 and 30 ms |
+| 40,000 | Three runs | 0.9 to 1.3 s | About 0.1 s | 34, 38 and 54 ms |
+| 400,000 | One run | 2.4 s | About 0.6 s | 51 ms |
+
+Commits never paused. Most of the spike remains without the barrier. The suspect is the cluster state that changes every partition
+at once; that was not profiled. Before pages and merges ran in a scheduling group, one run took 2.3 s for 40,000 logs.
+
+Four mutations each fail their scenarios: trusting a restarted source, a barrier without a merge, keeping a lost disk's final state,
+and never dropping a damaged tail.
 
 The disk mark stays. Safety with a faulty minority no longer needs it, but nothing else notices a rollback of a whole quorum, and it
 keeps health from proposing a disk that is known to be stale.
