@@ -67,6 +67,8 @@ Both histories may then commit. A rebuild keeps one membership, and R22 stops th
 | A source only has to reach the joiner's generation | `forkCannotJoinFromSourcesOfAnotherHistory`: H removed c1 and F restarted c1 at the same generation, and c1 joined | `JoinRead` names a write of the joiner's lineage |
 | A compare-and-set cannot cross histories | The simulator: key versions repeat after a restore, and a paused node overwrote a rebuilt state | A key version is used for 2 s after a read. An overwrite is one more rollback, so safety does not depend on that time |
 | A node without a copy is like an unreachable one | About 1% of the seeds with lost metadata never finished: both copies of one node were damaged | It counts as an empty disk |
+| A store that all reached nodes accept needs no proof | Three of three real runs with a rolled-back zone: the command reported nothing to do while the one node with version 70, against ZooKeeper's 23, was down | Both answers need the same proof |
+| After a rollback, ZooKeeper is again linearizable | Two of three such runs: the stale servers reused a leader epoch, the third synchronized by transaction ids and kept another tree, and its clients' writes conflicted forever | The bundled server always synchronizes by snapshot, and the procedure starts from an empty ensemble |
 
 ## The disk mark stays
 

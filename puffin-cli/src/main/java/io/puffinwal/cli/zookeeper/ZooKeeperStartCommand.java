@@ -172,6 +172,10 @@ final class ZooKeeperStartCommand implements Callable<Integer> {
     properties.setProperty("maxClientCnxns", "0");
     properties.setProperty("standaloneEnabled", "false");
     properties.setProperty("db.autocreate", "false");
+    // A server that was restored from a snapshot can make the ensemble reuse transaction ids. A
+    // follower that synchronizes by those ids would then keep a tree that differs from the
+    // leader's.
+    properties.setProperty("forceSnapshotSync", "true");
     properties.setProperty("admin.enableServer", "false");
     properties.setProperty("4lw.commands.whitelist", "mntr,srvr");
     properties.setProperty("preAllocSize", "4096");
