@@ -142,7 +142,8 @@ final class DataLossFaults {
 
   /**
    * Cuts off a minority of zones, so that every quorum includes the zone of {@code nodes}. Later,
-   * restarts {@code nodes} after {@code loseWrites}, and cuts off the rest of that quorum instead.
+   * restarts {@code nodes} after {@code loseWrites}, and makes the rest of that quorum unreachable
+   * or unreadable instead.
    */
   private void loseWritesOfQuorum(List<SimulatedNode> nodes, Runnable loseWrites) {
     int zoneCount = cluster.getSettings().zoneCount();
@@ -161,9 +162,10 @@ final class DataLossFaults {
           nodes.forEach(SimulatedNode::losePower);
           loseWrites.run();
           endIsolation.run();
+          List<Integer> holderZones = otherZones.subList(zoneCount / 2, zoneCount - 1);
           timer.scheduleEnd(
               random.drawNanos(100, 6000),
-              isolateZones(otherZones.subList(zoneCount / 2, zoneCount - 1)),
+              random.drawChance(0.7) ? isolateZones(holderZones) : failAllReads(holderZones),
               true);
           nodes.forEach(SimulatedNode::start);
         });
@@ -180,6 +182,22 @@ final class DataLossFaults {
         .getNetwork()
         .addPartition(
             (source, destination) -> isIsolated.test(source) != isIsolated.test(destination));
+  }
+
+  /**
+   * Restarts the zones' nodes to empty their caches, and fails reads until the returned task runs.
+   */
+  private Runnable failAllReads(List<Integer> zoneIndexes) {
+    List<Runnable> recoveries = new ArrayList<>();
+    for (SimulatedNode node : cluster.listNodes()) {
+      if (zoneIndexes.contains(node.getHost().zoneIndex())) {
+        node.crash();
+        node.start();
+        recoveries.add(node.getDiskCondition().beginTransientReadErrors());
+        node.getDisk().failNextReads(Integer.MAX_VALUE);
+      }
+    }
+    return () -> recoveries.forEach(Runnable::run);
   }
 
   private void restartAfter(SimulatedNode node, Runnable changeDisk) {
