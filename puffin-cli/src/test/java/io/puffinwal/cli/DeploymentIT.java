@@ -3,10 +3,12 @@ package io.puffinwal.cli;
 import static io.puffinwal.cli.NamedHostCluster.ZONES;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.puffinwal.server.access.CertificateAuthority;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -65,6 +67,12 @@ class DeploymentIT {
             + (double) notAfter.getEpochSecond());
     Files.writeString(directory.resolve("zookeeper-tls/zk1.pem"), "");
     cluster.waitUntilExported("puffin_tls_reload_failing{certificate=\"zookeeper_server\"} 1");
+    // The authority backdates by an hour, so 3 minutes are less than 5% of the validity period.
+    CertificateAuthority.openOrCreate(directory.resolve("tls"))
+        .issueCertificate("operator", List.of(), Instant.now().plus(Duration.ofMinutes(3)));
+    CommandRunner.Result health = runner.runCommand("cluster health").assertExitCode(1);
+    assertThat(health.stdout())
+        .contains("TLS_FILES_UNUSABLE", "zk1.test", "SECURITY_WARNING", "CN=operator");
 
     // The next quorum needs new connections of server 1 and of the nodes, under the new authority.
     cluster.killProcess("zk2");

@@ -4,6 +4,11 @@ import io.puffinwal.protocol.message.TrafficClass;
 
 /** Opens connections whose events are delivered on one {@link EventLoop}. */
 public interface Network {
+  /** Identifies the machine that this network interface belongs to; empty if unknown. */
+  default String getMachineId() {
+    return "";
+  }
+
   /**
    * Starts to connect to {@code address} ({@code host:port}). The connection accepts messages at
    * once. A failure is reported by {@link ConnectionListener#handleClose}, never during this call.

@@ -13,8 +13,8 @@ import picocli.CommandLine.Option;
     name = "health",
     description = {
       "Check replication, and list the causes of any deficit.",
-      "Exits with 0 only if every partition has a healthy voter, and every record a copy, in"
-          + " every zone."
+      "Exits with 0 only if it is safe to take a zone down: every partition has a healthy voter,"
+          + " and every record a copy, in every zone, and ZooKeeper and the controller work."
     },
     footer = {"%nExample:", "  puffin cluster health --wait 30s"})
 final class HealthCommand extends AdminCommand implements ReadOnlyCommand {

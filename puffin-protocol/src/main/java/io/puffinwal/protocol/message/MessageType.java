@@ -57,6 +57,8 @@ public enum MessageType {
   NODE_REPORT(43, Right.NONE, NodeReport::decode),
   CHANGE_NODE(44, Right.ADMIN, ChangeNode::decode),
   START_REBALANCE(45, Right.ADMIN, in -> new StartRebalance()),
+  CHECK_NODE(56, Right.CONNECT, in -> new CheckNode()),
+  NODE_CHECK(57, Right.NONE, NodeCheck::decode),
   TRUST_DISKS(52, Right.ADMIN, TrustDisks::decode),
   GET_NODE_METADATA(50, Right.CONNECT, in -> new GetNodeMetadata()),
   NODE_METADATA(51, Right.NONE, NodeMetadata::decode),

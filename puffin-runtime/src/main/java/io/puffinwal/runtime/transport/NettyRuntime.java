@@ -26,9 +26,12 @@ import io.puffinwal.runtime.EventLoop;
 import io.puffinwal.runtime.Network;
 import io.puffinwal.runtime.SchedulingGroup;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
@@ -111,6 +114,16 @@ public final class NettyRuntime implements EventLoop, Network, AutoCloseable {
   @Override
   public boolean shouldYield() {
     return loop.shouldYield();
+  }
+
+  /** Returns the kernel's boot id, which containers on one machine share. */
+  @Override
+  public String getMachineId() {
+    try {
+      return Files.readString(Path.of("/proc/sys/kernel/random/boot_id")).strip();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   @Override

@@ -4,7 +4,10 @@ import io.puffinwal.protocol.cluster.ClusterState;
 import io.puffinwal.protocol.cluster.Member;
 import io.puffinwal.protocol.cluster.Membership;
 import io.puffinwal.protocol.cluster.NodeInfo;
+import io.puffinwal.protocol.message.CheckNode;
 import io.puffinwal.protocol.message.GetNodeReport;
+import io.puffinwal.protocol.message.Message;
+import io.puffinwal.protocol.message.NodeCheck;
 import io.puffinwal.protocol.message.NodeReport;
 import io.puffinwal.protocol.message.TrafficClass;
 import io.puffinwal.runtime.rpc.NodePool;
@@ -33,24 +36,40 @@ import java.util.function.Predicate;
  * @param firstReports the first pass; it has every node of {@code reports}
  * @param reports the second pass
  * @param failures for each other node, why it did not answer
+ * @param checks the verifications that preceded the first pass
  */
 public record ClusterPoll(
     ClusterState state,
     Map<String, NodeReport> firstReports,
     Map<String, NodeReport> reports,
-    Map<String, String> failures) {
+    Map<String, String> failures,
+    Map<String, NodeCheck> checks) {
   private static final Duration REPORT_TIMEOUT = Duration.ofSeconds(2);
 
   /** Asks every node of {@code state} through {@code pool}, on the pool's event loop. */
   static void collect(ClusterState state, NodePool pool, Consumer<ClusterPoll> callback) {
-    var poll = new ClusterPoll(state, new TreeMap<>(), new TreeMap<>(), new TreeMap<>());
-    poll.collectPass(
-        pool,
-        state.nodes().keySet(),
-        poll.firstReports,
+    var poll =
+        new ClusterPoll(state, new TreeMap<>(), new TreeMap<>(), new TreeMap<>(), new TreeMap<>());
+    Runnable secondPass =
         () ->
             poll.collectPass(
-                pool, poll.firstReports.keySet(), poll.reports, () -> callback.accept(poll)));
+                pool,
+                poll.firstReports.keySet(),
+                new GetNodeReport(),
+                NodeReport.class,
+                poll.reports,
+                () -> callback.accept(poll));
+    Runnable firstPass =
+        () ->
+            poll.collectPass(
+                pool,
+                poll.checks.keySet(),
+                new GetNodeReport(),
+                NodeReport.class,
+                poll.firstReports,
+                secondPass);
+    poll.collectPass(
+        pool, state.nodes().keySet(), new CheckNode(), NodeCheck.class, poll.checks, firstPass);
   }
 
   /**
@@ -147,8 +166,13 @@ public record ClusterPoll(
     return report == null ? 0 : report.missingRecordCount();
   }
 
-  private void collectPass(
-      NodePool pool, Set<String> nodeIds, Map<String, NodeReport> results, Runnable onComplete) {
+  private <T> void collectPass(
+      NodePool pool,
+      Set<String> nodeIds,
+      Message request,
+      Class<T> responseType,
+      Map<String, T> results,
+      Runnable onComplete) {
     Set<String> pendingNodeIds = new HashSet<>(nodeIds);
     if (nodeIds.isEmpty()) {
       onComplete.run();
@@ -156,11 +180,11 @@ public record ClusterPoll(
     for (String nodeId : nodeIds) {
       pool.getChannel(nodeId, TrafficClass.CONTROL)
           .request(
-              new GetNodeReport(),
+              request,
               REPORT_TIMEOUT,
               response -> {
-                if (response instanceof NodeReport report) {
-                  results.put(nodeId, report);
+                if (responseType.isInstance(response)) {
+                  results.put(nodeId, responseType.cast(response));
                 } else {
                   failures.put(nodeId, AdminClient.toFailure(response).description());
                 }

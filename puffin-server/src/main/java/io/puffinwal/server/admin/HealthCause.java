@@ -20,7 +20,12 @@ public record HealthCause(Kind kind, String description) {
     RECORDS_MISSING,
     /** The voters have not compared their replicas yet, so copies may be missing. */
     NOT_SYNCHRONIZED,
+    ZOOKEEPER_UNAVAILABLE,
     NO_CONTROLLER,
+    /** A node or a ZooKeeper server would not restart. */
+    TLS_FILES_UNUSABLE,
+    SECURITY_WARNING,
+    ZONES_SHARE_MACHINE,
     RECORDS_DAMAGED
   }
 }

@@ -45,12 +45,10 @@ public final class HealthEvaluator {
         new SlowNodeDetector(poll.reports(), SlowNodeDetector.DEFAULT_SLOW_SYNC_THRESHOLD);
     nodes.forEach(status -> checkNode(status, slowNodes));
     checkReplication(nodes);
-    if (poll.reports().values().stream().noneMatch(NodeReport::isActiveController)) {
-      warnings.add(
-          new HealthCause(
-              HealthCause.Kind.NO_CONTROLLER,
-              "No controller is active, so failed nodes are not replaced. If this lasts, check ZooKeeper."));
-    }
+    causes.addAll(FailureDomainCheck.checkControlPlane(poll));
+    warnings.addAll(FailureDomainCheck.findSharedMachines(poll));
+    causes.addAll(SecurityCheck.listCauses(poll));
+    warnings.addAll(SecurityCheck.listWarnings(poll));
     causes.sort(Comparator.comparing(HealthCause::kind));
     warnings.sort(Comparator.comparing(HealthCause::kind));
     return new HealthReport(state, nodes, List.copyOf(causes), List.copyOf(warnings));

@@ -6,7 +6,7 @@ import java.util.List;
 /**
  * The result of a health check.
  *
- * @param causes why a partition lacks a healthy voter, or a record a copy, in some zone
+ * @param causes why it is not safe to take a zone down
  * @param warnings findings that leave every partition fully replicated, such as a failed node that
  *     has been replaced
  */

@@ -1,5 +1,6 @@
 package io.puffinwal.server.metrics;
 
+import io.puffinwal.protocol.message.SecurityFindings;
 import io.puffinwal.runtime.transport.CertificateValidity;
 import io.puffinwal.runtime.transport.NettyRuntime;
 import io.puffinwal.runtime.transport.TlsContexts;
@@ -54,13 +55,9 @@ public final class SecurityStatus {
     }
   }
 
-  /** Returns the errors that would stop the next start of the node or of a ZooKeeper server. */
-  public List<String> getTlsFileErrors() {
-    return tlsFileErrors;
-  }
-
-  public List<String> getWarnings() {
-    return warnings;
+  public SecurityFindings getFindings() {
+    // ZooKeeper servers may share a certificate.
+    return new SecurityFindings(tlsFileErrors, warnings.stream().distinct().toList());
   }
 
   void collectMetrics(SnapshotBuilder builder) {

@@ -4,6 +4,7 @@ import io.puffinwal.protocol.message.Failure;
 import io.puffinwal.protocol.message.IdentifyPeer;
 import io.puffinwal.protocol.message.Message;
 import io.puffinwal.protocol.message.MessageType;
+import io.puffinwal.protocol.message.SecurityFindings;
 import io.puffinwal.protocol.message.TrafficClass;
 import io.puffinwal.runtime.Connection;
 import io.puffinwal.runtime.ConnectionListener;
@@ -24,6 +25,7 @@ import io.puffinwal.server.replica.LoadService;
 import io.puffinwal.server.replica.NodeContext;
 import io.puffinwal.server.replica.ReplicaService;
 import io.puffinwal.server.replica.ReplicaTable;
+import io.puffinwal.server.report.NodeCheckHandler;
 import io.puffinwal.server.session.Dispatcher;
 import io.puffinwal.server.session.SessionBudget;
 import io.puffinwal.server.session.SessionLimits;
@@ -32,6 +34,7 @@ import io.puffinwal.storage.LogStore;
 import io.puffinwal.storage.StoredLog;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -58,6 +61,7 @@ public final class StorageNode {
   private @Nullable NodeStartup startup;
   private @Nullable Services services;
   private BooleanSupplier isActiveController = () -> false;
+  private Supplier<SecurityFindings> securityFindings = () -> SecurityFindings.NONE;
   private boolean isWarmingUp;
 
   /** Creates a node that shares its process with others. */
@@ -111,6 +115,11 @@ public final class StorageNode {
     } else {
       startup.stop(onStopped);
     }
+  }
+
+  /** Sets the source of the findings about certificates and ACLs that health checks receive. */
+  public void setSecurityFindings(Supplier<SecurityFindings> securityFindings) {
+    this.securityFindings = securityFindings;
   }
 
   /** Returns the listener for an incoming connection. */
@@ -205,6 +214,13 @@ public final class StorageNode {
     JoinService joins = new JoinService(context, settings.joinSourceTimeout(), () -> isWarmingUp);
     services = new Services(context, sessions, repair, joins);
     joins.start();
+    dispatcher.register(
+        MessageType.CHECK_NODE,
+        new NodeCheckHandler(
+            store,
+            environment.metadataStore(),
+            environment.network().getMachineId(),
+            () -> securityFindings.get()));
     isActiveController =
         ControlPlane.start(
             loop,

@@ -14,6 +14,7 @@ import io.puffinwal.server.metadata.NodeSupersededException;
 import io.puffinwal.server.metadata.ZooKeeperMetadataStore;
 import io.puffinwal.server.metrics.NodeCollector;
 import io.puffinwal.server.metrics.RequestMetrics;
+import io.puffinwal.server.metrics.SecurityStatus;
 import io.puffinwal.server.node.NodeEnvironment;
 import io.puffinwal.server.node.NodeGauges;
 import io.puffinwal.server.node.StorageNode;
@@ -165,6 +166,7 @@ public final class NodeServer implements AutoCloseable {
               new Components(node, new NodeCollector(runtime, store, node, metrics, metadataStore));
           // The first collection loads classes for 25 ms, which must not delay live requests.
           components.collector.collectMetrics();
+          node.setSecurityFindings(() -> new SecurityStatus(runtime, metadataStore).getFindings());
           node.setWarmingUp(true);
           node.start();
         });

@@ -7,6 +7,8 @@ import io.puffinwal.protocol.cluster.Membership;
 import io.puffinwal.protocol.message.ChangeNode;
 import io.puffinwal.protocol.message.ChangeNode.Operation;
 import io.puffinwal.protocol.message.Failure;
+import io.puffinwal.protocol.message.NodeCheck;
+import io.puffinwal.protocol.message.SecurityFindings;
 import io.puffinwal.server.admin.HealthCause.Kind;
 import io.puffinwal.server.fixture.ClusterStates;
 import io.puffinwal.server.fixture.VirtualCluster;
@@ -27,12 +29,31 @@ class AdminClientTest {
   private final AdminClient client = cluster.createAdminClient();
 
   @Test
-  void reportsHealthyClusterDuringMetadataOutage() {
+  void reportsUnhealthyClusterDuringMetadataOutage() {
     cluster.listNodes().forEach(node -> node.metadataClient.setReachable(false));
     cluster.time.runFor(Duration.ofMinutes(1));
     HealthReport report = checkHealth();
-    assertThat(report.causes()).isEmpty();
-    assertThat(report.warnings()).extracting(HealthCause::kind).containsExactly(Kind.NO_CONTROLLER);
+    assertThat(report.causes())
+        .extracting(HealthCause::kind)
+        .containsExactly(Kind.ZOOKEEPER_UNAVAILABLE, Kind.NO_CONTROLLER);
+  }
+
+  @Test
+  void namesUnavailableZooKeeperServerAndZonesOnOneMachine() {
+    ClusterPoll poll = waitForResult(client::pollCluster);
+    poll.checks()
+        .put("a1", new NodeCheck("machine-1", true, List.of("zk-c:2181"), SecurityFindings.NONE));
+    poll.checks().put("b2", new NodeCheck("machine-1", true, List.of(), SecurityFindings.NONE));
+    poll.checks().put("c1", new NodeCheck("machine-2", true, List.of(), SecurityFindings.NONE));
+    poll.checks().put("c2", new NodeCheck("machine-2", true, List.of(), SecurityFindings.NONE));
+
+    HealthReport report = HealthEvaluator.evaluate(poll);
+
+    assertThat(report.causes()).singleElement().asString().contains("zk-c:2181");
+    assertThat(report.warnings())
+        .singleElement()
+        .asString()
+        .contains("ZONES_SHARE_MACHINE", "a1, b2");
   }
 
   @Test
@@ -49,7 +70,9 @@ class AdminClientTest {
             cause -> assertThat(cause).contains("a1", "unreachable"),
             cause -> assertThat(cause).contains("b2", "full"),
             cause -> assertThat(cause).contains("b1", "80.0 ms"),
-            cause -> assertThat(cause).contains("c1", "17 records"));
+            cause -> assertThat(cause).contains("c1", "17 records"),
+            cause -> assertThat(cause).contains("no ZooKeeper session"),
+            cause -> assertThat(cause).contains("No controller"));
   }
 
   @Test
@@ -70,7 +93,8 @@ class AdminClientTest {
     partitions.set(7, partitions.get(7).markLost(0).markLost(1));
     HealthReport report =
         HealthEvaluator.evaluate(
-            new ClusterPoll(state.withPartitions(partitions), Map.of(), Map.of(), Map.of()));
+            new ClusterPoll(
+                state.withPartitions(partitions), Map.of(), Map.of(), Map.of(), Map.of()));
     assertThat(report.causes().getFirst().kind()).isEqualTo(Kind.STATE_LOST);
     assertThat(report.causes().getFirst().description()).contains("partition 7");
   }
@@ -80,7 +104,9 @@ class AdminClientTest {
     ClusterPoll settled = waitForResult(client::pollCluster);
     cluster.getNode("a1").repairStatus = new RepairStatus(32, 0, 1, 0, 0, 0, 0);
     ClusterPoll undelivered = waitForResult(client::pollCluster);
-    var poll = new ClusterPoll(settled.state(), undelivered.reports(), settled.reports(), Map.of());
+    var poll =
+        new ClusterPoll(
+            settled.state(), undelivered.reports(), settled.reports(), Map.of(), settled.checks());
     assertThat(HealthEvaluator.evaluate(poll).causes())
         .extracting(HealthCause::kind)
         .containsExactly(Kind.NOT_SYNCHRONIZED);
