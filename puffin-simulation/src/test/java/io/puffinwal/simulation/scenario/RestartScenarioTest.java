@@ -111,6 +111,8 @@ class RestartScenarioTest extends Scenario {
     assertThat(getVoter(ZONE_A).isReady()).isFalse();
 
     assertThat(reads.getCount()).isEqualTo(1);
+    getVoter(ZONE_C).start();
+    waitUntil(getVoter(ZONE_A)::isReady);
   }
 
   @RepeatedTest(1)
@@ -258,9 +260,10 @@ class RestartScenarioTest extends Scenario {
                 .filter(member -> member.isVoter() && servingIds.contains(member.nodeId()))
                 .count();
         boolean isJoinPermitted =
-            membership.hasSufficientSources(
-                membership.selectZones(
-                    member -> !unreachableNodes.contains(cluster.getNode(member.nodeId()))));
+            unreachableNodes.isEmpty()
+                || membership.hasSufficientSources(
+                    membership.selectZones(
+                        member -> !unreachableNodes.contains(cluster.getNode(member.nodeId()))));
         outageMillis[partition] =
             voterCount >= membership.getQuorumSize()
                 ? 0

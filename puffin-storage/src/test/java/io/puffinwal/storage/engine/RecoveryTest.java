@@ -215,6 +215,29 @@ class RecoveryTest {
     }
   }
 
+  /** A failed batch that spans two files is torn, so its record may be absent. */
+  @Test
+  void keepsTheReportedPositionIfAnUnsyncedBatchSpansTwoFiles() {
+    int tornCount = 0;
+    for (int round = 0; round < 60; round++) {
+      long previousEnd = fixture.getOrCreateLog(0).getState().position().end();
+      fixture.disk.failNextWrite();
+      fixture.appendRecords(fixture.getOrCreateLog(0), 1);
+      fixture.loop.runFor(Duration.ofMillis(5));
+      fixture.openStore();
+      long reportedEnd = fixture.getOrCreateLog(0).getState().position().end();
+      assertThat(reportedEnd).isBetween(previousEnd, previousEnd + 1);
+      tornCount += reportedEnd == previousEnd ? 1 : 0;
+
+      fixture.restartAfterPowerLoss();
+
+      assertThat(fixture.getOrCreateLog(0).getState().position().end()).isEqualTo(reportedEnd);
+      assertThat(fixture.store.hasLostState()).isFalse();
+      fixture.loop.runFor(Duration.ofSeconds(1));
+    }
+    assertThat(tornCount).as("batches at a file boundary").isBetween(1, 10);
+  }
+
   @Test
   void modifiesNoFileBeforeAnIncarnationBegins() {
     fixture.appendRecords(fixture.getOrCreateLog(0), 4);

@@ -194,8 +194,10 @@ class LedgerIT {
 
   private void assertRetriesGetOriginalOutcomes(LedgerProcess owner) {
     // These payments precede the shards' last snapshots.
-    for (TrackedPayment payment :
-        payments.subList(payments.size() - 8_000, payments.size() - 7_800)) {
+    List<TrackedPayment> retried =
+        payments.subList(payments.size() - 8_000, payments.size() - 7_800);
+    assertThat(retried).extracting(TrackedPayment::expectedOutcome).contains("APPLIED", "DECLINED");
+    for (TrackedPayment payment : retried) {
       assertThat(owner.sendRequest(payment.formatRequest()).join())
           .isEqualTo(payment.expectedOutcome());
       assertThat(owner.sendRequest(payment.formatRequest() + "0").join())
