@@ -35,6 +35,9 @@ class RestartScenarioTest extends Scenario {
 
   private final List<SimulatedNode> unreachableNodes = new ArrayList<>();
 
+  /** The longest measured outage, including the time spent waiting for a required source. */
+  private long longestTotalOutageMillis;
+
   /** The faults and the placement are those of the run that journal/restart-quorum.md analyzes. */
   @RepeatedTest(SEED_COUNT)
   void partitionsRegainTheirQuorumBetweenOverlappingFaults() {
@@ -52,6 +55,8 @@ class RestartScenarioTest extends Scenario {
     scheduleIsolation(24_700, 4000, ZONE_B);
 
     assertThat(measureLongestOutage(Duration.ofSeconds(40))).isLessThan(Duration.ofSeconds(6));
+    // From the crash of c1 until zone b returns, 6.9 s pass. The joins get 2 s more.
+    assertThat(longestTotalOutageMillis).isLessThan(8900);
   }
 
   @RepeatedTest(SEED_COUNT)
@@ -245,6 +250,7 @@ class RestartScenarioTest extends Scenario {
    */
   private Duration measureLongestOutage(Duration duration) {
     long[] outageMillis = new long[PARTITION_COUNT];
+    long[] totalOutageMillis = new long[PARTITION_COUNT];
     long longestMillis = 0;
     for (long millis = 0; millis < duration.toMillis(); millis += SAMPLE_INTERVAL_MILLIS) {
       runMillis(SAMPLE_INTERVAL_MILLIS);
@@ -268,6 +274,11 @@ class RestartScenarioTest extends Scenario {
             voterCount >= membership.getQuorumSize()
                 ? 0
                 : outageMillis[partition] + (isJoinPermitted ? SAMPLE_INTERVAL_MILLIS : 0);
+        totalOutageMillis[partition] =
+            voterCount >= membership.getQuorumSize()
+                ? 0
+                : totalOutageMillis[partition] + SAMPLE_INTERVAL_MILLIS;
+        longestTotalOutageMillis = Math.max(longestTotalOutageMillis, totalOutageMillis[partition]);
         longestMillis = Math.max(longestMillis, outageMillis[partition]);
       }
     }
