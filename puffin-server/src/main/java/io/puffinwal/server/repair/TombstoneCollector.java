@@ -68,8 +68,9 @@ final class TombstoneCollector {
       if (tombstone == null) {
         batches.removeFirst();
       } else if (!tombstone.isRemoved()) {
-        // Waiting for the peers is not needed for safety; it keeps them from leaking the segment.
-        if (isSynchronized.test(tombstone.getPartition())) {
+        // Waiting for the peers is not needed for safety; it keeps them from leaking the segment,
+        // or from recreating it here. A tombstone is sent to them when it leaves the changed list.
+        if (!tombstone.isListedAsChanged() && isSynchronized.test(tombstone.getPartition())) {
           context.table().remove(tombstone);
         } else {
           postponedTombstones.add(tombstone);

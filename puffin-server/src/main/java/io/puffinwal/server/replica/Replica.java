@@ -102,4 +102,9 @@ public final class Replica extends ReplicaIndex.Entry {
     }
     return count;
   }
+
+  /** Returns true until a scan has queued the replica's latest state for its peers. */
+  public boolean isListedAsChanged() {
+    return isListedAsChanged;
+  }
 }

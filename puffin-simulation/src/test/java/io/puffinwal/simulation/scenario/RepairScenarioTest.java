@@ -1,5 +1,6 @@
 package io.puffinwal.simulation.scenario;
 
+import io.puffinwal.storage.StoredLog;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.puffinwal.protocol.message.MessageType;
@@ -41,6 +42,24 @@ class RepairScenarioTest extends Scenario {
 
     assertThat(measureDuration(() -> waitUntil(() -> storesRecord(spare, first))))
         .isBetween(Duration.ofSeconds(10), Duration.ofSeconds(13));
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void tombstoneThatExpiresWithinOneScanStillReachesThePeers() {
+    startCluster(createSettings(1).withTombstoneGenerationInterval(Duration.ofMillis(150)));
+    SimulatedWriter writer = openWriter();
+    AppendHistory first = commitRecords(writer, 1).getFirst();
+    runMillis(5000);
+    // Without the metadata log's last entry, zone C cannot identify the segment as an orphan.
+    disconnect(writer.getClient(), ZONE_C);
+    dropMessages(matchType(MessageType.GET_STATUS).and(matchSender(writer.getClient()).negate()));
+
+    waitForValue(writer.deleteLog());
+    waitUntil(() -> findReplica(getVoter(ZONE_A), first) == null);
+    runMillis(10);
+
+    StoredLog replica = findReplica(getVoter(ZONE_C), first);
+    assertThat(replica == null || replica.getState().isDeleted()).isTrue();
   }
 
   @RepeatedTest(SEED_COUNT)
