@@ -66,6 +66,10 @@ public final class DiskCondition {
     hasLatentDamage = true;
   }
 
+  boolean hasBadSectors() {
+    return hasBadSectors;
+  }
+
   /** Records that files were deleted, truncated or replaced, which the node must find by itself. */
   public void markChangedFiles() {
     hasChangedFiles = true;

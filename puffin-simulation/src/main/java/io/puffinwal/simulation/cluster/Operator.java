@@ -7,6 +7,7 @@ import io.puffinwal.server.admin.AdminClient;
 import io.puffinwal.simulation.oracle.RarePath;
 import io.puffinwal.simulation.runtime.Host;
 import io.puffinwal.simulation.runtime.SimulatedProcess;
+import io.puffinwal.storage.StoredLog;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,14 +20,18 @@ import org.jspecify.annotations.Nullable;
 public final class Operator {
   private static final Duration RETRY_INTERVAL = Duration.ofMillis(400);
 
+  private static final Duration DISK_REPLACEMENT_INTERVAL = Duration.ofSeconds(15);
+
   private final SimulatedCluster cluster;
   private final SimulatedProcess process;
+  private List<SimulatedNode> previousBlockingNodes = List.of();
 
   Operator(SimulatedCluster cluster) {
     this.cluster = cluster;
     process = cluster.createProcess(new Host("operator", 0, false));
     process.schedulePeriodically(RETRY_INTERVAL, this::removeObsoleteNodes);
     process.schedulePeriodically(RETRY_INTERVAL, this::abandonDestroyedNodes);
+    process.schedulePeriodically(DISK_REPLACEMENT_INTERVAL, this::replaceBlockingDisks);
   }
 
   /** Returns the nodes that have yet to be removed. */
@@ -101,6 +106,32 @@ public final class Operator {
         new TrustDisks(trustedIds, destroyedIds, false),
         state -> process.execute(admin::close),
         failure -> process.execute(admin::close));
+  }
+
+  /**
+   * No node can tell a bad sector from a transient read error, so a join waits for an unreadable
+   * tail that may be committed. Replaces a disk that has caused such a wait in two successive
+   * calls.
+   */
+  private void replaceBlockingDisks() {
+    List<SimulatedNode> blockingNodes =
+        cluster.listNodes().stream()
+            .filter(node -> node.isUp() && node.getDiskCondition().hasBadSectors())
+            .filter(node -> node.getStore().listLogs().stream().anyMatch(this::mayBlockJoin))
+            .toList();
+    for (SimulatedNode node : blockingNodes) {
+      if (previousBlockingNodes.contains(node)) {
+        node.wipeDisk();
+        node.start();
+      }
+    }
+    previousBlockingNodes = blockingNodes;
+  }
+
+  private boolean mayBlockJoin(StoredLog log) {
+    return log.findUnreadableIndex(log.getState().commit().end()) < log.getState().position().end()
+        && cluster.getState().getMembership(log.getId().partition()).countVoters()
+            < cluster.getSettings().zoneCount();
   }
 
   private boolean isDraining(SimulatedNode node) {

@@ -141,8 +141,14 @@ final class MembershipChecker {
             "The rebuilt state reuses a version or generation of version",
             head.version());
       }
+      int partitionIndex = partition;
       for (Member member : membership.members()) {
-        if (!member.isVoter()) {
+        boolean isNewVacancy =
+            !member.isVoter()
+                && lostHeads.stream()
+                    .anyMatch(
+                        head -> !head.getMembership(partitionIndex).members().contains(member));
+        if (isNewVacancy) {
           commitsByVacancy.put(
               new Vacancy(partition, member.nodeId(), member.memberId()), listCommits(partition));
         }

@@ -1,6 +1,5 @@
 package io.puffinwal.simulation.scenario;
 
-import io.puffinwal.storage.StoredLog;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.puffinwal.protocol.message.MessageType;
@@ -10,6 +9,7 @@ import io.puffinwal.simulation.oracle.AppendHistory;
 import io.puffinwal.simulation.oracle.RarePath;
 import io.puffinwal.simulation.workload.SimulatedClient;
 import io.puffinwal.simulation.workload.SimulatedWriter;
+import io.puffinwal.storage.StoredLog;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
