@@ -91,3 +91,36 @@ because the oracle cannot tell two histories apart without the lineage that the 
 
 A scripted sequence matters: `ROLLED_BACK_ZONE` cuts off one zone, rolls back a second and cuts off the third, and fails four times as often as
 a rollback among independent partitions.
+
+## What the new faults found in the fixes
+
+| Frequency | Failure | Resolution |
+|---|---|---|
+| 1 of 40,000 seeds | **A lost committed record.** It was on B and C. C was rolled back, and B had a transient read error. C's join took B's `NOT_STORED` for damage, concluded that B was the faulty zone, and dropped the tail | An unreadable record no longer counts as damaged. `ROLLED_BACK_ZONE` now fails the holders' reads in 30% of its runs, which found the bug in 2 of 1,000 seeds |
+| 3 of about 20,000 | The cost of that fix: a bad sector under the only copy of a tail that is not known to be committed blocks joins | No node can tell it from the case above. The operator replaces the disk, and so does the simulated one |
+| 1 of 1,000 | A node with both copies of its cluster state damaged blocked the rebuild | It counts as empty |
+| 1 of 6,000 | A node's compare-and-set with a key version from before a restore overwrote the rebuilt state | A key version now expires after 2 s. The simulator still restores instantly, and the oracle treats an overwrite as a further restore |
+| 1 of about 20,000 | Tombstones expired faster than one repair scan, and three nodes recreated an orphaned segment on each other forever | A tombstone stays until a scan has queued it for the peers |
+
+## Wrong guesses in the oracle
+
+- **That damage only removes state.** A second flip of the same bit, or a block restored from another history, moves a disk forward. A disk now
+  counts as damaged until its store has written again.
+- **That a store must list every record during a read error.** It may omit them, but must keep all state, and must list them at the next start.
+- **That the cluster state has one history.** The oracle now keeps the last state of each lost history. While there are several, a commit must be
+  on a majority of the members of one of them, and a replica may regress unless it is a member in all. The checks of API results are unchanged.
+- **That a write with an unknown outcome can apply after the store has lost its data.** It is lost with the store.
+
+## Limits that remain
+
+A restore that undoes a join, together with a rolled-back disk, is outside the fault model. Let the commit set be {A, C}, and cut off C. B joins
+and commits with A. Now roll back A and the metadata store, cut off B and reconnect C. A, C and the store are in a state that they could also have
+reached had nothing been committed, and in that case they must proceed. This is an argument; no seed was run without the constraint.
+
+A second loss of the metadata store before a majority of zones has stored the rebuilt state is not drawn. The next rebuild then reuses its version.
+
+The final check that records are readable skips disks with latent damage, and can be served from a node's cache.
+
+## CPU per seed
+
+About 0.1 s. The profile is flat: the hottest method, `HashMap.getNode`, has 3.6% of the samples, and the event queue 5%. Nothing was changed.
