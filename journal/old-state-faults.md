@@ -46,4 +46,6 @@ barrier is written meanwhile. The rolled-back server and the lagging one then fo
    third rejoined with another tree and only logged a digest mismatch. It served the marks at versions 34 and 38, where the
    others had 36 and 36, so every compare-and-set of its clients failed. No simulation of ours models ZooKeeper's servers.
 
-None of these histories had a wrong answer.
+None of these histories had a wrong answer. With followers synchronized by snapshot, the same two seeds recovered from 16
+of 16 such rollbacks. One server later replayed transactions of the abandoned history from its own log when it restarted,
+and logged a mismatch again before the leader's snapshot replaced its tree. Emptying all servers before a rebuild avoids that.

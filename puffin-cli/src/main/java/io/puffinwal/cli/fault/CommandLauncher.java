@@ -74,6 +74,9 @@ final class CommandLauncher implements AutoCloseable {
   /** Kills the commands that still run. */
   @Override
   public void close() {
-    logFiles.keySet().forEach(process -> process.destroyForcibly().onExit().join());
+    // onExit waits by pid, and another process may have reused that of an exited command.
+    logFiles.keySet().stream()
+        .filter(Process::isAlive)
+        .forEach(process -> process.destroyForcibly().onExit().join());
   }
 }
