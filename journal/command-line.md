@@ -68,3 +68,19 @@ already use it. Only the demo's nodes run that way.
 | A TLS ensemble never elected a leader | ZooKeeper checks a connecting peer's source address against its certificate, and the source was another address of the host | Following docs/operations.md with one loopback address per zone; `local start --tls` uses a single address and passed | Peers verify only the server's name. A trusted certificate already grants all access |
 | JVM warnings could appear among the records of `log read` | The JVM logs to stdout by default | Review; never observed | `conf/jvm/common.options` sends them to stderr |
 | Parallel test clusters could select overlapping ports | A range was checked, and bound only seconds later | Review; never observed | The range stays bound on a second loopback address as a reservation |
+
+## Exit codes when stdout fails
+
+`seq 10 | puffin log append x >/dev/full` exited with 1, documented as "not in the log", with all ten lines committed. Every other
+command had the opposite fault: `System.out` swallows write errors, so they exited with 0 and no result.
+
+`log append` now stops reading, waits for the lines that it has accepted, states their count on stderr and exits with 3. For the rest, one
+check after the command replaces per-command handling. Its default is 3, which is never false for a command that changes something, and commands marked
+`ReadOnlyCommand` get 1. The other default would make a future command that forgets the marker report a change as not made.
+
+## Offline export
+
+A directory alone cannot always number its records: a segment's start sequence is in the metadata log, which is usually on another node. So
+`node export` merges any number of directories, and prints a null sequence rather than a guess. It omits records beyond a settled end, which a
+replica can still store, because printing them would be a phantom payment. Commit positions are not synced, so the last records of an open segment
+may be printed with `committed: false` although they were acknowledged. Counting copies would not prove a commit without the membership's history.

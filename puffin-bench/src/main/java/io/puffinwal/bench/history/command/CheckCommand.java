@@ -9,6 +9,7 @@ import io.puffinwal.bench.history.check.HistoryChecker;
 import io.puffinwal.console.CommandException;
 import io.puffinwal.console.ExitCodes;
 import io.puffinwal.console.OutputOptions;
+import io.puffinwal.console.ReadOnlyCommand;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -29,7 +30,7 @@ import picocli.CommandLine.Option;
       "Fails on any violation, and on a history that lacks some kind of outcome."
     },
     footer = {"%nExample:", "  puffin verify check --history history --clock-error 100ms"})
-public final class CheckCommand implements Callable<Integer> {
+public final class CheckCommand implements Callable<Integer>, ReadOnlyCommand {
   @Mixin private OutputOptions outputOptions;
 
   @Option(
