@@ -2,37 +2,52 @@
 
 ## Problem
 
-A deleted log keeps its metadata replica: 460 bytes of heap on one node per zone, also after a restart. That replica holds the
-promised epoch, the next sequence and the outcomes of earlier appends. **This is not solved yet.** A node now refuses new log
-names before its heap is exhausted, so the failure is a clear error instead of an exit in every zone.
+A deleted log kept its metadata replica: 460 bytes of heap on one node per zone, also after a restart. That replica holds the
+promised epoch, the next sequence and the outcomes of earlier appends, so the guarantees need it.
 
 ## Options
+
+Only the last was built; the other figures are computed.
 
 | Option | Assessment |
 |---|---|
 | Forget the replica after some tombstone generations | A recreated log would repeat epochs and sequences |
 | Forget it, and keep the greatest epoch and sequence per partition | A name that was never used would no longer start at sequence 0 or accept epoch 1. Outcomes must also stay for a day, so a million deletions in an hour would still be in memory |
 | The same, with a Bloom filter of deleted names | A false positive breaks the same guarantee, and the filter grows |
-| Pack deleted replicas into byte arrays | Smaller, but still linear |
-| **Keep them on disk only** | The only exact option. The guarantees need information per name, so only its location can change |
+| Pack deleted replicas into byte arrays | About 100 bytes each |
+| Sorted runs in files of their own, with a filter and a sparse index | Exact. Needs a new stream, manifest entries, merges, a scrub and file checks. A damaged run is lost protocol state, so one bad sector costs the node its membership |
+| **Sorted pages that are ordinary records of the store** | Exact, and the store does not change |
 
-## Design of the disk table
+Two observations made the last option small.
 
-The store moves the state of an idle metadata replica, whose deletion is committed and lists no segment, into immutable runs sorted by id.
-Memory holds a fixed-size filter and a sparse index. A request for an id that is not in memory, and that the filter does not
-exclude, waits until the lookup has loaded the replica or proved its absence. Joins, listings and peer synchronization iterate over the
-merge of memory and runs.
+- The store already keeps records on disk with bounded memory, verifies, scrubs and compacts them, and orders their writes with
+  state changes. A page is the only record of a private log. Writing the page and then removing the replicas needs no fsync in
+  between and no manifest, because a crash keeps a prefix of the writes.
+- Only a *committed* deletion without a later promise is evicted. A page therefore holds nothing that only this node knows, and it can
+  be restored like any record. The first plan marked the member lost instead. Then a passing read error in one zone and a dead disk in another
+  would have stopped live logs for the sake of deleted ones.
 
-No protocol rule changes if three invariants hold:
+## Safety of R24
 
-1. A state leaves memory only after the manifest refers to a durable run that contains it, and only if it has not changed since.
-   Memory overrides runs, and newer runs override older ones.
-2. No handler takes a replica for empty before the lookup has completed against the current set of runs. A wait is then only a message delay.
-3. An unreadable run means unknown, never absent (R1): the node loses its membership, as after any other loss of protocol state.
+1. **A member's state never goes back.** It is the replica in memory, or else the page's. A replica is removed only after a page write
+   that contains it, and is created again only from the loaded page. A split writes its pieces in ascending order, and a page covers the names between
+   its predecessor's last name and its own, so every prefix of the writes covers each name.
+2. **Not loaded is not absent.** Every client request passes one admission check, which returns the state to memory or refuses
+   to vote. Status and seal requests wait for the read, which is a message delay. All other lookups throw if the page is not loaded.
+3. **Joins see everything.** A source merges memory and page for one range of names in one task, so it cannot miss a state that moves between
+   them. A joiner whose disk is not trusted stores the sources' states over its pages and only then drops those.
+4. **Repair loses nothing.** Each state in the page was committed before the repair began. Sources that are sufficient with this zone counted as lost,
+   all at this node's generation, intersect the quorum that committed it or the joins since. The node's own later promises are in memory, and stay.
 
-The second is the expensive one, because every caller of `ReplicaTable.findReplica` takes null for "never seen".
+Peer synchronization sends only replicas in memory. Safety never rested on it. A voter that has missed a deletion sends its
+older state, and the receiver then returns its own to memory and to the exchange.
 
-## The interim limit
+The seeds draw batches of one or two logs, pages from one entry up, and a cache of one page. The oracle derives each member's state from
+replicas and pages, after crashes, rollbacks and clones too. `DeletedLogScenarioTest` covers many pages.
 
-A node allows one replica per 1.5 KiB of heap. From there on it refuses a seal for a metadata log that it does not hold. The refusal is a
-retryable failure without state, which the protocol treats like a lost request. Existing logs, joins and repair are exempt.
+## Limits
+
+- A page costs one log of the store in memory, so the heap still grows by a few bytes per deleted log.
+- A join holds its sources' states of one partition in memory, deleted logs included, for up to 128 partitions at once.
+- A name whose last open failed keeps a promise that may exist on one node only, and stays in memory like an undeleted log.
+  The limit of one replica per 1.5 KiB of heap therefore remains: it stops a client that creates logs and never deletes them.

@@ -3,6 +3,7 @@ package io.puffinwal.simulation;
 import io.puffinwal.protocol.QuorumLogId;
 import io.puffinwal.protocol.cluster.ClusterState;
 import io.puffinwal.protocol.cluster.Membership;
+import io.puffinwal.server.replica.DeletedLogPage;
 import io.puffinwal.simulation.cluster.SimulatedCluster;
 import io.puffinwal.simulation.cluster.SimulatedNode;
 import io.puffinwal.simulation.oracle.AppendHistory;
@@ -148,6 +149,9 @@ final class ConvergenceChecker {
 
   private @Nullable String compareReplica(StoredLog log, List<AppendHistory> retained) {
     QuorumLogId id = log.getId();
+    if (DeletedLogPage.isPageId(id)) {
+      return log.findStoredIndex(0) == Long.MAX_VALUE ? "is an unreadable page" : null;
+    }
     if (log.getState().isDeleted()) {
       return "is an unexpired tombstone";
     }

@@ -5,6 +5,7 @@ import io.puffinwal.client.PuffinClientBuilder;
 import io.puffinwal.server.controller.ControllerSettings;
 import io.puffinwal.server.node.NodeSettings;
 import io.puffinwal.server.repair.RepairSettings;
+import io.puffinwal.server.replica.DeletedLogSettings;
 import io.puffinwal.simulation.cluster.ClusterSettings;
 import io.puffinwal.simulation.runtime.NetworkProfile;
 import io.puffinwal.simulation.runtime.RandomSource;
@@ -71,7 +72,13 @@ final class RandomSettings {
             drawDuration(random, 300, 1000),
             drawDuration(random, 500, 3000),
             Duration.ofMillis(10),
-            drawDuration(random, 200, 1000)));
+            drawDuration(random, 200, 1000)),
+        null,
+        new DeletedLogSettings(
+            random.pickInt(1, 1, 1, 2),
+            drawDuration(random, 5, 1000),
+            random.pickInt(1, 200, 4096),
+            random.pickInt(0, 0, 4096)));
   }
 
   private static NetworkProfile drawNetworkProfile(RandomSource random) {

@@ -9,10 +9,12 @@ import io.puffinwal.protocol.ReplicaState;
 import io.puffinwal.protocol.metadatalog.MetadataEntry;
 import io.puffinwal.protocol.metadatalog.MetadataEntryCodec;
 import io.puffinwal.protocol.metadatalog.Segment;
+import io.puffinwal.server.replica.DeletedLogPage;
 import io.puffinwal.storage.StoredLog;
 import io.puffinwal.storage.engine.OfflineStore;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -42,6 +44,7 @@ final class RecordExporter {
   private record Replica(OfflineStore store, StoredLog log) {}
 
   private final Map<LogName, Map<QuorumLogId, List<Replica>>> replicasByName = new TreeMap<>();
+  private final Map<LogName, List<ReplicaState>> metadataStatesByName = new HashMap<>();
   private final List<String> problems = new ArrayList<>();
   private final Consumer<ExportedRecord> output;
 
@@ -49,7 +52,8 @@ final class RecordExporter {
     this.output = output;
     for (OfflineStore store : stores) {
       for (StoredLog log : store.listLogs()) {
-        if (log.getId().name().toString().startsWith(prefix)) {
+        if (!DeletedLogPage.isPageId(log.getId())
+            && log.getId().name().toString().startsWith(prefix)) {
           replicasByName
               .computeIfAbsent(log.getId().name(), _ -> new TreeMap<>())
               .computeIfAbsent(log.getId(), _ -> new ArrayList<>())
@@ -57,6 +61,32 @@ final class RecordExporter {
         }
       }
     }
+    for (OfflineStore store : stores) {
+      store.listLogs().stream()
+          .filter(log -> DeletedLogPage.isPageId(log.getId()))
+          .forEach(page -> readDeletedLogs(store, page));
+    }
+  }
+
+  /** Adds the deletions of the logs that still have a replica, whose records are not exported. */
+  private void readDeletedLogs(OfflineStore store, StoredLog page) {
+    long index = page.findStoredIndex(0);
+    RecordBatch record =
+        index == Long.MAX_VALUE ? RecordBatch.createEmpty(0) : store.readRecords(page, index);
+    if (record.count() == 0) {
+      problems.add(
+          "Page of deleted logs is damaged, so deleted records may be exported: id="
+              + page.getId());
+      return;
+    }
+    DeletedLogPage.fromRecord(record)
+        .decodeStates()
+        .forEach(
+            (name, state) -> {
+              if (replicasByName.containsKey(name)) {
+                metadataStatesByName.computeIfAbsent(name, _ -> new ArrayList<>()).add(state);
+              }
+            });
   }
 
   /**
@@ -68,12 +98,12 @@ final class RecordExporter {
   }
 
   private void exportLog(LogName name, Map<QuorumLogId, List<Replica>> replicasById) {
-    MetadataEntry entry =
-        replicasById.keySet().stream()
-            .filter(QuorumLogId::isMetadataLog)
-            .findFirst()
-            .map(id -> decodeLatestEntry(id, replicasById.getOrDefault(id, List.of())))
-            .orElse(MetadataEntry.NONE);
+    List<ReplicaState> metadataStates = metadataStatesByName.getOrDefault(name, new ArrayList<>());
+    replicasById.values().stream()
+        .flatMap(List::stream)
+        .filter(replica -> replica.log.getId().isMetadataLog())
+        .forEach(replica -> metadataStates.add(replica.log.getState()));
+    MetadataEntry entry = decodeLatestEntry(name, metadataStates);
     entry.segments().forEach(segment -> replicasById.putIfAbsent(segment.getId(name), List.of()));
     replicasById.forEach(
         (id, replicas) -> {
@@ -92,12 +122,11 @@ final class RecordExporter {
         });
   }
 
-  private MetadataEntry decodeLatestEntry(QuorumLogId id, List<Replica> replicas) {
+  private MetadataEntry decodeLatestEntry(LogName name, List<ReplicaState> states) {
     ReplicaState state =
-        replicas.stream()
-            .map(replica -> replica.log.getState())
+        states.stream()
             .max(Comparator.comparing(ReplicaState::position).thenComparing(ReplicaState::commit))
-            .orElseThrow();
+            .orElse(ReplicaState.EMPTY);
     RecordBatch record = state.getEntryBatch();
     if (record.count() == 0) {
       return MetadataEntry.NONE;
@@ -108,7 +137,7 @@ final class RecordExporter {
           ? entry.confirmTruncation(entry.truncationPoint())
           : entry;
     } catch (MalformedDataException e) {
-      problems.add("Metadata entry is invalid: log=%s. %s".formatted(id.name(), e.getMessage()));
+      problems.add("Metadata entry is invalid: log=%s. %s".formatted(name, e.getMessage()));
       return MetadataEntry.NONE;
     }
   }

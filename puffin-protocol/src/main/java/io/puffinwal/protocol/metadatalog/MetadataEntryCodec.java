@@ -3,6 +3,7 @@ package io.puffinwal.protocol.metadatalog;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.puffinwal.protocol.MalformedDataException;
+import io.puffinwal.protocol.RecordBatch;
 import io.puffinwal.protocol.Wire;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -62,6 +63,12 @@ public final class MetadataEntryCodec {
           in.skipBytes(in.readableBytes());
           return entry.segments();
         });
+  }
+
+  /** Returns true if {@code record}, with its header, has the deletion flag. Validates nothing. */
+  public static boolean isDeletionRecord(byte[] record) {
+    int flagOffset = RecordBatch.RECORD_HEADER_BYTES + 1;
+    return record.length > flagOffset && record[flagOffset] != 0;
   }
 
   private static void writeSegments(ByteBuf out, List<Segment> segments) {

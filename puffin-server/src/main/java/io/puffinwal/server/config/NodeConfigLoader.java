@@ -208,7 +208,8 @@ public final class NodeConfigLoader {
             readDuration("controller.restartTimeout", controller.restartTimeout()),
             readDuration("controller.slowSyncThreshold", controller.slowSyncThreshold()),
             readDuration("controller.recoveryDelay", controller.recoveryDelay())),
-        root.findValue("zone", ConfigSection::requireNotBlank).orElse(null));
+        root.findValue("zone", ConfigSection::requireNotBlank).orElse(null),
+        defaults.deletedLogs());
   }
 
   private void checkPlaintext(String key, String address, String tlsKeys) {

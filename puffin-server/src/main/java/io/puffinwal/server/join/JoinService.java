@@ -39,6 +39,7 @@ public final class JoinService {
 
   private final NodeContext context;
   private final SourceAvailability availability;
+  private final Duration sourceTimeout;
   private final BooleanSupplier isWarmingUp;
   private final ArrayDeque<Partition> urgentPartitions = new ArrayDeque<>();
   private final ArrayDeque<Partition> waitingPartitions = new ArrayDeque<>();
@@ -60,10 +61,12 @@ public final class JoinService {
   public JoinService(NodeContext context, Duration sourceTimeout, BooleanSupplier isWarmingUp) {
     this.context = context;
     this.isWarmingUp = isWarmingUp;
+    this.sourceTimeout = sourceTimeout;
     availability = new SourceAvailability(context, sourceTimeout);
   }
 
   public void start() {
+    DeletedLogRepair.startRepairs(context, availability, sourceTimeout);
     context.cluster().addListener(state -> scanPartitions());
     scanPartitions();
   }

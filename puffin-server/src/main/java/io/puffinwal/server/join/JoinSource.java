@@ -1,12 +1,14 @@
 package io.puffinwal.server.join;
 
 import io.puffinwal.protocol.Limits;
+import io.puffinwal.protocol.LogName;
 import io.puffinwal.protocol.QuorumLogId;
 import io.puffinwal.protocol.RangeCollector;
 import io.puffinwal.protocol.RecordBatch;
 import io.puffinwal.protocol.ReplicaState;
 import io.puffinwal.protocol.cluster.CommitTracker;
 import io.puffinwal.protocol.cluster.Member;
+import io.puffinwal.protocol.cluster.Membership;
 import io.puffinwal.protocol.message.JoinRead;
 import io.puffinwal.protocol.message.Message;
 import io.puffinwal.protocol.message.Read;
@@ -18,6 +20,8 @@ import io.puffinwal.runtime.rpc.NodeChannel;
 import io.puffinwal.server.metadata.Lineage;
 import io.puffinwal.server.replica.NodeContext;
 import io.puffinwal.server.replica.Partition;
+import io.puffinwal.server.replica.ReplicaRules;
+import io.puffinwal.server.replica.ReplicaTable;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -25,6 +29,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Reads one partition's state from a last voter on another node. */
 final class JoinSource {
@@ -51,6 +56,7 @@ final class JoinSource {
   private final Set<QuorumLogId> damagedTailIds = new HashSet<>();
   private Status status = Status.READING;
   private long responseGeneration;
+  private @Nullable LogName lastName;
 
   JoinSource(
       NodeContext context,
@@ -84,8 +90,37 @@ final class JoinSource {
     return states;
   }
 
+  long getResponseGeneration() {
+    return responseGeneration;
+  }
+
+  /**
+   * R18: merges the sources' states of {@code id} into {@code own}. Returns null for contradicting
+   * metadata entries, which stop the partition and stay where they are for the operator.
+   */
+  static @Nullable ReplicaState mergeStates(
+      ReplicaTable table,
+      Membership membership,
+      QuorumLogId id,
+      ReplicaState own,
+      List<JoinSource> sources) {
+    ReplicaState merged = own;
+    CommitTracker tracker = new CommitTracker(membership.members().size());
+    for (JoinSource source : sources) {
+      ReplicaState sourceState = source.states.getOrDefault(id, ReplicaState.EMPTY);
+      if (!table.checkConsistency(id, merged, sourceState) && id.isMetadataLog()) {
+        return null;
+      }
+      merged = ReplicaRules.mergeSources(merged, sourceState);
+      source.recordAcknowledgement(id, tracker);
+    }
+    // Commit notices lag, so most tails are committed although no source knows it. Proving that
+    // here leaves them to background repair, and the join fetches only records still in flight.
+    return ReplicaRules.applyCommit(id, merged, tracker.computeCommit(membership));
+  }
+
   /** Records what the source has acknowledged of {@code id} (R5), as it would tell a reader. */
-  void recordAcknowledgement(QuorumLogId id, CommitTracker tracker) {
+  private void recordAcknowledgement(QuorumLogId id, CommitTracker tracker) {
     ReplicaState state = states.get(id);
     if (state != null && state.isPositionAcknowledged()) {
       tracker.recordAcknowledgement(
@@ -112,6 +147,13 @@ final class JoinSource {
 
   void start() {
     requestPage(List.of());
+  }
+
+  /** Reads only the metadata logs after {@code afterName}, if any, up to {@code lastName}. */
+  void startRange(@Nullable LogName afterName, LogName lastName) {
+    this.lastName = lastName;
+    requestPage(
+        afterName == null ? List.of() : List.of(new QuorumLogId(afterName, partitionIndex, 0, 0)));
   }
 
   /** Collects the uncommitted records [startIndex, endIndex) of {@code id}. */
@@ -164,7 +206,8 @@ final class JoinSource {
       context.table().raiseTombstoneGeneration(page.tombstoneGeneration());
       damagedTailIds.addAll(page.damagedTailIds());
       page.replicas().forEach(summary -> states.put(summary.id(), summary.state()));
-      if (page.hasMore()) {
+      if (page.hasMore()
+          && (lastName == null || page.replicas().getLast().id().name().compareTo(lastName) < 0)) {
         requestPage(List.of(page.replicas().getLast().id()));
         return;
       }

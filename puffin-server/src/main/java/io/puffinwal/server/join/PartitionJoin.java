@@ -5,20 +5,21 @@ import io.puffinwal.protocol.QuorumLogId;
 import io.puffinwal.protocol.RangeCollector;
 import io.puffinwal.protocol.RecordBatch;
 import io.puffinwal.protocol.ReplicaState;
-import io.puffinwal.protocol.cluster.CommitTracker;
 import io.puffinwal.protocol.cluster.Member;
 import io.puffinwal.protocol.cluster.Membership;
+import io.puffinwal.runtime.RequestScope;
 import io.puffinwal.runtime.SchedulingGroup;
+import io.puffinwal.server.replica.DeletedLogTable;
 import io.puffinwal.server.replica.NodeContext;
 import io.puffinwal.server.replica.Partition;
 import io.puffinwal.server.replica.Replica;
-import io.puffinwal.server.replica.ReplicaRules;
 import io.puffinwal.server.replica.ReplicaTable;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.ListIterator;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,7 +53,7 @@ final class PartitionJoin {
   private final boolean isBarrier;
   private final List<JoinSource> sources = new ArrayList<>();
   private @Nullable Merge merge;
-  private boolean isCancelled;
+  private final RequestScope scope = new RequestScope();
 
   /** {@link #membership}, but a source whose damaged tail was dropped counts as lost. */
   private Membership sourceMembership;
@@ -89,7 +90,7 @@ final class PartitionJoin {
 
   /** Returns true if what this attempt has copied entitles the node to join {@code current}. */
   boolean isValidFor(Membership current) {
-    return !isCancelled
+    return !scope.isClosed()
         && !partition.hasConflict()
         && current.generation() == membership.generation();
   }
@@ -102,7 +103,7 @@ final class PartitionJoin {
   }
 
   void cancel() {
-    isCancelled = true;
+    scope.close();
     merge = null;
     sources.forEach(JoinSource::discard);
   }
@@ -129,7 +130,7 @@ final class PartitionJoin {
     boolean needsNewAttempt =
         !isSufficient(sourceMembership, selectSources(JoinSource.Status.COMPLETE))
             && !selectSources(JoinSource.Status.DISCARDED).isEmpty();
-    if (!isCancelled && merge == null && !needsNewAttempt) {
+    if (!scope.isClosed() && merge == null && !needsNewAttempt) {
       sources.replaceAll(
           source ->
               source.getStatus() == JoinSource.Status.FAILED
@@ -150,7 +151,7 @@ final class PartitionJoin {
    * of voters is read it also waits briefly for further sources, which prove tails to be committed.
    */
   private void evaluateSources() {
-    if (isCancelled || merge != null) {
+    if (scope.isClosed() || merge != null) {
       return;
     }
     List<JoinSource> complete = selectSources(JoinSource.Status.COMPLETE);
@@ -187,6 +188,7 @@ final class PartitionJoin {
     private final List<JoinSource> completeSources;
     private final ListIterator<JoinSource> remainingSources;
     private Iterator<QuorumLogId> remainingIds = Collections.emptyIterator();
+    private List<DeletedLogTable.Page> untrustedPages = List.of();
     private int fetchCount;
     private boolean isMergeScheduled;
     private boolean isFinished;
@@ -216,6 +218,10 @@ final class PartitionJoin {
           .filter(replica -> !isKnown(replica.getId(), completeSources))
           .forEach(table::remove);
       if (isLastPage) {
+        // The pages stay until the merged states override them, so an abandoned attempt loses
+        // nothing.
+        untrustedPages = table.getDeletedLogs().listPages(partition.getIndex());
+        partition.suspendEviction(untrustedPages.isEmpty() ? null : scope);
         scheduleMerges();
       } else {
         context
@@ -252,12 +258,36 @@ final class PartitionJoin {
         }
         QuorumLogId id = remainingIds.next();
         if (!isKnown(id, completeSources.subList(0, remainingSources.previousIndex()))) {
-          mergeLog(id, NO_RECORDS);
+          loadAndMergeLog(id);
         }
       }
       if (merge == this && fetchCount == 0 && !isFinished) {
         isFinished = true;
+        untrustedPages.forEach(table.getDeletedLogs()::removePage);
+        partition.suspendEviction(null);
         context.durability().runWhenDurable(this::reportDurable);
+      }
+    }
+
+    private void loadAndMergeLog(QuorumLogId id) {
+      if (!isOwnSource || table.isStateLoaded(id)) {
+        mergeLog(id, NO_RECORDS);
+      } else {
+        fetchCount++;
+        table.loadState(id, () -> mergeLoadedLog(id));
+      }
+    }
+
+    private void mergeLoadedLog(QuorumLogId id) {
+      if (merge != this) {
+        return;
+      }
+      if (table.isStateLoaded(id)) {
+        fetchCount--;
+        mergeLog(id, NO_RECORDS);
+        scheduleMerges();
+      } else {
+        listener.handleResult(PartitionJoin.this, false);
       }
     }
 
@@ -268,21 +298,12 @@ final class PartitionJoin {
     }
 
     private ReplicaState computeMergedState(QuorumLogId id) {
-      ReplicaState own = ReplicaTable.getStateOrEmpty(table.findReplica(id));
-      ReplicaState merged = isOwnSource ? own : ReplicaState.EMPTY;
-      CommitTracker tracker = new CommitTracker(membership.members().size());
-      for (JoinSource source : completeSources) {
-        ReplicaState sourceState = getSourceState(source, id);
-        if (!table.checkConsistency(id, merged, sourceState) && id.isMetadataLog()) {
-          // The partition has stopped, and both entries stay where they are for the operator.
-          return own;
-        }
-        merged = ReplicaRules.mergeSources(merged, sourceState);
-        source.recordAcknowledgement(id, tracker);
-      }
-      // Commit notices lag, so most tails are committed although no source knows it. Proving that
-      // here leaves them to background repair, and the join fetches only records still in flight.
-      return ReplicaRules.applyCommit(id, merged, tracker.computeCommit(membership));
+      ReplicaState own =
+          isOwnSource ? table.getState(id) : ReplicaTable.getStateOrEmpty(table.findReplica(id));
+      return Objects.requireNonNullElse(
+          JoinSource.mergeStates(
+              table, membership, id, isOwnSource ? own : ReplicaState.EMPTY, completeSources),
+          own);
     }
 
     /**
@@ -307,7 +328,9 @@ final class PartitionJoin {
     }
 
     private void storeState(QuorumLogId id, ReplicaState state, RecordBatch records) {
-      if (isOwnSource) {
+      if (isOwnSource && id.isMetadataLog()) {
+        table.update(id, _ -> state);
+      } else if (isOwnSource) {
         table.store(id, table.findReplica(id), state, records);
       } else {
         table.replaceState(id, state, records);

@@ -2,6 +2,7 @@ package io.puffinwal.server.node;
 
 import io.puffinwal.server.controller.ControllerSettings;
 import io.puffinwal.server.repair.RepairSettings;
+import io.puffinwal.server.replica.DeletedLogSettings;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
@@ -17,21 +18,16 @@ public record NodeSettings(
     Duration joinSourceTimeout,
     RepairSettings repair,
     ControllerSettings controller,
-    @Nullable String zone) {
-  /** Creates settings that accept any registered zone. */
-  public NodeSettings(
-      String advertisedAddress,
-      Duration joinSourceTimeout,
-      RepairSettings repair,
-      ControllerSettings controller) {
-    this(advertisedAddress, joinSourceTimeout, repair, controller, null);
-  }
+    @Nullable String zone,
+    DeletedLogSettings deletedLogs) {
 
   public static NodeSettings createDefault(String advertisedAddress) {
     return new NodeSettings(
         advertisedAddress,
         Duration.ofSeconds(1),
         RepairSettings.DEFAULT,
-        ControllerSettings.DEFAULT);
+        ControllerSettings.DEFAULT,
+        null,
+        DeletedLogSettings.DEFAULT);
   }
 }

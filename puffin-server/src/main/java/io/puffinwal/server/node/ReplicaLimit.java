@@ -9,8 +9,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Refuses new log names before their replicas exhaust the heap. Existing logs, joins and repair are
- * exempt. The refusal reports no state, so for the protocol it is a lost request.
+ * Refuses to create logs before the undeleted ones exhaust the heap. Existing logs, joins and
+ * repair are exempt. The refusal reports no state, so for the protocol it is a lost request.
  */
 record ReplicaLimit(ReplicaTable table, long maxReplicaCount) {
   private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaLimit.class);
@@ -21,7 +21,7 @@ record ReplicaLimit(ReplicaTable table, long maxReplicaCount) {
         && seal.id().isMetadataLog()
         && table.findReplica(seal.id()) == null) {
       String description =
-          "Too many logs for the node's heap: replicaCount=%d limit=%d. Reuse log names, or raise -Xmx."
+          "Too many logs for the node's heap: replicaCount=%d limit=%d. Delete unused logs, or raise -Xmx."
               .formatted(table.getReplicaCount(), maxReplicaCount);
       LOGGER.warn(description);
       return Failure.ofUnavailable(description);

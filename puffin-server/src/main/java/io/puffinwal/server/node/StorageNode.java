@@ -19,6 +19,8 @@ import io.puffinwal.server.metadata.ClusterStateStore;
 import io.puffinwal.server.read.ReadService;
 import io.puffinwal.server.read.SubscriptionService;
 import io.puffinwal.server.repair.RepairService;
+import io.puffinwal.server.replica.DeletedLogEvictor;
+import io.puffinwal.server.replica.DeletedLogTable;
 import io.puffinwal.server.replica.DurabilityQueue;
 import io.puffinwal.server.replica.ListingService;
 import io.puffinwal.server.replica.LoadService;
@@ -176,7 +178,10 @@ public final class StorageNode {
     EventLoop loop = environment.loop();
     LogStore store = environment.store();
     NodeSettings settings = environment.settings();
-    ReplicaTable table = new ReplicaTable(store, cluster.getState());
+    DeletedLogTable deletedLogs =
+        new DeletedLogTable(
+            loop, store, settings.deletedLogs(), cluster.getState().partitions().size());
+    ReplicaTable table = new ReplicaTable(store, deletedLogs, cluster.getState());
     NodePool peers =
         new NodePool(loop, environment.network(), cluster.getState(), new PeerListener());
     // Listeners run in the order of registration, and the others rely on this one.
@@ -202,6 +207,9 @@ public final class StorageNode {
     new ReplicaService(context).registerHandlers(dispatcher);
     dispatcher.addAdmissionCheck(
         MessageType.SEAL, new ReplicaLimit(table, sessionLimits.maxReplicaCount())::findRefusal);
+    dispatcher.deferRequests(MessageType.GET_STATUS, table::loadState);
+    dispatcher.deferRequests(MessageType.SEAL, table::loadState);
+    DeletedLogEvictor.start(context, settings.deletedLogs());
     new ListingService(context).registerHandlers(dispatcher);
     new LoadService(context).start(dispatcher);
     ReadService reads = new ReadService(context, budget.getBufferMemory());

@@ -7,6 +7,7 @@ import io.puffinwal.protocol.message.CheckRanges;
 import io.puffinwal.protocol.message.CheckRangesResponse;
 import io.puffinwal.protocol.message.Result;
 import io.puffinwal.protocol.message.TrafficClass;
+import io.puffinwal.server.replica.DeletedLogTable;
 import io.puffinwal.server.replica.NodeContext;
 import io.puffinwal.server.replica.Partition;
 import io.puffinwal.server.replica.Replica;
@@ -140,5 +141,7 @@ final class HistoryReleaser {
       replicas.add(replica);
     }
     replicas.forEach(context.table()::remove);
+    DeletedLogTable deletedLogs = context.table().getDeletedLogs();
+    deletedLogs.listPages(partition.getIndex()).forEach(deletedLogs::removePage);
   }
 }

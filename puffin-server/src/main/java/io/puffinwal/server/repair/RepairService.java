@@ -124,6 +124,21 @@ public final class RepairService {
     tombstoneCollector.removeExpiredTombstones();
   }
 
+  /** Applies a peer's state of a metadata log that was not in memory when the state arrived. */
+  private void applyPeerMetadataLog(Partition partition, ReplicaSummary peer) {
+    ReplicaTable table = context.table();
+    QuorumLogId id = peer.id();
+    if (partition.isVoter()
+        && table.isStateLoaded(id)
+        && table.checkConsistency(id, table.getState(id), peer.state())) {
+      if (table.getState(id).commit().isAfter(peer.state().commit())) {
+        // The peer has missed the deletion, and only replicas in memory are sent to it.
+        table.restoreIfEvicted(id);
+      }
+      table.update(id, own -> ReplicaRules.applyPeerState(id, own, peer.state()));
+    }
+  }
+
   private void handleSynchronize(Session session, long requestId, Synchronize request) {
     ReplicaTable table = context.table();
     Partition partition = table.getPartition(request.partition());
@@ -133,7 +148,9 @@ public final class RepairService {
       table.prefetchReplicas(request.replicas().stream().map(ReplicaSummary::id).toList());
       for (ReplicaSummary peer : request.replicas()) {
         Replica replica = table.findReplica(peer.id());
-        if (replica != null && replica.getState().isDeleted()) {
+        if (replica == null && peer.id().isMetadataLog()) {
+          table.loadState(peer.id(), () -> applyPeerMetadataLog(partition, peer));
+        } else if (replica != null && replica.getState().isDeleted()) {
           deletedIds.add(peer.id());
         } else if (replica == null
             ? !peer.state().isDeleted()

@@ -6,6 +6,7 @@ import io.puffinwal.protocol.message.JoinRead;
 import io.puffinwal.protocol.message.ListMetadataLogs;
 import io.puffinwal.protocol.message.MessageType;
 import io.puffinwal.protocol.message.ReplicaPage;
+import io.puffinwal.protocol.message.ReplicaSummary;
 import io.puffinwal.protocol.message.Result;
 import io.puffinwal.runtime.EventLoop;
 import io.puffinwal.runtime.SchedulingGroup;
@@ -14,12 +15,15 @@ import io.puffinwal.server.metadata.Lineage;
 import io.puffinwal.server.session.Dispatcher;
 import io.puffinwal.server.session.InvalidRequestException;
 import io.puffinwal.server.session.Session;
-import java.util.Collections;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Lists the replicas of a partition: all of them for a joiner, and metadata logs for a client. */
 public final class ListingService {
@@ -67,16 +71,15 @@ public final class ListingService {
           () -> handleJoinRead(session, requestId, request));
       return;
     }
-    if (!cluster.includesWrite(new Lineage.Write(request.stateWriterId(), request.stateVersion()))
-        || !partition.isJoinSource()
-        || partition.getMemberId() != request.memberId()
-        || partition.getZoneMember().state() != request.memberState()) {
-      respondWithPage(session, requestId, Result.NOT_VOTER, partition, Collections.emptyIterator());
-      return;
-    }
-    QuorumLogId afterId = request.after().isEmpty() ? null : request.after().getFirst();
-    respondWithPage(
-        session, requestId, Result.OK, partition, partition.getReplicasAfter(afterId).iterator());
+    BooleanSupplier isSource =
+        () ->
+            cluster.includesWrite(
+                    new Lineage.Write(request.stateWriterId(), request.stateVersion()))
+                && partition.isJoinSource()
+                && partition.getMemberId() == request.memberId()
+                && partition.getZoneMember().state() == request.memberState();
+    new Listing(session, requestId, partition, isSource, _ -> true)
+        .respondAfter(request.after().isEmpty() ? null : request.after().getFirst());
   }
 
   private void resumeDeferredReads() {
@@ -92,15 +95,13 @@ public final class ListingService {
 
   private void handleListMetadataLogs(Session session, long requestId, ListMetadataLogs request) {
     Partition partition = table.getPartition(request.partition());
-    if (!partition.isVoter()) {
-      respondWithPage(session, requestId, Result.NOT_VOTER, partition, Collections.emptyIterator());
-      return;
-    }
-    QuorumLogId afterId = request.afterName().isEmpty() ? null : createMetadataLogId(request);
-    Stream<Replica> metadataLogs =
-        partition.getReplicasAfter(afterId).stream()
-            .filter(replica -> isListed(replica.getId(), request.prefix(), session));
-    respondWithPage(session, requestId, Result.OK, partition, metadataLogs.iterator());
+    new Listing(
+            session,
+            requestId,
+            partition,
+            partition::isVoter,
+            id -> isListed(id, request.prefix(), session))
+        .respondAfter(request.afterName().isEmpty() ? null : createMetadataLogId(request));
   }
 
   private static QuorumLogId createMetadataLogId(ListMetadataLogs request) {
@@ -117,22 +118,106 @@ public final class ListingService {
         && session.getRights().isAllowed(MessageType.Right.READ, id.name());
   }
 
-  private void respondWithPage(
-      Session session,
-      long requestId,
-      Result result,
-      Partition partition,
-      Iterator<Replica> replicas) {
-    List<Replica> pageReplicas = Partition.takePage(replicas, MAX_PAGE_REPLICA_COUNT);
-    ReplicaPage page =
-        new ReplicaPage(
-            result,
-            partition.getMemberId(),
-            partition.getGeneration(),
-            table.getTombstoneGeneration(),
-            pageReplicas.stream().map(Replica::createSummary).toList(),
-            pageReplicas.stream().filter(Replica::hasDamagedTail).map(Replica::getId).toList(),
-            replicas.hasNext());
-    durability.runWhenDurable(() -> session.respond(requestId, page));
+  /** One response, from the replicas in memory and the evicted states of deleted logs. */
+  private final class Listing {
+    private final Session session;
+    private final long requestId;
+    private final Partition partition;
+    private final BooleanSupplier isAdmitted;
+    private final Predicate<QuorumLogId> filter;
+
+    Listing(
+        Session session,
+        long requestId,
+        Partition partition,
+        BooleanSupplier isAdmitted,
+        Predicate<QuorumLogId> filter) {
+      this.session = session;
+      this.requestId = requestId;
+      this.partition = partition;
+      this.isAdmitted = isAdmitted;
+      this.filter = filter;
+    }
+
+    /**
+     * Lists at most the range of one page of deleted logs. Memory and page are read in one task, so
+     * a state that moves between them is never missed. An unreadable page fails the request.
+     */
+    void respondAfter(@Nullable QuorumLogId afterId) {
+      DeletedLogTable deletedLogs = table.getDeletedLogs();
+      DeletedLogTable.Page page =
+          deletedLogs.findPageAfter(partition.getIndex(), afterId == null ? null : afterId.name());
+      if (!isAdmitted.getAsBoolean()) {
+        sendPage(Result.NOT_VOTER, List.of(), false);
+      } else if (page == null || deletedLogs.isLoaded(page)) {
+        respondWithRange(afterId, page);
+      } else {
+        deletedLogs.loadPage(
+            page,
+            isLoaded -> {
+              if (isLoaded) {
+                respondAfter(afterId);
+              } else {
+                sendPage(Result.NOT_VOTER, List.of(), false);
+              }
+            });
+      }
+    }
+
+    private void respondWithRange(
+        @Nullable QuorumLogId afterId, DeletedLogTable.@Nullable Page page) {
+      QuorumLogId lastId = page == null ? null : createId(page.getLastName());
+      Iterator<Replica> replicas =
+          partition.getReplicasAfter(afterId).stream()
+              .takeWhile(replica -> lastId == null || replica.getId().compareTo(lastId) <= 0)
+              .filter(replica -> filter.test(replica.getId()))
+              .iterator();
+      List<Replica> residents = Partition.takePage(replicas, MAX_PAGE_REPLICA_COUNT);
+      NavigableMap<QuorumLogId, ReplicaSummary> summaries = new TreeMap<>();
+      table
+          .getDeletedLogs()
+          .copyStates(page)
+          .forEach(
+              (name, state) -> {
+                QuorumLogId id = createId(name);
+                if ((afterId == null || id.compareTo(afterId) > 0) && filter.test(id)) {
+                  summaries.put(id, new ReplicaSummary(id, state));
+                }
+              });
+      residents.forEach(replica -> summaries.put(replica.getId(), replica.createSummary()));
+      if (replicas.hasNext()) {
+        summaries.tailMap(residents.getLast().getId(), false).clear();
+      }
+      if (summaries.isEmpty() && lastId != null) {
+        scheduleRead(() -> respondAfter(lastId));
+        return;
+      }
+      Iterator<ReplicaSummary> remaining = summaries.values().iterator();
+      List<ReplicaSummary> listed =
+          Partition.takePage(remaining, MAX_PAGE_REPLICA_COUNT, ReplicaSummary::state);
+      sendPage(Result.OK, listed, remaining.hasNext() || replicas.hasNext() || lastId != null);
+    }
+
+    private QuorumLogId createId(LogName name) {
+      return new QuorumLogId(name, partition.getIndex(), 0, 0);
+    }
+
+    private boolean hasDamagedTail(QuorumLogId id) {
+      Replica replica = partition.getMissingRecordCount() == 0 ? null : table.findReplica(id);
+      return replica != null && replica.hasDamagedTail();
+    }
+
+    private void sendPage(Result result, List<ReplicaSummary> summaries, boolean hasMore) {
+      ReplicaPage page =
+          new ReplicaPage(
+              result,
+              partition.getMemberId(),
+              partition.getGeneration(),
+              table.getTombstoneGeneration(),
+              summaries,
+              summaries.stream().map(ReplicaSummary::id).filter(this::hasDamagedTail).toList(),
+              hasMore);
+      durability.runWhenDurable(() -> session.respond(requestId, page));
+    }
   }
 }

@@ -2,8 +2,10 @@ package io.puffinwal.server.replica;
 
 import io.puffinwal.protocol.Position;
 import io.puffinwal.protocol.QuorumLogId;
+import io.puffinwal.protocol.ReplicaState;
 import io.puffinwal.protocol.cluster.Member;
 import io.puffinwal.protocol.cluster.Membership;
+import io.puffinwal.runtime.RequestScope;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -12,6 +14,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
 import java.util.TreeMap;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** This node's role in one partition, and its replicas there. */
@@ -30,6 +33,7 @@ public final class Partition {
   private long memberId;
   private boolean isVoter;
   private boolean hasUnrecordedConflict;
+  private @Nullable RequestScope evictionSuspension;
 
   Partition(int index, String nodeId, int zoneIndex, Membership membership) {
     this.index = index;
@@ -70,6 +74,15 @@ public final class Partition {
   /** Sets whether this node has found a conflict that the cluster state does not show yet. */
   public void setUnrecordedConflict(boolean isUnrecorded) {
     hasUnrecordedConflict = isUnrecorded;
+  }
+
+  /** Suspends the eviction of deleted logs until {@code scope} closes; null resumes it. */
+  public void suspendEviction(@Nullable RequestScope scope) {
+    evictionSuspension = scope;
+  }
+
+  boolean isEvictionSuspended() {
+    return evictionSuspension != null && !evictionSuspension.isClosed();
   }
 
   /** Returns true if this node holds the zone's last voter and its protocol state is intact. */
@@ -115,7 +128,10 @@ public final class Partition {
     return replica;
   }
 
-  /** Returns a view of the replicas after {@code afterId}, or of all, in the order of their ids. */
+  /**
+   * Returns a view of the replicas in memory after {@code afterId}, or of all, in the order of
+   * their ids.
+   */
   public Collection<Replica> getReplicasAfter(@Nullable QuorumLogId afterId) {
     return (afterId == null ? replicas : replicas.tailMap(afterId, false)).values();
   }
@@ -152,12 +168,17 @@ public final class Partition {
 
   /** Consumes and returns as many replicas as fit in one message, at most {@code maxCount}. */
   public static List<Replica> takePage(Iterator<Replica> replicas, int maxCount) {
-    List<Replica> page = new ArrayList<>();
+    return takePage(replicas, maxCount, Replica::getState);
+  }
+
+  static <T> List<T> takePage(
+      Iterator<T> replicas, int maxCount, Function<T, ReplicaState> getState) {
+    List<T> page = new ArrayList<>();
     int entryBytes = 0;
     while (replicas.hasNext() && page.size() < maxCount && entryBytes < MAX_PAGE_ENTRY_BYTES) {
-      Replica replica = replicas.next();
+      T replica = replicas.next();
       page.add(replica);
-      entryBytes += replica.getState().entry().length;
+      entryBytes += getState.apply(replica).entry().length;
     }
     return page;
   }

@@ -16,6 +16,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +40,7 @@ public final class ReplicaTable {
   private static final long MAX_SUMMED_MISSING_COUNT = 1L << 32;
 
   private final LogStore store;
+  private final DeletedLogTable deletedLogs;
   private final String nodeId;
   private final int zoneIndex;
   private final List<Partition> partitions = new ArrayList<>();
@@ -47,10 +49,12 @@ public final class ReplicaTable {
   private List<Replica> newTombstones = new ArrayList<>();
   private @Nullable Observer observer;
   private @Nullable ConflictListener conflictListener;
+  private Consumer<Replica> metadataLogListener = _ -> {};
   private long tombstoneGeneration;
   private long missingRecordCount;
 
-  public ReplicaTable(LogStore store, ClusterState state) {
+  public ReplicaTable(LogStore store, DeletedLogTable deletedLogs, ClusterState state) {
+    this.deletedLogs = deletedLogs;
     this.store = store;
     nodeId = store.getNodeId();
     zoneIndex = state.getZoneIndex(nodeId);
@@ -59,6 +63,10 @@ public final class ReplicaTable {
     }
     updateClusterState(state);
     for (StoredLog log : store.listLogs()) {
+      if (DeletedLogPage.isPageId(log.getId())) {
+        deletedLogs.registerPage(log);
+        continue;
+      }
       Replica replica = register(log);
       updateMissingCount(replica);
       if (log.getState().isDeleted()) {
@@ -73,6 +81,10 @@ public final class ReplicaTable {
 
   public void setConflictListener(ConflictListener listener) {
     conflictListener = listener;
+  }
+
+  void setMetadataLogListener(Consumer<Replica> listener) {
+    metadataLogListener = listener;
   }
 
   /** Returns false, after reporting them, if two states of {@code id} contradict each other. */
@@ -110,8 +122,60 @@ public final class ReplicaTable {
     return partitions.get(index);
   }
 
+  /**
+   * Returns the replica in memory. For a metadata log null does not mean absent, because a deleted
+   * log's state may be on disk only: use {@link #getState}, or {@link #checkAdmission} first.
+   */
   public @Nullable Replica findReplica(QuorumLogId id) {
     return replicasById.find(id);
+  }
+
+  public DeletedLogTable getDeletedLogs() {
+    return deletedLogs;
+  }
+
+  /** Returns false while the state of {@code id} is unknown without a disk read (R24). */
+  public boolean isStateLoaded(QuorumLogId id) {
+    return !id.isMetadataLog()
+        || findReplica(id) != null
+        || deletedLogs.isLoaded(deletedLogs.findPage(id));
+  }
+
+  /**
+   * Runs {@code onDone}, possibly during this call, once {@link #isStateLoaded} or the read has
+   * failed. The state stays loaded only during that task.
+   */
+  public void loadState(QuorumLogId id, Runnable onDone) {
+    getPartition(id.partition());
+    if (isStateLoaded(id)) {
+      onDone.run();
+      return;
+    }
+    deletedLogs.loadPage(
+        Objects.requireNonNull(deletedLogs.findPage(id)),
+        isLoaded -> {
+          if (isLoaded) {
+            loadState(id, onDone);
+          } else {
+            onDone.run();
+          }
+        });
+  }
+
+  /** Returns the state of {@code id}, which must be loaded. */
+  public ReplicaState getState(QuorumLogId id) {
+    return getState(id, findReplica(id));
+  }
+
+  private ReplicaState getState(QuorumLogId id, @Nullable Replica replica) {
+    return replica != null ? replica.getState() : deletedLogs.getState(id);
+  }
+
+  /** Returns an evicted replica, whose state must be loaded, to memory. */
+  public void restoreIfEvicted(QuorumLogId id) {
+    if (findReplica(id) == null) {
+      store(id, null, deletedLogs.getState(id), RecordBatch.createEmpty(0));
+    }
   }
 
   /** Makes the next use of each replica in {@code ids} faster, and has no other effect. */
@@ -142,9 +206,13 @@ public final class ReplicaTable {
     return replicasById.getSize();
   }
 
-  /** Returns the number of retained records that this node's voters lack. */
+  /** Returns the number of retained records and pages that this node's voters lack. */
   public long getMissingRecordCount() {
-    return missingRecordCount;
+    long count = missingRecordCount;
+    for (DeletedLogTable.Page page : deletedLogs.getUnreadablePages()) {
+      count += getPartition(page.getPartition()).isVoter() ? 1 : 0;
+    }
+    return count;
   }
 
   /** Returns the greatest tombstone generation known from the metadata store or from a peer. */
@@ -159,16 +227,28 @@ public final class ReplicaTable {
 
   /**
    * Returns OK if this node votes on {@code id} and accepts {@code confirmedTombstoneGeneration}
-   * for it.
+   * for it. After OK, {@link #findReplica} returns null in this task only if there is no state.
    */
   public Result checkAdmission(QuorumLogId id, long confirmedTombstoneGeneration) {
-    if (!getPartition(id.partition()).isServing()) {
+    if (!getPartition(id.partition()).isServing() || DeletedLogPage.isPageId(id)) {
       return Result.NOT_VOTER;
     }
-    return !id.isMetadataLog()
-            && TombstoneGenerations.isExpired(confirmedTombstoneGeneration, tombstoneGeneration)
+    if (id.isMetadataLog()) {
+      return admitMetadataLog(id);
+    }
+    return TombstoneGenerations.isExpired(confirmedTombstoneGeneration, tombstoneGeneration)
         ? Result.EXPIRED_ERA
         : Result.OK;
+  }
+
+  /** A node does not vote on a state that it cannot look up. It loads it for the caller's retry. */
+  private Result admitMetadataLog(QuorumLogId id) {
+    if (!isStateLoaded(id)) {
+      loadState(id, () -> {});
+      return Result.NOT_VOTER;
+    }
+    restoreIfEvicted(id);
+    return Result.OK;
   }
 
   public void updateClusterState(ClusterState state) {
@@ -182,10 +262,11 @@ public final class ReplicaTable {
 
   /**
    * Applies {@code transition} to the replica of {@code id}, which is created if that changes it.
+   * Its state must be loaded.
    */
   public void update(QuorumLogId id, UnaryOperator<ReplicaState> transition) {
     Replica replica = findReplica(id);
-    ReplicaState previous = getStateOrEmpty(replica);
+    ReplicaState previous = getState(id, replica);
     store(id, replica, previous, transition.apply(previous), RecordBatch.createEmpty(0));
   }
 
@@ -229,7 +310,11 @@ public final class ReplicaTable {
         newTombstones.add(replica);
       }
     }
-    markChanged(replica);
+    if (id.isMetadataLog()) {
+      handleMetadataLogChange(replica);
+    } else {
+      markChanged(replica);
+    }
     if (replica.isObserved
         && observer != null
         && (state.isDeleted() || state.commit().isAfter(previous.commit()))) {
@@ -253,7 +338,17 @@ public final class ReplicaTable {
       store.write(replica.getLog(), state, records);
       updateMissingCount(replica);
       markChanged(replica);
+      metadataLogListener.accept(replica);
     }
+  }
+
+  private void handleMetadataLogChange(Replica replica) {
+    // A join copies deleted logs from the peers, faster than the list of changes is scanned.
+    if (replica.getPartition().isVoter()
+        || !DeletedLogEvictor.isEvictable(replica.getId(), replica.getState())) {
+      markChanged(replica);
+    }
+    metadataLogListener.accept(replica);
   }
 
   /** Applies a peer's tombstone, if this node holds the segment. */
@@ -286,6 +381,8 @@ public final class ReplicaTable {
     Replica replica = findReplica(log.getId());
     if (replica != null) {
       updateMissingCount(replica);
+    } else if (DeletedLogPage.isPageId(log.getId())) {
+      deletedLogs.handleDamagedRecords(log);
     }
   }
 

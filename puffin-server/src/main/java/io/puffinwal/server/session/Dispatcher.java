@@ -11,6 +11,7 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -59,6 +60,20 @@ public final class Dispatcher {
         });
   }
 
+  /**
+   * Lets {@code scheduler} decide when the registered handler of {@code type} runs. The requests of
+   * that type must not refer to a receive buffer.
+   */
+  public void deferRequests(MessageType type, BiConsumer<QuorumLogId, Runnable> scheduler) {
+    RequestHandler handler = Objects.requireNonNull(handlers.get(type));
+    handlers.put(
+        type,
+        (session, requestId, request) ->
+            scheduler.accept(
+                ((QuorumLogRequest) request).id(),
+                () -> callHandler(handler, session, requestId, request)));
+  }
+
   /** Sets the receiver of the ids that the next requests of a session refer to. */
   public void setPrefetcher(Consumer<List<QuorumLogId>> newPrefetcher) {
     prefetcher = newPrefetcher;
@@ -88,11 +103,16 @@ public final class Dispatcher {
           "Permission denied: the certificate lacks the right %s%s. Grant it in the nodes' access rules."
               .formatted(type.getRequiredRight(), name == null ? "" : " for log=" + name));
     } else {
-      try {
-        handler.handleRequest(session, requestId, request);
-      } catch (InvalidRequestException e) {
-        refuse(session, requestId, Failure.Code.INVALID_REQUEST, String.valueOf(e.getMessage()));
-      }
+      callHandler(handler, session, requestId, request);
+    }
+  }
+
+  private void callHandler(
+      RequestHandler handler, Session session, long requestId, Message request) {
+    try {
+      handler.handleRequest(session, requestId, request);
+    } catch (InvalidRequestException e) {
+      refuse(session, requestId, Failure.Code.INVALID_REQUEST, String.valueOf(e.getMessage()));
     }
   }
 

@@ -1,6 +1,8 @@
 package io.puffinwal.simulation.cluster;
 
+import io.puffinwal.server.controller.ControllerSettings;
 import io.puffinwal.server.node.NodeSettings;
+import io.puffinwal.server.replica.DeletedLogSettings;
 import io.puffinwal.simulation.runtime.NetworkProfile;
 import io.puffinwal.storage.StoreSettings;
 import java.time.Duration;
@@ -63,12 +65,19 @@ public record ClusterSettings(
   }
 
   public ClusterSettings withTombstoneGenerationInterval(Duration tombstoneGenerationInterval) {
+    return withNode(
+        node.controller().withTombstoneGenerationInterval(tombstoneGenerationInterval),
+        node.deletedLogs());
+  }
+
+  public ClusterSettings withDeletedLogs(DeletedLogSettings deletedLogs) {
+    return withNode(node.controller(), deletedLogs);
+  }
+
+  private ClusterSettings withNode(ControllerSettings controller, DeletedLogSettings deletedLogs) {
     NodeSettings newNode =
         new NodeSettings(
-            "",
-            node.joinSourceTimeout(),
-            node.repair(),
-            node.controller().withTombstoneGenerationInterval(tombstoneGenerationInterval));
+            "", node.joinSourceTimeout(), node.repair(), controller, null, deletedLogs);
     return new ClusterSettings(
         zoneCount,
         nodesPerZone,
@@ -81,6 +90,12 @@ public record ClusterSettings(
   }
 
   NodeSettings createNodeSettings(String address) {
-    return new NodeSettings(address, node.joinSourceTimeout(), node.repair(), node.controller());
+    return new NodeSettings(
+        address,
+        node.joinSourceTimeout(),
+        node.repair(),
+        node.controller(),
+        null,
+        node.deletedLogs());
   }
 }

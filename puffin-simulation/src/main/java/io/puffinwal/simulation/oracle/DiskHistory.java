@@ -1,5 +1,6 @@
 package io.puffinwal.simulation.oracle;
 
+import io.puffinwal.protocol.LogName;
 import io.puffinwal.protocol.Position;
 import io.puffinwal.protocol.QuorumLogId;
 import io.puffinwal.protocol.RecordBatch;
@@ -9,6 +10,7 @@ import io.puffinwal.protocol.cluster.Member;
 import io.puffinwal.protocol.cluster.Membership;
 import io.puffinwal.protocol.message.Append;
 import io.puffinwal.protocol.message.QuorumLogRequest;
+import io.puffinwal.server.replica.DeletedLogPage;
 import io.puffinwal.simulation.runtime.Host;
 import io.puffinwal.simulation.runtime.Violation.Invariant;
 import io.puffinwal.storage.LogStore;
@@ -50,6 +52,7 @@ public final class DiskHistory {
   private final Map<QuorumLogId, ReplicaState> reportableStates = new HashMap<>();
   private Map<QuorumLogId, ReplicaImage> latestImages = new LinkedHashMap<>();
   private final Set<QuorumLogId> expiredTombstoneIds = new HashSet<>();
+
   private @Nullable LogStore store;
   private boolean mustDeclareLoss;
 
@@ -137,13 +140,13 @@ public final class DiskHistory {
 
   /** Returns the promise of the node's latest write, which may not be durable. */
   long getLatestPromisedEpoch(QuorumLogId id) {
-    return latestImages.getOrDefault(id, ReplicaImage.ABSENT).state().promisedEpoch();
+    return getState(latestImages, id).promisedEpoch();
   }
 
   /** Returns the state that the node has on disk. */
   ReplicaState getDurableState(QuorumLogId id) {
     advanceDurability();
-    return durableImages.getOrDefault(id, ReplicaImage.ABSENT).state();
+    return getState(durableImages, id);
   }
 
   /**
@@ -195,6 +198,11 @@ public final class DiskHistory {
         "accepts a request after the segment's tombstone has expired:",
         clientRequests);
     checkTransition(log, previous, state);
+    ReplicaState evicted = getState(latestImages, log.id);
+    if (!latestImages.containsKey(log.id) && !evicted.equals(ReplicaState.EMPTY)) {
+      oracle.countPath(RarePath.DELETED_LOG_RESTORED);
+      checkTransition(log, evicted.withCommit(Position.ZERO), state);
+    }
     checkPromise(log.id, previous, state, records);
     if (log.id.isMetadataLog()) {
       log.checkEntry(state);
@@ -219,12 +227,41 @@ public final class DiskHistory {
     pendingWrites.add(new Write(endOffset, log, image));
   }
 
-  void addRemoval(StoredLog storedLog, boolean wasTombstone, long endOffset) {
+  /**
+   * Returns {@code state} with an owner id that identifies the content after any crash or rollback.
+   */
+  ReplicaState labelPage(QuorumLogId id, ReplicaState state, RecordBatch record) {
+    oracle.pageContents.add(DeletedLogPage.fromRecord(record).decodeStates());
+    oracle.scheduler.writeTrace(host, "writes the page", id, oracle.pageContents.getLast());
+    return state.withPromise(state.promisedEpoch(), oracle.pageContents.size());
+  }
+
+  void addPageWrite(StoredLog page, RecordBatch record, long endOffset) {
+    ReplicaImage image =
+        ReplicaImage.ABSENT.applyWrite(page.getState(), record.firstIndex(), record.getEndIndex());
+    latestImages.put(page.getId(), image);
+    pendingWrites.add(new Write(endOffset, oracle.getQuorumLog(page.getId()), image));
+  }
+
+  void addRemoval(StoredLog storedLog, ReplicaState state, long endOffset) {
+    boolean wasTombstone = state.isDeleted();
     QuorumLogHistory log = oracle.getQuorumLog(storedLog.getId());
     oracle.scheduler.writeTrace(host, "removes", log.id);
     oracle.countPathIf(wasTombstone, RarePath.TOMBSTONE_EXPIRED);
+    latestImages.remove(log.id);
+    boolean isEviction = log.id.isMetadataLog() && state.equals(getState(latestImages, log.id));
+    oracle.countPathIf(isEviction, RarePath.DELETED_LOG_EVICTED);
+    if (DeletedLogPage.isPageId(log.id) && holdsProtocolState(log.id)) {
+      getPageContent(state)
+          .forEach(
+              (name, paged) ->
+                  checkRetained(new QuorumLogId(name, log.id.partition(), 0, 0), paged));
+    }
     oracle.require(
-        wasTombstone || !holdsProtocolState(log.id),
+        wasTombstone
+            || isEviction
+            || DeletedLogPage.isPageId(log.id)
+            || !holdsProtocolState(log.id),
         Invariant.REPLICA_STATE,
         host,
         "is a member and forgets",
@@ -240,7 +277,6 @@ public final class DiskHistory {
           log.id);
     }
     log.hasExpiredTombstone |= wasTombstone;
-    latestImages.remove(log.id);
     pendingWrites.add(new Write(endOffset, log, ReplicaImage.ABSENT));
   }
 
@@ -251,6 +287,36 @@ public final class DiskHistory {
   void countDamagedRecords(StoredLog log) {
     oracle.scheduler.writeTrace(host, "finds damaged records in", log.getId());
     oracle.countPath(RarePath.DAMAGED_RECORD_FOUND);
+    oracle.countPathIf(DeletedLogPage.isPageId(log.getId()), RarePath.DELETED_LOG_PAGE_DAMAGED);
+  }
+
+  /** Returns the state of a replica, or else of the page of deleted logs that covers it. */
+  private ReplicaState getState(Map<QuorumLogId, ReplicaImage> images, QuorumLogId id) {
+    ReplicaImage image = images.get(id);
+    if (image != null || !id.isMetadataLog() || oracle.pageContents.isEmpty()) {
+      return image == null ? ReplicaState.EMPTY : image.state();
+    }
+    return images.entrySet().stream()
+        .filter(page -> DeletedLogPage.isPageId(page.getKey()))
+        .filter(
+            page -> page.getKey().partition() == id.partition() && page.getKey().compareTo(id) > 0)
+        .min(Map.Entry.comparingByKey())
+        .map(page -> getPageContent(page.getValue().state()).get(id.name()))
+        .orElse(ReplicaState.EMPTY);
+  }
+
+  private Map<LogName, ReplicaState> getPageContent(ReplicaState pageState) {
+    return oracle.pageContents.get((int) pageState.ownerId() - 1);
+  }
+
+  private void checkRetained(QuorumLogId id, ReplicaState paged) {
+    oracle.require(
+        !paged.position().isAfter(getState(latestImages, id).position()),
+        Invariant.REPLICA_STATE,
+        host,
+        "removes a page and forgets",
+        id,
+        paged);
   }
 
   private void checkTransition(QuorumLogHistory log, ReplicaState previous, ReplicaState state) {
@@ -326,6 +392,9 @@ public final class DiskHistory {
         image.equals(ReplicaImage.ABSENT)
             ? durableImages.remove(log.id)
             : durableImages.put(log.id, image);
+    if (DeletedLogPage.isPageId(log.id)) {
+      return;
+    }
     log.addDurableState(nodeId, host.zoneIndex(), image.state());
     if (!image.state().isDeleted()) {
       reportableStates.merge(log.id, image.state(), DiskHistory::mergeMaximum);

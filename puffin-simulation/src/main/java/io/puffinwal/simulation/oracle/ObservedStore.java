@@ -3,6 +3,7 @@ package io.puffinwal.simulation.oracle;
 import io.puffinwal.protocol.QuorumLogId;
 import io.puffinwal.protocol.RecordBatch;
 import io.puffinwal.protocol.ReplicaState;
+import io.puffinwal.server.replica.DeletedLogPage;
 import io.puffinwal.storage.DiskMark;
 import io.puffinwal.storage.LogStore;
 import io.puffinwal.storage.StoreStatistics;
@@ -53,8 +54,13 @@ final class ObservedStore implements LogStore {
   @Override
   public void write(StoredLog log, ReplicaState state, RecordBatch records) {
     ReplicaState previous = log.getState();
-    store.write(log, state, records);
-    history.addWrite(log, previous, records, store.getWriteOffset());
+    if (DeletedLogPage.isPageId(log.getId())) {
+      store.write(log, history.labelPage(log.getId(), state, records), records);
+      history.addPageWrite(log, records, store.getWriteOffset());
+    } else {
+      store.write(log, state, records);
+      history.addWrite(log, previous, records, store.getWriteOffset());
+    }
   }
 
   @Override
@@ -65,9 +71,9 @@ final class ObservedStore implements LogStore {
 
   @Override
   public void removeLog(StoredLog log) {
-    boolean isTombstone = log.getState().isDeleted();
+    ReplicaState state = log.getState();
     store.removeLog(log);
-    history.addRemoval(log, isTombstone, store.getWriteOffset());
+    history.addRemoval(log, state, store.getWriteOffset());
   }
 
   @Override

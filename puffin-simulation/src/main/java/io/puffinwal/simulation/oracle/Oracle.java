@@ -1,11 +1,15 @@
 package io.puffinwal.simulation.oracle;
 
+import io.puffinwal.protocol.LogName;
 import io.puffinwal.protocol.QuorumLogId;
+import io.puffinwal.protocol.ReplicaState;
 import io.puffinwal.protocol.cluster.ClusterState;
+import io.puffinwal.server.replica.DeletedLogPage;
 import io.puffinwal.simulation.runtime.Host;
 import io.puffinwal.simulation.runtime.Scheduler;
 import io.puffinwal.simulation.runtime.SimulatedNetwork;
 import io.puffinwal.simulation.runtime.Violation;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
@@ -27,6 +31,9 @@ public final class Oracle {
   private final Map<Host, DiskHistory> diskByHost = new LinkedHashMap<>();
   private final Map<RarePath, long[]> countByPath = new EnumMap<>(RarePath.class);
   private final MembershipChecker membershipChecker = new MembershipChecker(this);
+
+  /** Every version of a page of deleted logs. A page's owner id is its index here, plus 1. */
+  final List<Map<LogName, ReplicaState>> pageContents = new ArrayList<>();
 
   public Oracle(Scheduler scheduler, int zoneCount) {
     this.scheduler = scheduler;
@@ -123,7 +130,7 @@ public final class Oracle {
       history = new QuorumLogHistory(this, id);
       quorumLogById.put(id, history);
       membershipChecker.addQuorumLog(history);
-      countPathIf(id.ordinal() > 0, RarePath.SEGMENT_ROLLED);
+      countPathIf(id.ordinal() > 0 && !DeletedLogPage.isPageId(id), RarePath.SEGMENT_ROLLED);
     }
     return history;
   }

@@ -1,0 +1,114 @@
+package io.puffinwal.server.join;
+
+import io.puffinwal.protocol.LogName;
+import io.puffinwal.protocol.QuorumLogId;
+import io.puffinwal.protocol.RecordBatch;
+import io.puffinwal.protocol.ReplicaState;
+import io.puffinwal.protocol.cluster.Membership;
+import io.puffinwal.server.replica.DeletedLogTable;
+import io.puffinwal.server.replica.NodeContext;
+import io.puffinwal.server.replica.Partition;
+import io.puffinwal.server.replica.ReplicaTable;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * R24: restores the states of an unreadable page of deleted logs from other zones, and removes the
+ * page. All of them were committed before the repair began, so sources that are sufficient without
+ * this node hold each of them or a later one. The node keeps voting on all other logs.
+ */
+final class DeletedLogRepair {
+  private final NodeContext context;
+  private final ReplicaTable table;
+  private final DeletedLogTable.Page page;
+  private final @Nullable LogName previousName;
+  private final Partition partition;
+  private final Membership membership;
+  private final List<JoinSource> sources = new ArrayList<>();
+
+  DeletedLogRepair(NodeContext context, DeletedLogTable.Page page) {
+    this.context = context;
+    this.page = page;
+    previousName = page.findPreviousName();
+    table = context.table();
+    partition = table.getPartition(page.getPartition());
+    membership = partition.getMembership();
+  }
+
+  /** Checks for unreadable pages after every {@code interval}, and repeats failed repairs. */
+  static void startRepairs(
+      NodeContext context, SourceAvailability availability, Duration interval) {
+    Map<DeletedLogTable.Page, DeletedLogRepair> repairs = new HashMap<>();
+    context
+        .loop()
+        .schedulePeriodically(
+            interval,
+            () -> {
+              repairs.values().removeIf(repair -> !repair.isReading());
+              for (DeletedLogTable.Page page :
+                  List.copyOf(context.table().getDeletedLogs().getUnreadablePages())) {
+                if (context.table().getPartition(page.getPartition()).isJoinSource()
+                    && !repairs.containsKey(page)) {
+                  DeletedLogRepair repair = new DeletedLogRepair(context, page);
+                  repairs.put(page, repair);
+                  repair.readSources(availability);
+                }
+              }
+            });
+  }
+
+  private boolean isReading() {
+    return sources.stream().anyMatch(source -> source.getStatus() == JoinSource.Status.READING);
+  }
+
+  private void readSources(SourceAvailability availability) {
+    for (int zoneIndex = 0; zoneIndex < membership.members().size(); zoneIndex++) {
+      if (zoneIndex != table.getZoneIndex()
+          && membership.isInCommitSet(zoneIndex)
+          && !membership.members().get(zoneIndex).isLost()) {
+        sources.add(
+            new JoinSource(context, availability, zoneIndex, partition, this::evaluateSources));
+      }
+    }
+    sources.forEach(source -> source.startRange(previousName, page.getLastName()));
+  }
+
+  private void evaluateSources() {
+    // A source at a later generation may belong to quorums that this membership does not show.
+    List<JoinSource> complete =
+        sources.stream()
+            .filter(source -> source.getStatus() == JoinSource.Status.COMPLETE)
+            .filter(source -> source.getResponseGeneration() == membership.generation())
+            .toList();
+    int readZoneMask = complete.stream().mapToInt(source -> 1 << source.getZoneIndex()).sum();
+    if (page.isCurrent()
+        && Objects.equals(page.findPreviousName(), previousName)
+        && partition.isJoinSource()
+        && partition.getGeneration() == membership.generation()
+        && membership.markLost(table.getZoneIndex()).hasSufficientSources(readZoneMask)) {
+      complete.stream()
+          .flatMap(source -> source.getStates().keySet().stream())
+          .filter(page::coversId)
+          .forEach(id -> restoreState(id, complete));
+      if (!partition.hasConflict()) {
+        table.getDeletedLogs().removePage(page);
+      }
+      sources.forEach(JoinSource::discard);
+    }
+  }
+
+  private void restoreState(QuorumLogId id, List<JoinSource> completeSources) {
+    if (table.findReplica(id) == null) {
+      ReplicaState state =
+          JoinSource.mergeStates(table, membership, id, ReplicaState.EMPTY, completeSources);
+      if (state != null) {
+        table.store(id, null, state, RecordBatch.createEmpty(0));
+      }
+    }
+  }
+}
