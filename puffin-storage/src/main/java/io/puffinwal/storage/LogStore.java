@@ -122,6 +122,14 @@ public interface LogStore {
    */
   boolean isFull();
 
+  /**
+   * Returns true if recovered and relayed records must be refused too. The remaining space is for
+   * state changes and checkpoints, without which nothing could be truncated.
+   */
+  default boolean isReserveExhausted() {
+    return false;
+  }
+
   /** Writes an empty batch, so that the statistics show the latency of an otherwise idle disk. */
   void probeDisk();
 

@@ -58,7 +58,12 @@ public final class ReplicaService {
     Result admission = table.checkAdmission(append.id(), append.confirmedTombstoneGeneration());
     boolean isLive = append.epoch() == append.id().epoch();
     Replica replica =
-        respondToAppend(session, requestId, append, admission, isLive && store.isFull());
+        respondToAppend(
+            session,
+            requestId,
+            append,
+            admission,
+            isLive ? store.isFull() : store.isReserveExhausted());
     if (isLive && replica != null) {
       replica.bindStream(session.getId(), requestId);
     }
@@ -104,7 +109,7 @@ public final class ReplicaService {
         relay.tombstoneGeneration() < table.getTombstoneGeneration()
             ? Result.EXPIRED_ERA
             : table.checkAdmission(relay.append().id(), relay.tombstoneGeneration());
-    respondToAppend(session, requestId, relay.append(), admission, /* refusesRecords= */ false);
+    respondToAppend(session, requestId, relay.append(), admission, store.isReserveExhausted());
   }
 
   /** Returns the replica, or null if the append was not admitted or stored nothing. */
@@ -120,7 +125,10 @@ public final class ReplicaService {
     return replica;
   }
 
-  /** A full node refuses only live records. Recovered and relayed tails use its reserve. */
+  /**
+   * A full node refuses only live records. Recovered and relayed tails use its reserve, while it
+   * lasts.
+   */
   private AppendResponse executeAppend(
       @Nullable Replica existing, Append append, Result admission, boolean refusesRecords) {
     QuorumLogId id = append.id();

@@ -5,14 +5,18 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One data directory of fixed-size files. Used by one thread. An asynchronous operation completes
  * on the event loop, never during the call, and is durable when it completes. Concurrent operations
- * complete in any order. Blocking methods are only for formatting, opening and inspecting.
+ * complete in any order. The event loop never calls a blocking method.
  */
 public interface Disk extends AutoCloseable {
+  /** The number of tasks that {@link #runTask} runs at once. */
+  int TASK_THREAD_COUNT = 16;
+
   /** Each class has its own queue and threads, so it never waits for another. */
   enum IoClass {
     /** Group commits. */
@@ -71,7 +75,13 @@ public interface Disk extends AutoCloseable {
   void read(List<Read> reads, IoClass ioClass, Consumer<List<ReadFailure>> completion);
 
   /**
-   * Atomically creates a file that reads as {@code sizeBytes} zeros.
+   * Runs {@code task} on another thread, where it may call {@link #readBlocking}, {@link
+   * #getUsableBytes} and {@link #allocatePage}. Its exception is thrown on the event loop.
+   */
+  <T> void runTask(Supplier<T> task, Consumer<T> completion);
+
+  /**
+   * Atomically creates a file that reads as {@code sizeBytes} zeros, and allocates its space.
    *
    * @param isPreallocated true to write the zeros, which takes time but makes later writes faster;
    *     one such operation runs at a time, and no other waits for it
@@ -91,6 +101,9 @@ public interface Disk extends AutoCloseable {
 
   /** Returns the size in bytes of each file, by name. Blocks. */
   SortedMap<String, Long> listFiles() throws IOException;
+
+  /** Returns the free space of the file system, or 0 if it is unknown. Blocks. */
+  long getUsableBytes();
 
   /** The blocking form of {@link #read}. */
   List<ReadFailure> readBlocking(List<Read> reads);

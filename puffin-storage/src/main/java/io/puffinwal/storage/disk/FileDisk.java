@@ -4,6 +4,7 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import io.puffinwal.protocol.message.Read;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -11,6 +12,7 @@ import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -20,6 +22,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
@@ -57,6 +60,8 @@ public final class FileDisk implements Disk {
   private final ExecutorService tailReaders = createThreads("tail-read", READ_THREAD_COUNT);
   private final ExecutorService bulkReaders = createThreads("bulk-read", MAX_BULK_THREAD_COUNT);
   private final ExecutorService maintenanceReaders = createThreads("scan", READ_THREAD_COUNT);
+  private final ExecutorService taskThreads = createThreads("task", TASK_THREAD_COUNT);
+  private final ExecutorService readThreads = createThreads("read", MAX_BULK_THREAD_COUNT);
   private final ReadThrottle throttle = new ReadThrottle(System::nanoTime);
   private final ReadQueue tailQueue =
       createQueue(tailReaders, READ_THREAD_COUNT, () -> ReadThrottle.MAX_BUDGET_BYTES);
@@ -184,9 +189,24 @@ public final class FileDisk implements Disk {
 
   @Override
   public List<ReadFailure> readBlocking(List<Read> reads) {
-    List<ReadGroup> groups = ReadGroup.groupReads(reads);
-    bulkQueue.submitGroups(groups).join();
-    return ReadGroup.listFailures(groups);
+    return new ParallelReader(readThreads, files).readRanges(reads);
+  }
+
+  @Override
+  public <T> void runTask(Supplier<T> task, Consumer<T> completion) {
+    runTask(taskThreads, task, completion);
+  }
+
+  private <T> void runTask(Executor executor, Supplier<T> task, Consumer<T> completion) {
+    if (!isClosed) {
+      CompletableFuture<T> result = CompletableFuture.supplyAsync(task, executor);
+      var _ = result.whenComplete((_, _) -> runOnLoop(() -> completion.accept(result.join())));
+    }
+  }
+
+  @Override
+  public long getUsableBytes() {
+    return directory.toFile().getUsableSpace();
   }
 
   private void readGroup(ReadGroup group) {
@@ -199,57 +219,47 @@ public final class FileDisk implements Disk {
 
   @Override
   public void findChangedFiles(Consumer<List<FileChange>> completion) {
-    if (!isClosed) {
-      var result = CompletableFuture.supplyAsync(files::findChangedFiles, fileChecker);
-      var _ = result.whenComplete((_, _) -> runOnLoop(() -> completion.accept(result.join())));
-    }
+    runTask(fileChecker, files::findChangedFiles, completion);
   }
 
   @Override
   public void createFile(
       String fileName, long sizeBytes, boolean isPreallocated, Completion completion) {
-    if (isPreallocated) {
-      submit(preallocator, () -> createZeroFilledFile(fileName, sizeBytes), completion);
-    } else {
-      submit(
-          fileManager,
-          () -> createFileEndingWith(fileName, sizeBytes, ByteBuffer.allocate(1)),
-          completion);
-    }
+    submit(
+        isPreallocated ? preallocator : fileManager,
+        () -> createAllocatedFile(fileName, sizeBytes, isPreallocated),
+        completion);
   }
 
   @Override
   public void createFileBlocking(String fileName, byte[] content) throws IOException {
-    createFileEndingWith(fileName, content.length, ByteBuffer.wrap(content));
+    Files.write(
+        directory.resolve(TEMPORARY_FILE),
+        content,
+        CREATE,
+        TRUNCATE_EXISTING,
+        WRITE,
+        StandardOpenOption.SYNC);
+    moveFile(TEMPORARY_FILE, fileName);
   }
 
-  private void createZeroFilledFile(String fileName, long sizeBytes) throws IOException {
+  private void createAllocatedFile(String fileName, long sizeBytes, boolean isZeroFilled)
+      throws IOException {
+    String temporaryName = isZeroFilled ? PREALLOCATING_FILE : TEMPORARY_FILE;
+    Path path = directory.resolve(temporaryName);
     try (FileChannel channel =
-        FileChannel.open(
-            directory.resolve(PREALLOCATING_FILE),
-            CREATE,
-            TRUNCATE_EXISTING,
-            WRITE,
-            DirectIo.OPTION)) {
-      for (long offset = 0; offset < sizeBytes; ) {
+        FileChannel.open(path, CREATE, TRUNCATE_EXISTING, WRITE, DirectIo.OPTION)) {
+      SpaceAllocator.allocateSpace(path, sizeBytes);
+      for (long offset = 0; isZeroFilled && offset < sizeBytes; ) {
         offset +=
             channel.write(zeros.clear().limit((int) Math.min(ZERO_FILL_BYTES, sizeBytes - offset)));
       }
       channel.force(true);
+    } catch (IOException e) {
+      Files.deleteIfExists(path);
+      throw e;
     }
-    moveFile(PREALLOCATING_FILE, fileName);
-  }
-
-  private void createFileEndingWith(String fileName, long sizeBytes, ByteBuffer suffix)
-      throws IOException {
-    try (FileChannel channel =
-        FileChannel.open(directory.resolve(TEMPORARY_FILE), CREATE, TRUNCATE_EXISTING, WRITE)) {
-      while (suffix.hasRemaining()) {
-        channel.write(suffix, sizeBytes - suffix.remaining());
-      }
-      channel.force(true);
-    }
-    moveFile(TEMPORARY_FILE, fileName);
+    moveFile(temporaryName, fileName);
   }
 
   @Override
@@ -303,6 +313,8 @@ public final class FileDisk implements Disk {
     isClosed = true;
     List.of(tailQueue, bulkQueue, maintenanceQueue).forEach(ReadQueue::clearGroups);
     Stream.of(
+            taskThreads,
+            readThreads,
             journalWriter,
             maintenanceWriter,
             fileManager,
@@ -322,11 +334,11 @@ public final class FileDisk implements Disk {
 
   private void submit(Executor executor, IoTask task, Completion completion) {
     if (!isClosed) {
-      executor.execute(() -> runTask(task, completion));
+      executor.execute(() -> runWrite(task, completion));
     }
   }
 
-  private void runTask(IoTask task, Completion completion) {
+  private void runWrite(IoTask task, Completion completion) {
     if (isClosed) {
       return;
     }

@@ -1,5 +1,6 @@
 package io.puffinwal.storage.disk;
 
+import io.puffinwal.protocol.message.Read;
 import io.puffinwal.runtime.EventLoop;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -13,6 +14,7 @@ import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +23,8 @@ import org.jspecify.annotations.Nullable;
  * #open} it. Not thread-safe.
  */
 public final class MemoryDisk {
+  private static final long MAX_HANDOFF_NANOS = 200_000;
+
   /** A copy of all files. */
   public static final class Snapshot {
     private final Map<String, byte[]> files;
@@ -59,6 +63,7 @@ public final class MemoryDisk {
   private Map<String, byte[]> files = new TreeMap<>();
   private long minLatencyNanos = 50_000;
   private long maxLatencyNanos = 500_000;
+  private long volumeBytes = 1L << 50;
   private boolean isNextWriteFailing;
   private int failingReadCount;
   private @Nullable Handle openHandle;
@@ -81,6 +86,11 @@ public final class MemoryDisk {
   public void setLatency(Duration minimum, Duration maximum) {
     minLatencyNanos = minimum.toNanos();
     maxLatencyNanos = maximum.toNanos();
+  }
+
+  /** Limits the files' total size, as other programs' files do. Existing files are unaffected. */
+  public void setVolumeBytes(long sizeBytes) {
+    volumeBytes = sizeBytes;
   }
 
   /** Makes the next write report an I/O error. It stays readable, but is not durable. */
@@ -338,7 +348,36 @@ public final class MemoryDisk {
     @Override
     public void createFile(
         String fileName, long sizeBytes, boolean isPreallocated, Completion completion) {
-      submit(() -> putFile(fileName, new byte[Math.toIntExact(sizeBytes)]), completion);
+      submit(
+          () -> {
+            if (sizeBytes > getUsableBytes()) {
+              throw new IOException("No space left on device: fileName=" + fileName);
+            }
+            putFile(fileName, new byte[Math.toIntExact(sizeBytes)]);
+          },
+          completion);
+    }
+
+    @Override
+    public long getUsableBytes() {
+      return Math.max(0, volumeBytes - getTotalBytes());
+    }
+
+    /** The loop runs other tasks both before {@code task} and before {@code completion}. */
+    @Override
+    public <T> void runTask(Supplier<T> task, Consumer<T> completion) {
+      submit(
+          () -> {},
+          _ -> {
+            T result = task.get();
+            loop.schedule(
+                random.nextLong(MAX_HANDOFF_NANOS),
+                () -> {
+                  if (isOpen()) {
+                    completion.accept(result);
+                  }
+                });
+          });
     }
 
     private void putFile(String fileName, byte[] content) {

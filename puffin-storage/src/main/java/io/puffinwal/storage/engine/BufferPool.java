@@ -4,10 +4,11 @@ import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reuses the arrays that reads load into; otherwise a replay causes a young collection every
- * second. An array that is never released is simply collected. Not thread-safe.
+ * second. An array that is never released is simply collected. Thread-safe.
  */
 final class BufferPool {
   private static final int MIN_BUFFER_BYTES = 4 << 10;
@@ -22,18 +23,24 @@ final class BufferPool {
   /** Returns an array whose first {@code length} bytes are zero. It may be longer. */
   byte[] acquireBuffer(int length) {
     int sizeBytes = Integer.highestOneBit(Math.max(length, MIN_BUFFER_BYTES) * 2 - 1);
-    byte[] buffer = getIdleBuffers(sizeBytes).pollLast();
+    byte[] buffer = takeIdleBuffer(sizeBytes);
     if (buffer == null) {
       return new byte[sizeBytes];
     }
-    idleBytes -= sizeBytes;
+
     // A missing file's range is left unchanged, and an earlier copy of it would pass its checksum.
     Arrays.fill(buffer, 0, length, (byte) 0);
     return buffer;
   }
 
+  private synchronized byte @Nullable [] takeIdleBuffer(int sizeBytes) {
+    byte[] buffer = getIdleBuffers(sizeBytes).pollLast();
+    idleBytes -= buffer == null ? 0 : sizeBytes;
+    return buffer;
+  }
+
   /** The caller must not use {@code buffer} afterwards. */
-  void releaseBuffer(byte[] buffer) {
+  synchronized void releaseBuffer(byte[] buffer) {
     if (idleBytes + buffer.length <= MAX_IDLE_BYTES) {
       idleBytes += buffer.length;
       getIdleBuffers(buffer.length).add(buffer);

@@ -4,14 +4,18 @@ import io.puffinwal.storage.index.Extent;
 import io.puffinwal.storage.journal.JournalEntries;
 import io.puffinwal.storage.journal.Manifest;
 import io.puffinwal.storage.journal.ManifestFiles;
+import io.puffinwal.storage.stream.DataStream;
+import io.puffinwal.storage.stream.Fingerprint;
 import io.puffinwal.storage.stream.StreamId;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 
 /**
  * Writes one checkpoint: a snapshot of every log, a few at a time, between the other journal
  * entries. Once both streams and both manifests are durable, it releases the files that no snapshot
- * refers to. Only {@link JournalReclaimer} also releases files, and neither uses a stored summary.
+ * refers to, and those that a pass had emptied before it started. Only {@link JournalReclaimer}
+ * also releases files, and neither uses a stored summary.
  */
 final class Checkpointer {
   /** About 0.1 ms of work. */
@@ -25,12 +29,19 @@ final class Checkpointer {
   /** A checkpoint that is behind its schedule takes steps this many times larger. */
   private static final int CATCH_UP_FACTOR = 4;
 
-  /** What a complete checkpoint measured. */
-  record Result(long startOffset, StreamUsage journal, StreamUsage archive, long snapshotBytes) {}
+  /** What a complete checkpoint measured. {@code discardedBytes} is the total at its start. */
+  record Result(
+      long startOffset,
+      StreamUsage journal,
+      StreamUsage archive,
+      long snapshotBytes,
+      long discardedBytes) {}
 
   private final StoreContext context;
   private final ManifestFiles manifestFiles;
   private final long idleWriteOffset;
+  private final Victims emptiedFiles;
+  private final long discardedBytes;
   private final Consumer<Result> onComplete;
   private final long startOffset;
   private final long spreadBytes;
@@ -45,13 +56,19 @@ final class Checkpointer {
    *
    * @param idleWriteOffset logs whose last write is at or below it are treated as idle
    * @param spreadBytes the snapshots should be written before the journal has grown by this much
+   * @param archiveOffset the archive above it is retained, because a running relocation may not
+   *     have added its output to the index yet
    */
   Checkpointer(
       StoreContext context,
       ManifestFiles manifestFiles,
       long idleWriteOffset,
       long spreadBytes,
+      Victims emptiedFiles,
+      long archiveOffset,
       Consumer<Result> onComplete) {
+    this.emptiedFiles = emptiedFiles;
+    discardedBytes = context.table().getDiscardedBytes();
     this.context = context;
     this.manifestFiles = manifestFiles;
     this.idleWriteOffset = idleWriteOffset;
@@ -60,9 +77,8 @@ final class Checkpointer {
     startOffset = context.journal().openBatch();
     logs = context.table().listLogs();
     int fileBytes = context.settings().fileBytes();
-    var archive = context.streams().archive();
     journalUsage = new StreamUsage(context.streams().journal(), fileBytes, startOffset);
-    archiveUsage = new StreamUsage(archive, fileBytes, archive.getEndOffset());
+    archiveUsage = new StreamUsage(context.streams().archive(), fileBytes, archiveOffset);
   }
 
   void writeSnapshots() {
@@ -84,7 +100,7 @@ final class Checkpointer {
       context.scheduleStep(
           isBehind ? StoreContext.STEP_DELAY_NANOS : PACED_STEP_DELAY_NANOS, this::writeSnapshots);
     } else {
-      context.streams().archive().flush(this::writeFingerprints);
+      context.streams().archive().runAfterFlushes(this::writeFingerprints);
     }
   }
 
@@ -95,14 +111,30 @@ final class Checkpointer {
     context.writer().writeSnapshot(log);
     for (int position = 0; position < log.getExtentCount(); position++) {
       Extent extent = log.getExtent(position);
-      (extent.stream() == StreamId.JOURNAL ? journalUsage : archiveUsage).addExtent(extent);
+      getUsage(extent).addExtent(extent);
+    }
+    for (Extent extent = log.findUnreadable(0);
+        extent != null;
+        extent = log.findUnreadable(extent.endIndex())) {
+      getUsage(extent).addUnreadableExtent(extent);
     }
   }
 
+  private StreamUsage getUsage(Extent extent) {
+    return extent.stream() == StreamId.JOURNAL ? journalUsage : archiveUsage;
+  }
+
+  /** A start requires the listed files, so those that this checkpoint releases are left out. */
   private void writeFingerprints() {
+    int fileBytes = context.settings().fileBytes();
+    List<Fingerprint> fingerprints =
+        context.streams().listFingerprints().stream()
+            .filter(
+                entry ->
+                    !emptiedFiles.containsFile(entry.stream(), entry.blockOffset() / fileBytes))
+            .toList();
     context.journal().runWhenDurable(this::writeManifest);
-    JournalEntries.encodeFingerprints(
-        context.journal().getEntries(), context.streams().listFingerprints());
+    JournalEntries.encodeFingerprints(context.journal().getEntries(), fingerprints);
   }
 
   private void writeManifest() {
@@ -116,8 +148,11 @@ final class Checkpointer {
   }
 
   private void releaseFiles() {
+    DataStream stream = context.streams().getStream(emptiedFiles.stream());
+    Arrays.stream(emptiedFiles.fileNumbers()).filter(stream::hasFile).forEach(stream::releaseFile);
     journalUsage.releaseUnreferencedFiles();
     archiveUsage.releaseUnreferencedFiles();
-    onComplete.accept(new Result(startOffset, journalUsage, archiveUsage, snapshotBytes));
+    onComplete.accept(
+        new Result(startOffset, journalUsage, archiveUsage, snapshotBytes, discardedBytes));
   }
 }

@@ -1,168 +1,200 @@
 package io.puffinwal.storage.engine;
 
-import io.netty.buffer.Unpooled;
-import io.puffinwal.protocol.MalformedDataException;
-import io.puffinwal.protocol.RecordBatch;
-import io.puffinwal.storage.disk.Disk;
-import io.puffinwal.storage.index.Extent;
-import io.puffinwal.storage.index.ExtentCodec;
-import io.puffinwal.storage.index.StreamPrefix;
-import io.puffinwal.storage.stream.DataStream;
-import java.util.Iterator;
+import io.puffinwal.storage.index.StreamRanges;
+import io.puffinwal.storage.stream.StreamId;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 
 /**
- * Moves every live record in a stream prefix to the archive, log by log. It follows the index and
- * never parses a file, so a damaged file cannot stop it. An unreadable extent is left for a later
- * pass, and keeps its files.
+ * Reclaims space. After a checkpoint it selects the files with the largest share of garbage and
+ * relocates their records; the next checkpoint releases them. See journal/space-reclamation.md.
+ *
+ * <p>Estimates only select victims. A file is released only after a relocation has followed every
+ * log's index through it, and a checkpoint that started later is complete.
  */
 final class Compactor {
-  private static final int WORKER_COUNT = 32;
-  private static final int READ_BYTES = 256 << 10;
-  private static final int FLUSH_BYTES = 512 << 10;
-  private static final int STEP_LOG_COUNT = 32;
-  private static final int STEP_LOAD_COUNT = 4;
+  /** Each gives one candidate range of the journal. */
+  private static final double[] GARBAGE_SHARES = {
+    Victims.SPARSE_GARBAGE_SHARE, 0.75, 0.5, 0.25, Victims.MIN_GARBAGE_SHARE
+  };
 
   private final StoreContext context;
-  private final ExtentLoader loader;
-  private final StreamPrefix prefix;
-  private final Iterator<IndexedLog> logs;
-  private final Consumer<IndexedLog> onLogComplete;
-  private final Runnable onComplete;
-  private int activeWorkerCount = WORKER_COUNT;
+  private final SpacePolicy policy;
+  private final int fileBytes;
 
-  Compactor(
-      StoreContext context,
-      ExtentLoader loader,
-      StreamPrefix prefix,
-      List<IndexedLog> logs,
-      Consumer<IndexedLog> onLogComplete,
-      Runnable onComplete) {
+  /** The last {@link LivenessScan}'s result. */
+  private SortedMap<Long, Long> archiveLiveBytes = new TreeMap<>();
+
+  /** The discarded bytes at the start of that scan. */
+  private long scanDiscardedBytes = Long.MIN_VALUE / 2;
+
+  /** The garbage that was left when last no pass was worthwhile. */
+  private long residualGarbageBytes;
+
+  /** The archive's end offset at the start of the pass whose files are not yet released, or -1. */
+  private long passStartOffset = -1;
+
+  private Victims emptiedFiles = Victims.NONE;
+
+  Compactor(StoreContext context, SpacePolicy policy) {
     this.context = context;
-    this.loader = loader;
-    this.prefix = prefix;
-    this.logs = logs.iterator();
-    this.onLogComplete = onLogComplete;
-    this.onComplete = onComplete;
+    this.policy = policy;
+    fileBytes = context.settings().fileBytes();
+    residualGarbageBytes = getGarbageBytes();
   }
 
-  void startWorkers() {
-    for (int worker = 0; worker < WORKER_COUNT; worker++) {
-      context.scheduleStep(StoreContext.STEP_DELAY_NANOS, () -> compactNextLog(0));
-    }
+  /**
+   * Trimmed records stop counting at once, so appends need not wait until their space is reclaimed.
+   */
+  boolean isFull() {
+    long usedBytes = getUsedBytesWithoutPass();
+    return usedBytes >= policy.getHardLimitBytes()
+        || Math.min(usedBytes, context.table().getLiveBytes() + residualGarbageBytes)
+            >= policy.getSoftLimitBytes();
   }
 
-  /** {@code loadCount} counts this worker's loads since it last paused. */
-  private void compactNextLog(int loadCount) {
-    for (int count = 0; count < STEP_LOG_COUNT; count++) {
-      if (!logs.hasNext()) {
-        if (--activeWorkerCount == 0) {
-          onComplete.run();
-        }
-        return;
-      }
-      IndexedLog log = logs.next();
-      if (findFirstOverlap(log) < log.getExtentCount()) {
-        compactLog(log, loadCount);
-        return;
-      }
-      onLogComplete.accept(log);
-    }
-    context.scheduleStep(StoreContext.STEP_DELAY_NANOS, () -> compactNextLog(0));
+  /** Returns the used space without the output of the current pass, which has its own reserve. */
+  private long getUsedBytesWithoutPass() {
+    long outputBytes =
+        passStartOffset < 0 ? 0 : context.streams().archive().getEndOffset() - passStartOffset;
+    return context.streams().getUsedBytes() - outputBytes;
   }
 
-  private int findFirstOverlap(IndexedLog log) {
-    int position = 0;
-    while (position < log.getExtentCount()
-        && !log.needsRelocation(log.getExtent(position), prefix)) {
-      position++;
-    }
-    return position;
+  private long getGarbageBytes() {
+    return Math.max(0, context.streams().getUsedBytes() - context.table().getLiveBytes());
   }
 
-  private void compactLog(IndexedLog log, int loadCount) {
-    if (loadCount >= STEP_LOAD_COUNT) {
-      context.scheduleStep(StoreContext.STEP_DELAY_NANOS, () -> compactLog(log, 0));
-      return;
-    }
-    int position = findFirstOverlap(log);
-    if (position == log.getExtentCount()) {
-      context.writer().foldIndex(log);
-      onLogComplete.accept(log);
-      compactNextLog(loadCount);
-      return;
-    }
-    long startIndex = log.getExtent(position).firstIndex();
-    long endIndex = startIndex;
-    for (long bytes = 0; position < log.getExtentCount() && bytes < READ_BYTES; position++) {
-      Extent extent = log.getExtent(position);
-      if (extent.firstIndex() != endIndex || !log.needsRelocation(extent, prefix)) {
-
-        break;
-      }
-      if (extent.isNode()) {
-        unfoldNode(log, extent, loadCount);
-        return;
-      }
-      endIndex = extent.endIndex();
-      bytes += extent.getRecordBytes();
-    }
-    new RecordRead(
-            loader,
-            context.damageHandler(),
-            log,
-            startIndex,
-            endIndex,
-            2 * READ_BYTES,
-            records -> relocateRecords(log, records, loadCount))
-        .startRound();
+  /** Returns the files that a checkpoint that starts now may release. */
+  Victims getEmptiedFiles() {
+    return emptiedFiles;
   }
 
-  /** Replaces {@code node} in the index root with its children. */
-  private void unfoldNode(IndexedLog log, Extent node, int loadCount) {
-    loader.loadExtents(
-        List.of(node),
-        result -> {
-          // The node may have been clipped or discarded during the load.
-          int position = log.findPosition(node.firstIndex());
-          Extent current = position < log.getExtentCount() ? log.getExtent(position) : null;
-          if (current != null
-              && current.offset() == node.offset()
-              && current.stream() == node.stream()) {
-            replaceWithChildren(log, current, result);
-          }
-          loader.releaseContent(result.content());
-          compactLog(log, loadCount + 1);
-        });
+  /** Reports that a checkpoint has released {@link #getEmptiedFiles}. */
+  void handleRelease() {
+    emptiedFiles = Victims.NONE;
+    passStartOffset = -1;
+    residualGarbageBytes = Math.min(residualGarbageBytes, getGarbageBytes());
   }
 
-  private void replaceWithChildren(IndexedLog log, Extent node, ExtentLoader.Result result) {
-    Disk.ReadFailure failure = result.findFailure(0, node);
-    if (failure != null) {
-      context.damageHandler().handleUnreadable(log, node, failure);
-      return;
-    }
-    if (log.clearUnreadable(node.firstIndex(), node.endIndex())) {
-      context.damageHandler().handleReadable(log);
-    }
-    try {
-      for (Extent child :
-          ExtentCodec.decodeNode(log.getId(), node, Unpooled.wrappedBuffer(result.content()))) {
-        context.table().putExtent(log, child);
-      }
-    } catch (MalformedDataException e) {
-      context.damageHandler().handleDamage(log, node.firstIndex(), node.endIndex());
-    }
-  }
-
-  private void relocateRecords(IndexedLog log, RecordBatch records, int loadCount) {
-    context.writer().relocateRecords(log, records);
-    DataStream archive = context.streams().archive();
-    if (archive.getEndOffset() - archive.getDurableOffset() >= FLUSH_BYTES) {
-      archive.flush(() -> compactLog(log, STEP_LOAD_COUNT));
+  /**
+   * Runs one pass if it is worthwhile, then {@code onComplete}. {@link #getEmptiedFiles} must be
+   * empty.
+   *
+   * @param isJournalStalled true if the oldest journal files are not being trimmed
+   */
+  void compactFiles(Checkpointer.Result checkpoint, boolean isJournalStalled, Runnable onComplete) {
+    long usedBytes = context.streams().getUsedBytes();
+    long targetBytes =
+        policy.computeTargetBytes(
+            checkpoint.journal().getGarbageBytes() + checkpoint.archive().getGarbageBytes(),
+            checkpoint.journal().getLiveBytes() + checkpoint.archive().getLiveBytes(),
+            usedBytes);
+    if (targetBytes == 0) {
+      Victims sparseFiles =
+          checkpoint
+              .journal()
+              .selectRange(
+                  Victims.SPARSE_GARBAGE_SHARE, Long.MAX_VALUE, policy.getMaxPassBytes(usedBytes));
+      boolean isWorthwhile =
+          isJournalStalled && sparseFiles.garbageBytes() >= policy.getMinSparseBytes();
+      startPass(checkpoint, isWorthwhile ? sparseFiles : Victims.NONE, onComplete);
     } else {
-      compactLog(log, loadCount + 1);
+      long passTargetBytes = Math.max(targetBytes, policy.getMinPassGainBytes());
+      measureArchive(
+          checkpoint.archive(),
+          () -> startPass(checkpoint, selectVictims(checkpoint, passTargetBytes), onComplete));
+    }
+  }
+
+  /** Scans the index only if much of the archive's garbage has not been located. */
+  private void measureArchive(StreamUsage usage, Runnable onMeasured) {
+    long[] fileNumbers = usage.listMovableFiles();
+    archiveLiveBytes.keySet().removeIf(number -> Arrays.binarySearch(fileNumbers, number) < 0);
+    long locatedBytes =
+        archiveLiveBytes.values().stream().mapToLong(bytes -> fileBytes - bytes).sum();
+    long discardedBytes = context.table().getDiscardedBytes();
+    long unlocatedBytes =
+        Math.min(usage.getGarbageBytes() - locatedBytes, discardedBytes - scanDiscardedBytes);
+    if (unlocatedBytes
+        < Math.max(policy.getMinPassGainBytes(), (long) fileNumbers.length * fileBytes / 64)) {
+      onMeasured.run();
+      return;
+    }
+    scanDiscardedBytes = discardedBytes;
+    new LivenessScan(context, fileNumbers)
+        .startScan(
+            result -> {
+              archiveLiveBytes = result;
+              onMeasured.run();
+            });
+  }
+
+  private Victims selectVictims(Checkpointer.Result checkpoint, long targetBytes) {
+    long maxLiveBytes = policy.getMaxPassBytes(context.streams().getUsedBytes());
+    List<Victims> candidates = new ArrayList<>();
+    candidates.add(
+        Victims.selectArchiveFiles(archiveLiveBytes, fileBytes, targetBytes, maxLiveBytes));
+    for (double share : GARBAGE_SHARES) {
+      candidates.add(checkpoint.journal().selectRange(share, targetBytes, maxLiveBytes));
+    }
+    // A pass visits every log and needs a checkpoint, so a small one is not free even if it moves
+    // nothing.
+    double fixedCostBytes = policy.getMinPassGainBytes() + targetBytes / 4.0;
+    return candidates.stream()
+        .filter(victims -> victims.garbageBytes() >= policy.getMinPassGainBytes())
+        .max(
+            Comparator.comparingDouble(
+                victims -> victims.garbageBytes() / (victims.liveBytes() + fixedCostBytes)))
+        .orElse(Victims.NONE);
+  }
+
+  private void startPass(Checkpointer.Result checkpoint, Victims victims, Runnable onComplete) {
+    if (victims.isEmpty()) {
+      long unmeasuredBytes = context.table().getDiscardedBytes() - checkpoint.discardedBytes();
+      residualGarbageBytes = Math.max(0, getGarbageBytes() - unmeasuredBytes);
+      if (context.streams().getUsedBytes() < policy.getNearlyFullBytes()) {
+        // The rest was tolerated, and can be reclaimed when space is short.
+        residualGarbageBytes =
+            Math.min(
+                residualGarbageBytes,
+                (long) (Victims.MIN_GARBAGE_SHARE * context.streams().getUsedBytes()));
+      }
+      onComplete.run();
+      return;
+    }
+    passStartOffset = context.streams().archive().getEndOffset();
+    Consumer<Relocation.Outcome> finishPass =
+        outcome -> {
+          emptiedFiles =
+              outcome.isOutOfSpace()
+                  ? Victims.NONE
+                  : victims.excludeExtents(outcome.unreadableExtents(), fileBytes);
+          if (emptiedFiles.isEmpty()) {
+            handleRelease();
+          }
+          onComplete.run();
+        };
+    long[] fileNumbers = victims.fileNumbers();
+    long startOffset = fileNumbers[0] * fileBytes;
+    long endOffset = (fileNumbers[fileNumbers.length - 1] + 1) * fileBytes;
+    List<IndexedLog> logs = context.table().listLogs();
+    LongSupplier maxUsedBytes = () -> policy.getCompactionLimitBytes() + 2L * fileBytes;
+    if (victims.stream() == StreamId.JOURNAL
+        && SequentialRelocation.isDense(
+            endOffset - startOffset, checkpoint.journal().estimateChunkCount(victims))) {
+      long bufferBytes = SequentialRelocation.getDefaultBufferBytes(context.settings());
+      new SequentialRelocation(context, logs, bufferBytes, maxUsedBytes, finishPass)
+          .relocateRange(startOffset, endOffset);
+    } else {
+      StreamRanges ranges = StreamRanges.ofFiles(victims.stream(), fileNumbers, fileBytes);
+      new Relocation(context, context.reader(), logs, () -> ranges, maxUsedBytes)
+          .startRelocation(finishPass);
     }
   }
 }

@@ -2,6 +2,7 @@ package io.puffinwal.storage.engine;
 
 import io.puffinwal.storage.disk.Disk;
 import io.puffinwal.storage.index.Extent;
+import io.puffinwal.storage.stream.FilePool;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
@@ -13,13 +14,15 @@ final class DamageTracker implements DamageHandler {
   private static final Logger LOGGER = LoggerFactory.getLogger(DamageTracker.class);
 
   private final LogTable table;
+  private final FilePool pool;
   private final SequencedSet<IndexedLog> changedLogs = new LinkedHashSet<>();
   private Runnable onFirstChange = () -> {};
   private String lastCause = "";
   private long damagedRecordCount;
   private long loggedRecordCount;
 
-  DamageTracker(LogTable table) {
+  DamageTracker(LogTable table, FilePool pool) {
+    this.pool = pool;
     this.table = table;
   }
 
@@ -58,6 +61,7 @@ final class DamageTracker implements DamageHandler {
     String cause = "file=%s cause=%s".formatted(failure.read().fileName(), failure.cause());
     recordLoss(log, extent.firstIndex(), extent.endIndex(), cause);
     log.markUnreadable(extent);
+    pool.markDefective(failure.read().fileName());
   }
 
   @Override

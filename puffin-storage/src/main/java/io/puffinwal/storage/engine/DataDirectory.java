@@ -1,6 +1,5 @@
 package io.puffinwal.storage.engine;
 
-import io.puffinwal.protocol.text.Units;
 import io.puffinwal.runtime.EventLoop;
 import io.puffinwal.storage.InspectionReport;
 import io.puffinwal.storage.StoreSettings;
@@ -11,13 +10,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.UUID;
-import java.util.stream.Stream;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Blocking operations on a store in the file system. Each fails if the directory is in use. */
 public final class DataDirectory {
-  private static final Logger LOGGER = LoggerFactory.getLogger(DataDirectory.class);
 
   private DataDirectory() {}
 
@@ -35,38 +30,11 @@ public final class DataDirectory {
     }
   }
 
-  /**
-   * See {@link JournalStore#open}. Lowers the capacity to what the file system can hold now,
-   * because a full store refuses appends and recovers, whereas a failed write stops the node.
-   */
+  /** See {@link JournalStore#open}. */
   public static JournalStore open(Path directory, EventLoop loop, StoreSettings settings)
       throws IOException {
     requireFormatted(directory);
-    StoreSettings limitedSettings = limitCapacity(directory, settings);
-    return JournalStore.open(FileDisk.open(directory, loop), loop, limitedSettings);
-  }
-
-  private static StoreSettings limitCapacity(Path directory, StoreSettings settings)
-      throws IOException {
-    long availableBytes = Files.getFileStore(directory).getUsableSpace();
-    try (Stream<Path> files = Files.list(directory)) {
-      for (Path file : files.toList()) {
-        availableBytes += Files.size(file);
-      }
-    }
-    long capacityBytes =
-        Math.max(
-            availableBytes - availableBytes / 50,
-            (long) StoreSettings.MIN_FILE_COUNT * settings.fileBytes());
-    if (capacityBytes >= settings.capacityBytes()) {
-      return settings;
-    }
-    LOGGER.warn(
-        "File system is too small for capacity={}: path={}. Using capacity={}.",
-        Units.formatByteSize(settings.capacityBytes()),
-        directory,
-        Units.formatByteSize(capacityBytes));
-    return settings.withCapacityBytes(capacityBytes);
+    return JournalStore.open(FileDisk.open(directory, loop), loop, settings);
   }
 
   /** Verifies the checksums of all state, index nodes and records. */

@@ -6,10 +6,8 @@ import io.puffinwal.storage.disk.FileDisk;
 import io.puffinwal.storage.journal.ManifestFiles;
 import io.puffinwal.storage.journal.NodeMetadataFiles;
 import io.puffinwal.storage.stream.FilePool;
-import io.puffinwal.storage.stream.StreamId;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -103,7 +101,6 @@ final class FileMonitor {
     return fileName.equals(FileDisk.LOCK_FILE)
         || ManifestFiles.FILE_NAMES.contains(fileName)
         || NodeMetadataFiles.FILE_NAMES.contains(fileName)
-        || fileName.startsWith(FilePool.FREE_PREFIX)
-        || Arrays.stream(StreamId.values()).anyMatch(id -> id.parseFileNumber(fileName) >= 0);
+        || FilePool.isDataFile(fileName);
   }
 }

@@ -6,20 +6,18 @@ import io.puffinwal.protocol.MalformedDataException;
 import io.puffinwal.storage.disk.Disk;
 import io.puffinwal.storage.index.Extent;
 import io.puffinwal.storage.index.ExtentCodec;
-import io.puffinwal.storage.stream.DataStream;
+import io.puffinwal.storage.index.StreamRanges;
 import io.puffinwal.storage.stream.StreamId;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Executor;
 
 /**
- * Verifies the records and index nodes in missing, truncated or suspect files. It descends only
- * into nodes that span such a file; a partly trimmed node may span a released one and need nothing
- * in it.
+ * Verifies the records and index nodes in suspect files. It descends only into nodes that span such
+ * a file.
  */
 final class FileVerifier {
   private static final int STEP_EXTENT_COUNT = 256;
@@ -34,9 +32,8 @@ final class FileVerifier {
   private final DamageHandler damageHandler;
   private final Executor nextStep;
   private final Iterator<IndexedLog> logs;
-  private final int fileBytes;
-  private final long[] trustedJournalFiles;
-  private final long[] trustedArchiveFiles;
+  private final StreamRanges suspectJournalFiles;
+  private final StreamRanges suspectArchiveFiles;
   private final ArrayDeque<Item> pendingItems = new ArrayDeque<>();
   private final Runnable onComplete;
 
@@ -52,9 +49,9 @@ final class FileVerifier {
     this.nextStep = nextStep;
     this.onComplete = onComplete;
     logs = context.table().listLogs().iterator();
-    fileBytes = context.settings().fileBytes();
-    trustedJournalFiles = listTrustedFiles(context.streams().journal(), suspectFiles);
-    trustedArchiveFiles = listTrustedFiles(context.streams().archive(), suspectFiles);
+    int fileBytes = context.settings().fileBytes();
+    suspectJournalFiles = selectFiles(StreamId.JOURNAL, suspectFiles, fileBytes);
+    suspectArchiveFiles = selectFiles(StreamId.ARCHIVE, suspectFiles, fileBytes);
   }
 
   /** Verifies a store that nothing else uses yet. {@code loader} must block. */
@@ -75,21 +72,18 @@ final class FileVerifier {
         .loadNextItems();
   }
 
-  private static long[] listTrustedFiles(DataStream stream, Set<String> suspectFiles) {
-    return stream
-        .listCompleteFiles()
-        .filter(number -> !suspectFiles.contains(stream.getId().getFileName(number)))
-        .toArray();
+  private static StreamRanges selectFiles(StreamId stream, Set<String> fileNames, int fileBytes) {
+    long[] numbers =
+        fileNames.stream()
+            .mapToLong(stream::parseFileNumber)
+            .filter(number -> number >= 0)
+            .sorted()
+            .toArray();
+    return StreamRanges.ofFiles(stream, numbers, fileBytes);
   }
 
   private void addUnlessTrusted(IndexedLog log, Extent extent) {
-    long[] trusted =
-        extent.stream() == StreamId.JOURNAL ? trustedJournalFiles : trustedArchiveFiles;
-    long firstFile = extent.getLowOffset() / fileBytes;
-    long lastFile = (extent.offset() + extent.length() - 1) / fileBytes;
-    int firstPosition = Arrays.binarySearch(trusted, firstFile);
-    if (firstPosition < 0
-        || Arrays.binarySearch(trusted, lastFile) - firstPosition != lastFile - firstFile) {
+    if (suspectJournalFiles.overlaps(extent) || suspectArchiveFiles.overlaps(extent)) {
       pendingItems.push(new Item(log, extent));
     }
   }
@@ -117,7 +111,7 @@ final class FileVerifier {
         items.stream().map(Item::extent).toList(), result -> verifyItems(items, result));
   }
 
-  private void verifyItems(List<Item> items, ExtentLoader.Result result) {
+  private void verifyItems(List<Item> items, LoadedExtents result) {
     int offset = 0;
     for (Item item : items) {
       Extent extent = item.extent();

@@ -6,7 +6,6 @@ import io.puffinwal.protocol.ReplicaState;
 import io.puffinwal.storage.StoredLog;
 import io.puffinwal.storage.index.Extent;
 import io.puffinwal.storage.index.ExtentList;
-import io.puffinwal.storage.index.StreamPrefix;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +31,15 @@ final class IndexedLog extends ExtentList implements StoredLog {
 
   /** Changes whenever stored records are discarded or replaced. */
   int removalCount;
+
+  /**
+   * Changes unless every index keeps its record or is trimmed. While it is unchanged, a copy of the
+   * records that was made meanwhile may replace them.
+   */
+  int rewriteCount;
+
+  /** Prevents folds, because a new node would keep a reference to the records' old location. */
+  boolean isRelocating;
 
   /** The number of extents added since the last fold. */
   int unfoldedCount;
@@ -133,13 +141,8 @@ final class IndexedLog extends ExtentList implements StoredLog {
         .clipTo(startIndex, Long.MAX_VALUE);
   }
 
-  /**
-   * Returns true if {@code extent} depends on {@code prefix} and any part of it may be readable.
-   */
-  boolean needsRelocation(Extent extent, StreamPrefix prefix) {
-    return prefix.overlaps(extent)
-        && (unreadableExtents == null
-            || unreadableExtents.findMissingIndex(extent.firstIndex()) < extent.endIndex());
+  long getTrimIndex() {
+    return trimIndex;
   }
 
   void markUnreadable(Extent extent) {

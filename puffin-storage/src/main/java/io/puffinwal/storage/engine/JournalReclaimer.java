@@ -2,6 +2,7 @@ package io.puffinwal.storage.engine;
 
 import io.puffinwal.storage.stream.DataStream;
 import java.util.List;
+import java.util.function.LongConsumer;
 
 /**
  * Releases the journal's oldest files between checkpoints, once their records have been trimmed. It
@@ -14,7 +15,8 @@ import java.util.List;
  *   <li>A sweep has passed it. A node follows its chunks, so no live record needs a node in it.
  *   <li>The writes up to the end of that sweep are durable, so a restart repeats their trims.
  *   <li>It precedes the checkpoint in both manifests, so a restart does not replay it.
- *   <li>That checkpoint includes all relocations, which are not journaled.
+ *   <li>That checkpoint includes all relocations up to the end of that sweep, which are not
+ *       journaled.
  * </ol>
  */
 final class JournalReclaimer {
@@ -51,8 +53,17 @@ final class JournalReclaimer {
   /** Conditions 1 and 2 hold below this offset. */
   private long trimmedOffset;
 
-  /** Conditions 3 and 4 hold below this offset. */
+  /** The relocation count when {@link #trimmedOffset} was set. */
+  private long sweptRelocationCount;
+
+  /** Condition 3 holds below this offset. */
   private long checkpointOffset = NO_CHECKPOINT;
+
+  /** Conditions 1, 2 and 4 hold below this offset. */
+  private long releasableOffset;
+
+  /** The relocation count when the last complete checkpoint started. */
+  private long checkpointRelocationCount;
 
   JournalReclaimer(StoreContext context) {
     this.context = context;
@@ -64,15 +75,16 @@ final class JournalReclaimer {
     sweptEndOffset = stream.getEndOffset();
   }
 
-  /** Reports a complete checkpoint that started at {@code startOffset}, after every relocation. */
-  void handleCheckpoint(long startOffset) {
-    checkpointOffset = startOffset;
-    releaseFiles();
-  }
-
-  /** Must precede a relocation. No file is released until the next {@link #handleCheckpoint}. */
-  void suspendReleases() {
-    checkpointOffset = NO_CHECKPOINT;
+  /** Reports the start of a checkpoint. The result takes its start offset once it is complete. */
+  LongConsumer trackCheckpoint() {
+    long initialTrimmedOffset = trimmedOffset;
+    long relocationCount = table.getRelocationCount();
+    return startOffset -> {
+      checkpointOffset = startOffset;
+      checkpointRelocationCount = relocationCount;
+      releasableOffset = Math.max(releasableOffset, initialTrimmedOffset);
+      releaseFiles();
+    };
   }
 
   /** Returns the journal bytes that hold no record and are kept only for a restart to replay. */
@@ -172,6 +184,7 @@ final class JournalReclaimer {
 
   private void finishSweep() {
     trimmedOffset = watermarks.removeFirst().offset;
+    sweptRelocationCount = table.getRelocationCount();
     sweptEndOffset = stream.getEndOffset();
     remainingSlotCount = Integer.MAX_VALUE;
     releaseFiles();
@@ -179,7 +192,10 @@ final class JournalReclaimer {
   }
 
   private void releaseFiles() {
-    for (long fileNumber : stream.listFilesBelow(Math.min(trimmedOffset, checkpointOffset))) {
+    if (sweptRelocationCount <= checkpointRelocationCount) {
+      releasableOffset = trimmedOffset;
+    }
+    for (long fileNumber : stream.listFilesBelow(Math.min(releasableOffset, checkpointOffset))) {
       stream.releaseFile(fileNumber);
     }
   }

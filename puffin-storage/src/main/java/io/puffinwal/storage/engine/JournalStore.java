@@ -44,6 +44,8 @@ public final class JournalStore implements LogStore, AutoCloseable {
   private final JournalWriter journal;
   private final LogUpdater writer;
   private final StoreContext context;
+  private final SpacePolicy policy;
+  private final VolumeMonitor volumeMonitor;
   private final Maintenance maintenance;
   private final ExtentLoader tailLoader;
   private final ExtentLoader bulkLoader;
@@ -62,10 +64,22 @@ public final class JournalStore implements LogStore, AutoCloseable {
         new JournalWriter(
             loop, streams.journal(), getManifest().salt(), recovery.scan(), this::handleDurable);
     writer = new LogUpdater(table, streams, journal, settings);
-    damage = new DamageTracker(table);
-    context = new StoreContext(loop, settings, latch, table, streams, journal, writer, damage);
-    maintenance =
-        new Maintenance(context, recovery.manifestFiles(), createLoader(IoClass.MAINTENANCE, true));
+    damage = new DamageTracker(table, streams.pool());
+    context =
+        new StoreContext(
+            loop,
+            settings,
+            latch,
+            table,
+            streams,
+            journal,
+            writer,
+            damage,
+            new ExtentReader(disk, streams),
+            new TaskRunner(loop, disk, latch));
+    policy = new SpacePolicy(settings, streams.pool());
+    volumeMonitor = new VolumeMonitor(context, disk, policy);
+    maintenance = new Maintenance(context, recovery.manifestFiles(), policy);
     tailLoader = createLoader(IoClass.TAIL, true);
     bulkLoader = createLoader(IoClass.BULK, true);
     ExtentLoader uncachedLoader = createLoader(IoClass.MAINTENANCE, false);
@@ -183,6 +197,7 @@ public final class JournalStore implements LogStore, AutoCloseable {
               .formatted(incarnation, getDurableMark()));
     }
     isWritable = true;
+    volumeMonitor.applyLimits();
     // This flush writes nothing, but creates the file of the first batch.
     streams
         .journal()
@@ -273,6 +288,11 @@ public final class JournalStore implements LogStore, AutoCloseable {
   }
 
   @Override
+  public boolean isReserveExhausted() {
+    return streams.getUsedBytes() >= policy.getCompactionLimitBytes();
+  }
+
+  @Override
   public void probeDisk() {
     journal.openBatch();
   }
@@ -286,7 +306,7 @@ public final class JournalStore implements LogStore, AutoCloseable {
   public StoreStatistics getStatistics() {
     WriteTimer.Timings timings = disk.getJournalTimings();
     return new StoreStatistics(
-        context.settings().capacityBytes(),
+        policy.getCapacityBytes(),
         streams.getUsedBytes(),
         table.getLiveBytes(),
         streams.journal().getWrittenBytes() + streams.archive().getWrittenBytes(),

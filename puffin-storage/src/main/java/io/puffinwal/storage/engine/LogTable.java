@@ -17,6 +17,7 @@ final class LogTable {
   private long nextLogNumber;
   private long liveBytes;
   private long discardedBytes;
+  private long relocationCount;
 
   long getLiveBytes() {
     return liveBytes;
@@ -80,11 +81,15 @@ final class LogTable {
 
   /** Sets the state and discards the records outside it. */
   void setState(IndexedLog log, ReplicaState state) {
+    if (state.trimIndex() < log.getTrimIndex()) {
+      log.rewriteCount++;
+    }
     log.setState(state);
-    discardRecords(log, 0, state.trimIndex());
+    removeRecords(log, 0, state.trimIndex());
     discardRecords(log, state.isDeleted() ? 0 : state.position().end(), Long.MAX_VALUE);
   }
 
+  /** The records of {@code extent} must equal those that it replaces. */
   void putExtent(IndexedLog log, Extent extent) {
     liveBytes += extent.getRecordBytes();
     log.unfoldedCount++;
@@ -92,13 +97,31 @@ final class LogTable {
     log.clearUnreadable(extent.firstIndex(), extent.endIndex());
   }
 
+  /** Like {@link #putExtent}, for a change that is not journaled and only a checkpoint records. */
+  void putRelocatedExtent(IndexedLog log, Extent extent) {
+    relocationCount++;
+    putExtent(log, extent);
+  }
+
+  long getRelocationCount() {
+    return relocationCount;
+  }
+
+  /** Discards records whose indexes may be written again. */
   void discardRecords(IndexedLog log, long startIndex, long endIndex) {
+    if (removeRecords(log, startIndex, endIndex) > 0) {
+      log.rewriteCount++;
+    }
+  }
+
+  private long removeRecords(IndexedLog log, long startIndex, long endIndex) {
     long removedBytes = log.removeRange(startIndex, endIndex);
     recordRemoval(log, removedBytes);
     if (removedBytes > 0) {
       discardedBytes += removedBytes;
       log.clearUnreadable(startIndex, endIndex);
     }
+    return removedBytes;
   }
 
   /** Accounts for a change of the size estimate. */

@@ -6,17 +6,16 @@ import io.puffinwal.protocol.ReplicaState;
 import io.puffinwal.storage.StoreSettings;
 import io.puffinwal.storage.index.Extent;
 import io.puffinwal.storage.index.NodeWriter;
-import io.puffinwal.storage.index.StreamPrefix;
 import io.puffinwal.storage.journal.JournalEntries;
 import io.puffinwal.storage.journal.JournalWriter;
 import io.puffinwal.storage.stream.DataStream;
 import io.puffinwal.storage.stream.StreamId;
 import io.puffinwal.storage.stream.Streams;
 
-/** Applies changes of logs to the log table and to the streams. */
+/** Applies changes of logs to the log table and to the journal. */
 final class LogUpdater {
   /** A read transfers whole chunks, and a damaged length field costs the rest of its chunk. */
-  private static final int MAX_CHUNK_BYTES = 64 << 10;
+  static final int MAX_CHUNK_BYTES = 64 << 10;
 
   /** Trades longer index paths for less memory. Also used for the nodes of a sparse log. */
   private static final int IDLE_FANOUT = 4;
@@ -25,7 +24,7 @@ final class LogUpdater {
    * Most logs get a chunk only now and then, and their roots are most of the index's memory. Each
    * such chunk is a disk request anyway, so a node per 8 adds little to a read.
    */
-  private static final int SPARSE_FANOUT = 8;
+  static final int SPARSE_FANOUT = 8;
 
   /** Few logs can have a mean distance between chunks below this. */
   private static final long MIN_SPARSE_SPACING_BYTES = 256 << 10;
@@ -36,10 +35,9 @@ final class LogUpdater {
   private final LogTable table;
   private final Streams streams;
   private final JournalWriter journal;
-  private final NodeWriter nodeWriter = new NodeWriter(this::openStream);
+  private final NodeWriter nodeWriter = new NodeWriter(StreamId.JOURNAL, this::openJournal);
   private final int fanout;
   private final boolean foldsSparseLogs;
-  private StreamPrefix compactingPrefix = StreamPrefix.EMPTY;
 
   LogUpdater(LogTable table, Streams streams, JournalWriter journal, StoreSettings settings) {
     this.table = table;
@@ -48,11 +46,6 @@ final class LogUpdater {
     fanout = settings.indexFanout();
     foldsSparseLogs =
         fanout > SPARSE_FANOUT && settings.capacityBytes() >= MIN_SPARSE_CAPACITY_BYTES;
-  }
-
-  /** Keeps the extents that depend on {@code prefix} out of new index nodes. */
-  void setCompactingPrefix(StreamPrefix prefix) {
-    compactingPrefix = prefix;
   }
 
   void writeRecords(IndexedLog log, ReplicaState state, RecordBatch records) {
@@ -64,7 +57,7 @@ final class LogUpdater {
     table.setState(log, state);
     JournalEntries.encodeState(journal.getEntries(), log.number, state);
     if (records.count() > 0 && !state.isDeleted() && !log.isMetadataLog) {
-      writeChunks(log, records.slice(state.trimIndex(), state.position().end()), StreamId.JOURNAL);
+      writeChunks(log, records.slice(state.trimIndex(), state.position().end()));
     }
     log.lastWriteOffset = journal.finishWrite();
   }
@@ -82,11 +75,6 @@ final class LogUpdater {
     journal.openBatch();
     JournalEntries.encodeSnapshot(
         journal.getEntries(), log.number, log.getId(), log.getState(), log);
-  }
-
-  /** Moves stored records to the archive. The next checkpoint makes the move durable. */
-  void relocateRecords(IndexedLog log, RecordBatch records) {
-    writeChunks(log, records, StreamId.ARCHIVE);
   }
 
   void foldIndex(IndexedLog log) {
@@ -113,13 +101,15 @@ final class LogUpdater {
   }
 
   private void foldIndex(IndexedLog log, int chunkFanout, int nodeFanout) {
+    if (log.isRelocating) {
+      return;
+    }
     log.unfoldedCount = 0;
-    table.adjustLiveBytes(
-        nodeWriter.foldExtents(log.getId(), log, chunkFanout, nodeFanout, compactingPrefix));
+    table.adjustLiveBytes(nodeWriter.foldExtents(log.getId(), log, chunkFanout, nodeFanout));
   }
 
-  private void writeChunks(IndexedLog log, RecordBatch records, StreamId streamId) {
-    DataStream stream = streams.getStream(streamId);
+  private void writeChunks(IndexedLog log, RecordBatch records) {
+    DataStream stream = streams.journal();
     ByteBuf data = records.data();
     int start = data.readerIndex();
     for (long index = records.firstIndex(); index < records.getEndIndex(); ) {
@@ -135,11 +125,9 @@ final class LogUpdater {
             && length + getRecordBytes(data, start + length) <= MAX_CHUNK_BYTES);
       }
       long offset = stream.appendBytes(data, start, length);
-      Extent chunk = Extent.ofChunk(index, count, streamId, offset, length);
+      Extent chunk = Extent.ofChunk(index, count, StreamId.JOURNAL, offset, length);
       table.putExtent(log, chunk);
-      if (streamId == StreamId.JOURNAL) {
-        JournalEntries.encodeChunk(journal.getEntries(), journal.openBatch(), chunk);
-      }
+      JournalEntries.encodeChunk(journal.getEntries(), journal.openBatch(), chunk);
       start += length;
       index += count;
     }
@@ -154,10 +142,8 @@ final class LogUpdater {
     return RecordBatch.RECORD_HEADER_BYTES + data.getInt(offset);
   }
 
-  private DataStream openStream(StreamId id) {
-    if (id == StreamId.JOURNAL) {
-      journal.openBatch();
-    }
-    return streams.getStream(id);
+  private DataStream openJournal() {
+    journal.openBatch();
+    return streams.journal();
   }
 }

@@ -1,8 +1,9 @@
 package io.puffinwal.storage.engine;
 
-import io.puffinwal.storage.index.StreamPrefix;
 import io.puffinwal.storage.journal.ManifestFiles;
 import io.puffinwal.storage.stream.DataStream;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** Starts checkpoints, sweeps and compaction passes, and prepares and deletes files. */
 final class Maintenance {
@@ -22,7 +23,7 @@ final class Maintenance {
 
   private final StoreContext context;
   private final ManifestFiles manifestFiles;
-  private final ExtentLoader loader;
+  private final Compactor compactor;
   private final SpacePolicy policy;
   private final JournalReclaimer reclaimer;
   private final DataStream journalStream;
@@ -30,6 +31,12 @@ final class Maintenance {
   private boolean isCheckpointing;
   private boolean isCheckpointRequested = true;
   private boolean isCompacting;
+
+  /** The last checkpoint, until the compactor has seen it. */
+  private Checkpointer.@Nullable Result unusedCheckpoint;
+
+  private long compactionArchiveOffset;
+  private boolean wasFullAtCheckpoint;
   private double limitShare = 1;
   private long checkpointWriteOffset;
   private long checkpointWriteCount;
@@ -46,18 +53,18 @@ final class Maintenance {
   /** The write offset of at least one checkpoint interval ago. */
   private long idleWriteOffset = -1;
 
-  Maintenance(StoreContext context, ManifestFiles manifestFiles, ExtentLoader loader) {
+  Maintenance(StoreContext context, ManifestFiles manifestFiles, SpacePolicy policy) {
     this.context = context;
     this.manifestFiles = manifestFiles;
-    this.loader = loader;
-    policy = new SpacePolicy(context.settings());
+    this.policy = policy;
+    compactor = new Compactor(context, policy);
     reclaimer = new JournalReclaimer(context);
     journalStream = context.streams().journal();
     initialJournalOffset = journalStream.getEndOffset();
   }
 
   boolean isFull() {
-    return context.streams().getUsedBytes() >= policy.getFullBytes();
+    return compactor.isFull();
   }
 
   void startTimer() {
@@ -79,8 +86,11 @@ final class Maintenance {
     long fileBytes = context.settings().fileBytes();
     // A node that has written little prepares little.
     long writtenBytes = journalStream.getEndOffset() - initialJournalOffset;
+    boolean isSpaceShort = context.streams().getUsedBytes() >= policy.getHardLimitBytes();
     journalStream.prepareFiles(
-        Math.min(fileBytes + 16 * writtenBytes, SpacePolicy.LOOKAHEAD_FILE_COUNT * fileBytes),
+        isSpaceShort
+            ? fileBytes
+            : Math.min(fileBytes + 16 * writtenBytes, SpacePolicy.LOOKAHEAD_FILE_COUNT * fileBytes),
         // Under load, preallocation doubles the disk traffic and raises the tail latency.
         !context.journal().isRateHigh() && peakTickBytes < MAX_PREALLOCATING_TICK_BYTES);
     if (!isCheckpointing && (isCheckpointRequested || isCheckpointDue())) {
@@ -89,13 +99,18 @@ final class Maintenance {
   }
 
   private boolean isCheckpointDue() {
-    double limitBytes = limitShare * policy.getCheckpointBytes(context.streams().getUsedBytes());
+    long usedBytes = context.streams().getUsedBytes();
+    double limitBytes = limitShare * policy.getCheckpointBytes(usedBytes);
     long discardedBytes = context.table().getDiscardedBytes() - checkpointDiscardedBytes;
     return context.journal().getWriteOffset() - checkpointWriteOffset >= limitBytes
         || context.journal().getWriteCount() - checkpointWriteCount
             >= limitShare * MAX_REPLAYED_WRITE_COUNT
         || reclaimer.getReplayOnlyBytes() >= limitShare * policy.getMaxReplayOnlyBytes()
-        || discardedBytes >= (isFull() ? context.settings().fileBytes() : limitBytes);
+        || discardedBytes
+            >= (usedBytes >= policy.getSoftLimitBytes()
+                ? context.settings().fileBytes()
+                : limitBytes)
+        || (isFull() && !wasFullAtCheckpoint);
   }
 
   private double drawLimitShare() {
@@ -121,10 +136,7 @@ final class Maintenance {
       isCheckpointRequested |= checkpointIdleWriteOffset < writeOffset;
     }
     reclaimer.handleTick();
-    if (!isCheckpointing && reclaimer.isStalled()) {
-      long usedBytes = context.streams().getUsedBytes();
-      startPass(policy.selectSparsePrefix(journalStream, usedBytes, limitShare), 0);
-    }
+    startCompaction();
     context.streams().pool().deleteExcessFile(2 * context.settings().checkpointBytes());
     startDueWork();
   }
@@ -137,46 +149,51 @@ final class Maintenance {
     checkpointWriteCount = context.journal().getWriteCount();
     checkpointDiscardedBytes = context.table().getDiscardedBytes();
     checkpointIdleWriteOffset = idleWriteOffset;
+    wasFullAtCheckpoint = isFull();
     boolean overlapsPass = isCompacting;
+    Victims emptiedFiles = compactor.getEmptiedFiles();
+    LongConsumer reportToReclaimer = reclaimer.trackCheckpoint();
     new Checkpointer(
             context,
             manifestFiles,
             idleWriteOffset,
             policy.getCheckpointSpreadBytes(context.streams().getUsedBytes()),
-            result -> finishCheckpoint(result, overlapsPass))
+            emptiedFiles,
+            isCompacting ? compactionArchiveOffset : context.streams().archive().getEndOffset(),
+            result -> {
+              reportToReclaimer.accept(result.startOffset());
+              if (!emptiedFiles.isEmpty()) {
+                compactor.handleRelease();
+              }
+              // Measurements that were taken during a pass still include the files that it empties.
+              unusedCheckpoint = overlapsPass ? null : result;
+              finishCheckpoint(result);
+            })
         .writeSnapshots();
   }
 
-  private void finishCheckpoint(Checkpointer.Result result, boolean overlapsPass) {
+  private void finishCheckpoint(Checkpointer.Result result) {
     isCheckpointing = false;
     policy.setSnapshotBytes(result.snapshotBytes());
-    // Measurements that were taken during a pass still include the prefix that it empties.
-    if (!overlapsPass) {
-      reclaimer.handleCheckpoint(result.startOffset());
-      long usedBytes = context.streams().getUsedBytes();
-      StreamPrefix prefix = policy.selectPrefix(result, usedBytes);
-      policy.measureSparseAge(result);
-      startPass(prefix, policy.selectReadAheadBytes(result, prefix, usedBytes));
-    }
+    startCompaction();
     // A large trim that followed its log's snapshot need not wait for a group commit or a tick.
-    if (isCheckpointDue()) {
-      startCheckpoint();
-    }
+    startDueWork();
   }
 
-  /** Does nothing if {@code prefix} is empty. No checkpoint or other pass may be running. */
-  private void startPass(StreamPrefix prefix, long readAheadBytes) {
-    if (!prefix.equals(StreamPrefix.EMPTY)) {
+  private void startCompaction() {
+    Checkpointer.Result checkpoint = unusedCheckpoint;
+    if (checkpoint != null && !isCompacting && !isCheckpointing) {
+      unusedCheckpoint = null;
       isCompacting = true;
-      policy.clearSparseAge();
-      reclaimer.suspendReleases();
-      new CompactionPass(context, loader, prefix, this::finishPass).startPass(readAheadBytes);
+      compactionArchiveOffset = context.streams().archive().getEndOffset();
+      compactor.compactFiles(checkpoint, reclaimer.isStalled(), this::finishCompaction);
     }
   }
 
-  private void finishPass() {
+  private void finishCompaction() {
     isCompacting = false;
-    // The next group commit or tick starts the checkpoint, which paces passes on an idle node.
-    isCheckpointRequested = true;
+    if (!compactor.getEmptiedFiles().isEmpty()) {
+      requestCheckpoint();
+    }
   }
 }

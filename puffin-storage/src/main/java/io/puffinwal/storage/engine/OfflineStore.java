@@ -32,8 +32,9 @@ public final class OfflineStore implements AutoCloseable {
   public OfflineStore(Disk disk) throws IOException {
     this.disk = disk;
     recovery = Recovery.readDirectory(disk);
-    damage = new DamageTracker(recovery.table());
+
     Streams streams = recovery.openStreams(disk, new FailureLatch(_ -> {}), 0);
+    damage = new DamageTracker(recovery.table(), streams.pool());
     loader =
         new ExtentLoader(streams, new BufferPool(), false, RetryingReader.createBlocking(disk));
     if (recovery.manifestFiles().hasDamagedCopy()) {

@@ -81,7 +81,7 @@ final class RecordRead {
     }
   }
 
-  private void expandNodes(List<Extent> extents, ExtentLoader.Result result) {
+  private void expandNodes(List<Extent> extents, LoadedExtents result) {
     byte[] content = result.content();
     isRoundStale = version != loader.getVersion(log);
     Plan plan = new Plan();
@@ -115,7 +115,7 @@ final class RecordRead {
     loadPlan(plan);
   }
 
-  private void collectRecords(List<Extent> chunks, ExtentLoader.Result result) {
+  private void collectRecords(List<Extent> chunks, LoadedExtents result) {
     isRoundStale = version != loader.getVersion(log);
     ByteBuf data = Unpooled.wrappedBuffer(result.content());
     RecordCollector collector = new RecordCollector(result.content());
@@ -137,7 +137,7 @@ final class RecordRead {
   /**
    * Returns true if the load of {@code extent} failed. The read ends when it reaches that extent.
    */
-  private boolean reportIfUnreadable(Extent extent, int offset, ExtentLoader.Result result) {
+  private boolean reportIfUnreadable(Extent extent, int offset, LoadedExtents result) {
     Disk.ReadFailure failure = result.findFailure(offset, extent);
     if (failure != null && !isRoundStale) {
       damageHandler.handleUnreadable(log, extent, failure);

@@ -18,11 +18,15 @@ import io.puffinwal.storage.stream.StreamId;
 import io.puffinwal.storage.stream.Streams;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -97,7 +101,10 @@ record Recovery(
         getArchiveEndOffset());
   }
 
-  /** Returns the names of the data files that may not hold what was written to them. Blocks. */
+  /**
+   * Returns the names of the data files that are missing or may not hold what was written to them.
+   * Blocks.
+   */
   Set<String> findSuspectFiles(Disk disk) {
     Set<String> fileNames = new TreeSet<>();
     scan.suspectFiles().forEach(number -> fileNames.add(StreamId.JOURNAL.getFileName(number)));
@@ -105,7 +112,41 @@ record Recovery(
         .forEach(number -> fileNames.add(StreamId.JOURNAL.getFileName(number)));
     FingerprintCheck.verifyFiles(disk, archiveFiles, fingerprints, getArchiveEndOffset())
         .forEach(number -> fileNames.add(StreamId.ARCHIVE.getFileName(number)));
+    addMissingFiles(journalFiles, scan.endOffset(), fileNames);
+    addMissingFiles(archiveFiles, getArchiveEndOffset(), fileNames);
     return fileNames;
+  }
+
+  /**
+   * A checkpoint lists every file that holds one of its records, so an absent file below the last
+   * listed one was released, even if an index node spans it. Without that list, any may be needed.
+   */
+  private void addMissingFiles(StreamFiles files, long endOffset, Set<String> fileNames) {
+    long[] listedNumbers =
+        fingerprints.stream()
+            .filter(entry -> entry.stream() == files.getId() && scan.gaps().isEmpty())
+            .mapToLong(entry -> entry.blockOffset() / files.getFileBytes())
+            .toArray();
+    long unlistedNumber =
+        Arrays.stream(listedNumbers)
+            .max()
+            .orElseGet(() -> findLowestOffset(files.getId()) / files.getFileBytes());
+    Stream.of(
+            Arrays.stream(listedNumbers),
+            files.getFileNumbers().longStream(),
+            LongStream.range(unlistedNumber, Math.ceilDiv(endOffset, files.getFileBytes())))
+        .flatMapToLong(numbers -> numbers)
+        .filter(number -> !files.isComplete(number))
+        .forEach(number -> fileNames.add(files.getId().getFileName(number)));
+  }
+
+  private long findLowestOffset(StreamId stream) {
+    return table.listLogs().stream()
+        .flatMap(log -> IntStream.range(0, log.getExtentCount()).mapToObj(log::getExtent))
+        .filter(extent -> extent.stream() == stream)
+        .mapToLong(Extent::getLowOffset)
+        .min()
+        .orElse(Long.MAX_VALUE);
   }
 
   private long getArchiveEndOffset() {

@@ -1,12 +1,20 @@
 package io.puffinwal.storage.engine;
 
 import io.puffinwal.storage.StoreSettings;
-import io.puffinwal.storage.index.StreamPrefix;
+import io.puffinwal.storage.journal.Manifest;
 import io.puffinwal.storage.journal.NodeMetadataFiles;
-import io.puffinwal.storage.stream.DataStream;
-import io.puffinwal.storage.stream.StreamId;
+import io.puffinwal.storage.stream.FilePool;
 
-/** Decides when the store is full, and what compaction empties next. */
+/**
+ * Divides the capacity. In ascending order of used space, its limits are:
+ *
+ * <ol>
+ *   <li>the soft limit, for live records and for garbage that is not worth reclaiming;
+ *   <li>the hard limit, up to which appends continue while garbage is being reclaimed;
+ *   <li>the compaction limit, for the output of a pass and for recovered tails;
+ *   <li>the capacity, for state changes, checkpoints, and prepared and partly used files.
+ * </ol>
+ */
 final class SpacePolicy {
   /** Journal files that are prepared before they are needed. */
   static final int LOOKAHEAD_FILE_COUNT = 3;
@@ -16,30 +24,22 @@ final class SpacePolicy {
   /** Space for the appends that arrive during a compaction pass and the checkpoint after it. */
   private static final long MAX_HEADROOM_BYTES = 2L << 30;
 
-  private static final long MAX_READ_AHEAD_BYTES = 64 << 20;
-
-  /** Up to this distance between chunks, reading all bytes is faster than a request per chunk. */
-  private static final long MAX_SEQUENTIAL_SPACING_BYTES = 24 << 10;
-
-  /** A file is sparse if at most one part in this many is live. See journal/disk-footprint.md. */
-  private static final int SPARSE_FILE_DIVISOR = 32;
-
   private final StoreSettings settings;
+  private final FilePool pool;
+  private final long fileBytes;
 
-  /** The most that one compaction pass moves; this much is reserved for it. */
-  private final long maxPassBytes;
+  /** The manifests and the node metadata. */
+  private final long fixedBytes;
 
+  private long volumeBytes = Long.MAX_VALUE;
   private long snapshotBytes;
 
-  /** The distance from the journal's end beyond which the last checkpoint found sparse files. */
-  private long sparseAgeBytes;
-
-  /** The journal below has at most {@link #maxPassBytes} of records; 0 if no file was sparse. */
-  private long maxSparseEndOffset;
-
-  SpacePolicy(StoreSettings settings) {
+  SpacePolicy(StoreSettings settings, FilePool pool) {
     this.settings = settings;
-    maxPassBytes = Math.max(settings.capacityBytes() / 12, 2L * settings.fileBytes());
+    this.pool = pool;
+    fileBytes = settings.fileBytes();
+    fixedBytes =
+        2L * (NodeMetadataFiles.getReservedBytes(settings.fileBytes()) + Manifest.SIZE_BYTES);
   }
 
   /** Sets the size of the last checkpoint. */
@@ -47,31 +47,79 @@ final class SpacePolicy {
     snapshotBytes = newSnapshotBytes;
   }
 
-  /** Returns the used bytes at which new records are refused. */
-  long getFullBytes() {
-    return getCompactionLimitBytes() - maxPassBytes;
+  /**
+   * Records the file system's free space at a time when the data files had {@code allocatedBytes}.
+   */
+  void setUsableBytes(long usableBytes, long allocatedBytes) {
+    long marginBytes = Math.min(usableBytes, (allocatedBytes + usableBytes) / 50);
+    volumeBytes = fixedBytes + allocatedBytes + usableBytes - marginBytes;
+  }
+
+  /** Returns the configured capacity, or what the file system can hold now if that is less. */
+  long getCapacityBytes() {
+    return Math.min(
+        settings.capacityBytes(),
+        pool.isCreationSuspended() ? fixedBytes + pool.getAllocatedBytes() : volumeBytes);
+  }
+
+  long getMaxDataFileBytes() {
+    return getCapacityBytes() - fixedBytes;
   }
 
   /**
-   * Leaves room for prepared and partly used files, node metadata, two checkpoints and state
-   * changes.
+   * Returns the free files that keep the used space below the compaction limit on a full volume.
    */
-  private long getCompactionLimitBytes() {
-    return settings.capacityBytes()
-        - (LOOKAHEAD_FILE_COUNT + 4L) * settings.fileBytes()
-        - 2L * NodeMetadataFiles.getReservedBytes(settings.fileBytes())
-        - 2 * snapshotBytes;
+  long getReserveBytes() {
+    return (LOOKAHEAD_FILE_COUNT + 5) * fileBytes + (3 * snapshotBytes & -fileBytes);
   }
 
-  boolean isNearlyFull(long usedBytes) {
-    return usedBytes >= getFullBytes() - settings.capacityBytes() / 16;
+  long getCompactionLimitBytes() {
+    return getMaxDataFileBytes() - (LOOKAHEAD_FILE_COUNT + 4) * fileBytes - 2 * snapshotBytes;
+  }
+
+  long getHardLimitBytes() {
+    return getCompactionLimitBytes() - getPassReserveBytes();
+  }
+
+  long getSoftLimitBytes() {
+    return getCompactionLimitBytes() - Math.max(getCapacityBytes() / 12, 2 * fileBytes);
+  }
+
+  /** Returns the used space from which any worthwhile garbage is reclaimed. */
+  long getNearlyFullBytes() {
+    return getSoftLimitBytes() - getCapacityBytes() / 16;
+  }
+
+  private long getPassReserveBytes() {
+    return Math.max(getCapacityBytes() / 24, 2 * fileBytes);
+  }
+
+  /**
+   * Returns the most that a pass may move, so that appends up to the hard limit leave room for it.
+   */
+  long getMaxPassBytes(long usedBytes) {
+    return Math.clamp(getCompactionLimitBytes() - usedBytes, fileBytes, getPassReserveBytes());
+  }
+
+  /** Returns the least gain that justifies a pass and its checkpoint. */
+  long getMinPassGainBytes() {
+    return fileBytes / 8 + 2 * snapshotBytes;
+  }
+
+  /**
+   * Returns the least size of sparse journal files that justifies a pass while space is plentiful.
+   */
+  long getMinSparseBytes() {
+    return Math.max(settings.checkpointBytes() / 2, 8 * snapshotBytes);
   }
 
   /** Returns how many bytes may be written or discarded before the next checkpoint. */
   long getCheckpointBytes(long usedBytes) {
-    return isNearlyFull(usedBytes)
-        ? Math.max(settings.checkpointBytes() / 4, 2 * snapshotBytes)
-        : Math.max(settings.checkpointBytes(), 8 * snapshotBytes);
+    if (usedBytes < getNearlyFullBytes()) {
+      return Math.max(settings.checkpointBytes(), 8 * snapshotBytes);
+    }
+    long spareBytes = Math.max(fileBytes, getCompactionLimitBytes() - usedBytes);
+    return Math.min(spareBytes, Math.max(settings.checkpointBytes() / 4, 2 * snapshotBytes));
   }
 
   /**
@@ -79,86 +127,30 @@ final class SpacePolicy {
    * them, and then costs at most 0.4% of what it releases.
    */
   long getMaxReplayOnlyBytes() {
-    return Math.max(4L * settings.fileBytes(), 256 * snapshotBytes);
+    return Math.max(4 * fileBytes, 256 * snapshotBytes);
   }
 
   /** Returns the writes over which a checkpoint is spread. Only its end releases space. */
   long getCheckpointSpreadBytes(long usedBytes) {
-    return Math.min(getCheckpointBytes(usedBytes) / 4, (getFullBytes() - usedBytes) / 64);
+    return Math.min(getCheckpointBytes(usedBytes) / 4, (getSoftLimitBytes() - usedBytes) / 64);
   }
 
   /**
-   * Returns the buffer size for reading {@code prefix} sequentially, or 0 to read only its live
-   * chunks. A sequential pass sorts only one buffer at a time, which makes later replay slower, so
-   * it is used only when space is short. See journal/compaction.md.
+   * Returns how much of {@code garbageBytes} the next pass should reclaim, which may be nothing.
    */
-  long selectReadAheadBytes(Checkpointer.Result checkpoint, StreamPrefix prefix, long usedBytes) {
-    StreamUsage usage =
-        prefix.stream() == StreamId.JOURNAL ? checkpoint.journal() : checkpoint.archive();
-    boolean isSequential =
-        usedBytes >= getFullBytes() * 2 / 3
-            && usage.estimateChunkSpacingBytes(prefix) <= MAX_SEQUENTIAL_SPACING_BYTES;
-    return isSequential ? Math.min(MAX_READ_AHEAD_BYTES, settings.capacityBytes() / 16) : 0;
-  }
-
-  /** Returns the garbage above which compaction starts. */
-  private long computeToleratedBytes(long liveBytes, long usedBytes) {
-    long minBytes = usedBytes / 32 + settings.fileBytes();
-    if (isNearlyFull(usedBytes)) {
-      return minBytes;
+  long computeTargetBytes(long garbageBytes, long liveBytes, long usedBytes) {
+    if (usedBytes >= getNearlyFullBytes()) {
+      return Math.min(garbageBytes, getCapacityBytes() / 12);
     }
-    long quarterBytes = settings.capacityBytes() / 4;
+    long quarterBytes = getCapacityBytes() / 4;
     long boundBytes = liveBytes * 2 / 5 + Math.min(quarterBytes, MAX_TOLERATED_GARBAGE_BYTES);
-    long spareBytes = getFullBytes() - liveBytes;
+    long spareBytes = getSoftLimitBytes() - liveBytes;
     long headroomBytes = Math.min(Math.min(quarterBytes, MAX_HEADROOM_BYTES), spareBytes * 2 / 3);
-    return Math.min(boundBytes, Math.max(minBytes, spareBytes - headroomBytes));
-  }
-
-  /** Returns the prefix to compact after {@code checkpoint}, which may be empty. */
-  StreamPrefix selectPrefix(Checkpointer.Result checkpoint, long usedBytes) {
-    long journalGarbageBytes = checkpoint.journal().getGarbageBytes();
-    long archiveGarbageBytes = checkpoint.archive().getGarbageBytes();
-    long liveBytes = checkpoint.journal().getLiveBytes() + checkpoint.archive().getLiveBytes();
-    long toleratedBytes = computeToleratedBytes(liveBytes, usedBytes);
-    long garbageBytes = journalGarbageBytes + archiveGarbageBytes;
-    if (garbageBytes <= toleratedBytes) {
-      return StreamPrefix.EMPTY;
-    }
-    StreamUsage usage =
-        journalGarbageBytes >= archiveGarbageBytes ? checkpoint.journal() : checkpoint.archive();
-    // The newer half of the garbage lies among records that are likely to be trimmed soon.
-    return usage.selectPrefix(
-        Math.min(garbageBytes - toleratedBytes * 3 / 4, usage.getGarbageBytes() / 2),
-        Math.min(maxPassBytes, getCompactionLimitBytes() - usedBytes));
-  }
-
-  /** Records the age at which {@code checkpoint} found the journal's files to be sparse. */
-  void measureSparseAge(Checkpointer.Result checkpoint) {
-    StreamUsage usage = checkpoint.journal();
-    long endOffset = usage.findSparseEndOffset(settings.fileBytes() / SPARSE_FILE_DIVISOR);
-    sparseAgeBytes = checkpoint.startOffset() - endOffset;
-    maxSparseEndOffset =
-        endOffset == 0 ? 0 : usage.selectPrefix(Long.MAX_VALUE, maxPassBytes).endOffset();
-  }
-
-  /** Must precede a pass, which outdates the measurement. */
-  void clearSparseAge() {
-    maxSparseEndOffset = 0;
-  }
-
-  /**
-   * Returns the journal files that have passed the sparse age, if they are enough to justify a pass
-   * and its checkpoint, or else an empty prefix.
-   *
-   * @param limitShare scales the minimum size, so that replicas do not compact together
-   */
-  StreamPrefix selectSparsePrefix(DataStream journal, long usedBytes, double limitShare) {
-    long endOffset =
-        Math.min(
-            maxSparseEndOffset, (journal.getEndOffset() - sparseAgeBytes) & -settings.fileBytes());
-    long minBytes = Math.max(settings.checkpointBytes() * 3 / 4, 8 * snapshotBytes);
-    return endOffset - journal.getStartOffset() < limitShare * minBytes || isNearlyFull(usedBytes)
-        ? StreamPrefix.EMPTY
-        : new StreamPrefix(StreamId.JOURNAL, endOffset);
+    long toleratedBytes =
+        Math.min(boundBytes, Math.max(usedBytes / 32 + fileBytes, spareBytes - headroomBytes));
+    // The denser half of the garbage lies among records that are likely to be trimmed soon.
+    return garbageBytes <= toleratedBytes
+        ? 0
+        : Math.min(garbageBytes - toleratedBytes * 3 / 4, garbageBytes / 2);
   }
 }

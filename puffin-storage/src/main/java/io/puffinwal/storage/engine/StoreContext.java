@@ -1,10 +1,15 @@
 package io.puffinwal.storage.engine;
 
 import io.puffinwal.runtime.EventLoop;
+import io.puffinwal.runtime.SchedulingGroup;
 import io.puffinwal.storage.StoreSettings;
 import io.puffinwal.storage.journal.JournalWriter;
 import io.puffinwal.storage.stream.FailureLatch;
 import io.puffinwal.storage.stream.Streams;
+import java.util.List;
+import java.util.Spliterator;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 
 /** The parts of an open store that its background tasks share. */
 record StoreContext(
@@ -15,9 +20,48 @@ record StoreContext(
     Streams streams,
     JournalWriter journal,
     LogUpdater writer,
-    DamageHandler damageHandler) {
+    DamageHandler damageHandler,
+    ExtentReader reader,
+    TaskRunner tasks) {
+  /** A check reads the clock, which costs as much as a short step. */
+  private static final int STEPS_PER_YIELD_CHECK = 16;
+
   /** The pause between the steps of a background task, in which the loop serves requests. */
   static final long STEP_DELAY_NANOS = 200_000;
+
+  /** Runs {@code task} in the maintenance group, unless the store has stopped by then. */
+  void executeStep(Runnable task) {
+    loop.executeInGroup(
+        SchedulingGroup.MAINTENANCE,
+        () -> {
+          if (!latch.isStopped()) {
+            task.run();
+          }
+        });
+  }
+
+  /**
+   * Repeats {@code step} in the maintenance group until it returns false, then runs {@code
+   * onComplete}.
+   */
+  void runSteps(BooleanSupplier step, Runnable onComplete) {
+    executeStep(
+        () -> {
+          for (int count = 1; step.getAsBoolean(); count++) {
+            if (count % STEPS_PER_YIELD_CHECK == 0 && loop.shouldYield()) {
+              runSteps(step, onComplete);
+              return;
+            }
+          }
+          onComplete.run();
+        });
+  }
+
+  /** Like {@link #runSteps}, with one step per element. */
+  <T> void visitInSteps(List<T> elements, Consumer<T> visitor, Runnable onComplete) {
+    Spliterator<T> remaining = elements.spliterator();
+    runSteps(() -> remaining.tryAdvance(visitor), onComplete);
+  }
 
   /** Runs {@code task} after {@code delayNanos}, unless the store has stopped by then. */
   void scheduleStep(long delayNanos, Runnable task) {

@@ -1,10 +1,10 @@
 package io.puffinwal.storage.engine;
 
 import io.puffinwal.storage.index.Extent;
-import io.puffinwal.storage.index.StreamPrefix;
 import io.puffinwal.storage.stream.DataStream;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.stream.IntStream;
 
 /** How a checkpoint's snapshots use the closed files of one stream: a mark phase, then a sweep. */
 final class StreamUsage {
@@ -17,19 +17,26 @@ final class StreamUsage {
 
   private final BitSet referencedFiles = new BitSet();
 
-  /** An extent counts for its first file, so the sum over a prefix of files is an upper bound. */
-  private final long[] fileLiveBytes;
-
-  /** An estimate of the chunks per file, attributed like the live bytes. */
-  private final long[] fileChunkCounts;
+  /** The files that an unreadable extent may depend on, which no pass can empty. */
+  private final BitSet pinnedFiles = new BitSet();
 
   /**
-   * The differences between the live bytes of consecutive files, if each extent is spread evenly
-   * over its files. This is closer than {@link #fileLiveBytes}, but no bound.
+   * The size of the extents by their first and by their last file; they bound a range's live bytes.
    */
-  private final long[] spreadByteDeltas;
+  private final long[] startingBytes;
 
+  private final long[] endingBytes;
+
+  /**
+   * The differences between the live bytes, and the chunk counts, of consecutive files, if each
+   * extent is spread evenly over its files.
+   */
+  private final double[] spreadByteDeltas;
+
+  private final double[] spreadChunkDeltas;
+  private final long firstOpenFileNumber;
   private long liveBytes;
+  private double closedLiveBytes;
 
   /** Files that end at or below {@code startOffset} are closed; all others are retained. */
   StreamUsage(DataStream stream, int fileBytes, long startOffset) {
@@ -37,9 +44,11 @@ final class StreamUsage {
     this.fileBytes = fileBytes;
     fileShift = Integer.numberOfTrailingZeros(fileBytes);
     fileNumbers = stream.listFilesBelow(startOffset);
-    fileLiveBytes = new long[fileNumbers.length];
-    fileChunkCounts = new long[fileNumbers.length];
-    spreadByteDeltas = new long[fileNumbers.length + 1];
+    firstOpenFileNumber = startOffset >>> fileShift;
+    startingBytes = new long[fileNumbers.length];
+    endingBytes = new long[fileNumbers.length];
+    spreadByteDeltas = new double[fileNumbers.length + 1];
+    spreadChunkDeltas = new double[fileNumbers.length + 1];
   }
 
   long getLiveBytes() {
@@ -50,19 +59,26 @@ final class StreamUsage {
   void addExtent(Extent extent) {
     liveBytes += extent.getRecordBytes();
     long firstFileNumber = extent.getLowOffset() >>> fileShift;
-    long endFileNumber = ((extent.offset() + extent.length() - 1) >>> fileShift) + 1;
+    long endFileNumber = ((extent.getEndOffset() - 1) >>> fileShift) + 1;
     int from = findPosition(firstFileNumber);
     int to = findPosition(endFileNumber);
     if (from < to) {
       referencedFiles.set(from, to);
-      fileLiveBytes[from] += extent.getRecordBytes();
-      long bytesPerFile = extent.getRecordBytes() / (endFileNumber - firstFileNumber);
-      spreadByteDeltas[from] += bytesPerFile;
-      spreadByteDeltas[to] -= bytesPerFile;
-      // The default fanout is 2^5. A log with a lower one has about one record per chunk.
-      fileChunkCounts[from] +=
-          Math.min(extent.getRecordCount(), 1L << Math.min(5 * extent.level(), Integer.SIZE));
+      startingBytes[from] += extent.getRecordBytes();
+      endingBytes[to - 1] += extent.getRecordBytes();
+      double fileCount = (double) (to - from + Math.max(0, endFileNumber - firstOpenFileNumber));
+      spreadByteDeltas[from] += extent.getRecordBytes() / fileCount;
+      spreadByteDeltas[to] -= extent.getRecordBytes() / fileCount;
+      spreadChunkDeltas[from] += extent.estimateChunkCount() / fileCount;
+      spreadChunkDeltas[to] -= extent.estimateChunkCount() / fileCount;
+      closedLiveBytes += extent.getRecordBytes() / fileCount * (to - from);
     }
+  }
+
+  void addUnreadableExtent(Extent extent) {
+    pinnedFiles.set(
+        findPosition(extent.getLowOffset() >>> fileShift),
+        findPosition(Math.ceilDiv(extent.getEndOffset(), fileBytes)));
   }
 
   /** Returns the position of the first closed file at or after {@code fileNumber}. */
@@ -82,7 +98,7 @@ final class StreamUsage {
   void releaseUnreferencedFiles() {
     for (int position = 0; position < fileNumbers.length; position++) {
       if (!stream.hasFile(fileNumbers[position])) {
-        // JournalReclaimer released it during the checkpoint.
+        // It was released during the checkpoint.
         referencedFiles.clear(position);
       } else if (!referencedFiles.get(position)) {
         stream.releaseFile(fileNumbers[position]);
@@ -90,60 +106,83 @@ final class StreamUsage {
     }
   }
 
-  /** Returns an estimate of the mean distance between the live chunks of {@code prefix}. */
-  long estimateChunkSpacingBytes(StreamPrefix prefix) {
-    int fileCount = findPosition(prefix.endOffset() >>> fileShift);
-    long chunkCount = Arrays.stream(fileChunkCounts, 0, fileCount).sum();
-    return (long) referencedFiles.get(0, fileCount).cardinality() * fileBytes / (chunkCount + 1);
-  }
-
-  /**
-   * Returns the end of the prefix whose live records are furthest below {@code maxLiveBytes} per
-   * referenced file, or 0 if no prefix is below. Denser files count only if sparse ones follow.
-   */
-  long findSparseEndOffset(long maxLiveBytes) {
-    long endOffset = 0;
-    long spreadBytes = 0;
-    long marginBytes = 0;
-    long maxMarginBytes = 0;
-    for (int position = 0; position < fileNumbers.length; position++) {
-      spreadBytes += spreadByteDeltas[position];
-      if (referencedFiles.get(position)) {
-        marginBytes += maxLiveBytes - spreadBytes;
-        if (marginBytes > maxMarginBytes) {
-          maxMarginBytes = marginBytes;
-          endOffset = (fileNumbers[position] + 1) << fileShift;
-        }
-      }
-    }
-    return endOffset;
-  }
-
   /** Returns an estimate of the dead bytes in the referenced files. */
   long getGarbageBytes() {
-    long closedLiveBytes = Arrays.stream(fileLiveBytes).sum();
-    return Math.max(0, (long) referencedFiles.cardinality() * fileBytes - closedLiveBytes);
+    return Math.max(0, (long) referencedFiles.cardinality() * fileBytes - (long) closedLiveBytes);
+  }
+
+  /** Returns the numbers of the referenced files that a pass can empty, in ascending order. */
+  long[] listMovableFiles() {
+    return listMovableFiles(0, fileNumbers.length);
+  }
+
+  private long[] listMovableFiles(int from, int to) {
+    return IntStream.range(from, to)
+        .filter(position -> referencedFiles.get(position) && !pinnedFiles.get(position))
+        .mapToLong(position -> fileNumbers[position])
+        .toArray();
+  }
+
+  long estimateChunkCount(Victims victims) {
+    double[] chunkCounts = sumDeltas(spreadChunkDeltas);
+    return (long)
+        Arrays.stream(victims.fileNumbers())
+            .mapToDouble(number -> chunkCounts[findPosition(number)])
+            .sum();
   }
 
   /**
-   * Returns the shortest prefix that has {@code garbageBytes} of garbage, or else the longest that
-   * has at most {@code maxLiveBytes} of live records. It has at least one referenced file.
+   * Finds the consecutive files whose garbage most exceeds {@code minGarbageShare}. Returns as many
+   * of them as have {@code targetBytes} of garbage and certainly at most {@code maxLiveBytes} of
+   * records.
    */
-  StreamPrefix selectPrefix(long garbageBytes, long maxLiveBytes) {
-    long prefixBytes = 0;
-    long prefixLiveBytes = 0;
-    long endOffset = 0;
+  Victims selectRange(double minGarbageShare, long targetBytes, long maxLiveBytes) {
+    double[] fileLiveBytes = sumDeltas(spreadByteDeltas);
+    int bestFrom = 0;
+    int bestTo = 0;
+    double bestMarginBytes = 0;
+    double marginBytes = 0;
+    int from = 0;
     for (int position : referencedFiles.stream().toArray()) {
-      prefixBytes += fileBytes;
-      prefixLiveBytes += fileLiveBytes[position];
-      if (endOffset > 0 && Math.min(prefixBytes, prefixLiveBytes) > maxLiveBytes) {
-        break;
-      }
-      endOffset = (fileNumbers[position] + 1) << fileShift;
-      if (prefixBytes - prefixLiveBytes >= garbageBytes) {
-        break;
+      marginBytes += (1 - minGarbageShare) * fileBytes - fileLiveBytes[position];
+      if (marginBytes <= 0 || pinnedFiles.get(position)) {
+        marginBytes = 0;
+        from = position + 1;
+      } else if (marginBytes > bestMarginBytes) {
+        bestMarginBytes = marginBytes;
+        bestFrom = from;
+        bestTo = position + 1;
       }
     }
-    return new StreamPrefix(stream.getId(), endOffset);
+    return limitRange(bestFrom, bestTo, fileLiveBytes, targetBytes, maxLiveBytes);
+  }
+
+  private Victims limitRange(
+      int from, int maxTo, double[] fileLiveBytes, long targetBytes, long maxLiveBytes) {
+    long overlappingBytes =
+        Arrays.stream(startingBytes, 0, from).sum() - Arrays.stream(endingBytes, 0, from).sum();
+    long rangeBytes = 0;
+    long rangeLiveBytes = 0;
+    int to = from;
+    for (; to < maxTo && rangeBytes - rangeLiveBytes < targetBytes; to++) {
+      overlappingBytes += startingBytes[to];
+      if (referencedFiles.get(to)) {
+        if (Math.min(rangeBytes + fileBytes, overlappingBytes) > maxLiveBytes) {
+          break;
+        }
+        rangeBytes += fileBytes;
+        rangeLiveBytes += Math.min(fileBytes, Math.round(fileLiveBytes[to]));
+      }
+    }
+    return new Victims(
+        stream.getId(), listMovableFiles(from, to), rangeLiveBytes, rangeBytes - rangeLiveBytes);
+  }
+
+  private static double[] sumDeltas(double[] deltas) {
+    double[] sums = deltas.clone();
+    for (int position = 1; position < sums.length; position++) {
+      sums[position] += sums[position - 1];
+    }
+    return sums;
   }
 }

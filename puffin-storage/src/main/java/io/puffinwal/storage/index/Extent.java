@@ -51,6 +51,16 @@ public record Extent(
     return isNode() ? ((offset >>> UNIT_SHIFT) - detail) << UNIT_SHIFT : offset;
   }
 
+  /** Returns the offset after the last byte that the extent depends on. */
+  public long getEndOffset() {
+    return offset + length;
+  }
+
+  /** Assumes the default fanout of 32. A log with a lower one has about one record per chunk. */
+  public long estimateChunkCount() {
+    return Math.min(getRecordCount(), 1L << Math.min(5 * level, Integer.SIZE));
+  }
+
   /** Returns the part within [start, end), which must overlap this extent. */
   public Extent clipTo(long start, long end) {
     if (start <= firstIndex && end >= endIndex) {

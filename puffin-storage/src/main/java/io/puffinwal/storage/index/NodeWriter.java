@@ -5,7 +5,7 @@ import io.puffinwal.protocol.QuorumLogId;
 import io.puffinwal.protocol.VarIntBuffer;
 import io.puffinwal.storage.stream.DataStream;
 import io.puffinwal.storage.stream.StreamId;
-import java.util.function.Function;
+import java.util.function.Supplier;
 
 /**
  * Keeps index roots small by moving runs of extents into nodes on disk ("folding"). A root holds
@@ -16,21 +16,21 @@ public final class NodeWriter {
   /** Limits the lower-level extents that a node absorbs. */
   private static final int MAX_CHILD_COUNT = 1024;
 
-  private final Function<StreamId, DataStream> openStream;
+  private final StreamId streamId;
+  private final Supplier<DataStream> openStream;
   private final ByteBuf encodedNode = new VarIntBuffer();
 
-  /** {@code openStream} returns the stream, ready for an append. */
-  public NodeWriter(Function<StreamId, DataStream> openStream) {
+  /** Folds only extents of {@code streamId}. {@code openStream} returns it, ready for an append. */
+  public NodeWriter(StreamId streamId, Supplier<DataStream> openStream) {
+    this.streamId = streamId;
     this.openStream = openStream;
   }
 
   /**
-   * Folds every run of {@code chunkFanout} chunks or {@code nodeFanout} nodes of one level, except
-   * extents in {@code excluded}. Returns the change of the estimated record bytes, which is due to
-   * rounding.
+   * Folds every run of {@code chunkFanout} chunks or {@code nodeFanout} nodes of one level. Returns
+   * the change of the estimated record bytes, which is due to rounding.
    */
-  public long foldExtents(
-      QuorumLogId id, ExtentList list, int chunkFanout, int nodeFanout, StreamPrefix excluded) {
+  public long foldExtents(QuorumLogId id, ExtentList list, int chunkFanout, int nodeFanout) {
     long addedBytes = 0;
     int maxLevel = 0;
     for (int level = 0; level <= maxLevel && level < Extent.MAX_LEVEL; level++) {
@@ -42,21 +42,19 @@ public final class NodeWriter {
       int levelCount = 0;
       long runFirstIndex = 0;
       long runEndIndex = -1;
-      StreamId runStream = StreamId.JOURNAL;
+
       for (int position = 0; position < list.getExtentCount(); position++) {
         Extent extent = list.getExtent(position);
         maxLevel = Math.max(maxLevel, extent.level());
-        if (extent.level() > level || excluded.overlaps(extent)) {
+        if (extent.level() > level || extent.stream() != streamId) {
           runEndIndex = -1;
           continue;
         }
         if (extent.firstIndex() != runEndIndex
-            || extent.stream() != runStream
             || extent.endIndex() - runFirstIndex > Integer.MAX_VALUE) {
           runStart = position;
           levelCount = 0;
           runFirstIndex = extent.firstIndex();
-          runStream = extent.stream();
         }
         runEndIndex = extent.endIndex();
         levelCount += extent.level() == level ? 1 : 0;
@@ -81,7 +79,7 @@ public final class NodeWriter {
     }
     Extent first = list.getExtent(from);
     long endIndex = list.getExtent(to - 1).endIndex();
-    DataStream stream = openStream.apply(first.stream());
+    DataStream stream = openStream.get();
     long offset = stream.getEndOffset();
     ExtentCodec.encodeNode(id, offset, list, from, to, encodedNode.clear());
     stream.appendBytes(encodedNode, 0, encodedNode.writerIndex());

@@ -7,15 +7,18 @@ import io.puffinwal.storage.disk.Disk.Read;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.List;
-import java.util.stream.LongStream;
 import java.util.zip.CRC32C;
 
 /**
  * An append-only sequence of bytes, stored in files of equal size. Appended bytes are readable at
  * once. One write is in progress at a time, so they become durable in order.
+ *
+ * <p>Used on the event loop, with two exceptions. Any thread may call {@link #addReads}. One other
+ * thread may append while the loop neither appends nor calls {@link #flush}.
  */
 public final class DataStream {
-  private static final int MAX_PAGE_BYTES = 256 << 10;
+  /** A group commit may have to wait for one archive write at the device. */
+  private static final int MAX_ARCHIVE_WRITE_BYTES = 1 << 20;
 
   private record Flush(long endOffset, Runnable onDurable) {}
 
@@ -35,6 +38,7 @@ public final class DataStream {
   DataStream(
       StreamFiles files,
       FilePool pool,
+      PagePool pages,
       Disk disk,
       FailureLatch latch,
       long cacheBytes,
@@ -44,7 +48,7 @@ public final class DataStream {
     this.disk = disk;
     this.latch = latch;
     fileBytes = files.getFileBytes();
-    buffer = new PageBuffer(disk, Math.min(fileBytes, MAX_PAGE_BYTES), cacheBytes, endOffset);
+    buffer = new PageBuffer(pages, cacheBytes, endOffset);
     zeros = Unpooled.wrappedBuffer(new byte[disk.getBlockBytes()]);
     nextFileNumber = endOffset / fileBytes;
     releasedBytes =
@@ -119,6 +123,17 @@ public final class DataStream {
     continueWriting();
   }
 
+  /**
+   * Runs {@code onDurable} once all earlier flushes are complete, which may be during this call.
+   */
+  public void runAfterFlushes(Runnable onDurable) {
+    if (flushes.isEmpty()) {
+      onDurable.run();
+    } else {
+      flushes.add(new Flush(flushes.getLast().endOffset(), onDurable));
+    }
+  }
+
   /** Requests the files up to {@code lookaheadBytes} after the end offset. */
   public void prepareFiles(long lookaheadBytes, boolean isPreallocationAllowed) {
     while (nextFileNumber * fileBytes < getEndOffset() + lookaheadBytes) {
@@ -169,7 +184,9 @@ public final class DataStream {
     if (fileName == null || !hasFilesFor(flushes.element())) {
       return;
     }
-    long end = Math.min(flushes.getLast().endOffset(), (start | (fileBytes - 1)) + 1);
+    int maxBytes =
+        getId() == StreamId.JOURNAL ? fileBytes : Math.min(fileBytes, MAX_ARCHIVE_WRITE_BYTES);
+    long end = Math.min(flushes.getLast().endOffset(), (start | (maxBytes - 1)) + 1);
     isWriting = true;
     disk.write(
         fileName,
@@ -190,7 +207,7 @@ public final class DataStream {
 
   /**
    * Copies the buffered part of a range to {@code destination} and adds the rest to {@code reads}.
-   * Parts that do not exist are left unchanged.
+   * Parts that do not exist are left unchanged or zeroed.
    *
    * @param isCacheAllowed false to read every durable byte from the disk
    */
@@ -201,25 +218,31 @@ public final class DataStream {
       int destinationOffset,
       boolean isCacheAllowed,
       List<Read> reads) {
-    long bufferedOffset = isCacheAllowed ? buffer.getStartOffset() : getDurableOffset();
-    int diskLength = Math.clamp(bufferedOffset - offset, 0, length);
-    files.addReads(offset, diskLength, destination, destinationOffset, reads);
-    if (offset + length <= getEndOffset()) {
-      buffer.copyBytes(
-          offset + diskLength, length - diskLength, destination, destinationOffset + diskLength);
+    while (true) {
+      long bufferedOffset = isCacheAllowed ? buffer.getStartOffset() : getDurableOffset();
+      int diskLength = Math.clamp(bufferedOffset - offset, 0, length);
+      // The copy fails if the event loop evicts a page meanwhile.
+      if (diskLength == length
+          || offset + length > getEndOffset()
+          || buffer.tryCopyBytes(
+              offset + diskLength,
+              length - diskLength,
+              destination,
+              destinationOffset + diskLength)) {
+        files.addReads(offset, diskLength, destination, destinationOffset, reads);
+        return;
+      }
     }
+  }
+
+  /** Returns the offset from which the stream is in memory. */
+  public long getCachedOffset() {
+    return buffer.getStartOffset();
   }
 
   /** Returns the numbers of the files that end at or below {@code offset}, in ascending order. */
   public long[] listFilesBelow(long offset) {
     return files.getFileNumbers().headSet(offset / fileBytes).toLongArray();
-  }
-
-  /**
-   * Returns the numbers of the files that are neither missing nor truncated, in ascending order.
-   */
-  public LongStream listCompleteFiles() {
-    return files.getFileNumbers().longStream().filter(files::isComplete);
   }
 
   List<Fingerprint> listFingerprints() {

@@ -2,16 +2,26 @@ package io.puffinwal.storage.stream;
 
 import io.puffinwal.storage.disk.Disk;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * Supplies data files. Overwriting is faster than filling a sparse file, so released files are
- * renamed and reused without being erased, and new ones are preallocated when that costs nothing.
+ * Supplies data files. Overwriting is faster than a first write, so released files are renamed and
+ * reused without being erased, and new ones are zero-filled when that costs nothing.
+ *
+ * <p>Every file has its space allocated, so only a creation can fail for lack of space. Nothing
+ * depends on a file that was not created, so that failure does not stop the store. Some free files
+ * are a reserve, which is used only when no file can be created.
  */
 public final class FilePool {
   public static final String FREE_PREFIX = "free-";
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(FilePool.class);
+  private static final String RESERVE_PREFIX = FREE_PREFIX + "reserve-";
 
   private record Request(String fileName, boolean isPreallocationAllowed, Runnable onReady) {}
 
@@ -25,6 +35,14 @@ public final class FilePool {
   /** Files that are deleted when they are released. */
   private final Set<String> defectiveFiles = new TreeSet<>();
 
+  /** Data files in any state, including those that are being created or deleted. */
+  private long fileCount;
+
+  private long maxFileCount = Long.MAX_VALUE;
+  private long reserveCount;
+  private long nextReserveNumber;
+  private boolean isCreationSuspended;
+  private boolean isCreatingReserve;
   private int pendingReleaseCount;
   private long releaseCount;
   private boolean isDeleting;
@@ -36,12 +54,43 @@ public final class FilePool {
     this.fileBytes = fileBytes;
     fileSizes.forEach(
         (fileName, sizeBytes) -> {
+          fileCount += isDataFile(fileName) ? 1 : 0;
+          if (fileName.matches(RESERVE_PREFIX + "[0-9]{1,18}")) {
+            long number = Long.parseLong(fileName.substring(RESERVE_PREFIX.length()));
+            nextReserveNumber = Math.max(nextReserveNumber, number + 1);
+          }
           if (fileName.startsWith(FREE_PREFIX)) {
             (sizeBytes == fileBytes ? freeFiles : defectiveFreeFiles).add(fileName);
           } else if (sizeBytes != fileBytes) {
             defectiveFiles.add(fileName);
           }
         });
+  }
+
+  public static boolean isDataFile(String fileName) {
+    return fileName.startsWith(FREE_PREFIX)
+        || Arrays.stream(StreamId.values()).anyMatch(id -> id.parseFileNumber(fileName) >= 0);
+  }
+
+  /** Returns the total size of the data files, free ones included. */
+  public long getAllocatedBytes() {
+    return fileCount * fileBytes;
+  }
+
+  /** Returns true from a failed creation until the next {@link #setLimits}. */
+  public boolean isCreationSuspended() {
+    return isCreationSuspended;
+  }
+
+  /**
+   * Allocates {@code reserveBytes} of free files, within a total of {@code maxBytes}. A request
+   * exceeds that total only if no file is free, because a blocked journal could never release one.
+   */
+  public void setLimits(long maxBytes, long reserveBytes) {
+    maxFileCount = maxBytes / fileBytes;
+    reserveCount = Math.ceilDiv(reserveBytes, fileBytes);
+    isCreationSuspended = false;
+    serveRequests();
   }
 
   /** Prevents the reuse of a file: a start reads prepared files, and would fail at a bad sector. */
@@ -55,16 +104,25 @@ public final class FilePool {
   }
 
   /**
-   * Starts to delete one free file if it is defective or their total size exceeds {@code
-   * maxFreeBytes}.
+   * Starts to delete one free file if it is defective, if the total is above its limit, or if more
+   * than {@code maxFreeBytes} are free beyond the reserve.
    */
   public void deleteExcessFile(long maxFreeBytes) {
-    boolean hasExcess = (long) freeFiles.size() * fileBytes > maxFreeBytes;
+    boolean hasExcess =
+        (freeFiles.size() - reserveCount) * fileBytes
+            > (fileCount > maxFileCount ? 0 : maxFreeBytes);
     if (!isDeleting && (hasExcess || !defectiveFreeFiles.isEmpty())) {
       isDeleting = true;
       String fileName =
           (defectiveFreeFiles.isEmpty() ? freeFiles : defectiveFreeFiles).removeLast();
-      disk.deleteFile(fileName, latch.createCompletion(() -> isDeleting = false));
+      disk.deleteFile(
+          fileName,
+          latch.createCompletion(
+              () -> {
+                isDeleting = false;
+                fileCount--;
+                serveRequests();
+              }));
     }
   }
 
@@ -96,25 +154,84 @@ public final class FilePool {
   }
 
   private void serveRequests() {
-    while (!requests.isEmpty() && (!freeFiles.isEmpty() || pendingReleaseCount == 0)) {
-      Request request = requests.remove();
-      Disk.Completion completion = latch.createCompletion(request.onReady());
-      if (!freeFiles.isEmpty()) {
-        disk.renameFile(freeFiles.remove(), request.fileName(), completion);
-      } else if (!request.isPreallocationAllowed() || isPreallocating) {
-        // Slower writes to a sparse file are better than waiting for preallocation to catch up.
-        disk.createFile(request.fileName(), fileBytes, false, completion);
+    while (!requests.isEmpty()) {
+      boolean isAtLimit = isCreationSuspended || fileCount >= maxFileCount;
+      if (freeFiles.size() > (isAtLimit ? 0 : reserveCount)) {
+        Request request = requests.remove();
+        // Last in, first out, so the reserve's blocks are not written while other files exist.
+        disk.renameFile(
+            freeFiles.removeLast(), request.fileName(), latch.createCompletion(request.onReady()));
+      } else if (isAtLimit && (isDeleting || !defectiveFreeFiles.isEmpty())) {
+        deleteExcessFile(Long.MAX_VALUE);
+        return;
+      } else if (pendingReleaseCount > 0
+          || isCreationSuspended
+          || (isAtLimit && isCreatingReserve)) {
+        return;
       } else {
-        isPreallocating = true;
-        disk.createFile(
-            request.fileName(),
-            fileBytes,
-            true,
-            failure -> {
-              isPreallocating = false;
-              completion.complete(failure);
-            });
+        createRequestedFile(requests.remove());
       }
     }
+    replenishReserve();
+  }
+
+  private void createRequestedFile(Request request) {
+    // Slower first writes are better than waiting for zero-filling to catch up.
+    boolean isPreallocated = request.isPreallocationAllowed() && !isPreallocating;
+    isPreallocating |= isPreallocated;
+    createFile(
+        request.fileName(),
+        isPreallocated,
+        failure -> {
+          isPreallocating &= !isPreallocated;
+          if (failure == null) {
+            request.onReady().run();
+          } else {
+            requests.addFirst(request);
+          }
+        });
+  }
+
+  private void replenishReserve() {
+    if (isCreatingReserve
+        || isCreationSuspended
+        || fileCount >= maxFileCount
+        || freeFiles.size() + pendingReleaseCount >= reserveCount) {
+      return;
+    }
+    isCreatingReserve = true;
+    String fileName = RESERVE_PREFIX + nextReserveNumber++;
+    createFile(
+        fileName,
+        false,
+        failure -> {
+          isCreatingReserve = false;
+          if (failure == null) {
+            freeFiles.addFirst(fileName);
+          }
+        });
+  }
+
+  private void createFile(String fileName, boolean isPreallocated, Disk.Completion completion) {
+    fileCount++;
+    disk.createFile(
+        fileName,
+        fileBytes,
+        isPreallocated,
+        failure -> {
+          if (latch.isStopped()) {
+            return;
+          }
+          if (failure != null) {
+            LOGGER.warn(
+                "Cannot create a data file; using the reserve: file={} cause={}",
+                fileName,
+                failure.getMessage());
+            fileCount--;
+            isCreationSuspended = true;
+          }
+          completion.complete(failure);
+          serveRequests();
+        });
   }
 }

@@ -2,34 +2,46 @@ package io.puffinwal.storage.stream;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
-import io.puffinwal.storage.disk.Disk;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import io.puffinwal.storage.stream.PagePool.Page;
+import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /**
- * The newest bytes of a stream, [startOffset, endOffset), in aligned pages. It is both the write
- * buffer and the read cache. Only appending adds to it, so reads never evict anything.
+ * A range of a stream, [startOffset, endOffset), in aligned pages. For the journal it is both the
+ * write buffer and the read cache. Only appending adds to it, so reads never evict anything.
+ *
+ * <p>One thread at a time appends. Any thread may call {@link #tryCopyBytes} for a range whose
+ * append happened before the call. It takes no lock: the start offset passes a page before that
+ * page is reused, and a reader checks the start offset again after copying.
  */
-final class PageBuffer {
-  /** Two views of the same memory. */
-  private record Page(ByteBuffer nioView, ByteBuf nettyView) {}
-
-  private final Disk disk;
+public final class PageBuffer {
+  private final PagePool pool;
   private final int pageBytes;
-  private final long retainedBytes;
-  private final Long2ObjectOpenHashMap<Page> pages = new Long2ObjectOpenHashMap<>();
+  private final int pageShift;
+
+  /** A ring that is indexed by page number. Its length is a power of two. */
+  @SuppressWarnings("VolatileArray") // Only a replacement of the ring must be published.
+  private volatile Page[] pages;
+
+  private volatile long startOffset;
+  private volatile long durableOffset;
+  private long retainedBytes;
   private ByteBuf lastPage = Unpooled.EMPTY_BUFFER;
   private long lastPageEndOffset;
-  private long startOffset;
   private long endOffset;
-  private long durableOffset;
 
-  PageBuffer(Disk disk, int pageBytes, long retainedBytes, long offset) {
-    this.disk = disk;
-    this.pageBytes = pageBytes;
+  /**
+   * Creates an empty buffer at {@code offset} that keeps at least its last {@code retainedBytes}.
+   */
+  public PageBuffer(PagePool pool, long retainedBytes, long offset) {
+    this.pool = pool;
     this.retainedBytes = retainedBytes;
+    pageBytes = pool.getPageBytes();
+    pageShift = Integer.numberOfTrailingZeros(pageBytes);
+    pages = new Page[Math.toIntExact(2 * Long.highestOneBit(retainedBytes / pageBytes + 2))];
     lastPageEndOffset = offset;
     startOffset = offset;
     endOffset = offset;
@@ -40,7 +52,7 @@ final class PageBuffer {
     return startOffset;
   }
 
-  long getEndOffset() {
+  public long getEndOffset() {
     return endOffset;
   }
 
@@ -53,7 +65,7 @@ final class PageBuffer {
     durableOffset = offset;
   }
 
-  void appendBytes(ByteBuf source, int sourceIndex, int length) {
+  public void appendBytes(ByteBuf source, int sourceIndex, int length) {
     for (int done = 0; done < length; ) {
       if (endOffset == lastPageEndOffset) {
         addPage();
@@ -70,18 +82,33 @@ final class PageBuffer {
     getPage(offset).nettyView().setBytes(getIndexInPage(offset), source, 0, source.writerIndex());
   }
 
-  void copyBytes(long offset, int length, byte[] destination, int destinationOffset) {
+  /**
+   * Returns false unless the buffer holds the whole range. The destination range is then unchanged
+   * or zero.
+   */
+  public boolean tryCopyBytes(long offset, int length, byte[] destination, int destinationOffset) {
+    // A ring that was current while the range was buffered has a page at each of its indexes.
+    Page[] ring = pages;
+    if (offset < startOffset || offset + length > endOffset) {
+      return false;
+    }
     for (int done = 0; done < length; ) {
       int index = getIndexInPage(offset + done);
       int partLength = Math.min(length - done, pageBytes - index);
-      getPage(offset + done)
+      ring[getRingIndex(ring, offset + done)]
           .nioView()
           .get(index, destination, destinationOffset + done, partLength);
       done += partLength;
     }
+    VarHandle.acquireFence();
+    if (offset < startOffset) {
+      Arrays.fill(destination, destinationOffset, destinationOffset + length, (byte) 0);
+      return false;
+    }
+    return true;
   }
 
-  /** Returns views of [start, end). */
+  /** Returns views of [start, end), which is not durable. */
   ByteBuffer[] sliceRange(long start, long end) {
     List<ByteBuffer> slices = new ArrayList<>(2);
     for (long offset = start; offset < end; ) {
@@ -93,28 +120,44 @@ final class PageBuffer {
     return slices.toArray(ByteBuffer[]::new);
   }
 
+  /** Returns all pages to the pool. The buffer must not be used afterwards. */
+  public void releasePages() {
+    evictPagesBelow(lastPageEndOffset);
+  }
+
+  private void evictPagesBelow(long offset) {
+    for (long start = startOffset; getPageEndOffset(start) <= offset; ) {
+      Page page = getPage(start);
+      start = getPageEndOffset(start);
+      startOffset = start;
+      VarHandle.storeStoreFence();
+      pool.releasePage(page);
+    }
+  }
+
   private void addPage() {
-    Page page = null;
-    long evictableEndOffset = Math.min(durableOffset, endOffset - retainedBytes);
-    while (getPageEndOffset(startOffset) <= evictableEndOffset) {
-      page = pages.remove(startOffset / pageBytes);
-      startOffset = getPageEndOffset(startOffset);
-      // Dropping pages is worthwhile only after a backlog; normally one page is reused.
-      if (evictableEndOffset - startOffset < Math.max(retainedBytes, 16L * pageBytes)) {
-        break;
+    evictPagesBelow(Math.min(durableOffset, endOffset - retainedBytes));
+    Page[] ring = pages;
+    if ((endOffset >>> pageShift) - (startOffset >>> pageShift) == ring.length) {
+      ring = new Page[2 * ring.length];
+      for (long offset = startOffset; offset < endOffset; offset = getPageEndOffset(offset)) {
+        ring[getRingIndex(ring, offset)] = getPage(offset);
       }
+      pages = ring;
     }
-    if (page == null) {
-      ByteBuffer buffer = disk.allocatePage(pageBytes);
-      page = new Page(buffer, Unpooled.wrappedBuffer(buffer.duplicate()));
-    }
-    pages.put(endOffset / pageBytes, page);
+    Page page = pool.acquirePage();
+    ring[getRingIndex(ring, endOffset)] = page;
     lastPage = page.nettyView();
     lastPageEndOffset = getPageEndOffset(endOffset);
   }
 
   private Page getPage(long offset) {
-    return pages.get(offset / pageBytes);
+    Page[] ring = pages;
+    return ring[getRingIndex(ring, offset)];
+  }
+
+  private int getRingIndex(Page[] ring, long offset) {
+    return (int) (offset >>> pageShift) & (ring.length - 1);
   }
 
   private int getIndexInPage(long offset) {

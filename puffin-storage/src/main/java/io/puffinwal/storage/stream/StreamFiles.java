@@ -3,18 +3,20 @@ package io.puffinwal.storage.stream;
 import io.puffinwal.storage.disk.Disk.Read;
 import it.unimi.dsi.fastutil.longs.Long2ObjectAVLTreeMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectSortedMap;
+import it.unimi.dsi.fastutil.longs.LongAVLTreeSet;
 import it.unimi.dsi.fastutil.longs.LongSortedSet;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
-/** The existing files of one stream, by file number. */
+/** The existing files of one stream, by file number. Any thread may call {@link #addReads}. */
 public final class StreamFiles {
   private final StreamId id;
   private final int fileBytes;
-  private final Long2ObjectSortedMap<String> names = new Long2ObjectAVLTreeMap<>();
-  private final Map<Long, Long> truncatedSizes = new TreeMap<>();
+  private final LongSortedSet fileNumbers = new LongAVLTreeSet();
+  private final Map<Long, String> names = new ConcurrentHashMap<>();
+  private final Map<Long, Long> truncatedSizes = new ConcurrentHashMap<>();
   private final Long2ObjectSortedMap<Fingerprint> fingerprints = new Long2ObjectAVLTreeMap<>();
 
   /** Selects the files of stream {@code id} from {@code fileSizes}, which lists the directory. */
@@ -25,6 +27,7 @@ public final class StreamFiles {
         (fileName, sizeBytes) -> {
           long fileNumber = id.parseFileNumber(fileName);
           if (fileNumber >= 0) {
+            fileNumbers.add(fileNumber);
             names.put(fileNumber, fileName);
             if (sizeBytes < fileBytes) {
               truncatedSizes.put(fileNumber, sizeBytes);
@@ -43,7 +46,7 @@ public final class StreamFiles {
 
   /** Returns a live view. */
   public LongSortedSet getFileNumbers() {
-    return names.keySet();
+    return fileNumbers;
   }
 
   public @Nullable String findFileName(long fileNumber) {
@@ -87,12 +90,15 @@ public final class StreamFiles {
 
   void addFile(long fileNumber) {
     truncatedSizes.remove(fileNumber);
+    fileNumbers.add(fileNumber);
     names.put(fileNumber, id.getFileName(fileNumber));
   }
 
   String removeFile(long fileNumber) {
     truncatedSizes.remove(fileNumber);
     fingerprints.remove(fileNumber);
-    return names.remove(fileNumber);
+    fileNumbers.remove(fileNumber);
+    names.remove(fileNumber);
+    return id.getFileName(fileNumber);
   }
 }

@@ -5,8 +5,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 
-/** The streams of one store and the file pool that they share. */
-public record Streams(DataStream journal, DataStream archive, FilePool pool) {
+/** The streams of one store and the pools that they share. */
+public record Streams(DataStream journal, DataStream archive, FilePool pool, PagePool pages) {
   /** Continues the streams at their block-aligned end offsets. Modifies no file. */
   public static Streams open(
       Disk disk,
@@ -18,11 +18,19 @@ public record Streams(DataStream journal, DataStream archive, FilePool pool) {
       long journalEndOffset,
       long archiveEndOffset) {
     FilePool pool = new FilePool(disk, latch, journalFiles.getFileBytes(), fileSizes);
+    PagePool pages = new PagePool(disk, journalFiles.getFileBytes());
     return new Streams(
-        new DataStream(journalFiles, pool, disk, latch, cacheBytes, journalEndOffset),
+        new DataStream(journalFiles, pool, pages, disk, latch, cacheBytes, journalEndOffset),
         new DataStream(
-            archiveFiles, pool, disk, latch, 0, archiveFiles.findWritableOffset(archiveEndOffset)),
-        pool);
+            archiveFiles,
+            pool,
+            pages,
+            disk,
+            latch,
+            0,
+            archiveFiles.findWritableOffset(archiveEndOffset)),
+        pool,
+        pages);
   }
 
   public DataStream getStream(StreamId id) {

@@ -64,6 +64,8 @@ class ReadErrorTest {
     StoredLog log = restartAndCheckpoint();
     fixture.disk.setUnreadable(FIRST_FILE, 0, 8192);
 
+    assertThat(fixture.countReadableRecords(log)).isLessThan(RECORD_COUNT);
+
     writeMixedLifetimes();
     assertThat(log.findMissingIndex(0)).isZero();
     assertThat(fixture.listFiles("archive-")).isNotEmpty();

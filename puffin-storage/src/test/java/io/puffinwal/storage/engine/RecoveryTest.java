@@ -132,6 +132,12 @@ class RecoveryTest {
       assertThat(fixture.store.hasLostState()).isTrue();
       assertThat(fixture.countReadableRecords(fixture.getOrCreateLog(1))).isEqualTo(4);
     }
+    // A complete checkpoint would move the replay past the second seal.
+    long incarnation = fixture.store.getDurableMark().incarnation();
+    fixture.isStalled =
+        (_, arguments) ->
+            arguments.getFirst().toString().startsWith("manifest")
+                && fixture.store.getDurableMark().incarnation() > incarnation;
     fixture.restartAfterPowerLoss();
     fixture.openStore();
     assertThat(fixture.store.hasLostState()).isFalse();

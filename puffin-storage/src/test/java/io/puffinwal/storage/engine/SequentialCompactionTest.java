@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.puffinwal.storage.StoreSettings;
 import io.puffinwal.storage.StoredLog;
-import io.puffinwal.storage.disk.Disk;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -35,7 +34,7 @@ class SequentialCompactionTest {
   void relocatesScatteredRecordsWithFewDiskReads() {
     fixture.isStalled =
         (method, arguments) -> {
-          if (method.equals("read") && arguments.contains(Disk.IoClass.MAINTENANCE)) {
+          if (method.equals("readBlocking")) {
             diskReadCount += ((List<?>) arguments.getFirst()).size();
           }
           return false;

@@ -159,7 +159,8 @@ class SpaceTest {
         fixture.store.removeLog(fixture.getOrCreateLog(logNumber - 10));
       }
       fixture.waitUntilDurable();
-      assertThat(fixture.disk.getTotalBytes()).isLessThan(capacityBytes / 4);
+      long reserveBytes = 8L * fixture.settings.fileBytes();
+      assertThat(fixture.disk.getTotalBytes() - reserveBytes).isLessThan(capacityBytes / 4);
     }
 
     fixture.restartAfterPowerLoss();

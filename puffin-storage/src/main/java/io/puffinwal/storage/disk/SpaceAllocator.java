@@ -1,0 +1,53 @@
+package io.puffinwal.storage.disk;
+
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.foreign.ValueLayout;
+import java.lang.invoke.MethodHandle;
+import java.nio.file.Path;
+
+/** Allocates a file's blocks without writing them, for which the JDK has no method. */
+@SuppressWarnings("restricted")
+final class SpaceAllocator {
+  private static final int O_WRONLY = 1;
+  private static final MethodHandle OPEN =
+      linkFunction("open", ValueLayout.ADDRESS, ValueLayout.JAVA_INT);
+  private static final MethodHandle CLOSE = linkFunction("close", ValueLayout.JAVA_INT);
+  private static final MethodHandle FALLOCATE =
+      linkFunction(
+          "posix_fallocate", ValueLayout.JAVA_INT, ValueLayout.JAVA_LONG, ValueLayout.JAVA_LONG);
+
+  private SpaceAllocator() {}
+
+  /** Extends the existing {@code file} to {@code sizeBytes}, so that no write to it needs space. */
+  static void allocateSpace(Path file, long sizeBytes) throws IOException {
+    int descriptor;
+    int errorNumber = 0;
+    try (Arena arena = Arena.ofConfined()) {
+      descriptor = (int) OPEN.invokeExact(arena.allocateFrom(file.toString()), O_WRONLY);
+      if (descriptor >= 0) {
+        errorNumber = (int) FALLOCATE.invokeExact(descriptor, 0L, sizeBytes);
+        int _ = (int) CLOSE.invokeExact(descriptor);
+      }
+    } catch (Throwable e) {
+      throw new LinkageError("Native call failed: path=" + file, e);
+    }
+    if (descriptor < 0) {
+      throw new IOException("Cannot open a new file: path=" + file);
+    }
+    if (errorNumber != 0) {
+      throw new IOException(
+          "Cannot allocate space: path=%s sizeBytes=%d errno=%d"
+              .formatted(file, sizeBytes, errorNumber));
+    }
+  }
+
+  private static MethodHandle linkFunction(String name, ValueLayout... parameters) {
+    Linker linker = Linker.nativeLinker();
+    return linker.downcallHandle(
+        linker.defaultLookup().findOrThrow(name),
+        FunctionDescriptor.of(ValueLayout.JAVA_INT, parameters));
+  }
+}

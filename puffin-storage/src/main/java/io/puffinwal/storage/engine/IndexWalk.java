@@ -1,0 +1,116 @@
+package io.puffinwal.storage.engine;
+
+import io.puffinwal.storage.engine.IndexSnapshot.Entry;
+import io.puffinwal.storage.index.Extent;
+import io.puffinwal.storage.index.StreamRanges;
+import io.puffinwal.storage.stream.StreamId;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Finds the chunks of several logs in some stream ranges. It loads one level of all their nodes at
+ * a time, so the reads run in parallel. It covers a prefix of the logs' records whose cost fits in
+ * a budget, and records in each snapshot where it stopped. Used by one thread at a time.
+ */
+final class IndexWalk {
+  /** Stands for the request that loads a node. */
+  private static final int NODE_COST_BYTES = 4096;
+
+  private static final int CHUNK_COST_BYTES = 128;
+
+  private final StreamRanges ranges;
+  private final long budgetBytes;
+  private final boolean loadsChunks;
+  private final List<IndexSnapshot> snapshots = new ArrayList<>();
+  private List<Entry> frontier = new ArrayList<>();
+  private List<Extent> frontierNodes = new ArrayList<>();
+  private long costBytes;
+
+  /** {@code loadsChunks} makes the records' size part of the cost. */
+  IndexWalk(StreamRanges ranges, long budgetBytes, boolean loadsChunks) {
+    this.ranges = ranges;
+    this.budgetBytes = budgetBytes;
+    this.loadsChunks = loadsChunks;
+  }
+
+  boolean isFull() {
+    return costBytes >= budgetBytes;
+  }
+
+  List<IndexSnapshot> getSnapshots() {
+    return snapshots;
+  }
+
+  /**
+   * Adds the records of {@code log} from {@code startIndex} on. Returns false, and adds nothing, if
+   * none of them can be in the ranges. Call it on the event loop.
+   */
+  boolean addLog(IndexedLog log, long startIndex) {
+    for (int position = log.findPosition(startIndex); position < log.getExtentCount(); position++) {
+      if (ranges.overlaps(log.getExtent(position))) {
+        snapshots.add(new IndexSnapshot(log, startIndex));
+        snapshots.getLast().roots.forEach(this::addEntry);
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Returns the chunks, ordered by snapshot and index. Blocks. */
+  List<Entry> findChunks(ExtentReader reader) {
+    while (!frontierNodes.isEmpty()) {
+      LoadedExtents nodes = reader.loadExtents(frontierNodes);
+      List<Entry> entries = frontier;
+      frontier = new ArrayList<>();
+      frontierNodes = new ArrayList<>();
+      costBytes = 0;
+      int offset = 0;
+      for (Entry entry : entries) {
+        if (entry.extent.isNode() && !isFull()) {
+          expandNode(entry, nodes, offset);
+          offset += entry.extent.length();
+        } else {
+          addEntry(entry);
+        }
+      }
+      reader.releaseContent(nodes.content());
+    }
+    return frontier;
+  }
+
+  private void expandNode(Entry entry, LoadedExtents nodes, int offset) {
+    IndexSnapshot snapshot = entry.snapshot;
+    Extent node = entry.extent;
+    List<Extent> children = snapshot.findings.decodeNode(snapshot.log.getId(), node, nodes, offset);
+    entry.children = new ArrayList<>(children.size());
+    for (Extent child : children) {
+      entry.children.add(new Entry(snapshot, entry, child));
+      addEntry(entry.children.getLast());
+    }
+    // Journal files are released by the roots' spans, so no journal node may keep spanning them.
+    if (!children.isEmpty()
+        && (node.stream() == StreamId.JOURNAL
+            || ranges.countBytes(node.offset(), node.getEndOffset()) > 0)) {
+      entry.markReplaced();
+    }
+  }
+
+  private void addEntry(Entry entry) {
+    IndexSnapshot snapshot = entry.snapshot;
+    Extent extent = entry.extent;
+    if (extent.endIndex() <= snapshot.startIndex || !ranges.overlaps(extent)) {
+      return;
+    }
+    if (isFull()) {
+      snapshot.nextIndex = Math.clamp(extent.firstIndex(), snapshot.startIndex, snapshot.nextIndex);
+      return;
+    }
+    frontier.add(entry);
+    if (extent.isNode()) {
+      frontierNodes.add(extent);
+      costBytes += NODE_COST_BYTES + (loadsChunks ? ranges.estimateRecordBytes(extent) : 0);
+    } else {
+      costBytes += CHUNK_COST_BYTES + (loadsChunks ? extent.length() : 0);
+    }
+  }
+}

@@ -1,0 +1,100 @@
+package io.puffinwal.storage.engine;
+
+import io.netty.buffer.Unpooled;
+import io.puffinwal.storage.StoreSettings;
+import io.puffinwal.storage.index.Extent;
+import io.puffinwal.storage.index.StreamRanges;
+import io.puffinwal.storage.stream.PageBuffer;
+import io.puffinwal.storage.stream.StreamId;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+
+/**
+ * Relocates a journal range in which chunks are dense. It loads the range with large requests, one
+ * buffer at a time, and relocates each buffer's records from memory.
+ */
+final class SequentialRelocation {
+  private static final int LOAD_BYTES = 4 << 20;
+
+  /** Up to this distance between chunks, reading all bytes is faster than a request per chunk. */
+  private static final long MAX_SPACING_BYTES = 24 << 10;
+
+  private final StoreContext context;
+  private final List<IndexedLog> logs;
+  private final long bufferBytes;
+  private final LongSupplier maxUsedBytes;
+  private final Consumer<Relocation.Outcome> onComplete;
+  private final List<Extent> unreadableExtents = new ArrayList<>();
+
+  /** {@code maxUsedBytes} is as for {@link Relocation}. */
+  SequentialRelocation(
+      StoreContext context,
+      List<IndexedLog> logs,
+      long bufferBytes,
+      LongSupplier maxUsedBytes,
+      Consumer<Relocation.Outcome> onComplete) {
+    this.context = context;
+    this.logs = logs;
+    this.bufferBytes = bufferBytes;
+    this.maxUsedBytes = maxUsedBytes;
+    this.onComplete = onComplete;
+  }
+
+  static boolean isDense(long rangeBytes, long chunkCount) {
+    return rangeBytes <= chunkCount * MAX_SPACING_BYTES;
+  }
+
+  /** Returns the size of a buffer that may be allocated in addition to the cache. */
+  static long getDefaultBufferBytes(StoreSettings settings) {
+    return Math.min(32 << 20, settings.capacityBytes() / 16);
+  }
+
+  void relocateRange(long startOffset, long endOffset) {
+    long cachedOffset =
+        Math.clamp(context.streams().journal().getCachedOffset(), startOffset, endOffset);
+    long loadEndOffset = Math.min(cachedOffset, startOffset + bufferBytes);
+    long partEndOffset = loadEndOffset == cachedOffset ? endOffset : loadEndOffset;
+    StreamRanges part = StreamRanges.ofRange(StreamId.JOURNAL, startOffset, partEndOffset);
+    PageBuffer buffer = new PageBuffer(context.streams().pages(), bufferBytes, startOffset);
+    Consumer<Relocation.Outcome> finishPart =
+        outcome -> {
+          buffer.releasePages();
+          unreadableExtents.addAll(outcome.unreadableExtents());
+          if (outcome.isOutOfSpace() || partEndOffset == endOffset) {
+            onComplete.accept(new Relocation.Outcome(outcome.isOutOfSpace(), unreadableExtents));
+          } else {
+            relocateRange(partEndOffset, endOffset);
+          }
+        };
+    Relocation relocation =
+        new Relocation(
+            context, context.reader().withReadAhead(buffer), logs, () -> part, maxUsedBytes);
+    fillBuffer(buffer, loadEndOffset, () -> relocation.startRelocation(finishPart));
+  }
+
+  /** The buffer ends before the first request that fails. */
+  private void fillBuffer(PageBuffer buffer, long endOffset, Runnable onFilled) {
+    int length = (int) Math.min(LOAD_BYTES, endOffset - buffer.getEndOffset());
+    if (length == 0) {
+      onFilled.run();
+      return;
+    }
+    context
+        .tasks()
+        .runMaintenanceTask(
+            () -> tryLoadBytes(buffer, length),
+            isLoaded -> fillBuffer(buffer, isLoaded ? endOffset : buffer.getEndOffset(), onFilled));
+  }
+
+  private boolean tryLoadBytes(PageBuffer buffer, int length) {
+    Extent range = Extent.ofChunk(0, 1, StreamId.JOURNAL, buffer.getEndOffset(), length);
+    LoadedExtents loaded = context.reader().loadExtents(List.of(range));
+    if (loaded.failures().isEmpty()) {
+      buffer.appendBytes(Unpooled.wrappedBuffer(loaded.content()), 0, length);
+    }
+    context.reader().releaseContent(loaded.content());
+    return loaded.failures().isEmpty();
+  }
+}
