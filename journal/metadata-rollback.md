@@ -14,6 +14,7 @@ lost its data, no command could bring the intact records back.
 3. A source answers a join only once its own durable state includes the write in which the joiner saw the generation.
 4. A node that cannot use ZooKeeper fetches states from its peers. Otherwise point 3 would make it useless as a source.
 5. `cluster rebuild-metadata` writes a state that supersedes all copies.
+6. Votes are counted only by a state that nodes in a majority of zones hold on disk. See "Confirmed states".
 
 ## Proving descent
 
@@ -53,12 +54,35 @@ running processes as the continuous ones. A zone restored from a snapshot plus a
 nodes may have used a later state, so their zones are marked restarted and return to the commit set. Version, generations and
 tombstone generation rise by 2^20, above anything that a client has seen.
 
-**Not covered.** A joiner votes as soon as its own disk has the completing state. Suppose that it is the only node to
-learn that state, stays cut off from ZooKeeper and from all its peers but not from clients, and ZooKeeper is restored to just
-before that write while the others keep running. They can then replace it at the same generation. Closing this needs a
-confirmation from the sources before a joiner votes: one more round trip per join, and a voter that cannot vote if its
-source dies in between. Likewise, nobody can notice that ZooKeeper and all reachable disks were rolled back together, or are as old as it.
+**Not covered.** Nobody can notice a rollback while every node that holds the later state, in a majority of zones, is
+stopped, cut off or rolled back too. The remaining nodes then look exactly like a cluster in which those nodes failed earlier.
 Both histories may then commit. A rebuild keeps one membership, and R22 stops the partition only if those members' replicas contradict each other.
+
+## Confirmed states
+
+With points 1 to 5 alone, one isolated node was enough to lose records. `MetadataRestoreScenarioTest` has two such runs, and
+both failed in 5 of 5 seeds with "Committed positions diverge".
+
+- **The joiner.** Only c2 learns of its own join. A client fetches that state from c2 and commits on a1 and c2. ZooKeeper
+  is restored, c1 rejoins from itself and b1, and a takeover on b1 and c1 misses the records.
+- **Any node.** Only c2, which is no member, learns of a later generation, and a client fetches it. After the restore, a2 replaces a1
+  at a lower generation. R17 compares generations as numbers, so the client still counts a1 together with b1, which was a2's source.
+
+The common cause is not that a joiner votes, but that someone counts votes by a state that one disk holds.
+
+| Option | Assessment |
+|---|---|
+| The sources confirm the completing state before a joiner votes | The first plan. It does not cover the second run |
+| Every possible source confirms | A returning zone could no longer join from one survivor |
+| A node publishes a state only once it is confirmed | One place, but a lone node could not finish a join or an administrative change, so nodes could not start one after another |
+| Generations carry a hash, and a membership lists its recent ancestors | Exact for the second run only. It changes the stored format and every response |
+| **A node gives clients, and uses for relays, only a state that a majority of zones has stored** (chosen) | No change to responses or storage. Each state reaches clients one round trip between zones later |
+
+`StateConfirmer` asks two nodes of each other zone, and others every 100 ms. A peer answers once its disk holds a descendant.
+While only a minority of zones is faulty, one holder therefore sees the restored store, at the latest when its watch reports
+the fork's first write, and flags it. It is also no source for the fork. A join computes a commit position from its sources'
+acknowledgements without this wait, because those sources are a quorum that holds its state (point 3).
+Administrative commands still read the unconfirmed state, so that they work with one zone.
 
 ## Wrong guesses
 

@@ -2,7 +2,9 @@ package io.puffinwal.protocol.message;
 
 import io.netty.buffer.ByteBuf;
 
-/** Asks for a {@link ClusterStateResponse}. */
+/**
+ * Asks for a {@link ClusterStateResponse}, which may be unconfirmed and must not count votes (R23).
+ */
 public record GetClusterState() implements Message {
   @Override
   public MessageType getType() {

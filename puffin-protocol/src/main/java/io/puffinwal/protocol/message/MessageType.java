@@ -39,6 +39,7 @@ public enum MessageType {
   NODE_LOAD(28, Right.NONE, NodeLoad::decode),
 
   IDENTIFY_PEER(60, Right.PEER, in -> new IdentifyPeer()),
+  CONFIRM_STATE(70, Right.PEER, ConfirmState::decode),
   JOIN_READ(30, Right.PEER, JoinRead::decode),
   RELAY(31, Right.PEER, Relay::decode),
   SYNCHRONIZE(32, Right.PEER, Synchronize::decode),

@@ -4,8 +4,8 @@ import io.netty.buffer.ByteBuf;
 import io.puffinwal.protocol.Wire;
 
 /**
- * Names the version of a node's cluster state. Also sent unasked after the handshake, and on append
- * connections whenever it changes.
+ * Names the version of a node's confirmed cluster state (R23), or 0 if it has none. Also sent
+ * unasked after the handshake, and on append connections whenever it changes.
  */
 public record StateNotice(long version) implements Message {
   static StateNotice decode(ByteBuf in) {

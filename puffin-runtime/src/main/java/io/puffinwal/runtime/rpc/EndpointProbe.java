@@ -4,7 +4,6 @@ import io.puffinwal.protocol.cluster.ClusterState;
 import io.puffinwal.protocol.cluster.NodeInfo;
 import io.puffinwal.protocol.message.ClusterStateResponse;
 import io.puffinwal.protocol.message.Failure;
-import io.puffinwal.protocol.message.GetClusterState;
 import io.puffinwal.protocol.message.Hello;
 import io.puffinwal.protocol.message.Message;
 import io.puffinwal.protocol.message.TrafficClass;
@@ -36,6 +35,7 @@ public final class EndpointProbe {
 
   private static final int CONFIRMATION_WAIT_TICKS = 10;
 
+  private final Message stateRequest;
   private final boolean isClusterKnown;
 
   /** A later failure removes no entry, so an outage cannot hide a disagreement. */
@@ -55,8 +55,10 @@ public final class EndpointProbe {
       Network network,
       List<String> endpoints,
       UUID clusterId,
+      Message stateRequest,
       Consumer<ClusterState> onState,
       Consumer<Failure> onRefusal) {
+    this.stateRequest = stateRequest;
     this.onState = onState;
     this.onRefusal = onRefusal;
     ChannelListener listener = new ChannelListener() {};
@@ -113,8 +115,7 @@ public final class EndpointProbe {
     NodeChannel channel = channels.get(nextIndex);
     nextIndex = (nextIndex + 1) % channels.size();
     if (!isClosed && pendingChannels.add(channel)) {
-      channel.request(
-          new GetClusterState(), REQUEST_TIMEOUT, response -> handleResponse(channel, response));
+      channel.request(stateRequest, REQUEST_TIMEOUT, response -> handleResponse(channel, response));
     }
   }
 

@@ -2,6 +2,7 @@ package io.puffinwal.server.admin;
 
 import io.puffinwal.protocol.cluster.ClusterState;
 import io.puffinwal.protocol.message.Failure;
+import io.puffinwal.protocol.message.GetClusterState;
 import io.puffinwal.protocol.message.Hello;
 import io.puffinwal.runtime.EventLoop;
 import io.puffinwal.runtime.Network;
@@ -34,6 +35,7 @@ final class ClusterDiscovery {
             network,
             endpoints,
             Hello.ANY_CLUSTER,
+            new GetClusterState(),
             state -> {
               close();
               onSuccess.accept(state);

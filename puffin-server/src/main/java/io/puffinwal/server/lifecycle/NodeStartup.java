@@ -15,6 +15,7 @@ import io.puffinwal.server.metadata.MetadataRefusal;
 import io.puffinwal.server.metadata.MetadataStore;
 import io.puffinwal.server.metadata.NodeSupersededException;
 import io.puffinwal.server.metadata.RetryTimer;
+import io.puffinwal.server.metadata.StateConfirmer;
 import io.puffinwal.server.metadata.StoredClusterState;
 import io.puffinwal.server.session.Dispatcher;
 import io.puffinwal.storage.DiskMark;
@@ -151,6 +152,7 @@ public final class NodeStartup {
         (session, requestId, _) -> session.respond(requestId, createNodeMetadata()));
     var poller = new PeerStatePoller(nodeId, Objects.requireNonNull(stateStore), peers);
     loop.schedulePeriodically(PeerStatePoller.INTERVAL, poller::pollNextPeer);
+    new StateConfirmer(loop, nodeId, stateStore, peers).start(dispatcher);
   }
 
   /** Returns why the node does not serve yet. */

@@ -2,7 +2,6 @@ package io.puffinwal.server.metadata;
 
 import io.puffinwal.protocol.cluster.ClusterState;
 import io.puffinwal.protocol.cluster.NodeInfo;
-import io.puffinwal.protocol.message.Message;
 import io.puffinwal.runtime.EventLoop;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -54,6 +53,7 @@ public final class BatchingClusterStateStore implements ClusterStateStore {
   private final long incarnation;
   private final Consumer<Throwable> onFatalError;
   private final DurableStatePublisher publisher;
+  private final ConfirmedState confirmedState = new ConfirmedState();
   private final RetryTimer readRetryTimer;
   private final RetryTimer writeRetryTimer;
   private final List<Update> updates = new ArrayList<>();
@@ -138,8 +138,12 @@ public final class BatchingClusterStateStore implements ClusterStateStore {
   }
 
   @Override
-  public Message describeChanges(long baseVersion) {
-    return publisher.getPublished().ages().describeChanges(getState(), baseVersion);
+  public ConfirmedState getConfirmedState() {
+    return confirmedState;
+  }
+
+  StoredClusterState getPublished() {
+    return publisher.getPublished();
   }
 
   @Override

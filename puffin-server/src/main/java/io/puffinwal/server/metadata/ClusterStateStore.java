@@ -1,8 +1,6 @@
 package io.puffinwal.server.metadata;
 
 import io.puffinwal.protocol.cluster.ClusterState;
-import io.puffinwal.protocol.message.GetClusterDelta;
-import io.puffinwal.protocol.message.Message;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
@@ -21,8 +19,8 @@ public interface ClusterStateStore {
   /** Returns false if {@code write} is later than {@link #getState} or belongs to a fork of it. */
   boolean includesWrite(Lineage.Write write);
 
-  /** Returns the response to a {@link GetClusterDelta} with {@code baseVersion}. */
-  Message describeChanges(long baseVersion);
+  /** Returns the latest state that may count votes. It trails {@link #getState}. */
+  ConfirmedState getConfirmedState();
 
   /** Calls {@code listener} after each change of {@link #getState}, before any other callback. */
   void addListener(Consumer<ClusterState> listener);

@@ -5,6 +5,7 @@ import io.puffinwal.protocol.Position;
 import io.puffinwal.protocol.RangeCollector;
 import io.puffinwal.protocol.RecordBatch;
 import io.puffinwal.protocol.ReplicaState;
+import io.puffinwal.protocol.cluster.ClusterState;
 import io.puffinwal.protocol.cluster.CommitTracker;
 import io.puffinwal.protocol.cluster.Member;
 import io.puffinwal.protocol.message.Append;
@@ -161,7 +162,11 @@ final class TailCompleter {
       } else {
         isRetryable = true;
       }
-      Position commit = tracker.computeCommit(partition.getMembership());
+      ClusterState confirmed = context.cluster().getConfirmedState().findState();
+      Position commit =
+          confirmed == null
+              ? Position.ZERO
+              : tracker.computeCommit(confirmed.getMembership(partition.getIndex()));
       if (!replica.isRemoved() && partition.isVoter()) {
         table.update(
             replica.getId(), own -> ReplicaRules.applyCommit(replica.getId(), own, commit));

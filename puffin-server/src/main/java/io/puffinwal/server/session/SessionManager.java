@@ -79,8 +79,8 @@ public final class SessionManager {
         MessageType.GET_CLUSTER_DELTA,
         (session, requestId, request) ->
             session.respond(
-                requestId, cluster.describeChanges(((GetClusterDelta) request).baseVersion())));
-    cluster.addListener(state -> announceToWriters());
+                requestId, cluster.getConfirmedState().describeChanges((GetClusterDelta) request)));
+    cluster.getConfirmedState().addListener(this::announceToWriters);
   }
 
   public ConnectionListener acceptConnection(Connection connection) {
@@ -156,7 +156,7 @@ public final class SessionManager {
       if (!isAccepted) {
         handleHello(requestId, message);
       } else if (message instanceof Ping) {
-        account.sendMessage(requestId, new StateNotice(cluster.getState().version()));
+        account.sendMessage(requestId, new StateNotice(cluster.getConfirmedState().getVersion()));
       } else {
         account.recordRequest();
         dispatcher.dispatch(this, requestId, message);
@@ -270,7 +270,7 @@ public final class SessionManager {
 
     void announceState() {
       if (isWritable()) {
-        account.sendMessage(0, new StateNotice(cluster.getState().version()));
+        account.sendMessage(0, new StateNotice(cluster.getConfirmedState().getVersion()));
       }
     }
 

@@ -317,6 +317,7 @@ public final class ClusterView implements ChannelListener {
             network,
             List.copyOf(addresses),
             requireNonNull(clusterId.get()),
+            GetClusterDelta.WHOLE_STATE,
             newState -> {
               stopEndpointProbe();
               clusterId.compareAndSet(Hello.ANY_CLUSTER, newState.clusterId());

@@ -1,0 +1,52 @@
+package io.puffinwal.server.metadata;
+
+import io.puffinwal.protocol.cluster.ClusterState;
+import io.puffinwal.protocol.message.ClusterStateResponse;
+import io.puffinwal.protocol.message.Failure;
+import io.puffinwal.protocol.message.GetClusterDelta;
+import io.puffinwal.protocol.message.Message;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * R23: the latest cluster state that nodes in a majority of zones are known to hold on disk. Only
+ * such a state counts votes, here or in a client: a rollback past any other could go unnoticed, and
+ * its generations would then be assigned again. Not thread-safe.
+ */
+public final class ConfirmedState {
+  private final List<Runnable> listeners = new ArrayList<>();
+  private @Nullable StoredClusterState confirmed;
+
+  /** Returns null until this process has confirmed a state. */
+  public @Nullable ClusterState findState() {
+    return confirmed == null ? null : confirmed.state();
+  }
+
+  /** Returns 0 until this process has confirmed a state. */
+  public long getVersion() {
+    return confirmed == null ? 0 : confirmed.state().version();
+  }
+
+  /** Returns the response to {@code request}. */
+  public Message describeChanges(GetClusterDelta request) {
+    if (confirmed == null) {
+      return Failure.ofUnavailable("the node has not reached a majority of zones since its start");
+    }
+    return request.equals(GetClusterDelta.WHOLE_STATE)
+        ? new ClusterStateResponse(confirmed.state())
+        : confirmed.ages().describeChanges(confirmed.state(), request.baseVersion());
+  }
+
+  /** Calls {@code listener} after each change. */
+  public void addListener(Runnable listener) {
+    listeners.add(listener);
+  }
+
+  void advanceTo(StoredClusterState stored) {
+    if (stored.state().version() > getVersion()) {
+      confirmed = stored;
+      listeners.forEach(Runnable::run);
+    }
+  }
+}
