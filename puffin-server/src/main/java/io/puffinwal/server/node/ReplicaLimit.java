@@ -4,25 +4,31 @@ import io.puffinwal.protocol.message.Failure;
 import io.puffinwal.protocol.message.Message;
 import io.puffinwal.protocol.message.Seal;
 import io.puffinwal.server.replica.ReplicaTable;
+import io.puffinwal.storage.LogStore;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Refuses to create logs before the undeleted ones exhaust the heap. Existing logs, joins and
- * repair are exempt. The refusal reports no state, so for the protocol it is a lost request.
+ * Refuses to create logs before the undeleted ones exhaust the heap, or their state the disk's
+ * reserve. Existing logs, joins and repair are exempt. The refusal reports no state, so for the
+ * protocol it is a lost request.
  */
-record ReplicaLimit(ReplicaTable table, long maxReplicaCount) {
+record ReplicaLimit(ReplicaTable table, LogStore store, long maxReplicaCount) {
   private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaLimit.class);
 
   @Nullable Failure findRefusal(Message request) {
-    if (table.getReplicaCount() >= maxReplicaCount
+    boolean isHeapFull = table.getReplicaCount() >= maxReplicaCount;
+    if ((isHeapFull || store.isReserveExhausted())
         && request instanceof Seal seal
         && seal.id().isMetadataLog()
         && table.findReplica(seal.id()) == null) {
       String description =
-          "Too many logs for the node's heap: replicaCount=%d limit=%d. Delete unused logs, or raise -Xmx."
-              .formatted(table.getReplicaCount(), maxReplicaCount);
+          isHeapFull
+              ? "Too many logs for the node's heap: replicaCount=%d limit=%d. Delete unused logs, or raise -Xmx."
+                  .formatted(table.getReplicaCount(), maxReplicaCount)
+              : "No space for a new log: capacityBytes=%d. Truncate logs or add nodes."
+                  .formatted(store.getStatistics().capacityBytes());
       LOGGER.warn(description);
       return Failure.ofUnavailable(description);
     }

@@ -206,7 +206,8 @@ public final class StorageNode {
     Objects.requireNonNull(startup).startStateExchange(dispatcher, peers);
     new ReplicaService(context).registerHandlers(dispatcher);
     dispatcher.addAdmissionCheck(
-        MessageType.SEAL, new ReplicaLimit(table, sessionLimits.maxReplicaCount())::findRefusal);
+        MessageType.SEAL,
+        new ReplicaLimit(table, store, sessionLimits.maxReplicaCount())::findRefusal);
     dispatcher.deferRequests(MessageType.GET_STATUS, table::loadState);
     dispatcher.deferRequests(MessageType.SEAL, table::loadState);
     DeletedLogEvictor.start(context, settings.deletedLogs());

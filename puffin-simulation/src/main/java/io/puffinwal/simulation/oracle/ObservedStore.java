@@ -133,6 +133,11 @@ final class ObservedStore implements LogStore {
   }
 
   @Override
+  public boolean isReserveExhausted() {
+    return store.isReserveExhausted();
+  }
+
+  @Override
   public void probeDisk() {
     store.probeDisk();
   }

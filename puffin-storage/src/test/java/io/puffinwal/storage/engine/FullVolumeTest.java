@@ -19,8 +19,13 @@ class FullVolumeTest {
   private StoreFixture fixture = createFixture(16 << 20);
   private List<StoredLog> logs = createLogs();
 
-  @Test
-  void staysWithinTheCapacityAndStopsWritingWhenNothingCanBeFreed() {
+  /** With small records, journal entries and padding are a large share of every file. */
+  @ParameterizedTest
+  @CsvSource({"2000, 2000", "200, 600"})
+  void staysWithinTheCapacityAndStopsWritingWhenNothingCanBeFreed(
+      int logCount, int maxPayloadBytes) {
+    fixture = new StoreFixture(1, fixture.settings, maxPayloadBytes);
+    logs = createLogs().subList(0, logCount);
     fixture.disk.setVolumeBytes(fixture.settings.capacityBytes() * 21 / 20);
     for (int round = 0; round < 5; round++) {
       appendUntilFull();
