@@ -69,6 +69,20 @@ While running, one `stat` per file and second compares inode, size and modificat
 file stops the node, so that the start is the only code that determines a loss. A changed time only triggers a
 verification, because `touch` must not stop three zones. inotify was not tried: it needs a rescan after an overflow anyway.
 
+## Files modified while the node is stopped
+
+The checks above missed one changed payload byte in an old file of a stopped node. Repeated zone by zone, waiting for health each
+time, that destroyed every copy of a record.
+
+| Option | Assessment |
+|---|---|
+| Scrub everything after each start | A rolling restart would wait for hours per node |
+| Record each file's modification time in the checkpoint | Changes the format, and `cp -p` and `touch` set that time |
+| **Compare each inode's change time with the last completed check** (chosen) | One empty file holds the time. It advances only at a check that finds nothing, so an interrupted verification is repeated |
+
+A start therefore also verifies the node's own last second of writes, and every file after a copy or `chown`. A directory of release
+0.1 starts from its manifest's time. A clock that is set back during the change and forward again before the start hides it.
+
 ## Node metadata and migration
 
 The node metadata has two preallocated files, written one after the other like the manifests. In the journal, 1 MB would

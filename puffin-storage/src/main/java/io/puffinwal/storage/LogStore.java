@@ -139,5 +139,10 @@ public interface LogStore {
    */
   void verifyDisk(Runnable onVerified);
 
+  /** Returns true while changed files are being verified, for which {@link #verifyDisk} waits. */
+  default boolean isVerifyingFiles() {
+    return false;
+  }
+
   StoreStatistics getStatistics();
 }

@@ -9,6 +9,8 @@ import io.puffinwal.client.AppendOutcome;
 import io.puffinwal.client.LogWriter;
 import io.puffinwal.console.Polling;
 import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -16,6 +18,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A node's data files are unreadable or missing. */
 class FileFaultIT extends ClusterFixture {
@@ -61,8 +65,9 @@ class FileFaultIT extends ClusterFixture {
     }
   }
 
-  @Test
-  void repairsDeletedJournalFileBeforeHealthSucceeds() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void repairsDeletedOrModifiedJournalFileBeforeHealthSucceeds(boolean isDeleted) throws Exception {
     startCluster(createSpec(1).withNodeCapacityBytes(128L << 20));
     LogWriter writer = client.openWriter(LOG).join();
     for (int start = 0; start < 9_000; start += 1_000) {
@@ -77,7 +82,13 @@ class FileFaultIT extends ClusterFixture {
     for (LocalNode node : cluster.getNodes()) {
       cluster.waitUntilHealthy();
       cluster.killNodes(List.of(node));
-      Files.delete(listJournalFiles(node).getFirst());
+      if (isDeleted) {
+        Files.delete(listJournalFiles(node).getFirst());
+      } else {
+        corruptPayload(
+            listJournalFiles(node).getFirst(),
+            createRecords(LOG, writer.getEpoch(), 5, 6).getFirst().payload());
+      }
       cluster.startNodes(List.of(node));
     }
     cluster.waitUntilHealthy();
@@ -102,6 +113,16 @@ class FileFaultIT extends ClusterFixture {
     cluster.waitUntilHealthy();
     cluster.killNodes(cluster.getZoneNodes(1));
     assertLogEquals(client, LOG, writer.getEpoch(), 100);
+  }
+
+  private static void corruptPayload(Path path, byte[] payload) throws IOException {
+    int offset =
+        Files.readString(path, StandardCharsets.ISO_8859_1)
+            .indexOf(new String(payload, StandardCharsets.ISO_8859_1));
+    try (var file = new RandomAccessFile(path.toFile(), "rwd")) {
+      file.seek(offset);
+      file.write(payload[0] ^ 1);
+    }
   }
 
   private boolean isHealthy() {

@@ -9,19 +9,31 @@ import java.util.List;
  *
  * @param machineId equal for nodes that run on one kernel; empty if unknown
  * @param unavailableMetadataServers the metadata store's servers that do not serve this node
+ * @param isVerifyingFiles true while the node does not know whether changed files are intact
  */
 public record NodeCheck(
     String machineId,
     boolean isMetadataStoreConnected,
     List<String> unavailableMetadataServers,
-    SecurityFindings security)
+    SecurityFindings security,
+    boolean isVerifyingFiles)
     implements Message {
+  /** Creates the check of a node whose disk is verified. */
+  public NodeCheck(
+      String machineId,
+      boolean isMetadataStoreConnected,
+      List<String> unavailableMetadataServers,
+      SecurityFindings security) {
+    this(machineId, isMetadataStoreConnected, unavailableMetadataServers, security, false);
+  }
+
   static NodeCheck decode(ByteBuf in) {
     return new NodeCheck(
         Wire.readString(in),
         in.readBoolean(),
         Wire.readList(in, Wire::readString),
-        SecurityFindings.decode(in));
+        SecurityFindings.decode(in),
+        in.readBoolean());
   }
 
   @Override
@@ -36,5 +48,6 @@ public record NodeCheck(
     Wire.writeList(
         out, unavailableMetadataServers, (server, buffer) -> Wire.writeString(buffer, server));
     security.encode(out);
+    out.writeBoolean(isVerifyingFiles);
   }
 }

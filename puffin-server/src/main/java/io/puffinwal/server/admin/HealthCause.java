@@ -18,6 +18,8 @@ public record HealthCause(Kind kind, String description) {
     NODE_SLOW,
     ZONE_VACANT,
     RECORDS_MISSING,
+    /** A node is verifying the records of changed files, so copies may be damaged. */
+    FILES_UNVERIFIED,
     /** The voters have not compared their replicas yet, so copies may be missing. */
     NOT_SYNCHRONIZED,
     ZOOKEEPER_UNAVAILABLE,

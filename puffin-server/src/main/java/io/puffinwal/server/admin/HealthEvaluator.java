@@ -4,6 +4,7 @@ import io.puffinwal.protocol.cluster.ClusterState;
 import io.puffinwal.protocol.cluster.Member;
 import io.puffinwal.protocol.cluster.Membership;
 import io.puffinwal.protocol.cluster.NodeInfo;
+import io.puffinwal.protocol.message.NodeCheck;
 import io.puffinwal.protocol.message.NodeReport;
 import io.puffinwal.server.report.SlowNodeDetector;
 import java.util.ArrayList;
@@ -145,6 +146,13 @@ public final class HealthEvaluator {
           new HealthCause(
               HealthCause.Kind.NODE_UNREACHABLE, subject + " is unreachable: " + status.failure()));
       return;
+    }
+    NodeCheck check = poll.checks().get(status.node().id());
+    if (check != null && check.isVerifyingFiles()) {
+      findings.add(
+          new HealthCause(
+              HealthCause.Kind.FILES_UNVERIFIED,
+              subject + " is verifying the records of changed files"));
     }
     if (report.isFull()) {
       findings.add(

@@ -18,7 +18,7 @@ public record NodeCheckHandler(
     implements RequestHandler {
   @Override
   public void handleRequest(Session session, long requestId, Message request) {
-    store.verifyDisk(
+    Runnable sendResponse =
         () ->
             session.respond(
                 requestId,
@@ -26,6 +26,12 @@ public record NodeCheckHandler(
                     machineId,
                     metadataStore.isConnected(),
                     metadataStore.listUnavailableServers(),
-                    securityFindings.get())));
+                    securityFindings.get(),
+                    store.isVerifyingFiles()));
+    if (store.isVerifyingFiles()) {
+      sendResponse.run();
+    } else {
+      store.verifyDisk(sendResponse);
+    }
   }
 }

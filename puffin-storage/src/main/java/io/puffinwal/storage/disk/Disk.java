@@ -95,7 +95,8 @@ public interface Disk extends AutoCloseable {
 
   /**
    * Reports the files that something else has changed since this disk was opened. A {@link
-   * FileChange.Kind#MODIFIED} change is reported once.
+   * FileChange.Kind#MODIFIED} change is reported once. The first call also reports the {@link
+   * FileChange.Kind#UNVERIFIED} files. The caller must verify both kinds before its next call.
    */
   void findChangedFiles(Consumer<List<FileChange>> completion);
 

@@ -11,6 +11,8 @@ public record FileChange(String fileName, Kind kind) {
     REPLACED,
     RESIZED,
     /** Only the modification time differs; the content may be intact. */
-    MODIFIED
+    MODIFIED,
+    /** Changed after the previous process's last check, by that process or another. */
+    UNVERIFIED
   }
 }

@@ -14,6 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -40,7 +41,7 @@ public final class FileDisk implements Disk {
       ReadThrottle.MAX_BUDGET_BYTES / ReadGroup.MIN_COST_BYTES;
 
   public static final String LOCK_FILE = "lock";
-  private static final String TEMPORARY_FILE = "temporary";
+  static final String TEMPORARY_FILE = "temporary";
   private static final String PREALLOCATING_FILE = "preallocating";
 
   @FunctionalInterface
@@ -52,6 +53,7 @@ public final class FileDisk implements Disk {
   private final Executor loop;
   private final FileChannel lockChannel;
   private final FileTable files;
+  private final VerificationMark verificationMark;
   private final ExecutorService journalWriter = createThreads("journal", 1);
   private final ExecutorService maintenanceWriter = createThreads("archive", 1);
   private final ExecutorService fileManager = createThreads("files", 1);
@@ -76,8 +78,10 @@ public final class FileDisk implements Disk {
   private final WriteTimer journalTimer = new WriteTimer(System::nanoTime);
   private volatile boolean isClosed;
 
-  private FileDisk(Path directory, Executor loop, FileChannel lockChannel, FileTable files) {
-    this.files = files;
+  private FileDisk(Path directory, Executor loop, FileChannel lockChannel, Set<String> fileNames)
+      throws IOException {
+    files = new FileTable(directory, fileNames);
+    verificationMark = new VerificationMark(directory, fileNames);
     this.directory = directory;
     this.loop = loop;
     this.lockChannel = lockChannel;
@@ -93,8 +97,7 @@ public final class FileDisk implements Disk {
         throw new OverlappingFileLockException();
       }
       syncDirectory(directory);
-      FileTable files = new FileTable(directory, readFileSizes(directory).keySet());
-      return new FileDisk(directory, loop, lockChannel, files);
+      return new FileDisk(directory, loop, lockChannel, readFileSizes(directory).keySet());
     } catch (OverlappingFileLockException e) {
       lockChannel.close();
       throw new IOException(
@@ -219,7 +222,7 @@ public final class FileDisk implements Disk {
 
   @Override
   public void findChangedFiles(Consumer<List<FileChange>> completion) {
-    runTask(fileChecker, files::findChangedFiles, completion);
+    runTask(fileChecker, () -> verificationMark.findChangedFiles(files), completion);
   }
 
   @Override
@@ -297,6 +300,7 @@ public final class FileDisk implements Disk {
         fileSizes.put(path.getFileName().toString(), Files.size(path));
       }
     }
+    fileSizes.remove(VerificationMark.FILE_NAME);
     fileSizes.remove(TEMPORARY_FILE);
     fileSizes.remove(PREALLOCATING_FILE);
     return fileSizes;

@@ -4,6 +4,7 @@ import io.puffinwal.runtime.EventLoop;
 import io.puffinwal.storage.InspectionReport;
 import io.puffinwal.storage.StoreSettings;
 import io.puffinwal.storage.disk.FileDisk;
+import io.puffinwal.storage.disk.VerificationMark;
 import io.puffinwal.storage.journal.ManifestFiles;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -34,7 +35,9 @@ public final class DataDirectory {
   public static JournalStore open(Path directory, EventLoop loop, StoreSettings settings)
       throws IOException {
     requireFormatted(directory);
-    return JournalStore.open(FileDisk.open(directory, loop), loop, settings);
+    FileDisk disk = FileDisk.open(directory, loop);
+    VerificationMark.createIfAbsent(directory, ManifestFiles.FILE_NAMES);
+    return JournalStore.open(disk, loop, settings);
   }
 
   /** Verifies the checksums of all state, index nodes and records. */

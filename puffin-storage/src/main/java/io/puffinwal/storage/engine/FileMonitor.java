@@ -18,7 +18,7 @@ import org.slf4j.LoggerFactory;
  * Finds what other processes do to the files of a running store. A removed, replaced or resized
  * file stops the store, because a restart would not find what it acknowledges; that restart
  * determines the loss. A file that was written in place has its records verified and its state
- * rewritten.
+ * rewritten. The first check also verifies the files that changed while the store was closed.
  */
 final class FileMonitor {
   private static final Logger LOGGER = LoggerFactory.getLogger(FileMonitor.class);
@@ -30,6 +30,7 @@ final class FileMonitor {
   private final Runnable rewriteState;
   private List<Runnable> pendingCallbacks = new ArrayList<>();
   private boolean isChecking;
+  private boolean isVerifying;
 
   /** {@code loader} must bypass the cache. */
   FileMonitor(StoreContext context, Disk disk, ExtentLoader loader, Runnable rewriteState) {
@@ -49,6 +50,10 @@ final class FileMonitor {
     startPendingCheck();
   }
 
+  boolean isVerifying() {
+    return isVerifying;
+  }
+
   private void startPendingCheck() {
     if (!isChecking && !pendingCallbacks.isEmpty()) {
       isChecking = true;
@@ -60,17 +65,21 @@ final class FileMonitor {
 
   private void finishCheck(List<Runnable> callbacks) {
     isChecking = false;
+    isVerifying = false;
     callbacks.forEach(Runnable::run);
     startPendingCheck();
   }
 
   private void handleChanges(List<FileChange> changes, Runnable onChecked) {
     Set<String> modifiedFiles = new TreeSet<>();
+    boolean isModifiedInUse = false;
     for (FileChange change : changes) {
       if (!isStoreFile(change.fileName())) {
         continue;
       }
-      if (change.kind() == FileChange.Kind.MODIFIED) {
+      if (change.kind() == FileChange.Kind.MODIFIED
+          || change.kind() == FileChange.Kind.UNVERIFIED) {
+        isModifiedInUse |= change.kind() == FileChange.Kind.MODIFIED;
         modifiedFiles.add(change.fileName());
       } else {
         context
@@ -89,11 +98,18 @@ final class FileMonitor {
       onChecked.run();
       return;
     }
-    LOGGER.warn(
-        "Verifying files that another process modified: fileCount={} firstFile={}",
-        modifiedFiles.size(),
-        modifiedFiles.iterator().next());
-    rewriteState.run();
+    if (isModifiedInUse) {
+      LOGGER.warn(
+          "Verifying files that another process modified: fileCount={} firstFile={}",
+          modifiedFiles.size(),
+          modifiedFiles.iterator().next());
+      rewriteState.run();
+    } else {
+      LOGGER.info(
+          "Verifying files that changed after the last check before this start: fileCount={}",
+          modifiedFiles.size());
+    }
+    isVerifying = true;
     FileVerifier.startVerification(context, loader, modifiedFiles, onChecked);
   }
 

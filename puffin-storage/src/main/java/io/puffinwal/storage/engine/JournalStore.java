@@ -303,6 +303,11 @@ public final class JournalStore implements LogStore, AutoCloseable {
   }
 
   @Override
+  public boolean isVerifyingFiles() {
+    return fileMonitor.isVerifying();
+  }
+
+  @Override
   public StoreStatistics getStatistics() {
     WriteTimer.Timings timings = disk.getJournalTimings();
     return new StoreStatistics(

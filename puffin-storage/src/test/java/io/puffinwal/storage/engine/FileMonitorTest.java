@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.FileTime;
+import java.util.Arrays;
 import java.util.UUID;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -97,6 +98,31 @@ class FileMonitorTest {
     assertThat(log.findStoredIndex(0)).isPositive();
     assertThat(fileStore.readRecords(log, log.findStoredIndex(0)).getEndIndex())
         .isEqualTo(RECORD_COUNT);
+  }
+
+  @Test
+  void findsDamageFromBeforeTheStartAlsoAfterAStartWithoutACheck() throws IOException {
+    // A checkpoint then follows the first file, so no start replays it.
+    while (fileStore.store.getWriteOffset() < 3 * SETTINGS.checkpointBytes()) {
+      appendRecords(0, 20);
+    }
+    fileStore.verifyDisk();
+    fileStore.close();
+    Path file = directory.resolve(FIRST_FILE);
+    FileTime modificationTime = Files.getLastModifiedTime(file);
+    byte[] content = Files.readAllBytes(file);
+    Arrays.fill(content, content.length / 4, content.length / 2, (byte) 0);
+    Files.write(file, content, StandardOpenOption.WRITE);
+    Files.setLastModifiedTime(file, modificationTime);
+    new FileStore(directory, SETTINGS).close();
+
+    fileStore = new FileStore(directory, SETTINGS);
+    fileStore.isDamageExpected = true;
+    fileStore.changeStore(store -> store.beginIncarnation(2));
+    fileStore.verifyDisk();
+
+    assertThat(fileStore.store.getStatistics().damagedRecordCount()).isPositive();
+    assertThat(fileStore.store.isVerifyingFiles()).isFalse();
   }
 
   @Test
