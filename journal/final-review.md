@@ -38,7 +38,7 @@ Each page of a listing also scanned the rest of its partition; it now stops at t
 an fsync latency histogram and an estimate of under-replicated bytes.
 
 ```sh
-mvn test -pl puffin-server -am -Dtest=FaultyClientTest -Dserver.seedCount=1000 -Dsurefire.failIfNoSpecifiedTests=false
+mvn test -pl puffin-simulation -am -Dtest=FaultyClientTest -Dserver.seedCount=1000 -Dsurefire.failIfNoSpecifiedTests=false
 ```
 
 ## Left open

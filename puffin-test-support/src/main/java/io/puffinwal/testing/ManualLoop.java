@@ -65,6 +65,11 @@ public final class ManualLoop implements EventLoop {
     nowNanos = endNanos;
   }
 
+  /** Advances the clock without running tasks, as a blocked thread does. */
+  public void stallFor(Duration duration) {
+    nowNanos += duration.toNanos();
+  }
+
   public void runUntil(BooleanSupplier condition) {
     long deadlineNanos = nowNanos + Duration.ofMinutes(5).toNanos();
     while (!condition.getAsBoolean()) {
@@ -77,7 +82,7 @@ public final class ManualLoop implements EventLoop {
 
   private void runNextTask() {
     Task task = tasks.remove();
-    nowNanos = task.dueNanos();
+    nowNanos = Math.max(nowNanos, task.dueNanos());
     task.action().run();
   }
 }

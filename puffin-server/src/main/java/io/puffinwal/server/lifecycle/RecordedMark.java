@@ -39,7 +39,7 @@ public record RecordedMark(long ownerIncarnation, DiskMark mark) {
         });
   }
 
-  byte[] encode() {
+  public byte[] encode() {
     return Wire.encode(
         out -> {
           out.writeByte(FORMAT_VERSION);

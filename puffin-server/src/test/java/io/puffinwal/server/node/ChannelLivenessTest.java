@@ -18,10 +18,11 @@ import io.puffinwal.runtime.ConnectionListener;
 import io.puffinwal.runtime.rpc.ChannelListener;
 import io.puffinwal.runtime.rpc.NodeChannel;
 import io.puffinwal.server.fixture.StubConnection;
-import io.puffinwal.server.fixture.VirtualTime;
+import io.puffinwal.testing.ManualLoop;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.UUID;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -30,8 +31,7 @@ import org.junit.jupiter.api.Test;
 final class ChannelLivenessTest {
   private static final UUID CLUSTER_ID = new UUID(1, 1);
 
-  private final VirtualTime time = new VirtualTime(1);
-  private final VirtualTime.Loop loop = time.createLoop();
+  private final ManualLoop loop = new ManualLoop(new SplittableRandom(1));
   private final List<SilentConnection> connections = new ArrayList<>();
   private NodeChannel channel;
 
@@ -59,25 +59,25 @@ final class ChannelLivenessTest {
   void reconnectsWithinASecondIfPacketsAreLost() {
     connections.get(0).isInBackoff = true;
 
-    time.runFor(Duration.ofMillis(600));
+    loop.runFor(Duration.ofMillis(600));
     assertThat(connections).hasSize(1);
-    time.runFor(Duration.ofMillis(400));
+    loop.runFor(Duration.ofMillis(400));
     assertThat(connections).hasSize(2);
   }
 
   @Test
   void keepsPingingANodeThatDoesNotReadForFiveSeconds() {
-    time.runFor(Duration.ofSeconds(5));
+    loop.runFor(Duration.ofSeconds(5));
     assertThat(connections).hasSize(1);
     assertThat(connections.get(0).sentCount).isGreaterThan(20);
 
-    time.runFor(Duration.ofMillis(500));
+    loop.runFor(Duration.ofMillis(500));
     assertThat(connections).hasSize(2);
   }
 
   @Test
   void reconnectsEvictedIdleChannelOnlyOnUse() {
-    time.runFor(Duration.ofSeconds(2));
+    loop.runFor(Duration.ofSeconds(2));
     evictConnection();
     assertThat(connections).hasSize(1);
 
@@ -94,7 +94,7 @@ final class ChannelLivenessTest {
   @Test
   void reconnectsEvictedChannelWithSubscription() {
     channel.send(1, new Subscribe(QuorumLogId.ofMetadataLog(LogName.of("log"), 1), 0, 0, 1));
-    time.runFor(Duration.ofSeconds(2));
+    loop.runFor(Duration.ofSeconds(2));
     evictConnection();
     assertThat(connections).hasSize(2);
   }
@@ -104,15 +104,15 @@ final class ChannelLivenessTest {
     Read read = new Read(new QuorumLogId(LogName.of("log"), 0, 1, 0), 0, 1, 1);
     channel.request(read, Duration.ofSeconds(1), response -> {});
 
-    time.runFor(Duration.ofMillis(900));
+    loop.runFor(Duration.ofMillis(900));
     assertThat(connections.get(0).cancelledIds).isEmpty();
-    time.runFor(Duration.ofMillis(200));
+    loop.runFor(Duration.ofMillis(200));
     assertThat(connections.get(0).cancelledIds).containsExactly(2L);
   }
 
   private void evictConnection() {
     connections.get(0).listener.handleMessage(0, Failure.ofUnavailable("Too many connections"));
-    time.runFor(Duration.ofSeconds(1));
+    loop.runFor(Duration.ofSeconds(1));
   }
 
   private Connection connect(

@@ -3,8 +3,9 @@ package io.puffinwal.server.repair;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
-import io.puffinwal.server.fixture.VirtualTime;
+import io.puffinwal.testing.ManualLoop;
 import java.time.Duration;
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
 /** Offers unlimited reads to a throttle, in simulated time. */
@@ -13,8 +14,7 @@ class BackfillThrottleTest {
   private static final int LARGE_READ_BYTES = 128 << 10;
   private static final int LARGE_READS_PER_SECOND = BYTES_PER_SECOND / LARGE_READ_BYTES;
 
-  private final VirtualTime time = new VirtualTime(1);
-  private final VirtualTime.Loop loop = time.createLoop();
+  private final ManualLoop loop = new ManualLoop(new SplittableRandom(1));
   private Duration syncLatency = Duration.ofMillis(1);
   private final BackfillThrottle throttle =
       new BackfillThrottle(
@@ -53,10 +53,8 @@ class BackfillThrottleTest {
     readBytes = 100;
     startReads();
     for (int count = 0; count < 100; count++) {
-      loop.pause();
-      time.runFor(Duration.ofMillis(10));
-      loop.resume();
-      time.runFor(Duration.ZERO);
+      loop.stallFor(Duration.ofMillis(10));
+      loop.runFor(Duration.ZERO);
     }
 
     assertThat(readCount).isBetween(100, BackfillThrottle.MAX_READS_PER_SECOND / 8);
@@ -65,7 +63,7 @@ class BackfillThrottleTest {
   @Test
   void allowsNoBurstAfterIdlePeriod() {
     readBytes = 100;
-    time.runFor(Duration.ofMinutes(1));
+    loop.runFor(Duration.ofMinutes(1));
 
     startReads();
 
@@ -74,9 +72,9 @@ class BackfillThrottleTest {
 
   private int measureReadsPerSecond() {
     startReads();
-    time.runFor(Duration.ofSeconds(1));
+    loop.runFor(Duration.ofSeconds(1));
     readCount = 0;
-    time.runFor(Duration.ofSeconds(1));
+    loop.runFor(Duration.ofSeconds(1));
     return readCount;
   }
 

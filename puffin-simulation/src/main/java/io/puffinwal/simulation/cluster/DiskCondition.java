@@ -129,6 +129,9 @@ public final class DiskCondition {
       }
       return openEmptyStore(process);
     }
+    if (!cluster.overrides.isChecked()) {
+      return store;
+    }
     DiskMark mark = store.getDurableMark();
     RecordedMark recorded =
         RecordedMark.decode(cluster.getMetadata().getValue(RecordedMark.getKey(nodeId)));

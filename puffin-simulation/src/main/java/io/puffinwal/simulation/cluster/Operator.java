@@ -29,6 +29,9 @@ public final class Operator {
   Operator(SimulatedCluster cluster) {
     this.cluster = cluster;
     process = cluster.createProcess(new Host("operator", 0, false));
+  }
+
+  void startMaintenance() {
     process.schedulePeriodically(RETRY_INTERVAL, this::removeObsoleteNodes);
     process.schedulePeriodically(RETRY_INTERVAL, this::abandonDestroyedNodes);
     process.schedulePeriodically(DISK_REPLACEMENT_INTERVAL, this::replaceBlockingDisks);

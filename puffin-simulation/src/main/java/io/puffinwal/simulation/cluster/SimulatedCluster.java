@@ -31,6 +31,7 @@ import org.jspecify.annotations.Nullable;
 public final class SimulatedCluster {
   static final UUID CLUSTER_ID = new UUID(1, 1);
 
+  final NodeOverrides overrides;
   private final Scheduler scheduler;
   private final ClusterSettings settings;
   private final SimulatedNetwork network;
@@ -48,6 +49,11 @@ public final class SimulatedCluster {
   private boolean hasRestoredMetadata;
 
   public SimulatedCluster(Scheduler scheduler, ClusterSettings settings) {
+    this(scheduler, settings, NodeOverrides.NONE);
+  }
+
+  public SimulatedCluster(Scheduler scheduler, ClusterSettings settings, NodeOverrides overrides) {
+    this.overrides = overrides;
     this.scheduler = scheduler;
     this.settings = settings;
     network = new SimulatedNetwork(scheduler, settings.network().withoutFaults());
@@ -56,7 +62,11 @@ public final class SimulatedCluster {
     metadataHistory = new MetadataHistory(oracle);
     metadataOperator = new MetadataOperator(this, () -> List.copyOf(addresses));
     nodeCountByZone = new int[settings.zoneCount()];
-    network.addObserver(oracle.createMessageChecker());
+    if (overrides.isChecked()) {
+      network.addObserver(oracle.createMessageChecker());
+    } else {
+      oracle.ignoreViolations();
+    }
     metadata.addWriteObserver(
         (key, value) -> {
           if (key.equals(StoredClusterState.KEY)) {
@@ -74,6 +84,9 @@ public final class SimulatedCluster {
                 settings.partitionCount())));
     nodes.forEach(SimulatedNode::start);
     operator = new Operator(this);
+    if (overrides.onFatalError() == null) {
+      operator.startMaintenance();
+    }
   }
 
   public Scheduler getScheduler() {
@@ -212,8 +225,14 @@ public final class SimulatedCluster {
     return node;
   }
 
-  /** Replaces the metadata store's content by {@code backup}, which is empty if it is lost. */
+  /** Like {@link #replaceMetadata}, and an operator then rebuilds the metadata. */
   public void restoreMetadata(Map<String, VersionedValue> backup) {
+    replaceMetadata(backup);
+    metadataOperator.handleRestore();
+  }
+
+  /** Replaces the metadata store's content by {@code backup}, which is empty if it is lost. */
+  public void replaceMetadata(Map<String, VersionedValue> backup) {
     hasRestoredMetadata = true;
     metadata.restoreValues(backup);
     VersionedValue value = backup.get(StoredClusterState.KEY);
@@ -225,7 +244,6 @@ public final class SimulatedCluster {
       metadataHistory.observeRestore(restored);
     }
     nodes.forEach(SimulatedNode::handleMetadataRestore);
-    metadataOperator.handleRestore();
   }
 
   /** Returns false from {@link #restoreMetadata} until the operator has completed the rebuild. */
@@ -284,7 +302,8 @@ public final class SimulatedCluster {
     return Character.toString('a' + zoneIndex);
   }
 
-  private SimulatedNode createNode(int zoneIndex) {
+  /** Formats a further node, which is neither registered nor started. */
+  public SimulatedNode createNode(int zoneIndex) {
     String nodeId = getZoneName(zoneIndex) + nodeCountByZone[zoneIndex]++;
     nodes.add(new SimulatedNode(this, nodeId, new Host(nodeId, zoneIndex, true), createAddress()));
     return nodes.getLast();

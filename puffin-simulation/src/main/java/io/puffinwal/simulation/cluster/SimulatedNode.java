@@ -1,13 +1,13 @@
 package io.puffinwal.simulation.cluster;
 
-import io.puffinwal.server.access.AccessPolicy;
+import io.puffinwal.runtime.Connection;
+import io.puffinwal.runtime.ConnectionListener;
 import io.puffinwal.server.lifecycle.NodeRegistration;
 import io.puffinwal.server.metadata.ClusterOperationException;
 import io.puffinwal.server.metadata.NodeSupersededException;
 import io.puffinwal.server.node.NodeEnvironment;
 import io.puffinwal.server.node.NodeGauges;
 import io.puffinwal.server.node.StorageNode;
-import io.puffinwal.server.replica.NodeMetrics;
 import io.puffinwal.simulation.oracle.DiskHistory;
 import io.puffinwal.simulation.oracle.Oracle;
 import io.puffinwal.simulation.oracle.RarePath;
@@ -20,6 +20,7 @@ import io.puffinwal.storage.disk.MemoryDisk;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Objects;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** The machine of one storage node: its disk, and the production process that runs on it. */
@@ -70,7 +71,7 @@ public final class SimulatedNode {
     return diskCondition;
   }
 
-  String getAddress() {
+  public String getAddress() {
     return address;
   }
 
@@ -95,6 +96,11 @@ public final class SimulatedNode {
   /** Returns the store of the process, which must be up. */
   public LogStore getStore() {
     return Objects.requireNonNull(instance).store;
+  }
+
+  /** Connects to the process, which must be up, without the network. */
+  public ConnectionListener acceptConnection(Connection connection) {
+    return Objects.requireNonNull(instance).node.acceptConnection(connection);
   }
 
   public @Nullable NodeGauges getGauges() {
@@ -125,11 +131,11 @@ public final class SimulatedNode {
             new NodeEnvironment(
                 process,
                 cluster.getNetwork().createEndpoint(process),
-                history.observeStore(store),
+                cluster.overrides.isChecked() ? history.observeStore(store) : store,
                 cluster.getMetadata().createClient(process),
-                AccessPolicy.ALLOW_ALL,
+                cluster.overrides.accessPolicy(),
                 cluster.getSettings().createNodeSettings(address),
-                NodeMetrics.NONE,
+                cluster.overrides.metrics(),
                 this::handleFatalError));
     instance = new Instance(process, store, node);
     cluster.getNetwork().listen(address, process, node::acceptConnection);
@@ -231,7 +237,7 @@ public final class SimulatedNode {
     history.setMustDeclareLoss(instance != null && instance.store.hasLostState());
   }
 
-  NodeRegistration getRegistration() {
+  public NodeRegistration getRegistration() {
     return new NodeRegistration(id, SimulatedCluster.getZoneName(host.zoneIndex()), address);
   }
 
@@ -247,6 +253,12 @@ public final class SimulatedNode {
   /** Stops the process as the real one does. A supervisor starts it again. */
   private void handleFatalError(Throwable cause) {
     scheduler.writeTrace(host, "stops:", cause);
+    BiConsumer<String, Throwable> onFatalError = cluster.overrides.onFatalError();
+    if (onFatalError != null) {
+      crash();
+      onFatalError.accept(id, cause);
+      return;
+    }
     Oracle oracle = cluster.getOracle();
     if (isRetired
         || oracle.listHeadStates().stream().noneMatch(state -> state.nodes().containsKey(id))) {

@@ -35,10 +35,17 @@ public final class Oracle {
   /** Every version of a page of deleted logs. A page's owner id is its index here, plus 1. */
   final List<Map<LogName, ReplicaState>> pageContents = new ArrayList<>();
 
+  private boolean ignoresViolations;
+
   public Oracle(Scheduler scheduler, int zoneCount) {
     this.scheduler = scheduler;
     this.zoneCount = zoneCount;
     quorumSize = zoneCount / 2 + 1;
+  }
+
+  /** For runs in which the oracle follows only the cluster state, and sees no client or disk. */
+  public void ignoreViolations() {
+    ignoresViolations = true;
   }
 
   public LogHistory getLog(String name) {
@@ -137,7 +144,7 @@ public final class Oracle {
 
   /** Reports a violation unless {@code isValid}; the message is the values, joined by spaces. */
   void require(boolean isValid, Violation.Invariant invariant, @Nullable Object... values) {
-    if (!isValid) {
+    if (!isValid && !ignoresViolations) {
       scheduler.reportViolation(
           invariant, Arrays.stream(values).map(String::valueOf).collect(Collectors.joining(" ")));
     }

@@ -5,8 +5,10 @@ import io.puffinwal.server.metadata.MetadataStore.VersionedValue;
 import io.puffinwal.server.metadata.MetadataStore.WriteResult;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -38,6 +40,9 @@ public final class SimulatedMetadataService {
   private final List<Predicate<Host>> outages = new ArrayList<>();
   private final List<BiConsumer<String, byte[]>> writeObservers = new ArrayList<>();
   private final Map<String, Long> attemptCountByKey = new HashMap<>();
+  private final Set<SimulatedProcess> unnotifiedProcesses = new HashSet<>();
+  private final Set<SimulatedProcess> ignoredProcesses = new HashSet<>();
+  private final Map<SimulatedProcess, Consumer<Runnable>> writeInterceptors = new HashMap<>();
   private Faults faults = Faults.NONE;
   private int droppedReplyCount;
   private long ambiguousWriteCount;
@@ -56,6 +61,24 @@ public final class SimulatedMetadataService {
   /** Makes the next {@code count} successful writes report an unknown outcome. */
   public void dropWriteReplies(int count) {
     droppedReplyCount = count;
+  }
+
+  /**
+   * Makes the next write of {@code process} report an unknown outcome. It applies only when the
+   * task that {@code interceptor} receives runs.
+   */
+  public void interceptNextWrite(SimulatedProcess process, Consumer<Runnable> interceptor) {
+    writeInterceptors.put(process, interceptor);
+  }
+
+  public void dropNotifications(SimulatedProcess process) {
+    unnotifiedProcesses.add(process);
+  }
+
+  /** Unlike in an outage, {@code process} gets no failures either. */
+  public void dropRequests(SimulatedProcess process) {
+    dropNotifications(process);
+    ignoredProcesses.add(process);
   }
 
   /** Returns the number of writes that were applied but reported an unknown outcome. */
@@ -156,7 +179,15 @@ public final class SimulatedMetadataService {
     }
 
     @Override
+    public boolean isConnected() {
+      return isReachable(process);
+    }
+
+    @Override
     public void read(String key, Consumer<@Nullable VersionedValue> callback) {
+      if (ignoredProcesses.contains(process)) {
+        return;
+      }
       if (!isReachable(process) || random.drawChance(faults.failureProbability)) {
         process.deliverAfter(drawTimeoutNanos(), () -> callback.accept(null));
         return;
@@ -174,6 +205,15 @@ public final class SimulatedMetadataService {
     public void compareAndSet(
         String key, int expectedVersion, byte[] value, Consumer<WriteResult> callback) {
       attemptCountByKey.merge(key, 1L, Long::sum);
+      if (ignoredProcesses.contains(process)) {
+        return;
+      }
+      Consumer<Runnable> interceptor = writeInterceptors.remove(process);
+      if (interceptor != null) {
+        interceptor.accept(() -> applyWrite(key, expectedVersion, value));
+        process.deliverAfter(drawLatencyNanos(), () -> callback.accept(WriteResult.UNKNOWN));
+        return;
+      }
       int initialRestoreCount = restoreCount;
       boolean isReachable = isReachable(process);
       if (!isReachable || random.drawChance(faults.failureProbability)) {
@@ -235,7 +275,11 @@ public final class SimulatedMetadataService {
     @SuppressWarnings("ReferenceEquality") // A restored store reuses versions for other values.
     void scheduleNotification() {
       VersionedValue value = getValue(key);
-      if (isNotifying || value == deliveredValue || value == ABSENT || !isReachable(process)) {
+      if (isNotifying
+          || value == deliveredValue
+          || value == ABSENT
+          || !isReachable(process)
+          || unnotifiedProcesses.contains(process)) {
         return;
       }
       isNotifying = true;

@@ -49,6 +49,7 @@ public final class SimulatedNetwork {
   private final Set<Host> poweredOffHosts = new HashSet<>();
   private final List<BiPredicate<Host, Host>> partitions = new ArrayList<>();
   private final List<Predicate<Delivery>> dropFilters = new ArrayList<>();
+  private final Map<Host, Long> sendDelayNanosByHost = new HashMap<>();
   private NetworkProfile profile;
   private long delayEndNanos;
 
@@ -64,6 +65,11 @@ public final class SimulatedNetwork {
 
   public void setProfile(NetworkProfile newProfile) {
     profile = newProfile;
+  }
+
+  /** Adds {@code delay} to the latency of everything that {@code host} sends. */
+  public void setSendDelay(Host host, Duration delay) {
+    sendDelayNanosByHost.put(host, delay.toNanos());
   }
 
   public void addObserver(Observer observer) {
@@ -175,6 +181,7 @@ public final class SimulatedNetwork {
 
   long drawLatencyNanos(Host source, Host destination) {
     return LOCAL_LATENCY_NANOS
+        + sendDelayNanosByHost.getOrDefault(source, 0L)
         + (source.zoneIndex() == destination.zoneIndex() ? 0 : profile.zoneLatencyNanos())
         + random.nextLong(profile.jitterNanos() + 1);
   }

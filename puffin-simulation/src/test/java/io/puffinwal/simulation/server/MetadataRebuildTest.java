@@ -1,4 +1,4 @@
-package io.puffinwal.server.lifecycle;
+package io.puffinwal.simulation.server;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -9,15 +9,13 @@ import io.puffinwal.client.PuffinClient;
 import io.puffinwal.protocol.cluster.Member;
 import io.puffinwal.protocol.cluster.NodeInfo;
 import io.puffinwal.server.access.AccessPolicy;
-import io.puffinwal.server.fixture.ClusterStates;
-import io.puffinwal.server.fixture.RawClient;
-import io.puffinwal.server.fixture.StorageCluster;
-import io.puffinwal.server.fixture.VirtualTime;
+import io.puffinwal.server.lifecycle.MetadataRebuild;
+import io.puffinwal.server.lifecycle.RebuildPlan;
 import io.puffinwal.server.metadata.ClusterOperationException;
 import io.puffinwal.server.metadata.MetadataStore;
 import io.puffinwal.server.replica.NodeMetrics;
+import io.puffinwal.simulation.runtime.SimulatedProcess;
 import io.puffinwal.storage.disk.MemoryDisk;
-import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -33,25 +31,25 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /** Complete nodes and clients on a metadata store that is lost or restored (R23). */
 class MetadataRebuildTest {
-  private static final List<String> FIRST_NODES = List.of("a1", "b1", "c1");
+  private static final List<String> FIRST_NODES = List.of("a0", "b0", "c0");
   private static final List<String> LOG_NAMES = List.of("log-0", "log-1", "log-2", "log-3");
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
   private static final Duration SETTLING_DURATION = Duration.ofSeconds(5);
 
   private final List<String> expectedRecords = new ArrayList<>();
   private final List<String> stoppedNodeIds = new ArrayList<>();
-  private StorageCluster cluster;
+  private ScriptedCluster cluster;
   private List<String> nodeIds;
 
   @Test
-  void keepsMovedLogsWhenBackupIsRestored() throws IOException {
+  void keepsMovedLogsWhenBackupIsRestored() {
     startCluster(1, 2);
-    var backup = cluster.metadata.createBackup();
+    var backup = cluster.metadata.copyValues();
     drainNodes(FIRST_NODES);
     appendToAllLogs();
     killNodes(nodeIds);
 
-    cluster.metadata.restoreBackup(backup);
+    cluster.machines.replaceMetadata(backup);
     startNodes(nodeIds);
 
     nodeIds.forEach(this::assertWaitsForRebuild);
@@ -60,60 +58,62 @@ class MetadataRebuildTest {
   }
 
   @Test
-  void mergesForkOfNodesThatNeverSawTheLaterState() throws IOException {
+  void mergesForkOfNodesThatNeverSawTheLaterState() {
     startCluster(1, 2);
-    drainNodes(List.of("a2", "b2", "c2"));
-    setMode(List.of("a2", "b2", "c2"), NodeInfo.Mode.ACTIVE);
-    killNodes(List.of("a1"));
-    var backup = cluster.metadata.createBackup();
+    drainNodes(List.of("a1", "b1", "c1"));
+    setMode(List.of("a1", "b1", "c1"), NodeInfo.Mode.ACTIVE);
+    killNodes(List.of("a0"));
+    var backup = cluster.metadata.copyValues();
     drainNodes(FIRST_NODES);
     appendToAllLogs();
     killNodes(nodeIds);
-    long latestVersion = cluster.metadata.getState().version();
+    long latestVersion = cluster.getState().version();
 
-    cluster.metadata.restoreBackup(backup);
-    while (cluster.metadata.getState().version() <= latestVersion) {
-      killNodes(List.of("a1"));
-      startNodes(List.of("a1"));
+    cluster.machines.replaceMetadata(backup);
+    while (cluster.getState().version() <= latestVersion) {
+      killNodes(List.of("a0"));
+      startNodes(List.of("a0"));
     }
     startNodes(nodeIds);
 
-    assertThat(stoppedNodeIds).containsExactly("a1");
+    assertThat(stoppedNodeIds).containsExactly("a0");
     startNodes(nodeIds);
     nodeIds.forEach(this::assertWaitsForRebuild);
     assertThat(rebuildMetadata(false).isForked()).isTrue();
     assertAllRecordsSurvive();
-    assertThat(cluster.metadata.getState().getNode("a1").mode()).isEqualTo(NodeInfo.Mode.DRAINING);
+    assertThat(cluster.getState().getNode("a0").mode()).isEqualTo(NodeInfo.Mode.DRAINING);
   }
 
   @Test
-  void staleNodeRefusesBackupThatAnotherNodeHasFlagged() throws IOException {
+  void staleNodeRefusesBackupThatAnotherNodeHasFlagged() {
     startCluster(1, 1);
-    killNodes(List.of("c1"));
-    var backup = cluster.metadata.createBackup();
-    cluster.time.runFor(SETTLING_DURATION);
+    killNodes(List.of("c0"));
+    var backup = cluster.metadata.copyValues();
+    cluster.runFor(SETTLING_DURATION);
     killNodes(nodeIds);
 
-    cluster.metadata.restoreBackup(backup);
-    startNodes(List.of("a1"));
-    killNodes(List.of("a1"));
-    startNodes(List.of("c1"));
+    cluster.machines.replaceMetadata(backup);
+    startNodes(List.of("a0"));
+    killNodes(List.of("a0"));
+    startNodes(List.of("c0"));
 
-    assertWaitsForRebuild("c1");
+    assertWaitsForRebuild("c0");
   }
 
   @Test
-  void membersWithoutMetadataAccessLearnOfTheirReplacement() throws IOException {
+  void membersWithoutMetadataAccessLearnOfTheirReplacement() {
     startCluster(1, 2);
-    drainNodes(List.of("a2", "b2", "c2"));
-    FIRST_NODES.forEach(nodeId -> cluster.getMetadataClient(nodeId).setReachable(false));
-    var backup = cluster.metadata.createBackup();
-    setMode(List.of("a2", "b2", "c2"), NodeInfo.Mode.ACTIVE);
+    drainNodes(List.of("a1", "b1", "c1"));
+    FIRST_NODES.forEach(
+        nodeId -> cluster.metadata.addOutage(cluster.getNode(nodeId).getHost()::equals));
+    var backup = cluster.metadata.copyValues();
+    setMode(List.of("a1", "b1", "c1"), NodeInfo.Mode.ACTIVE);
     drainNodes(FIRST_NODES);
     appendToAllLogs();
     killNodes(nodeIds);
 
-    cluster.metadata.restoreBackup(backup);
+    cluster.machines.replaceMetadata(backup);
+    cluster.metadata.heal();
     startNodes(FIRST_NODES);
 
     FIRST_NODES.forEach(this::assertWaitsForRebuild);
@@ -124,49 +124,49 @@ class MetadataRebuildTest {
   }
 
   @Test
-  void forkCannotJoinFromSourcesOfAnotherHistory() throws IOException {
+  void forkCannotJoinFromSourcesOfAnotherHistory() {
     startCluster(1, 1);
-    killNodes(List.of("c1"));
-    var backup = cluster.metadata.createBackup();
-    cluster.time.runFor(SETTLING_DURATION);
+    killNodes(List.of("c0"));
+    var backup = cluster.metadata.copyValues();
+    cluster.runFor(SETTLING_DURATION);
     // The sources notice neither the restore nor that they are cut off.
-    for (String nodeId : List.of("a1", "b1")) {
-      cluster.getMetadataClient(nodeId).dropResponses();
+    for (String nodeId : List.of("a0", "b0")) {
+      cluster.metadata.dropRequests(cluster.getNode(nodeId).getProcess());
     }
 
-    cluster.metadata.restoreBackup(backup);
-    startNodes(List.of("c1"));
+    cluster.machines.replaceMetadata(backup);
+    startNodes(List.of("c0"));
 
-    assertThat(ClusterStates.streamMembers(cluster.metadata.getState()))
-        .filteredOn(member -> member.nodeId().equals("c1"))
-        .hasSize(StorageCluster.PARTITION_COUNT)
+    assertThat(ScriptedCluster.streamMembers(cluster.getState()))
+        .filteredOn(member -> member.nodeId().equals("c0"))
+        .hasSize(ScriptedCluster.PARTITION_COUNT)
         .allMatch(member -> member.state() == Member.State.RESTARTED);
-    assertThat(cluster.getNode("c1").isReady()).isFalse();
+    assertThat(cluster.getNode("c0").isReady()).isFalse();
   }
 
   @Test
-  void runningNodesServeThroughLossAndRebuild() throws IOException {
+  void runningNodesServeThroughLossAndRebuild() {
     startCluster(1, 1);
 
-    cluster.metadata.restoreBackup(Map.of());
-    cluster.time.runFor(SETTLING_DURATION);
+    cluster.machines.replaceMetadata(Map.of());
+    cluster.runFor(SETTLING_DURATION);
     appendToAllLogs();
     RebuildPlan plan = rebuildMetadata(false);
 
-    assertThat(ClusterStates.streamMembers(plan.state())).allMatch(Member::isVoter);
-    cluster.restartNode("a1");
+    assertThat(ScriptedCluster.streamMembers(plan.state())).allMatch(Member::isVoter);
+    cluster.restartNode("a0");
     assertAllRecordsSurvive();
     assertThat(stoppedNodeIds).isEmpty();
     assertThat(rebuildMetadata(false).isNeeded()).isFalse();
   }
 
   @Test
-  void rebuildsFromTwoRunningZones() throws IOException {
+  void rebuildsFromTwoRunningZones() {
     startCluster(1, 1);
-    killNodes(List.of("c1"));
-    cluster.metadata.restoreBackup(Map.of());
+    killNodes(List.of("c0"));
+    cluster.machines.replaceMetadata(Map.of());
 
-    assertThat(rebuildMetadata(false).failureByNodeId()).containsOnlyKeys("c1");
+    assertThat(rebuildMetadata(false).failureByNodeId()).containsOnlyKeys("c0");
 
     appendToAllLogs();
     startNodes(nodeIds);
@@ -174,42 +174,42 @@ class MetadataRebuildTest {
   }
 
   @Test
-  void refusesRebuildFromRolledBackZoneAndStaleZone() throws IOException {
+  void refusesRebuildFromRolledBackZoneAndStaleZone() {
     startCluster(1, 1);
-    killNodes(List.of("c1"));
-    MemoryDisk.Snapshot diskSnapshot = cluster.getDisk("a1").createSnapshot();
+    killNodes(List.of("c0"));
+    MemoryDisk.Snapshot diskSnapshot = cluster.getNode("a0").getDisk().createSnapshot();
     appendToAllLogs();
     killNodes(nodeIds);
 
-    cluster.getDisk("a1").restoreSnapshot(diskSnapshot);
-    cluster.metadata.restoreBackup(Map.of());
-    startNodes(List.of("a1", "c1"));
+    cluster.getNode("a0").getDisk().restoreSnapshot(diskSnapshot);
+    cluster.machines.replaceMetadata(Map.of());
+    startNodes(List.of("a0", "c0"));
 
     assertThatThrownBy(() -> rebuildMetadata(false))
-        .hasMessageContainingAll("cannot prove", "b1", "--accept-unreachable");
-    assertThat(cluster.metadata.createBackup()).isEmpty();
+        .hasMessageContainingAll("cannot prove", "b0", "--accept-unreachable");
+    assertThat(cluster.metadata.copyValues()).isEmpty();
     startNodes(nodeIds);
     rebuildMetadata(false);
     assertAllRecordsSurvive();
   }
 
   @Test
-  void reportsRestoredStoreAsCurrentOnlyWithProof() throws IOException {
+  void reportsRestoredStoreAsCurrentOnlyWithProof() {
     startCluster(1, 1);
-    killNodes(List.of("c1"));
-    MemoryDisk.Snapshot diskSnapshot = cluster.getDisk("a1").createSnapshot();
-    var backup = cluster.metadata.createBackup();
-    cluster.time.runFor(SETTLING_DURATION);
+    killNodes(List.of("c0"));
+    MemoryDisk.Snapshot diskSnapshot = cluster.getNode("a0").getDisk().createSnapshot();
+    var backup = cluster.metadata.copyValues();
+    cluster.runFor(SETTLING_DURATION);
     appendToAllLogs();
     killNodes(nodeIds);
 
-    cluster.getDisk("a1").restoreSnapshot(diskSnapshot);
-    cluster.metadata.restoreBackup(backup);
-    startNodes(List.of("a1", "c1"));
+    cluster.getNode("a0").getDisk().restoreSnapshot(diskSnapshot);
+    cluster.machines.replaceMetadata(backup);
+    startNodes(List.of("a0", "c0"));
 
-    assertThatThrownBy(() -> rebuildMetadata(false)).hasMessageContainingAll("cannot prove", "b1");
-    startNodes(List.of("b1"));
-    assertThat(stoppedNodeIds).containsExactlyInAnyOrder("a1", "c1");
+    assertThatThrownBy(() -> rebuildMetadata(false)).hasMessageContainingAll("cannot prove", "b0");
+    startNodes(List.of("b0"));
+    assertThat(stoppedNodeIds).containsExactlyInAnyOrder("a0", "c0");
     startNodes(nodeIds);
     assertThat(rebuildMetadata(false).isForked()).isTrue();
     assertAllRecordsSurvive();
@@ -217,26 +217,26 @@ class MetadataRebuildTest {
 
   @ParameterizedTest
   @MethodSource("generateSeeds")
-  void keepsRecordsThroughRandomRestores(long seed) throws IOException {
+  void keepsRecordsThroughRandomRestores(long seed) {
     var random = new SplittableRandom(seed);
     startCluster(seed, 2);
     List<Map<String, MetadataStore.VersionedValue>> backups = new ArrayList<>(List.of(Map.of()));
     for (int round = 0; round < 3; round++) {
       killNodes(List.of(nodeIds.get(random.nextInt(nodeIds.size()))));
       for (int step = 0; step < 3; step++) {
-        backups.add(cluster.metadata.createBackup());
-        cluster.time.runFor(Duration.ofMillis(random.nextInt(1000)));
+        backups.add(cluster.metadata.copyValues());
+        cluster.runFor(Duration.ofMillis(random.nextInt(1000)));
       }
       appendToAllLogs();
 
       killNodes(nodeIds.stream().filter(_ -> random.nextInt(4) > 0).toList());
-      cluster.metadata.restoreBackup(backups.get(random.nextInt(backups.size())));
+      cluster.machines.replaceMetadata(backups.get(random.nextInt(backups.size())));
       startNodes(nodeIds.stream().filter(_ -> random.nextBoolean()).toList());
       // The second start is for the nodes that the first one has stopped.
       startNodes(nodeIds);
       startNodes(nodeIds);
       rebuildMetadata(false);
-      cluster.time.runFor(SETTLING_DURATION);
+      cluster.runFor(SETTLING_DURATION);
       startNodes(nodeIds);
 
       assertAllRecordsSurvive();
@@ -247,29 +247,31 @@ class MetadataRebuildTest {
     return LongStream.range(0, Long.getLong("seedCount", 10));
   }
 
-  private void startCluster(long seed, int nodesPerZone) throws IOException {
-    cluster = new StorageCluster(seed, AccessPolicy.ALLOW_ALL, NodeMetrics.NONE, nodesPerZone);
+  private void startCluster(long seed, int nodesPerZone) {
+    cluster =
+        ScriptedCluster.startWithoutOracle(
+            seed, AccessPolicy.ALLOW_ALL, NodeMetrics.NONE, nodesPerZone);
     cluster.setFatalErrorHandler(
         (nodeId, cause) -> {
           assertThat(cause).isInstanceOf(ClusterOperationException.class);
           stoppedNodeIds.add(nodeId);
         });
-    nodeIds = List.copyOf(cluster.metadata.getState().nodes().keySet());
+    nodeIds = List.copyOf(cluster.getState().nodes().keySet());
     appendToAllLogs();
-    cluster.time.runFor(SETTLING_DURATION);
+    cluster.runFor(SETTLING_DURATION);
   }
 
   private void killNodes(List<String> killedIds) {
     killedIds.forEach(cluster::killNode);
   }
 
-  private void startNodes(List<String> startedIds) throws IOException {
+  private void startNodes(List<String> startedIds) {
     for (String nodeId : startedIds) {
-      if (!cluster.isRunning(nodeId)) {
+      if (!cluster.getNode(nodeId).isUp()) {
         cluster.startNode(nodeId);
       }
     }
-    cluster.time.runFor(SETTLING_DURATION);
+    cluster.runFor(SETTLING_DURATION);
   }
 
   private void setMode(List<String> changedIds, NodeInfo.Mode mode) {
@@ -280,28 +282,24 @@ class MetadataRebuildTest {
 
   private void drainNodes(List<String> drainedIds) {
     setMode(drainedIds, NodeInfo.Mode.DRAINING);
-    cluster.time.runUntil(
+    cluster.waitUntil(
         () ->
-            ClusterStates.streamMembers(cluster.metadata.getState())
+            ScriptedCluster.streamMembers(cluster.getState())
                 .allMatch(member -> member.isVoter() && !drainedIds.contains(member.nodeId())),
         TIMEOUT);
-    cluster.time.runFor(SETTLING_DURATION);
-  }
-
-  private List<String> listEndpoints() {
-    return nodeIds.stream().map(nodeId -> nodeId + ":1").toList();
+    cluster.runFor(SETTLING_DURATION);
   }
 
   /** Throws {@link CompletionException} if the rebuild is refused. */
   private RebuildPlan rebuildMetadata(boolean acceptsUnreachable) {
-    VirtualTime.Loop loop = cluster.time.createLoop();
+    SimulatedProcess loop = cluster.createProcess("operator");
     MetadataRebuild rebuild =
         waitForResult(
             MetadataRebuild.prepare(
                 loop,
-                cluster.createNetwork("operator", loop),
+                cluster.createNetwork(loop),
                 cluster.metadata.createClient(loop),
-                listEndpoints(),
+                cluster.listEndpoints(),
                 acceptsUnreachable));
     waitForResult(rebuild.apply());
     return rebuild.getPlan();
@@ -344,18 +342,18 @@ class MetadataRebuildTest {
   }
 
   private <T> T runClient(Function<PuffinClient, CompletableFuture<T>> operation) {
-    VirtualTime.Loop loop = cluster.time.createLoop();
+    SimulatedProcess loop = cluster.createProcess("operator");
     T result =
         waitForResult(
             operation.apply(
-                PuffinClient.createBuilder(String.join(",", listEndpoints()))
-                    .build(loop, cluster.createNetwork("client", loop))));
+                PuffinClient.createBuilder(String.join(",", cluster.listEndpoints()))
+                    .build(loop, cluster.createNetwork(loop))));
     loop.pause();
     return result;
   }
 
   private <T> T waitForResult(CompletableFuture<T> future) {
-    cluster.time.runUntil(future::isDone, TIMEOUT);
+    cluster.waitUntil(future::isDone, TIMEOUT);
     return future.join();
   }
 }

@@ -1,4 +1,4 @@
-package io.puffinwal.server.node;
+package io.puffinwal.simulation.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -31,10 +31,8 @@ import io.puffinwal.runtime.transport.TlsSettings;
 import io.puffinwal.server.access.AccessPolicy;
 import io.puffinwal.server.access.AccessRule;
 import io.puffinwal.server.access.RuleAccessPolicy;
-import io.puffinwal.server.fixture.RawClient;
-import io.puffinwal.server.fixture.StorageCluster;
 import io.puffinwal.server.replica.NodeMetrics;
-import java.io.IOException;
+import io.puffinwal.simulation.cluster.SimulatedNode;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -55,7 +53,7 @@ class FaultyClientTest {
   private static final LogName NAME = LogName.of("ledger/1");
   private static final QuorumLogId SEGMENT_ID = new QuorumLogId(NAME, 0, 1, 0);
   private static final QuorumLogId METADATA_LOG_ID =
-      QuorumLogId.ofMetadataLog(NAME, StorageCluster.PARTITION_COUNT);
+      QuorumLogId.ofMetadataLog(NAME, ScriptedCluster.PARTITION_COUNT);
   private static final long[] LARGE_VALUES = {
     1L << 32, (1L << 60) - 1, 1L << 60, Long.MAX_VALUE / 2, Long.MAX_VALUE
   };
@@ -67,9 +65,9 @@ class FaultyClientTest {
               new AccessRule("reader", AccessRule.Level.READ, "ledger/")));
 
   @Test
-  void reportsAfterCommitsOfHugeSegments() throws IOException {
-    StorageCluster cluster = startCluster(1);
-    RawClient writer = new RawClient(cluster.getNode("a1"), "writer");
+  void reportsAfterCommitsOfHugeSegments() {
+    ScriptedCluster cluster = startCluster(1);
+    RawClient writer = new RawClient(cluster.getNode("a0"), "writer");
     for (int ordinal = 0; ordinal < 100; ordinal++) {
       for (long end : LARGE_VALUES) {
         writer.sendRequest(
@@ -81,8 +79,8 @@ class FaultyClientTest {
   }
 
   @Test
-  void refusesIndexesThatPeersCannotDecode() throws IOException {
-    RawClient writer = new RawClient(startCluster(1).getNode("a1"), "writer");
+  void refusesIndexesThatPeersCannotDecode() {
+    RawClient writer = new RawClient(startCluster(1).getNode("a0"), "writer");
 
     writer.sendRequest(2, new Trim(SEGMENT_ID, new Position(1, Long.MAX_VALUE), Long.MAX_VALUE));
 
@@ -90,8 +88,8 @@ class FaultyClientTest {
   }
 
   @Test
-  void refusesASecondMetadataLogOfOneName() throws IOException {
-    RawClient writer = new RawClient(startCluster(1).getNode("a1"), "writer");
+  void refusesASecondMetadataLogOfOneName() {
+    RawClient writer = new RawClient(startCluster(1).getNode("a0"), "writer");
 
     writer.sendRequest(
         2,
@@ -105,9 +103,9 @@ class FaultyClientTest {
   }
 
   @Test
-  void acceptsPlacementAdviceOnlyFromWriters() throws IOException {
-    StorageNode node = startCluster(1).getNode("a1");
-    for (Message advice : List.of(new DeclareLoad(1000), new ReportSlowNode("b1", 1000))) {
+  void acceptsPlacementAdviceOnlyFromWriters() {
+    SimulatedNode node = startCluster(1).getNode("a0");
+    for (Message advice : List.of(new DeclareLoad(1000), new ReportSlowNode("b0", 1000))) {
       RawClient reader = new RawClient(node, "reader");
       reader.sendRequest(2, advice);
       assertFailure(reader, Failure.Code.PERMISSION_DENIED);
@@ -119,14 +117,14 @@ class FaultyClientTest {
   }
 
   @Test
-  void boundsTheResponsesToOneSocketRead() throws IOException {
-    StorageCluster cluster = startCluster(1);
+  void boundsTheResponsesToOneSocketRead() {
+    ScriptedCluster cluster = startCluster(1);
     RecordBatch entry = RecordBatch.create(METADATA_LOG_ID, 0, List.of(new byte[1 << 20]));
-    new RawClient(cluster.getNode("a1"), "writer")
+    new RawClient(cluster.getNode("a0"), "writer")
         .sendRequest(
             2, new Append(METADATA_LOG_ID, 1, Position.ZERO, ANY_TOMBSTONE_GENERATION, entry));
-    cluster.time.runFor(Duration.ofMillis(100));
-    RawClient reader = new RawClient(cluster.getNode("a1"), "reader");
+    cluster.runFor(Duration.ofMillis(100));
+    RawClient reader = new RawClient(cluster.getNode("a0"), "reader");
 
     for (int count = 0; count < 200; count++) {
       reader.sendRequest(2, new GetStatus(METADATA_LOG_ID, ANY_TOMBSTONE_GENERATION));
@@ -138,24 +136,24 @@ class FaultyClientTest {
 
   /** With a cost per subscription that grows with their number, this exceeds the timeout. */
   @Test
-  void servesManySubscriptionsToOneSegment() throws IOException {
-    StorageCluster cluster = startCluster(1);
-    RawClient reader = new RawClient(cluster.getNode("a1"), "reader");
+  void servesManySubscriptionsToOneSegment() {
+    ScriptedCluster cluster = startCluster(1);
+    RawClient reader = new RawClient(cluster.getNode("a0"), "reader");
     for (long requestId = 1; requestId <= 400_000; requestId++) {
       reader.sendRequest(requestId, new Subscribe(SEGMENT_ID, 0, ANY_TOMBSTONE_GENERATION, 1));
     }
     reader.close();
 
-    RawClient writer = new RawClient(cluster.getNode("a1"), "writer");
+    RawClient writer = new RawClient(cluster.getNode("a0"), "writer");
     writer.sendRequest(2, createFirstAppend());
-    cluster.time.runFor(Duration.ofMillis(100));
+    cluster.runFor(Duration.ofMillis(100));
     assertThat(((AppendResponse) writer.getLastResponse()).hasSubscribers()).isFalse();
   }
 
   @Test
-  void cancelsTheReadsOfReplacedSubscriptions() throws IOException {
+  void cancelsTheReadsOfReplacedSubscriptions() {
     List<Integer> readSizes = new ArrayList<>();
-    StorageCluster cluster =
+    ScriptedCluster cluster =
         startCluster(
             1,
             new NodeMetrics() {
@@ -164,23 +162,23 @@ class FaultyClientTest {
                 readSizes.add(sizeBytes);
               }
             });
-    StorageNode node = cluster.getNode("a1");
+    SimulatedNode node = cluster.getNode("a0");
     new RawClient(node, "writer").sendRequest(2, createFirstAppend());
     RawClient reader = new RawClient(node, "reader");
 
     for (int count = 0; count <= 1 << 20; count++) {
       reader.sendRequest(1, new Subscribe(SEGMENT_ID, 0, ANY_TOMBSTONE_GENERATION, 1));
     }
-    cluster.time.runFor(Duration.ofMillis(1));
+    cluster.runFor(Duration.ofMillis(1));
 
     assertThat(readSizes).hasSize(1);
     assertThat(((Records) reader.getLastResponse()).result()).isEqualTo(Result.OK);
   }
 
   @Test
-  void countsRefusedHandshakesAndReads() throws IOException {
+  void countsRefusedHandshakesAndReads() {
     List<Enum<?>> refusals = new ArrayList<>();
-    StorageCluster cluster =
+    ScriptedCluster cluster =
         startCluster(
             1,
             new NodeMetrics() {
@@ -195,34 +193,34 @@ class FaultyClientTest {
               }
             });
 
-    new RawClient(cluster.getNode("a1"), "unknown").close();
-    new RawClient(cluster.getNode("a1"), "reader").sendRequest(2, new Read(SEGMENT_ID, 0, 1, 1));
-    cluster.time.runFor(Duration.ofMillis(10));
+    new RawClient(cluster.getNode("a0"), "unknown").close();
+    new RawClient(cluster.getNode("a0"), "reader").sendRequest(2, new Read(SEGMENT_ID, 0, 1, 1));
+    cluster.runFor(Duration.ofMillis(10));
 
     assertThat(refusals).containsExactly(Failure.Code.PERMISSION_DENIED, Result.NOT_STORED);
   }
 
   @Test
-  void joinsAndCopiesTailAboveSizeLimit() throws IOException {
-    StorageCluster cluster = startCluster(1);
-    RawClient writer = new RawClient(cluster.getNode("a1"), "writer");
+  void joinsAndCopiesTailAboveSizeLimit() {
+    ScriptedCluster cluster = startCluster(1);
+    RawClient writer = new RawClient(cluster.getNode("a0"), "writer");
     int recordCount = 9;
     for (int index = 0; index < recordCount; index++) {
       RecordBatch records = RecordBatch.create(SEGMENT_ID, index, List.of(new byte[1 << 20]));
       writer.sendRequest(
           2, new Append(SEGMENT_ID, 1, Position.ZERO, ANY_TOMBSTONE_GENERATION, records));
-      cluster.time.runFor(Duration.ofMillis(100));
+      cluster.runFor(Duration.ofMillis(100));
     }
 
-    cluster.restartNode("b1");
-    cluster.restartNode("c1");
-    cluster.restartNode("a1");
-    cluster.time.runFor(Duration.ofSeconds(10));
+    cluster.restartNode("b0");
+    cluster.restartNode("c0");
+    cluster.restartNode("a0");
+    cluster.runFor(Duration.ofSeconds(10));
 
-    for (String nodeId : List.of("b1", "c1")) {
+    for (String nodeId : List.of("b0", "c0")) {
       RawClient reader = new RawClient(cluster.getNode(nodeId), "reader");
       reader.sendRequest(2, new GetStatus(SEGMENT_ID, ANY_TOMBSTONE_GENERATION));
-      cluster.time.runFor(Duration.ofMillis(100));
+      cluster.runFor(Duration.ofMillis(100));
       assertThat(((StatusResponse) reader.getLastResponse()).state().position().end())
           .isEqualTo(recordCount);
       assertThat(cluster.getNode(nodeId).getGauges().repair().missingRecordCount()).isZero();
@@ -231,21 +229,21 @@ class FaultyClientTest {
 
   @ParameterizedTest
   @MethodSource("generateSeeds")
-  void restartsAfterRandomRequests(long seed) throws IOException {
-    StorageCluster cluster = startCluster(seed);
+  void restartsAfterRandomRequests(long seed) {
+    ScriptedCluster cluster = startCluster(seed);
     RandomGenerator random = new SplittableRandom(seed);
-    for (String restartedNodeId : StorageCluster.NODE_IDS) {
+    for (String restartedNodeId : ScriptedCluster.NODE_IDS) {
       for (int count = 0; count < 600; count++) {
-        StorageNode node = cluster.getNode(StorageCluster.NODE_IDS.get(random.nextInt(3)));
+        SimulatedNode node = cluster.getNode(ScriptedCluster.NODE_IDS.get(random.nextInt(3)));
         new RawClient(node, "writer").sendRequest(1, generateRequest(random));
-        cluster.time.runFor(Duration.ofMillis(random.nextInt(100) == 0 ? 2000 : random.nextInt(3)));
+        cluster.runFor(Duration.ofMillis(random.nextInt(100) == 0 ? 2000 : random.nextInt(3)));
       }
       cluster.restartNode(restartedNodeId);
     }
 
-    for (String nodeId : StorageCluster.NODE_IDS) {
+    for (String nodeId : ScriptedCluster.NODE_IDS) {
       assertThat(cluster.getNode(nodeId).getGauges().repair().voterCount())
-          .isEqualTo(StorageCluster.PARTITION_COUNT);
+          .isEqualTo(ScriptedCluster.PARTITION_COUNT);
     }
   }
 
@@ -257,7 +255,7 @@ class FaultyClientTest {
     QuorumLogId id =
         random.nextInt(5) == 0
             ? QuorumLogId.ofMetadataLog(
-                LogName.of("ledger/" + random.nextInt(3)), StorageCluster.PARTITION_COUNT)
+                LogName.of("ledger/" + random.nextInt(3)), ScriptedCluster.PARTITION_COUNT)
             : new QuorumLogId(NAME, random.nextInt(3), random.nextInt(3), random.nextInt(4));
     Position commit =
         random.nextInt(3) == 0
@@ -304,12 +302,12 @@ class FaultyClientTest {
         RecordBatch.create(SEGMENT_ID, 0, List.of(new byte[1])));
   }
 
-  private static StorageCluster startCluster(long seed) throws IOException {
+  private static ScriptedCluster startCluster(long seed) {
     return startCluster(seed, NodeMetrics.NONE);
   }
 
-  private static StorageCluster startCluster(long seed, NodeMetrics metrics) throws IOException {
-    return new StorageCluster(
+  private static ScriptedCluster startCluster(long seed, NodeMetrics metrics) {
+    return ScriptedCluster.startWithoutOracle(
         seed,
         principal ->
             (principal == null ? AccessPolicy.ALLOW_ALL : CLIENT_POLICY).getRights(principal),

@@ -1,15 +1,17 @@
-package io.puffinwal.server.controller;
+package io.puffinwal.simulation.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.puffinwal.protocol.cluster.ClusterState;
 import io.puffinwal.protocol.cluster.Member;
 import io.puffinwal.protocol.cluster.NodeInfo;
-import io.puffinwal.server.fixture.ClusterStates;
-import io.puffinwal.server.fixture.VirtualCluster;
+import io.puffinwal.protocol.message.CheckRanges;
+import io.puffinwal.simulation.cluster.SimulatedNode;
+import io.puffinwal.simulation.runtime.Host;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -18,23 +20,34 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ControllerTest {
   private static final Duration REPLACEMENT_TIMEOUT = Duration.ofMillis(1500);
   private static final Duration SLOW_SYNC = Duration.ofMillis(50);
-  private static final List<String> ZONE_B = List.of("b1", "b2", "b3");
+  private static final List<String> ZONE_B = List.of("b0", "b1", "b2");
 
-  private VirtualCluster cluster = VirtualCluster.start(1, 3, 3, 90);
+  private ScriptedCluster cluster = ScriptedCluster.startWithBusyDisks(1, 3, 90);
   private final List<String> initialAssignments = listAssignments();
+
+  /**
+   * A replaced node stays a former member, as it does while others have yet to copy its records.
+   */
+  @BeforeEach
+  void preventHistoryRelease() {
+    cluster
+        .machines
+        .getNetwork()
+        .addDropFilter(delivery -> delivery.message() instanceof CheckRanges);
+  }
 
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
   void replacesStalledController(long seed) {
-    cluster = VirtualCluster.start(seed, 3, 3, 90);
+    cluster = ScriptedCluster.startWithBusyDisks(seed, 3, 90);
     String controllerId = cluster.getControllerId();
-    cluster.getNode(controllerId).loop.pause();
+    cluster.getNode(controllerId).getProcess().pause();
     waitUntilReplaced(controllerId);
 
     String successorId = cluster.getControllerId();
     runSeconds(60);
     List<String> expectedAssignments = listAssignments();
-    cluster.getNode(controllerId).loop.resume();
+    cluster.getNode(controllerId).getProcess().resume();
     runSeconds(5);
 
     assertThat(cluster.getControllerId()).isEqualTo(successorId);
@@ -43,12 +56,12 @@ class ControllerTest {
 
   @Test
   void returnsSamePartitionsToRecoveredNode() {
-    cluster.getNode("b2").loop.pause();
-    waitUntilReplaced("b2");
-    cluster.getNode("b2").loop.resume();
+    cluster.getNode("b1").getProcess().pause();
+    waitUntilReplaced("b1");
+    cluster.getNode("b1").getProcess().resume();
 
     runSeconds(9);
-    assertThat(cluster.countPartitions("b2")).isZero();
+    assertThat(cluster.countPartitions("b1")).isZero();
     runSeconds(10);
     assertThat(listAssignments()).isEqualTo(initialAssignments);
   }
@@ -56,52 +69,52 @@ class ControllerTest {
   @Test
   void replacesControllerWithSlowDisk() {
     String controllerId = cluster.getControllerId();
-    cluster.getNode(controllerId).store.syncLatency = SLOW_SYNC;
+    cluster.setSyncLatency(controllerId, SLOW_SYNC);
     waitUntilReplaced(controllerId);
     assertThat(getCondition(controllerId)).isEqualTo(NodeInfo.Condition.SLOW);
   }
 
   @Test
   void returnsNoPartitionToIdleDiskUntilItRecovers() {
-    VirtualCluster.Node node = cluster.getNode("b2");
-    node.store.syncLatency = SLOW_SYNC;
-    waitUntilReplaced("b2");
-    node.store.isIdle = true;
+    SimulatedNode node = cluster.getNode("b1");
+    cluster.setSyncLatency(node.getId(), SLOW_SYNC);
+    waitUntilReplaced("b1");
+    cluster.stopDiskLoad(node.getId());
     runSeconds(60);
-    assertThat(getCondition("b2")).isEqualTo(NodeInfo.Condition.SLOW);
-    assertThat(cluster.countPartitions("b2")).isZero();
+    assertThat(getCondition("b1")).isEqualTo(NodeInfo.Condition.SLOW);
+    assertThat(cluster.countPartitions("b1")).isZero();
 
-    node.store.syncLatency = Duration.ofMillis(1);
+    cluster.setSyncLatency(node.getId(), Duration.ofMillis(1));
     runSeconds(25);
     assertThat(listAssignments()).isEqualTo(initialAssignments);
   }
 
   @Test
   void replacesFullNode() {
-    cluster.getNode("c1").store.isFull = true;
-    waitUntilReplaced("c1");
-    assertThat(getCondition("c1")).isEqualTo(NodeInfo.Condition.FULL);
+    cluster.fillDisk("c0");
+    waitUntilReplaced("c0");
+    assertThat(getCondition("c0")).isEqualTo(NodeInfo.Condition.FULL);
   }
 
   @Test
   void replacesBothSlowVotersOfPartition() {
-    cluster.getNode("a2").store.syncLatency = SLOW_SYNC;
-    cluster.getNode("b2").store.syncLatency = SLOW_SYNC;
+    cluster.setSyncLatency("a1", SLOW_SYNC);
+    cluster.setSyncLatency("b1", SLOW_SYNC);
 
-    cluster.time.runUntil(
+    cluster.waitUntil(
         () ->
-            cluster.countPartitions("a2") + cluster.countPartitions("b2") == 0
+            cluster.countPartitions("a1") + cluster.countPartitions("b1") == 0
                 && cluster.hasAllVoters(),
         Duration.ofSeconds(2));
   }
 
   @Test
   void keepsSlowVoterWhileOtherZoneIsMuchSlower() {
-    ZONE_B.forEach(nodeId -> cluster.getNode(nodeId).store.syncLatency = Duration.ofSeconds(2));
-    cluster.getNode("a2").store.syncLatency = Duration.ofMillis(200);
+    ZONE_B.forEach(nodeId -> cluster.setSyncLatency(nodeId, Duration.ofSeconds(2)));
+    cluster.setSyncLatency("a1", Duration.ofMillis(200));
     runSeconds(20);
 
-    assertThat(getCondition("a2")).isEqualTo(NodeInfo.Condition.SLOW);
+    assertThat(getCondition("a1")).isEqualTo(NodeInfo.Condition.SLOW);
     assertThat(listAssignments()).isEqualTo(initialAssignments);
   }
 
@@ -109,11 +122,10 @@ class ControllerTest {
   void doublesRecoveryDelayAfterRepeatedFailure() {
     List<Duration> delays = new ArrayList<>();
     for (int failureIndex = 0; failureIndex < 3; failureIndex++) {
-      cluster.getNode("b2").loop.pause();
-      waitUntilReplaced("b2");
-      cluster.getNode("b2").loop.resume();
-      delays.add(
-          cluster.time.runUntil(() -> cluster.countPartitions("b2") > 0, Duration.ofMinutes(1)));
+      cluster.getNode("b1").getProcess().pause();
+      waitUntilReplaced("b1");
+      cluster.getNode("b1").getProcess().resume();
+      delays.add(cluster.waitUntil(() -> cluster.countPartitions("b1") > 0, Duration.ofMinutes(1)));
     }
     assertThat(delays).extracting(delay -> delay.toSeconds() / 10).containsExactly(1L, 2L, 4L);
   }
@@ -121,14 +133,14 @@ class ControllerTest {
   @Test
   void ignoresShortStallsOfEveryNode() {
     ClusterState expectedState = cluster.getState();
-    for (VirtualCluster.Node node : cluster.listNodes()) {
-      node.loop.pause();
-      cluster.time.runFor(Duration.ofMillis(300));
-      node.loop.resume();
-      node.store.syncLatency = Duration.ofMillis(300);
-      cluster.time.runFor(Duration.ofMillis(300));
-      node.store.syncLatency = Duration.ofMillis(1);
-      cluster.time.runFor(Duration.ofMillis(530));
+    for (SimulatedNode node : cluster.listNodes()) {
+      node.getProcess().pause();
+      cluster.runFor(Duration.ofMillis(300));
+      node.getProcess().resume();
+      cluster.setSyncLatency(node.getId(), Duration.ofMillis(300));
+      cluster.runFor(Duration.ofMillis(300));
+      cluster.setSyncLatency(node.getId(), Duration.ofMillis(1));
+      cluster.runFor(Duration.ofMillis(530));
     }
     assertThat(cluster.getState()).isEqualTo(expectedState);
   }
@@ -147,15 +159,15 @@ class ControllerTest {
 
   @Test
   void replacesCleanlyStoppedNodeAfterRestartTimeout() {
-    cluster.stopNode("b2");
+    cluster.stopNode("b1");
     runSeconds(12);
-    assertThat(cluster.countPartitions("b2")).isZero();
+    assertThat(cluster.countPartitions("b1")).isZero();
     assertThat(cluster.hasAllVoters()).isTrue();
   }
 
   @Test
   void movesNothingWhenAllDisksAreSlow() {
-    cluster.listNodes().forEach(node -> node.store.syncLatency = SLOW_SYNC);
+    cluster.listNodes().forEach(node -> cluster.setSyncLatency(node.getId(), SLOW_SYNC));
     runSeconds(20);
     assertThat(listAssignments()).isEqualTo(initialAssignments);
     assertThat(cluster.getState().nodes().values())
@@ -164,20 +176,20 @@ class ControllerTest {
 
   @Test
   void replacesMildlySlowNodeOnlyIfItStaysSlow() {
-    cluster.getNode("b2").store.syncLatency = Duration.ofMillis(15);
+    cluster.setSyncLatency("b1", Duration.ofMillis(15));
     runSeconds(5);
     assertThat(listAssignments()).isEqualTo(initialAssignments);
     runSeconds(2);
-    assertThat(cluster.countPartitions("b2")).isZero();
+    assertThat(cluster.countPartitions("b1")).isZero();
   }
 
   @Test
   void stopsReplacingWhenSlownessMovesBetweenNodes() {
     List<String> replacedIds = new ArrayList<>();
     for (String nodeId : cluster.getState().nodes().keySet()) {
-      cluster.getNode(nodeId).store.syncLatency = Duration.ofMillis(30);
+      cluster.setSyncLatency(nodeId, Duration.ofMillis(30));
       runSeconds(3);
-      cluster.getNode(nodeId).store.syncLatency = Duration.ofMillis(1);
+      cluster.setSyncLatency(nodeId, Duration.ofMillis(1));
       if (cluster.countPartitions(nodeId) == 0) {
         replacedIds.add(nodeId);
       }
@@ -185,15 +197,15 @@ class ControllerTest {
     assertThat(replacedIds).hasSizeLessThanOrEqualTo(2);
 
     runSeconds(10);
-    cluster.getNode("c1").store.syncLatency = Duration.ofMillis(400);
-    waitUntilReplaced("c1");
+    cluster.setSyncLatency("c0", Duration.ofMillis(400));
+    waitUntilReplaced("c0");
   }
 
   @Test
   void movesNothingWhenZoneIsSlow() {
     for (String nodeId : ZONE_B) {
-      cluster.getNode(nodeId).store.syncLatency = SLOW_SYNC;
-      cluster.time.runFor(Duration.ofMillis(100));
+      cluster.setSyncLatency(nodeId, SLOW_SYNC);
+      cluster.runFor(Duration.ofMillis(100));
     }
     runSeconds(20);
     assertThat(ZONE_B).allMatch(nodeId -> getCondition(nodeId) == NodeInfo.Condition.SLOW);
@@ -203,8 +215,8 @@ class ControllerTest {
   @Test
   void movesNothingWhenZoneFailsAndReturnsNodeByNode() {
     for (String nodeId : ZONE_B) {
-      cluster.getNode(nodeId).loop.pause();
-      cluster.time.runFor(Duration.ofMillis(100));
+      cluster.getNode(nodeId).getProcess().pause();
+      cluster.runFor(Duration.ofMillis(100));
     }
     runSeconds(60);
     for (String nodeId : ZONE_B) {
@@ -217,8 +229,8 @@ class ControllerTest {
 
   @Test
   void movesNothingWhenClusterRestartsNodeByNode() {
-    cluster.listNodes().forEach(node -> node.loop.pause());
-    for (String nodeId : List.of("a1", "b1", "c1", "a2", "b2", "c2", "a3", "b3", "c3")) {
+    cluster.listNodes().forEach(node -> node.getProcess().pause());
+    for (String nodeId : List.of("a0", "b0", "c0", "a1", "b1", "c1", "a2", "b2", "c2")) {
       cluster.startNode(nodeId);
       runSeconds(1);
       assertThat(listAssignments()).isEqualTo(initialAssignments);
@@ -227,31 +239,33 @@ class ControllerTest {
 
   @Test
   void keepsSlowAndStalledVotersWhileAnotherZoneIsDown() {
-    ZONE_B.forEach(nodeId -> cluster.getNode(nodeId).loop.pause());
-    cluster.getNode("a2").store.syncLatency = SLOW_SYNC;
-    cluster.getNode("c2").loop.pause();
+    ZONE_B.forEach(nodeId -> cluster.getNode(nodeId).getProcess().pause());
+    cluster.setSyncLatency("a1", SLOW_SYNC);
+    cluster.getNode("c1").getProcess().pause();
     runSeconds(30);
     // Zone b is vacated for a barrier, but only where the other two zones respond.
     assertThat(cluster.getState().partitions())
         .allSatisfy(
             membership ->
                 assertThat(membership.selectZones(Member::isVoter))
-                    .isEqualTo(membership.involvesNode("c2") ? 0b111 : 0b101));
+                    .isEqualTo(membership.involvesNode("c1") ? 0b111 : 0b101));
     assertThat(listAssignments()).isEqualTo(initialAssignments);
   }
 
   @Test
   void replacesIsolatedControllerOnce() {
     String controllerId = cluster.getControllerId();
-    cluster.setCutLinks(
-        (source, destination) -> source.equals(controllerId) || destination.equals(controllerId));
+    Runnable healLinks =
+        cluster.cutLinks(
+            (source, destination) ->
+                source.equals(controllerId) || destination.equals(controllerId));
     waitUntilReplaced(controllerId);
     runSeconds(1);
     ClusterState expectedState = cluster.getState();
     runSeconds(20);
     assertThat(cluster.getState()).isEqualTo(expectedState);
 
-    cluster.setCutLinks((source, destination) -> false);
+    healLinks.run();
     runSeconds(5);
     assertThat(cluster.getControllerId()).isEqualTo(expectedState.controllerNodeId());
     assertThat(cluster.getState().partitions()).isEqualTo(expectedState.partitions());
@@ -262,7 +276,7 @@ class ControllerTest {
     ClusterState expectedState = cluster.getState();
     String controllerZone = cluster.getControllerId().substring(0, 1);
     String cutZone = controllerZone.equals("a") ? "b" : "a";
-    cluster.setCutLinks(
+    cluster.cutLinks(
         (source, destination) ->
             source.startsWith(controllerZone) && destination.startsWith(cutZone));
     runSeconds(20);
@@ -272,9 +286,9 @@ class ControllerTest {
   @Test
   void replacesControllerThatCannotReachMetadataStore() {
     String controllerId = cluster.getControllerId();
-    String stalledId = controllerId.equals("b2") ? "c2" : "b2";
-    cluster.getNode(controllerId).metadataClient.setReachable(false);
-    cluster.getNode(stalledId).loop.pause();
+    String stalledId = controllerId.equals("b1") ? "c1" : "b1";
+    cluster.metadata.addOutage(cluster.getNode(controllerId).getHost()::equals);
+    cluster.getNode(stalledId).getProcess().pause();
     runSeconds(4);
     assertThat(cluster.getControllerId()).isNotEqualTo(controllerId);
     assertThat(cluster.countPartitions(stalledId)).isZero();
@@ -282,12 +296,12 @@ class ControllerTest {
 
   @Test
   void discardsDecisionThatMetadataOutageMadeObsolete() {
-    cluster.listNodes().forEach(node -> node.metadataClient.setReachable(false));
-    cluster.getNode("b2").loop.pause();
+    cluster.metadata.addOutage(Host::isStorageNode);
+    cluster.getNode("b1").getProcess().pause();
     runSeconds(5);
-    cluster.getNode("b2").loop.resume();
+    cluster.getNode("b1").getProcess().resume();
     runSeconds(5);
-    cluster.listNodes().forEach(node -> node.metadataClient.setReachable(true));
+    cluster.metadata.heal();
     runSeconds(5);
     assertThat(listAssignments()).isEqualTo(initialAssignments);
   }
@@ -295,16 +309,16 @@ class ControllerTest {
   @Test
   void raisesTombstoneGenerationOncePerIntervalAcrossControllers() {
     runSeconds(20);
-    cluster.getNode(cluster.getControllerId()).loop.pause();
+    cluster.getNode(cluster.getControllerId()).getProcess().pause();
     runSeconds(75);
     assertThat(cluster.getState().tombstoneGeneration()).isEqualTo(3);
   }
 
   @Test
   void replacesStalledControllerOfThreeHundredNodes() {
-    cluster = VirtualCluster.start(1, 3, 100, 1024);
+    cluster = ScriptedCluster.startWithBusyDisks(1, 100, 1024);
     String controllerId = cluster.getControllerId();
-    cluster.getNode(controllerId).loop.pause();
+    cluster.getNode(controllerId).getProcess().pause();
     waitUntilReplaced(controllerId);
     assertThat(cluster.getState().nodes().values())
         .filteredOn(node -> node.condition() != NodeInfo.Condition.HEALTHY)
@@ -312,7 +326,7 @@ class ControllerTest {
   }
 
   private void waitUntilReplaced(String nodeId) {
-    cluster.time.runUntil(
+    cluster.waitUntil(
         () -> cluster.countPartitions(nodeId) == 0 && cluster.hasAllVoters(), REPLACEMENT_TIMEOUT);
   }
 
@@ -321,10 +335,10 @@ class ControllerTest {
   }
 
   private List<String> listAssignments() {
-    return ClusterStates.listAssignments(cluster.getState());
+    return ScriptedCluster.streamMembers(cluster.getState()).map(Member::targetNodeId).toList();
   }
 
   private void runSeconds(int seconds) {
-    cluster.time.runFor(Duration.ofSeconds(seconds));
+    cluster.runFor(Duration.ofSeconds(seconds));
   }
 }

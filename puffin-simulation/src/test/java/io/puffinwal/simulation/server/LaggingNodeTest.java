@@ -1,10 +1,14 @@
-package io.puffinwal.server.controller;
+package io.puffinwal.simulation.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.puffinwal.protocol.cluster.ClusterState;
 import io.puffinwal.protocol.cluster.NodeInfo;
-import io.puffinwal.server.fixture.VirtualCluster;
+import io.puffinwal.protocol.message.ReportSlowNode;
+import io.puffinwal.protocol.message.TrafficClass;
+import io.puffinwal.runtime.rpc.ChannelListener;
+import io.puffinwal.runtime.rpc.NodePool;
+import io.puffinwal.simulation.runtime.SimulatedProcess;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -21,62 +25,68 @@ import org.junit.jupiter.params.provider.ValueSource;
 class LaggingNodeTest {
   private static final Duration LAG_REPLACEMENT_TIMEOUT = Duration.ofSeconds(8);
 
-  private VirtualCluster cluster = VirtualCluster.start(1, 3, 3, 90);
+  private ScriptedCluster cluster = ScriptedCluster.startWithBusyDisks(1, 3, 90);
 
   @Test
   void replacesOnlyNodeThatTwoHostsReport() {
-    startTwoWriters(() -> List.of("c2"));
+    startTwoWriters(() -> List.of("c1"));
 
-    waitUntilReplaced("c2", LAG_REPLACEMENT_TIMEOUT);
+    waitUntilReplaced("c1", LAG_REPLACEMENT_TIMEOUT);
   }
 
   @Test
   void replacesNodeThatOneHostReportsIfProbesAreSlowToo() {
-    String nodeId = cluster.getControllerId().equals("c2") ? "c3" : "c2";
-    cluster.setSendDelay(nodeId, Duration.ofMillis(80));
-    cluster.startLagReportingWriter("writer1", () -> List.of(nodeId));
+    String nodeId = cluster.getControllerId().equals("c1") ? "c2" : "c1";
+    cluster
+        .machines
+        .getNetwork()
+        .setSendDelay(cluster.getNode(nodeId).getHost(), Duration.ofMillis(80));
+    startLagReportingWriter("writer1", () -> List.of(nodeId));
 
     waitUntilReplaced(nodeId, LAG_REPLACEMENT_TIMEOUT);
   }
 
   @Test
   void ignoresNetworkPathOfOneHost() {
-    cluster.startLagReportingWriter("writer1", () -> List.of("c2"));
-    cluster.startLagReportingWriter("writer1", () -> List.of("c2"));
+    startLagReportingWriter("writer1", () -> List.of("c1"));
+    startLagReportingWriter("writer1", () -> List.of("c1"));
 
     assertNoChangeFor(Duration.ofSeconds(20));
   }
 
   @Test
   void keepsLaggingNodeThatWritesMoreThanAnyOther() {
-    cluster.listNodes().forEach(node -> node.store.bytesPerSync = 1000);
-    cluster.getNode("c2").store.bytesPerSync = 2000;
-    startTwoWriters(() -> List.of("c2"));
+    cluster.listNodes().forEach(node -> cluster.startDiskLoad(node.getId(), 4000));
+    cluster.startDiskLoad("c1", 8000);
+    startTwoWriters(() -> List.of("c1"));
 
     assertNoChangeFor(Duration.ofSeconds(20));
   }
 
   @Test
   void keepsLaggingNodesIfThereAreSeveral() {
-    startTwoWriters(() -> List.of("b1", "c2"));
+    startTwoWriters(() -> List.of("b0", "c1"));
 
     assertNoChangeFor(Duration.ofSeconds(20));
   }
 
   @Test
   void givesFewerPartitionsToLaggingSubstitute() {
-    startTwoWriters(() -> List.of("b1", "c2"));
-    cluster.time.runFor(Duration.ofSeconds(2));
-    cluster.getNode("b2").loop.pause();
-    waitUntilReplaced("b2", Duration.ofSeconds(2));
+    // Once the write rates have decayed to 0, only partition counts and lag decide the placement.
+    cluster.listNodes().forEach(node -> cluster.stopDiskLoad(node.getId()));
+    cluster.runFor(Duration.ofSeconds(15));
+    startTwoWriters(() -> List.of("b0", "c1"));
+    cluster.runFor(Duration.ofSeconds(2));
+    cluster.getNode("b1").getProcess().pause();
+    waitUntilReplaced("b1", Duration.ofSeconds(2));
 
-    assertThat(cluster.countPartitions("b1")).isLessThan(cluster.countPartitions("b3") - 10);
+    assertThat(cluster.countPartitions("b0")).isLessThan(cluster.countPartitions("b2") - 10);
   }
 
   @Test
   void causesNoCascadeWhenAllNodesAreNearCapacity() {
     BusyCluster load = new BusyCluster(1);
-    cluster.time.runFor(Duration.ofMinutes(5));
+    cluster.runFor(Duration.ofMinutes(5));
 
     assertThat(load.laggingNodeSeconds).isPositive();
     assertThat(load.slowMarkingCount).isLessThanOrEqualTo(1);
@@ -86,31 +96,50 @@ class LaggingNodeTest {
   @ValueSource(booleans = {false, true})
   void replacesSlowDiskOrStalledNodeWhenAllNodesAreNearCapacity(boolean isStalled) {
     BusyCluster load = new BusyCluster(4);
-    cluster.time.runFor(Duration.ofMinutes(1));
+    cluster.runFor(Duration.ofMinutes(1));
     assertThat(load.laggingNodeSeconds).isPositive();
 
     if (isStalled) {
-      cluster.getNode("b5").loop.pause();
+      cluster.getNode("b4").getProcess().pause();
     } else {
-      cluster.getNode("b5").store.syncLatency = Duration.ofMillis(50);
+      cluster.setSyncLatency("b4", Duration.ofMillis(50));
     }
 
-    waitUntilReplaced("b5", Duration.ofSeconds(2));
+    waitUntilReplaced("b4", Duration.ofSeconds(2));
   }
 
   private void startTwoWriters(Supplier<Collection<String>> laggingNodeIds) {
-    cluster.startLagReportingWriter("writer1", laggingNodeIds);
-    cluster.startLagReportingWriter("writer2", laggingNodeIds);
+    startLagReportingWriter("writer1", laggingNodeIds);
+    startLagReportingWriter("writer2", laggingNodeIds);
+  }
+
+  /**
+   * Starts a process on {@code host} that reports a lag of 150 ms for each of {@code
+   * laggingNodeIds}.
+   */
+  private void startLagReportingWriter(String host, Supplier<Collection<String>> laggingNodeIds) {
+    SimulatedProcess loop = cluster.createProcess(host);
+    NodePool pool =
+        new NodePool(
+            loop, cluster.createNetwork(loop), cluster.getState(), new ChannelListener() {});
+    loop.schedulePeriodically(
+        Duration.ofMillis(200),
+        () -> {
+          for (String nodeId : laggingNodeIds.get()) {
+            pool.getChannel(nodeId.equals("a0") ? "a1" : "a0", TrafficClass.CONTROL)
+                .send(0, new ReportSlowNode(nodeId, 150));
+          }
+        });
   }
 
   private void assertNoChangeFor(Duration duration) {
     ClusterState expectedState = cluster.getState();
-    cluster.time.runFor(duration);
+    cluster.runFor(duration);
     assertThat(cluster.getState()).isEqualTo(expectedState);
   }
 
   private void waitUntilReplaced(String nodeId, Duration timeout) {
-    cluster.time.runUntil(
+    cluster.waitUntil(
         () -> cluster.countPartitions(nodeId) == 0 && cluster.hasAllVoters(), timeout);
   }
 
@@ -131,10 +160,13 @@ class LaggingNodeTest {
 
     BusyCluster(long seed) {
       random = new Random(seed);
-      cluster = VirtualCluster.start(seed, 3, NODES_PER_ZONE, NODES_PER_ZONE * EVEN_SHARE);
+      cluster =
+          ScriptedCluster.startWithBusyDisks(seed, NODES_PER_ZONE, NODES_PER_ZONE * EVEN_SHARE);
       previousState = cluster.getState();
       startTwoWriters(() -> laggingNodeIds);
-      cluster.time.createLoop().schedulePeriodically(Duration.ofSeconds(1), this::advanceSecond);
+      cluster
+          .createProcess("operator")
+          .schedulePeriodically(Duration.ofSeconds(1), this::advanceSecond);
     }
 
     private void advanceSecond() {

@@ -1,31 +1,28 @@
-package io.puffinwal.server.metadata;
+package io.puffinwal.simulation.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.puffinwal.protocol.cluster.NodeInfo;
-import io.puffinwal.server.fixture.ClusterStates;
-import io.puffinwal.server.fixture.MemoryMetadata;
-import io.puffinwal.server.fixture.VirtualTime;
-import java.time.Duration;
+import io.puffinwal.server.metadata.BatchingClusterStateStore;
+import io.puffinwal.server.metadata.ClusterStateStore;
+import io.puffinwal.server.metadata.MetadataRefusal;
+import io.puffinwal.server.metadata.NodeSupersededException;
+import io.puffinwal.simulation.runtime.SimulatedProcess;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
-class BatchingClusterStateStoreTest {
-  private final VirtualTime time = new VirtualTime(1);
-  private final VirtualTime.Loop loop = time.createLoop();
-  private final MemoryMetadata metadata =
-      new MemoryMetadata(time, ClusterStates.createInitial(3, 1, 4));
-  private final MemoryMetadata.Client client = metadata.createClient(loop);
+class BatchingClusterStateStoreTest extends MetadataFixture {
+  private final SimulatedProcess loop = createProcess();
   private final List<Throwable> fatalErrors = new ArrayList<>();
   private final ClusterStateStore store =
       BatchingClusterStateStore.start(
           loop,
-          client,
-          "a1",
-          StoredClusterState.createFirst(metadata.getState()),
+          metadata.createClient(loop),
+          "a0",
+          getStoredState(),
           this::writeState,
           fatalErrors::add);
   private final List<Runnable> stalledDiskWrites = new ArrayList<>();
@@ -47,136 +44,137 @@ class BatchingClusterStateStoreTest {
 
   @Test
   void keepsConcurrentChangeAfterConflict() {
-    client.delayWatch();
-    metadata.changeState(state -> state.withTombstoneGeneration(5));
-    store.update(state -> state.withController("a1"), () -> completedCount++);
+    metadata.dropNotifications(loop);
+    changeState(state -> state.withTombstoneGeneration(5));
+    store.update(state -> state.withController("a0"), () -> completedCount++);
     runUntilIdle();
-    assertThat(metadata.getState().tombstoneGeneration()).isEqualTo(5);
-    assertThat(metadata.getState().controllerNodeId()).isEqualTo("a1");
+    assertThat(getState().tombstoneGeneration()).isEqualTo(5);
+    assertThat(getState().controllerNodeId()).isEqualTo("a0");
   }
 
   @Test
   void appliesChangeThatStaleCacheShowsAsUnnecessary() {
-    client.delayWatch();
-    metadata.changeState(state -> state.withController("b1"));
+    metadata.dropNotifications(loop);
+    changeState(state -> state.withController("b0"));
     store.update(state -> state.withController(""), () -> completedCount++);
     runUntilIdle();
-    assertThat(metadata.getState().controllerNodeId()).isEmpty();
+    assertThat(getState().controllerNodeId()).isEmpty();
   }
 
   @Test
   void discoversAppliedWriteAfterLostResponse() {
-    client.failNextWrite(MemoryMetadata.WriteFault.APPLIED);
+    metadata.interceptNextWrite(loop, Runnable::run);
     store.update(state -> state.withTombstoneGeneration(1), () -> completedCount++);
     runUntilIdle();
     assertThat(completedCount).isEqualTo(1);
-    assertThat(metadata.getState().version()).isEqualTo(1);
+    assertThat(getState().version()).isEqualTo(1);
   }
 
   @Test
   void invalidatesDelayedWriteOfWithdrawnChange() {
-    client.failNextWrite(MemoryMetadata.WriteFault.DELAYED);
+    List<Runnable> delayedWrites = new ArrayList<>();
+    metadata.interceptNextWrite(loop, delayedWrites::add);
     Iterator<Long> tombstoneGenerations = List.of(9L, 0L, 0L).iterator();
     store.update(
         state -> state.withTombstoneGeneration(tombstoneGenerations.next()),
         () -> completedCount++);
     runUntilIdle();
-    metadata.applyDelayedWrites();
+    delayedWrites.getFirst().run();
     assertThat(completedCount).isEqualTo(1);
-    assertThat(metadata.getState().tombstoneGeneration()).isZero();
+    assertThat(getState().tombstoneGeneration()).isZero();
   }
 
   @Test
   void completesUpdateAndRefreshAfterOutage() {
-    client.setReachable(false);
+    metadata.addOutage(loop.getHost()::equals);
     store.update(state -> state.withTombstoneGeneration(1), () -> completedCount++);
     store.refresh(() -> completedCount++);
     runUntilIdle();
     assertThat(completedCount).isZero();
 
-    client.setReachable(true);
+    metadata.heal();
     runUntilIdle();
     assertThat(completedCount).isEqualTo(2);
   }
 
   @Test
   void stopsWithoutWritingOnceSuperseded() {
-    client.delayWatch();
-    metadata.changeState(
+    metadata.dropNotifications(loop);
+    changeState(
         state ->
             state.withNode(
                 new NodeInfo(
-                    "a1", "a", "other:1", 7, NodeInfo.Mode.ACTIVE, NodeInfo.Condition.HEALTHY)));
+                    "a0", "a", "other:1", 7, NodeInfo.Mode.ACTIVE, NodeInfo.Condition.HEALTHY)));
     store.update(state -> state.withTombstoneGeneration(1), () -> completedCount++);
     runUntilIdle();
     assertThat(fatalErrors).singleElement().isInstanceOf(NodeSupersededException.class);
     assertThat(completedCount).isZero();
-    assertThat(metadata.getState().tombstoneGeneration()).isZero();
+    assertThat(getState().tombstoneGeneration()).isZero();
     assertThat(store.getState().version()).isZero();
   }
 
   @Test
   void publishesStateOnlyOnceItIsDurable() {
     isDiskStalled = true;
-    store.update(state -> state.withController("a1"), () -> completedCount++);
+    store.update(state -> state.withController("a0"), () -> completedCount++);
     runUntilIdle();
 
-    assertThat(metadata.getState().controllerNodeId()).isEqualTo("a1");
+    assertThat(getState().controllerNodeId()).isEqualTo("a0");
     assertThat(store.getState().version()).isZero();
     assertThat(completedCount).isZero();
 
     stalledDiskWrites.getFirst().run();
 
-    assertThat(store.getState()).isEqualTo(metadata.getState());
+    assertThat(store.getState()).isEqualTo(getState());
     assertThat(completedCount).isEqualTo(1);
   }
 
   @Test
   void stopsOnForkThatHasOvertakenItsVersion() {
-    var backup = metadata.createBackup();
-    metadata.changeState(state -> state.withController("a1"));
+    var backup = metadata.copyValues();
+    changeState(state -> state.withController("a0"));
     runUntilIdle();
 
-    metadata.restoreBackup(backup);
-    metadata.changeState(state -> state.withController("b1"));
-    metadata.changeState(state -> state.withController("c1"));
+    metadata.restoreValues(backup);
+    changeState(state -> state.withController("b0"));
+    changeState(state -> state.withController("c0"));
     runUntilIdle();
 
-    assertThat(store.getState().controllerNodeId()).isEqualTo("a1");
+    assertThat(store.getState().controllerNodeId()).isEqualTo("a0");
     assertThat(fatalErrors).singleElement().asString().contains("rebuild-metadata");
   }
 
   @Test
   void keepsOtherHistoryWithEqualKeyVersionAfterPause() {
-    var backup = metadata.createBackup();
-    metadata.changeState(state -> state.withController("a1"));
+    var backup = metadata.copyValues();
+    changeState(state -> state.withController("a0"));
     runUntilIdle();
     loop.pause();
     store.update(state -> state.withTombstoneGeneration(1), () -> completedCount++);
 
-    metadata.restoreBackup(backup);
-    metadata.changeState(state -> state.withController("b1"));
+    metadata.restoreValues(backup);
+    changeState(state -> state.withController("b0"));
     runUntilIdle();
     loop.resume();
     runUntilIdle();
 
-    assertThat(metadata.getState().controllerNodeId()).isEqualTo("b1");
+    assertThat(getState().controllerNodeId()).isEqualTo("b0");
     assertThat(completedCount).isZero();
   }
 
   @Test
   void resumesWhenLatestDataReturns() {
-    metadata.changeState(state -> state.withController("a1"));
-    var latestData = metadata.createBackup();
+    changeState(state -> state.withController("a0"));
+    var latestData = metadata.copyValues();
     runUntilIdle();
 
-    metadata.restoreBackup(Map.of());
-    store.update(state -> state.withController("b1"), () -> completedCount++);
+    metadata.restoreValues(Map.of());
+    store.update(state -> state.withController("b0"), () -> completedCount++);
     runUntilIdle();
     assertThat(store.findRefusal()).contains(MetadataRefusal.ABSENT);
     assertThat(completedCount).isZero();
 
-    metadata.restoreBackup(latestData);
+    metadata.restoreValues(latestData);
     runUntilIdle();
     assertThat(store.findRefusal()).isEmpty();
     assertThat(completedCount).isEqualTo(1);
@@ -189,9 +187,5 @@ class BatchingClusterStateStoreTest {
     } else {
       loop.execute(onDurable);
     }
-  }
-
-  private void runUntilIdle() {
-    time.runFor(Duration.ofSeconds(2));
   }
 }

@@ -1,4 +1,4 @@
-package io.puffinwal.server.admin;
+package io.puffinwal.simulation.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -8,14 +8,20 @@ import io.puffinwal.protocol.message.ChangeNode;
 import io.puffinwal.protocol.message.ChangeNode.Operation;
 import io.puffinwal.protocol.message.Failure;
 import io.puffinwal.protocol.message.NodeCheck;
+import io.puffinwal.protocol.message.NodeReport;
 import io.puffinwal.protocol.message.SecurityFindings;
+import io.puffinwal.server.admin.AdminClient;
+import io.puffinwal.server.admin.ClusterPoll;
+import io.puffinwal.server.admin.HealthCause;
 import io.puffinwal.server.admin.HealthCause.Kind;
-import io.puffinwal.server.fixture.ClusterStates;
-import io.puffinwal.server.fixture.VirtualCluster;
+import io.puffinwal.server.admin.HealthEvaluator;
+import io.puffinwal.server.admin.HealthReport;
 import io.puffinwal.server.lifecycle.NodeRegistration;
-import io.puffinwal.server.replica.RepairStatus;
+import io.puffinwal.simulation.runtime.Host;
+import io.puffinwal.simulation.runtime.SimulatedProcess;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
@@ -25,13 +31,16 @@ import org.junit.jupiter.api.Test;
 class AdminClientTest {
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
 
-  private final VirtualCluster cluster = VirtualCluster.start(1, 3, 2, 64);
-  private final AdminClient client = cluster.createAdminClient();
+  private final ScriptedCluster cluster = ScriptedCluster.startWithBusyDisks(1, 2, 64);
+  private final SimulatedProcess operator = cluster.createProcess("operator");
+  private final AdminClient client =
+      new AdminClient(operator, cluster.createNetwork(operator), cluster.listEndpoints());
+  private Runnable stopOverriding = () -> {};
 
   @Test
   void reportsUnhealthyClusterDuringMetadataOutage() {
-    cluster.listNodes().forEach(node -> node.metadataClient.setReachable(false));
-    cluster.time.runFor(Duration.ofMinutes(1));
+    cluster.metadata.addOutage(Host::isStorageNode);
+    cluster.runFor(Duration.ofMinutes(1));
     HealthReport report = checkHealth();
     assertThat(report.causes())
         .extracting(HealthCause::kind)
@@ -42,10 +51,10 @@ class AdminClientTest {
   void namesUnavailableZooKeeperServerAndZonesOnOneMachine() {
     ClusterPoll poll = waitForResult(client::pollCluster);
     poll.checks()
-        .put("a1", new NodeCheck("machine-1", true, List.of("zk-c:2181"), SecurityFindings.NONE));
-    poll.checks().put("b2", new NodeCheck("machine-1", true, List.of(), SecurityFindings.NONE));
+        .put("a0", new NodeCheck("machine-1", true, List.of("zk-c:2181"), SecurityFindings.NONE));
+    poll.checks().put("b1", new NodeCheck("machine-1", true, List.of(), SecurityFindings.NONE));
+    poll.checks().put("c0", new NodeCheck("machine-2", true, List.of(), SecurityFindings.NONE));
     poll.checks().put("c1", new NodeCheck("machine-2", true, List.of(), SecurityFindings.NONE));
-    poll.checks().put("c2", new NodeCheck("machine-2", true, List.of(), SecurityFindings.NONE));
 
     HealthReport report = HealthEvaluator.evaluate(poll);
 
@@ -53,32 +62,32 @@ class AdminClientTest {
     assertThat(report.warnings())
         .singleElement()
         .asString()
-        .contains("ZONES_SHARE_MACHINE", "a1, b2");
+        .contains("ZONES_SHARE_MACHINE", "a0, b1");
   }
 
   @Test
   void namesUnreachableSlowFullAndIncompleteNodes() {
-    cluster.listNodes().forEach(node -> node.metadataClient.setReachable(false));
-    cluster.getNode("a1").loop.pause();
-    cluster.getNode("b1").store.syncLatency = Duration.ofMillis(80);
-    cluster.getNode("b2").store.isFull = true;
-    cluster.getNode("c1").repairStatus = new RepairStatus(32, 0, 0, 17, 0, 0, 0);
-    cluster.time.runFor(Duration.ofSeconds(2));
+    cluster.metadata.addOutage(Host::isStorageNode);
+    cluster.getNode("a0").getProcess().pause();
+    cluster.setSyncLatency("b0", Duration.ofMillis(80));
+    cluster.fillDisk("b1");
+    overrideRepairCounts("c0", 0, 17);
+    cluster.runFor(Duration.ofSeconds(2));
     assertThat(checkHealth().causes())
         .extracting(HealthCause::description)
         .satisfiesExactly(
-            cause -> assertThat(cause).contains("a1", "unreachable"),
-            cause -> assertThat(cause).contains("b2", "full"),
-            cause -> assertThat(cause).contains("b1", "80.0 ms"),
-            cause -> assertThat(cause).contains("c1", "17 records"),
+            cause -> assertThat(cause).contains("a0", "unreachable"),
+            cause -> assertThat(cause).contains("b1", "full"),
+            cause -> assertThat(cause).contains("b0", "80.0 ms"),
+            cause -> assertThat(cause).contains("c0", "17 records"),
             cause -> assertThat(cause).contains("no ZooKeeper session"),
             cause -> assertThat(cause).contains("No controller"));
   }
 
   @Test
   void onlyWarnsAboutReplacedNode() {
-    cluster.getNode("b2").loop.pause();
-    cluster.time.runFor(Duration.ofSeconds(3));
+    cluster.getNode("b1").getProcess().pause();
+    cluster.runFor(Duration.ofSeconds(3));
     HealthReport report = checkHealth();
     assertThat(report.causes()).isEmpty();
     assertThat(report.warnings())
@@ -102,7 +111,7 @@ class AdminClientTest {
   @Test
   void detectsStateDeliveredBetweenTwoReports() {
     ClusterPoll settled = waitForResult(client::pollCluster);
-    cluster.getNode("a1").repairStatus = new RepairStatus(32, 0, 1, 0, 0, 0, 0);
+    overrideRepairCounts("a0", 1, 0);
     ClusterPoll undelivered = waitForResult(client::pollCluster);
     var poll =
         new ClusterPoll(
@@ -115,20 +124,23 @@ class AdminClientTest {
   @Test
   void replacesNodeByAddDrainAndRemove() {
     String oldId = cluster.getControllerId();
-    NodeRegistration newNode = ClusterStates.createRegistration(oldId.charAt(0) + "3");
+    NodeRegistration newNode =
+        cluster.machines.createNode(cluster.getState().getZoneIndex(oldId)).getRegistration();
+    Map<String, Throwable> fatalErrors = new HashMap<>();
+    cluster.setFatalErrorHandler(fatalErrors::put);
     changeNode(new ChangeNode(Operation.ADD, newNode.id(), newNode.zone(), newNode.address()));
     cluster.startNode(newNode.id());
-    cluster.time.runUntil(() -> cluster.countPartitions(newNode.id()) == 21, TIMEOUT);
+    cluster.waitUntil(() -> cluster.countPartitions(newNode.id()) == 21, TIMEOUT);
     assertThat(expectRefusal(ChangeNode.of(Operation.REMOVE, oldId))).contains("Drain it");
 
     changeNode(ChangeNode.of(Operation.DRAIN, oldId));
     assertThat(expectRefusal(ChangeNode.of(Operation.REMOVE, oldId))).contains("still a member");
-    cluster.time.runUntil(
+    cluster.waitUntil(
         () -> waitForResult(client::pollCluster).computeDrainProgress(oldId).isComplete(), TIMEOUT);
     changeNode(ChangeNode.of(Operation.REMOVE, oldId));
-    cluster.time.runFor(Duration.ofSeconds(2));
+    cluster.runFor(Duration.ofSeconds(2));
 
-    assertThat(cluster.getNode(oldId).fatalError).hasMessageContaining("removed");
+    assertThat(fatalErrors.get(oldId)).hasMessageContaining("removed");
     assertThat(cluster.countPartitions(newNode.id())).isEqualTo(32);
     assertThat(checkHealth().warnings()).isEmpty();
     assertThat(waitForResult(client::pollCluster).computeRebalanceProgress().isComplete()).isTrue();
@@ -136,52 +148,52 @@ class AdminClientTest {
 
   @Test
   void removesDestroyedNodeOnlyWhenItsRecordsAreInEveryZone() {
-    cluster.getNode("b2").loop.pause();
-    cluster.getNode("b1").repairStatus = new RepairStatus(64, 0, 0, 5, 0, 0, 0);
-    cluster.time.runFor(Duration.ofSeconds(3));
-    changeNode(ChangeNode.of(Operation.DRAIN, "b2"));
-    assertThat(expectRefusal(ChangeNode.of(Operation.REMOVE, "b2"))).contains("32 partitions");
+    cluster.getNode("b1").getProcess().pause();
+    overrideRepairCounts("b0", 0, 5);
+    cluster.runFor(Duration.ofSeconds(3));
+    changeNode(ChangeNode.of(Operation.DRAIN, "b1"));
+    assertThat(expectRefusal(ChangeNode.of(Operation.REMOVE, "b1"))).contains("32 partitions");
 
-    cluster.getNode("b1").repairStatus = new RepairStatus(64, 0, 0, 0, 0, 0, 0);
-    changeNode(ChangeNode.of(Operation.REMOVE, "b2"));
-    assertThat(cluster.getState().nodes()).doesNotContainKey("b2");
+    overrideRepairCounts("b0", 0, 0);
+    changeNode(ChangeNode.of(Operation.REMOVE, "b1"));
+    assertThat(cluster.getState().nodes()).doesNotContainKey("b1");
   }
 
   @Test
   void refusesRemovalThatIsExecutedAfterAnUndrain() {
-    cluster.getNode("b2").loop.pause();
-    changeNode(ChangeNode.of(Operation.DRAIN, "b2"));
-    cluster.time.runUntil(
-        () -> waitForResult(client::pollCluster).computeDrainProgress("b2").isComplete(), TIMEOUT);
-    changeNode(ChangeNode.of(Operation.UNDRAIN, "b2"));
+    cluster.getNode("b1").getProcess().pause();
+    changeNode(ChangeNode.of(Operation.DRAIN, "b1"));
+    cluster.waitUntil(
+        () -> waitForResult(client::pollCluster).computeDrainProgress("b1").isComplete(), TIMEOUT);
+    changeNode(ChangeNode.of(Operation.UNDRAIN, "b1"));
 
-    assertThat(expectRefusal(ChangeNode.of(Operation.REMOVE, "b2"))).contains("not draining");
-    assertThat(cluster.getState().nodes()).containsKey("b2");
+    assertThat(expectRefusal(ChangeNode.of(Operation.REMOVE, "b1"))).contains("not draining");
+    assertThat(cluster.getState().nodes()).containsKey("b1");
   }
 
   @Test
   void endsRecoveryDelayOnRebalance() {
-    cluster.getNode("b2").loop.pause();
-    cluster.time.runFor(Duration.ofSeconds(2));
-    cluster.getNode("b2").loop.resume();
-    cluster.time.runFor(Duration.ofSeconds(1));
+    cluster.getNode("b1").getProcess().pause();
+    cluster.runFor(Duration.ofSeconds(2));
+    cluster.getNode("b1").getProcess().resume();
+    cluster.runFor(Duration.ofSeconds(1));
     assertThat(waitForResult(client::pollCluster).computeRebalanceProgress().pendingMoveCount())
         .isEqualTo(32);
 
     waitForResult(client::startRebalance);
-    cluster.time.runFor(Duration.ofSeconds(4));
-    assertThat(cluster.countPartitions("b2")).isEqualTo(32);
+    cluster.runFor(Duration.ofSeconds(4));
+    assertThat(cluster.countPartitions("b1")).isEqualTo(32);
   }
 
   @Test
   void rebalanceIsIncompleteUntilAnAddedNodeHasItsShare() {
-    NodeRegistration newNode = ClusterStates.createRegistration("a3");
+    NodeRegistration newNode = cluster.machines.createNode(0).getRegistration();
     changeNode(new ChangeNode(Operation.ADD, newNode.id(), newNode.zone(), newNode.address()));
     assertThat(waitForResult(client::pollCluster).computeRebalanceProgress().isComplete())
         .isFalse();
 
     cluster.startNode(newNode.id());
-    cluster.time.runUntil(
+    cluster.waitUntil(
         () -> waitForResult(client::pollCluster).computeRebalanceProgress().isComplete(), TIMEOUT);
 
     assertThat(cluster.countPartitions(newNode.id())).isEqualTo(21);
@@ -189,17 +201,64 @@ class AdminClientTest {
 
   @Test
   void refusesInvalidChanges() {
-    changeNode(ChangeNode.of(Operation.DRAIN, "a1"));
-    assertThat(expectRefusal(ChangeNode.of(Operation.DRAIN, "a2")))
+    changeNode(ChangeNode.of(Operation.DRAIN, "a0"));
+    assertThat(expectRefusal(ChangeNode.of(Operation.DRAIN, "a1")))
         .contains("last active node of zone a");
     assertThat(expectRefusal(ChangeNode.of(Operation.UNDRAIN, "x9"))).contains("Unknown node 'x9'");
     assertThat(expectRefusal(new ChangeNode(Operation.ADD, "x1", "x", "x1:1")))
         .contains("Unknown zone 'x'");
-    assertThat(expectRefusal(new ChangeNode(Operation.ADD, "a/3", "a", "a3:1")))
+    assertThat(expectRefusal(new ChangeNode(Operation.ADD, "a/3", "a", "a2:1")))
         .contains("Invalid node id");
-    assertThat(expectRefusal(new ChangeNode(Operation.ADD, "a3", "a", "a3"))).contains("HOST:PORT");
-    assertThat(expectRefusal(new ChangeNode(Operation.ADD, "a3", "a", "b1:1")))
-        .contains("belongs to node b1");
+    assertThat(expectRefusal(new ChangeNode(Operation.ADD, "a2", "a", "a2"))).contains("HOST:PORT");
+    assertThat(
+            expectRefusal(
+                new ChangeNode(Operation.ADD, "a2", "a", cluster.getNode("b0").getAddress())))
+        .contains("belongs to node b0");
+  }
+
+  /**
+   * Replaces the repair counts in all reports: those of {@code nodeId} as given, the others by 0.
+   */
+  private void overrideRepairCounts(String nodeId, int unsynchronizedCount, long missingCount) {
+    stopOverriding.run();
+    stopOverriding =
+        cluster
+            .machines
+            .getNetwork()
+            .addDropFilter(
+                delivery -> {
+                  if (!(delivery.message() instanceof NodeReport report)) {
+                    return false;
+                  }
+                  NodeReport replacement =
+                      delivery.sender().getHost().name().equals(nodeId)
+                          ? replaceRepairCounts(report, unsynchronizedCount, missingCount)
+                          : replaceRepairCounts(report, 0, 0);
+                  if (!replacement.equals(report)) {
+                    delivery.receiver().execute(delivery.captureReplay(replacement));
+                  }
+                  return !replacement.equals(report);
+                });
+  }
+
+  private static NodeReport replaceRepairCounts(
+      NodeReport report, int unsynchronizedCount, long missingCount) {
+    return new NodeReport(
+        report.generationSum(),
+        report.isActiveController(),
+        report.capacityBytes(),
+        report.usedBytes(),
+        report.liveBytes(),
+        report.isFull(),
+        report.writtenBytesPerSecond(),
+        report.syncLatencyMicros(),
+        report.sustainedSyncLatencyMicros(),
+        report.damagedRecordCount(),
+        unsynchronizedCount,
+        missingCount,
+        report.repairedBytes(),
+        report.metadataRefusal(),
+        report.slowPeers());
   }
 
   private HealthReport checkHealth() {
@@ -214,7 +273,7 @@ class AdminClientTest {
   private String expectRefusal(ChangeNode change) {
     List<Failure> failures = new ArrayList<>();
     client.changeNode(change, state -> {}, failures::add);
-    cluster.time.runUntil(() -> !failures.isEmpty(), TIMEOUT);
+    cluster.waitUntil(() -> !failures.isEmpty(), TIMEOUT);
     assertThat(failures.getFirst().code()).isEqualTo(Failure.Code.INVALID_REQUEST);
     return failures.getFirst().description();
   }
@@ -226,7 +285,7 @@ class AdminClientTest {
         failure -> {
           throw new AssertionError(failure);
         });
-    cluster.time.runUntil(() -> !results.isEmpty(), TIMEOUT);
+    cluster.waitUntil(() -> !results.isEmpty(), TIMEOUT);
     return results.getFirst();
   }
 }

@@ -1,4 +1,4 @@
-package io.puffinwal.server.node;
+package io.puffinwal.simulation.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -17,11 +17,8 @@ import io.puffinwal.protocol.message.Records;
 import io.puffinwal.protocol.message.StateNotice;
 import io.puffinwal.protocol.message.Subscribe;
 import io.puffinwal.server.access.AccessPolicy;
-import io.puffinwal.server.fixture.RawClient;
-import io.puffinwal.server.fixture.StorageCluster;
 import io.puffinwal.server.replica.NodeMetrics;
 import io.puffinwal.server.session.SessionLimits;
-import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -36,16 +33,16 @@ class SessionBudgetTest {
   private static final Subscribe SUBSCRIBE_AT_END = new Subscribe(SEGMENT_ID, 1, Long.MAX_VALUE, 1);
 
   private final List<RawClient> clients = new ArrayList<>();
-  private StorageCluster cluster;
+  private ScriptedCluster cluster;
 
   @BeforeEach
-  void storeLargestRecord() throws IOException {
-    cluster = new StorageCluster(1, AccessPolicy.ALLOW_ALL, NodeMetrics.NONE);
+  void storeLargestRecord() {
+    cluster = ScriptedCluster.startWithoutOracle(1, AccessPolicy.ALLOW_ALL, NodeMetrics.NONE);
     RecordBatch record =
         RecordBatch.create(SEGMENT_ID, 0, List.of(new byte[Limits.MAX_RECORD_BYTES]));
     connectClient("writer")
         .sendRequest(2, new Append(SEGMENT_ID, 1, new Position(1, 1), Long.MAX_VALUE, record));
-    cluster.time.runFor(Duration.ofMillis(100));
+    cluster.runFor(Duration.ofMillis(100));
   }
 
   @Test
@@ -70,7 +67,7 @@ class SessionBudgetTest {
     for (int count = 0; count < 60; count++) {
       sendReads(connectClient("stalled"), 4);
     }
-    cluster.time.runFor(Duration.ofMillis(50));
+    cluster.runFor(Duration.ofMillis(50));
     RawClient subscriber = connectClient("subscriber");
     subscriber.sendRequest(1, new Subscribe(SEGMENT_ID, 0, Long.MAX_VALUE, 1));
 
@@ -83,7 +80,7 @@ class SessionBudgetTest {
   void keepsPausedReaderWhileMemoryIsAvailable() {
     RawClient reader = connectClient("reader");
     sendReads(reader, 20);
-    cluster.time.runFor(Duration.ofSeconds(5));
+    cluster.runFor(Duration.ofSeconds(5));
 
     drainRecords(reader, 20);
   }
@@ -93,7 +90,7 @@ class SessionBudgetTest {
     RawClient reader = connectClient("reader");
     sendReads(reader, 1);
     reader.sendRequest(2, new Cancel());
-    cluster.time.runFor(Duration.ofSeconds(1));
+    cluster.runFor(Duration.ofSeconds(1));
 
     assertThat(reader.getLastResponse()).isInstanceOf(StateNotice.class);
   }
@@ -102,11 +99,11 @@ class SessionBudgetTest {
   void expiresQueuedReads() {
     RawClient reader = connectClient("reader");
     sendReads(reader, 20);
-    cluster.time.runFor(Duration.ofSeconds(61));
+    cluster.runFor(Duration.ofSeconds(61));
 
     assertFailure(reader, "expired in the node's queue");
     reader.drainResponses();
-    cluster.time.runFor(Duration.ofSeconds(1));
+    cluster.runFor(Duration.ofSeconds(1));
     assertThat(reader.getLastResponse()).isNotInstanceOf(Records.class);
   }
 
@@ -115,7 +112,7 @@ class SessionBudgetTest {
     for (int count = 0; count < 100; count++) {
       connectClient("stalled").sendPartialFrame(Limits.MAX_FRAME_BYTES);
     }
-    cluster.time.runFor(Duration.ofMillis(10));
+    cluster.runFor(Duration.ofMillis(10));
     RawClient writer = connectClient("writer");
     writer.sendPartialFrame(Limits.MAX_FRAME_BYTES);
 
@@ -134,10 +131,10 @@ class SessionBudgetTest {
     for (int count = 0; count < LIMITS.maxConnectionCount() + 100; count++) {
       connectClient("leaking");
       activeClient.sendRequest(2, new GetClusterState());
-      cluster.time.runFor(Duration.ofNanos(1000));
+      cluster.runFor(Duration.ofNanos(1000));
     }
 
-    assertThat(cluster.getNode("a1").getGauges().sessionCount())
+    assertThat(cluster.getNode("a0").getGauges().sessionCount())
         .isEqualTo(LIMITS.maxConnectionCount());
     assertThat(List.of(otherClient, peer, activeClient)).noneMatch(RawClient::isClosed);
     assertFailure(firstLeaked, "Too many connections: limit=4096");
@@ -161,7 +158,7 @@ class SessionBudgetTest {
   }
 
   private RawClient connectClient(String principal) {
-    RawClient client = new RawClient(cluster.getNode("a1"), principal);
+    RawClient client = new RawClient(cluster.getNode("a0"), principal);
     clients.add(client);
     return client;
   }
@@ -175,7 +172,7 @@ class SessionBudgetTest {
   /** Consumes the responses of {@code reader}, and verifies the node's limit after every event. */
   private void drainRecords(RawClient reader, long recordCount) {
     long[] receivedBytes = {0};
-    cluster.time.runUntil(
+    cluster.waitUntil(
         () -> {
           assertThat(clients.stream().mapToLong(RawClient::getQueuedBytes).sum())
               .isLessThanOrEqualTo(LIMITS.bufferBytes());

@@ -1,4 +1,4 @@
-package io.puffinwal.server.node;
+package io.puffinwal.simulation.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -20,10 +20,7 @@ import io.puffinwal.protocol.message.Result;
 import io.puffinwal.protocol.message.Seal;
 import io.puffinwal.protocol.message.StatusResponse;
 import io.puffinwal.server.access.AccessPolicy;
-import io.puffinwal.server.fixture.RawClient;
-import io.puffinwal.server.fixture.StorageCluster;
 import io.puffinwal.server.replica.NodeMetrics;
-import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -44,12 +41,12 @@ class AppendBatchTest {
               !(RESTRICTED_PRINCIPAL.equals(principal) && FIRST_ID.name().equals(name));
 
   private final ByteBuf frame = Unpooled.buffer();
-  private StorageCluster cluster;
+  private ScriptedCluster cluster;
   private RawClient writer;
 
   @BeforeEach
-  void bindStreams() throws IOException {
-    cluster = new StorageCluster(1, ACCESS_POLICY, NodeMetrics.NONE);
+  void bindStreams() {
+    cluster = ScriptedCluster.startWithoutOracle(1, ACCESS_POLICY, NodeMetrics.NONE);
     writer = connectClient();
     writer.sendRequest(
         1,
@@ -170,12 +167,12 @@ class AppendBatchTest {
   @Test
   void refusesEntryAfterRemovalOfTheVoter() {
     // Without a second source, the node cannot rejoin.
-    cluster.pauseNode("b1");
-    cluster.pauseNode("c1");
+    cluster.pauseNode("b0");
+    cluster.pauseNode("c0");
     cluster.changeState(
         state ->
             state.withPartitions(
-                state.partitions().stream().map(old -> old.removeVoter(0, "a1")).toList()));
+                state.partitions().stream().map(old -> old.removeVoter(0, "a0")).toList()));
     waitForDisk();
     addAppend(FIRST_ID, 1, 1);
 
@@ -187,7 +184,7 @@ class AppendBatchTest {
 
   @Test
   void bindsNoStreamWithoutTheRightToItsLog() {
-    RawClient otherClient = new RawClient(cluster.getNode("a1"), RESTRICTED_PRINCIPAL);
+    RawClient otherClient = new RawClient(cluster.getNode("a0"), RESTRICTED_PRINCIPAL);
     otherClient.sendRequest(
         1,
         new Append(
@@ -211,7 +208,7 @@ class AppendBatchTest {
   }
 
   private RawClient connectClient() {
-    return new RawClient(cluster.getNode("a1"), "writer");
+    return new RawClient(cluster.getNode("a0"), "writer");
   }
 
   private void addAppend(QuorumLogId id, long streamId, long index) {
@@ -233,7 +230,7 @@ class AppendBatchTest {
   }
 
   private void waitForDisk() {
-    cluster.time.runFor(Duration.ofMillis(100));
+    cluster.runFor(Duration.ofMillis(100));
   }
 
   private static RecordBatch createRecord(QuorumLogId id, long index) {

@@ -1,4 +1,4 @@
-package io.puffinwal.server.node;
+package io.puffinwal.simulation.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -12,10 +12,7 @@ import io.puffinwal.protocol.message.ChangeNode;
 import io.puffinwal.protocol.message.ClusterStateResponse;
 import io.puffinwal.protocol.message.Message;
 import io.puffinwal.server.access.AccessPolicy;
-import io.puffinwal.server.fixture.RawClient;
-import io.puffinwal.server.fixture.StorageCluster;
 import io.puffinwal.server.replica.NodeMetrics;
-import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -34,12 +31,12 @@ class UnsentRecordsTest {
   private static final int UNSENT_COUNT = STORED_COUNT;
   private static final Position END = new Position(1, STORED_COUNT + UNSENT_COUNT);
 
-  private StorageCluster cluster;
+  private ScriptedCluster cluster;
   private String firstVoterId;
 
   @BeforeEach
-  void writeSegmentWithGaps() throws IOException {
-    cluster = new StorageCluster(1, AccessPolicy.ALLOW_ALL, NodeMetrics.NONE, 2);
+  void writeSegmentWithGaps() {
+    cluster = ScriptedCluster.startWithoutOracle(1, AccessPolicy.ALLOW_ALL, NodeMetrics.NONE, 2);
     firstVoterId = getVoterId(1);
     RawClient writer = new RawClient(cluster.getNode(firstVoterId), "writer");
     for (long index = 1; index < END.end(); index += 2) {
@@ -53,7 +50,7 @@ class UnsentRecordsTest {
   void drainEndsOnceEveryZoneHasTheStoredRecords() {
     changeNode(ChangeNode.Operation.DRAIN);
 
-    cluster.time.runUntil(this::isReleased, Duration.ofSeconds(60));
+    cluster.waitUntil(this::isReleased, Duration.ofSeconds(60));
 
     for (int zoneIndex = 0; zoneIndex < 3; zoneIndex++) {
       assertThat(getMissingRecordCount(getVoterId(zoneIndex))).isEqualTo(UNSENT_COUNT);
@@ -64,13 +61,13 @@ class UnsentRecordsTest {
   }
 
   @Test
-  void restartedVotersJoin() throws IOException {
+  void restartedVotersJoin() {
     for (int zoneIndex = 0; zoneIndex < 3; zoneIndex++) {
-      cluster.time.runFor(Duration.ofSeconds(10));
+      cluster.runFor(Duration.ofSeconds(10));
       cluster.restartNode(getVoterId(zoneIndex));
     }
 
-    cluster.time.runFor(Duration.ofSeconds(1));
+    cluster.runFor(Duration.ofSeconds(1));
     assertThat(getState().getMembership(0).countVoters()).isEqualTo(3);
   }
 
@@ -79,9 +76,9 @@ class UnsentRecordsTest {
   }
 
   private Message changeNode(ChangeNode.Operation operation) {
-    RawClient operator = new RawClient(cluster.getNode("a1"), "operator");
+    RawClient operator = new RawClient(cluster.getNode("a0"), "operator");
     operator.sendRequest(2, new ChangeNode(operation, firstVoterId, "", ""));
-    cluster.time.runFor(Duration.ofSeconds(5));
+    cluster.runFor(Duration.ofSeconds(5));
     return operator.getLastResponse();
   }
 
@@ -94,6 +91,6 @@ class UnsentRecordsTest {
   }
 
   private ClusterState getState() {
-    return cluster.getNode("a1").getGauges().clusterState();
+    return cluster.getNode("a0").getGauges().clusterState();
   }
 }

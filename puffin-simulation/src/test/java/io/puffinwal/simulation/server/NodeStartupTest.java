@@ -1,0 +1,337 @@
+package io.puffinwal.simulation.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
+
+import io.puffinwal.protocol.cluster.ClusterState;
+import io.puffinwal.protocol.cluster.Member;
+import io.puffinwal.protocol.message.NodeMetadata;
+import io.puffinwal.server.lifecycle.NodeStartup;
+import io.puffinwal.server.lifecycle.RecordedMark;
+import io.puffinwal.server.metadata.ClusterStateStore;
+import io.puffinwal.server.metadata.NodeSupersededException;
+import io.puffinwal.server.metadata.StoredClusterState;
+import io.puffinwal.server.replica.DurabilityQueue;
+import io.puffinwal.server.replica.NodeMetrics;
+import io.puffinwal.simulation.runtime.SimulatedProcess;
+import io.puffinwal.storage.DiskMark;
+import io.puffinwal.storage.LogStore;
+import io.puffinwal.storage.StoreSettings;
+import io.puffinwal.storage.StoredLog;
+import io.puffinwal.storage.disk.MemoryDisk;
+import io.puffinwal.storage.engine.JournalStore;
+import io.puffinwal.storage.journal.NodeMetadataFiles;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class NodeStartupTest extends MetadataFixture {
+  private static final StoreSettings STORE_SETTINGS = StoreSettings.createDefault(8 << 20);
+  private static final Duration TIMEOUT = Duration.ofSeconds(2);
+
+  private final NodeProcess first = new NodeProcess(formatDisk(CLUSTER_ID, "a0"));
+
+  /** One start of node a0. */
+  private final class NodeProcess implements LogStore.Listener {
+    final SimulatedProcess loop = createProcess();
+    final MemoryDisk disk;
+    final LogStore store;
+    final DurabilityQueue durability;
+    String zone = "a";
+    NodeStartup startup;
+    ClusterStateStore stateStore;
+    Throwable fatalError;
+
+    NodeProcess(MemoryDisk disk) {
+      this.disk = disk;
+      store = assertDoesNotThrow(() -> JournalStore.open(disk.open(loop), loop, STORE_SETTINGS));
+      store.setListener(this);
+      durability = new DurabilityQueue(loop, store, NodeMetrics.NONE);
+    }
+
+    @Override
+    public void handleDurable() {
+      durability.handleDurable();
+    }
+
+    @Override
+    public void handleDamagedRecords(StoredLog log) {}
+
+    @Override
+    public void handleFailure(Throwable cause) {
+      throw new AssertionError(cause);
+    }
+
+    void start() {
+      startup =
+          NodeStartup.start(
+              loop,
+              store,
+              loop::execute,
+              metadata.createClient(loop),
+              "a0:2",
+              zone,
+              error -> fatalError = error,
+              started -> stateStore = started);
+    }
+  }
+
+  @BeforeEach
+  void runFirstIncarnation() {
+    first.start();
+    runUntilIdle();
+    changeState(
+        state ->
+            state.withPartitions(
+                state.partitions().stream()
+                    .map(vacant -> vacant.completeJoin(0).completeJoin(1).completeJoin(2))
+                    .toList()));
+    advanceFirstDisk();
+    runUntilIdle();
+  }
+
+  @Test
+  void keepsIntactDiskAsJoinSource() {
+    NodeProcess second = startProcess(cloneFirstDisk());
+    assertThat(getMemberStates()).containsOnly(Member.State.RESTARTED);
+    assertThat(second.stateStore.getState().getNode("a0").address()).isEqualTo("a0:2");
+    assertThat(getRecordedMark())
+        .isEqualTo(second.store.getDurableMark())
+        .isGreaterThan(first.store.getDurableMark());
+    assertThat(first.fatalError).isInstanceOf(NodeSupersededException.class);
+  }
+
+  @Test
+  void marksEmptyDiskLost() {
+    startProcess(formatDisk(CLUSTER_ID, "a0"));
+    assertThat(getMemberStates()).containsOnly(Member.State.LOST);
+  }
+
+  @Test
+  void marksRolledBackDiskLostAfterItsVotersWereRemoved() {
+    MemoryDisk oldDisk = cloneFirstDisk();
+    advanceFirstDisk();
+    runUntilIdle();
+    changeState(
+        state ->
+            state.withPartitions(
+                state.partitions().stream()
+                    .map(membership -> membership.removeVoter(0, "a0"))
+                    .toList()));
+    startProcess(oldDisk);
+    assertThat(getMemberStates()).containsOnly(Member.State.LOST);
+  }
+
+  @Test
+  void marksEmptyDiskLostWithoutRecordedMark() {
+    first.loop.pause();
+    metadata.restoreValues(
+        Map.of(StoredClusterState.KEY, metadata.getValue(StoredClusterState.KEY)));
+
+    startProcess(formatDisk(CLUSTER_ID, "a0"));
+
+    assertThat(getMemberStates()).containsOnly(Member.State.LOST);
+  }
+
+  @Test
+  void stopsIfRunningDiskFallsBehindItsMark() {
+    long incarnation = first.store.getDurableMark().incarnation();
+    metadata.putValue(
+        RecordedMark.getKey("a0"),
+        new RecordedMark(incarnation, new DiskMark(incarnation, 1 << 30)).encode());
+    advanceFirstDisk();
+    runUntilIdle();
+
+    assertThat(first.fatalError).hasMessageContaining("behind its recorded mark");
+  }
+
+  @Test
+  void recordsMarkAgainAfterMetadataLoss() {
+    metadata.restoreValues(Map.of());
+    advanceFirstDisk();
+    runUntilIdle();
+
+    assertThat(first.fatalError).isNull();
+    assertThat(getRecordedMark()).isEqualTo(first.store.getDurableMark());
+  }
+
+  @Test
+  void reportsDiskThatLostItsClusterStateAsEmpty() {
+    metadata.restoreValues(Map.of());
+
+    assertThat(startProcess(createDamagedClone()).startup.createNodeMetadata().status())
+        .isEqualTo(NodeMetadata.Status.EMPTY);
+  }
+
+  @Test
+  void refusesMachineOfAnotherZoneWithoutWriting() {
+    ClusterState expectedState = getState();
+    NodeProcess second = new NodeProcess(cloneFirstDisk());
+    second.zone = "b";
+
+    second.start();
+    runUntilIdle();
+
+    assertThat(second.fatalError).hasMessageContaining("registered in zone a");
+    assertThat(second.store.getDurableMark()).isEqualTo(first.store.getDurableMark());
+    assertThat(getState()).isEqualTo(expectedState);
+  }
+
+  @Test
+  void marksDamagedDiskLost() {
+    startProcess(createDamagedClone());
+    assertThat(getMemberStates()).containsOnly(Member.State.LOST);
+  }
+
+  @Test
+  void marksDiskLostIfOldProcessRecordsLaterMarkDuringStartup() {
+    NodeProcess second = new NodeProcess(cloneFirstDisk());
+    List<Runnable> delayedWrites = new ArrayList<>();
+    metadata.interceptNextWrite(first.loop, delayedWrites::add);
+    advanceFirstDisk();
+    assertThat(scheduler.runUntil(() -> !delayedWrites.isEmpty(), TIMEOUT)).isTrue();
+    long version = getState().version();
+    first.loop.pause();
+
+    second.start();
+    assertThat(scheduler.runUntil(() -> getState().version() > version, TIMEOUT)).isTrue();
+    assertThat(getMemberStates()).containsOnly(Member.State.RESTARTED);
+    delayedWrites.getFirst().run();
+    runUntilIdle();
+    assertThat(getMemberStates()).containsOnly(Member.State.LOST);
+  }
+
+  @Test
+  void keepsMarkOfNewProcessWhileOldProcessRuns() {
+    metadata.dropNotifications(first.loop);
+    NodeProcess second = startProcess(cloneFirstDisk());
+    advanceFirstDisk();
+    runUntilIdle();
+    assertThat(getRecordedMark()).isEqualTo(second.store.getDurableMark());
+    assertThat(first.fatalError).isInstanceOf(NodeSupersededException.class);
+  }
+
+  @Test
+  void leavesOneOfTwoRacingProcessesWhoseResponsesAreLost() {
+    List<NodeProcess> processes =
+        List.of(new NodeProcess(cloneFirstDisk()), new NodeProcess(cloneFirstDisk()));
+    for (NodeProcess process : processes) {
+      metadata.interceptNextWrite(process.loop, Runnable::run);
+      process.start();
+    }
+    runUntilIdle();
+    assertThat(processes)
+        .filteredOn(process -> process.stateStore != null && process.fatalError == null)
+        .hasSize(1);
+  }
+
+  @Test
+  void writesNothingToDiskDuringMetadataOutage() {
+    NodeProcess second = new NodeProcess(cloneFirstDisk());
+    metadata.addOutage(second.loop.getHost()::equals);
+    second.start();
+    runUntilIdle();
+    assertThat(second.stateStore).isNull();
+    assertThat(second.store.getDurableMark()).isEqualTo(first.store.getDurableMark());
+
+    metadata.heal();
+    runUntilIdle();
+    assertThat(second.stateStore).isNotNull();
+  }
+
+  @Test
+  void recordsMarkAndVacatesVotersAtShutdown() {
+    advanceFirstDisk();
+    assertThat(getRecordedMark()).isLessThan(first.store.getDurableMark());
+    first.startup.stop(first.loop::pause);
+    runUntilIdle();
+    assertThat(getRecordedMark()).isEqualTo(first.store.getDurableMark());
+    assertThat(getMemberStates()).containsOnly(Member.State.RESTARTED);
+  }
+
+  @Test
+  void refusesForeignUnregisteredOrNewerDisk() {
+    ClusterState expectedState = getState();
+    assertThat(startProcess(formatDisk(new UUID(2, 2), "a0")).fatalError)
+        .hasMessageContaining("belongs to cluster");
+    assertThat(startProcess(formatDisk(CLUSTER_ID, "a8")).fatalError)
+        .hasMessageContaining("not registered");
+    NodeProcess newerDisk = new NodeProcess(createUsedDisk(1000));
+    DiskMark expectedMark = newerDisk.store.getDurableMark();
+    newerDisk.start();
+    runUntilIdle();
+    assertThat(newerDisk.stateStore).isNull();
+    assertThat(newerDisk.store.getDurableMark()).isEqualTo(expectedMark);
+    assertThat(newerDisk.startup.describeWait()).contains("metadata store is older");
+    assertThat(getState()).isEqualTo(expectedState);
+  }
+
+  private NodeProcess startProcess(MemoryDisk disk) {
+    NodeProcess process = new NodeProcess(disk);
+    process.start();
+    runUntilIdle();
+    return process;
+  }
+
+  private void advanceFirstDisk() {
+    long offset = first.store.getDurableOffset();
+    List<StoredLog> logs = first.store.listLogs();
+    ScriptedCluster.writeRecord(
+        first.store,
+        logs.isEmpty() ? ScriptedCluster.createPrivateLog(first.store) : logs.getFirst(),
+        100,
+        0);
+    assertThat(scheduler.runUntil(() -> first.store.getDurableOffset() > offset, TIMEOUT)).isTrue();
+  }
+
+  private DiskMark getRecordedMark() {
+    return RecordedMark.decode(metadata.getValue(RecordedMark.getKey("a0"))).mark();
+  }
+
+  private List<Member.State> getMemberStates() {
+    return getState().partitions().stream()
+        .map(membership -> membership.members().getFirst().state())
+        .toList();
+  }
+
+  private MemoryDisk formatDisk(UUID clusterId, String nodeId) {
+    MemoryDisk disk = new MemoryDisk(scheduler.getRandom().split(), 512);
+    assertDoesNotThrow(
+        () ->
+            JournalStore.format(
+                disk.open(createProcess()),
+                clusterId,
+                nodeId,
+                STORE_SETTINGS,
+                scheduler.getRandom()));
+    return disk;
+  }
+
+  private MemoryDisk cloneFirstDisk() {
+    MemoryDisk disk = new MemoryDisk(scheduler.getRandom().split(), 512);
+    disk.restoreSnapshot(first.disk.createSnapshot());
+    return disk;
+  }
+
+  /** Returns a clone whose mark is current, but whose copies of the cluster state are damaged. */
+  private MemoryDisk createDamagedClone() {
+    MemoryDisk disk = cloneFirstDisk();
+    NodeMetadataFiles.FILE_NAMES.forEach(name -> Arrays.fill(disk.getContent(name), (byte) 1));
+    return disk;
+  }
+
+  /** Returns a disk that has run as {@code incarnation}, without a copy of the cluster state. */
+  private MemoryDisk createUsedDisk(long incarnation) {
+    NodeProcess process = new NodeProcess(formatDisk(CLUSTER_ID, "a0"));
+    process.store.beginIncarnation(incarnation);
+    runUntilIdle();
+    process.loop.kill();
+    process.disk.killProcess();
+    return process.disk;
+  }
+}
