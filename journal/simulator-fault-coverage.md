@@ -109,6 +109,8 @@ a rollback among independent partitions.
 - **That a store must list every record during a read error.** It may omit them, but must keep all state, and must list them at the next start.
 - **That the cluster state has one history.** The oracle now keeps the last state of each lost history. While there are several, a commit must be
   on a majority of the members of one of them, and a replica may regress unless it is a member in all. The checks of API results are unchanged.
+- **That a tombstone must outlast generations that only the metadata store has held.** If a restore undoes them before any node has used them, no
+  client can hold them.
 - **That a write with an unknown outcome can apply after the store has lost its data.** It is lost with the store.
 
 ## Limits that remain
@@ -118,9 +120,15 @@ and commits with A. Now roll back A and the metadata store, cut off B and reconn
 reached had nothing been committed, and in that case they must proceed. This is an argument; no seed was run without the constraint.
 
 A second loss of the metadata store before a majority of zones has stored the rebuilt state is not drawn. The next rebuild then reuses its version.
+**It can do so even afterwards, which is not fixed.** In seed 2043990 of 973c132, two nodes store the first rebuilt state. One loses its disk, the other
+is unreachable, and the second rebuild adds the same gap to the same older version.
 
 The final check that records are readable skips disks with latent damage, and can be served from a node's cache.
 
 ## CPU per seed
 
-About 0.1 s. The profile is flat: the hottest method, `HashMap.getNode`, has 3.6% of the samples, and the event queue 5%. Nothing was changed.
+About 0.1 s. The profile is flat: the hottest method, `HashMap.getNode`, has 3.6% of the samples, and the event queue 5%.
+
+The profile hid the collector. With a young generation of 1 GB and 20 threads on a loaded machine, collections took 107 of the first 215 s, and
+the old generation grew to 15 GB for 0.1 GB of live data. With about 10 GB and no adaptive sizing they took 1.4 of 43 s. The simulator now uses
+2.5% of the machine's memory.

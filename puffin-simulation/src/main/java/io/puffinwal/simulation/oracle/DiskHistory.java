@@ -284,6 +284,11 @@ public final class DiskHistory {
     checkTransition(oracle.getQuorumLog(id), previous, state);
   }
 
+  /** Records a cluster state that the node stores, which it does before any use. */
+  void addClusterState(ClusterState state) {
+    oracle.maxUsedTombstoneGeneration = Math.max(oracle.maxUsedTombstoneGeneration, state.tombstoneGeneration());
+  }
+
   void countDamagedRecords(StoredLog log) {
     oracle.scheduler.writeTrace(host, "finds damaged records in", log.getId());
     oracle.countPath(RarePath.DAMAGED_RECORD_FOUND);

@@ -70,14 +70,16 @@ final class MembershipChecker {
     lostHeads.remove(restored);
     state = restored;
     isStoredStateAccepted = false;
-    // Nodes that have not seen a rebuilt state count tombstone generations without its gap.
-    if (restored.version() < rebuiltVersion) {
-      logsByPartition.values().stream()
-          .flatMap(List::stream)
-          .forEach(
-              log ->
-                  log.deletionTombstoneGeneration =
-                      Math.min(log.deletionTombstoneGeneration, restored.tombstoneGeneration()));
+    // No client can hold a lost tombstone generation that no node has used. Nodes that have not seen
+    // a rebuilt state count tombstone generations without its gap.
+    long maxGeneration =
+        restored.version() < rebuiltVersion
+            ? restored.tombstoneGeneration()
+            : Math.max(restored.tombstoneGeneration(), oracle.maxUsedTombstoneGeneration);
+    for (List<QuorumLogHistory> logs : logsByPartition.values()) {
+      for (QuorumLogHistory log : logs) {
+        log.deletionTombstoneGeneration = Math.min(log.deletionTombstoneGeneration, maxGeneration);
+      }
     }
   }
 

@@ -1,5 +1,7 @@
 package io.puffinwal.simulation.oracle;
 
+import io.puffinwal.server.metadata.StoredClusterState;
+import java.util.Objects;
 import io.puffinwal.protocol.QuorumLogId;
 import io.puffinwal.protocol.RecordBatch;
 import io.puffinwal.protocol.ReplicaState;
@@ -154,6 +156,7 @@ final class ObservedStore implements LogStore {
 
   @Override
   public void writeNodeMetadata(byte[] value, Runnable onDurable) {
+    history.addClusterState(Objects.requireNonNull(StoredClusterState.decodeCopy(value)).state());
     store.writeNodeMetadata(value, onDurable);
   }
 

@@ -26,6 +26,7 @@ public final class Oracle {
   final Scheduler scheduler;
   final int zoneCount;
   final int quorumSize;
+  long maxUsedTombstoneGeneration;
   private final Map<String, LogHistory> logByName = new LinkedHashMap<>();
   private final Map<QuorumLogId, QuorumLogHistory> quorumLogById = new LinkedHashMap<>();
   private final Map<Host, DiskHistory> diskByHost = new LinkedHashMap<>();
