@@ -125,9 +125,21 @@ is unreachable, and the second rebuild adds the same gap to the same older versi
 
 The final check that records are readable skips disks with latent damage, and can be served from a node's cache.
 
+## 100,000 seeds
+
+`bin/simulate --first-seed 2000000 --seeds 100000 --threads 20` on 973c132 took 330 s and reached every fault and rare path. Four seeds failed, none
+with a lost record or a wrong API result.
+
+| Seed | Cause | Status |
+|---|---|---|
+| 2035959 | The oracle counted tombstone generations that no node had used | Fixed |
+| 2087606 | The simulated operator chose `--accept-unreachable` at random, and omitted it for 45 s | Fixed |
+| 2043990 | A second rebuild reuses the version of the first, as above. With that check disabled, the nodes detect the fork, a third rebuild follows and the seed passes | Open |
+| 2086776 | The same reuse, after a node's compare-and-set has overwritten the first rebuilt state | Open |
+
 ## CPU per seed
 
-About 0.1 s. The profile is flat: the hottest method, `HashMap.getNode`, has 3.6% of the samples, and the event queue 5%.
+About 0.06 s. The profile is flat: the hottest method, `HashMap.getNode`, has 3.6% of the samples, and the event queue 5%.
 
 The profile hid the collector. With a young generation of 1 GB and 20 threads on a loaded machine, collections took 107 of the first 215 s, and
 the old generation grew to 15 GB for 0.1 GB of live data. With about 10 GB and no adaptive sizing they took 1.4 of 43 s. The simulator now uses

@@ -17,6 +17,7 @@ final class MetadataOperator {
   private final Supplier<List<String>> addresses;
   private @Nullable SimulatedProcess currentProcess;
   private boolean isMetadataVerified = true;
+  private boolean hasAcceptedUnreachable = true;
 
   MetadataOperator(SimulatedCluster cluster, Supplier<List<String>> addresses) {
     this.cluster = cluster;
@@ -44,7 +45,9 @@ final class MetadataOperator {
 
   @SuppressWarnings("FutureReturnValueIgnored") // The last callback handles every failure.
   private void attemptRebuild(SimulatedProcess process) {
-    boolean acceptsUnreachable = process.getRandom().nextBoolean();
+    // The command's error message suggests the option, so it is never omitted twice in succession.
+    boolean acceptsUnreachable = process.getRandom().nextBoolean() || !hasAcceptedUnreachable;
+    hasAcceptedUnreachable = acceptsUnreachable;
     MetadataRebuild.prepare(
             process,
             cluster.getNetwork().createEndpoint(process),

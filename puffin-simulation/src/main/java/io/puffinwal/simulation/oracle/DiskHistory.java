@@ -286,7 +286,8 @@ public final class DiskHistory {
 
   /** Records a cluster state that the node stores, which it does before any use. */
   void addClusterState(ClusterState state) {
-    oracle.maxUsedTombstoneGeneration = Math.max(oracle.maxUsedTombstoneGeneration, state.tombstoneGeneration());
+    oracle.maxUsedTombstoneGeneration =
+        Math.max(oracle.maxUsedTombstoneGeneration, state.tombstoneGeneration());
   }
 
   void countDamagedRecords(StoredLog log) {

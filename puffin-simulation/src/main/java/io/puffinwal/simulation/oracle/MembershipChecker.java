@@ -70,7 +70,8 @@ final class MembershipChecker {
     lostHeads.remove(restored);
     state = restored;
     isStoredStateAccepted = false;
-    // No client can hold a lost tombstone generation that no node has used. Nodes that have not seen
+    // No client can hold a lost tombstone generation that no node has used. Nodes that have not
+    // seen
     // a rebuilt state count tombstone generations without its gap.
     long maxGeneration =
         restored.version() < rebuiltVersion

@@ -1,16 +1,16 @@
 package io.puffinwal.simulation.oracle;
 
-import io.puffinwal.server.metadata.StoredClusterState;
-import java.util.Objects;
 import io.puffinwal.protocol.QuorumLogId;
 import io.puffinwal.protocol.RecordBatch;
 import io.puffinwal.protocol.ReplicaState;
+import io.puffinwal.server.metadata.StoredClusterState;
 import io.puffinwal.server.replica.DeletedLogPage;
 import io.puffinwal.storage.DiskMark;
 import io.puffinwal.storage.LogStore;
 import io.puffinwal.storage.StoreStatistics;
 import io.puffinwal.storage.StoredLog;
 import java.util.List;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.function.Consumer;
 
