@@ -86,6 +86,9 @@ public interface PuffinClient extends AutoCloseable {
   /** Returns the current values of the client's counters and gauges. */
   ClientMetrics getMetrics();
 
+  /** Returns the histogram of append latency with each bucket's time per stage, fastest first. */
+  List<AppendLatencyBucket> getAppendLatencyBuckets();
+
   /**
    * Closes all writers as {@link LogWriter#close} does, fails pending operations and streams, and
    * releases the connections and threads. Waits for that unless it is called on an I/O thread. If a

@@ -21,6 +21,14 @@ public final class RequestMetrics implements NodeMetrics {
       createLatencyHistogram(
           "append_latency_seconds",
           "Longest time from request to durability among the responses of a group commit");
+  private final Histogram appendQueueTime =
+      createLatencyHistogram(
+          "append_queue_seconds",
+          "Time from the receipt of a group commit's oldest frame until its disk write starts");
+  private final Histogram appendDiskTime =
+      createLatencyHistogram(
+          "append_disk_seconds",
+          "Time from the start of that write until the acknowledgement is queued");
   private final Histogram syncLatency =
       createLatencyHistogram("fsync_latency_seconds", "Duration of a synchronous journal write");
   private final Histogram groupCommitSize =
@@ -69,6 +77,12 @@ public final class RequestMetrics implements NodeMetrics {
     appendLatency.observe(maxLatencyNanos / 1e9);
   }
 
+  @Override
+  public void recordAppendStages(long queueNanos, long diskNanos) {
+    appendQueueTime.observe(queueNanos / 1e9);
+    appendDiskTime.observe(diskNanos / 1e9);
+  }
+
   /** A group commit that spans two files makes two writes; each counts with their mean. */
   @Override
   public void recordSyncs(StoreStatistics statistics) {
@@ -111,6 +125,8 @@ public final class RequestMetrics implements NodeMetrics {
     builder.addCounter("appended_bytes", "Record bytes stored by appends", appendedBytes);
     builder.addCounter("read_bytes", "Record bytes sent to readers and peers", readBytes);
     builder.addSnapshot(appendLatency.collect());
+    builder.addSnapshot(appendQueueTime.collect());
+    builder.addSnapshot(appendDiskTime.collect());
     builder.addSnapshot(syncLatency.collect());
     builder.addSnapshot(groupCommitSize.collect());
     builder.addSnapshot(rejections.collect());

@@ -14,6 +14,9 @@ public interface NodeMetrics {
   /** Reports the responses that one group commit released, and the longest wait among them. */
   default void recordGroupCommit(int responseCount, long maxLatencyNanos) {}
 
+  /** Records the wait of a group commit's oldest frame before and during its disk write. */
+  default void recordAppendStages(long queueNanos, long diskNanos) {}
+
   /** Reports the store's totals after a group commit. */
   default void recordSyncs(StoreStatistics statistics) {}
 

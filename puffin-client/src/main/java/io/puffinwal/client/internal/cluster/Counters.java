@@ -21,6 +21,11 @@ public final class Counters {
   }
 
   private final AtomicLongArray values = new AtomicLongArray(Name.values().length);
+  private final AppendTimings appendTimings = new AppendTimings();
+
+  public AppendTimings getAppendTimings() {
+    return appendTimings;
+  }
 
   /** Adds {@code delta}. Only the event loop may call this. */
   @SuppressWarnings("EnumOrdinal")

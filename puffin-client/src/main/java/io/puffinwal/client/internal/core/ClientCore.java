@@ -1,5 +1,6 @@
 package io.puffinwal.client.internal.core;
 
+import io.puffinwal.client.AppendLatencyBucket;
 import io.puffinwal.client.AppendOutcome;
 import io.puffinwal.client.ClientMetrics;
 import io.puffinwal.client.ClosedException;
@@ -8,6 +9,7 @@ import io.puffinwal.client.LogReader;
 import io.puffinwal.client.LogWriter;
 import io.puffinwal.client.PuffinClient;
 import io.puffinwal.client.PuffinException;
+import io.puffinwal.client.internal.cluster.AppendTimings;
 import io.puffinwal.client.internal.cluster.ClientSettings;
 import io.puffinwal.client.internal.cluster.Counters;
 import io.puffinwal.client.internal.reader.ReaderHandle;
@@ -100,6 +102,14 @@ public class ClientCore implements PuffinClient {
         sumCounter(Counters.Name.CHECKSUM_FAILURES),
         sumCounter(Counters.Name.ACTIVE_WRITERS),
         pool.getShards().stream().mapToLong(shard -> shard.writes().getPendingBytes()).sum());
+  }
+
+  @Override
+  public List<AppendLatencyBucket> getAppendLatencyBuckets() {
+    return AppendTimings.sumBuckets(
+        pool.getShards().stream()
+            .map(shard -> shard.cluster().getCounters().getAppendTimings())
+            .toList());
   }
 
   @Override
