@@ -62,7 +62,8 @@ public record RecordBatch(long firstIndex, int count, ByteBuf data) {
                 ^ hashIdentity(id.getStableHash(), index));
   }
 
-  private static int hashIdentity(long stableIdHash, long index) {
+  /** Returns the value that a record's checksum combines with its payload's CRC32C, by XOR. */
+  public static int hashIdentity(long stableIdHash, long index) {
     return (int) Wire.mixBits(stableIdHash + index);
   }
 

@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.puffinwal.protocol.Limits;
 import io.puffinwal.protocol.MalformedDataException;
 import io.puffinwal.protocol.Wire;
+import java.util.zip.CRC32C;
 
 /**
  * Framing of the wire protocol. One socket write carries many frames.
@@ -46,7 +47,21 @@ public final class Frames {
     int bodyOffset = headerOffset + HEADER_BYTES;
     int bodyLength = out.writerIndex() - bodyOffset;
     out.setInt(headerOffset, bodyLength);
-    out.setInt(headerOffset + 4, Wire.computeCrc32c(out, bodyOffset, bodyLength));
+    out.setInt(headerOffset + 4, computeChecksum(out, bodyOffset, bodyLength));
+  }
+
+  /** Omits the records of an {@link AppendFrame}, which have their own checksums. */
+  private static int computeChecksum(ByteBuf buffer, int bodyOffset, int bodyLength) {
+    int recordBytes = AppendFrame.findRecordBytes(buffer, bodyOffset, bodyLength);
+    if (recordBytes == 0) {
+      return Wire.computeCrc32c(buffer, bodyOffset, bodyLength);
+    }
+    int recordsStart = AppendFrame.HEADER_BYTES - HEADER_BYTES;
+    int recordsEnd = recordsStart + recordBytes;
+    CRC32C crc = new CRC32C();
+    crc.update(buffer.nioBuffer(bodyOffset, recordsStart));
+    crc.update(buffer.nioBuffer(bodyOffset + recordsEnd, bodyLength - recordsEnd));
+    return (int) crc.getValue();
   }
 
   /**
@@ -69,7 +84,7 @@ public final class Frames {
       return false;
     }
     int bodyOffset = headerOffset + HEADER_BYTES;
-    if (in.getInt(headerOffset + 4) != Wire.computeCrc32c(in, bodyOffset, bodyLength)) {
+    if (in.getInt(headerOffset + 4) != computeChecksum(in, bodyOffset, bodyLength)) {
       throw new MalformedDataException("Frame checksum mismatch: length=" + bodyLength);
     }
     int inputEnd = in.writerIndex();

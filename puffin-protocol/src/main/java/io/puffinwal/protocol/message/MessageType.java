@@ -51,6 +51,11 @@ public enum MessageType {
   APPEND_BATCH(34, Right.WRITE_ANY, AppendBatch::decode),
   APPEND_BATCH_RESPONSE(35, Right.NONE, AppendBatchResponse::decode),
 
+  /** A node checks the right to each log when it binds the log's slot. */
+  BIND_SLOTS(120, Right.WRITE_ANY, BindSlots::decode),
+  APPEND_FRAME(121, Right.WRITE_ANY, AppendFrame::decode),
+  FRAME_ACK(122, Right.NONE, FrameAck::decode),
+
   // Codes 40-59: node reports and administration.
   REPORT_SLOW_NODE(40, Right.WRITE_ANY, ReportSlowNode::decode),
   GET_NODE_REPORT(41, Right.CONNECT, in -> new GetNodeReport()),

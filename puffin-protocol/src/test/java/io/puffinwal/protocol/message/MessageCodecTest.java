@@ -30,8 +30,8 @@ class MessageCodecTest {
     assertThat(decoded).hasSize(1);
     assertThat(MessageFuzzer.encodeFrame(decoded.get(0)))
         .isEqualTo(MessageFuzzer.encodeFrame(expected));
-    // The two batch messages are views of their encoding and have no other value.
-    if (type != MessageType.APPEND_BATCH && type != MessageType.APPEND_BATCH_RESPONSE) {
+    // The other messages are views of their encoding and have no other value.
+    if (expected instanceof Record) {
       assertThat(decoded).containsExactly(expected);
     }
     assertThat(frame.isReadable()).isFalse();

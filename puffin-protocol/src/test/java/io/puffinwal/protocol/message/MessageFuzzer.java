@@ -18,9 +18,7 @@ public final class MessageFuzzer {
   /** Requires a {@link MalformedDataException}, or a usable message that survives a round trip. */
   public static void fuzzerTestOneInput(byte[] body) {
     ByteBuf frame = Unpooled.buffer();
-    frame.writeInt(body.length);
-    frame.writeInt(Wire.computeCrc32c(Unpooled.wrappedBuffer(body), 0, body.length));
-    frame.writeBytes(body);
+    Frames.finishFrame(frame.writeZero(Frames.HEADER_BYTES).writeBytes(body), 0);
     Message[] decoded = new Message[1];
     try {
       Frames.readFrame(frame, (requestId, message) -> decoded[0] = message);

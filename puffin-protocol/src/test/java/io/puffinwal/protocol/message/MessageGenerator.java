@@ -40,6 +40,8 @@ final class MessageGenerator {
       return generateAppendBatch();
     } else if (type == MessageType.APPEND_BATCH_RESPONSE) {
       return generateAppendBatchResponse();
+    } else if (type == MessageType.APPEND_FRAME) {
+      return generateAppendFrame();
     }
     String className =
         Arrays.stream(type.name().split("_"))
@@ -80,6 +82,27 @@ final class MessageGenerator {
           new AppendResponse(Result.OK, memberId, generation, 1, position, random.nextBoolean()));
     }
     return batch;
+  }
+
+  private AppendFrame generateAppendFrame() {
+    List<RecordBatch> batches =
+        generateList(0, () -> (RecordBatch) generateValue(RecordBatch.class));
+    ByteBuf out = Unpooled.buffer().writeZero(AppendFrame.HEADER_BYTES);
+    batches.forEach(records -> out.writeBytes(records.data().duplicate()));
+    int recordBytes = out.writerIndex() - AppendFrame.HEADER_BYTES;
+    for (RecordBatch records : batches) {
+      long firstIndex = records.firstIndex() / 4;
+      long commitEnd = Math.max(0, firstIndex - random.nextInt(64));
+      AppendFrame.writeEntry(
+          out,
+          random.nextInt(4096),
+          commitEnd,
+          firstIndex,
+          records.count(),
+          records.getSizeBytes());
+    }
+    AppendFrame.finishFrame(out, 0, recordBytes, generateRecord(AppendFrame.Header.class));
+    return AppendFrame.decode(out.skipBytes(Frames.HEADER_BYTES + 2));
   }
 
   private Object generateValue(Type type) {
