@@ -16,6 +16,14 @@ public interface Connection {
   /** Queues a copy of the readable bytes of {@code frames}, which are whole encoded frames. */
   void sendFrames(ByteBuf frames);
 
+  /**
+   * Like {@link #sendFrames}, but may retain {@code frames} instead of copying them. The caller
+   * keeps its reference, and never changes the readable bytes.
+   */
+  default void sendSharedFrames(ByteBuf frames) {
+    sendFrames(frames);
+  }
+
   /** Returns the number of queued bytes that the operating system has not accepted yet. */
   long getQueuedBytes();
 

@@ -16,15 +16,6 @@ public interface EventLoop extends Executor {
   }
 
   /**
-   * Like {@link #execute}, for a task whose only urgent effect is to send messages. While a flush
-   * is being delayed anyway, the task may wait for it, which saves the caller a wakeup.
-   * Thread-safe.
-   */
-  default void executeBeforeFlush(Runnable task) {
-    execute(task);
-  }
-
-  /**
    * Runs {@code task} in a time slice of {@code group}, after the group's earlier tasks. Call it on
    * the loop. A loop without a {@link TaskScheduler} runs all groups in submission order.
    */

@@ -1,36 +1,27 @@
 package io.puffinwal.runtime.transport;
 
-import io.puffinwal.protocol.message.TrafficClass;
-import java.util.List;
+import java.util.ArrayDeque;
 
 /**
- * Decides which connections write at the end of a loop iteration. Used only on the loop.
- *
- * <ul>
- *   <li>Acknowledgements of appends never wait: the writers' batches and the group commit already
- *       limit their number of writes.
- *   <li>Appends and control traffic are paced separately, so that a takeover does not wait for the
- *       interval of a busy writer.
- *   <li>Bulk connections share a byte budget per iteration, which bounds the time that their
- *       copying and encryption add to an append.
- * </ul>
+ * Writes the queued frames at the end of each loop iteration. Nothing waits for a timer: senders
+ * that want larger writes batch above the transport. Bulk connections write last and share a byte
+ * budget per iteration, which bounds the time that their copying and encryption add to an append.
+ * Used only on the loop.
  */
 final class FlushScheduler {
   private static final int BULK_BYTES_PER_ITERATION = 256 << 10;
+  private static final int MAX_WRITE_BYTES = 1 << 20;
 
-  private final FlushQueue acknowledgements = new FlushQueue();
-  private final FlushQueue appends = new FlushQueue();
-  private final FlushQueue control = new FlushQueue();
-  private final FlushQueue bulk = new FlushQueue();
+  /** The bytes that a bulk write is charged for its fixed cost. */
+  private static final int WRITE_OVERHEAD_BYTES = 8 << 10;
+
+  private final ArrayDeque<NettyConnection> connections = new ArrayDeque<>();
+  private final ArrayDeque<NettyConnection> bulkConnections = new ArrayDeque<>();
   private int bulkReadBudgetBytes = BULK_BYTES_PER_ITERATION;
-  private boolean isAppendFlushPending;
 
-  FlushQueue selectQueue(TrafficClass trafficClass, boolean isIncoming) {
-    return switch (trafficClass) {
-      case APPEND -> isIncoming ? acknowledgements : appends;
-      case CONTROL -> control;
-      case BULK -> bulk;
-    };
+  /** Adds a connection that has queued bytes and can write, and has not been added yet. */
+  void addConnection(NettyConnection connection) {
+    (connection.isBulk() ? bulkConnections : connections).add(connection);
   }
 
   /** Returns the bytes that bulk connections may still read in this iteration; may be negative. */
@@ -42,22 +33,17 @@ final class FlushScheduler {
     bulkReadBudgetBytes -= byteCount;
   }
 
-  /** Returns true if the last iteration left appends waiting for a flush. */
-  boolean isAppendFlushPending() {
-    return isAppendFlushPending;
-  }
-
-  /** Ends an iteration. Returns the time until the next, or {@link FlushQueue#NOTHING_PENDING}. */
-  long flushDue(long nowNanos) {
+  /** Ends an iteration. Returns true if a connection has bytes left over that it could write. */
+  boolean flushConnections() {
     bulkReadBudgetBytes = BULK_BYTES_PER_ITERATION;
-    long delayNanos = appends.flushPaced(nowNanos);
-    isAppendFlushPending = delayNanos != FlushQueue.NOTHING_PENDING;
-    delayNanos = Math.min(delayNanos, acknowledgements.flushNow());
-    delayNanos = Math.min(delayNanos, control.flushPaced(nowNanos));
-    return Math.min(delayNanos, bulk.flushInTurn(BULK_BYTES_PER_ITERATION));
-  }
-
-  void flushAll() {
-    List.of(appends, acknowledgements, control, bulk).forEach(FlushQueue::flushNow);
+    for (int count = connections.size(); count > 0; count--) {
+      connections.remove().flush(MAX_WRITE_BYTES);
+    }
+    int remainingBytes = BULK_BYTES_PER_ITERATION;
+    while (remainingBytes > 0 && !bulkConnections.isEmpty()) {
+      remainingBytes -=
+          bulkConnections.remove().flush(BULK_BYTES_PER_ITERATION) + WRITE_OVERHEAD_BYTES;
+    }
+    return !connections.isEmpty() || !bulkConnections.isEmpty();
   }
 }

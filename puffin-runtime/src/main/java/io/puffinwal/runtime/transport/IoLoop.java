@@ -37,7 +37,6 @@ final class IoLoop implements EventLoop {
   private final FlushScheduler flushScheduler;
   private final Consumer<Throwable> onFatalError;
   private volatile boolean isStopped;
-  private volatile boolean isFlushPending;
   private boolean hasFailed;
 
   IoLoop(
@@ -92,22 +91,6 @@ final class IoLoop implements EventLoop {
       return;
     }
     tasks.offer(task);
-    wakeThread();
-  }
-
-  @Override
-  public void executeBeforeFlush(Runnable task) {
-    if (isStopped) {
-      return;
-    }
-    tasks.offer(task);
-    // The thread checks the queue after it clears the flag and before it blocks.
-    if (!isFlushPending) {
-      wakeThread();
-    }
-  }
-
-  private void wakeThread() {
     if (isWakeupRequired.get() && !isCurrentThread() && isWakeupRequired.getAndSet(false)) {
       nettyLoop.wakeup();
     }
@@ -161,23 +144,16 @@ final class IoLoop implements EventLoop {
 
   private void runUntilStopped() {
     try {
-      long flushDelayNanos = FlushQueue.NOTHING_PENDING;
+      boolean hasUnwrittenBytes = false;
       while (!isStopped) {
         // For Netty, a negative timeout polls and 0 blocks indefinitely.
-        long timeoutNanos =
-            flushDelayNanos == FlushQueue.NOTHING_PENDING
-                ? 0
-                : flushDelayNanos == 0 ? -1 : flushDelayNanos;
-        nettyLoop.run(timeoutNanos, TASK_SLICE_NANOS);
+        nettyLoop.run(hasUnwrittenBytes ? -1 : 0, TASK_SLICE_NANOS);
         isWakeupRequired.lazySet(false);
         runTasks();
-        if (!isStopped) {
-          flushDelayNanos = flushScheduler.flushDue(System.nanoTime());
-          isFlushPending = flushScheduler.isAppendFlushPending();
-        }
+        hasUnwrittenBytes = !isStopped && flushScheduler.flushConnections();
       }
       if (!hasFailed) {
-        flushScheduler.flushAll();
+        flushScheduler.flushConnections();
       }
     } catch (Throwable cause) {
       reportFatalError(cause);

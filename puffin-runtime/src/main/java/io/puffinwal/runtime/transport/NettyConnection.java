@@ -43,8 +43,6 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   private @Nullable ConnectionListener listener;
   private @Nullable Channel channel;
   private @Nullable String principal;
-  private FlushQueue flushQueue;
-  private long roundTripNanos;
   private boolean isBulk;
   private boolean isEstablished;
   private boolean isReadEnabled = true;
@@ -65,7 +63,6 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     this.isIncoming = isIncoming;
     sendQueue = new SendQueue(allocator);
     frameReader = new FrameReader(allocator, this::prefetchState, this::deliverMessage);
-    flushQueue = flushScheduler.selectQueue(TrafficClass.CONTROL, isIncoming);
     statistics.connectionCount++;
   }
 
@@ -75,16 +72,10 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
 
   void setTrafficClass(TrafficClass trafficClass) {
     isBulk = trafficClass == TrafficClass.BULK;
-    flushQueue = flushScheduler.selectQueue(trafficClass, isIncoming);
   }
 
   boolean isBulk() {
     return isBulk;
-  }
-
-  /** Returns the kernel's measurement of the TCP handshake, or 0 if it is unavailable. */
-  long getRoundTripNanos() {
-    return roundTripNanos;
   }
 
   boolean isUsable() {
@@ -124,6 +115,18 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     if (!isClosed && frames.isReadable()) {
       sendQueue.addFrames(frames);
       handleQueued(frames.readableBytes());
+    }
+  }
+
+  @Override
+  public void sendSharedFrames(ByteBuf frames) {
+    // A stalled receiver must not retain much more memory than its queued bytes.
+    boolean canWrite = isEstablished && inFlightBytes == 0;
+    if (!isClosed && (canWrite || 2 * frames.readableBytes() >= frames.capacity())) {
+      sendQueue.addChunk(frames.retainedSlice());
+      handleQueued(frames.readableBytes());
+    } else {
+      sendFrames(frames);
     }
   }
 
@@ -224,14 +227,6 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   }
 
   @Override
-  public void channelActive(ChannelHandlerContext context) {
-    // Later samples include delayed acknowledgements, and would grow with the flush interval.
-    if (context.channel() instanceof EpollSocketChannel socket && socket.isOpen()) {
-      roundTripNanos = socket.tcpInfo().rtt() * 1000;
-    }
-  }
-
-  @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
     ByteBuf in = (ByteBuf) message;
     try {
@@ -310,15 +305,12 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   private void handleQueued(long byteCount) {
     statistics.queuedBytes += byteCount;
     scheduleFlush();
-    if (isFlushScheduled) {
-      flushQueue.recordFrame(sendQueue.getSizeBytes());
-    }
   }
 
   private void scheduleFlush() {
     if (!isFlushScheduled && isEstablished && inFlightBytes == 0 && sendQueue.getSizeBytes() > 0) {
       isFlushScheduled = true;
-      flushQueue.addConnection(this);
+      flushScheduler.addConnection(this);
     }
   }
 

@@ -102,11 +102,6 @@ public final class NettyRuntime implements EventLoop, Network, AutoCloseable {
   }
 
   @Override
-  public void executeBeforeFlush(Runnable task) {
-    loop.executeBeforeFlush(task);
-  }
-
-  @Override
   public void executeInGroup(SchedulingGroup group, Runnable task) {
     loop.executeInGroup(group, task);
   }

@@ -45,6 +45,13 @@ final class SendQueue {
     sizeBytes += length;
   }
 
+  /** Adds whole frames without a copy, and takes over the caller's reference to them. */
+  void addChunk(ByteBuf frames) {
+    chunks.add(frames);
+    lastChunk = null;
+    sizeBytes += frames.readableBytes();
+  }
+
   /** Removes at most {@code maxBytes} from a queue that is not empty. The caller releases them. */
   ByteBuf removeBytes(int maxBytes) {
     ByteBuf chunk = chunks.element();

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.puffinwal.client.AppendRejectedException;
 import io.puffinwal.client.OutcomeUnknownException;
 import io.puffinwal.client.PuffinException;
+import io.puffinwal.client.internal.append.FlushTrigger;
 import io.puffinwal.client.internal.cluster.ApplicationCalls;
 import io.puffinwal.client.internal.cluster.ClientSettings;
 import io.puffinwal.client.internal.cluster.Counters;
@@ -39,6 +40,7 @@ final class AppendQueue {
   private final MemoryBudget budget;
   private final PayloadPool payloads;
   private final Counters counters;
+  private final FlushTrigger trigger;
   private @Nullable SegmentAppender appender;
   private @Nullable PendingAppend first;
   private @Nullable PendingAppend firstUnsent;
@@ -60,6 +62,7 @@ final class AppendQueue {
     this.name = name;
     this.epoch = epoch;
     budget = service.getBudget();
+    trigger = service.getScheduler().getTrigger();
     payloads = service.getPayloads();
     settings = service.getCluster().getSettings();
     counters = service.getCluster().getCounters();
@@ -149,6 +152,7 @@ final class AppendQueue {
     firstUnsent = append.next;
     inFlightBytes += append.getEncodedBytes();
     sentEnd++;
+    append.flushNumber = trigger.recordSent(1);
     return true;
   }
 
@@ -268,6 +272,9 @@ final class AppendQueue {
 
   private PendingAppend removeFirst() {
     PendingAppend append = requireNonNull(first);
+    if (append.sequence < sentEnd) {
+      trigger.recordSettled(append.flushNumber, 1);
+    }
     first = append.next;
     last = first == null ? null : last;
     // A dead node in the old generation would otherwise keep its successors reachable.

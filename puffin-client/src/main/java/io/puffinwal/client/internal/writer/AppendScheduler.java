@@ -1,5 +1,6 @@
 package io.puffinwal.client.internal.writer;
 
+import io.puffinwal.client.internal.append.FlushTrigger;
 import io.puffinwal.client.internal.cluster.ClusterView;
 import io.puffinwal.client.internal.cluster.Route;
 import io.puffinwal.client.internal.cluster.Watcher;
@@ -13,7 +14,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
-import java.util.concurrent.atomic.AtomicBoolean;
 import org.jctools.queues.atomic.MpscUnboundedAtomicArrayQueue;
 
 /**
@@ -44,8 +44,7 @@ final class AppendScheduler implements Watcher {
   /** Never grows, so an append is in some queue whenever an allocation fails. */
   private final ArrayDeque<PendingAppend> collectedAppends = new ArrayDeque<>(MAX_APPENDS_PER_TASK);
 
-  private final AtomicBoolean isTaskScheduled = new AtomicBoolean();
-  private final Runnable sendTask = this::runSendTask;
+  private final FlushTrigger trigger;
 
   private final ArrayDeque<SegmentAppender> readyAppenders = new ArrayDeque<>();
   private final Map<Route, ArrayDeque<BlockedAppender>> blockedAppendersByRoute =
@@ -65,6 +64,7 @@ final class AppendScheduler implements Watcher {
     this.cluster = cluster;
 
     loop = cluster.getLoop();
+    trigger = new FlushTrigger(loop, this::runSendTask);
     sender = new AppendSender(cluster.getStreams(), prefetcher);
     announcer = new CommitAnnouncer(loop, sender);
     cluster.addWatcher(this);
@@ -95,14 +95,11 @@ final class AppendScheduler implements Watcher {
 
   /** Schedules the send task unless it is scheduled. Thread-safe. */
   void wakeLoop() {
-    if (!isTaskScheduled.get() && isTaskScheduled.compareAndSet(false, true)) {
-      try {
-        loop.executeBeforeFlush(sendTask);
-      } catch (OutOfMemoryError e) {
-        // The caller's append is accepted, so the call must not throw. The next tick retries.
-        isTaskScheduled.set(false);
-      }
-    }
+    trigger.requestFlush();
+  }
+
+  FlushTrigger getTrigger() {
+    return trigger;
   }
 
   /** Moves all appends that were submitted before this call into their logs' queues. */
@@ -132,9 +129,7 @@ final class AppendScheduler implements Watcher {
 
   @Override
   public void handleTick() {
-    if (!submittedAppends.isEmpty() || !readyAppenders.isEmpty()) {
-      wakeLoop();
-    }
+    trigger.handleTick();
     lagMonitor.checkSamples();
     Iterator<SegmentAppender> newestFirst = watchedAppenders.descendingIterator();
     for (int count = 0; count < MAX_LAG_SAMPLES_PER_TICK && newestFirst.hasNext(); count++) {
@@ -165,15 +160,14 @@ final class AppendScheduler implements Watcher {
   }
 
   private void runSendTask() {
+    if (submittedAppends.size() > MAX_APPENDS_PER_TASK) {
+      trigger.requestImmediateFlush();
+    }
     collectAppends(MAX_APPENDS_PER_TASK);
     while (!readyAppenders.isEmpty()) {
       sendOrBlock(readyAppenders.removeFirst());
     }
     sender.flushBatch();
-    isTaskScheduled.set(false);
-    if (!submittedAppends.isEmpty()) {
-      wakeLoop();
-    }
   }
 
   private void collectAppends(int maxCount) {

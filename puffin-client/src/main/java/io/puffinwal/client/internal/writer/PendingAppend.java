@@ -19,6 +19,7 @@ final class PendingAppend {
   /** Assigned on acceptance, before the event loop can see the append. */
   long sequence;
 
+  long flushNumber;
   @Nullable PendingAppend next;
 
   PendingAppend(AppendQueue queue, byte[] payload, int payloadBytes, AppendCallback callback) {
