@@ -15,10 +15,6 @@
       <artifactId>puffin-storage</artifactId>
     </dependency>
     <dependency>
-      <groupId>io.puffinwal</groupId>
-      <artifactId>puffin-client</artifactId>
-    </dependency>
-    <dependency>
       <groupId>org.apache.zookeeper</groupId>
       <artifactId>zookeeper</artifactId>
     </dependency>

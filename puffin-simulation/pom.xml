@@ -19,6 +19,10 @@
       <artifactId>puffin-server</artifactId>
     </dependency>
     <dependency>
+      <groupId>io.puffinwal</groupId>
+      <artifactId>puffin-client</artifactId>
+    </dependency>
+    <dependency>
       <groupId>info.picocli</groupId>
       <artifactId>picocli</artifactId>
     </dependency>

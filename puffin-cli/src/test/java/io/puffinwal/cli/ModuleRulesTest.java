@@ -1,5 +1,8 @@
 package io.puffinwal.cli;
 
+import com.tngtech.archunit.core.domain.JavaMember;
+import com.tngtech.archunit.core.domain.JavaModifier;
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.classes;
 import static com.tngtech.archunit.base.DescribedPredicate.alwaysTrue;
 import static com.tngtech.archunit.core.domain.JavaCall.Predicates.target;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.belongToAnyOf;
@@ -55,7 +58,7 @@ class ModuleRulesTest {
         .whereLayer("storage")
         .mayOnlyAccessLayers("protocol", "runtime")
         .whereLayer("server")
-        .mayOnlyAccessLayers("protocol", "runtime", "client", "storage")
+        .mayOnlyAccessLayers("protocol", "runtime", "storage")
         .whereLayer("console")
         .mayOnlyAccessLayers("protocol", "runtime", "client")
         .whereLayer("bench")
@@ -95,6 +98,38 @@ class ModuleRulesTest {
         .should()
         .dependOnClassesThat()
         .resideInAPackage("io.puffinwal.client.*..")
+        .check(CLASSES);
+  }
+
+  @Test
+  void clientHasOnlyItsApiPackageAndInternalPackages() {
+    classes()
+        .that()
+        .resideInAPackage("io.puffinwal.client..")
+        .should()
+        .resideInAnyPackage("io.puffinwal.client", "io.puffinwal.client.internal..")
+        .check(CLASSES);
+  }
+
+  @Test
+  void clientApiSignaturesNameNoInternalClass() {
+    assertThat(CLASSES.getPackage("io.puffinwal.client").getClasses())
+        .flatMap(JavaClass::getMembers)
+        .filteredOn(member -> member.getModifiers().contains(JavaModifier.PUBLIC))
+        .isNotEmpty()
+        .flatMap(JavaMember::getAllInvolvedRawTypes)
+        .noneMatch(resideInAnyPackage("..client.internal..", "io.puffinwal.protocol..", "io.netty.."));
+  }
+
+  /** The HTTP server for metrics is the one other user of sockets. */
+  @Test
+  void onlyTheRuntimeHoldsTheEventLoopAndTransport() {
+    noClasses()
+        .that()
+        .resideOutsideOfPackages("io.puffinwal.runtime..", "..server.process")
+        .should()
+        .dependOnClassesThat()
+        .resideInAnyPackage("io.netty.channel..", "io.netty.bootstrap..")
         .check(CLASSES);
   }
 

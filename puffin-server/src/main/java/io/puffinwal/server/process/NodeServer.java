@@ -1,5 +1,6 @@
 package io.puffinwal.server.process;
 
+import io.puffinwal.server.warmup.WarmUpWorkload;
 import io.prometheus.metrics.model.snapshots.MetricSnapshot;
 import io.puffinwal.runtime.transport.Addresses;
 import io.puffinwal.runtime.transport.NettyRuntime;
@@ -18,7 +19,6 @@ import io.puffinwal.server.metrics.SecurityStatus;
 import io.puffinwal.server.node.NodeEnvironment;
 import io.puffinwal.server.node.NodeGauges;
 import io.puffinwal.server.node.StorageNode;
-import io.puffinwal.server.warmup.WarmUp;
 import io.puffinwal.storage.disk.VolatileStorage;
 import io.puffinwal.storage.engine.DataDirectory;
 import io.puffinwal.storage.engine.JournalStore;
@@ -76,10 +76,10 @@ public final class NodeServer implements AutoCloseable {
    * @throws IllegalArgumentException if a TLS file is invalid, or the memory or file descriptor
    *     limit is too low for {@code config}
    */
-  public static NodeServer start(NodeConfig config) throws IOException {
+  public static NodeServer start(NodeConfig config, WarmUpWorkload workload) throws IOException {
     NodeServer server = new NodeServer(config);
     try {
-      server.startComponents();
+      server.startComponents(workload);
     } catch (IOException | RuntimeException e) {
       server.close();
       throw e;
@@ -92,9 +92,9 @@ public final class NodeServer implements AutoCloseable {
    *
    * @return the fatal error, after which the process must exit with a non-zero code
    */
-  public static Optional<Throwable> runUntilShutdown(NodeConfig config) throws IOException {
+  public static Optional<Throwable> runUntilShutdown(NodeConfig config, WarmUpWorkload workload) throws IOException {
     AsyncLogStream log = AsyncLogStream.replaceStderr();
-    NodeServer server = start(config);
+    NodeServer server = start(config, workload);
     // After a fatal error nothing is left to record, and closing could block on a failed disk.
     Runnable stop =
         () -> {
@@ -137,7 +137,7 @@ public final class NodeServer implements AutoCloseable {
     }
   }
 
-  private synchronized void startComponents() throws IOException {
+  private synchronized void startComponents(WarmUpWorkload workload) throws IOException {
     TlsContexts tls = runtime.getTlsContexts();
     AccessPolicy accessPolicy = tls == null ? AccessPolicy.ALLOW_ALL : createAccessPolicy(tls);
     resources.push(
@@ -146,7 +146,7 @@ public final class NodeServer implements AutoCloseable {
             config.isAdminTlsEnabled() ? tls : null,
             new AdminRoutes(runtime, new AdminView())));
     CompletableFuture<Void> warmUp =
-        CompletableFuture.runAsync(this::runWarmUp, Thread::startVirtualThread);
+        CompletableFuture.runAsync(() -> runWarmUp(workload), Thread::startVirtualThread);
     // The session is established while the journal is recovered.
     ZooKeeperMetadataStore metadataStore = ZooKeeperMetadataStore.open(config.zooKeeper(), runtime);
     resources.push(metadataStore);
@@ -190,12 +190,12 @@ public final class NodeServer implements AutoCloseable {
   }
 
   /** Overlaps with the rest of the start. A node that failed to warm up is slower but correct. */
-  private void runWarmUp() {
+  private void runWarmUp(WarmUpWorkload workload) {
     if (config.warmUpDuration().isZero()) {
       return;
     }
     try {
-      long recordCount = WarmUp.exerciseRequestPaths(config.warmUpDuration(), termination);
+      long recordCount = workload.exerciseRequestPaths(config.warmUpDuration(), termination);
       LOGGER.info("Warmed up in memory: recordCount={}", recordCount);
     } catch (IOException | RuntimeException e) {
       LOGGER.warn("The warm-up ended early", e);

@@ -25,7 +25,7 @@ import java.util.concurrent.CompletableFuture;
  * Three nodes on one event loop, with disks and metadata in memory. They listen on free loopback
  * ports and share no state with the process's real node.
  */
-final class ScratchCluster {
+public final class ScratchCluster {
   private static final int PARTITION_COUNT = 4;
   private static final int BLOCK_BYTES = 4096;
   private static final StoreSettings STORE_SETTINGS = StoreSettings.createDefault(32 << 20);
@@ -42,7 +42,7 @@ final class ScratchCluster {
   }
 
   /** Returns a future with an endpoint, completed when all nodes are ready. */
-  static CompletableFuture<String> start(NettyRuntime runtime) throws IOException {
+  public static CompletableFuture<String> start(NettyRuntime runtime) throws IOException {
     ScratchCluster cluster = new ScratchCluster(runtime);
     for (String zone : List.of("a", "b", "c")) {
       cluster.addNode("warm-up-" + zone, zone);

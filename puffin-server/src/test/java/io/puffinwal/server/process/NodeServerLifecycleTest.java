@@ -1,5 +1,6 @@
 package io.puffinwal.server.process;
 
+import java.util.concurrent.CompletableFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -92,13 +93,17 @@ class NodeServerLifecycleTest {
   @Test
   void stopsCleanlyDuringItsWarmUp() throws IOException {
     NodeConfig config = cluster.loadConfig("a1", Map.of("PUFFIN_CONFIG_WARM_UP_DURATION", "30s"));
-    long startNanos = System.nanoTime();
+    CompletableFuture<Boolean> warmUpEnd = new CompletableFuture<>();
 
-    NodeServer server = cluster.startNode(config);
+NodeServer server = cluster.startNode(config, (duration, cancellation) -> {
+cancellation.join();
+warmUpEnd.complete(true);
+return 0;
+});
     server.close();
 
     assertThat(server.awaitTermination()).isEmpty();
-    assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isLessThan(Duration.ofSeconds(30));
+    assertThat(warmUpEnd).succeedsWithin(Duration.ofMinutes(1));
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.puffinwal.server.process;
 
+import io.puffinwal.server.warmup.WarmUpWorkload;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
@@ -71,7 +72,11 @@ final class TlsTestCluster implements AutoCloseable {
   }
 
   NodeServer startNode(NodeConfig config) throws IOException {
-    servers.add(NodeServer.start(config));
+    return startNode(config, (duration, cancellation) -> 0);
+  }
+
+  NodeServer startNode(NodeConfig config, WarmUpWorkload workload) throws IOException {
+    servers.add(NodeServer.start(config, workload));
     return servers.getLast();
   }
 

@@ -1,4 +1,4 @@
-package io.puffinwal.server.warmup;
+package io.puffinwal.cli.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

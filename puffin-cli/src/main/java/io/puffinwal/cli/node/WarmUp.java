@@ -1,5 +1,6 @@
-package io.puffinwal.server.warmup;
+package io.puffinwal.cli.node;
 
+import io.puffinwal.server.warmup.ScratchCluster;
 import io.puffinwal.client.LogWriter;
 import io.puffinwal.client.PuffinClient;
 import io.puffinwal.runtime.transport.NettyRuntime;
@@ -14,7 +15,7 @@ import java.util.concurrent.atomic.AtomicLong;
  * Runs takeovers, appends, reads and truncations against a {@link ScratchCluster}, so that the JVM
  * has loaded and compiled their code before the first real request.
  */
-public final class WarmUp {
+final class WarmUp {
   private static final int LOG_COUNT = 128;
   private static final int MAX_READ_BYTES = 64 << 10;
   private static final int APPEND_ROUNDS_PER_OWNER = 24;
@@ -37,7 +38,7 @@ public final class WarmUp {
    *
    * @throws java.util.concurrent.CompletionException if an operation fails
    */
-  public static long exerciseRequestPaths(Duration duration, CompletableFuture<?> cancellation)
+  static long exerciseRequestPaths(Duration duration, CompletableFuture<?> cancellation)
       throws IOException {
     AtomicLong recordCount = new AtomicLong();
     CompletableFuture<Boolean> end =
