@@ -1,13 +1,11 @@
 package io.puffinwal.cli;
 
-import com.tngtech.archunit.core.domain.JavaMember;
-import com.tngtech.archunit.core.domain.JavaModifier;
-import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.classes;
 import static com.tngtech.archunit.base.DescribedPredicate.alwaysTrue;
 import static com.tngtech.archunit.core.domain.JavaCall.Predicates.target;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.belongToAnyOf;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
 import static com.tngtech.archunit.core.domain.properties.HasName.Predicates.name;
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.classes;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.Architectures.layeredArchitecture;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
@@ -15,6 +13,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.domain.JavaMember;
+import com.tngtech.archunit.core.domain.JavaModifier;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import io.puffinwal.client.PuffinClientBuilder;
@@ -118,7 +118,8 @@ class ModuleRulesTest {
         .filteredOn(member -> member.getModifiers().contains(JavaModifier.PUBLIC))
         .isNotEmpty()
         .flatMap(JavaMember::getAllInvolvedRawTypes)
-        .noneMatch(resideInAnyPackage("..client.internal..", "io.puffinwal.protocol..", "io.netty.."));
+        .noneMatch(
+            resideInAnyPackage("..client.internal..", "io.puffinwal.protocol..", "io.netty.."));
   }
 
   /** The HTTP server for metrics is the one other user of sockets. */

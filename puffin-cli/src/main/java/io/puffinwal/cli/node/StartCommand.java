@@ -22,7 +22,8 @@ final class StartCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    Optional<Throwable> failure = NodeServer.runUntilShutdown(configOptions.loadConfig(), WarmUp::exerciseRequestPaths);
+    Optional<Throwable> failure =
+        NodeServer.runUntilShutdown(configOptions.loadConfig(), WarmUp::exerciseRequestPaths);
     if (failure.isPresent()) {
       throw new CommandException(
           failure.get() instanceof NodeSupersededException

@@ -1,9 +1,9 @@
 package io.puffinwal.cli.node;
 
-import io.puffinwal.server.warmup.ScratchCluster;
 import io.puffinwal.client.LogWriter;
 import io.puffinwal.client.PuffinClient;
 import io.puffinwal.runtime.transport.NettyRuntime;
+import io.puffinwal.server.warmup.ScratchCluster;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;

@@ -11,6 +11,7 @@ import io.puffinwal.protocol.message.Read;
 import io.puffinwal.protocol.message.Subscribe;
 import io.puffinwal.protocol.message.TrafficClass;
 import io.puffinwal.protocol.message.Welcome;
+import io.puffinwal.runtime.Backoff;
 import io.puffinwal.runtime.Connection;
 import io.puffinwal.runtime.ConnectionListener;
 import io.puffinwal.runtime.EventLoop;
@@ -48,8 +49,6 @@ public final class NodeChannel {
   /** Just after TCP's second retransmission at 0.6 s. The next ones are at 1.4, 3.0 and 6.2 s. */
   private static final int PACKET_LOSS_TICKS = 14;
 
-  private static final int MAX_BACKOFF_TICKS = 5;
-
   private static final int UNUSED_TICKS = 20;
 
   private record PendingRequest(
@@ -60,6 +59,7 @@ public final class NodeChannel {
   private final String address;
   private final Hello hello;
   private final ChannelListener listener;
+  private final Backoff reconnectBackoff = new Backoff(TICK, TICK.multipliedBy(5));
   private Map<Long, PendingRequest> pendingRequests = new LinkedHashMap<>();
   private @Nullable Session session;
   private @Nullable Failure lastFailure;
@@ -67,7 +67,6 @@ public final class NodeChannel {
   private long tick;
   private long lastSendTick;
   private long reconnectTick;
-  private int backoffTicks;
   private boolean isClosed;
 
   /** Creates a channel to {@code nodeId}, or to any node at {@code address} if that is empty. */
@@ -214,8 +213,8 @@ public final class NodeChannel {
     }
     session.connection.close();
     session = null;
-    backoffTicks = Math.min(MAX_BACKOFF_TICKS, backoffTicks + 1);
-    reconnectTick = tick + backoffTicks;
+    reconnectTick =
+        tick + 1 + reconnectBackoff.computeNextDelayNanos(loop.getRandom()) / TICK.toNanos();
     Collection<PendingRequest> failed = pendingRequests.values();
     pendingRequests = new LinkedHashMap<>();
     failed.forEach(request -> request.callback.accept(cause));
@@ -307,7 +306,7 @@ public final class NodeChannel {
       } else {
         isVerified = true;
         pingAgeTicks = -1;
-        backoffTicks = 0;
+        reconnectBackoff.resetDelay();
         lastFailure = null;
         listener.handleConnect(NodeChannel.this);
       }

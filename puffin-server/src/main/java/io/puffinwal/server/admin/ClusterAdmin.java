@@ -4,14 +4,17 @@ import io.puffinwal.protocol.cluster.ClusterState;
 import io.puffinwal.protocol.cluster.NodeInfo;
 import io.puffinwal.protocol.message.ChangeNode;
 import io.puffinwal.protocol.message.Failure;
+import io.puffinwal.runtime.Backoff;
 import io.puffinwal.runtime.EventLoop;
 import io.puffinwal.runtime.Network;
 import io.puffinwal.server.lifecycle.NodeRegistration;
 import io.puffinwal.server.metadata.ClusterOperationException;
+import io.puffinwal.server.metadata.MetadataStore;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -23,8 +26,6 @@ import java.util.function.Consumer;
  * must not be called on the event loop.
  */
 public final class ClusterAdmin implements AutoCloseable {
-  private static final Duration RETRY_DELAY = Duration.ofMillis(100);
-
   private final EventLoop loop;
   private final AdminClient client;
   private final Duration timeout;
@@ -76,6 +77,7 @@ public final class ClusterAdmin implements AutoCloseable {
   public void removeNode(String nodeId) {
     long deadlineNanos = System.nanoTime() + timeout.toNanos();
     NodeChanges.requireNode(getClusterState(), nodeId);
+    Backoff backoff = MetadataStore.createBackoff();
     while (true) {
       try {
         changeNode(ChangeNode.of(ChangeNode.Operation.REMOVE, nodeId));
@@ -84,7 +86,7 @@ public final class ClusterAdmin implements AutoCloseable {
         if (e.isOutcomeUnknown() || System.nanoTime() - deadlineNanos >= 0 || isInService(nodeId)) {
           throw e;
         }
-        LockSupport.parkNanos(RETRY_DELAY.toNanos());
+        LockSupport.parkNanos(backoff.computeNextDelayNanos(ThreadLocalRandom.current()));
       }
     }
   }
@@ -168,6 +170,7 @@ public final class ClusterAdmin implements AutoCloseable {
 
   private <T> T execute(BiConsumer<Consumer<T>, Consumer<Failure>> operation, boolean isChange) {
     long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    Backoff backoff = MetadataStore.createBackoff();
     while (true) {
       CompletableFuture<T> result = new CompletableFuture<>();
       CompletableFuture<Failure> failureResult = new CompletableFuture<>();
@@ -185,7 +188,7 @@ public final class ClusterAdmin implements AutoCloseable {
                 : "";
         throw new ClusterOperationException(failure.description() + advice, isChange);
       }
-      LockSupport.parkNanos(RETRY_DELAY.toNanos());
+      LockSupport.parkNanos(backoff.computeNextDelayNanos(ThreadLocalRandom.current()));
     }
   }
 }

@@ -2,16 +2,16 @@ package io.puffinwal.server.join;
 
 import io.puffinwal.protocol.cluster.ClusterState;
 import io.puffinwal.protocol.cluster.Membership;
+import io.puffinwal.runtime.AsyncSemaphore;
+import io.puffinwal.runtime.SchedulingGroup;
 import io.puffinwal.server.replica.NodeContext;
 import io.puffinwal.server.replica.Partition;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.BooleanSupplier;
 
 /**
@@ -20,14 +20,27 @@ import java.util.function.BooleanSupplier;
  * part of a barrier (R21) by the same steps, after all joins. Not thread-safe.
  */
 public final class JoinService {
-  /** Bounds the memory of the joiner and the work that it adds to its sources' event loops. */
-  private static final int MAX_COPYING_COUNT = 32;
+  /**
+   * Bounds the memory of the joiner and the work that it adds to its sources' event loops. Each
+   * {@link Priority} gets at most half.
+   */
+  private static final int COPYING_CAPACITY = 256;
 
-  /** The limit for starting an urgent join. Each round of joins waits for two fsyncs in turn. */
-  private static final int MAX_URGENT_COPYING_COUNT = 128;
+  private enum Priority {
+    /** 128 at once, because each round of joins waits for two fsyncs in turn. */
+    URGENT(SchedulingGroup.RECOVERY, 1),
+    NORMAL(SchedulingGroup.BULK, 4),
+    /** A barrier shares the loop with the takeovers of a lost zone. */
+    BARRIER(SchedulingGroup.MAINTENANCE, 16);
 
-  /** The limit for starting a barrier, which shares the loop with the takeovers of a lost zone. */
-  private static final int MAX_BARRIER_COPYING_COUNT = 8;
+    private final SchedulingGroup group;
+    private final int weight;
+
+    Priority(SchedulingGroup group, int weight) {
+      this.group = group;
+      this.weight = weight;
+    }
+  }
 
   private static final Duration RETRY_DELAY = Duration.ofMillis(50);
 
@@ -39,6 +52,7 @@ public final class JoinService {
 
   private final NodeContext context;
   private final SourceAvailability availability;
+  private final AsyncSemaphore copyingSlots;
   private final Duration sourceTimeout;
   private final BooleanSupplier isWarmingUp;
   private final ArrayDeque<Partition> urgentPartitions = new ArrayDeque<>();
@@ -49,7 +63,7 @@ public final class JoinService {
   private final Map<Partition, PartitionJoin> joins = new LinkedHashMap<>();
 
   /** The joins that count against the limits. */
-  private final Set<PartitionJoin> copyingJoins = new LinkedHashSet<>();
+  private final Map<PartitionJoin, AsyncSemaphore.Permit> copyingJoins = new LinkedHashMap<>();
 
   private List<PartitionJoin> finishedJoins = new ArrayList<>();
   private boolean isRetryScheduled;
@@ -60,6 +74,7 @@ public final class JoinService {
    */
   public JoinService(NodeContext context, Duration sourceTimeout, BooleanSupplier isWarmingUp) {
     this.context = context;
+    copyingSlots = new AsyncSemaphore(context.loop(), COPYING_CAPACITY);
     this.isWarmingUp = isWarmingUp;
     this.sourceTimeout = sourceTimeout;
     availability = new SourceAvailability(context, sourceTimeout);
@@ -126,8 +141,12 @@ public final class JoinService {
     rotateByZone(urgentPartitions);
     rotateByZone(waitingPartitions);
     // A join whose sources have stalled must not delay the joins that have other sources.
-    copyingJoins.removeIf(
-        join -> !availability.hasResponsiveSources(join.getPartition().getMembership()));
+    joins.values().stream()
+        .filter(
+            join ->
+                copyingJoins.containsKey(join)
+                    && !availability.hasResponsiveSources(join.getPartition().getMembership()))
+        .forEach(this::releaseSlot);
     List.copyOf(joins.values()).forEach(PartitionJoin::retrySources);
     startWaitingJoins();
     if (!isRetryScheduled) {
@@ -160,35 +179,47 @@ public final class JoinService {
   }
 
   private void startWaitingJoins() {
-    startJoins(urgentPartitions, MAX_URGENT_COPYING_COUNT);
+    startJoins(urgentPartitions, Priority.URGENT);
     if (!isWarmingUp.getAsBoolean()) {
-      startJoins(waitingPartitions, MAX_COPYING_COUNT);
+      startJoins(waitingPartitions, Priority.NORMAL);
     }
-    startJoins(barrierPartitions, MAX_BARRIER_COPYING_COUNT);
+    startJoins(barrierPartitions, Priority.BARRIER);
   }
 
-  private void startJoins(ArrayDeque<Partition> partitions, int maxCopyingCount) {
-    while (copyingJoins.size() < maxCopyingCount && !partitions.isEmpty()) {
-      Partition partition = partitions.removeFirst();
-      if (availability.hasResponsiveSources(partition.getMembership())) {
-        PartitionJoin join =
-            new PartitionJoin(context, partition, availability, this::handleResult);
-        joins.put(partition, join);
-        copyingJoins.add(join);
-        join.start();
+  private void startJoins(ArrayDeque<Partition> partitions, Priority priority) {
+    while (!partitions.isEmpty()) {
+      if (!availability.hasResponsiveSources(partitions.getFirst().getMembership())) {
+        partitions.removeFirst();
+        continue;
       }
+      AsyncSemaphore.Permit permit = copyingSlots.tryAcquirePermit(priority.group, priority.weight);
+      if (permit == null) {
+        return;
+      }
+      Partition partition = partitions.removeFirst();
+      PartitionJoin join = new PartitionJoin(context, partition, availability, this::handleResult);
+      joins.put(partition, join);
+      copyingJoins.put(join, permit);
+      join.start();
+    }
+  }
+
+  private void releaseSlot(PartitionJoin join) {
+    AsyncSemaphore.Permit permit = copyingJoins.remove(join);
+    if (permit != null) {
+      permit.release();
     }
   }
 
   private void abandon(PartitionJoin join) {
     join.cancel();
     joins.remove(join.getPartition(), join);
-    copyingJoins.remove(join);
+    releaseSlot(join);
   }
 
   private void handleResult(PartitionJoin join, boolean isDurable) {
     if (isDurable) {
-      copyingJoins.remove(join);
+      releaseSlot(join);
       if (finishedJoins.isEmpty()) {
         context.loop().schedule(COMPLETION_BATCH_DELAY.toNanos(), this::recordFinishedJoins);
       }

@@ -40,7 +40,6 @@ final class PartitionJoin {
   }
 
   private static final int MAX_TAIL_FETCH_COUNT = 64;
-  private static final int MAX_REPLICAS_PER_TASK = 128;
   private static final RecordBatch NO_RECORDS = RecordBatch.createEmpty(0);
 
   private final NodeContext context;
@@ -212,12 +211,15 @@ final class PartitionJoin {
         return;
       }
       Iterator<Replica> replicas = partition.getReplicasAfter(afterId).iterator();
-      List<Replica> page = Partition.takePage(replicas, MAX_REPLICAS_PER_TASK);
-      boolean isLastPage = !replicas.hasNext();
-      page.stream()
-          .filter(replica -> !isKnown(replica.getId(), completeSources))
-          .forEach(table::remove);
-      if (isLastPage) {
+      List<Replica> page = new ArrayList<>();
+      while (replicas.hasNext() && (page.isEmpty() || !context.loop().shouldYield())) {
+        page.add(replicas.next());
+        if (!isKnown(page.getLast().getId(), completeSources)) {
+          table.remove(page.getLast());
+          replicas = partition.getReplicasAfter(page.getLast().getId()).iterator();
+        }
+      }
+      if (!replicas.hasNext()) {
         // The pages stay until the merged states override them, so an abandoned attempt loses
         // nothing.
         untrustedPages = table.getDeletedLogs().listPages(partition.getIndex());
@@ -248,17 +250,17 @@ final class PartitionJoin {
 
     private void mergeNextLogs() {
       isMergeScheduled = false;
-      for (int count = 0; merge == this && hasRemainingIds(); count++) {
+      while (merge == this && hasRemainingIds()) {
         if (fetchCount >= MAX_TAIL_FETCH_COUNT) {
-          return;
-        }
-        if (count == MAX_REPLICAS_PER_TASK) {
-          scheduleMerges();
           return;
         }
         QuorumLogId id = remainingIds.next();
         if (!isKnown(id, completeSources.subList(0, remainingSources.previousIndex()))) {
           loadAndMergeLog(id);
+        }
+        if (context.loop().shouldYield()) {
+          scheduleMerges();
+          return;
         }
       }
       if (merge == this && fetchCount == 0 && !isFinished) {

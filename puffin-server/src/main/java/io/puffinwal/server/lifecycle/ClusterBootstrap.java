@@ -1,6 +1,7 @@
 package io.puffinwal.server.lifecycle;
 
 import io.puffinwal.protocol.cluster.ClusterState;
+import io.puffinwal.runtime.Backoff;
 import io.puffinwal.server.metadata.ClusterOperationException;
 import io.puffinwal.server.metadata.MetadataStore;
 import io.puffinwal.server.metadata.StoredClusterState;
@@ -11,6 +12,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
@@ -20,11 +22,10 @@ import java.util.function.Function;
  * until its timeout and then throws {@link ClusterOperationException}. Not thread-safe.
  */
 public final class ClusterBootstrap implements AutoCloseable {
-  private static final Duration RETRY_DELAY = Duration.ofMillis(50);
-
   private final ZooKeeperMetadataStore metadataStore;
   private final String connectString;
   private final Duration timeout;
+  private final Backoff backoff = MetadataStore.createBackoff();
 
   private ClusterBootstrap(ZooKeeperSettings settings, Duration timeout) {
     this.timeout = timeout;
@@ -138,7 +139,7 @@ public final class ClusterBootstrap implements AutoCloseable {
               .formatted(connectString, timeout.toMillis()),
           isOutcomeUnknown);
     }
-    LockSupport.parkNanos(RETRY_DELAY.toNanos());
+    LockSupport.parkNanos(backoff.computeNextDelayNanos(ThreadLocalRandom.current()));
   }
 
   private long computeDeadlineNanos() {

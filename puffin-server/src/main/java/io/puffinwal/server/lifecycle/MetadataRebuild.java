@@ -4,11 +4,11 @@ import io.puffinwal.protocol.cluster.NodeInfo;
 import io.puffinwal.protocol.message.Failure;
 import io.puffinwal.protocol.message.Message;
 import io.puffinwal.protocol.message.NodeMetadata;
+import io.puffinwal.runtime.Backoff;
 import io.puffinwal.runtime.EventLoop;
 import io.puffinwal.runtime.Network;
 import io.puffinwal.server.metadata.ClusterOperationException;
 import io.puffinwal.server.metadata.MetadataStore;
-import io.puffinwal.server.metadata.RetryTimer;
 import io.puffinwal.server.metadata.StoredClusterState;
 import java.time.Duration;
 import java.util.HashSet;
@@ -136,21 +136,19 @@ public final class MetadataRebuild {
 
   private CompletableFuture<MetadataStore.VersionedValue> readStore() {
     CompletableFuture<MetadataStore.VersionedValue> result = new CompletableFuture<>();
-    attemptRead(result, new RetryTimer(loop), loop.getNanoTime() + READ_TIMEOUT.toNanos());
+    attemptRead(result, MetadataStore.createBackoff(), loop.getNanoTime() + READ_TIMEOUT.toNanos());
     return result;
   }
 
   private void attemptRead(
-      CompletableFuture<MetadataStore.VersionedValue> result,
-      RetryTimer retryTimer,
-      long deadlineNanos) {
+      CompletableFuture<MetadataStore.VersionedValue> result, Backoff backoff, long deadlineNanos) {
     metadataStore.read(
         StoredClusterState.KEY,
         value -> {
           if (value != null) {
             result.complete(value);
           } else if (loop.getNanoTime() - deadlineNanos < 0) {
-            retryTimer.scheduleRetry(() -> attemptRead(result, retryTimer, deadlineNanos));
+            backoff.scheduleRetry(loop, () -> attemptRead(result, backoff, deadlineNanos));
           } else {
             result.completeExceptionally(
                 new ClusterOperationException(

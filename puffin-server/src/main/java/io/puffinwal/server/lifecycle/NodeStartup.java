@@ -6,6 +6,7 @@ import io.puffinwal.protocol.cluster.Membership;
 import io.puffinwal.protocol.cluster.NodeInfo;
 import io.puffinwal.protocol.message.MessageType;
 import io.puffinwal.protocol.message.NodeMetadata;
+import io.puffinwal.runtime.Backoff;
 import io.puffinwal.runtime.EventLoop;
 import io.puffinwal.runtime.rpc.NodePool;
 import io.puffinwal.server.metadata.BatchingClusterStateStore;
@@ -14,8 +15,6 @@ import io.puffinwal.server.metadata.ClusterStateStore;
 import io.puffinwal.server.metadata.MetadataRefusal;
 import io.puffinwal.server.metadata.MetadataStore;
 import io.puffinwal.server.metadata.NodeSupersededException;
-import io.puffinwal.server.metadata.RetryTimer;
-import io.puffinwal.server.metadata.StateConfirmer;
 import io.puffinwal.server.metadata.StoredClusterState;
 import io.puffinwal.server.session.Dispatcher;
 import io.puffinwal.storage.DiskMark;
@@ -60,7 +59,7 @@ public final class NodeStartup {
   private final @Nullable String expectedZone;
   private final Consumer<Throwable> onFatalError;
   private final Consumer<ClusterStateStore> onStarted;
-  private final RetryTimer retryTimer;
+  private final Backoff backoff = MetadataStore.createBackoff();
   private final String nodeId;
   private final @Nullable StoredClusterState diskState;
   private @Nullable MetadataRefusal refusal;
@@ -87,7 +86,6 @@ public final class NodeStartup {
     this.expectedZone = expectedZone;
     this.onFatalError = onFatalError;
     this.onStarted = onStarted;
-    retryTimer = new RetryTimer(loop);
     nodeId = store.getNodeId();
     diskState = StoredClusterState.decodeCopy(store.getNodeMetadata());
   }
@@ -206,7 +204,7 @@ public final class NodeStartup {
             hasLoggedOutage = true;
             LOGGER.warn("Node {} is waiting for the metadata store before it serves", nodeId);
           }
-          retryTimer.scheduleRetry(this::readMetadata);
+          backoff.scheduleRetry(loop, this::readMetadata);
         });
   }
 
@@ -260,7 +258,7 @@ public final class NodeStartup {
       if (result == MetadataStore.WriteResult.SUCCESS) {
         nextStep.run();
       } else {
-        retryTimer.scheduleRetry(this::readMetadata);
+        backoff.scheduleRetry(loop, this::readMetadata);
       }
     };
   }
@@ -312,7 +310,7 @@ public final class NodeStartup {
       LOGGER.error("Node {} waits before it serves. {}", nodeId, newRefusal.formatMessage());
     }
     refusal = newRefusal;
-    retryTimer.scheduleRetry(this::readMetadata);
+    backoff.scheduleRetry(loop, this::readMetadata);
   }
 
   private boolean hasJoinedPartition(ClusterState state) {
@@ -372,8 +370,8 @@ public final class NodeStartup {
                   metadataStore,
                   result -> {
                     if (result == MetadataStore.WriteResult.CONFLICT && attemptCount > 1) {
-                      retryTimer.scheduleRetry(
-                          () -> announceShutdown(known, attemptCount - 1, onComplete));
+                      backoff.scheduleRetry(
+                          loop, () -> announceShutdown(known, attemptCount - 1, onComplete));
                     } else {
                       onComplete.run();
                     }
@@ -384,7 +382,7 @@ public final class NodeStartup {
   private void beginIncarnation(StoredClusterState stored, RecordedMark claim, int markKeyVersion) {
     MarkRecorder recorder =
         new MarkRecorder(store, metadataStore, claim, markKeyVersion, this::fail);
-    retryTimer.resetBackoff();
+    backoff.resetDelay();
     store.writeNodeMetadata(
         stored.encodeValue(),
         () -> {
@@ -402,7 +400,7 @@ public final class NodeStartup {
             return;
           }
           if (!isRecorded) {
-            retryTimer.scheduleRetry(() -> recordFirstMark(recorder, stored));
+            backoff.scheduleRetry(loop, () -> recordFirstMark(recorder, stored));
             return;
           }
           markRecorder = recorder;

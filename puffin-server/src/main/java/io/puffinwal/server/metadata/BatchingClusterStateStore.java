@@ -2,6 +2,7 @@ package io.puffinwal.server.metadata;
 
 import io.puffinwal.protocol.cluster.ClusterState;
 import io.puffinwal.protocol.cluster.NodeInfo;
+import io.puffinwal.runtime.Backoff;
 import io.puffinwal.runtime.EventLoop;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -54,8 +55,8 @@ public final class BatchingClusterStateStore implements ClusterStateStore {
   private final Consumer<Throwable> onFatalError;
   private final DurableStatePublisher publisher;
   private final ConfirmedState confirmedState = new ConfirmedState();
-  private final RetryTimer readRetryTimer;
-  private final RetryTimer writeRetryTimer;
+  private final Backoff readBackoff = MetadataStore.createBackoff();
+  private final Backoff writeBackoff = MetadataStore.createBackoff();
   private final List<Update> updates = new ArrayList<>();
   private final List<Runnable> readCallbacks = new ArrayList<>();
 
@@ -82,8 +83,6 @@ public final class BatchingClusterStateStore implements ClusterStateStore {
     incarnation = publisher.getLatest().state().getNode(nodeId).incarnation();
     writerId = loop.getRandom().nextLong();
     lastVerificationNanos = loop.getNanoTime() - KEY_VERSION_LIFETIME.toNanos();
-    readRetryTimer = new RetryTimer(loop);
-    writeRetryTimer = new RetryTimer(loop);
   }
 
   /**
@@ -142,7 +141,7 @@ public final class BatchingClusterStateStore implements ClusterStateStore {
     return confirmedState;
   }
 
-  StoredClusterState getPublished() {
+  public StoredClusterState getPublished() {
     return publisher.getPublished();
   }
 
@@ -232,7 +231,7 @@ public final class BatchingClusterStateStore implements ClusterStateStore {
           if (result == MetadataStore.WriteResult.SUCCESS) {
             acceptState(successor);
             if (getLatest().includesState(successor)) {
-              writeRetryTimer.resetBackoff();
+              writeBackoff.resetDelay();
               completeUpdates(updateCount);
               return;
             }
@@ -242,7 +241,7 @@ public final class BatchingClusterStateStore implements ClusterStateStore {
             writerId = loop.getRandom().nextLong();
             unresolvedVersion = base.state().version();
           }
-          writeRetryTimer.scheduleRetry(this::readAndWriteUpdates);
+          writeBackoff.scheduleRetry(loop, this::readAndWriteUpdates);
         });
   }
 
@@ -284,11 +283,11 @@ public final class BatchingClusterStateStore implements ClusterStateStore {
           }
           hasReadFailed = value == null;
           if (value == null || !verifyValue(value, known)) {
-            readRetryTimer.scheduleRetry(this::readState);
+            readBackoff.scheduleRetry(loop, this::readState);
             return;
           }
           lastVerificationNanos = startNanos;
-          readRetryTimer.resetBackoff();
+          readBackoff.resetDelay();
           List<Runnable> completed = removeFirst(readCallbacks, callbackCount);
           if (!readCallbacks.isEmpty()) {
             loop.execute(this::readState);

@@ -43,7 +43,7 @@ public final class ConfirmedState {
     listeners.add(listener);
   }
 
-  void advanceTo(StoredClusterState stored) {
+  public void advanceTo(StoredClusterState stored) {
     if (stored.state().version() > getVersion()) {
       confirmed = stored;
       listeners.forEach(Runnable::run);

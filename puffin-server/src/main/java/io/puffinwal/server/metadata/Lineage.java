@@ -53,7 +53,7 @@ public record Lineage(long horizonVersion, List<Write> writes) {
   }
 
   /** Returns the write that created the state. */
-  Write getLastWrite() {
+  public Write getLastWrite() {
     return writes.isEmpty() ? new Write(0, 0) : writes.getLast();
   }
 

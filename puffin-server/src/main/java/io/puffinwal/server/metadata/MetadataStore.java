@@ -1,5 +1,7 @@
 package io.puffinwal.server.metadata;
 
+import io.puffinwal.runtime.Backoff;
+import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +26,11 @@ public interface MetadataStore {
     CONFLICT,
     /** It may have been applied, or may still be. */
     UNKNOWN
+  }
+
+  /** Returns the delays between the attempts of an operation that fails or conflicts. */
+  static Backoff createBackoff() {
+    return new Backoff(Duration.ofMillis(4), Duration.ofMillis(250));
   }
 
   /** Returns false while this process has no session with a quorum of the store's servers. */

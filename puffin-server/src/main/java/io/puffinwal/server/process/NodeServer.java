@@ -1,6 +1,5 @@
 package io.puffinwal.server.process;
 
-import io.puffinwal.server.warmup.WarmUpWorkload;
 import io.prometheus.metrics.model.snapshots.MetricSnapshot;
 import io.puffinwal.runtime.transport.Addresses;
 import io.puffinwal.runtime.transport.NettyRuntime;
@@ -19,6 +18,7 @@ import io.puffinwal.server.metrics.SecurityStatus;
 import io.puffinwal.server.node.NodeEnvironment;
 import io.puffinwal.server.node.NodeGauges;
 import io.puffinwal.server.node.StorageNode;
+import io.puffinwal.server.warmup.WarmUpWorkload;
 import io.puffinwal.storage.disk.VolatileStorage;
 import io.puffinwal.storage.engine.DataDirectory;
 import io.puffinwal.storage.engine.JournalStore;
@@ -92,7 +92,8 @@ public final class NodeServer implements AutoCloseable {
    *
    * @return the fatal error, after which the process must exit with a non-zero code
    */
-  public static Optional<Throwable> runUntilShutdown(NodeConfig config, WarmUpWorkload workload) throws IOException {
+  public static Optional<Throwable> runUntilShutdown(NodeConfig config, WarmUpWorkload workload)
+      throws IOException {
     AsyncLogStream log = AsyncLogStream.replaceStderr();
     NodeServer server = start(config, workload);
     // After a fatal error nothing is left to record, and closing could block on a failed disk.

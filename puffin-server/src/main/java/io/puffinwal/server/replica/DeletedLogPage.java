@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 
 /**
  * The content of one page of a {@link DeletedLogTable}. Immutable.
@@ -26,9 +27,17 @@ import java.util.TreeMap;
  */
 public final class DeletedLogPage {
   private final byte[] payload;
+  private final int[] entryOffsets;
 
   private DeletedLogPage(byte[] payload) {
     this.payload = payload;
+    IntStream.Builder offsets = IntStream.builder();
+    for (ByteBuf in = Unpooled.wrappedBuffer(payload); in.isReadable(); ) {
+      offsets.add(in.readerIndex());
+      in.skipBytes(Wire.readLength(in));
+      in.skipBytes(Wire.readLength(in));
+    }
+    entryOffsets = offsets.build().toArray();
   }
 
   public static boolean isPageId(QuorumLogId id) {
@@ -76,13 +85,17 @@ public final class DeletedLogPage {
 
   /** Returns the state of {@code name}, or the empty state. */
   ReplicaState getState(LogName name) {
-    for (ByteBuf in = Unpooled.wrappedBuffer(payload); in.isReadable(); ) {
-      int order = LogName.decode(in).compareTo(name);
-      int stateBytes = Wire.readLength(in);
-      if (order >= 0) {
-        return order == 0 ? ReplicaState.decode(in) : ReplicaState.EMPTY;
+    ByteBuf in = Unpooled.wrappedBuffer(payload);
+    for (int low = 0, high = entryOffsets.length; low < high; ) {
+      int middle = (low + high) >>> 1;
+      int order = LogName.decode(in.readerIndex(entryOffsets[middle])).compareTo(name);
+      if (order == 0) {
+        return ReplicaState.decode(in.readSlice(Wire.readLength(in)));
+      } else if (order < 0) {
+        low = middle + 1;
+      } else {
+        high = middle;
       }
-      in.skipBytes(stateBytes);
     }
     return ReplicaState.EMPTY;
   }

@@ -1,6 +1,5 @@
 package io.puffinwal.server.process;
 
-import java.util.concurrent.CompletableFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -11,6 +10,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -95,11 +95,14 @@ class NodeServerLifecycleTest {
     NodeConfig config = cluster.loadConfig("a1", Map.of("PUFFIN_CONFIG_WARM_UP_DURATION", "30s"));
     CompletableFuture<Boolean> warmUpEnd = new CompletableFuture<>();
 
-NodeServer server = cluster.startNode(config, (duration, cancellation) -> {
-cancellation.join();
-warmUpEnd.complete(true);
-return 0;
-});
+    NodeServer server =
+        cluster.startNode(
+            config,
+            (duration, cancellation) -> {
+              cancellation.join();
+              warmUpEnd.complete(true);
+              return 0;
+            });
     server.close();
 
     assertThat(server.awaitTermination()).isEmpty();

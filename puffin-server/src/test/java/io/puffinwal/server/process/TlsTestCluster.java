@@ -1,6 +1,5 @@
 package io.puffinwal.server.process;
 
-import io.puffinwal.server.warmup.WarmUpWorkload;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
@@ -11,6 +10,7 @@ import io.puffinwal.server.config.NodeConfig;
 import io.puffinwal.server.config.NodeConfigLoader;
 import io.puffinwal.server.lifecycle.ClusterBootstrap;
 import io.puffinwal.server.lifecycle.NodeRegistration;
+import io.puffinwal.server.warmup.WarmUpWorkload;
 import io.puffinwal.storage.engine.DataDirectory;
 import java.io.IOException;
 import java.net.URI;

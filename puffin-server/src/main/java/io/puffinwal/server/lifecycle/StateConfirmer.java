@@ -1,4 +1,4 @@
-package io.puffinwal.server.metadata;
+package io.puffinwal.server.lifecycle;
 
 import io.puffinwal.protocol.cluster.ClusterState;
 import io.puffinwal.protocol.cluster.NodeInfo;
@@ -9,6 +9,9 @@ import io.puffinwal.protocol.message.StateNotice;
 import io.puffinwal.protocol.message.TrafficClass;
 import io.puffinwal.runtime.EventLoop;
 import io.puffinwal.runtime.rpc.NodePool;
+import io.puffinwal.server.metadata.BatchingClusterStateStore;
+import io.puffinwal.server.metadata.Lineage;
+import io.puffinwal.server.metadata.StoredClusterState;
 import io.puffinwal.server.session.Dispatcher;
 import io.puffinwal.server.session.Session;
 import java.time.Duration;
@@ -25,7 +28,7 @@ import java.util.TreeMap;
  * Advances a node's {@link ConfirmedState} by asking peers of every other zone for each new state,
  * and answers their requests. Not thread-safe.
  */
-public final class StateConfirmer {
+final class StateConfirmer {
   private static final Duration TIMEOUT = Duration.ofSeconds(3);
   private static final Duration RETRY_DELAY = Duration.ofMillis(100);
 
@@ -43,15 +46,14 @@ public final class StateConfirmer {
   /** Requests for versions that this node has not stored yet, in the order of their deadlines. */
   private final ArrayDeque<DeferredRequest> deferredRequests = new ArrayDeque<>();
 
-  public StateConfirmer(
-      EventLoop loop, String nodeId, BatchingClusterStateStore store, NodePool peers) {
+  StateConfirmer(EventLoop loop, String nodeId, BatchingClusterStateStore store, NodePool peers) {
     this.loop = loop;
     this.nodeId = nodeId;
     this.store = store;
     this.peers = peers;
   }
 
-  public void start(Dispatcher dispatcher) {
+  void start(Dispatcher dispatcher) {
     dispatcher.register(MessageType.CONFIRM_STATE, ConfirmState.class, this::handleRequest);
     store.addListener(_ -> handleNewState());
     handleNewState();
