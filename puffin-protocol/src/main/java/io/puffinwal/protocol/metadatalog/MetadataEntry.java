@@ -75,7 +75,13 @@ public record MetadataEntry(
    * R9: returns the first entry of {@code newEpoch}, whose recovery settled {@code endSequence}.
    */
   public MetadataEntry startEpoch(long newEpoch, long ownerId, long endSequence, int partition) {
-    List<Segment> newSegments = closeSegments(endSequence, newEpoch);
+    return startEpoch(newEpoch, ownerId, endSequence, newEpoch, partition);
+  }
+
+  /** The same, for an open segment whose end was committed in {@code closingEpoch}. */
+  public MetadataEntry startEpoch(
+      long newEpoch, long ownerId, long endSequence, long closingEpoch, int partition) {
+    List<Segment> newSegments = closeSegments(endSequence, closingEpoch);
     newSegments.add(Segment.createOpen(newEpoch, 0, ownerId, partition, endSequence));
     return new MetadataEntry(
         newEpoch,

@@ -31,6 +31,8 @@ import io.puffinwal.protocol.message.StateNotice;
 import io.puffinwal.protocol.message.StatusResponse;
 import io.puffinwal.protocol.message.Trim;
 import io.puffinwal.protocol.message.Welcome;
+import io.puffinwal.protocol.metadatalog.MetadataEntryCodec;
+import io.puffinwal.protocol.metadatalog.Segment;
 import io.puffinwal.simulation.runtime.Delivery;
 import io.puffinwal.simulation.runtime.Host;
 import io.puffinwal.simulation.runtime.SimulatedConnection;
@@ -161,6 +163,14 @@ final class MessageChecker implements SimulatedNetwork.Observer {
       case Append append -> {
         log.checkCommit(append.commit(), delivery.sender());
         log.checkWriter(append.epoch(), delivery.sender());
+        if (append.id().isMetadataLog()) {
+          observeEntry(log, append);
+        } else if (append.epoch() > append.id().epoch()) {
+          // A marker and the entry of its epoch come from one process.
+          oracle
+              .getQuorumLog(oracle.getClusterState().getMetadataLogId(append.id().name()))
+              .checkWriter(append.epoch(), delivery.sender());
+        }
         observeAppend(delivery, requestId, append);
       }
 
@@ -246,10 +256,17 @@ final class MessageChecker implements SimulatedNetwork.Observer {
   private void observeSeal(QuorumLogHistory log, Seal seal) {
     if (seal.id().isMetadataLog()) {
       oracle.countPathIf(log.addSealOwner(seal) && seal.epoch() > 1, RarePath.EQUAL_EPOCH_SEALS);
+    }
+  }
+
+  /** An entry names the opener that has proceeded as if a quorum had granted its epoch. */
+  private void observeEntry(QuorumLogHistory metadataLog, Append append) {
+    Segment segment =
+        MetadataEntryCodec.decode(append.records().copyPayloads().getFirst()).findOpenSegment();
+    if (segment == null) {
       return;
     }
-    QuorumLogHistory metadataLog =
-        oracle.getQuorumLog(oracle.getClusterState().getMetadataLogId(seal.id().name()));
+    Seal seal = new Seal(append.id(), append.epoch(), segment.ownerId(), 0);
     Seal winner = metadataLog.winningSeal;
     if (winner == null || winner.epoch() < seal.epoch()) {
       metadataLog.winningSeal = seal;

@@ -131,7 +131,7 @@ public abstract class QuorumCall<R extends Message> implements Watcher {
 
   @Override
   public final void handleStateChange() {
-    evaluate();
+    evaluateCurrentVotes();
     sendRequests(-1);
   }
 
@@ -200,7 +200,7 @@ public abstract class QuorumCall<R extends Message> implements Watcher {
       if (vote.generation() > route.getMembership().generation()) {
         cluster.suspectStaleState();
       }
-      evaluate();
+      evaluateCurrentVotes();
     }
   }
 
@@ -209,7 +209,8 @@ public abstract class QuorumCall<R extends Message> implements Watcher {
     scope.recordProblem(problem);
   }
 
-  private void evaluate() {
+  /** Calls {@link #evaluateVotes} if the call is active. */
+  protected final void evaluateCurrentVotes() {
     if (!isActive()) {
       return;
     }

@@ -1,5 +1,7 @@
 package io.puffinwal.client.internal.quorum;
 
+import static java.util.Objects.requireNonNull;
+
 import io.puffinwal.client.FencedException;
 import io.puffinwal.client.internal.cluster.ClusterView;
 import io.puffinwal.client.internal.cluster.Scope;
@@ -14,13 +16,13 @@ import io.puffinwal.protocol.message.Message;
 import io.puffinwal.protocol.message.Read;
 import io.puffinwal.protocol.message.Seal;
 import io.puffinwal.protocol.message.StatusResponse;
+import io.puffinwal.runtime.EventLoop;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,41 +32,52 @@ import org.jspecify.annotations.Nullable;
  * <p>Any quorum of grants determines a valid tail (R3). This class uses the quorum with the
  * shortest tail, and chooses again with each further grant until it sends the marker. So a donor
  * that hangs or has a damaged record delays recovery only while no other quorum exists.
+ *
+ * <p>R9: if the voters of all zones are sealed and none is ahead of the commit position, every
+ * recovery chooses that position, so it is final without a marker.
  */
 public final class SegmentRecovery extends QuorumCall<StatusResponse> {
   private final QuorumLogId id;
   private final Seal seal;
   private final TombstoneGenerationLease lease;
-  private final LongConsumer onRecovered;
+  private final long startNanos;
 
   /** For each zone, the index from which it needs the tail's records. */
   private final long[] neededIndexByZone;
 
-  private Position commit;
+  private Position commit = Position.ZERO;
+  private @Nullable Consumer<Position> onRecovered;
+  private EventLoop.@Nullable Timer unanimityTimer;
+  private boolean hasUnanimityTimedOut;
   private long end = -1;
   private RecordBatch tail = RecordBatch.createEmpty(0);
   private @Nullable Scope fetchScope;
 
-  /**
-   * Prepares the recovery of the segment that {@code seal} names.
-   *
-   * @param knownCommit a position that the metadata log proves to be committed
-   * @param onRecovered receives the segment's final record count
-   */
+  /** Prepares the seal of a segment, which may start before the opener has won its epoch. */
   public SegmentRecovery(
-      ClusterView cluster,
-      Scope scope,
-      Seal seal,
-      TombstoneGenerationLease lease,
-      Position knownCommit,
-      LongConsumer onRecovered) {
+      ClusterView cluster, Scope scope, Seal seal, TombstoneGenerationLease lease) {
     super(cluster, scope, seal.id().partition(), StatusResponse.class);
     this.seal = seal;
     this.lease = lease;
-    this.onRecovered = onRecovered;
     id = seal.id();
-    commit = knownCommit;
     neededIndexByZone = new long[route.getZoneCount()];
+    startNanos = cluster.getLoop().getNanoTime();
+  }
+
+  public QuorumLogId getId() {
+    return id;
+  }
+
+  /**
+   * Proceeds beyond the seal. The metadata log's quorum must have granted the epoch.
+   *
+   * @param knownCommit a position that the metadata log proves to be committed
+   * @param onRecovered receives the segment's final position, possibly during this call
+   */
+  public void recoverTail(Position knownCommit, Consumer<Position> onRecovered) {
+    this.onRecovered = onRecovered;
+    commit = knownCommit;
+    evaluateCurrentVotes();
   }
 
   @Override
@@ -74,7 +87,9 @@ public final class SegmentRecovery extends QuorumCall<StatusResponse> {
 
   @Override
   protected void handleExpiredTombstoneGeneration() {
-    lease.renew();
+    if (onRecovered != null) {
+      lease.renew();
+    }
   }
 
   /**
@@ -82,6 +97,9 @@ public final class SegmentRecovery extends QuorumCall<StatusResponse> {
    */
   @Override
   protected void evaluateVotes(List<Vote<StatusResponse>> votes) {
+    if (onRecovered == null) {
+      return;
+    }
     List<Position> positions = new ArrayList<>(votes.size());
     for (Vote<StatusResponse> vote : votes) {
       ReplicaState state = vote.response().state();
@@ -93,11 +111,38 @@ public final class SegmentRecovery extends QuorumCall<StatusResponse> {
       commit = Position.max(commit, state.commit());
       neededIndexByZone[vote.zoneIndex()] = state.position().end();
     }
-    if (votes.size() >= route.getQuorumSize()) {
-      Collections.sort(positions);
+    if (votes.size() < route.getQuorumSize()) {
+      return;
+    }
+    Collections.sort(positions);
+    // The empty prefix of a segment is committed by its metadata entry.
+    Position settled = Position.max(commit, new Position(id.epoch(), 0));
+    boolean isSettled =
+        Position.max(positions.get(votes.size() - 1), new Position(id.epoch(), 0)).equals(settled);
+    if (isSettled && votes.size() == route.getZoneCount()) {
+      finishRecovery(settled);
+    } else if (isSettled
+        && !hasUnanimityTimedOut
+        && Integer.bitCount(route.getResponsiveZones()) == route.getZoneCount()) {
+      waitForUnanimity();
+    } else {
       // Each of these is the greatest position of some quorum. A later marker may be the shortest.
       List<Position> donors = positions.subList(route.getQuorumSize() - 1, positions.size());
       chooseTail(Collections.min(donors, Comparator.comparingLong(Position::end)), votes);
+    }
+  }
+
+  /** Waits for the remaining grants as long as the quorum took, which is a marker's cost. */
+  private void waitForUnanimity() {
+    if (unanimityTimer == null) {
+      EventLoop loop = cluster.getLoop();
+      unanimityTimer =
+          loop.schedule(
+              loop.getNanoTime() - startNanos,
+              () -> {
+                hasUnanimityTimedOut = true;
+                evaluateCurrentVotes();
+              });
     }
   }
 
@@ -135,8 +180,16 @@ public final class SegmentRecovery extends QuorumCall<StatusResponse> {
   }
 
   private void handleMarkerCommit() {
+    finishRecovery(new Position(seal.epoch(), end));
+  }
+
+  private void finishRecovery(Position finalPosition) {
+    finish();
     cancelFetch();
-    onRecovered.accept(end);
+    if (unanimityTimer != null) {
+      unanimityTimer.cancel();
+    }
+    requireNonNull(onRecovered).accept(finalPosition);
   }
 
   private void fetchTail(long startIndex, Consumer<RecordBatch> onFetched) {

@@ -21,9 +21,11 @@ import io.puffinwal.protocol.message.Seal;
 import io.puffinwal.protocol.message.StatusResponse;
 import io.puffinwal.protocol.metadatalog.MetadataEntry;
 import io.puffinwal.protocol.metadatalog.Segment;
+import io.puffinwal.runtime.Backoff;
+import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * R9: seals the metadata log, recovers its open segment and commits the first entry of the new
@@ -32,9 +34,6 @@ import java.util.function.LongConsumer;
 final class LogOpener {
   /** Asks the opener to choose the epoch. */
   static final long ANY_EPOCH = 0;
-
-  private static final long BACKOFF_UNIT_NANOS = 2_000_000;
-  private static final int MAX_BACKOFF_DOUBLINGS = 7;
 
   /** The committed first entry of an epoch. */
   record OpenedLog(
@@ -50,6 +49,7 @@ final class LogOpener {
   private final long requestedEpoch;
   private final long ownerId;
   private final Consumer<OpenedLog> onOpened;
+  private final Backoff backoff = new Backoff(Duration.ofMillis(4), Duration.ofMillis(256));
   private int attemptCount;
 
   LogOpener(
@@ -79,19 +79,18 @@ final class LogOpener {
   /**
    * Every second retry waits a random time, which ends a race between openers. The promise may be
    * stale by then, so that attempt serves as a probe and the next one follows at once.
+   *
+   * @return the new attempt if it has started
    */
-  private void retryAbove(long promise) {
+  private @Nullable Attempt retryAbove(long promise) {
     if (attemptCount++ % 2 == 0) {
-      new Attempt(promise + 1).start();
-      return;
+      Attempt attempt = new Attempt(promise + 1);
+      attempt.start();
+      return attempt;
     }
     operation.recordProblem("concurrent opens keep raising the epoch: promisedEpoch=" + promise);
-    long maxDelayNanos = BACKOFF_UNIT_NANOS << Math.min(attemptCount / 2, MAX_BACKOFF_DOUBLINGS);
-    cluster
-        .getLoop()
-        .schedule(
-            cluster.getLoop().getRandom().nextLong(maxDelayNanos),
-            () -> new Attempt(promise + 1).start());
+    backoff.scheduleRetry(cluster.getLoop(), () -> new Attempt(promise + 1).start());
+    return null;
   }
 
   /**
@@ -101,6 +100,7 @@ final class LogOpener {
   private final class Attempt extends QuorumCall<StatusResponse> {
     private final long epoch;
     private final long tombstoneGeneration;
+    private @Nullable SegmentRecovery recovery;
     private boolean isSealed;
 
     Attempt(long epoch) {
@@ -137,14 +137,61 @@ final class LogOpener {
           scope.fail(new FencedException(metadataLogId.name().toString(), epoch, promise));
         }
       } else if (votes.size() >= route.getQuorumSize()) {
-        abandonFor(promise);
+        retryWithSegmentHint(votes, promise);
       }
     }
 
-    private void abandonFor(long promise) {
+    private @Nullable Attempt abandonFor(long promise) {
       finish();
       scope.end();
-      retryAbove(promise);
+      return retryAbove(promise);
+    }
+
+    /**
+     * Seals the segment that the refusals list together with the metadata log. That needs a quorum
+     * at {@code promise}, so that no later opener chooses an epoch below the segment's promise.
+     */
+    private void retryWithSegmentHint(List<Vote<StatusResponse>> votes, long promise) {
+      MetadataEntry entry =
+          isQuorum(votes, vote -> vote.response().state().promisedEpoch() == promise)
+              ? EntryDecoder.decodeOrFail(selectDonor(votes).getEntryBatch(), cluster, scope)
+              : MetadataEntry.NONE;
+      if (entry == null) {
+        return;
+      }
+      Segment segment = entry.findOpenSegment();
+      Attempt next = abandonFor(promise);
+      if (next != null && segment != null) {
+        next.sealSegment(segment, tombstoneGeneration);
+      }
+    }
+
+    private static ReplicaState selectDonor(List<Vote<StatusResponse>> votes) {
+      ReplicaState donor = ReplicaState.EMPTY;
+      for (Vote<StatusResponse> vote : votes) {
+        ReplicaState state = vote.response().state();
+        donor = state.position().isAfter(donor.position()) ? state : donor;
+      }
+      return donor;
+    }
+
+    /** Starts the recovery of {@code segment} unless it is running, and stops that of any other. */
+    private SegmentRecovery sealSegment(Segment segment, long confirmedGeneration) {
+      QuorumLogId id = segment.getId(metadataLogId.name());
+      if (recovery != null && recovery.getId().equals(id)) {
+        return recovery;
+      }
+      if (recovery != null) {
+        recovery.finish();
+      }
+      var lease =
+          new TombstoneGenerationLease(
+              cluster, scope, metadataLogId, epoch, confirmedGeneration, () -> {});
+      recovery =
+          new SegmentRecovery(
+              cluster, scope, new Seal(id, epoch, ownerId, confirmedGeneration), lease);
+      recovery.start();
+      return recovery;
     }
 
     /** A replica's refusal of the entry can overtake its response to the seal. */
@@ -157,12 +204,10 @@ final class LogOpener {
     }
 
     private void recoverLog(List<Vote<StatusResponse>> grants) {
-      ReplicaState donor = ReplicaState.EMPTY;
+      ReplicaState donor = selectDonor(grants);
       Position commit = Position.ZERO;
       for (Vote<StatusResponse> grant : grants) {
-        ReplicaState state = grant.response().state();
-        donor = state.position().isAfter(donor.position()) ? state : donor;
-        commit = Position.max(commit, state.commit());
+        commit = Position.max(commit, grant.response().state().commit());
       }
       MetadataEntry entry = EntryDecoder.decodeOrFail(donor.getEntryBatch(), cluster, scope);
       if (entry == null) {
@@ -179,35 +224,27 @@ final class LogOpener {
 
     private void recoverSegment(
         MetadataEntry entry, SegmentCleaner cleaner, long entryIndex, Position commit) {
-      TombstoneGenerationLease lease =
-          new TombstoneGenerationLease(
-              cluster, scope, metadataLogId, epoch, tombstoneGeneration, () -> {});
-      LongConsumer onSettled =
-          endSequence -> {
+      Segment segment = entry.findOpenSegment();
+      long startSequence = segment == null ? entry.truncationPoint() : segment.startSequence();
+      Consumer<Position> onSettled =
+          end -> {
             int partition = service.getPlacement().choosePartition(metadataLogId);
             commitEntry(
                 cleaner
                     .removeDeleted(entry)
-                    .startEpoch(epoch, ownerId, endSequence, partition)
+                    .startEpoch(epoch, ownerId, startSequence + end.end(), end.epoch(), partition)
                     .expireOutcomes(
                         cluster.getLoop().getWallClockTime(),
                         cluster.getSettings().outcomeRetention()),
                 entryIndex,
                 commit);
           };
-      Segment segment = entry.findOpenSegment();
       if (segment == null) {
-        onSettled.accept(entry.truncationPoint());
-        return;
+        onSettled.accept(Position.ZERO);
+      } else {
+        sealSegment(segment, tombstoneGeneration)
+            .recoverTail(segment.getCommit(entry.truncationPoint()), onSettled);
       }
-      new SegmentRecovery(
-              cluster,
-              scope,
-              new Seal(segment.getId(metadataLogId.name()), epoch, ownerId, tombstoneGeneration),
-              lease,
-              segment.getCommit(entry.truncationPoint()),
-              recordCount -> onSettled.accept(segment.startSequence() + recordCount))
-          .start();
     }
 
     private void commitEntry(MetadataEntry entry, long entryIndex, Position commit) {

@@ -1,0 +1,86 @@
+package io.puffinwal.simulation.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.puffinwal.protocol.message.MessageType;
+import io.puffinwal.protocol.message.Seal;
+import io.puffinwal.simulation.runtime.Delivery;
+import io.puffinwal.simulation.workload.Operation;
+import io.puffinwal.simulation.workload.SimulatedClient;
+import io.puffinwal.simulation.workload.SimulatedWriter;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.RepeatedTest;
+
+/** The steps that an open overlaps or omits (R9). */
+class TakeoverScenarioTest extends Scenario {
+  private SimulatedWriter oldWriter;
+  private SimulatedClient successor;
+
+  @BeforeEach
+  void createIdleLog() {
+    startCluster(1);
+    oldWriter = openWriter();
+    commitRecords(oldWriter, 3);
+    successor = startClient();
+    waitForValue(successor.getRange(log));
+    runMillis(500);
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void idleLogIsSealedInOneRoundAndNeedsNoMarker() {
+    HeldMessages markers =
+        recordMessages(matchSender(successor).and(matchSegmentRequests(MessageType.APPEND)));
+    HeldMessages segmentSeals = recordMessages(matchSegmentRequests(MessageType.SEAL));
+    HeldMessages metadataSeals = holdMessages(TakeoverScenarioTest::isSecondMetadataSeal);
+    Operation<SimulatedWriter> open = successor.openWriter(log, 0);
+
+    waitUntil(() -> metadataSeals.getCount() == 3 && segmentSeals.getCount() == 3);
+    metadataSeals.release();
+
+    assertThat(waitForValue(open).getSettledEndSequence()).isEqualTo(3);
+    assertThat(markers.getCount()).isZero();
+  }
+
+  /** Without a marker, the second opener would recover the record after a reader saw the end. */
+  @RepeatedTest(SEED_COUNT)
+  void agreeingQuorumNeedsAMarkerWhileOneZoneIsSilent() {
+    suspendRepair();
+    disconnect(oldWriter.getClient(), ZONE_A, ZONE_B);
+    sendRecords(oldWriter, 1);
+    runMillis(10);
+    killClient(oldWriter.getClient());
+    dropMessages(matchSender(successor).and(matchReceiverZones(ZONE_C)));
+    dropMessages(
+        matchSender(successor)
+            .and(matchReceiverZones(ZONE_B))
+            .and(matchType(MessageType.APPEND))
+            .and(delivery -> !delivery.isSegmentRequest()));
+    successor.openWriter(log, 0);
+    runMillis(40);
+    killClient(successor);
+
+    SimulatedClient third = startClient();
+    disconnect(third, ZONE_A);
+
+    assertThat(waitForValue(third.openWriter(log, 0)).getSettledEndSequence()).isEqualTo(3);
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void openSucceedsAfterAnOpenerSealedOnlyTheSegment() {
+    dropMessages(matchSender(successor).and(TakeoverScenarioTest::isSecondMetadataSeal));
+    successor.openWriter(log, 0);
+    runMillis(40);
+    killClient(successor);
+
+    SimulatedWriter writer = openWriter();
+
+    assertThat(writer.getEpoch()).isEqualTo(2);
+    assertThat(writer.getSettledEndSequence()).isEqualTo(3);
+  }
+
+  private static boolean isSecondMetadataSeal(Delivery delivery) {
+    return delivery.message() instanceof Seal seal
+        && seal.id().isMetadataLog()
+        && seal.epoch() == 2;
+  }
+}
