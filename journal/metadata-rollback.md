@@ -52,7 +52,9 @@ therefore exit, and the rebuild makes everyone rejoin.
 **The rebuild.** It needs a majority of each partition's members, which must also be sufficient sources by R21, with
 running processes as the continuous ones. A zone restored from a snapshot plus a stale zone is thus refused. Unreachable
 nodes may have used a later state, so their zones are marked restarted and return to the commit set. Version, generations and
-tombstone generation rise by 2^20, above anything that a client has seen.
+tombstone generation rise by 2^20 plus the Unix time in milliseconds, above anything that a client has seen. With a fixed gap, a second rebuild
+reused the version of a first one that no reached node held ([two of 100,000 seeds](simulator-fault-coverage.md#100000-seeds)). The time term exceeds one
+such rebuild if the operator's clock has advanced since; it does not exceed a chain of two.
 
 **Not covered.** Nobody can notice a rollback while every node that holds the later state, in a majority of zones, is
 stopped, cut off or rolled back too. The remaining nodes then look exactly like a cluster in which those nodes failed earlier.

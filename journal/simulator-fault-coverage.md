@@ -119,9 +119,7 @@ A restore that undoes a join, together with a rolled-back disk, is outside the f
 and commits with A. Now roll back A and the metadata store, cut off B and reconnect C. A, C and the store are in a state that they could also have
 reached had nothing been committed, and in that case they must proceed. This is an argument; no seed was run without the constraint.
 
-A second loss of the metadata store before a majority of zones has stored the rebuilt state is not drawn. The next rebuild then reuses its version.
-**It can do so even afterwards, which is not fixed.** In seed 2043990 of 973c132, two nodes store the first rebuilt state. One loses its disk, the other
-is unreachable, and the second rebuild adds the same gap to the same older version.
+A second loss of the metadata store before a majority of zones has stored the rebuilt state is not drawn. One scenario covers it.
 
 The final check that records are readable skips disks with latent damage, and can be served from a node's cache.
 
@@ -134,8 +132,8 @@ with a lost record or a wrong API result.
 |---|---|---|
 | 2035959 | The oracle counted tombstone generations that no node had used | Fixed |
 | 2087606 | The simulated operator chose `--accept-unreachable` at random, and omitted it for 45 s | Fixed |
-| 2043990 | A second rebuild reuses the version of the first, as above. With that check disabled, the nodes detect the fork, a third rebuild follows and the seed passes | Open |
-| 2086776 | The same reuse, after a node's compare-and-set has overwritten the first rebuilt state | Open |
+| 2043990 | A second rebuild reuses the version of a first one, whose only holders were unreachable or had lost their disk. With that check disabled, the nodes detect the fork, a third rebuild follows and the seed passes | Fixed: the gap grows with the wall clock |
+| 2086776 | The same reuse, after a node's compare-and-set has overwritten the first rebuilt state | Fixed: the gap grows with the wall clock |
 
 ## CPU per seed
 

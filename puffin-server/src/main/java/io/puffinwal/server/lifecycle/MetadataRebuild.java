@@ -169,7 +169,8 @@ public final class MetadataRebuild {
               .formatted(stored.state().clusterId(), clusterId));
     }
     plan =
-        new RebuildPlanner(copyByNodeId, failureByAddress, stored).createPlan(acceptsUnreachable);
+        new RebuildPlanner(copyByNodeId, failureByAddress, stored)
+            .createPlan(acceptsUnreachable, loop.getWallClockTime());
     return this;
   }
 }

@@ -7,6 +7,7 @@ import io.puffinwal.protocol.cluster.NodeInfo;
 import io.puffinwal.protocol.message.NodeMetadata.Status;
 import io.puffinwal.server.metadata.ClusterOperationException;
 import io.puffinwal.server.metadata.StoredClusterState;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -21,7 +22,7 @@ final class RebuildPlanner {
    * Added to the version and to all generations. It exceeds what an unreachable node or a client
    * can have seen beyond the reached nodes, so no version, generation or member id is reused.
    */
-  private static final long COUNTER_GAP = 1 << 20;
+  private static final long MIN_COUNTER_GAP = 1 << 20;
 
   /** The answer of one node. */
   record NodeCopy(Status status, @Nullable StoredClusterState stored) {
@@ -52,7 +53,7 @@ final class RebuildPlanner {
   }
 
   /** Throws {@link ClusterOperationException} if the copies do not prove the latest state. */
-  RebuildPlan createPlan(boolean acceptsUnreachable) {
+  RebuildPlan createPlan(boolean acceptsUnreachable, Instant now) {
     copyByNodeId.values().forEach(copy -> addHead(copy.stored));
     if (heads.isEmpty()) {
       throw new ClusterOperationException(
@@ -73,7 +74,7 @@ final class RebuildPlanner {
         latest.version(),
         latest.nodes().keySet().stream().filter(this::isReached).toList(),
         describeFailures(latest, List.copyOf(latest.nodes().keySet())),
-        isNeeded ? createState(latest) : latest);
+        isNeeded ? createState(latest, computeCounterGap(now)) : latest);
   }
 
   private void addHead(@Nullable StoredClusterState stored) {
@@ -170,8 +171,16 @@ final class RebuildPlanner {
         || sources.hasSufficientSources(reachedZoneMask);
   }
 
-  private ClusterState createState(ClusterState latest) {
-    long version = latest.version() + COUNTER_GAP;
+  /**
+   * An earlier rebuild from the same state may be known only to unreachable nodes and to clients.
+   * The gap grows faster than versions do, so that this rebuild also exceeds that one.
+   */
+  private static long computeCounterGap(Instant now) {
+    return MIN_COUNTER_GAP + Math.max(0, now.toEpochMilli());
+  }
+
+  private ClusterState createState(ClusterState latest, long counterGap) {
+    long version = latest.version() + counterGap;
     SortedMap<String, NodeInfo> nodes = new TreeMap<>(latest.nodes());
     // No process has the new incarnation, so one that is still running stops.
     nodes.replaceAll(
@@ -187,16 +196,19 @@ final class RebuildPlanner {
                     node.condition()));
     return latest
         .withVersion(version)
-        .withTombstoneGeneration(latest.tombstoneGeneration() + COUNTER_GAP)
+        .withTombstoneGeneration(latest.tombstoneGeneration() + counterGap)
         .withNodes(nodes)
-        .withPartitions(latest.partitions().stream().map(this::createMembership).toList());
+        .withPartitions(
+            latest.partitions().stream()
+                .map(membership -> createMembership(membership, counterGap))
+                .toList());
   }
 
   /**
    * A zone whose member or target may have used an unknown state could have been in any quorum, and
    * its last voter may be stale. It rejoins like a restarted disk.
    */
-  private Membership createMembership(Membership latest) {
+  private Membership createMembership(Membership latest, long counterGap) {
     Membership membership = latest;
     int commitZoneMask = latest.commitZoneMask();
     for (int zoneIndex = 0; zoneIndex < latest.members().size(); zoneIndex++) {
@@ -207,7 +219,7 @@ final class RebuildPlanner {
       }
     }
     return new Membership(
-        latest.generation() + COUNTER_GAP,
+        latest.generation() + counterGap,
         membership.members(),
         membership.formerNodeIds(),
         commitZoneMask,

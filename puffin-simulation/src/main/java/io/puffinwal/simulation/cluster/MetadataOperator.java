@@ -34,7 +34,9 @@ final class MetadataOperator {
     if (currentProcess != null) {
       cluster.getNetwork().killProcess(currentProcess, false);
     }
-    currentProcess = cluster.createProcess(new Host("operator", 0, false));
+    // A rebuild requires that the wall clock has advanced since the previous rebuild.
+    currentProcess =
+        new SimulatedProcess(cluster.getScheduler(), new Host("operator", 0, false), 1);
     scheduleRebuild(currentProcess);
   }
 
