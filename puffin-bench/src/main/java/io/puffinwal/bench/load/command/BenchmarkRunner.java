@@ -1,5 +1,6 @@
 package io.puffinwal.bench.load.command;
 
+import io.puffinwal.bench.load.result.SummaryCalculator;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.puffinwal.bench.load.driver.LogDriver;
@@ -37,14 +38,20 @@ public final class BenchmarkRunner {
     LogDriver connectDriver() throws IOException, InterruptedException;
   }
 
-  private interface StartTimeSource {
+  /** One process's part of a run. */
+  interface ProcessTask {
+    void runTask(RunPlan plan, LoadProcess.Settings settings, ResultWriter results, StartTimeSource startTimeSource) throws IOException, InterruptedException;
+  }
+
+  interface StartTimeSource {
     Instant awaitStartTime() throws IOException;
   }
 
   private final CommandSpec command;
   private final RunOptions options;
   private final String driverName;
-  private final DriverFactory driverFactory;
+  private final ProcessTask task;
+  private final boolean hasProgress;
   private final Workload workload;
   private final RunPlan plan;
   private final PrintWriter stderr;
@@ -53,10 +60,23 @@ public final class BenchmarkRunner {
   /** Throws a usage error if the flags or the workload are invalid. */
   public BenchmarkRunner(
       CommandSpec command, RunOptions options, String driverName, DriverFactory driverFactory) {
+    this(command, options, driverName, /* hasProgress= */ true, (plan, settings, results, startTimeSource) -> {
+      try (LogDriver driver = driverFactory.connectDriver()) {
+        boolean isFirst = settings.processIndex() == options.firstProcessIndex;
+        var process = new LoadProcess(plan, settings, driver, results, isFirst ? command.commandLine().getErr()::println : _ -> {});
+        process.openLogs();
+        process.runLoad(startTimeSource.awaitStartTime());
+      }
+    });
+  }
+
+  /** {@code hasProgress} is true if {@code task} writes its results every second. */
+  BenchmarkRunner(CommandSpec command, RunOptions options, String driverName, boolean hasProgress, ProcessTask task) {
     this.command = command;
     this.options = options;
     this.driverName = driverName;
-    this.driverFactory = driverFactory;
+    this.hasProgress = hasProgress;
+    this.task = task;
     stderr = command.commandLine().getErr();
     options.validateProcessFlags();
     try {
@@ -79,7 +99,9 @@ public final class BenchmarkRunner {
             WorkerProcesses::receiveStartTime);
         return ExitCodes.SUCCESS;
       }
-      Summary summary = SummaryPrinter.printSummary(runLocalProcesses(), options.htmlFile, output);
+      MergedResults results = runLocalProcesses();
+ Summary summary = SummaryCalculator.calculateSummary(results);
+ SummaryPrinter.printSummary(summary, results, options.htmlFile, output);
       int remoteProcessCount = options.getProcessCount() - options.localProcessCount;
       return summary.isVerified() && summary.unfinishedProcessCount() == remoteProcessCount
           ? ExitCodes.SUCCESS
@@ -155,11 +177,11 @@ public final class BenchmarkRunner {
     stderr.printf(
         "Measuring for %d s from %s, after %d s of warm-up%n",
         workload.duration.toSeconds(), startTime, workload.warmUp.toSeconds());
-    progressThread =
+    if (hasProgress) { progressThread =
         Thread.ofPlatform()
             .name("progress")
             .daemon()
-            .start(new ProgressPrinter(resultFiles, workload, startTime, stderr));
+            .start(new ProgressPrinter(resultFiles, workload, startTime, stderr));}
     return startTime;
   }
 
@@ -180,25 +202,10 @@ public final class BenchmarkRunner {
             runId,
             processIndex,
             options.threadCount,
-            isFirst ? readNodePids() : List.of(),
+            isFirst ? options.clusterDirectory : null,
             options.keepLogs);
-    try (LogDriver driver = driverFactory.connectDriver();
-        var results = new ResultWriter(directory, new ResultLine.Header(run, processIndex))) {
-      var process =
-          new LoadProcess(plan, settings, driver, results, isFirst ? stderr::println : _ -> {});
-      process.openLogs();
-      process.runLoad(startTimeSource.awaitStartTime());
+    try (var results = new ResultWriter(directory, new ResultLine.Header(run, processIndex))) {
+      task.runTask(plan, settings, results, startTimeSource);
     }
-  }
-
-  private List<Long> readNodePids() throws IOException {
-    if (options.clusterDirectory == null) {
-      return List.of();
-    }
-    JsonNode nodes =
-        new ObjectMapper()
-            .readTree(options.clusterDirectory.resolve("cluster.json").toFile())
-            .path("nodes");
-    return nodes.findValues("pid").stream().map(JsonNode::asLong).toList();
   }
 }

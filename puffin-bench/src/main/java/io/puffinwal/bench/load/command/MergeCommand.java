@@ -1,5 +1,8 @@
 package io.puffinwal.bench.load.command;
 
+import java.util.ArrayList;
+import io.puffinwal.bench.load.result.Summary;
+import io.puffinwal.bench.load.result.SummaryCalculator;
 import io.puffinwal.bench.load.result.MergedResults;
 import io.puffinwal.console.CommandException;
 import io.puffinwal.console.ExitCodes;
@@ -35,6 +38,12 @@ public final class MergeCommand implements Callable<Integer> {
       description = "Writes a page that plots latency over time.")
   private @Nullable Path htmlFile;
 
+  @Option(names = "--phase-start", split = ",", paramLabel = "SECOND", description = "Reports the intervals between these seconds separately.")
+  private List<Integer> phaseStartSeconds = new ArrayList<>();
+
+  @Option(names = "--seconds", description = "Reports every second, with its slowest stage.")
+  private boolean includesSeconds;
+
   @Override
   public Integer call() {
     try {
@@ -43,7 +52,9 @@ public final class MergeCommand implements Callable<Integer> {
       if (results.isEmpty()) {
         throw new CommandException("No result file (process-N.jsonl) found in " + paths);
       }
-      return SummaryPrinter.printSummary(results, htmlFile, output).isVerified()
+      Summary summary = SummaryCalculator.calculateSummary(results, phaseStartSeconds, includesSeconds);
+      SummaryPrinter.printSummary(summary, results, htmlFile, output);
+      return summary.isVerified()
           ? ExitCodes.SUCCESS
           : ExitCodes.FAILURE;
     } catch (IOException exception) {

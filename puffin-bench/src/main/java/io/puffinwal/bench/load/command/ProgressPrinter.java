@@ -1,5 +1,6 @@
 package io.puffinwal.bench.load.command;
 
+import io.puffinwal.bench.load.result.IntervalSummary;
 import io.puffinwal.bench.load.result.MergedResults;
 import io.puffinwal.bench.load.result.Percentiles;
 import io.puffinwal.bench.load.result.SecondSummary;
@@ -42,7 +43,7 @@ final class ProgressPrinter implements Runnable {
         Thread.sleep(
             Duration.between(Instant.now(), startTime.plusSeconds(second).plus(PRINT_DELAY)));
         results.readNewLines(resultFiles);
-        output.println(formatSecond(SecondSummary.summarizeSecond(results, second)));
+        output.println(formatSecond(SecondSummary.summarizeSecond(results, second)) + SummaryPrinter.formatStage(IntervalSummary.summarizeInterval(results, second, second + 1)));
       }
     } catch (IOException exception) {
       output.println("Cannot show progress: " + exception.getMessage());

@@ -46,6 +46,10 @@ final class QuorumProbeOptions {
           "--byte-rate times --interval is %d bytes per write; expected 1B up to 16MiB"
               .formatted(writeBytes));
     }
+    return createSchedule((int) writeBytes, interval, warmUp, duration);
+  }
+
+  static QuorumProbe.Schedule createSchedule(int writeBytes, Duration interval, Duration warmUp, Duration duration) {
     long warmUpWriteCount = warmUp.dividedBy(interval);
     long writeCount = duration.dividedBy(interval);
     if (warmUpWriteCount + writeCount > QuorumProbe.MAX_WRITE_COUNT) {
@@ -54,6 +58,6 @@ final class QuorumProbeOptions {
               .formatted(warmUpWriteCount + writeCount, QuorumProbe.MAX_WRITE_COUNT));
     }
     return new QuorumProbe.Schedule(
-        (int) writeBytes, interval, (int) warmUpWriteCount, (int) writeCount, RESPONSE_TIMEOUT);
+        writeBytes, interval, (int) warmUpWriteCount, (int) writeCount, RESPONSE_TIMEOUT);
   }
 }

@@ -1,5 +1,6 @@
 package io.puffinwal.bench.load.command;
 
+import java.nio.file.Files;
 import io.puffinwal.bench.load.workload.Workload;
 import io.puffinwal.bench.load.workload.WorkloadFile;
 import io.puffinwal.bench.load.workload.WorkloadValidator;
@@ -153,6 +154,9 @@ public final class RunOptions {
       throw createUsageError(
           "--processes %d from --process-index %d must be one or more of the indexes below --process-count %d"
               .formatted(localProcessCount, firstProcessIndex, getProcessCount()));
+    }
+    if (clusterDirectory != null && !Files.exists(clusterDirectory.resolve("cluster.json"))) {
+      throw createUsageError("--cluster-directory %s has no cluster.json".formatted(clusterDirectory));
     }
     if (threadCount < 0) {
       throw createUsageError("--threads is %d; expected 1 or more".formatted(threadCount));

@@ -1,5 +1,6 @@
 package io.puffinwal.bench.load.command;
 
+import io.puffinwal.bench.load.result.IntervalSummary;
 import io.puffinwal.bench.load.result.Fairness;
 import io.puffinwal.bench.load.result.HtmlReport;
 import io.puffinwal.bench.load.result.MergedResults;
@@ -20,15 +21,13 @@ import org.jspecify.annotations.Nullable;
 final class SummaryPrinter {
   private SummaryPrinter() {}
 
-  static Summary printSummary(MergedResults results, @Nullable Path htmlFile, OutputOptions output)
+  static void printSummary(Summary summary, MergedResults results, @Nullable Path htmlFile, OutputOptions output)
       throws IOException {
-    Summary summary = SummaryCalculator.calculateSummary(results);
     output.printResult(
         summary, () -> createLatencyTable(summary) + "\n" + createFigureTable(summary));
     if (htmlFile != null) {
       HtmlReport.writeReport(htmlFile, summary, SecondSummary.summarizeSeconds(results));
     }
-    return summary;
   }
 
   /** The message of a file system exception is only a path, so its type is shown too. */
@@ -62,6 +61,13 @@ final class SummaryPrinter {
       addPercentiles(table, "  unmoved logs", summary.unmovedLatencyMs());
       addPercentiles(table, "  moved logs", summary.movedLatencyMs());
     }
+    if (summary.phases().size() > 1) {
+      summary.phases().forEach(phase -> addInterval(table, phase));
+    }
+    if (summary.seconds() != null) {
+      summary.seconds().forEach(second -> addInterval(table, second));
+    }
+    addPercentiles(table, "bulk append", summary.bulkLatencyMs());
     addPercentiles(table, "append in warm-up", summary.warmUpLatencyMs());
     addPercentiles(table, "delivery to readers", summary.deliveryLatencyMs());
     addPercentiles(table, "takeover until writable", summary.takeoverMs());
@@ -74,6 +80,14 @@ final class SummaryPrinter {
     addPercentiles(table, "replay", summary.replayMs());
     addPercentiles(table, "generator's own delay", summary.schedulerDelayMs());
     return table;
+  }
+
+  private static void addInterval(Table table, IntervalSummary interval) {
+    addPercentiles(table, "  %d to %d s%s".formatted(interval.startSecond(), interval.endSecond(), formatStage(interval)), interval.latencyMs());
+  }
+
+  static String formatStage(IntervalSummary interval) {
+    return interval.slowestStage() == null ? "" : " (" + interval.slowestStage() + ")";
   }
 
   private static Table createFigureTable(Summary summary) {
@@ -101,11 +115,12 @@ final class SummaryPrinter {
         "Worst 10 s p99",
         "%s ms, from second %d"
             .formatted(summary.worstWindowP99Ms(), summary.worstWindowStartSecond()));
-    addFigure(
-        table,
-        "Client CPU",
+    IntervalSummary slowest = summary.slowestSeconds().getFirst();
+    table.addRow("Worst 1 s p99", "%s ms, in second %d%s".formatted(slowest.latencyMs().p99(), slowest.startSecond(), formatStage(slowest)));
+    addFigure(table, "Client CPU",
         summary.clientCpuMicrosPerRecord(),
         "us per record, generator included");
+    addFigure(table, "  without the generator", summary.libraryCpuMicrosPerRecord(), "us per record");
     addFigure(table, "Node CPU", summary.nodeCpuMicrosPerRecord(), "us per record, all nodes");
     addFigure(
         table,

@@ -1,5 +1,7 @@
 package io.puffinwal.bench.load.driver;
 
+import java.util.List;
+import io.puffinwal.client.AppendLatencyBucket;
 import java.nio.ByteBuffer;
 import java.util.concurrent.CompletableFuture;
 
@@ -34,6 +36,11 @@ public interface LogDriver extends AutoCloseable {
 
   /** Deletes a log that has no open writer. */
   CompletableFuture<Void> deleteLog(String logName);
+
+  /** Returns the client's cumulative stage timings, or nothing if it has none. */
+  default List<AppendLatencyBucket> getAppendLatencyBuckets() {
+    return List.of();
+  }
 
   @Override
   void close();

@@ -1,11 +1,15 @@
 package io.puffinwal.bench.load.driver;
 
+import io.puffinwal.client.AppendCallback;
+import io.puffinwal.client.AppendRejectedException;
+import io.puffinwal.client.PuffinException;
+import org.jspecify.annotations.Nullable;
 import java.util.concurrent.CompletableFuture;
 
 /** An open writer. The generator calls it from one thread at a time. */
 public interface LogOwner {
-  /** Receives the outcome of one append, exactly once. */
-  interface AppendListener {
+  /** Receives the outcome of one append, exactly once. It is the Puffin WAL client's callback too, because an adapter would be an allocation per record. */
+  interface AppendListener extends AppendCallback {
     void onCommitted(long sequence);
 
     /**
@@ -14,6 +18,15 @@ public interface LogOwner {
      * @param rejected true if the record will never be readable, false if its outcome is unknown
      */
     void onFailed(Throwable cause, boolean rejected);
+
+    @Override
+    default void handleOutcome(long sequence, @Nullable PuffinException failure) {
+      if (failure == null) {
+        onCommitted(sequence);
+      } else {
+        onFailed(failure, failure instanceof AppendRejectedException);
+      }
+    }
   }
 
   /** Returns a number that is greater for each later owner of the log. */

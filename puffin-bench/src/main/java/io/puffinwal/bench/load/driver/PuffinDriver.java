@@ -1,5 +1,6 @@
 package io.puffinwal.bench.load.driver;
 
+import io.puffinwal.client.AppendLatencyBucket;
 import io.puffinwal.client.AppendRejectedException;
 import io.puffinwal.client.BackpressureException;
 import io.puffinwal.client.LogRecord;
@@ -55,6 +56,11 @@ public final class PuffinDriver implements LogDriver {
   public CompletableFuture<Void> deleteLog(String logName) {
     return client.openWriter(logName).thenCompose(LogWriter::deleteLog);
   }
+
+  @Override
+  public List<AppendLatencyBucket> getAppendLatencyBuckets() {
+ return client.getAppendLatencyBuckets();
+}
 
   @Override
   public void close() {
@@ -113,13 +119,7 @@ public final class PuffinDriver implements LogDriver {
             payload,
             0,
             length,
-            (sequence, failure) -> {
-              if (failure == null) {
-                listener.onCommitted(sequence);
-              } else {
-                listener.onFailed(failure, failure instanceof AppendRejectedException);
-              }
-            });
+listener);
       } catch (BackpressureException refusal) {
         throw new AppendRefusedException(String.valueOf(refusal.getMessage()));
       } catch (AppendRejectedException rejection) {

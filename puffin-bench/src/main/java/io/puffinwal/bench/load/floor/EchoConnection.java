@@ -11,9 +11,7 @@ import java.nio.channels.SocketChannel;
 import java.util.SplittableRandom;
 
 /**
- * A blocking connection to an {@link EchoServer}. It starts with two big-endian ints, the size of
- * every request and of every response; the messages have no framing. One thread may send while
- * another receives.
+ * A blocking connection to an {@link EchoServer}. Each request starts with two big-endian ints: the number of bytes that follow, and the size of its response. One thread may send while another receives.
  */
 final class EchoConnection implements Closeable {
   static final int HEADER_BYTES = 2 * Integer.BYTES;
@@ -24,17 +22,16 @@ final class EchoConnection implements Closeable {
   private final ByteBuffer request;
   private final ByteBuffer response;
 
-  EchoConnection(InetSocketAddress peer, int requestBytes, int responseBytes) throws IOException {
+  EchoConnection(InetSocketAddress peer, int maxRequestBytes, int maxResponseBytes) throws IOException {
+    checkMessageSize(Math.max(maxRequestBytes, maxResponseBytes));
     // A tunnel may compress what it carries.
-    byte[] content = new byte[requestBytes];
+    byte[] content = new byte[HEADER_BYTES + maxRequestBytes];
     new SplittableRandom().nextBytes(content);
-    request = ByteBuffer.allocateDirect(requestBytes).put(content);
-    response = ByteBuffer.allocateDirect(responseBytes);
+    request = ByteBuffer.allocateDirect(content.length).put(content);
+    response = ByteBuffer.allocateDirect(maxResponseBytes);
     try {
       channel.setOption(StandardSocketOptions.TCP_NODELAY, true);
       channel.socket().connect(peer, CONNECT_TIMEOUT_MILLIS);
-      channel.write(
-          ByteBuffer.allocate(HEADER_BYTES).putInt(requestBytes).putInt(responseBytes).flip());
     } catch (IOException exception) {
       channel.close();
       throw describeFailure(peer, exception);
@@ -47,8 +44,14 @@ final class EchoConnection implements Closeable {
         cause);
   }
 
-  static void readFully(SocketChannel channel, ByteBuffer buffer) throws IOException {
-    buffer.clear();
+  static void checkMessageSize(int byteCount) throws IOException {
+    if (byteCount < 1 || byteCount > MAX_MESSAGE_BYTES) {
+      throw new IOException("A message has %d bytes; expected 1 to %d".formatted(byteCount, MAX_MESSAGE_BYTES));
+    }
+  }
+
+  static void readFully(SocketChannel channel, ByteBuffer buffer, int byteCount) throws IOException {
+    buffer.clear().limit(byteCount);
     while (buffer.hasRemaining()) {
       if (channel.read(buffer) < 0) {
         throw new EOFException("the peer closed the connection");
@@ -56,12 +59,12 @@ final class EchoConnection implements Closeable {
     }
   }
 
-  void sendRequest() throws IOException {
-    channel.write(request.clear());
+  void sendRequest(int requestBytes, int responseBytes) throws IOException {
+    channel.write(request.clear().putInt(0, requestBytes).putInt(Integer.BYTES, responseBytes).limit(HEADER_BYTES + requestBytes));
   }
 
-  void receiveResponse() throws IOException {
-    readFully(channel, response);
+  void receiveResponse(int responseBytes) throws IOException {
+    readFully(channel, response, responseBytes);
   }
 
   /** Also ends a blocked send or receive. Thread-safe. */

@@ -42,24 +42,23 @@ public final class EchoServer implements Closeable {
   private static void answerRequests(SocketChannel channel) {
     try (channel) {
       channel.setOption(StandardSocketOptions.TCP_NODELAY, true);
-      var header = ByteBuffer.allocate(EchoConnection.HEADER_BYTES);
-      EchoConnection.readFully(channel, header);
-      ByteBuffer request = allocateMessage(header.getInt(0));
-      ByteBuffer response = allocateMessage(header.getInt(Integer.BYTES));
+      ByteBuffer buffer = ByteBuffer.allocateDirect(EchoConnection.HEADER_BYTES);
       while (true) {
-        EchoConnection.readFully(channel, request);
-        channel.write(response.clear());
+        EchoConnection.readFully(channel, buffer, EchoConnection.HEADER_BYTES);
+        int requestBytes = buffer.getInt(0);
+        int responseBytes = buffer.getInt(Integer.BYTES);
+        buffer = ensureCapacity(ensureCapacity(buffer, requestBytes), responseBytes);
+        EchoConnection.readFully(channel, buffer, requestBytes);
+        channel.write(buffer.clear().limit(responseBytes));
       }
     } catch (IOException exception) {
       LOGGER.debug("A connection ended", exception);
     }
   }
 
-  private static ByteBuffer allocateMessage(int byteCount) throws IOException {
-    if (byteCount < 1 || byteCount > EchoConnection.MAX_MESSAGE_BYTES) {
-      throw new IOException("Invalid message size: %d bytes".formatted(byteCount));
-    }
-    return ByteBuffer.allocateDirect(byteCount);
+  private static ByteBuffer ensureCapacity(ByteBuffer buffer, int byteCount) throws IOException {
+    EchoConnection.checkMessageSize(byteCount);
+    return byteCount <= buffer.capacity() ? buffer : ByteBuffer.allocateDirect(2 * byteCount);
   }
 
   @Override

@@ -24,8 +24,8 @@ public final class NetworkProbe {
       return OperationTimer.timeOperations(
           duration,
           _ -> {
-            connection.sendRequest();
-            connection.receiveResponse();
+            connection.sendRequest(MESSAGE_BYTES, MESSAGE_BYTES);
+            connection.receiveResponse(MESSAGE_BYTES);
           });
     } catch (IOException exception) {
       throw EchoConnection.describeFailure(peer, exception);

@@ -1,5 +1,8 @@
 package io.puffinwal.bench.load.floor;
 
+import java.time.Instant;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import io.puffinwal.bench.load.result.Measurements;
 import io.puffinwal.bench.load.result.Percentiles;
 import java.io.IOException;
@@ -23,7 +26,7 @@ public final class QuorumProbe {
   public static final int MAX_WRITE_BYTES = EchoConnection.MAX_MESSAGE_BYTES;
   public static final int MAX_WRITE_COUNT = 5_000_000;
 
-  private static final int RESPONSE_BYTES = 8;
+  static final int RESPONSE_BYTES = 8;
   private static final Duration WINDOW = Duration.ofSeconds(10);
   private static final Duration WINDOW_STEP = Duration.ofSeconds(1);
 
@@ -37,7 +40,18 @@ public final class QuorumProbe {
   public record Result(
       Percentiles quorumMs, double worstWindowP99Ms, List<Percentiles> peerMs, int writeBytes) {}
 
+  /** The sizes of each write's messages. */
+  public interface MessageSizes {
+    /** Returns 0 to skip the peer. */
+    int getRequestBytes(int peerIndex, int writeIndex);
+
+    default int getResponseBytes(int peerIndex, int writeIndex) {
+      return RESPONSE_BYTES;
+    }
+  }
+
   private final Schedule schedule;
+  private final MessageSizes sizes;
   private final long intervalNanos;
   private final int totalWriteCount;
   private final List<Peer> peers = new ArrayList<>();
@@ -45,7 +59,8 @@ public final class QuorumProbe {
   /** Written before the threads start. */
   private long startNanoTime;
 
-  private QuorumProbe(Schedule schedule) {
+  private QuorumProbe(Schedule schedule, MessageSizes sizes) {
+ this.sizes = sizes;
     this.schedule = schedule;
     intervalNanos = schedule.interval().toNanos();
     totalWriteCount = schedule.warmUpWriteCount() + schedule.writeCount();
@@ -54,19 +69,27 @@ public final class QuorumProbe {
   /** Fails if a connection cannot be opened or breaks. */
   public static Result measureWrites(List<InetSocketAddress> addresses, Schedule schedule)
       throws IOException, InterruptedException {
-    var probe = new QuorumProbe(schedule);
-    probe.runWrites(addresses);
+    var probe = new QuorumProbe(schedule, (_, _) -> schedule.writeBytes());
+    probe.runWrites(addresses, Instant::now);
     return probe.summarizeLatencies();
   }
 
-  private void runWrites(List<InetSocketAddress> addresses)
+  /** Returns the latency of every write, the first of which is due at {@code firstWriteTime}. */
+  static long[] measureQuorumMicros(List<InetSocketAddress> addresses, Schedule schedule, MessageSizes sizes, Instant firstWriteTime)
+      throws IOException, InterruptedException {
+    var probe = new QuorumProbe(schedule, sizes);
+    probe.runWrites(addresses, () -> firstWriteTime);
+    return IntStream.range(0, probe.totalWriteCount).mapToLong(probe::getQuorumMicros).toArray();
+  }
+
+  private void runWrites(List<InetSocketAddress> addresses, Supplier<Instant> firstWriteTime)
       throws IOException, InterruptedException {
     List<Thread> receivers = new ArrayList<>();
     try {
       for (InetSocketAddress address : addresses) {
-        peers.add(new Peer(address));
+        peers.add(new Peer(peers.size(), address));
       }
-      startNanoTime = System.nanoTime();
+      startNanoTime = Duration.between(Instant.now(), firstWriteTime.get()).toNanos() + System.nanoTime();
       for (Peer peer : peers) {
         receivers.add(Thread.ofPlatform().daemon().start(peer::receiveResponses));
         Thread.ofPlatform().daemon().start(peer::sendRequests);
@@ -131,15 +154,23 @@ public final class QuorumProbe {
   }
 
   private final class Peer {
+    final int peerIndex;
     final InetSocketAddress address;
     final EchoConnection connection;
     final long[] latencyMicros = new long[totalWriteCount];
     volatile @Nullable IOException failure;
 
-    Peer(InetSocketAddress address) throws IOException {
+    Peer(int peerIndex, InetSocketAddress address) throws IOException {
+ this.peerIndex = peerIndex;
       this.address = address;
       Arrays.fill(latencyMicros, Measurements.INFINITE_MICROS);
-      connection = new EchoConnection(address, schedule.writeBytes(), RESPONSE_BYTES);
+      int maxRequestBytes = 0;
+      int maxResponseBytes = 0;
+      for (int index = 0; index < totalWriteCount; index++) {
+        maxRequestBytes = Math.max(maxRequestBytes, sizes.getRequestBytes(peerIndex, index));
+        maxResponseBytes = Math.max(maxResponseBytes, sizes.getResponseBytes(peerIndex, index));
+      }
+      connection = new EchoConnection(address, maxRequestBytes, maxResponseBytes);
     }
 
     void sendRequests() {
@@ -148,7 +179,8 @@ public final class QuorumProbe {
           while (getScheduledNanoTime(index) - System.nanoTime() > 0) {
             LockSupport.parkNanos(getScheduledNanoTime(index) - System.nanoTime());
           }
-          connection.sendRequest();
+          int requestBytes = sizes.getRequestBytes(peerIndex, index);
+ if (requestBytes > 0) {connection.sendRequest(requestBytes, sizes.getResponseBytes(peerIndex, index));}
         }
       } catch (IOException exception) {
         failure = exception;
@@ -158,7 +190,8 @@ public final class QuorumProbe {
     void receiveResponses() {
       try {
         for (int index = 0; index < totalWriteCount; index++) {
-          connection.receiveResponse();
+          if (sizes.getRequestBytes(peerIndex, index) == 0) {continue;}
+ connection.receiveResponse(sizes.getResponseBytes(peerIndex, index));
           latencyMicros[index] =
               Math.ceilDiv(System.nanoTime() - getScheduledNanoTime(index), 1000);
         }

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The inbox and timers of one generator thread. Driver threads only enqueue tasks here, so the
- * state of the logs needs no locks. Only {@link #submitTask} is thread-safe.
+ * state of the logs needs no locks. Only {@link #wakeThread} is thread-safe.
  */
 final class GeneratorLoop {
   private static final int INBOX_CHUNK_SIZE = 4096;
@@ -28,12 +28,13 @@ final class GeneratorLoop {
     thread = Thread.currentThread();
   }
 
-  /** A task that is not {@code urgent} waits for the next wake-up, which saves a system call. */
-  void submitTask(Runnable task, boolean urgent) {
+  void wakeThread() {
+    LockSupport.unpark(thread);
+  }
+
+  private void submitTask(Runnable task) {
     inbox.add(task);
-    if (urgent) {
-      LockSupport.unpark(thread);
-    }
+    wakeThread();
   }
 
   /** Runs one of the handlers on this loop when {@code future} completes. */
@@ -45,8 +46,7 @@ final class GeneratorLoop {
                 submitTask(
                     failure == null
                         ? () -> successHandler.accept(value)
-                        : () -> failureHandler.accept(failure),
-                    true));
+                        : () -> failureHandler.accept(failure)));
   }
 
   /** Timers with equal times run in the order in which they were scheduled. */

@@ -34,7 +34,6 @@ final class GeneratorThread implements Runnable {
   private final @Nullable OwnedLog[] logsBySlot;
   private final List<OwnedLog> allLogs = new ArrayList<>();
   private final Map<Integer, Queue<Move>> outgoingMoves = new HashMap<>();
-  private final Map<Integer, LogOwner> initialWriters;
   private final long startNanos;
 
   /** {@code logIndexes} is sorted, and {@code initialWriters} holds the logs owned at the start. */
@@ -46,7 +45,6 @@ final class GeneratorThread implements Runnable {
       long startNanos) {
     thread = new ThreadContext(run, threadIndex);
     this.logIndexes = logIndexes;
-    this.initialWriters = initialWriters;
     this.startNanos = startNanos;
     logsBySlot = new OwnedLog[logIndexes.length];
     for (Move move : run.plan().getMoves()) {
@@ -57,6 +55,12 @@ final class GeneratorThread implements Runnable {
       }
       if (slot >= 0 && move.toProcess() == run.processIndex()) {
         thread.loop.scheduleTask(move.releaseNanos(), () -> acquireLog(slot).beginTakeover(move));
+      }
+    }
+    for (int slot = 0; slot < logIndexes.length; slot++) {
+      LogOwner writer = initialWriters.get(logIndexes[slot]);
+      if (writer != null) {
+        acquireLog(slot).attachInitialSession(new WriterSession(logIndexes[slot], writer));
       }
     }
   }
@@ -85,12 +89,6 @@ final class GeneratorThread implements Runnable {
     var arrivals =
         new ArrivalSchedule(
             rates, new RateProfile(thread.workload), thread.random, startNanos, thread.endNanos);
-    for (int slot = 0; slot < logIndexes.length; slot++) {
-      LogOwner writer = initialWriters.get(logIndexes[slot]);
-      if (writer != null) {
-        acquireLog(slot).attachInitialSession(new WriterSession(logIndexes[slot], writer));
-      }
-    }
     if (thread.workload.closedLoop) {
       thread.loop.scheduleTask(startNanos, () -> allLogs.forEach(OwnedLog::fillWindow));
     }
@@ -103,6 +101,7 @@ final class GeneratorThread implements Runnable {
         .addLine(new ResultLine.LogCounts(allLogs.stream().map(OwnedLog::getLogCount).toList()));
     thread.unmovedRecords.failPendingRecords();
     thread.movedRecords.failPendingRecords();
+    thread.bulkRecords.failPendingRecords();
   }
 
   private void generateLoad(ArrivalSchedule arrivals) {
@@ -131,7 +130,8 @@ final class GeneratorThread implements Runnable {
       thread.buffer.recordLatency(Latency.SCHEDULER_DELAY, arrivals.getNextNanos(), nowNanos);
     }
     // Acknowledgements come first, so that arrivals see the window space that they free.
-    boolean inboxEmpty = thread.loop.runSubmittedTasks(MAX_BATCH_SIZE * 2);
+    thread.pendingAppends.handleCompletions();
+    boolean inboxEmpty = thread.loop.runSubmittedTasks(MAX_BULK_BATCH_SIZE);
     if (runDueEvents(arrivals, nowNanos)
         && thread.loop.runBulkTasks(MAX_BULK_BATCH_SIZE)
         && inboxEmpty) {
@@ -142,7 +142,7 @@ final class GeneratorThread implements Runnable {
       long wakeNanos =
           Math.min(
               Math.min(arrivalNanos, thread.loop.getNextTimerNanos()), nowNanos + MAX_SLEEP_NANOS);
-      if (thread.loop.runSubmittedTasks(MAX_BATCH_SIZE)) {
+      if (thread.loop.runSubmittedTasks(MAX_BULK_BATCH_SIZE)) {
         LockSupport.parkNanos(wakeNanos - thread.getNanos());
       }
     }

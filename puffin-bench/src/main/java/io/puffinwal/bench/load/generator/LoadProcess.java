@@ -1,5 +1,9 @@
 package io.puffinwal.bench.load.generator;
 
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import io.puffinwal.bench.load.driver.LogDriver;
 import io.puffinwal.bench.load.driver.LogOwner;
 import io.puffinwal.bench.load.result.Counter;
@@ -42,10 +46,10 @@ public final class LoadProcess {
    * How this process takes part in the run.
    *
    * @param threadCount generator threads, or 0 to choose by rate
-   * @param nodePids local server processes whose CPU time and disk writes this process reports
+   * @param clusterDirectory that of a local cluster whose CPU time and disk writes this process reports
    */
   public record Settings(
-      String runId, int processIndex, int threadCount, List<Long> nodePids, boolean keepLogs) {}
+      String runId, int processIndex, int threadCount, @Nullable Path clusterDirectory, boolean keepLogs) {}
 
   private final RunPlan plan;
   private final Workload workload;
@@ -127,7 +131,7 @@ public final class LoadProcess {
     results.addLine(new ResultLine.Start(startTime.toEpochMilli()));
     results.flushResults();
     List<GeneratorThread> generators = createGenerators(context);
-    List<TailingReader> readers = new ArrayList<>();
+    Queue<TailingReader> readers = new ConcurrentLinkedQueue<>();
     try {
       runGenerators(context, generators, readers);
       results.flushResults();
@@ -135,7 +139,7 @@ public final class LoadProcess {
         finishLogs(
             context,
             generators.stream().flatMap(generator -> generator.getFinalLogs().stream()).toList(),
-            readers);
+List.copyOf(readers));
       }
     } finally {
       readers.forEach(TailingReader::stopReading);
@@ -178,26 +182,26 @@ public final class LoadProcess {
   }
 
   private void runGenerators(
-      RunContext context, List<GeneratorThread> generators, List<TailingReader> readers)
+      RunContext context, List<GeneratorThread> generators, Queue<TailingReader> readers)
       throws IOException, InterruptedException {
     List<FutureTask<Void>> tasks =
         generators.stream().map(generator -> new FutureTask<Void>(generator, null)).toList();
     Thread.Builder builder = Thread.ofPlatform().name("generator-", 0).daemon();
     var sampler =
-        new ResourceSampler(tasks.stream().map(builder::start).toList(), settings.nodePids());
+        new ResourceSampler(tasks.stream().map(builder::start).toList(), driver, settings.clusterDirectory());
     // By the start of the warm-up, the other processes have created their logs.
     context.clock().sleepUntil(-workload.warmUp.toNanos());
-    for (int logIndex = 0; logIndex < workload.logs; logIndex++) {
-      if (plan.getTailingProcess(logIndex) == settings.processIndex()) {
-        readers.add(new TailingReader(context, logIndex));
-      }
-    }
+    boolean isTailing = false;
     long secondNanos = -workload.warmUp.toNanos();
     // The sample at the end of the last second is due even if the generators have ended by then.
     while (secondNanos <= workload.duration.toNanos()
         || !tasks.stream().allMatch(FutureTask::isDone)) {
       context.clock().sleepUntil(secondNanos);
       sampler.sampleResources(results.getThreadBuffer(), secondNanos - 1);
+      if (!isTailing && secondNanos >= plan.getActivationNanos(settings.processIndex())) {
+        isTailing = true;
+        startReaders(context, readers);
+      }
       if (secondNanos >= plan.getLossNanos(settings.processIndex())) {
         readers.forEach(TailingReader::stopReading);
       }
@@ -212,6 +216,22 @@ public final class LoadProcess {
         throw new IllegalStateException(
             "A generator thread failed: " + exception.getCause(), exception);
       }
+    }
+  }
+
+  /** A process that joins during the run tails from each log's current end. */
+  private void startReaders(RunContext context, Queue<TailingReader> readers) {
+    int process = settings.processIndex();
+    for (int logIndex : IntStream.range(0, workload.logs).filter(log -> plan.isTailedBy(log, process)).toArray()) {
+      CompletableFuture<Long> startSequence =
+          plan.getActivationNanos(process) == Long.MIN_VALUE
+              ? CompletableFuture.completedFuture(0L)
+              : driver.getRange(context.getLogName(logIndex)).thenApply(LogDriver.SequenceRange::endExclusive);
+      var _ = startSequence.thenAccept(sequence -> readers.add(new TailingReader(context, logIndex, sequence)))
+          .exceptionally(cause -> {
+            context.reportFailure(Counter.UNVERIFIED_LOGS, "tailing", logIndex, cause);
+            return null;
+          });
     }
   }
 

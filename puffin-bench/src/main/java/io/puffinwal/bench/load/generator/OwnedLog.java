@@ -1,5 +1,7 @@
 package io.puffinwal.bench.load.generator;
 
+import java.util.Objects;
+import io.puffinwal.bench.load.result.Latency;
 import io.puffinwal.bench.load.driver.AppendRefusedException;
 import io.puffinwal.bench.load.driver.LogOwner;
 import io.puffinwal.bench.load.result.Counter;
@@ -22,8 +24,13 @@ final class OwnedLog {
   /** The scheduled time of an ambiguous record, which has no latency. */
   private static final long UNMEASURED = Long.MIN_VALUE;
 
+  /** One append in this many is timed. */
+  private static final int SAMPLING_PERIOD = 32;
+
   private final ThreadContext thread;
-  private final RecordAccounting accounting;
+  private final int logId;
+  private final boolean isMoved;
+  private final boolean isBulk;
   private final int logIndex;
   private final @Nullable Move nextMove;
   private @Nullable LongArrayFIFOQueue backlog;
@@ -40,7 +47,20 @@ final class OwnedLog {
     this.thread = thread;
     this.logIndex = logIndex;
     this.nextMove = nextMove;
-    accounting = thread.run.plan().isMoved(logIndex) ? thread.movedRecords : thread.unmovedRecords;
+    isMoved = thread.run.plan().isMoved(logIndex);
+    isBulk = thread.run.plan().isBulk(logIndex);
+    logId = thread.pendingAppends.registerLog(this);
+  }
+
+  private RecordAccounting getAccounting(long scheduledNanos) {
+    if (isBulk) {
+      return thread.bulkRecords;
+    }
+    return isMoved && thread.run.plan().countsAsMoved(logIndex, scheduledNanos) ? thread.movedRecords : thread.unmovedRecords;
+  }
+
+  private void recordFailed(long scheduledNanos, Counter cause) {
+    getAccounting(scheduledNanos).recordFailed(scheduledNanos, cause);
   }
 
   int getLogIndex() {
@@ -87,7 +107,7 @@ final class OwnedLog {
   void scheduleRecord(long scheduledNanos) {
     recordScheduled(scheduledNanos);
     if (session != null && hasWindowSpace(session) && getBacklogSize() == 0) {
-      sendRecord(session, scheduledNanos);
+      sendRecord(session, scheduledNanos, false);
       return;
     }
     if (backlog == null) {
@@ -103,7 +123,7 @@ final class OwnedLog {
     if (session != null) {
       while (session.inFlightCount < move.ambiguousRecordCount()
           && hasWindowSpace(session)
-          && sendRecord(session, UNMEASURED)) {
+          && sendRecord(session, UNMEASURED, false)) {
         unmeasuredInFlightCount++;
       }
       thread.run.addCount(Counter.AMBIGUOUS_RECORDS, unmeasuredInFlightCount);
@@ -121,7 +141,7 @@ final class OwnedLog {
     if (backlog != null && !backlog.isEmpty()) {
       shedExpiredRecords(backlog, thread.getNanos());
       while (!backlog.isEmpty() && hasWindowSpace(current)) {
-        sendRecord(current, backlog.dequeueLong());
+        sendRecord(current, backlog.dequeueLong(), true);
       }
     }
     while (thread.workload.closedLoop && !released && hasWindowSpace(current)) {
@@ -130,7 +150,7 @@ final class OwnedLog {
         return;
       }
       recordScheduled(nowNanos);
-      if (!sendRecord(current, nowNanos)) {
+      if (!sendRecord(current, nowNanos, false)) {
         if (current.inFlightCount == 0) {
           // No acknowledgement will restart this loop.
           thread.loop.scheduleTask(nowNanos + REFUSAL_DELAY_NANOS, this::fillWindow);
@@ -150,7 +170,7 @@ final class OwnedLog {
     if (takeover != null) {
       takeover.abandonTakeover();
     }
-    if (session != null && thread.run.plan().isMoved(logIndex)) {
+    if (session != null && isMoved) {
       reportOwnership(session);
     }
   }
@@ -160,7 +180,7 @@ final class OwnedLog {
   }
 
   private void recordScheduled(long scheduledNanos) {
-    accounting.recordScheduled(scheduledNanos);
+    getAccounting(scheduledNanos).recordScheduled(scheduledNanos);
     offeredCount += isInMeasuredInterval(scheduledNanos) ? 1 : 0;
   }
 
@@ -182,38 +202,63 @@ final class OwnedLog {
 
   private void shedExpiredRecords(LongArrayFIFOQueue records, long nowNanos) {
     while (!records.isEmpty() && nowNanos - records.firstLong() > thread.shedTimeoutNanos) {
-      accounting.recordFailed(records.dequeueLong(), Counter.SHED_RECORDS);
+      recordFailed(records.dequeueLong(), Counter.SHED_RECORDS);
     }
   }
 
-  private boolean sendRecord(WriterSession current, long scheduledNanos) {
-    int length = thread.drawRecordSize();
+  private boolean sendRecord(WriterSession current, long scheduledNanos, boolean wasQueued) {
+    int length = isBulk ? (int) thread.workload.bulk.recordSize : thread.drawRecordSize();
     long timestampNanos = scheduledNanos == UNMEASURED ? thread.getNanos() : scheduledNanos;
     thread
         .run
         .codec()
         .writeRecord(
             thread.payload, length, logIndex, current.epoch, current.nextSequence, timestampNanos);
-    // An acknowledgement is worth a wake-up only if a record may be waiting for its window slot.
-    boolean urgent = thread.workload.closedLoop || getBacklogSize() > 0;
-    var append = new PendingAppend(current, scheduledNanos, length, urgent);
+    PendingAppends.Entry append = thread.pendingAppends.acquireEntry(logId);
+    append.sequence = current.nextSequence;
+    append.scheduledNanos = scheduledNanos;
+    append.length = length;
+    append.isUrgent = thread.workload.closedLoop || getBacklogSize() > 0;
+    boolean isSampled = thread.random.nextInt(SAMPLING_PERIOD) == 0;
+    long callNanos = isSampled ? thread.getNanos() : 0;
     try {
       current.writer.appendRecord(thread.payload, length, append);
     } catch (AppendRefusedException refusal) {
+      thread.pendingAppends.releaseEntry(append);
       if (scheduledNanos != UNMEASURED) {
-        accounting.recordFailed(scheduledNanos);
+        getAccounting(scheduledNanos).recordFailed(scheduledNanos);
         thread.run.reportFailure(Counter.REFUSED_RECORDS, "append", logIndex, refusal);
       }
       return false;
     }
     current.nextSequence++;
     current.inFlightCount++;
+    if (isSampled) {
+      recordSample(timestampNanos, callNanos, wasQueued);
+    }
     return true;
   }
 
-  private void handleCommit(PendingAppend append) {
-    WriterSession current = append.sender;
+  private void recordSample(long scheduledNanos, long callNanos, boolean wasQueued) {
+    thread.buffer.addCount(Counter.APPEND_CALL_NANOS, callNanos, (thread.getNanos() - callNanos) * SAMPLING_PERIOD);
+    if (getAccounting(scheduledNanos).equals(thread.unmovedRecords)) {
+      thread.buffer.recordLatency(Latency.GENERATOR_WAIT, scheduledNanos, wasQueued ? scheduledNanos : callNanos);
+      thread.buffer.recordLatency(Latency.WINDOW_WAIT, scheduledNanos, wasQueued ? callNanos : scheduledNanos);
+    }
+  }
+
+  /** A session is replaced only when it has nothing in flight, so {@code append} is the current one's. */
+  void handleCompletion(PendingAppends.Entry append) {
+    WriterSession current = Objects.requireNonNull(session);
     current.inFlightCount--;
+    if (append.failure == null) {
+      handleCommit(current, append);
+    } else {
+      handleFailure(current, append, append.failure);
+    }
+  }
+
+  private void handleCommit(WriterSession current, PendingAppends.Entry append) {
     if (append.committedSequence != append.sequence || append.sequence != current.ackedEnd) {
       thread.run.reportViolation(
           logIndex,
@@ -225,7 +270,7 @@ final class OwnedLog {
     if (append.scheduledNanos == UNMEASURED) {
       unmeasuredInFlightCount--;
     } else {
-      accounting.recordAcknowledged(append.scheduledNanos, append.ackedNanos, append.length);
+      getAccounting(append.scheduledNanos).recordAcknowledged(append.scheduledNanos, append.ackedNanos, append.length);
       ackedCount += isInMeasuredInterval(append.ackedNanos) ? 1 : 0;
     }
     if (takeover != null) {
@@ -235,20 +280,18 @@ final class OwnedLog {
     closeIfHandedOver();
   }
 
-  private void handleFailure(PendingAppend append, Throwable cause, boolean rejected) {
-    WriterSession current = append.sender;
-    current.inFlightCount--;
+  private void handleFailure(WriterSession current, PendingAppends.Entry append, Throwable cause) {
     current.failed = true;
-    if (rejected) {
+    if (append.isRejected) {
       current.firstRejected = Math.min(current.firstRejected, append.sequence);
     }
     boolean fencingExpected = isFencingExpected();
     if (append.scheduledNanos == UNMEASURED) {
       unmeasuredInFlightCount--;
     } else if (fencingExpected) {
-      accounting.recordFailed(append.scheduledNanos, Counter.FENCED_RECORDS);
+      recordFailed(append.scheduledNanos, Counter.FENCED_RECORDS);
     } else {
-      accounting.recordFailed(append.scheduledNanos);
+      getAccounting(append.scheduledNanos).recordFailed(append.scheduledNanos);
       thread.run.reportFailure(Counter.ERROR_RECORDS, "append", logIndex, cause);
     }
     if (current.inFlightCount == 0) {
@@ -271,7 +314,7 @@ final class OwnedLog {
       return;
     }
     while (session.failed && backlog != null && !backlog.isEmpty()) {
-      accounting.recordFailed(backlog.dequeueLong(), Counter.FENCED_RECORDS);
+      recordFailed(backlog.dequeueLong(), Counter.FENCED_RECORDS);
     }
     if (nextMove.kind() == Move.Kind.GRACEFUL && countPendingRecords() == 0) {
       closed = true;
@@ -282,41 +325,5 @@ final class OwnedLog {
 
   private void reportOwnership(WriterSession current) {
     thread.run.results().addLine(current.describeOwnership());
-  }
-
-  /** Created on the generator thread, completed on a driver thread, then run on the former. */
-  private final class PendingAppend implements LogOwner.AppendListener, Runnable {
-    final WriterSession sender;
-    final long sequence;
-    final long scheduledNanos;
-    final int length;
-    final boolean urgent;
-    long committedSequence;
-    long ackedNanos;
-
-    PendingAppend(WriterSession sender, long scheduledNanos, int length, boolean urgent) {
-      this.sender = sender;
-      this.sequence = sender.nextSequence;
-      this.scheduledNanos = scheduledNanos;
-      this.length = length;
-      this.urgent = urgent;
-    }
-
-    @Override
-    public void onCommitted(long assignedSequence) {
-      ackedNanos = thread.getNanos();
-      committedSequence = assignedSequence;
-      thread.loop.submitTask(this, urgent);
-    }
-
-    @Override
-    public void onFailed(Throwable cause, boolean rejected) {
-      thread.loop.submitTask(() -> handleFailure(this, cause, rejected), true);
-    }
-
-    @Override
-    public void run() {
-      handleCommit(this);
-    }
   }
 }

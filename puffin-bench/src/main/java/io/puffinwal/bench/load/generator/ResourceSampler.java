@@ -1,5 +1,13 @@
 package io.puffinwal.bench.load.generator;
 
+import java.util.Set;
+import java.util.HashSet;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.puffinwal.bench.load.driver.LogDriver;
+import io.puffinwal.bench.load.result.StageTimes;
+import io.puffinwal.client.AppendLatencyBucket;
+import org.jspecify.annotations.Nullable;
 import com.sun.management.OperatingSystemMXBean;
 import io.puffinwal.bench.load.result.Counter;
 import io.puffinwal.bench.load.result.MeasurementBuffer;
@@ -12,7 +20,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongSupplier;
 
-/** Turns cumulative CPU and disk counters into per-second increments. Not thread-safe. */
+/** Turns cumulative CPU, disk and stage counters into per-second increments. Not thread-safe. */
 final class ResourceSampler {
   private static final long UNAVAILABLE = -1;
   private static final String WRITTEN_BYTES_PREFIX = "write_bytes: ";
@@ -29,8 +37,21 @@ final class ResourceSampler {
   }
 
   private final List<Source> sources = new ArrayList<>();
+  private final Set<Long> nodePids = new HashSet<>();
+  private final ObjectMapper json = new ObjectMapper();
+  private final LogDriver driver;
+  private final @Nullable Path clusterDirectory;
+  private List<AppendLatencyBucket> previousBuckets = List.of();
 
-  ResourceSampler(List<Thread> generatorThreads, List<Long> nodePids) {
+  ResourceSampler(List<Thread> generatorThreads, LogDriver driver, @Nullable Path clusterDirectory) {
+    this.driver = driver;
+    this.clusterDirectory = clusterDirectory;
+    for (var collector : ManagementFactory.getGarbageCollectorMXBeans()) {
+      // A concurrent collector reports its cycles apart from its pauses.
+      if (!collector.getName().endsWith("Cycles")) {
+        sources.add(new Source(Counter.CLIENT_GC_MILLIS, collector::getCollectionTime));
+      }
+    }
     var system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
     sources.add(new Source(Counter.CLIENT_CPU_NANOS, system::getProcessCpuTime));
     for (Thread thread : generatorThreads) {
@@ -39,14 +60,27 @@ final class ResourceSampler {
               Counter.GENERATOR_CPU_NANOS,
               () -> ManagementFactory.getThreadMXBean().getThreadCpuTime(thread.threadId())));
     }
-    for (long pid : nodePids) {
+  }
+
+  /** A restarted node has a new process. */
+  private void addNewNodes(Path directory) throws IOException {
+    for (JsonNode node : json.readTree(directory.resolve("cluster.json").toFile()).path("nodes")) {
+      long pid = node.path("pid").asLong();
+      if (nodePids.add(pid)) {
       sources.add(new Source(Counter.NODE_CPU_NANOS, () -> readCpuNanos(pid)));
       sources.add(new Source(Counter.NODE_WRITTEN_BYTES, () -> readWrittenBytes(pid)));
+}
     }
   }
 
   /** Adds the increments since the previous call to the second that contains {@code timeNanos}. */
-  void sampleResources(MeasurementBuffer buffer, long timeNanos) {
+  void sampleResources(MeasurementBuffer buffer, long timeNanos) throws IOException {
+    List<AppendLatencyBucket> buckets = driver.getAppendLatencyBuckets();
+    buffer.addStageTimes(timeNanos, StageTimes.subtractSnapshots(buckets, previousBuckets));
+    previousBuckets = buckets;
+    if (clusterDirectory != null) {
+      addNewNodes(clusterDirectory);
+    }
     for (Source source : sources) {
       long value = source.reader.getAsLong();
       if (value != UNAVAILABLE && source.previousValue != UNAVAILABLE) {

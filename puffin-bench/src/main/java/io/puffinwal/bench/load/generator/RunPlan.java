@@ -39,7 +39,10 @@ public final class RunPlan {
     this.workload = workload;
     random = new Random(workload.seed);
     rates = LogRates.calculateRates(workload);
-    liveProcesses = new ArrayList<>(IntStream.range(0, processCount).boxed().toList());
+    if (hasDeploy() && processCount % 2 != 0) {
+      throw new WorkloadException("deploy needs an even process count, but it is %d; use --processes or --process-count".formatted(processCount));
+    }
+    liveProcesses = new ArrayList<>(IntStream.range(0, processCount).filter(process -> !isReplacement(process)).boxed().toList());
     processLossNanos = new long[processCount];
     Arrays.fill(processLossNanos, Long.MAX_VALUE);
     earliestMoveNanos = new long[workload.logs];
@@ -47,7 +50,7 @@ public final class RunPlan {
     initialOwners = new int[workload.logs];
     List<Integer> dealOrder = shuffleLogs();
     for (int position = 0; position < workload.logs; position++) {
-      initialOwners[dealOrder.get(position)] = position % processCount;
+      initialOwners[dealOrder.get(position)] = liveProcesses.get(position % liveProcesses.size());
     }
     owners = initialOwners.clone();
     tailingProcesses = new int[workload.logs];
@@ -58,7 +61,38 @@ public final class RunPlan {
     }
     sampleLogs(workload.truncation.logFraction).forEach(truncatedLogs::set);
     sampleLogs(workload.finalCheck.logFraction).forEach(checkedLogs::set);
-    planMoves();
+    if (hasDeploy()) {
+      planDeploy();
+    } else {
+      planMoves();
+    }
+  }
+
+  private void planDeploy() {
+    Workload.Deploy deploy = workload.deploy;
+    int stepCount = liveProcesses.size();
+    for (int step = 0; step < stepCount; step++) {
+      int process = liveProcesses.get(step);
+      long releaseNanos = deploy.at.toNanos() + deploy.duration.toNanos() / stepCount * step;
+      boolean isKilled = Math.round((step + 1) * deploy.killedFraction) > Math.round(step * deploy.killedFraction);
+      Move.Kind kind = isKilled ? Move.Kind.FORCED : Move.Kind.GRACEFUL;
+      long openNanos = releaseNanos + (isKilled ? 0 : workload.takeovers.handoverDelay.toNanos());
+      processLossNanos[process] = releaseNanos;
+      for (int logIndex = 0; logIndex < workload.logs; logIndex++) {
+        if (initialOwners[logIndex] == process) {
+          moves.add(new Move(logIndex, process, process + 1, kind, releaseNanos, openNanos, 0, deploy.replay, openNanos));
+          movedLogs.set(logIndex);
+        }
+      }
+    }
+  }
+
+  private boolean hasDeploy() {
+    return workload.deploy.duration.isPositive();
+  }
+
+  private boolean isReplacement(int process) {
+    return hasDeploy() && process % 2 == 1;
   }
 
   private void planMoves() {
@@ -174,7 +208,7 @@ public final class RunPlan {
     return shuffleLogs().subList(0, (int) Math.round(workload.logs * fraction));
   }
 
-  Workload getWorkload() {
+  public Workload getWorkload() {
     return workload;
   }
 
@@ -195,13 +229,39 @@ public final class RunPlan {
     return tailingProcesses[logIndex];
   }
 
-  /** Returns when the process stops because its zone is lost, or {@code Long.MAX_VALUE}. */
+  /** A replacement continues the tails of the process that it replaces. */
+  boolean isTailedBy(int logIndex, int process) {
+    return getTailingProcess(logIndex) == (isReplacement(process) ? process - 1 : process);
+  }
+
+  /** Returns when a deploy activates the process, or {@code Long.MIN_VALUE}. */
+  long getActivationNanos(int process) {
+    return isReplacement(process) ? processLossNanos[process - 1] : Long.MIN_VALUE;
+  }
+
+  /** Returns when the process stops because its zone is lost or it is replaced, or {@code Long.MAX_VALUE}. */
   long getLossNanos(int process) {
     return processLossNanos[process];
   }
 
   boolean isMoved(int logIndex) {
     return movedLogs.get(logIndex);
+  }
+
+  /**
+   * Returns true if a record of a moved log counts as moved. A deploy moves every log, so there only
+   * the records from 1 s before the log's handover until 2 s after it do.
+   */
+  boolean countsAsMoved(int logIndex, long scheduledNanos) {
+    if (!hasDeploy()) {
+      return true;
+    }
+    long elapsedNanos = scheduledNanos - processLossNanos[initialOwners[logIndex]];
+    return elapsedNanos >= -SPACING_NANOS / 2 && elapsedNanos < SPACING_NANOS;
+  }
+
+  boolean isBulk(int logIndex) {
+    return logIndex >= workload.logs - workload.bulk.logs;
   }
 
   boolean isTruncated(int logIndex) {

@@ -20,16 +20,16 @@ final class TailingReader {
   private final RecordVerifier verifier;
   private final CompletableFuture<Void> subscription;
 
-  TailingReader(RunContext context, int logIndex) {
+  TailingReader(RunContext context, int logIndex, long startSequence) {
     this.context = context;
     this.logIndex = logIndex;
-    verifier = new RecordVerifier(context, logIndex, 0);
+    verifier = new RecordVerifier(context, logIndex, startSequence);
     subscription =
         context
             .driver()
             .followLog(
                 context.getLogName(logIndex),
-                0,
+startSequence,
                 verifier.createSink((_, record) -> recordDelivery(context, record)));
   }
 

@@ -15,6 +15,8 @@ final class ThreadContext {
   final MeasurementBuffer buffer;
   final RecordAccounting unmovedRecords;
   final RecordAccounting movedRecords;
+  final RecordAccounting bulkRecords;
+  final PendingAppends pendingAppends;
   final byte[] payload;
   final long endNanos;
   final long shedTimeoutNanos;
@@ -31,13 +33,15 @@ final class ThreadContext {
     buffer = run.results().createBuffer();
     unmovedRecords = new RecordAccounting(Latency.UNMOVED_APPEND, buffer);
     movedRecords = new RecordAccounting(Latency.MOVED_APPEND, buffer);
+    bulkRecords = new RecordAccounting(Latency.BULK_APPEND, buffer);
+ pendingAppends = new PendingAppends(run.clock(), loop);
     endNanos = workload.duration.toNanos();
     shedTimeoutNanos = workload.shedTimeout.toNanos();
     sizeRanges = workload.recordSizes.toArray(SizeRange[]::new);
     sizeSampler =
         new WeightedSampler(workload.recordSizes.stream().mapToDouble(SizeRange::weight).toArray());
     long maxBytes = workload.recordSizes.stream().mapToLong(SizeRange::max).max().orElseThrow();
-    payload = new byte[(int) maxBytes + PayloadCodec.PADDING_BYTES];
+    payload = new byte[(int) Math.max(maxBytes, workload.bulk.logs > 0 ? workload.bulk.recordSize : 0) + PayloadCodec.PADDING_BYTES];
   }
 
   long getNanos() {

@@ -30,6 +30,10 @@ public enum Counter {
   VIOLATIONS,
   CLIENT_CPU_NANOS,
   GENERATOR_CPU_NANOS,
+  /** The time that generator threads spent in the driver's append method, from a sample. */
+  APPEND_CALL_NANOS,
+  /** Collection pauses of the writer processes. */
+  CLIENT_GC_MILLIS,
   NODE_CPU_NANOS,
   NODE_WRITTEN_BYTES
 }

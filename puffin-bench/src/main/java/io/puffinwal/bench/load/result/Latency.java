@@ -6,6 +6,12 @@ public enum Latency {
   UNMOVED_APPEND,
   /** The same for logs that are taken over at some time in the run. */
   MOVED_APPEND,
+  /** The same for bulk logs. */
+  BULK_APPEND,
+  /** From a sampled unmoved record's scheduled time to its send; 0 if it waited for the window. */
+  GENERATOR_WAIT,
+  /** The same for the same sample; 0 unless it waited for the window. */
+  WINDOW_WAIT,
   /** From the scheduled time of an append to its delivery to a tailing reader. */
   DELIVERY,
   /** From the order for a steady takeover until the log is writable. */

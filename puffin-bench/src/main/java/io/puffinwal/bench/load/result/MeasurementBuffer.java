@@ -23,10 +23,18 @@ public final class MeasurementBuffer {
   }
 
   /** Records {@code count} operations that began at {@code startNanos} and never succeeded. */
-  public synchronized void recordInfiniteLatency(Latency latency, long startNanos, long count) {
-    selectSecond(startNanos)
-        .getHistogram(latency)
-        .recordValueWithCount(Measurements.INFINITE_MICROS, count);
+  public void recordInfiniteLatency(Latency latency, long startNanos, long count) {
+    recordMicros(latency, startNanos, Measurements.INFINITE_MICROS, count);
+  }
+
+  public synchronized void recordMicros(Latency latency, long startNanos, long micros, long count) {
+    if (count > 0) {
+      selectSecond(startNanos).getHistogram(latency).recordValueWithCount(micros, count);
+    }
+  }
+
+  public synchronized void addStageTimes(long timeNanos, StageTimes times) {
+    selectSecond(timeNanos).getStageTimes().addRows(times.getRows());
   }
 
   public synchronized void recordAcknowledgement(

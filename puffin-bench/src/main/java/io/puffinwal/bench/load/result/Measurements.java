@@ -16,6 +16,15 @@ public final class Measurements {
 
   private final Map<Latency, Histogram> histograms = new EnumMap<>(Latency.class);
   private final long[] counts = new long[COUNTER_COUNT];
+  private final StageTimes stageTimes = new StageTimes();
+
+  StageTimes getStageTimes() {
+    return stageTimes;
+  }
+
+  Latency selectMainLatency() {
+    return getHistogram(Latency.UNMOVED_APPEND).getTotalCount() > 0 ? Latency.UNMOVED_APPEND : Latency.MOVED_APPEND;
+  }
 
   Map<Latency, Histogram> getHistograms() {
     return histograms;
@@ -41,6 +50,7 @@ public final class Measurements {
   }
 
   void addAll(Measurements other) {
+    stageTimes.addRows(other.stageTimes.getRows());
     other.histograms.forEach((latency, histogram) -> getHistogram(latency).add(histogram));
     for (int index = 0; index < counts.length; index++) {
       counts[index] += other.counts[index];

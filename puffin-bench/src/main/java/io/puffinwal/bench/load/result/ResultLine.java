@@ -1,5 +1,6 @@
 package io.puffinwal.bench.load.result;
 
+import org.jspecify.annotations.Nullable;
 import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
@@ -42,9 +43,9 @@ public sealed interface ResultLine {
 
   /**
    * Measurements to add to those of {@code second}, which is negative during the warm-up.
-   * Histograms are in HdrHistogram's compressed encoding, in Base64.
+   * Histograms are in HdrHistogram's compressed encoding, in Base64. {@code stageTimes} holds the rows of {@link StageTimes}.
    */
-  record Second(int second, Map<Latency, String> histograms, Map<Counter, Long> counters)
+  record Second(int second, Map<Latency, String> histograms, Map<Counter, Long> counters, @Nullable Map<Integer, long[]> stageTimes)
       implements ResultLine {
     static Second encodeMeasurements(int second, Measurements measurements) {
       var histograms = new EnumMap<Latency, String>(Latency.class);
@@ -57,7 +58,7 @@ public sealed interface ResultLine {
           counters.put(counter, measurements.getCount(counter));
         }
       }
-      return new Second(second, histograms, counters);
+      return new Second(second, histograms, counters, measurements.getStageTimes().getRows());
     }
 
     void addTo(Measurements measurements) throws DataFormatException {
@@ -68,6 +69,7 @@ public sealed interface ResultLine {
             .add(Histogram.decodeFromCompressedByteBuffer(encoded, 0));
       }
       counters.forEach(measurements::addCount);
+ if (stageTimes != null) {measurements.getStageTimes().addRows(stageTimes);}
     }
 
     private static String encodeHistogram(Histogram histogram) {

@@ -1,5 +1,7 @@
 package io.puffinwal.bench.load.result;
 
+import java.util.Comparator;
+import java.util.stream.Gatherers;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -12,21 +14,26 @@ import org.jspecify.annotations.Nullable;
 
 /** Derives a {@link Summary} from merged result files. */
 public final class SummaryCalculator {
-  private static final int WINDOW_SECONDS = 10;
+  private static final int SLOWEST_SECOND_COUNT = 5;
   private static final int MAX_MESSAGE_COUNT = 10;
 
-  private record WorstWindow(int startSecond, double p99, double p999) {}
 
   private SummaryCalculator() {}
 
   public static Summary calculateSummary(MergedResults results) {
+    return calculateSummary(results, List.of(), false);
+  }
+
+  /** Ignores the {@code phaseStartSeconds} outside the measured interval. */
+  public static Summary calculateSummary(MergedResults results, List<Integer> phaseStartSeconds, boolean includesSeconds) {
     ResultLine.RunDescription run = results.getRun();
     int seconds = run.measuredSeconds();
     Measurements measured = results.sumSeconds(0, seconds);
     Measurements total = results.sumSeconds(Integer.MIN_VALUE, Integer.MAX_VALUE);
     // A takeover near the end of the run can be ordered or replayed after the last second.
     Measurements sinceStart = results.sumSeconds(0, Integer.MAX_VALUE);
-    WorstWindow worst = findWorstWindow(results, measured);
+    WorstWindow worst = WorstWindow.findWorstWindow(results, 0, seconds);
+    List<IntervalSummary> allSeconds = summarizeIntervals(results, IntStream.range(0, seconds).boxed().toList());
     List<String> ownershipViolations = results.findOwnershipViolations();
     long ackedCount = measured.getCount(Counter.ACKED_RECORDS);
     double finalCheckSeconds = total.getPercentiles(Latency.FINAL_CHECK).max() / 1000;
@@ -54,16 +61,22 @@ public final class SummaryCalculator {
         omitIfEmpty(results.sumSeconds(Integer.MIN_VALUE, 0).getAppendPercentiles()),
         omitIfEmpty(measured.getPercentiles(Latency.UNMOVED_APPEND)),
         omitIfEmpty(measured.getPercentiles(Latency.MOVED_APPEND)),
+        omitIfEmpty(measured.getPercentiles(Latency.BULK_APPEND)),
         omitIfEmpty(measured.getPercentiles(Latency.DELIVERY)),
         omitIfEmpty(sinceStart.getPercentiles(Latency.TAKEOVER)),
         omitIfEmpty(sinceStart.getPercentiles(Latency.TAKEOVER_FIRST_APPEND)),
         omitIfEmpty(sinceStart.getPercentiles(Latency.REPLAY)),
         findMassTakeovers(results),
+        summarizeIntervals(results, phaseStartSeconds),
+        allSeconds.stream().sorted(Comparator.comparingDouble(second -> -second.latencyMs().p99())).limit(SLOWEST_SECOND_COUNT).toList(),
+        includesSeconds ? allSeconds : null,
         Fairness.calculateFairness(
             results.getLogCounts(), run.workload().path("closedLoop").asBoolean()),
         omitIfEmpty(measured.getPercentiles(Latency.SCHEDULER_DELAY)),
         divideCounts(measured.getCount(Counter.CLIENT_CPU_NANOS), ackedCount * 1000),
         divideCounts(measured.getCount(Counter.GENERATOR_CPU_NANOS), ackedCount * 1000),
+        divideCounts(measured.getCount(Counter.CLIENT_CPU_NANOS) - measured.getCount(Counter.GENERATOR_CPU_NANOS) + measured.getCount(Counter.APPEND_CALL_NANOS), ackedCount * 1000),
+        measured.getCount(Counter.CLIENT_GC_MILLIS),
         divideCounts(measured.getCount(Counter.NODE_CPU_NANOS), ackedCount * 1000),
         divideCounts(
             measured.getCount(Counter.NODE_WRITTEN_BYTES), measured.getCount(Counter.ACKED_BYTES)),
@@ -84,24 +97,13 @@ public final class SummaryCalculator {
         run.workload());
   }
 
-  /** Slides a window by one second over the unmoved logs, or over all logs if every log moved. */
-  private static WorstWindow findWorstWindow(MergedResults results, Measurements measured) {
-    Latency latency =
-        measured.getPercentiles(Latency.UNMOVED_APPEND).count() > 0
-            ? Latency.UNMOVED_APPEND
-            : Latency.MOVED_APPEND;
-    int seconds = results.getRun().measuredSeconds();
-    int windowSeconds = Math.min(WINDOW_SECONDS, seconds);
-    var worst = new WorstWindow(0, 0, 0);
-    for (int start = 0; start + windowSeconds <= seconds; start++) {
-      Percentiles window = results.sumSeconds(start, start + windowSeconds).getPercentiles(latency);
-      worst =
-          new WorstWindow(
-              window.p99() > worst.p99() ? start : worst.startSecond(),
-              Math.max(window.p99(), worst.p99()),
-              Math.max(window.p999(), worst.p999()));
-    }
-    return worst;
+  private static List<IntervalSummary> summarizeIntervals(MergedResults results, List<Integer> startSeconds) {
+    int endSecond = results.getRun().measuredSeconds();
+    return Stream.concat(Stream.of(0, endSecond), startSeconds.stream())
+        .filter(second -> second >= 0 && second <= endSecond).distinct().sorted()
+        .gather(Gatherers.windowSliding(2))
+        .map(bounds -> IntervalSummary.summarizeInterval(results, bounds.getFirst(), bounds.getLast()))
+        .toList();
   }
 
   private static List<Summary.MassTakeover> findMassTakeovers(MergedResults results) {

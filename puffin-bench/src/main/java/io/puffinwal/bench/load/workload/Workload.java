@@ -41,6 +41,8 @@ public final class Workload {
   public Truncation truncation = new Truncation();
   public Tailing tailing = new Tailing();
   public Takeovers takeovers = new Takeovers();
+  public Deploy deploy = new Deploy();
+  public Bulk bulk = new Bulk();
   public FinalCheck finalCheck = new FinalCheck();
 
   /** Record sizes drawn uniformly from {@code min} to {@code max} bytes, both inclusive. */
@@ -122,6 +124,30 @@ public final class Workload {
 
     /** From the order until the replays may start, which separates their cost from the opens'. */
     public Duration replayDelay = Duration.ZERO;
+  }
+
+  /**
+   * Replaces each process with an even index by the next one, which is idle until then. The
+   * replacements are spread evenly over {@code duration}; zero means no deploy.
+   */
+  public static final class Deploy {
+    public Duration at = Duration.ofSeconds(5);
+    public Duration duration = Duration.ZERO;
+
+    /** The processes that stop without draining or closing their writers. */
+    public double killedFraction = 0;
+
+    public Replay replay = Replay.BACKGROUND;
+  }
+
+  /** Gives the last {@code logs} logs their own record size and {@code rate} further records/s. */
+  public static final class Bulk {
+    public int logs = 0;
+    public double rate = 25;
+
+    @JsonDeserialize(using = WorkloadFile.SizeParser.class)
+    @JsonSerialize(using = WorkloadFile.SizeFormatter.class)
+    public long recordSize = 2 << 20;
   }
 
   /** The verification of retained records after the load has stopped. */

@@ -43,6 +43,23 @@ public final class WorkloadValidator {
     validateRecordSizes(workload);
     validateRateChanges(workload);
     validateTakeovers(workload);
+    validateDeploy(workload);
+    checkRange("bulk.logs", workload.bulk.logs, 0, workload.logs - 1);
+    checkRange("bulk.rate", workload.bulk.rate, 0, MAX_RATE);
+    checkRange("bulk.recordSize", (double) workload.bulk.recordSize, Workload.MIN_RECORD_BYTES, MAX_RECORD_BYTES);
+  }
+
+  private static void validateDeploy(Workload workload) {
+    Workload.Deploy deploy = workload.deploy;
+    checkRange("deploy.killedFraction", deploy.killedFraction, 0, 1);
+    if (deploy.duration.isZero()) {
+      return;
+    }
+    checkRange("deploy.at", deploy.at, Duration.ZERO, workload.duration);
+    checkRange("deploy.duration", deploy.duration, Duration.ZERO, workload.duration.minus(deploy.at));
+    if (!workload.massTakeovers.isEmpty() || workload.takeovers.rate > 0) {
+      throw new WorkloadException("deploy cannot be combined with massTakeovers or takeovers.rate");
+    }
   }
 
   private static void validateRecordSizes(Workload workload) {

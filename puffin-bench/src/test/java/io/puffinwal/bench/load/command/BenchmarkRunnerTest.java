@@ -1,5 +1,8 @@
 package io.puffinwal.bench.load.command;
 
+import io.puffinwal.bench.load.floor.EchoServer;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -99,6 +102,22 @@ class BenchmarkRunnerTest {
     assertThat(floor.at("/writeBytes").asInt()).isEqualTo(2000);
     assertThat(floor.at("/quorumMs/count").asInt()).isEqualTo(50);
     assertThat(floor.at("/peerMs")).hasSize(3);
+  }
+
+  @Test
+  void tcpBaselineSendsTheWorkloadsBytesAndNeedsTwoZones() throws IOException {
+    try (var server = new EchoServer(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))) {
+      String peer = "--peer=127.0.0.1:" + server.getAddress().getPort();
+      executeCommand(new TcpCommand(), ExitCodes.SUCCESS, List.of(peer, peer, peer, "--logs=10", "--rate=2000", "--duration=3s", "--warm-up=0s",
+          "--outage=0:1-3", "--outage=1:2-3", "--result-directory=" + directory));
+    }
+
+    JsonNode merged = executeCommand(new MergeCommand(), ExitCodes.SUCCESS, List.of(directory.toString(), "--phase-start=1,2"));
+
+    assertThat(merged.at("/totals/acked_bytes").asLong()).isEqualTo(2 * 2000 * 1024);
+    assertThat(merged.at("/phases")).extracting(phase -> phase.at("/latencyMs/count").asInt()).containsExactly(2000, 2000, 2000);
+    assertThat(merged.at("/phases/1/latencyMs/max").asDouble()).isFinite();
+    assertThat(merged.at("/phases/2/latencyMs/p50").asText()).isEqualTo("Infinity");
   }
 
   private static JsonNode runBenchmark(int expectedExitCode, String... flags) throws IOException {

@@ -161,6 +161,28 @@ class LoadProcessTest {
   }
 
   @Test
+  void deployMovesEveryLogAndContinuesItsTail() throws Exception {
+    Summary summary = runWorkload(Fault.NONE, 4, "tailing.logFraction=1", "deploy={at: 0s, duration: 1s, killedFraction: 0.5}");
+
+    assertThat(summary.takeoverFirstAppendMs().count()).isEqualTo(20);
+    assertThat(summary.replayMs().count()).isEqualTo(20);
+    assertThat(summary.totals().get("delivered_records")).isPositive();
+    assertThat(summary.failedCount()).isZero();
+    assertThat(summary.isVerified()).isTrue();
+    assertThat(driver.getLogCount()).isZero();
+  }
+
+  @Test
+  void reportsBulkRecordsSeparately() throws Exception {
+    Summary summary = runWorkload(Fault.NONE, 1, "recordSizes=[{min: 100B, max: 100B, weight: 1}]", "bulk={logs: 2, rate: 100, recordSize: 64KiB}");
+
+    assertThat(summary.latencyMs().count()).isBetween(1_800L, 2_200L);
+    assertThat(summary.bulkLatencyMs().count()).isBetween(60L, 140L);
+    assertThat(summary.totals()).containsEntry("checked_bytes", summary.latencyMs().count() * 100 + summary.bulkLatencyMs().count() * 65_536);
+    assertThat(summary.isVerified()).isTrue();
+  }
+
+  @Test
   void timesIdleTakeoverThroughItsFirstAppend() throws Exception {
     Summary summary = runWorkload(Fault.NONE, 1, "rate=0", "takeovers={rate: 10, replay: none}");
 
@@ -189,7 +211,7 @@ class LoadProcessTest {
     List<ResultWriter> writers = new ArrayList<>();
     for (int index = 0; index < processCount; index++) {
       writers.add(new ResultWriter(directory, new ResultLine.Header(run, index)));
-      var settings = new LoadProcess.Settings("test", index, 2, List.of(), false);
+      var settings = new LoadProcess.Settings("test", index, 2, null, false);
       processes.add(
           new LoadProcess(
               new RunPlan(workload, processCount), settings, driver, writers.getLast(), _ -> {}));

@@ -32,7 +32,7 @@ class WorkloadFileTest {
     WorkloadValidator.validateWorkload(workload);
 
     assertThat(workload.description).isNotBlank();
-    assertThat(new RunPlan(workload, 3)).isNotNull();
+    assertThat(new RunPlan(workload, workload.deploy.duration.isZero() ? 3 : 6)).isNotNull();
   }
 
   @Test
