@@ -3,6 +3,10 @@ logs: 40000
 rate: 1200000
 duration: 5m
 warmUp: 20s
+popularity:
+  maxRatePerLog: 3000
+truncation:
+  retention: 60s
 tailing:
   logFraction: 0.25
 takeovers:

@@ -6,5 +6,11 @@ import picocli.CommandLine.Command;
 @Command(
     name = "bench",
     description = "Generates verified load and measures latency.",
-    subcommands = {RunCommand.class, MergeCommand.class, TcpCommand.class, FloorCommand.class, EchoCommand.class})
+    subcommands = {
+      RunCommand.class,
+      MergeCommand.class,
+      TcpCommand.class,
+      FloorCommand.class,
+      EchoCommand.class
+    })
 public final class BenchCommand {}

@@ -1,8 +1,5 @@
 package io.puffinwal.bench.load.command;
 
-import io.puffinwal.bench.load.result.SummaryCalculator;
-import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.ObjectMapper;
 import io.puffinwal.bench.load.driver.LogDriver;
 import io.puffinwal.bench.load.generator.LoadProcess;
 import io.puffinwal.bench.load.generator.RunPlan;
@@ -10,6 +7,7 @@ import io.puffinwal.bench.load.result.MergedResults;
 import io.puffinwal.bench.load.result.ResultLine;
 import io.puffinwal.bench.load.result.ResultWriter;
 import io.puffinwal.bench.load.result.Summary;
+import io.puffinwal.bench.load.result.SummaryCalculator;
 import io.puffinwal.bench.load.workload.Workload;
 import io.puffinwal.bench.load.workload.WorkloadException;
 import io.puffinwal.bench.load.workload.WorkloadFile;
@@ -40,7 +38,12 @@ public final class BenchmarkRunner {
 
   /** One process's part of a run. */
   interface ProcessTask {
-    void runTask(RunPlan plan, LoadProcess.Settings settings, ResultWriter results, StartTimeSource startTimeSource) throws IOException, InterruptedException;
+    void runTask(
+        RunPlan plan,
+        LoadProcess.Settings settings,
+        ResultWriter results,
+        StartTimeSource startTimeSource)
+        throws IOException, InterruptedException;
   }
 
   interface StartTimeSource {
@@ -60,18 +63,34 @@ public final class BenchmarkRunner {
   /** Throws a usage error if the flags or the workload are invalid. */
   public BenchmarkRunner(
       CommandSpec command, RunOptions options, String driverName, DriverFactory driverFactory) {
-    this(command, options, driverName, /* hasProgress= */ true, (plan, settings, results, startTimeSource) -> {
-      try (LogDriver driver = driverFactory.connectDriver()) {
-        boolean isFirst = settings.processIndex() == options.firstProcessIndex;
-        var process = new LoadProcess(plan, settings, driver, results, isFirst ? command.commandLine().getErr()::println : _ -> {});
-        process.openLogs();
-        process.runLoad(startTimeSource.awaitStartTime());
-      }
-    });
+    this(
+        command,
+        options,
+        driverName,
+        /* hasProgress= */ true,
+        (plan, settings, results, startTimeSource) -> {
+          try (LogDriver driver = driverFactory.connectDriver()) {
+            boolean isFirst = settings.processIndex() == options.firstProcessIndex;
+            var process =
+                new LoadProcess(
+                    plan,
+                    settings,
+                    driver,
+                    results,
+                    isFirst ? command.commandLine().getErr()::println : _ -> {});
+            process.openLogs();
+            process.runLoad(startTimeSource.awaitStartTime());
+          }
+        });
   }
 
   /** {@code hasProgress} is true if {@code task} writes its results every second. */
-  BenchmarkRunner(CommandSpec command, RunOptions options, String driverName, boolean hasProgress, ProcessTask task) {
+  BenchmarkRunner(
+      CommandSpec command,
+      RunOptions options,
+      String driverName,
+      boolean hasProgress,
+      ProcessTask task) {
     this.command = command;
     this.options = options;
     this.driverName = driverName;
@@ -100,8 +119,8 @@ public final class BenchmarkRunner {
         return ExitCodes.SUCCESS;
       }
       MergedResults results = runLocalProcesses();
- Summary summary = SummaryCalculator.calculateSummary(results);
- SummaryPrinter.printSummary(summary, results, options.htmlFile, output);
+      Summary summary = SummaryCalculator.calculateSummary(results);
+      SummaryPrinter.printSummary(summary, results, options.htmlFile, output);
       int remoteProcessCount = options.getProcessCount() - options.localProcessCount;
       return summary.isVerified() && summary.unfinishedProcessCount() == remoteProcessCount
           ? ExitCodes.SUCCESS
@@ -177,11 +196,13 @@ public final class BenchmarkRunner {
     stderr.printf(
         "Measuring for %d s from %s, after %d s of warm-up%n",
         workload.duration.toSeconds(), startTime, workload.warmUp.toSeconds());
-    if (hasProgress) { progressThread =
-        Thread.ofPlatform()
-            .name("progress")
-            .daemon()
-            .start(new ProgressPrinter(resultFiles, workload, startTime, stderr));}
+    if (hasProgress) {
+      progressThread =
+          Thread.ofPlatform()
+              .name("progress")
+              .daemon()
+              .start(new ProgressPrinter(resultFiles, workload, startTime, stderr));
+    }
     return startTime;
   }
 

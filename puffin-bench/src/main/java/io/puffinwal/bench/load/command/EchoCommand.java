@@ -14,7 +14,8 @@ import picocli.CommandLine.Option;
 /** {@code bench echo}. */
 @Command(
     name = "echo",
-    description = "Answers the network probes of 'bench tcp' and 'bench floor --peer' for a limited time.")
+    description =
+        "Answers the network probes of 'bench tcp' and 'bench floor --peer' for a limited time.")
 final class EchoCommand implements Callable<Integer> {
   @Option(
       names = "--listen",

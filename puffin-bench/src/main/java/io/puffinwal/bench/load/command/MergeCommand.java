@@ -1,14 +1,14 @@
 package io.puffinwal.bench.load.command;
 
-import java.util.ArrayList;
+import io.puffinwal.bench.load.result.MergedResults;
 import io.puffinwal.bench.load.result.Summary;
 import io.puffinwal.bench.load.result.SummaryCalculator;
-import io.puffinwal.bench.load.result.MergedResults;
 import io.puffinwal.console.CommandException;
 import io.puffinwal.console.ExitCodes;
 import io.puffinwal.console.OutputOptions;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -38,7 +38,11 @@ public final class MergeCommand implements Callable<Integer> {
       description = "Writes a page that plots latency over time.")
   private @Nullable Path htmlFile;
 
-  @Option(names = "--phase-start", split = ",", paramLabel = "SECOND", description = "Reports the intervals between these seconds separately.")
+  @Option(
+      names = "--phase-start",
+      split = ",",
+      paramLabel = "SECOND",
+      description = "Reports the intervals between these seconds separately.")
   private List<Integer> phaseStartSeconds = new ArrayList<>();
 
   @Option(names = "--seconds", description = "Reports every second, with its slowest stage.")
@@ -52,11 +56,10 @@ public final class MergeCommand implements Callable<Integer> {
       if (results.isEmpty()) {
         throw new CommandException("No result file (process-N.jsonl) found in " + paths);
       }
-      Summary summary = SummaryCalculator.calculateSummary(results, phaseStartSeconds, includesSeconds);
+      Summary summary =
+          SummaryCalculator.calculateSummary(results, phaseStartSeconds, includesSeconds);
       SummaryPrinter.printSummary(summary, results, htmlFile, output);
-      return summary.isVerified()
-          ? ExitCodes.SUCCESS
-          : ExitCodes.FAILURE;
+      return summary.isVerified() ? ExitCodes.SUCCESS : ExitCodes.FAILURE;
     } catch (IOException exception) {
       throw SummaryPrinter.convertException(exception);
     }

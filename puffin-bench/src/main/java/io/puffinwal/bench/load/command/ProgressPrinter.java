@@ -43,7 +43,10 @@ final class ProgressPrinter implements Runnable {
         Thread.sleep(
             Duration.between(Instant.now(), startTime.plusSeconds(second).plus(PRINT_DELAY)));
         results.readNewLines(resultFiles);
-        output.println(formatSecond(SecondSummary.summarizeSecond(results, second)) + SummaryPrinter.formatStage(IntervalSummary.summarizeInterval(results, second, second + 1)));
+        output.println(
+            formatSecond(SecondSummary.summarizeSecond(results, second))
+                + SummaryPrinter.formatStage(
+                    IntervalSummary.summarizeInterval(results, second, second + 1)));
       }
     } catch (IOException exception) {
       output.println("Cannot show progress: " + exception.getMessage());

@@ -49,7 +49,8 @@ final class QuorumProbeOptions {
     return createSchedule((int) writeBytes, interval, warmUp, duration);
   }
 
-  static QuorumProbe.Schedule createSchedule(int writeBytes, Duration interval, Duration warmUp, Duration duration) {
+  static QuorumProbe.Schedule createSchedule(
+      int writeBytes, Duration interval, Duration warmUp, Duration duration) {
     long warmUpWriteCount = warmUp.dividedBy(interval);
     long writeCount = duration.dividedBy(interval);
     if (warmUpWriteCount + writeCount > QuorumProbe.MAX_WRITE_COUNT) {

@@ -1,12 +1,12 @@
 package io.puffinwal.bench.load.command;
 
-import java.nio.file.Files;
 import io.puffinwal.bench.load.workload.Workload;
 import io.puffinwal.bench.load.workload.WorkloadFile;
 import io.puffinwal.bench.load.workload.WorkloadValidator;
 import io.puffinwal.console.CommandException;
 import io.puffinwal.console.ExitCodes;
 import io.puffinwal.console.UnitConverters;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.DateTimeException;
 import java.time.Duration;
@@ -156,7 +156,8 @@ public final class RunOptions {
               .formatted(localProcessCount, firstProcessIndex, getProcessCount()));
     }
     if (clusterDirectory != null && !Files.exists(clusterDirectory.resolve("cluster.json"))) {
-      throw createUsageError("--cluster-directory %s has no cluster.json".formatted(clusterDirectory));
+      throw createUsageError(
+          "--cluster-directory %s has no cluster.json".formatted(clusterDirectory));
     }
     if (threadCount < 0) {
       throw createUsageError("--threads is %d; expected 1 or more".formatted(threadCount));

@@ -1,13 +1,12 @@
 package io.puffinwal.bench.load.command;
 
-import io.puffinwal.bench.load.result.IntervalSummary;
 import io.puffinwal.bench.load.result.Fairness;
 import io.puffinwal.bench.load.result.HtmlReport;
+import io.puffinwal.bench.load.result.IntervalSummary;
 import io.puffinwal.bench.load.result.MergedResults;
 import io.puffinwal.bench.load.result.Percentiles;
 import io.puffinwal.bench.load.result.SecondSummary;
 import io.puffinwal.bench.load.result.Summary;
-import io.puffinwal.bench.load.result.SummaryCalculator;
 import io.puffinwal.console.CommandException;
 import io.puffinwal.console.OutputOptions;
 import io.puffinwal.console.Table;
@@ -21,7 +20,8 @@ import org.jspecify.annotations.Nullable;
 final class SummaryPrinter {
   private SummaryPrinter() {}
 
-  static void printSummary(Summary summary, MergedResults results, @Nullable Path htmlFile, OutputOptions output)
+  static void printSummary(
+      Summary summary, MergedResults results, @Nullable Path htmlFile, OutputOptions output)
       throws IOException {
     output.printResult(
         summary, () -> createLatencyTable(summary) + "\n" + createFigureTable(summary));
@@ -83,7 +83,11 @@ final class SummaryPrinter {
   }
 
   private static void addInterval(Table table, IntervalSummary interval) {
-    addPercentiles(table, "  %d to %d s%s".formatted(interval.startSecond(), interval.endSecond(), formatStage(interval)), interval.latencyMs());
+    addPercentiles(
+        table,
+        "  %d to %d s%s"
+            .formatted(interval.startSecond(), interval.endSecond(), formatStage(interval)),
+        interval.latencyMs());
   }
 
   static String formatStage(IntervalSummary interval) {
@@ -116,11 +120,17 @@ final class SummaryPrinter {
         "%s ms, from second %d"
             .formatted(summary.worstWindowP99Ms(), summary.worstWindowStartSecond()));
     IntervalSummary slowest = summary.slowestSeconds().getFirst();
-    table.addRow("Worst 1 s p99", "%s ms, in second %d%s".formatted(slowest.latencyMs().p99(), slowest.startSecond(), formatStage(slowest)));
-    addFigure(table, "Client CPU",
+    table.addRow(
+        "Worst 1 s p99",
+        "%s ms, in second %d%s"
+            .formatted(slowest.latencyMs().p99(), slowest.startSecond(), formatStage(slowest)));
+    addFigure(
+        table,
+        "Client CPU",
         summary.clientCpuMicrosPerRecord(),
         "us per record, generator included");
-    addFigure(table, "  without the generator", summary.libraryCpuMicrosPerRecord(), "us per record");
+    addFigure(
+        table, "  without the generator", summary.libraryCpuMicrosPerRecord(), "us per record");
     addFigure(table, "Node CPU", summary.nodeCpuMicrosPerRecord(), "us per record, all nodes");
     addFigure(
         table,

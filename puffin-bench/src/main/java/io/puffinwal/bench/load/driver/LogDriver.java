@@ -1,8 +1,8 @@
 package io.puffinwal.bench.load.driver;
 
-import java.util.List;
 import io.puffinwal.client.AppendLatencyBucket;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /**

@@ -3,12 +3,15 @@ package io.puffinwal.bench.load.driver;
 import io.puffinwal.client.AppendCallback;
 import io.puffinwal.client.AppendRejectedException;
 import io.puffinwal.client.PuffinException;
-import org.jspecify.annotations.Nullable;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** An open writer. The generator calls it from one thread at a time. */
 public interface LogOwner {
-  /** Receives the outcome of one append, exactly once. It is the Puffin WAL client's callback too, because an adapter would be an allocation per record. */
+  /**
+   * Receives the outcome of one append, exactly once. It is the Puffin WAL client's callback too,
+   * because an adapter would be an allocation per record.
+   */
   interface AppendListener extends AppendCallback {
     void onCommitted(long sequence);
 

@@ -59,8 +59,8 @@ public final class PuffinDriver implements LogDriver {
 
   @Override
   public List<AppendLatencyBucket> getAppendLatencyBuckets() {
- return client.getAppendLatencyBuckets();
-}
+    return client.getAppendLatencyBuckets();
+  }
 
   @Override
   public void close() {
@@ -115,11 +115,7 @@ public final class PuffinDriver implements LogDriver {
     public void appendRecord(byte[] payload, int length, AppendListener listener)
         throws AppendRefusedException {
       try {
-        writer.appendRecord(
-            payload,
-            0,
-            length,
-listener);
+        writer.appendRecord(payload, 0, length, listener);
       } catch (BackpressureException refusal) {
         throw new AppendRefusedException(String.valueOf(refusal.getMessage()));
       } catch (AppendRejectedException rejection) {

@@ -11,7 +11,9 @@ import java.nio.channels.SocketChannel;
 import java.util.SplittableRandom;
 
 /**
- * A blocking connection to an {@link EchoServer}. Each request starts with two big-endian ints: the number of bytes that follow, and the size of its response. One thread may send while another receives.
+ * A blocking connection to an {@link EchoServer}. Each request starts with two big-endian ints: the
+ * number of bytes that follow, and the size of its response. One thread may send while another
+ * receives.
  */
 final class EchoConnection implements Closeable {
   static final int HEADER_BYTES = 2 * Integer.BYTES;
@@ -22,7 +24,8 @@ final class EchoConnection implements Closeable {
   private final ByteBuffer request;
   private final ByteBuffer response;
 
-  EchoConnection(InetSocketAddress peer, int maxRequestBytes, int maxResponseBytes) throws IOException {
+  EchoConnection(InetSocketAddress peer, int maxRequestBytes, int maxResponseBytes)
+      throws IOException {
     checkMessageSize(Math.max(maxRequestBytes, maxResponseBytes));
     // A tunnel may compress what it carries.
     byte[] content = new byte[HEADER_BYTES + maxRequestBytes];
@@ -46,11 +49,13 @@ final class EchoConnection implements Closeable {
 
   static void checkMessageSize(int byteCount) throws IOException {
     if (byteCount < 1 || byteCount > MAX_MESSAGE_BYTES) {
-      throw new IOException("A message has %d bytes; expected 1 to %d".formatted(byteCount, MAX_MESSAGE_BYTES));
+      throw new IOException(
+          "A message has %d bytes; expected 1 to %d".formatted(byteCount, MAX_MESSAGE_BYTES));
     }
   }
 
-  static void readFully(SocketChannel channel, ByteBuffer buffer, int byteCount) throws IOException {
+  static void readFully(SocketChannel channel, ByteBuffer buffer, int byteCount)
+      throws IOException {
     buffer.clear().limit(byteCount);
     while (buffer.hasRemaining()) {
       if (channel.read(buffer) < 0) {
@@ -60,7 +65,12 @@ final class EchoConnection implements Closeable {
   }
 
   void sendRequest(int requestBytes, int responseBytes) throws IOException {
-    channel.write(request.clear().putInt(0, requestBytes).putInt(Integer.BYTES, responseBytes).limit(HEADER_BYTES + requestBytes));
+    channel.write(
+        request
+            .clear()
+            .putInt(0, requestBytes)
+            .putInt(Integer.BYTES, responseBytes)
+            .limit(HEADER_BYTES + requestBytes));
   }
 
   void receiveResponse(int responseBytes) throws IOException {

@@ -1,18 +1,18 @@
 package io.puffinwal.bench.load.floor;
 
-import java.time.Instant;
-import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import io.puffinwal.bench.load.result.Measurements;
 import io.puffinwal.bench.load.result.Percentiles;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntToLongFunction;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.HdrHistogram.Histogram;
 import org.jspecify.annotations.Nullable;
 
@@ -60,7 +60,7 @@ public final class QuorumProbe {
   private long startNanoTime;
 
   private QuorumProbe(Schedule schedule, MessageSizes sizes) {
- this.sizes = sizes;
+    this.sizes = sizes;
     this.schedule = schedule;
     intervalNanos = schedule.interval().toNanos();
     totalWriteCount = schedule.warmUpWriteCount() + schedule.writeCount();
@@ -75,7 +75,11 @@ public final class QuorumProbe {
   }
 
   /** Returns the latency of every write, the first of which is due at {@code firstWriteTime}. */
-  static long[] measureQuorumMicros(List<InetSocketAddress> addresses, Schedule schedule, MessageSizes sizes, Instant firstWriteTime)
+  static long[] measureQuorumMicros(
+      List<InetSocketAddress> addresses,
+      Schedule schedule,
+      MessageSizes sizes,
+      Instant firstWriteTime)
       throws IOException, InterruptedException {
     var probe = new QuorumProbe(schedule, sizes);
     probe.runWrites(addresses, () -> firstWriteTime);
@@ -89,7 +93,8 @@ public final class QuorumProbe {
       for (InetSocketAddress address : addresses) {
         peers.add(new Peer(peers.size(), address));
       }
-      startNanoTime = Duration.between(Instant.now(), firstWriteTime.get()).toNanos() + System.nanoTime();
+      startNanoTime =
+          Duration.between(Instant.now(), firstWriteTime.get()).toNanos() + System.nanoTime();
       for (Peer peer : peers) {
         receivers.add(Thread.ofPlatform().daemon().start(peer::receiveResponses));
         Thread.ofPlatform().daemon().start(peer::sendRequests);
@@ -161,7 +166,7 @@ public final class QuorumProbe {
     volatile @Nullable IOException failure;
 
     Peer(int peerIndex, InetSocketAddress address) throws IOException {
- this.peerIndex = peerIndex;
+      this.peerIndex = peerIndex;
       this.address = address;
       Arrays.fill(latencyMicros, Measurements.INFINITE_MICROS);
       int maxRequestBytes = 0;
@@ -180,7 +185,9 @@ public final class QuorumProbe {
             LockSupport.parkNanos(getScheduledNanoTime(index) - System.nanoTime());
           }
           int requestBytes = sizes.getRequestBytes(peerIndex, index);
- if (requestBytes > 0) {connection.sendRequest(requestBytes, sizes.getResponseBytes(peerIndex, index));}
+          if (requestBytes > 0) {
+            connection.sendRequest(requestBytes, sizes.getResponseBytes(peerIndex, index));
+          }
         }
       } catch (IOException exception) {
         failure = exception;
@@ -190,8 +197,10 @@ public final class QuorumProbe {
     void receiveResponses() {
       try {
         for (int index = 0; index < totalWriteCount; index++) {
-          if (sizes.getRequestBytes(peerIndex, index) == 0) {continue;}
- connection.receiveResponse(sizes.getResponseBytes(peerIndex, index));
+          if (sizes.getRequestBytes(peerIndex, index) == 0) {
+            continue;
+          }
+          connection.receiveResponse(sizes.getResponseBytes(peerIndex, index));
           latencyMicros[index] =
               Math.ceilDiv(System.nanoTime() - getScheduledNanoTime(index), 1000);
         }

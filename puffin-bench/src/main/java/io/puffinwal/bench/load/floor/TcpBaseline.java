@@ -7,7 +7,6 @@ import io.puffinwal.bench.load.result.MeasurementBuffer;
 import io.puffinwal.bench.load.result.Measurements;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 
@@ -29,7 +28,11 @@ public final class TcpBaseline implements QuorumProbe.MessageSizes {
   private final int[] downZoneMasks;
 
   /** Ignores {@code schedule.writeBytes()}. */
-  public TcpBaseline(TrafficPlan traffic, QuorumProbe.Schedule schedule, int localZoneIndex, List<Outage> outages) {
+  public TcpBaseline(
+      TrafficPlan traffic,
+      QuorumProbe.Schedule schedule,
+      int localZoneIndex,
+      List<Outage> outages) {
     this.traffic = traffic;
     this.schedule = schedule;
     this.localZoneIndex = localZoneIndex;
@@ -60,13 +63,19 @@ public final class TcpBaseline implements QuorumProbe.MessageSizes {
   }
 
   /** Records each write's latency once for every record that it stands for. */
-  public void measureWrites(List<InetSocketAddress> peers, Instant startTime, MeasurementBuffer buffer)
+  public void measureWrites(
+      List<InetSocketAddress> peers, Instant startTime, MeasurementBuffer buffer)
       throws IOException, InterruptedException {
-    long[] latencyMicros = QuorumProbe.measureQuorumMicros(peers, schedule, this, startTime.plusNanos(getTimeNanos(0)));
+    long[] latencyMicros =
+        QuorumProbe.measureQuorumMicros(
+            peers, schedule, this, startTime.plusNanos(getTimeNanos(0)));
     double recordFraction = 0.5;
     for (int index = 0; index < latencyMicros.length; index++) {
       long timeNanos = getTimeNanos(index);
-      recordFraction += requestBytes[index] == 0 ? 0 : traffic.getTraffic(timeNanos).appendedRecords() * getIntervalSeconds();
+      recordFraction +=
+          requestBytes[index] == 0
+              ? 0
+              : traffic.getTraffic(timeNanos).appendedRecords() * getIntervalSeconds();
       int recordCount = (int) recordFraction;
       recordFraction -= recordCount;
       buffer.recordMicros(Latency.UNMOVED_APPEND, timeNanos, latencyMicros[index], recordCount);

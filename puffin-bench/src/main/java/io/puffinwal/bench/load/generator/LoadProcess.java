@@ -1,9 +1,5 @@
 package io.puffinwal.bench.load.generator;
 
-import java.nio.file.Path;
-import org.jspecify.annotations.Nullable;
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import io.puffinwal.bench.load.driver.LogDriver;
 import io.puffinwal.bench.load.driver.LogOwner;
 import io.puffinwal.bench.load.result.Counter;
@@ -12,6 +8,7 @@ import io.puffinwal.bench.load.result.ResultLine;
 import io.puffinwal.bench.load.result.ResultWriter;
 import io.puffinwal.bench.load.workload.Workload;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -19,13 +16,16 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** One process's part of a run: {@link #openLogs}, then {@link #runLoad}. Not thread-safe. */
 public final class LoadProcess {
@@ -46,10 +46,15 @@ public final class LoadProcess {
    * How this process takes part in the run.
    *
    * @param threadCount generator threads, or 0 to choose by rate
-   * @param clusterDirectory that of a local cluster whose CPU time and disk writes this process reports
+   * @param clusterDirectory that of a local cluster whose CPU time and disk writes this process
+   *     reports
    */
   public record Settings(
-      String runId, int processIndex, int threadCount, @Nullable Path clusterDirectory, boolean keepLogs) {}
+      String runId,
+      int processIndex,
+      int threadCount,
+      @Nullable Path clusterDirectory,
+      boolean keepLogs) {}
 
   private final RunPlan plan;
   private final Workload workload;
@@ -139,7 +144,7 @@ public final class LoadProcess {
         finishLogs(
             context,
             generators.stream().flatMap(generator -> generator.getFinalLogs().stream()).toList(),
-List.copyOf(readers));
+            List.copyOf(readers));
       }
     } finally {
       readers.forEach(TailingReader::stopReading);
@@ -188,7 +193,8 @@ List.copyOf(readers));
         generators.stream().map(generator -> new FutureTask<Void>(generator, null)).toList();
     Thread.Builder builder = Thread.ofPlatform().name("generator-", 0).daemon();
     var sampler =
-        new ResourceSampler(tasks.stream().map(builder::start).toList(), driver, settings.clusterDirectory());
+        new ResourceSampler(
+            tasks.stream().map(builder::start).toList(), driver, settings.clusterDirectory());
     // By the start of the warm-up, the other processes have created their logs.
     context.clock().sleepUntil(-workload.warmUp.toNanos());
     boolean isTailing = false;
@@ -222,16 +228,22 @@ List.copyOf(readers));
   /** A process that joins during the run tails from each log's current end. */
   private void startReaders(RunContext context, Queue<TailingReader> readers) {
     int process = settings.processIndex();
-    for (int logIndex : IntStream.range(0, workload.logs).filter(log -> plan.isTailedBy(log, process)).toArray()) {
+    for (int logIndex :
+        IntStream.range(0, workload.logs).filter(log -> plan.isTailedBy(log, process)).toArray()) {
       CompletableFuture<Long> startSequence =
           plan.getActivationNanos(process) == Long.MIN_VALUE
               ? CompletableFuture.completedFuture(0L)
-              : driver.getRange(context.getLogName(logIndex)).thenApply(LogDriver.SequenceRange::endExclusive);
-      var _ = startSequence.thenAccept(sequence -> readers.add(new TailingReader(context, logIndex, sequence)))
-          .exceptionally(cause -> {
-            context.reportFailure(Counter.UNVERIFIED_LOGS, "tailing", logIndex, cause);
-            return null;
-          });
+              : driver
+                  .getRange(context.getLogName(logIndex))
+                  .thenApply(LogDriver.SequenceRange::endExclusive);
+      var _ =
+          startSequence
+              .thenAccept(sequence -> readers.add(new TailingReader(context, logIndex, sequence)))
+              .exceptionally(
+                  cause -> {
+                    context.reportFailure(Counter.UNVERIFIED_LOGS, "tailing", logIndex, cause);
+                    return null;
+                  });
     }
   }
 

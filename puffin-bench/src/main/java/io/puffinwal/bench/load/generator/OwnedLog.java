@@ -1,13 +1,12 @@
 package io.puffinwal.bench.load.generator;
 
-import java.util.Objects;
-import io.puffinwal.bench.load.result.Latency;
 import io.puffinwal.bench.load.driver.AppendRefusedException;
-import io.puffinwal.bench.load.driver.LogOwner;
 import io.puffinwal.bench.load.result.Counter;
+import io.puffinwal.bench.load.result.Latency;
 import io.puffinwal.bench.load.result.ResultLine.LogCount;
 import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
 import java.time.Duration;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,7 +55,9 @@ final class OwnedLog {
     if (isBulk) {
       return thread.bulkRecords;
     }
-    return isMoved && thread.run.plan().countsAsMoved(logIndex, scheduledNanos) ? thread.movedRecords : thread.unmovedRecords;
+    return isMoved && thread.run.plan().countsAsMoved(logIndex, scheduledNanos)
+        ? thread.movedRecords
+        : thread.unmovedRecords;
   }
 
   private void recordFailed(long scheduledNanos, Counter cause) {
@@ -240,14 +241,20 @@ final class OwnedLog {
   }
 
   private void recordSample(long scheduledNanos, long callNanos, boolean wasQueued) {
-    thread.buffer.addCount(Counter.APPEND_CALL_NANOS, callNanos, (thread.getNanos() - callNanos) * SAMPLING_PERIOD);
+    thread.buffer.addCount(
+        Counter.APPEND_CALL_NANOS, callNanos, (thread.getNanos() - callNanos) * SAMPLING_PERIOD);
     if (getAccounting(scheduledNanos).equals(thread.unmovedRecords)) {
-      thread.buffer.recordLatency(Latency.GENERATOR_WAIT, scheduledNanos, wasQueued ? scheduledNanos : callNanos);
-      thread.buffer.recordLatency(Latency.WINDOW_WAIT, scheduledNanos, wasQueued ? callNanos : scheduledNanos);
+      thread.buffer.recordLatency(
+          Latency.GENERATOR_WAIT, scheduledNanos, wasQueued ? scheduledNanos : callNanos);
+      thread.buffer.recordLatency(
+          Latency.WINDOW_WAIT, scheduledNanos, wasQueued ? callNanos : scheduledNanos);
     }
   }
 
-  /** A session is replaced only when it has nothing in flight, so {@code append} is the current one's. */
+  /**
+   * A session is replaced only when it has nothing in flight, so {@code append} is the current
+   * one's.
+   */
   void handleCompletion(PendingAppends.Entry append) {
     WriterSession current = Objects.requireNonNull(session);
     current.inFlightCount--;
@@ -270,7 +277,8 @@ final class OwnedLog {
     if (append.scheduledNanos == UNMEASURED) {
       unmeasuredInFlightCount--;
     } else {
-      getAccounting(append.scheduledNanos).recordAcknowledged(append.scheduledNanos, append.ackedNanos, append.length);
+      getAccounting(append.scheduledNanos)
+          .recordAcknowledged(append.scheduledNanos, append.ackedNanos, append.length);
       ackedCount += isInMeasuredInterval(append.ackedNanos) ? 1 : 0;
     }
     if (takeover != null) {

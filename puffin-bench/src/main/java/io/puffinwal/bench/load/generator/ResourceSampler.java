@@ -1,24 +1,24 @@
 package io.puffinwal.bench.load.generator;
 
-import java.util.Set;
-import java.util.HashSet;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
-import io.puffinwal.bench.load.driver.LogDriver;
-import io.puffinwal.bench.load.result.StageTimes;
-import io.puffinwal.client.AppendLatencyBucket;
-import org.jspecify.annotations.Nullable;
 import com.sun.management.OperatingSystemMXBean;
+import io.puffinwal.bench.load.driver.LogDriver;
 import io.puffinwal.bench.load.result.Counter;
 import io.puffinwal.bench.load.result.MeasurementBuffer;
+import io.puffinwal.bench.load.result.StageTimes;
+import io.puffinwal.client.AppendLatencyBucket;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** Turns cumulative CPU, disk and stage counters into per-second increments. Not thread-safe. */
 final class ResourceSampler {
@@ -43,7 +43,8 @@ final class ResourceSampler {
   private final @Nullable Path clusterDirectory;
   private List<AppendLatencyBucket> previousBuckets = List.of();
 
-  ResourceSampler(List<Thread> generatorThreads, LogDriver driver, @Nullable Path clusterDirectory) {
+  ResourceSampler(
+      List<Thread> generatorThreads, LogDriver driver, @Nullable Path clusterDirectory) {
     this.driver = driver;
     this.clusterDirectory = clusterDirectory;
     for (var collector : ManagementFactory.getGarbageCollectorMXBeans()) {
@@ -67,9 +68,9 @@ final class ResourceSampler {
     for (JsonNode node : json.readTree(directory.resolve("cluster.json").toFile()).path("nodes")) {
       long pid = node.path("pid").asLong();
       if (nodePids.add(pid)) {
-      sources.add(new Source(Counter.NODE_CPU_NANOS, () -> readCpuNanos(pid)));
-      sources.add(new Source(Counter.NODE_WRITTEN_BYTES, () -> readWrittenBytes(pid)));
-}
+        sources.add(new Source(Counter.NODE_CPU_NANOS, () -> readCpuNanos(pid)));
+        sources.add(new Source(Counter.NODE_WRITTEN_BYTES, () -> readWrittenBytes(pid)));
+      }
     }
   }
 

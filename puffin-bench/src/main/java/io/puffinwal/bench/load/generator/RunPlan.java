@@ -40,9 +40,16 @@ public final class RunPlan {
     random = new Random(workload.seed);
     rates = LogRates.calculateRates(workload);
     if (hasDeploy() && processCount % 2 != 0) {
-      throw new WorkloadException("deploy needs an even process count, but it is %d; use --processes or --process-count".formatted(processCount));
+      throw new WorkloadException(
+          "deploy needs an even process count, but it is %d; use --processes or --process-count"
+              .formatted(processCount));
     }
-    liveProcesses = new ArrayList<>(IntStream.range(0, processCount).filter(process -> !isReplacement(process)).boxed().toList());
+    liveProcesses =
+        new ArrayList<>(
+            IntStream.range(0, processCount)
+                .filter(process -> !isReplacement(process))
+                .boxed()
+                .toList());
     processLossNanos = new long[processCount];
     Arrays.fill(processLossNanos, Long.MAX_VALUE);
     earliestMoveNanos = new long[workload.logs];
@@ -74,13 +81,24 @@ public final class RunPlan {
     for (int step = 0; step < stepCount; step++) {
       int process = liveProcesses.get(step);
       long releaseNanos = deploy.at.toNanos() + deploy.duration.toNanos() / stepCount * step;
-      boolean isKilled = Math.round((step + 1) * deploy.killedFraction) > Math.round(step * deploy.killedFraction);
+      boolean isKilled =
+          Math.round((step + 1) * deploy.killedFraction) > Math.round(step * deploy.killedFraction);
       Move.Kind kind = isKilled ? Move.Kind.FORCED : Move.Kind.GRACEFUL;
       long openNanos = releaseNanos + (isKilled ? 0 : workload.takeovers.handoverDelay.toNanos());
       processLossNanos[process] = releaseNanos;
       for (int logIndex = 0; logIndex < workload.logs; logIndex++) {
         if (initialOwners[logIndex] == process) {
-          moves.add(new Move(logIndex, process, process + 1, kind, releaseNanos, openNanos, 0, deploy.replay, openNanos));
+          moves.add(
+              new Move(
+                  logIndex,
+                  process,
+                  process + 1,
+                  kind,
+                  releaseNanos,
+                  openNanos,
+                  0,
+                  deploy.replay,
+                  openNanos));
           movedLogs.set(logIndex);
         }
       }
@@ -239,7 +257,10 @@ public final class RunPlan {
     return isReplacement(process) ? processLossNanos[process - 1] : Long.MIN_VALUE;
   }
 
-  /** Returns when the process stops because its zone is lost or it is replaced, or {@code Long.MAX_VALUE}. */
+  /**
+   * Returns when the process stops because its zone is lost or it is replaced, or {@code
+   * Long.MAX_VALUE}.
+   */
   long getLossNanos(int process) {
     return processLossNanos[process];
   }
@@ -249,8 +270,8 @@ public final class RunPlan {
   }
 
   /**
-   * Returns true if a record of a moved log counts as moved. A deploy moves every log, so there only
-   * the records from 1 s before the log's handover until 2 s after it do.
+   * Returns true if a record of a moved log counts as moved. A deploy moves every log, so there
+   * only the records from 1 s before the log's handover until 2 s after it do.
    */
   boolean countsAsMoved(int logIndex, long scheduledNanos) {
     if (!hasDeploy()) {

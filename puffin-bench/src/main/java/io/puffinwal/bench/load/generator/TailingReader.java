@@ -29,7 +29,7 @@ final class TailingReader {
             .driver()
             .followLog(
                 context.getLogName(logIndex),
-startSequence,
+                startSequence,
                 verifier.createSink((_, record) -> recordDelivery(context, record)));
   }
 

@@ -34,14 +34,17 @@ final class ThreadContext {
     unmovedRecords = new RecordAccounting(Latency.UNMOVED_APPEND, buffer);
     movedRecords = new RecordAccounting(Latency.MOVED_APPEND, buffer);
     bulkRecords = new RecordAccounting(Latency.BULK_APPEND, buffer);
- pendingAppends = new PendingAppends(run.clock(), loop);
+    pendingAppends = new PendingAppends(run.clock(), loop);
     endNanos = workload.duration.toNanos();
     shedTimeoutNanos = workload.shedTimeout.toNanos();
     sizeRanges = workload.recordSizes.toArray(SizeRange[]::new);
     sizeSampler =
         new WeightedSampler(workload.recordSizes.stream().mapToDouble(SizeRange::weight).toArray());
     long maxBytes = workload.recordSizes.stream().mapToLong(SizeRange::max).max().orElseThrow();
-    payload = new byte[(int) Math.max(maxBytes, workload.bulk.logs > 0 ? workload.bulk.recordSize : 0) + PayloadCodec.PADDING_BYTES];
+    payload =
+        new byte
+            [(int) Math.max(maxBytes, workload.bulk.logs > 0 ? workload.bulk.recordSize : 0)
+                + PayloadCodec.PADDING_BYTES];
   }
 
   long getNanos() {

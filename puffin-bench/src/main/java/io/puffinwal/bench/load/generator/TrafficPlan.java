@@ -14,8 +14,10 @@ public final class TrafficPlan {
     private static final Traffic NONE = new Traffic(0, 0, 0);
 
     private Traffic addMultiple(Traffic other, double factor) {
-      return new Traffic(appendedRecords + factor * other.appendedRecords,
-          appendedBytes + factor * other.appendedBytes, tailedBytes + factor * other.tailedBytes);
+      return new Traffic(
+          appendedRecords + factor * other.appendedRecords,
+          appendedBytes + factor * other.appendedBytes,
+          tailedBytes + factor * other.tailedBytes);
     }
   }
 
@@ -37,7 +39,10 @@ public final class TrafficPlan {
     }
     for (Move move : plan.getMoves()) {
       int sign = (move.toProcess() == process ? 1 : 0) - (move.fromProcess() == process ? 1 : 0);
-      addChange(move.releaseNanos(), new Traffic(plan.getRate(move.logIndex()), byteRates[move.logIndex()], 0), sign);
+      addChange(
+          move.releaseNanos(),
+          new Traffic(plan.getRate(move.logIndex()), byteRates[move.logIndex()], 0),
+          sign);
     }
     Traffic sum = Traffic.NONE;
     for (Map.Entry<Long, Traffic> entry : trafficByStartNanos.entrySet()) {
@@ -52,16 +57,24 @@ public final class TrafficPlan {
   }
 
   private void addChange(long timeNanos, Traffic traffic, int sign) {
-    trafficByStartNanos.put(timeNanos, trafficByStartNanos.getOrDefault(timeNanos, Traffic.NONE).addMultiple(traffic, sign));
+    trafficByStartNanos.put(
+        timeNanos,
+        trafficByStartNanos.getOrDefault(timeNanos, Traffic.NONE).addMultiple(traffic, sign));
   }
 
   private static double[] computeByteRates(RunPlan plan) {
     Workload workload = plan.getWorkload();
     double meanRecordBytes =
-        workload.recordSizes.stream().mapToDouble(range -> (range.min() + range.max()) / 2.0 * range.weight()).sum()
+        workload.recordSizes.stream()
+                .mapToDouble(range -> (range.min() + range.max()) / 2.0 * range.weight())
+                .sum()
             / workload.recordSizes.stream().mapToDouble(Workload.SizeRange::weight).sum();
     double[] rates = new double[workload.logs];
-    Arrays.setAll(rates, log -> plan.getRate(log) * (plan.isBulk(log) ? (double) workload.bulk.recordSize : meanRecordBytes));
+    Arrays.setAll(
+        rates,
+        log ->
+            plan.getRate(log)
+                * (plan.isBulk(log) ? (double) workload.bulk.recordSize : meanRecordBytes));
     return rates;
   }
 }

@@ -17,25 +17,37 @@ import org.jspecify.annotations.Nullable;
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)
 public record IntervalSummary(
-    int startSecond, int endSecond, Percentiles latencyMs, double worstWindowP99Ms,
-    Map<String, Double> stagesMs, @Nullable String slowestStage) {
+    int startSecond,
+    int endSecond,
+    Percentiles latencyMs,
+    double worstWindowP99Ms,
+    Map<String, Double> stagesMs,
+    @Nullable String slowestStage) {
   private static final String WINDOW_STAGE = "window";
 
-  public static IntervalSummary summarizeInterval(MergedResults results, int startSecond, int endSecond) {
+  public static IntervalSummary summarizeInterval(
+      MergedResults results, int startSecond, int endSecond) {
     Measurements measurements = results.sumSeconds(startSecond, endSecond);
     Map<String, Double> stages = new LinkedHashMap<>();
-    measurements.getStageTimes().computeMillisAtP99()
+    measurements
+        .getStageTimes()
+        .computeMillisAtP99()
         .forEach((stage, millis) -> stages.put(stage.name().toLowerCase(Locale.ROOT), millis));
     String slowestStage = null;
     if (!stages.isEmpty()) {
       stages.put("generator", measurements.getPercentiles(Latency.GENERATOR_WAIT).p99());
       var slowest = Collections.max(stages.entrySet(), Map.Entry.comparingByValue());
       double windowMillis = measurements.getPercentiles(Latency.WINDOW_WAIT).p99();
-      slowestStage = (windowMillis > slowest.getValue() ? WINDOW_STAGE + "+" : "") + slowest.getKey();
+      slowestStage =
+          (windowMillis > slowest.getValue() ? WINDOW_STAGE + "+" : "") + slowest.getKey();
       stages.put(WINDOW_STAGE, windowMillis);
     }
-    return new IntervalSummary(startSecond, endSecond,
+    return new IntervalSummary(
+        startSecond,
+        endSecond,
         measurements.getPercentiles(measurements.selectMainLatency()),
-        WorstWindow.findWorstWindow(results, startSecond, endSecond).p99(), stages, slowestStage);
+        WorstWindow.findWorstWindow(results, startSecond, endSecond).p99(),
+        stages,
+        slowestStage);
   }
 }

@@ -23,7 +23,9 @@ public final class Measurements {
   }
 
   Latency selectMainLatency() {
-    return getHistogram(Latency.UNMOVED_APPEND).getTotalCount() > 0 ? Latency.UNMOVED_APPEND : Latency.MOVED_APPEND;
+    return getHistogram(Latency.UNMOVED_APPEND).getTotalCount() > 0
+        ? Latency.UNMOVED_APPEND
+        : Latency.MOVED_APPEND;
   }
 
   Map<Latency, Histogram> getHistograms() {

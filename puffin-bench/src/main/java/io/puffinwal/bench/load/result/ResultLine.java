@@ -1,6 +1,5 @@
 package io.puffinwal.bench.load.result;
 
-import org.jspecify.annotations.Nullable;
 import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
@@ -13,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.zip.DataFormatException;
 import org.HdrHistogram.Histogram;
+import org.jspecify.annotations.Nullable;
 
 /** One JSON line of a process's result file. Every prefix of a file is a valid partial result. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "type")
@@ -43,9 +43,14 @@ public sealed interface ResultLine {
 
   /**
    * Measurements to add to those of {@code second}, which is negative during the warm-up.
-   * Histograms are in HdrHistogram's compressed encoding, in Base64. {@code stageTimes} holds the rows of {@link StageTimes}.
+   * Histograms are in HdrHistogram's compressed encoding, in Base64. {@code stageTimes} holds the
+   * rows of {@link StageTimes}.
    */
-  record Second(int second, Map<Latency, String> histograms, Map<Counter, Long> counters, @Nullable Map<Integer, long[]> stageTimes)
+  record Second(
+      int second,
+      Map<Latency, String> histograms,
+      Map<Counter, Long> counters,
+      @Nullable Map<Integer, long[]> stageTimes)
       implements ResultLine {
     static Second encodeMeasurements(int second, Measurements measurements) {
       var histograms = new EnumMap<Latency, String>(Latency.class);
@@ -69,7 +74,9 @@ public sealed interface ResultLine {
             .add(Histogram.decodeFromCompressedByteBuffer(encoded, 0));
       }
       counters.forEach(measurements::addCount);
- if (stageTimes != null) {measurements.getStageTimes().addRows(stageTimes);}
+      if (stageTimes != null) {
+        measurements.getStageTimes().addRows(stageTimes);
+      }
     }
 
     private static String encodeHistogram(Histogram histogram) {

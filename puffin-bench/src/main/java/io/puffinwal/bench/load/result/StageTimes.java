@@ -8,7 +8,9 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 
-/** The stage durations that clients measured in one interval, by append latency. Not thread-safe. */
+/**
+ * The stage durations that clients measured in one interval, by append latency. Not thread-safe.
+ */
 public final class StageTimes {
   private static final List<AppendStage> STAGES = List.of(AppendStage.values());
 
@@ -16,7 +18,8 @@ public final class StageTimes {
   private final NavigableMap<Integer, long[]> rows = new TreeMap<>();
 
   /** Returns the appends between two snapshots of one client. {@code earlier} may be empty. */
-  public static StageTimes subtractSnapshots(List<AppendLatencyBucket> later, List<AppendLatencyBucket> earlier) {
+  public static StageTimes subtractSnapshots(
+      List<AppendLatencyBucket> later, List<AppendLatencyBucket> earlier) {
     var times = new StageTimes();
     times.addSnapshot(later, 1);
     times.addSnapshot(earlier, -1);

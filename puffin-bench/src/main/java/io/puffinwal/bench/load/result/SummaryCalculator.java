@@ -1,13 +1,13 @@
 package io.puffinwal.bench.load.result;
 
-import java.util.Comparator;
-import java.util.stream.Gatherers;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -17,7 +17,6 @@ public final class SummaryCalculator {
   private static final int SLOWEST_SECOND_COUNT = 5;
   private static final int MAX_MESSAGE_COUNT = 10;
 
-
   private SummaryCalculator() {}
 
   public static Summary calculateSummary(MergedResults results) {
@@ -25,7 +24,8 @@ public final class SummaryCalculator {
   }
 
   /** Ignores the {@code phaseStartSeconds} outside the measured interval. */
-  public static Summary calculateSummary(MergedResults results, List<Integer> phaseStartSeconds, boolean includesSeconds) {
+  public static Summary calculateSummary(
+      MergedResults results, List<Integer> phaseStartSeconds, boolean includesSeconds) {
     ResultLine.RunDescription run = results.getRun();
     int seconds = run.measuredSeconds();
     Measurements measured = results.sumSeconds(0, seconds);
@@ -33,7 +33,8 @@ public final class SummaryCalculator {
     // A takeover near the end of the run can be ordered or replayed after the last second.
     Measurements sinceStart = results.sumSeconds(0, Integer.MAX_VALUE);
     WorstWindow worst = WorstWindow.findWorstWindow(results, 0, seconds);
-    List<IntervalSummary> allSeconds = summarizeIntervals(results, IntStream.range(0, seconds).boxed().toList());
+    List<IntervalSummary> allSeconds =
+        summarizeIntervals(results, IntStream.range(0, seconds).boxed().toList());
     List<String> ownershipViolations = results.findOwnershipViolations();
     long ackedCount = measured.getCount(Counter.ACKED_RECORDS);
     double finalCheckSeconds = total.getPercentiles(Latency.FINAL_CHECK).max() / 1000;
@@ -68,14 +69,21 @@ public final class SummaryCalculator {
         omitIfEmpty(sinceStart.getPercentiles(Latency.REPLAY)),
         findMassTakeovers(results),
         summarizeIntervals(results, phaseStartSeconds),
-        allSeconds.stream().sorted(Comparator.comparingDouble(second -> -second.latencyMs().p99())).limit(SLOWEST_SECOND_COUNT).toList(),
+        allSeconds.stream()
+            .sorted(Comparator.comparingDouble(second -> -second.latencyMs().p99()))
+            .limit(SLOWEST_SECOND_COUNT)
+            .toList(),
         includesSeconds ? allSeconds : null,
         Fairness.calculateFairness(
             results.getLogCounts(), run.workload().path("closedLoop").asBoolean()),
         omitIfEmpty(measured.getPercentiles(Latency.SCHEDULER_DELAY)),
         divideCounts(measured.getCount(Counter.CLIENT_CPU_NANOS), ackedCount * 1000),
         divideCounts(measured.getCount(Counter.GENERATOR_CPU_NANOS), ackedCount * 1000),
-        divideCounts(measured.getCount(Counter.CLIENT_CPU_NANOS) - measured.getCount(Counter.GENERATOR_CPU_NANOS) + measured.getCount(Counter.APPEND_CALL_NANOS), ackedCount * 1000),
+        divideCounts(
+            measured.getCount(Counter.CLIENT_CPU_NANOS)
+                - measured.getCount(Counter.GENERATOR_CPU_NANOS)
+                + measured.getCount(Counter.APPEND_CALL_NANOS),
+            ackedCount * 1000),
         measured.getCount(Counter.CLIENT_GC_MILLIS),
         divideCounts(measured.getCount(Counter.NODE_CPU_NANOS), ackedCount * 1000),
         divideCounts(
@@ -97,12 +105,17 @@ public final class SummaryCalculator {
         run.workload());
   }
 
-  private static List<IntervalSummary> summarizeIntervals(MergedResults results, List<Integer> startSeconds) {
+  private static List<IntervalSummary> summarizeIntervals(
+      MergedResults results, List<Integer> startSeconds) {
     int endSecond = results.getRun().measuredSeconds();
     return Stream.concat(Stream.of(0, endSecond), startSeconds.stream())
-        .filter(second -> second >= 0 && second <= endSecond).distinct().sorted()
+        .filter(second -> second >= 0 && second <= endSecond)
+        .distinct()
+        .sorted()
         .gather(Gatherers.windowSliding(2))
-        .map(bounds -> IntervalSummary.summarizeInterval(results, bounds.getFirst(), bounds.getLast()))
+        .map(
+            bounds ->
+                IntervalSummary.summarizeInterval(results, bounds.getFirst(), bounds.getLast()))
         .toList();
   }
 

@@ -11,8 +11,11 @@ record WorstWindow(int startSecond, double p99, double p999) {
     var worst = new WorstWindow(startSecond, 0, 0);
     for (int start = startSecond; start + windowSeconds <= endSecond; start++) {
       Percentiles window = results.sumSeconds(start, start + windowSeconds).getPercentiles(latency);
-      worst = new WorstWindow(window.p99() > worst.p99() ? start : worst.startSecond(),
-              Math.max(window.p99(), worst.p99()), Math.max(window.p999(), worst.p999()));
+      worst =
+          new WorstWindow(
+              window.p99() > worst.p99() ? start : worst.startSecond(),
+              Math.max(window.p99(), worst.p99()),
+              Math.max(window.p999(), worst.p999()));
     }
     return worst;
   }

@@ -46,7 +46,11 @@ public final class WorkloadValidator {
     validateDeploy(workload);
     checkRange("bulk.logs", workload.bulk.logs, 0, workload.logs - 1);
     checkRange("bulk.rate", workload.bulk.rate, 0, MAX_RATE);
-    checkRange("bulk.recordSize", (double) workload.bulk.recordSize, Workload.MIN_RECORD_BYTES, MAX_RECORD_BYTES);
+    checkRange(
+        "bulk.recordSize",
+        (double) workload.bulk.recordSize,
+        Workload.MIN_RECORD_BYTES,
+        MAX_RECORD_BYTES);
   }
 
   private static void validateDeploy(Workload workload) {
@@ -56,7 +60,8 @@ public final class WorkloadValidator {
       return;
     }
     checkRange("deploy.at", deploy.at, Duration.ZERO, workload.duration);
-    checkRange("deploy.duration", deploy.duration, Duration.ZERO, workload.duration.minus(deploy.at));
+    checkRange(
+        "deploy.duration", deploy.duration, Duration.ZERO, workload.duration.minus(deploy.at));
     if (!workload.massTakeovers.isEmpty() || workload.takeovers.rate > 0) {
       throw new WorkloadException("deploy cannot be combined with massTakeovers or takeovers.rate");
     }

@@ -1,18 +1,18 @@
 package io.puffinwal.bench.load.command;
 
-import io.puffinwal.bench.load.floor.EchoServer;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.puffinwal.bench.load.driver.InMemoryDriver;
+import io.puffinwal.bench.load.floor.EchoServer;
 import io.puffinwal.console.ExitCodes;
 import io.puffinwal.console.OutputOptions;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -108,14 +108,32 @@ class BenchmarkRunnerTest {
   void tcpBaselineSendsTheWorkloadsBytesAndNeedsTwoZones() throws IOException {
     try (var server = new EchoServer(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))) {
       String peer = "--peer=127.0.0.1:" + server.getAddress().getPort();
-      executeCommand(new TcpCommand(), ExitCodes.SUCCESS, List.of(peer, peer, peer, "--logs=10", "--rate=2000", "--duration=3s", "--warm-up=0s",
-          "--outage=0:1-3", "--outage=1:2-3", "--result-directory=" + directory));
+      executeCommand(
+          new TcpCommand(),
+          ExitCodes.SUCCESS,
+          List.of(
+              peer,
+              peer,
+              peer,
+              "--logs=10",
+              "--rate=2000",
+              "--duration=3s",
+              "--warm-up=0s",
+              "--outage=0:1-3",
+              "--outage=1:2-3",
+              "--result-directory=" + directory));
     }
 
-    JsonNode merged = executeCommand(new MergeCommand(), ExitCodes.SUCCESS, List.of(directory.toString(), "--phase-start=1,2"));
+    JsonNode merged =
+        executeCommand(
+            new MergeCommand(),
+            ExitCodes.SUCCESS,
+            List.of(directory.toString(), "--phase-start=1,2"));
 
     assertThat(merged.at("/totals/acked_bytes").asLong()).isEqualTo(2 * 2000 * 1024);
-    assertThat(merged.at("/phases")).extracting(phase -> phase.at("/latencyMs/count").asInt()).containsExactly(2000, 2000, 2000);
+    assertThat(merged.at("/phases"))
+        .extracting(phase -> phase.at("/latencyMs/count").asInt())
+        .containsExactly(2000, 2000, 2000);
     assertThat(merged.at("/phases/1/latencyMs/max").asDouble()).isFinite();
     assertThat(merged.at("/phases/2/latencyMs/p50").asText()).isEqualTo("Infinity");
   }

@@ -162,7 +162,12 @@ class LoadProcessTest {
 
   @Test
   void deployMovesEveryLogAndContinuesItsTail() throws Exception {
-    Summary summary = runWorkload(Fault.NONE, 4, "tailing.logFraction=1", "deploy={at: 0s, duration: 1s, killedFraction: 0.5}");
+    Summary summary =
+        runWorkload(
+            Fault.NONE,
+            4,
+            "tailing.logFraction=1",
+            "deploy={at: 0s, duration: 1s, killedFraction: 0.5}");
 
     assertThat(summary.takeoverFirstAppendMs().count()).isEqualTo(20);
     assertThat(summary.replayMs().count()).isEqualTo(20);
@@ -174,11 +179,19 @@ class LoadProcessTest {
 
   @Test
   void reportsBulkRecordsSeparately() throws Exception {
-    Summary summary = runWorkload(Fault.NONE, 1, "recordSizes=[{min: 100B, max: 100B, weight: 1}]", "bulk={logs: 2, rate: 100, recordSize: 64KiB}");
+    Summary summary =
+        runWorkload(
+            Fault.NONE,
+            1,
+            "recordSizes=[{min: 100B, max: 100B, weight: 1}]",
+            "bulk={logs: 2, rate: 100, recordSize: 64KiB}");
 
     assertThat(summary.latencyMs().count()).isBetween(1_800L, 2_200L);
     assertThat(summary.bulkLatencyMs().count()).isBetween(60L, 140L);
-    assertThat(summary.totals()).containsEntry("checked_bytes", summary.latencyMs().count() * 100 + summary.bulkLatencyMs().count() * 65_536);
+    assertThat(summary.totals())
+        .containsEntry(
+            "checked_bytes",
+            summary.latencyMs().count() * 100 + summary.bulkLatencyMs().count() * 65_536);
     assertThat(summary.isVerified()).isTrue();
   }
 

@@ -18,19 +18,26 @@ class IntervalSummaryTest {
 
   @Test
   void namesTheStageOfTheAppendsAtTheP99OfEachSecond() throws IOException {
-    var run = new ResultLine.RunDescription("test", "memory", 1, 0, 2, WorkloadFile.describeWorkload(new Workload()));
+    var run =
+        new ResultLine.RunDescription(
+            "test", "memory", 1, 0, 2, WorkloadFile.describeWorkload(new Workload()));
     try (var writer = new ResultWriter(directory, new ResultLine.Header(run, 0))) {
       MeasurementBuffer buffer = writer.createBuffer();
       buffer.addStageTimes(0, StageTimes.subtractSnapshots(createSnapshot(1000, 5), List.of()));
-      buffer.addStageTimes(1_000_000_000, StageTimes.subtractSnapshots(createSnapshot(2000, 20), createSnapshot(1000, 5)));
+      buffer.addStageTimes(
+          1_000_000_000,
+          StageTimes.subtractSnapshots(createSnapshot(2000, 20), createSnapshot(1000, 5)));
       buffer.recordLatency(Latency.WINDOW_WAIT, 1_000_000_000, 1_100_000_000);
     }
     var results = new MergedResults();
     results.readNewLines(List.of(directory));
 
-    List<IntervalSummary> seconds = SummaryCalculator.calculateSummary(results, List.of(), true).seconds();
+    List<IntervalSummary> seconds =
+        SummaryCalculator.calculateSummary(results, List.of(), true).seconds();
 
-    assertThat(seconds).extracting(IntervalSummary::slowestStage).containsExactly("network", "window+disk");
+    assertThat(seconds)
+        .extracting(IntervalSummary::slowestStage)
+        .containsExactly("network", "window+disk");
     assertThat(seconds.get(1).stagesMs()).containsEntry("disk", 30.0);
   }
 

@@ -1,0 +1,53 @@
+"""The addresses and identities of a benchmark on several machines."""
+
+import subprocess
+from dataclasses import dataclass
+from pathlib import Path
+
+ZONES = "abc"
+
+
+@dataclass(frozen=True)
+class Node:
+    id: str
+    zone: str
+    host: str
+    port: int
+
+    @property
+    def address(self) -> str:
+        return f"{self.host}:{self.port}"
+
+    @property
+    def admin_address(self) -> str:
+        return f"127.0.0.1:{self.port + 1}"
+
+
+class Layout:
+    """Divides both host lists into three contiguous zones. Every process has its own ports."""
+
+    def __init__(self, node_hosts: list[str], writer_count: int, base_port: int):
+        self.nodes_per_zone = len(node_hosts) // len(ZONES)
+        self.writer_count = writer_count
+        self.nodes = []
+        for index, host in enumerate(node_hosts):
+            zone = ZONES[index // self.nodes_per_zone]
+            node_id = f"{zone}{index % self.nodes_per_zone + 1}"
+            self.nodes.append(Node(node_id, zone, host, base_port + 10 + 2 * index))
+        self.first_nodes = self.nodes[:: self.nodes_per_zone]
+        self.zookeeper_addresses = [
+            f"{node.host}:{base_port + 3 * index}" for index, node in enumerate(self.first_nodes)
+        ]
+
+    def get_writer_zone(self, writer_index: int) -> str:
+        return ZONES[writer_index * len(ZONES) // self.writer_count]
+
+    def list_peers(self, writer_index: int) -> list[Node]:
+        """Returns one node per zone, so that the writers divide evenly among the nodes."""
+        return self.nodes[writer_index % self.nodes_per_zone :: self.nodes_per_zone]
+
+    def issue_certificates(self, puffin: Path, directory: Path) -> None:
+        command = [puffin, "certificate", "issue", "--directory", directory]
+        subprocess.run([*command, "--principal", "bench"], check=True)
+        for node in self.nodes:
+            subprocess.run([*command, "--node", node.id, "--host", node.host], check=True)

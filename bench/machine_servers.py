@@ -1,0 +1,133 @@
+"""The server processes of one node's machine, for run-machine."""
+
+import argparse
+import json
+import os
+import subprocess
+import time
+from pathlib import Path
+
+import faults
+from machine_layout import ZONES, Layout, Node
+
+
+class MachineServers:
+    """A node, bookie or echo server, and ZooKeeper beside the first node of a zone."""
+
+    def __init__(self, options: argparse.Namespace, layout: Layout, node: Node, directory: Path):
+        self.options, self.layout, self.node, self.directory = options, layout, node, directory
+        self.puffin = options.home / "bin/puffin"
+        self.environment = os.environ | faults.create_environment(options.fault, directory)
+        self.processes: dict[str, subprocess.Popen] = {}
+
+    def start_servers(self) -> None:
+        if self.options.system == "puffin":
+            self.start_puffin()
+        elif self.options.system == "bookkeeper":
+            self.start_bookkeeper()
+        else:
+            command = [self.puffin, "bench", "echo", "--listen", self.node.address]
+            self.start_server(self.node.id, [*command, "--duration", "1d"])
+
+    def start_puffin(self) -> None:
+        addresses = self.layout.zookeeper_addresses
+        if self.node in self.layout.first_nodes:
+            ensemble = [f"{number}={address}" for number, address in enumerate(addresses, 1)]
+            command = [self.puffin, "zookeeper", "start", "--plaintext", "--bootstrap"]
+            command += [f"--id={ZONES.index(self.node.zone) + 1}", "--ensemble", ",".join(ensemble)]
+            self.start_zookeeper(command)
+        if self.node == self.layout.nodes[0]:
+            command = [self.puffin, "cluster", "init", "--zookeeper", ",".join(addresses)]
+            command += [f"--node={node.id}={node.zone}/{node.address}" for node in self.layout.nodes]
+            self.retry_command(command)
+        config_path = self.directory / "node.yaml"
+        config_path.write_text(json.dumps(self.create_node_config(), indent=2))
+        self.retry_command([self.puffin, "node", "format", "--config", config_path])
+        self.start_server(self.node.id, [self.puffin, "node", "start", "--config", config_path])
+
+    def create_node_config(self) -> dict[str, object]:
+        config = {
+            "nodeId": self.node.id,
+            "listenAddress": self.node.address,
+            "allowPlaintext": True,
+            "admin.address": self.node.admin_address,
+            "storage.directory": str(self.directory / "data"),
+            "storage.capacity": self.options.node_capacity,
+            "zookeeper.connectString": ",".join(self.layout.zookeeper_addresses),
+        }
+        if self.options.tls:
+            key_file = str(self.options.tls / f"puffin-node-{self.node.id}.pem")
+            config |= {
+                "admin.useTls": False,
+                "tls.certificateFile": key_file,
+                "tls.privateKeyFile": key_file,
+                "tls.trustedCertificatesFile": str(self.options.tls / "ca.crt"),
+                "access": [{"principal": "bench", "right": "admin", "logPrefix": ""}],
+            }
+        return config
+
+    def start_bookkeeper(self) -> None:
+        """The only ZooKeeper server is in zone c, so that the other zones can fail."""
+        launcher = self.options.home / "bench/bookkeeper"
+        zookeeper = self.layout.zookeeper_addresses[-1]
+        if self.node == self.layout.first_nodes[-1]:
+            self.start_zookeeper([launcher, "zookeeper", "--listen", zookeeper])
+        command = [launcher, "bookie", "--listen", self.node.address, "--zookeeper", zookeeper]
+        command += ["--zone", self.node.zone, "--directory", self.directory / "data"]
+        self.start_server(self.node.id, command)
+        # A bookie exits if ZooKeeper is not initialized yet.
+        while "ready" not in self.get_log_path(self.node.id).read_text().splitlines():
+            self.delay_retry(self.node.id)
+            if self.processes[self.node.id].poll() is not None:
+                self.start_server(self.node.id, command)
+
+    def start_zookeeper(self, command: list) -> None:
+        directory_flags = ["--directory", self.directory / "zookeeper"]
+        self.start_server(f"zookeeper-{self.node.zone}", command + directory_flags)
+
+    def get_log_path(self, name: str) -> Path:
+        return self.options.output_directory / f"{name}.log"
+
+    def start_server(self, name: str, command: list) -> None:
+        with self.get_log_path(name).open("a") as log:
+            self.processes[name] = subprocess.Popen(
+                command, env=self.environment, stdout=log, stderr=log
+            )
+
+    def retry_command(self, command: list) -> None:
+        """Repeats a step that depends on another machine's progress."""
+        name = f"setup-{self.node.id}"
+        self.start_server(name, command)
+        while self.processes[name].wait() != 0:
+            self.delay_retry(name)
+            self.start_server(name, command)
+        del self.processes[name]
+
+    def delay_retry(self, name: str) -> None:
+        if time.time() > self.options.start_time:
+            raise SystemExit(f"error: not ready by --start-time; see {self.get_log_path(name)}")
+        time.sleep(0.5)
+
+    def select_processes(self, target: str) -> dict[str, subprocess.Popen]:
+        processes = self.processes.items()
+        return {name: process for name, process in processes if target in (name, self.node.zone)}
+
+    def list_pids(self, target: str) -> list[int]:
+        return [process.pid for process in self.select_processes(target).values()]
+
+    def send_signal(self, target: str, signal_number: int) -> None:
+        for process in self.select_processes(target).values():
+            process.send_signal(signal_number)
+
+    def restart_servers(self, target: str) -> None:
+        for name, process in self.select_processes(target).items():
+            process.wait()
+            self.start_server(name, [word for word in process.args if word != "--bootstrap"])
+
+    def list_exited_servers(self) -> list[str]:
+        return [name for name, process in self.processes.items() if process.poll() is not None]
+
+    def kill_servers(self) -> None:
+        for process in self.processes.values():
+            process.kill()
+            process.wait()

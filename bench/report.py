@@ -1,0 +1,92 @@
+"""Merges result files and formats a short summary."""
+
+import json
+import subprocess
+from collections.abc import Iterable
+from pathlib import Path
+from typing import Any
+
+from local_cluster import PUFFIN
+
+Result = dict[str, Any]
+LATENCY_FIELDS = {
+    "latencyMs": "append",
+    "bulkLatencyMs": "bulk",
+    "schedulerDelayMs": "scheduler",
+    "deliveryLatencyMs": "delivery",
+    "takeoverFirstAppendMs": "takeover",
+    "replayMs": "replay",
+}
+NUMBER_FIELDS = {
+    "ackedRecordsPerSecond": "acked/s",
+    "worstWindowP99Ms": "worstP99",
+    "failedCount": "failed",
+    "violationCount": "violations",
+    "unverifiedLogCount": "unverified",
+    "operationFailureCount": "failedOperations",
+    "unfinishedProcessCount": "unfinished",
+    "nodeCpuMicrosPerRecord": "nodeUs",
+    "libraryCpuMicrosPerRecord": "libraryUs",
+    "clientCpuMicrosPerRecord": "clientUs",
+    "generatorThreadCpuMicrosPerRecord": "generatorUs",
+    "clientGcMillis": "clientGcMs",
+    "nodeDiskBytesPerPayloadByte": "diskBytes",
+    "finalCheckMegabytesPerSecond": "readMB/s",
+}
+
+
+def merge_results(directory: Path, phase_starts: Iterable[int], *flags: str) -> Result:
+    command = [PUFFIN, "bench", "merge", str(directory), "--output=json", "--seconds", *flags]
+    command += [f"--phase-start={second}" for second in phase_starts]
+    process = subprocess.run(command, stdout=subprocess.PIPE, text=True, check=False)
+    if not process.stdout:
+        raise SystemExit(process.returncode)
+    return json.loads(process.stdout)
+
+
+def format_number(value: float | str) -> str:
+    if isinstance(value, str):
+        return "inf"
+    return f"{value:.0f}" if value >= 100 else f"{value:.3g}"
+
+
+def format_latency(latency: Result) -> str:
+    return "/".join(format_number(latency[key]) for key in ("p50", "p99", "p999", "max"))
+
+
+def format_stages(interval: Result) -> str:
+    return " ".join(f"{name}={format_number(ms)}" for name, ms in interval["stagesMs"].items())
+
+
+def format_result(result: Result) -> str:
+    figures = [
+        f"{label}={format_number(result[field])}"
+        for field, label in NUMBER_FIELDS.items()
+        if field in result
+    ]
+    figures += [
+        f"{label}={format_latency(result[field])}"
+        for field, label in LATENCY_FIELDS.items()
+        if field in result
+    ]
+    figures += [
+        f"allWritable={format_number(takeover['writableMs']['max'])}"
+        for takeover in result["massTakeovers"]
+    ]
+    p99_values = [format_number(second["latencyMs"]["p99"]) for second in result["seconds"]]
+    lines = [message[:200] for message in (result["violations"] + result["failures"])[:2]]
+    lines.append("p99: " + " ".join(p99_values))
+    lines.append(
+        "slowest: "
+        + ", ".join(
+            f"{second['startSecond']}s {format_number(second['latencyMs']['p99'])} "
+            f"{second.get('slowestStage', '')}".strip()
+            for second in result["slowestSeconds"]
+        )
+    )
+    lines += [
+        f"{phase['startSecond']}-{phase['endSecond']}s: {format_latency(phase['latencyMs'])} "
+        f"worst10s={format_number(phase['worstWindowP99Ms'])} {format_stages(phase)}".strip()
+        for phase in result["phases"]
+    ]
+    return "\n".join([*lines, " ".join(figures)])
