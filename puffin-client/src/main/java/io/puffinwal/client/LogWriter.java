@@ -1,7 +1,9 @@
 package io.puffinwal.client;
 
 import io.puffinwal.protocol.Limits;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Flow;
 
 /**
  * The owner of one log at one epoch. Thread-safe; no method blocks.
@@ -37,6 +39,16 @@ public interface LogWriter extends AutoCloseable {
    * It is the sequence of this writer's first append, and never changes.
    */
   long getSettledEndSequence();
+
+  /**
+   * Streams the records of earlier epochs, from {@code startSequenceInclusive} to {@link
+   * #getSettledEndSequence}, like {@link LogReader#replayRecords}. It reuses what the open learned
+   * instead of querying a majority, so a writer that is fenced and does not know it yet may receive
+   * records that its successor has truncated.
+   *
+   * @throws IllegalArgumentException if the start is negative or above the settled end
+   */
+  Flow.Publisher<List<LogRecord>> replayRecords(long startSequenceInclusive);
 
   /** Returns the exclusive end of the records that this writer knows to be committed. */
   long getCommittedEndSequence();

@@ -119,7 +119,9 @@ public final class PuffinClientBuilder {
 
   /**
    * Sets how much one replay fetches ahead of its subscriber, up to 8 MiB. A tail that has caught
-   * up uses an eighth of it. Each request may exceed its share by one record. Default: 4 MiB.
+   * up uses an eighth of it. Each request may exceed its share by one record. All streams of the
+   * client together read at most 64 MiB ahead, or a sixteenth of the maximum heap if that is less.
+   * Default: 4 MiB.
    */
   public PuffinClientBuilder setReadAheadBytes(int byteCount) {
     checkMinimum("readAheadBytes", byteCount, 1);
@@ -128,9 +130,9 @@ public final class PuffinClientBuilder {
   }
 
   /**
-   * Sets the number of I/O threads. Each has its own connections. Default: one per 2,000 open
-   * writers or streams, up to a quarter of the processors and at most 4. Set it if fewer logs need
-   * more than about 150,000 appends per second.
+   * Sets the number of I/O threads for writers; readers have as many of their own. Each has its own
+   * connections. Default: one per 2,000 open writers or streams, up to a quarter of the processors
+   * and at most 4. Set it if fewer logs need more than about 150,000 appends per second.
    */
   public PuffinClientBuilder setIoThreadCount(int count) {
     checkMinimum("ioThreadCount", count, 1);
@@ -172,8 +174,9 @@ public final class PuffinClientBuilder {
    * and the TLS files do not apply, and {@link PuffinClient#close} does not wait.
    */
   public PuffinClient build(EventLoop loop, Network network) {
-    return new ClientCore(
-        List.of(new ClientCore.Transport(loop, network, () -> {})), 1, createSettings());
+    List<ClientCore.Transport> transports =
+        List.of(new ClientCore.Transport(loop, network, () -> {}));
+    return new ClientCore(transports, transports, 1, createSettings());
   }
 
   private ClientSettings createSettings() {
@@ -187,6 +190,7 @@ public final class PuffinClientBuilder {
         maxPendingAppendsPerLog,
         maxPendingBytes,
         readAheadBytes,
+        (int) Math.min(64 << 20, Runtime.getRuntime().maxMemory() / 16),
         placementPolicy);
   }
 

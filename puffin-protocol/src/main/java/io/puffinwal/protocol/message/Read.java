@@ -2,7 +2,9 @@ package io.puffinwal.protocol.message;
 
 import io.netty.buffer.ByteBuf;
 import io.puffinwal.protocol.QuorumLogId;
+import io.puffinwal.protocol.RecordBatch;
 import io.puffinwal.protocol.Wire;
+import java.time.Duration;
 
 /**
  * Asks any node that holds a segment's records for a prefix of a range. Answered by {@link Records}
@@ -11,12 +13,37 @@ import io.puffinwal.protocol.Wire;
  * <p>Only one epoch adds records to a segment, so an index never has two different records. The
  * node therefore returns what it stores, and the sender must know the range to be committed or be
  * recovering it.
+ *
+ * @param isTailing whether a tail is catching up, which a node serves before replays
  */
-public record Read(QuorumLogId id, long startIndexInclusive, long endIndexExclusive, int maxBytes)
+public record Read(
+    QuorumLogId id,
+    long startIndexInclusive,
+    long endIndexExclusive,
+    int maxBytes,
+    boolean isTailing)
     implements QuorumLogRequest {
+  /** A node abandons a read after this time, even if its sender has not cancelled it. */
+  public static final Duration TIMEOUT = Duration.ofSeconds(60);
+
+  public Read(QuorumLogId id, long startIndexInclusive, long endIndexExclusive, int maxBytes) {
+    this(id, startIndexInclusive, endIndexExclusive, maxBytes, false);
+  }
+
+  /** Returns the unverified prefix of the range that {@code response} carries. It may be empty. */
+  public RecordBatch selectRecords(Records response) {
+    return response.result() == Result.OK && response.records().firstIndex() == startIndexInclusive
+        ? response.records().slice(startIndexInclusive, endIndexExclusive)
+        : RecordBatch.createEmpty(startIndexInclusive);
+  }
+
   static Read decode(ByteBuf in) {
     return new Read(
-        QuorumLogId.decode(in), Wire.readVarLong(in), Wire.readVarLong(in), Wire.readVarInt(in));
+        QuorumLogId.decode(in),
+        Wire.readVarLong(in),
+        Wire.readVarLong(in),
+        Wire.readVarInt(in),
+        in.readBoolean());
   }
 
   @Override
@@ -30,5 +57,6 @@ public record Read(QuorumLogId id, long startIndexInclusive, long endIndexExclus
     Wire.writeVarLong(out, startIndexInclusive);
     Wire.writeVarLong(out, endIndexExclusive);
     Wire.writeVarLong(out, maxBytes);
+    out.writeBoolean(isTailing);
   }
 }

@@ -16,6 +16,7 @@ import io.puffinwal.runtime.Connection;
 import io.puffinwal.runtime.ConnectionListener;
 import io.puffinwal.runtime.EventLoop;
 import io.puffinwal.runtime.Network;
+import io.puffinwal.runtime.RequestScope;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -129,6 +130,30 @@ public final class NodeChannel {
       Failure failure = lastFailure != null ? lastFailure : createFailure("send queue is full");
       loop.execute(() -> callback.accept(failure));
     }
+  }
+
+  /**
+   * Like {@link #request(Message, Duration, Consumer)}, and closes {@code scope} before the
+   * callback. If the scope closes first, the node is told to stop and the callback never runs.
+   */
+  public void request(
+      Message message, Duration timeout, RequestScope scope, Consumer<Message> callback) {
+    long requestId = nextRequestId;
+    request(
+        message,
+        timeout,
+        response -> {
+          if (!scope.isClosed()) {
+            scope.close();
+            callback.accept(response);
+          }
+        });
+    scope.openChild(
+        () -> {
+          if (pendingRequests.remove(requestId) != null && session != null) {
+            session.connection.send(requestId, new Cancel());
+          }
+        });
   }
 
   /** Sends {@code message} with an odd stream id or 0. Returns false if it was not queued. */

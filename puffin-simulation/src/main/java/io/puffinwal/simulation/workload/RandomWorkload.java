@@ -23,6 +23,7 @@ public final class RandomWorkload {
     ROLL(15),
     TRUNCATE(12),
     WAIT_FOR_COMMIT(3),
+    REPLAY_AS_OWNER(3),
     DELETE(1),
     CLOSE_WRITER(1),
     GET_RANGE(20),
@@ -103,7 +104,7 @@ public final class RandomWorkload {
     SimulatedClient client = random.pickElement(running);
     LogHistory log = random.pickElement(logs);
     switch (action) {
-      case APPEND, ROLL, TRUNCATE, WAIT_FOR_COMMIT, DELETE, CLOSE_WRITER -> {
+      case APPEND, ROLL, TRUNCATE, WAIT_FOR_COMMIT, REPLAY_AS_OWNER, DELETE, CLOSE_WRITER -> {
         List<SimulatedWriter> writers =
             running.stream()
                 .flatMap(other -> other.listWriters().stream())
@@ -162,6 +163,9 @@ public final class RandomWorkload {
       case ROLL ->
           writer.rollSegment(
               random.nextInt(writer.getClient().oracle.getClusterState().partitions().size()));
+      case REPLAY_AS_OWNER ->
+          writer.replayRecords(
+              Math.min(drawSequence(writer.getLog()), writer.getSettledEndSequence()));
       case WAIT_FOR_COMMIT -> writer.waitForCommit();
       case DELETE -> writer.deleteLog();
       default -> writer.close();

@@ -23,6 +23,7 @@ public final class RecordStream implements Flow.Subscriber<List<LogRecord>> {
   private long nextSequence;
   private boolean isDone;
   private boolean hasThrown;
+  private boolean isDemandWithheld;
 
   RecordStream(
       SimulatedClient client,
@@ -60,6 +61,11 @@ public final class RecordStream implements Flow.Subscriber<List<LogRecord>> {
     return failure;
   }
 
+  /** Makes a stream that has not started yet request no page. */
+  public void withholdDemand() {
+    isDemandWithheld = true;
+  }
+
   public void cancel() {
     if (subscription != null) {
       client.scheduler.writeTrace(client.getProcess(), "cancels", this);
@@ -71,7 +77,9 @@ public final class RecordStream implements Flow.Subscriber<List<LogRecord>> {
   @Override
   public void onSubscribe(Flow.Subscription newSubscription) {
     subscription = newSubscription;
-    newSubscription.request(1);
+    if (!isDemandWithheld) {
+      newSubscription.request(1);
+    }
     throwIfDrawn();
   }
 

@@ -67,6 +67,14 @@ public final class SimulatedWriter {
     return writer.getSettledEndSequence();
   }
 
+  /** Replays the records of earlier epochs from what the open has learned. */
+  public RecordStream replayRecords(long startSequence) {
+    RecordStream stream =
+        new RecordStream(client, log, startSequence, getSettledEndSequence(), false);
+    writer.replayRecords(startSequence).subscribe(stream);
+    return stream;
+  }
+
   public long getCommittedEndSequence() {
     return writer.getCommittedEndSequence();
   }

@@ -16,4 +16,5 @@ public record ClientSettings(
     int maxPendingAppendsPerLog,
     long maxPendingBytes,
     int readAheadBytes,
+    int totalReadAheadBytes,
     PlacementPolicy placementPolicy) {}

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.puffinwal.client.PuffinException;
 import io.puffinwal.client.RequestRefusedException;
+import io.puffinwal.protocol.QuorumLogId;
 import io.puffinwal.protocol.cluster.ClusterState;
 import io.puffinwal.protocol.message.ClusterDelta;
 import io.puffinwal.protocol.message.ClusterStateResponse;
@@ -67,7 +68,7 @@ public final class ClusterView implements ChannelListener {
   private final List<WaitingTask> waitingTasks = new ArrayList<>();
   private EventLoop.@Nullable Timer ticker;
   private @Nullable EndpointProbe endpointProbe;
-  private @Nullable ClusterState state;
+  private volatile @Nullable ClusterState state;
   private @Nullable NodePool pool;
   private long tick;
   private long nextFetchTick;
@@ -88,11 +89,19 @@ public final class ClusterView implements ChannelListener {
         new OperationTable(loop, settings.operationTimeout(), this::listUnresponsiveNodeIds);
   }
 
-  /** Starts the tick and fetches the first state. Must run on the event loop. */
-  public void start() {
+  /**
+   * Starts the tick, and adopts the state of {@code sibling}, another view of the same client, or
+   * else fetches one. The configured endpoints may be gone by then. Must run on the event loop.
+   */
+  public void start(@Nullable ClusterView sibling) {
     sampleOffset = loop.getRandom().nextInt(1 << 30);
     ticker = loop.schedulePeriodically(NodeChannel.TICK, this::advanceTick);
-    startEndpointProbe();
+    ClusterState knownState = sibling == null ? null : sibling.state;
+    if (knownState == null) {
+      startEndpointProbe();
+    } else {
+      applyState(knownState);
+    }
   }
 
   public EventLoop getLoop() {
@@ -130,6 +139,13 @@ public final class ClusterView implements ChannelListener {
   /** Returns the latest known state. Valid only after {@link #runWhenReady}. */
   public ClusterState getState() {
     return requireNonNull(state);
+  }
+
+  /** Returns the index of the client's own zone, or else of one that depends on {@code id}. */
+  public int getPreferredZoneIndex(QuorumLogId id) {
+    List<String> zones = getState().zones();
+    int zoneIndex = zones.indexOf(settings.zone());
+    return zoneIndex >= 0 ? zoneIndex : Math.floorMod(id.getStableHash(), zones.size());
   }
 
   /** Runs {@code body} once the cluster state is known, unless {@code scope} has ended by then. */

@@ -4,7 +4,6 @@ import io.puffinwal.runtime.EventLoop;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Bounds the number of concurrent operations of one kind, so that thousands of them do not delay
@@ -30,9 +29,7 @@ public final class TaskLimiter implements Watcher {
   /** Selects the queue of an operation. */
   public enum Source {
     CALL,
-    STREAM,
-    /** Continues a stream's finished operation, ahead of the waiting streams. */
-    ADMITTED_STREAM
+    STREAM
   }
 
   private record Task(Scope scope, Runnable body) {}
@@ -44,7 +41,6 @@ public final class TaskLimiter implements Watcher {
   private final ArrayDeque<Task> waitingCalls = new ArrayDeque<>();
   private final ArrayDeque<Task> waitingStreams = new ArrayDeque<>();
   private final Map<Scope, Long> startTickByScope = new LinkedHashMap<>();
-  private @Nullable TaskLimiter precedingLimiter;
   private int limit;
   private long tick;
   private boolean isStarting;
@@ -59,11 +55,6 @@ public final class TaskLimiter implements Watcher {
     limit = minLimit;
   }
 
-  /** Runs one operation at a time while operations wait in {@code limiter}. */
-  public void yieldTo(TaskLimiter limiter) {
-    precedingLimiter = limiter;
-  }
-
   /** Runs {@code body} once a permit is free, unless {@code scope} has ended by then. */
   public void submit(Scope scope, Runnable body) {
     submit(Source.CALL, scope, body);
@@ -75,7 +66,6 @@ public final class TaskLimiter implements Watcher {
     switch (source) {
       case CALL -> waitingCalls.add(task);
       case STREAM -> waitingStreams.add(task);
-      case ADMITTED_STREAM -> waitingStreams.addFirst(task);
     }
     scope.getRoot().startQueueWait(loop.getNanoTime());
     startTasks();
@@ -96,9 +86,6 @@ public final class TaskLimiter implements Watcher {
       return;
     }
     isStarting = true;
-    if (precedingLimiter != null && precedingLimiter.hasWaitingTasks()) {
-      limit = 1;
-    }
     while (startTickByScope.size() < limit && hasWaitingTasks()) {
       Task task = removeNextTask();
       task.scope.getRoot().endQueueWait(loop.getNanoTime());

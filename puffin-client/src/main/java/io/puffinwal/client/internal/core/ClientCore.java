@@ -13,15 +13,21 @@ import io.puffinwal.client.internal.cluster.AppendTimings;
 import io.puffinwal.client.internal.cluster.ClientSettings;
 import io.puffinwal.client.internal.cluster.Counters;
 import io.puffinwal.client.internal.reader.ReaderHandle;
+import io.puffinwal.client.internal.reader.SharedReadState;
 import io.puffinwal.protocol.LogName;
 import io.puffinwal.runtime.EventLoop;
 import io.puffinwal.runtime.Network;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Stream;
 
 /**
  * Implements {@link PuffinClient} on one or more event loops that the caller owns. {@link
- * ShardPool} assigns logs to loops. It starts no threads and never blocks. Thread-safe.
+ * ShardPool} assigns logs to loops. Readers have their own loops, so that pages and subscribers
+ * never delay an append. It starts no threads and never blocks. Thread-safe.
  */
 public class ClientCore implements PuffinClient {
   /** Leaves room for the epochs of later opens. */
@@ -32,11 +38,32 @@ public class ClientCore implements PuffinClient {
    */
   public record Transport(EventLoop loop, Network network, Runnable onClosed) {}
 
+  private final ClientSettings settings;
   private final ShardPool pool;
+  private final ShardPool readerPool;
+  private final SharedReadState sharedReads;
+  private final int writerLoopCount;
 
-  /** Uses the first {@code initialCount} transports at once, and the others on demand. */
-  public ClientCore(List<Transport> transports, int initialCount, ClientSettings settings) {
-    pool = new ShardPool(transports, initialCount, settings);
+  /** All shards use one cluster: the configured one, or else the first that any shard reaches. */
+  private final AtomicReference<UUID> clusterId;
+
+  /**
+   * Uses the first {@code initialCount} writer transports at once, as many reader transports from
+   * the first read on, and the others on demand.
+   */
+  public ClientCore(
+      List<Transport> writerTransports,
+      List<Transport> readerTransports,
+      int initialCount,
+      ClientSettings settings) {
+    this.settings = settings;
+    clusterId = new AtomicReference<>(settings.clusterId());
+    sharedReads =
+        new SharedReadState(new Semaphore(settings.totalReadAheadBytes()), this::createReader);
+    writerLoopCount = writerTransports.size();
+    pool = new ShardPool(writerTransports, initialCount, settings, this::startShard);
+    readerPool = new ShardPool(readerTransports, initialCount, settings, this::startShard);
+    pool.startInitialShards();
   }
 
   @Override
@@ -52,9 +79,7 @@ public class ClientCore implements PuffinClient {
 
   @Override
   public LogReader openReader(String name) {
-    LogName logName = LogName.of(name);
-    ClientShard shard = pool.selectReaderShard(logName);
-    return new ReaderHandle(shard.gate(), shard.reads(), logName);
+    return createReader(LogName.of(name));
   }
 
   @Override
@@ -120,11 +145,37 @@ public class ClientCore implements PuffinClient {
   /** Makes every shard fail its pending calls with {@code cause}. Idempotent; does not wait. */
   final void closeShards(PuffinException cause) {
     pool.closeShards(cause);
+    readerPool.closeShards(cause);
   }
 
-  /** Ends the pending calls of a closed shard whose loop has failed. Runs on that loop's thread. */
+  /**
+   * Ends the pending calls of a closed shard whose loop has failed. Runs on that loop's thread. The
+   * indexes of the reader loops follow those of the writer loops.
+   */
   final void abortShard(int shardIndex) {
-    pool.abortShard(shardIndex);
+    if (shardIndex < writerLoopCount) {
+      pool.abortShard(shardIndex);
+    } else {
+      readerPool.abortShard(shardIndex - writerLoopCount);
+    }
+  }
+
+  private ClientShard startShard(Transport transport) {
+    List<ClientShard> writerShards = pool.getShards();
+    return ClientShard.start(
+        transport.loop(),
+        transport.network(),
+        settings,
+        clusterId,
+        sharedReads,
+        writerShards.isEmpty() ? null : writerShards.get(0).cluster());
+  }
+
+  private ReaderHandle createReader(LogName name) {
+    // A closed writer shard fails the reads of a closed client.
+    ClientShard shard =
+        (readerPool.startInitialShards() ? readerPool : pool).selectReaderShard(name);
+    return new ReaderHandle(shard.gate(), shard.reads(), name);
   }
 
   private CompletableFuture<LogWriter> submitOpen(LogName name, long epoch) {
@@ -132,7 +183,7 @@ public class ClientCore implements PuffinClient {
   }
 
   private long sumCounter(Counters.Name name) {
-    return pool.getShards().stream()
+    return Stream.concat(pool.getShards().stream(), readerPool.getShards().stream())
         .mapToLong(shard -> shard.cluster().getCounters().get(name))
         .sum();
   }

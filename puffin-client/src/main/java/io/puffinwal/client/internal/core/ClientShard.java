@@ -7,6 +7,7 @@ import io.puffinwal.client.internal.cluster.ClusterView;
 import io.puffinwal.client.internal.cluster.Counters;
 import io.puffinwal.client.internal.cluster.LoopGate;
 import io.puffinwal.client.internal.reader.ReadService;
+import io.puffinwal.client.internal.reader.SharedReadState;
 import io.puffinwal.client.internal.writer.WriteService;
 import io.puffinwal.protocol.LogName;
 import io.puffinwal.runtime.EventLoop;
@@ -15,6 +16,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
 
 /** The deterministic client of one event loop. Its methods may be called from any thread. */
 record ClientShard(
@@ -24,13 +26,18 @@ record ClientShard(
     WriteService writes,
     AtomicInteger pendingOpenCount) {
   static ClientShard start(
-      EventLoop loop, Network network, ClientSettings settings, AtomicReference<UUID> clusterId) {
+      EventLoop loop,
+      Network network,
+      ClientSettings settings,
+      AtomicReference<UUID> clusterId,
+      SharedReadState sharedReads,
+      @Nullable ClusterView sibling) {
     LoopGate gate = new LoopGate(loop);
     ClusterView cluster = new ClusterView(loop, network, settings, clusterId);
-    ReadService reads = new ReadService(cluster);
+    ReadService reads = new ReadService(cluster, sharedReads);
     WriteService writes = new WriteService(cluster, gate, reads);
     cluster.addWatcher(gate);
-    gate.tryExecute(cluster::start);
+    gate.tryExecute(() -> cluster.start(sibling));
     return new ClientShard(gate, cluster, reads, writes, new AtomicInteger());
   }
 

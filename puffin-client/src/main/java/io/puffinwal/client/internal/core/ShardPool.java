@@ -5,9 +5,8 @@ import io.puffinwal.client.internal.cluster.ClientSettings;
 import io.puffinwal.protocol.Limits;
 import io.puffinwal.protocol.LogName;
 import java.util.List;
-import java.util.UUID;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
 
 /**
  * Assigns logs to shards, and starts a further shard only when the running ones serve many logs:
@@ -20,19 +19,27 @@ final class ShardPool {
   private final List<ClientCore.Transport> transports;
   private final ClientSettings settings;
   private final List<ClientShard> shards = new CopyOnWriteArrayList<>();
-
-  /** All shards use one cluster: the configured one, or else the first that any shard reaches. */
-  private final AtomicReference<UUID> clusterId;
-
+  private final Function<ClientCore.Transport, ClientShard> shardFactory;
+  private final int initialCount;
   private boolean isClosed;
 
-  ShardPool(List<ClientCore.Transport> transports, int initialCount, ClientSettings settings) {
+  ShardPool(
+      List<ClientCore.Transport> transports,
+      int initialCount,
+      ClientSettings settings,
+      Function<ClientCore.Transport, ClientShard> shardFactory) {
     this.transports = transports;
+    this.initialCount = initialCount;
     this.settings = settings;
-    clusterId = new AtomicReference<>(settings.clusterId());
-    for (int count = 0; count < initialCount; count++) {
+    this.shardFactory = shardFactory;
+  }
+
+  /** Returns false if the pool was closed before its first use, and so has no shard. */
+  synchronized boolean startInitialShards() {
+    while (shards.size() < initialCount && canGrow()) {
       startShard();
     }
+    return !shards.isEmpty();
   }
 
   /** Returns the running shards, in the order of their transports. */
@@ -84,9 +91,7 @@ final class ShardPool {
   }
 
   private ClientShard startShard() {
-    ClientCore.Transport transport = transports.get(shards.size());
-    ClientShard started =
-        ClientShard.start(transport.loop(), transport.network(), settings, clusterId);
+    ClientShard started = shardFactory.apply(transports.get(shards.size()));
     shards.add(started);
     long shareBytes = Math.max(Limits.MAX_TAIL_BYTES, settings.maxPendingBytes() / shards.size());
     shards.forEach(shard -> shard.writes().setMaxPendingBytes(shareBytes));

@@ -30,15 +30,22 @@ public final class ThreadedClient extends ClientCore {
       int initialCount,
       ClientSettings settings) {
     super(
-        runtimes.stream().map(runtime -> new Transport(runtime, runtime, runtime::close)).toList(),
+        createTransports(runtimes.subList(0, runtimes.size() / 2)),
+        createTransports(runtimes.subList(runtimes.size() / 2, runtimes.size())),
         initialCount,
         settings);
     this.threads = threads;
   }
 
+  private static List<Transport> createTransports(List<NettyRuntime> runtimes) {
+    return runtimes.stream()
+        .map(runtime -> new Transport(runtime, runtime, runtime::close))
+        .toList();
+  }
+
   /**
-   * Starts {@code threadCount} threads. All but {@code initialCount} stay idle, without
-   * connections, until the client has many logs.
+   * Starts {@code threadCount} threads for writers and as many for readers. All but {@code
+   * initialCount} of each stay idle, without connections, until the client has many logs.
    *
    * @throws IllegalArgumentException if a TLS file is unreadable or invalid
    */
@@ -49,11 +56,14 @@ public final class ThreadedClient extends ClientCore {
     List<NettyRuntime> runtimes = new ArrayList<>();
     List<Thread> threads = new ArrayList<>();
     try {
-      for (int index = 0; index < threadCount; index++) {
+      for (int index = 0; index < 2 * threadCount; index++) {
         int shardIndex = index;
         Consumer<Throwable> onFatalError =
             cause -> started.join().handleFatalError(shardIndex, cause);
-        NettyRuntime runtime = NettyRuntime.start("puffin-client-" + index, tls, onFatalError);
+        String threadName =
+            (index < threadCount ? "puffin-client-" : "puffin-client-reader-")
+                + index % threadCount;
+        NettyRuntime runtime = NettyRuntime.start(threadName, tls, onFatalError);
         runtimes.add(runtime);
         runtime.execute(ApplicationCalls::markIoThread);
         threads.add(CompletableFuture.supplyAsync(Thread::currentThread, runtime).join());

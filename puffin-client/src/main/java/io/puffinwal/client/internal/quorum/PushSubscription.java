@@ -54,7 +54,7 @@ public final class PushSubscription implements StreamTable.Handler {
   public static @Nullable PushSubscription subscribe(
       ClusterView cluster, Subscribe request, int zoneOffset, Listener listener) {
     Route route = cluster.getControlRoute(request.id().partition());
-    int firstZoneIndex = RecordFetcher.getPreferredZoneIndex(cluster, request.id()) + zoneOffset;
+    int firstZoneIndex = cluster.getPreferredZoneIndex(request.id()) + zoneOffset;
     for (int step = 0; step < route.getZoneCount(); step++) {
       NodeChannel channel =
           route.getChannel(Math.floorMod(firstZoneIndex + step, route.getZoneCount()));

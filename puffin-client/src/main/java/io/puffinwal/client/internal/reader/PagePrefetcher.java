@@ -2,13 +2,13 @@ package io.puffinwal.client.internal.reader;
 
 import io.puffinwal.client.LogRecord;
 import io.puffinwal.client.internal.cluster.Scope;
-import io.puffinwal.client.internal.cluster.TaskLimiter;
-import io.puffinwal.client.internal.quorum.ReadWindow;
 import io.puffinwal.protocol.Limits;
 import io.puffinwal.protocol.LogName;
 import io.puffinwal.protocol.RecordBatch;
 import io.puffinwal.protocol.metadatalog.MetadataEntry;
 import io.puffinwal.protocol.metadatalog.Segment;
+import io.puffinwal.runtime.AsyncSemaphore.Requester;
+import io.puffinwal.runtime.SchedulingGroup;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -17,18 +17,22 @@ import org.jspecify.annotations.Nullable;
  * Reads a committed range with several pages in flight, and yields them in order. Record sizes are
  * unknown in advance, so each page asks for as many records as the last one suggests, and the rest
  * of a page that comes back short becomes a page of its own. Not thread-safe.
+ *
+ * <p>Invariant: a page is either the next one of a subscriber with demand, and is then delivered on
+ * arrival, or is charged to the client's read-ahead budget until it is polled.
  */
 final class PagePrefetcher {
   private static final int MIN_PAGE_COUNT = 4;
 
-  /** A node gets no more reads at once, and further ones would only delay other streams. */
-  private static final int MAX_PAGE_COUNT = ReadWindow.MAX_OUTSTANDING_READS;
+  /** As many full pages as the {@link PageScheduler} lets one scheduling group have in flight. */
+  private static final int MAX_PAGE_COUNT = 8;
 
   /** The sequences [start, end) of one segment. */
   private static final class Page {
     final Segment segment;
     final long start;
     long end;
+    int readAheadBytes;
     @Nullable Scope operation;
     @Nullable List<LogRecord> records;
 
@@ -46,14 +50,21 @@ final class PagePrefetcher {
   private final int maxPageCount;
   private final List<Page> pages = new ArrayList<>(0);
 
-  /** The expected record count of a full page, or 0 before the first page has arrived. */
-  private long recordsPerPage;
+  private final SchedulingGroup group;
 
-  /** True until the first page of a replay starts; see {@link ReplayAdmission}. */
-  private boolean isAdmitted;
+  /** Null until the stream has been admitted, by its first query or its first page. */
+  private @Nullable Requester requester;
 
-  PagePrefetcher(ReadService service, LogName name, RecordStream stream, boolean isAdmitted) {
-    this.isAdmitted = isAdmitted;
+  /** The mean size of the last page's records, or 0 before the first page has arrived. */
+  private long recordBytes;
+
+  /**
+   * A node bounds the disk requests of one read, so it returns fewer records if they are scattered.
+   */
+  private long nodeRecordLimit = Integer.MAX_VALUE;
+
+  PagePrefetcher(ReadService service, LogName name, RecordStream stream, SchedulingGroup group) {
+    this.group = group;
     this.service = service;
     this.name = name;
     this.stream = stream;
@@ -64,12 +75,19 @@ final class PagePrefetcher {
         Math.max(MIN_PAGE_COUNT, Math.min(MAX_PAGE_COUNT, readAheadBytes / Limits.MAX_READ_BYTES));
   }
 
+  /** Gives the stream its own share of the {@link PageScheduler}. */
+  void markAdmitted() {
+    if (requester == null) {
+      requester = service.getScheduler().getInFlightBytes().createRequester();
+    }
+  }
+
   boolean isFetching() {
     return !pages.isEmpty();
   }
 
   /** Continues to read [start, end), where {@code start} follows the last polled page. */
-  void fetchPages(MetadataEntry entry, long start, long end) {
+  void fetchPages(MetadataEntry entry, long start, long end, boolean hasDemand) {
     long next = pages.isEmpty() ? start : pages.get(pages.size() - 1).end;
     while (next < end && pages.size() < maxPageCount) {
       Segment segment = entry.findSegment(next);
@@ -80,21 +98,38 @@ final class PagePrefetcher {
       long limit = segment.isClosed() ? Math.min(end, segment.endSequence()) : end;
       Page page =
           new Page(
-              segment, next, recordsPerPage == 0 ? limit : Math.min(limit, next + recordsPerPage));
+              segment,
+              next,
+              recordBytes == 0 ? limit : Math.min(limit, next + getPageRecordCount()));
       pages.add(page);
       next = page.end;
     }
     long startedCount = pages.stream().filter(page -> page.operation != null).count();
-    for (Page page : pages) {
-      if (page.operation == null && (startedCount++ < maxPageCount || page.start == start)) {
-        startPage(page);
+    for (Page page : List.copyOf(pages)) {
+      if (page.operation != null) {
+        continue;
       }
+      if (page.start == start && hasDemand) {
+        createFetcher(page).startRead();
+      } else if (startedCount >= maxPageCount || !tryReadAhead(page)) {
+        return;
+      }
+      if (pages.isEmpty()) {
+        // The read was refused, which has ended the stream.
+        return;
+      }
+      startedCount++;
     }
   }
 
   /** Removes and returns the next page, or returns null if it has not arrived. */
   @Nullable List<LogRecord> pollPage() {
-    return pages.isEmpty() || pages.get(0).records == null ? null : pages.remove(0).records;
+    if (pages.isEmpty() || pages.get(0).records == null) {
+      return null;
+    }
+    Page page = pages.remove(0);
+    releaseReadAhead(page);
+    return page.records;
   }
 
   /** Drops all pages. */
@@ -102,26 +137,46 @@ final class PagePrefetcher {
     List<Page> dropped = List.copyOf(pages);
     pages.clear();
     for (Page page : dropped) {
+      releaseReadAhead(page);
       if (page.operation != null) {
         page.operation.end();
       }
     }
   }
 
-  private void startPage(Page page) {
+  private long getPageRecordCount() {
+    // The margin keeps most pages whole when record sizes vary.
+    return Math.max(1, Math.min(nodeRecordLimit, pageBytes / recordBytes) * 7 / 8);
+  }
+
+  private boolean tryReadAhead(Page page) {
+    int sizeBytes = (int) Math.max(pageBytes, recordBytes);
+    if (!service.getReadAheadBytes().tryAcquire(sizeBytes)) {
+      return false;
+    }
+    page.readAheadBytes = sizeBytes;
+    if (createFetcher(page).tryStartRead()) {
+      return true;
+    }
+    page.operation = null;
+    releaseReadAhead(page);
+    return false;
+  }
+
+  private void releaseReadAhead(Page page) {
+    service.getReadAheadBytes().release(page.readAheadBytes);
+    page.readAheadBytes = 0;
+  }
+
+  private PageFetcher createFetcher(Page page) {
     Scope operation = new Scope(stream::handleFailure);
     page.operation = operation;
-    service.fetchPage(
+    return service.createFetcher(
         operation,
-        name,
-        page.segment,
-        page.start,
-        page.end,
-        pageBytes,
-        isAdmitted ? TaskLimiter.Source.ADMITTED_STREAM : TaskLimiter.Source.STREAM,
+        new PageRequest(name, page.segment, page.start, page.end, pageBytes, recordBytes, group),
+        requester != null ? requester : service.getScheduler().getArrivalRequester(),
         records -> handleRecords(page, records),
         () -> handleDiscardedRecords(true));
-    isAdmitted = false;
   }
 
   private void handleRecords(Page page, List<LogRecord> records) {
@@ -129,10 +184,13 @@ final class PagePrefetcher {
     for (LogRecord record : records) {
       byteCount += RecordBatch.RECORD_HEADER_BYTES + record.payload().length;
     }
-    // The margin keeps most pages whole when record sizes vary.
-    recordsPerPage = Math.max(1, records.size() * (pageBytes - pageBytes / 8L) / byteCount);
+    markAdmitted();
+    recordBytes = byteCount / records.size();
     page.records = records;
     long receivedEnd = page.start + records.size();
+    boolean isLimitedByNode = receivedEnd < page.end && byteCount < pageBytes / 2;
+    nodeRecordLimit =
+        isLimitedByNode ? records.size() : Math.max(nodeRecordLimit, records.size() * 5L / 4 + 2);
     int index = pages.indexOf(page);
     if (receivedEnd < page.end && index < pages.size() - 1) {
       pages.add(index + 1, new Page(page.segment, receivedEnd, page.end));

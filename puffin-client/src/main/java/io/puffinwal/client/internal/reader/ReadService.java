@@ -12,52 +12,46 @@ import io.puffinwal.client.internal.cluster.ClusterView;
 import io.puffinwal.client.internal.cluster.Counters;
 import io.puffinwal.client.internal.cluster.Scope;
 import io.puffinwal.client.internal.cluster.TaskLimiter;
-import io.puffinwal.client.internal.quorum.ReadWindow;
-import io.puffinwal.client.internal.quorum.RecordFetcher;
 import io.puffinwal.protocol.LogName;
 import io.puffinwal.protocol.RecordBatch;
-import io.puffinwal.protocol.message.Read;
 import io.puffinwal.protocol.metadatalog.EpochHistory;
 import io.puffinwal.protocol.metadatalog.MetadataEntry;
 import io.puffinwal.protocol.metadatalog.Segment;
+import io.puffinwal.runtime.AsyncSemaphore.Requester;
+import io.puffinwal.runtime.SchedulingGroup;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 
 /** Runs the queries and page reads of one event loop, with bounded concurrency. Not thread-safe. */
 public final class ReadService {
   private static final int MAX_RUNNING_QUERIES = 256;
-  private static final int MAX_RUNNING_PAGE_READS = 32;
   private static final int MAX_QUERY_HOLD_TICKS = 4;
-  private static final int MAX_PAGE_HOLD_TICKS = 20;
 
   private final ClusterView cluster;
   private final TaskLimiter queryLimiter;
-  private final TaskLimiter pageLimiter;
-  private final ReplayAdmission admission;
-  private final Map<String, ReadWindow> windowByNodeId = new HashMap<>();
+  private final SharedReadState shared;
+  private final PageScheduler scheduler;
   private final Set<RecordStream> streams = new LinkedHashSet<>();
   private volatile int streamCount;
 
-  public ReadService(ClusterView cluster) {
+  public ReadService(ClusterView cluster, SharedReadState shared) {
+    this.shared = shared;
     this.cluster = cluster;
     queryLimiter = new TaskLimiter(cluster.getLoop(), MAX_RUNNING_QUERIES, MAX_QUERY_HOLD_TICKS);
-    pageLimiter = new TaskLimiter(cluster.getLoop(), MAX_RUNNING_PAGE_READS, MAX_PAGE_HOLD_TICKS);
-    admission = new ReplayAdmission(pageLimiter);
+    scheduler = new PageScheduler(cluster);
     cluster.addWatcher(queryLimiter);
-    cluster.addWatcher(pageLimiter);
   }
 
-  /** Slows replays while operations wait in {@code limiter}. */
-  public void yieldReplaysTo(TaskLimiter limiter) {
-    pageLimiter.yieldTo(limiter);
+  /** Returns a reader on one of the client's reader loops. Thread-safe. */
+  public ReaderHandle openReader(LogName name) {
+    return shared.readerFactory().apply(name);
   }
 
   /** R13. */
@@ -166,55 +160,39 @@ public final class ReadService {
                 source, query, new LogQuery(cluster, query, name, goal, onResult)::start));
   }
 
-  /** Like {@link #queryLog}, for a replay that holds a permit from {@link ReplayAdmission}. */
+  /** Like {@link #queryLog}, for a replay that holds a permit from the {@link PageScheduler}. */
   void queryAdmittedLog(Scope scope, LogName name, LogQuery.Goal goal, Consumer<LogView> onView) {
     cluster.runWhenReady(scope, new LogQuery(cluster, scope, name, goal, onView)::start);
   }
 
-  ReplayAdmission getAdmission() {
-    return admission;
+  PageScheduler getScheduler() {
+    return scheduler;
+  }
+
+  Semaphore getReadAheadBytes() {
+    return shared.readAheadBytes();
   }
 
   /**
-   * Reads a non-empty prefix of the committed range [start, end) of {@code segment}, then ends
-   * {@code scope}. The timeout starts when it is the page's turn, and restarts while the nodes that
-   * it waits for deliver other pages.
+   * Prepares a page read that ends {@code scope}. Its timeout starts with its first permit, and
+   * restarts while the nodes that it waits for deliver other pages.
    *
    * @param onDiscarded called instead of {@code onRecords} if the first record has been truncated
    */
-  void fetchPage(
+  PageFetcher createFetcher(
       Scope scope,
-      LogName name,
-      Segment segment,
-      long start,
-      long end,
-      int maxBytes,
-      TaskLimiter.Source source,
+      PageRequest request,
+      Requester requester,
       Consumer<List<LogRecord>> onRecords,
       Runnable onDiscarded) {
-    long base = segment.startSequence();
-    long limit = segment.isClosed() ? Math.min(end, segment.endSequence()) : end;
-    Read read = new Read(segment.getId(name), start - base, limit - base, maxBytes);
-    Consumer<RecordBatch> onBatch =
-        batch -> {
-          scope.end();
-          onRecords.accept(convertRecords(segment, batch));
-        };
-    Runnable onTruncated =
-        () -> {
-          scope.end();
-          onDiscarded.run();
-        };
-    Runnable fetch =
-        () -> {
-          Scope operation =
-              cluster.getOperations().startOperation("Reading records", name, scope::fail);
-          scope.addEndListener(operation::end);
-          operation.forwardProblemsTo(scope);
-          new RecordFetcher(cluster, operation, read, onBatch, onTruncated)
-              .startBulkRead(this::getWindow);
-        };
-    pageLimiter.submit(source, scope, fetch);
+    return new PageFetcher(
+        cluster,
+        scheduler,
+        scope,
+        request,
+        requester,
+        batch -> onRecords.accept(convertRecords(request.segment(), batch)),
+        onDiscarded);
   }
 
   List<LogRecord> convertRecords(Segment segment, RecordBatch batch) {
@@ -257,16 +235,17 @@ public final class ReadService {
             if (segment == null) {
               retryLater(retry);
             } else {
-              fetchPage(
-                  scope.createChild(),
-                  name,
-                  segment,
-                  start,
-                  limit,
-                  maxBytes,
-                  TaskLimiter.Source.CALL,
-                  onRecords,
-                  () -> retryLater(retry));
+              Scope page = scope.createChild();
+              scope.addEndListener(page::end);
+              PageRequest request =
+                  new PageRequest(name, segment, start, limit, maxBytes, 0, SchedulingGroup.BULK);
+              createFetcher(
+                      page,
+                      request,
+                      scheduler.getInFlightBytes().createRequester(),
+                      onRecords,
+                      () -> retryLater(retry))
+                  .startRead();
             }
           }
         });
@@ -325,10 +304,6 @@ public final class ReadService {
             onView.accept(view);
           }
         });
-  }
-
-  private ReadWindow getWindow(String nodeId) {
-    return windowByNodeId.computeIfAbsent(nodeId, key -> new ReadWindow(cluster, nodeId));
   }
 
   private Scope startOperation(String action, Object subject, CompletableFuture<?> future) {

@@ -10,6 +10,8 @@ import io.puffinwal.protocol.LogName;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Flow;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Validates the arguments of a {@link LogReader} and passes its calls to the event loop. */
 public final class ReaderHandle implements LogReader {
@@ -49,20 +51,33 @@ public final class ReaderHandle implements LogReader {
   @Override
   public Flow.Publisher<List<LogRecord>> replayRecords(
       long startSequenceInclusive, long endSequenceExclusive) {
-    return createPublisher(startSequenceInclusive, endSequenceExclusive, /* isTailing= */ false);
+    return createPublisher(
+        startSequenceInclusive, endSequenceExclusive, /* isTailing= */ false, () -> null);
   }
 
   @Override
   public Flow.Publisher<List<LogRecord>> tailRecords(long startSequenceInclusive) {
-    return createPublisher(startSequenceInclusive, Long.MAX_VALUE, /* isTailing= */ true);
+    return createPublisher(
+        startSequenceInclusive, Long.MAX_VALUE, /* isTailing= */ true, () -> null);
   }
 
-  private Flow.Publisher<List<LogRecord>> createPublisher(long start, long end, boolean isTailing) {
+  /**
+   * Like {@link #replayRecords}. A subscription skips its first query if {@code knownView} then
+   * returns a view that covers the range.
+   */
+  public Flow.Publisher<List<LogRecord>> replayKnownRecords(
+      long start, long end, Supplier<@Nullable LogView> knownView) {
+    return createPublisher(start, end, /* isTailing= */ false, knownView);
+  }
+
+  private Flow.Publisher<List<LogRecord>> createPublisher(
+      long start, long end, boolean isTailing, Supplier<@Nullable LogView> knownView) {
     checkRange(start, end);
     return subscriber -> {
       RecordStream stream =
           new RecordStream(gate, service, name, start, end, isTailing, requireNonNull(subscriber));
-      gate.startStream(stream, stream::start);
+      LogView view = knownView.get();
+      gate.startStream(stream, () -> stream.start(view));
     };
   }
 

@@ -9,6 +9,9 @@ import io.puffinwal.client.internal.cluster.ApplicationCalls;
 import io.puffinwal.client.internal.cluster.LoopGate;
 import io.puffinwal.client.internal.cluster.Scope;
 import io.puffinwal.protocol.LogName;
+import io.puffinwal.runtime.AsyncSemaphore.Permit;
+import io.puffinwal.runtime.RequestScope;
+import io.puffinwal.runtime.SchedulingGroup;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.concurrent.Flow;
@@ -70,7 +73,9 @@ final class RecordStream implements Flow.Subscription, LoopGate.PendingCall {
     this.endSequence = endSequence;
     this.subscriber = subscriber;
     nextSequence = startSequence;
-    prefetcher = new PagePrefetcher(service, name, this, /* isAdmitted= */ !isTailing);
+    prefetcher =
+        new PagePrefetcher(
+            service, name, this, isTailing ? SchedulingGroup.TAIL : SchedulingGroup.BULK);
     follower = isTailing ? new TailFollower(service, name, scope, this) : null;
   }
 
@@ -102,44 +107,58 @@ final class RecordStream implements Flow.Subscription, LoopGate.PendingCall {
     signalEnd(cause);
   }
 
-  void start() {
+  /** {@code knownView} replaces the first query, unless it is null. */
+  void start(@Nullable LogView knownView) {
     service.addStream(this);
     scope.addEndListener(this::releaseResources);
     signalSubscription();
     if (follower != null) {
       refreshView();
-    } else if (!scope.isEnded()) {
-      service.getAdmission().admitReplay(scope, this::startFirstQuery);
+    } else if (scope.isEnded()) {
+      return;
+    } else if (knownView != null) {
+      Scope connect = startQueryOperation();
+      service
+          .getCluster()
+          .runWhenReady(
+              connect,
+              () -> {
+                connect.end();
+                handleQueryResult(knownView);
+              });
+    } else {
+      RequestScope admission = new RequestScope();
+      scope.addEndListener(admission::close);
+      service
+          .getScheduler()
+          .getArrivalRequester()
+          .acquirePermit(
+              SchedulingGroup.BULK, PageScheduler.QUERY_WEIGHT, admission, this::startFirstQuery);
     }
   }
 
   /**
    * A blocked query releases {@code permit}, so that it delays no other replay. All blocked queries
-   * of a partition then finish together, so each waits for admission again.
+   * of a partition then finish together, so their first pages count as new arrivals.
    */
-  private void startFirstQuery(Scope permit) {
+  private void startFirstQuery(Permit permit) {
     Scope query = startQueryOperation();
-    scope.addEndListener(permit::end);
+    Scope admitted = query.createChild();
+    admitted.addEndListener(permit::release);
+    query.addEndListener(admitted::end);
     query.setBlockListener(
-        () -> service.getCluster().getLoop().schedule(BLOCKED_PERMIT_NANOS, permit::end));
+        () -> service.getCluster().getLoop().schedule(BLOCKED_PERMIT_NANOS, admitted::end));
     service.queryAdmittedLog(
         query,
         name,
         createGoal(),
         result -> {
-          query.end();
-          if (permit.isEnded()) {
-            service.getAdmission().admitReplay(scope, newPermit -> startReading(result, newPermit));
-          } else {
-            startReading(result, permit);
+          if (!admitted.isEnded()) {
+            prefetcher.markAdmitted();
           }
+          query.end();
+          handleQueryResult(result);
         });
-  }
-
-  /** The first page is queued before {@code permit} ends, so it takes over that permit. */
-  private void startReading(LogView result, Scope permit) {
-    handleQueryResult(result);
-    permit.end();
   }
 
   void fail(PuffinException cause) {
@@ -236,7 +255,7 @@ final class RecordStream implements Flow.Subscription, LoopGate.PendingCall {
     if (follower != null && follower.receivesPushes()) {
       follower.continuePushes();
     } else if (nextSequence < committedEnd) {
-      prefetcher.fetchPages(view.entry(), nextSequence, committedEnd);
+      prefetcher.fetchPages(view.entry(), nextSequence, committedEnd, demand.get() > 0);
     } else if (follower != null) {
       follower.subscribe();
     } else if (nextSequence < endSequence) {

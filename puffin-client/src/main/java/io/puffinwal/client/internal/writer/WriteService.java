@@ -68,7 +68,6 @@ public final class WriteService implements Watcher {
     truncationPacer = new TruncationPacer(cluster.getLoop());
     openLimiter = new TaskLimiter(cluster.getLoop(), MAX_RUNNING_OPENS, MAX_OPEN_HOLD_TICKS);
     cluster.addWatcher(openLimiter);
-    reads.yieldReplaysTo(openLimiter);
     placement =
         switch (cluster.getSettings().placementPolicy()) {
           case HASH -> Placement.HASH;

@@ -6,6 +6,7 @@ import io.puffinwal.client.AppendCallback;
 import io.puffinwal.client.AppendRejectedException;
 import io.puffinwal.client.BackpressureException;
 import io.puffinwal.client.ClosedException;
+import io.puffinwal.client.LogRecord;
 import io.puffinwal.client.LogWriter;
 import io.puffinwal.client.PuffinException;
 import io.puffinwal.client.QueueFullException;
@@ -13,10 +14,14 @@ import io.puffinwal.client.StorageFullException;
 import io.puffinwal.client.internal.cluster.ClientFuture;
 import io.puffinwal.client.internal.cluster.ClientSettings;
 import io.puffinwal.client.internal.cluster.HeapBackoff;
+import io.puffinwal.client.internal.reader.LogView;
 import io.puffinwal.protocol.LogName;
+import io.puffinwal.protocol.Position;
 import io.puffinwal.protocol.metadatalog.MetadataEntry;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Flow;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -55,6 +60,7 @@ public final class WriterHandle implements LogWriter {
   private final String name;
   private final long epoch;
   private final long settledEndSequence;
+  private final MetadataEntry openedEntry;
   private volatile long startSequence;
 
   /**
@@ -73,6 +79,7 @@ public final class WriterHandle implements LogWriter {
     this.log = log;
     this.queue = queue;
     this.name = name.toString();
+    openedEntry = entry;
     epoch = entry.epoch();
     settledEndSequence = entry.epochStartSequence();
     startSequence = entry.truncationPoint();
@@ -97,6 +104,24 @@ public final class WriterHandle implements LogWriter {
   @Override
   public long getSettledEndSequence() {
     return settledEndSequence;
+  }
+
+  @Override
+  public Flow.Publisher<List<LogRecord>> replayRecords(long startSequenceInclusive) {
+    return service
+        .getReads()
+        .openReader(LogName.of(name))
+        .replayKnownRecords(startSequenceInclusive, settledEndSequence, this::findSettledView);
+  }
+
+  /** Returns null once the writer has stopped, after which the log may be deleted or truncated. */
+  private @Nullable LogView findSettledView() {
+    synchronized (lock) {
+      return stopCause != null
+          ? null
+          : new LogView(
+              openedEntry, Position.ZERO, false, startSequence, settledEndSequence, false, 0);
+    }
   }
 
   @Override

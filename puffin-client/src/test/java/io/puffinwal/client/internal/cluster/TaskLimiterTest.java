@@ -89,27 +89,6 @@ final class TaskLimiterTest {
   }
 
   @Test
-  void runsOneTaskAtATimeWhileThePrecedingLimiterHasWaitingTasks() {
-    SingleTimerLoop otherLoop = new SingleTimerLoop();
-    TaskLimiter yielding = new TaskLimiter(otherLoop, MAX_LIMIT, 1);
-    yielding.yieldTo(limiter);
-    List<Scope> yieldingScopes = new ArrayList<>();
-    for (int count = 0; count < 10; count++) {
-      Scope scope = new Scope(failure -> {});
-      yielding.submit(scope, () -> yieldingScopes.add(scope));
-    }
-    otherLoop.fireTimer(0);
-    assertThat(yieldingScopes).hasSize(1);
-
-    while (!runningScopes.isEmpty()) {
-      runningScopes.remove(0).end();
-    }
-    otherLoop.fireTimer(0);
-
-    assertThat(yieldingScopes).hasSize(3);
-  }
-
-  @Test
   void startsFurtherTasksWhenTheRunningOnesHang() {
     limiter.handleTick();
     limiter.handleTick();

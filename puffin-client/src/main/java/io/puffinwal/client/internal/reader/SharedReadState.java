@@ -1,0 +1,15 @@
+package io.puffinwal.client.internal.reader;
+
+import io.puffinwal.protocol.LogName;
+import java.util.concurrent.Semaphore;
+import java.util.function.Function;
+
+/**
+ * What the reads of all event loops of one client share. Thread-safe.
+ *
+ * @param readAheadBytes bounds the pages that no subscriber has asked for yet. It is only tried,
+ *     never awaited, so subscribers that stall with such pages block no other stream
+ * @param readerFactory returns a reader on an event loop that sends no appends
+ */
+public record SharedReadState(
+    Semaphore readAheadBytes, Function<LogName, ReaderHandle> readerFactory) {}

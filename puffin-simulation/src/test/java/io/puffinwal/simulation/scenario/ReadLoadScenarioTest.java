@@ -1,0 +1,124 @@
+package io.puffinwal.simulation.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.puffinwal.client.LogNotFoundException;
+import io.puffinwal.client.TruncatedException;
+import io.puffinwal.protocol.message.MessageType;
+import io.puffinwal.protocol.message.Read;
+import io.puffinwal.protocol.message.Records;
+import io.puffinwal.simulation.workload.RecordStream;
+import io.puffinwal.simulation.workload.SimulatedClient;
+import io.puffinwal.simulation.workload.SimulatedWriter;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.RepeatedTest;
+
+/** What reads cost: cancellation, the read-ahead budget, and an owner's replay. */
+class ReadLoadScenarioTest extends Scenario {
+  @RepeatedTest(SEED_COUNT)
+  void cancelsTheLoserOfAHedgedRead() {
+    startCluster(1);
+    commitRecords(openWriter(), 1);
+    SimulatedClient reader = startClient();
+    dropMessages(matchType(MessageType.READ).and(matchReceiverZones(ZONE_A)));
+    HeldMessages cancellations =
+        recordMessages(matchType(MessageType.CANCEL).and(matchReceiverZones(ZONE_A)));
+
+    waitUntil(reader.replayRecords(log, 0, 1)::isDone);
+    runMillis(50);
+
+    assertThat(cancellations.getCount()).isOne();
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void cancelsEveryReadOfACancelledTail() {
+    startCluster(1);
+    commitRecords(openWriter(), 1);
+    HeldMessages reads =
+        holdMessages(delivery -> delivery.message() instanceof Read read && read.isTailing());
+    HeldMessages cancellations = recordMessages(matchType(MessageType.CANCEL));
+    RecordStream tail = startClient().tailRecords(log, 0);
+    waitUntil(() -> reads.getCount() == 3);
+
+    tail.cancel();
+    runMillis(50);
+
+    assertThat(cancellations.getCount()).isEqualTo(3);
+  }
+
+  @RepeatedTest(1)
+  void boundsTheReadAheadOfStalledSubscribersAndServesOthers() {
+    startCluster(createLargeSettings(1));
+    int recordCount = commitMegabytes(openWriter(), 4);
+    SimulatedClient reader = startClient();
+    long[] receivedBytes = {0};
+    dropMessages(
+        delivery -> {
+          if (delivery.message() instanceof Records response) {
+            receivedBytes[0] += response.records().getSizeBytes();
+          }
+          return false;
+        });
+
+    List<RecordStream> stalledReplays =
+        Stream.generate(() -> reader.replayRecords(log, 0, recordCount)).limit(100).toList();
+    stalledReplays.forEach(RecordStream::withholdDemand);
+    runMillis(5000);
+
+    assertThat(receivedBytes[0]).isBetween(1L, 64L << 20);
+    RecordStream replay = reader.replayRecords(log, 0, recordCount);
+    waitUntil(replay::isDone);
+    assertThat(replay.getNextSequence()).isEqualTo(recordCount);
+    stalledReplays.forEach(RecordStream::cancel);
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void replaysAsTheOwnerWithoutAQuery() {
+    startCluster(1);
+    commitRecords(openWriter(), 3);
+    commitRecords(openWriter(), 4);
+    SimulatedWriter owner = openWriter();
+    commitRecords(owner, 5);
+    HeldMessages queries =
+        recordMessages(matchSender(owner.getClient()).and(matchType(MessageType.GET_STATUS)));
+
+    RecordStream replay = replayAsOwner(owner, 1);
+
+    assertThat(replay.getFailure()).isNull();
+    assertThat(replay.getNextSequence()).isEqualTo(7);
+    assertThat(queries.getCount()).isZero();
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void failsTheOwnersReplayOfTruncatedAndDeletedRecords() {
+    startCluster(1);
+    commitRecords(openWriter(), 5);
+    SimulatedWriter fencedOwner = openWriter();
+    SimulatedWriter owner = openWriter();
+
+    waitForValue(owner.truncateLog(3));
+    assertThat(replayAsOwner(owner, 2).getFailure()).isInstanceOf(TruncatedException.class);
+    assertThat(replayAsOwner(owner, 3).getNextSequence()).isEqualTo(5);
+    runMillis(3000);
+    assertThat(replayAsOwner(fencedOwner, 0).getFailure()).isInstanceOf(TruncatedException.class);
+
+    waitForValue(owner.deleteLog());
+    assertThat(replayAsOwner(owner, 3).getFailure()).isInstanceOf(LogNotFoundException.class);
+  }
+
+  private RecordStream replayAsOwner(SimulatedWriter owner, long startSequence) {
+    RecordStream replay = owner.replayRecords(startSequence);
+    waitUntil(replay::isDone);
+    return replay;
+  }
+
+  /** Returns the number of records. */
+  private int commitMegabytes(SimulatedWriter writer, int megabyteCount) {
+    for (int index = 0; index < megabyteCount; index++) {
+      Stream.generate(() -> 50_000).limit(20).forEach(writer::appendRecord);
+      waitUntil(() -> writer.getPendingCount() == 0);
+    }
+    return 20 * megabyteCount;
+  }
+}
