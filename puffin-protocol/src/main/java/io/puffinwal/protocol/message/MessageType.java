@@ -42,6 +42,8 @@ public enum MessageType {
   CONFIRM_STATE(70, Right.PEER, ConfirmState::decode),
   JOIN_READ(30, Right.PEER, JoinRead::decode),
   RELAY(31, Right.PEER, Relay::decode),
+  COMPARE_DIGESTS(71, Right.PEER, CompareDigests::decode),
+  COMPARE_DIGESTS_RESPONSE(72, Right.NONE, CompareDigestsResponse::decode),
   SYNCHRONIZE(32, Right.PEER, Synchronize::decode),
   SYNCHRONIZE_RESPONSE(33, Right.NONE, SynchronizeResponse::decode),
   CHECK_RANGES(38, Right.PEER, CheckRanges::decode),

@@ -112,7 +112,7 @@ final class MessageGenerator {
     Class<?> valueClass = (Class<?>) type;
     if (valueClass == long.class) {
       return generateLong();
-    } else if (valueClass == int.class) {
+    } else if (valueClass == int.class || valueClass == Integer.class) {
       return random.nextInt() >>> (1 + random.nextInt(31));
     } else if (valueClass == boolean.class) {
       return random.nextBoolean();

@@ -5,8 +5,7 @@ import java.time.Duration;
 /**
  * The pace of background repair.
  *
- * @param scanInterval a replica is exchanged with its peers after one to two intervals without
- *     change
+ * @param scanInterval a difference between voters is repaired after about one interval
  * @param bytesPerSecond the greatest rate at which a node copies missing records
  * @param historyGracePeriod how long a substitute leaves history on its predecessor, which may
  *     return

@@ -14,18 +14,23 @@ import io.puffinwal.protocol.message.Message;
 import io.puffinwal.protocol.message.Relay;
 import io.puffinwal.protocol.message.Result;
 import io.puffinwal.protocol.message.TrafficClass;
+import io.puffinwal.runtime.SchedulingGroup;
 import io.puffinwal.runtime.rpc.NodeChannel;
 import io.puffinwal.server.replica.NodeContext;
 import io.puffinwal.server.replica.Partition;
+import io.puffinwal.server.replica.PartitionDigests;
 import io.puffinwal.server.replica.Replica;
 import io.puffinwal.server.replica.ReplicaRules;
 import io.puffinwal.server.replica.ReplicaTable;
 import io.puffinwal.storage.LogStore;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.WeakHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,10 +41,27 @@ final class TailCompleter {
   private static final int MAX_RUNNING_COUNT = 64;
   private static final Duration TIMEOUT = Duration.ofSeconds(1);
 
+  /** Scans until a bucket's tails are recorded, and again until the unchanged ones are relayed. */
+  private static final int STALL_SCAN_COUNT = 3;
+
+  private record Candidate(Replica replica, Position position, long dueScanCount) {}
+
+  private record BlockedTail(ReplicaState state, long generation) {}
+
   private final NodeContext context;
   private final ReplicaTable table;
   private final LinkedHashSet<Replica> waitingReplicas = new LinkedHashSet<>();
   private final Set<Replica> runningReplicas = new HashSet<>();
+
+  private final ArrayDeque<Candidate> candidates = new ArrayDeque<>();
+
+  /** Tails that every other voter has refused. They are relayed again only after a change. */
+  private final Map<Replica, BlockedTail> blockedTails = new WeakHashMap<>();
+
+  private final ArrayDeque<PartitionDigests> unscannedPartitions = new ArrayDeque<>();
+  private int nextBucket;
+  private long scanCount;
+  private boolean isScanning;
 
   TailCompleter(NodeContext context) {
     this.context = context;
@@ -54,6 +76,64 @@ final class TailCompleter {
     if (replica != null && hasUncommittedTail(replica) && !runningReplicas.contains(replica)) {
       waitingReplicas.add(replica);
       startWaitingCompletions();
+    }
+  }
+
+  /** Looks for tails that have stopped changing. Called periodically. */
+  void startScan() {
+    if (isScanning) {
+      return;
+    }
+    isScanning = true;
+    scanCount++;
+    for (Partition partition : table.getPartitions()) {
+      if (partition.isVoter() && partition.getDigests().takeScanRequest()) {
+        unscannedPartitions.add(partition.getDigests());
+      }
+    }
+    context.loop().executeInGroup(SchedulingGroup.MAINTENANCE, this::continueScan);
+  }
+
+  private void continueScan() {
+    do {
+      if (!candidates.isEmpty() && candidates.getFirst().dueScanCount <= scanCount) {
+        checkCandidate(candidates.removeFirst());
+      } else if (!unscannedPartitions.isEmpty()) {
+        scanNextBuckets(unscannedPartitions.getFirst());
+      } else {
+        isScanning = false;
+        return;
+      }
+    } while (!context.loop().shouldYield());
+    context.loop().executeInGroup(SchedulingGroup.MAINTENANCE, this::continueScan);
+  }
+
+  /** Advances past the next bucket whose replicas must be visited. */
+  private void scanNextBuckets(PartitionDigests digests) {
+    while (nextBucket < digests.getBucketCount()) {
+      if (digests.scanUncommitted(nextBucket++, STALL_SCAN_COUNT)) {
+        digests.visitReplicas(nextBucket - 1, this::addCandidate);
+        return;
+      }
+    }
+    unscannedPartitions.removeFirst();
+    nextBucket = 0;
+  }
+
+  private void addCandidate(Replica replica) {
+    if (hasUncommittedTail(replica)) {
+      candidates.add(
+          new Candidate(replica, replica.getState().position(), scanCount + STALL_SCAN_COUNT));
+    }
+  }
+
+  private void checkCandidate(Candidate candidate) {
+    Replica replica = candidate.replica;
+    if (!replica.isRemoved()
+        && replica.getState().position().equals(candidate.position)
+        && !new BlockedTail(replica.getState(), replica.getPartition().getGeneration())
+            .equals(blockedTails.get(replica))) {
+      completeTail(replica);
     }
   }
 
@@ -72,6 +152,7 @@ final class TailCompleter {
     private final Partition partition;
     private final ReplicaState state;
     private final CommitTracker tracker;
+    private final long generation;
     private int outstandingCount;
     private boolean isRetryable;
     private boolean isFinished;
@@ -80,6 +161,7 @@ final class TailCompleter {
       this.replica = replica;
       partition = replica.getPartition();
       state = replica.getState();
+      generation = partition.getGeneration();
       tracker = new CommitTracker(partition.getMembership().members().size());
       tracker.recordAcknowledgement(
           table.getZoneIndex(),
@@ -163,6 +245,9 @@ final class TailCompleter {
         isRetryable = true;
       }
       ClusterState confirmed = context.cluster().getConfirmedState().findState();
+      isRetryable |=
+          confirmed == null
+              || confirmed.getMembership(partition.getIndex()).generation() < generation;
       Position commit =
           confirmed == null
               ? Position.ZERO
@@ -181,8 +266,8 @@ final class TailCompleter {
         return;
       }
       isFinished = true;
-      if (isRetryable && hasUncommittedTail(replica)) {
-        table.markChanged(replica);
+      if (!isRetryable && hasUncommittedTail(replica)) {
+        blockedTails.put(replica, new BlockedTail(state, generation));
       }
       runningReplicas.remove(replica);
       startWaitingCompletions();

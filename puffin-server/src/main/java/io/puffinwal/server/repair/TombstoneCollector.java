@@ -2,12 +2,10 @@ package io.puffinwal.server.repair;
 
 import io.puffinwal.protocol.cluster.TombstoneGenerations;
 import io.puffinwal.server.replica.NodeContext;
-import io.puffinwal.server.replica.Partition;
 import io.puffinwal.server.replica.Replica;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.function.Predicate;
+import java.util.Map;
+import java.util.TreeMap;
 
 /**
  * R15: forgets a tombstone once this node refuses every request of a client that could still take
@@ -16,18 +14,21 @@ import java.util.function.Predicate;
 final class TombstoneCollector {
   private static final int MAX_REMOVALS_PER_CALL = 1024;
 
-  /** Tombstones whose deletion was committed in {@code tombstoneGeneration} or earlier. */
-  private record Batch(long tombstoneGeneration, ArrayDeque<Replica> tombstones) {}
+  /**
+   * Tombstones whose deletion was committed in {@code tombstoneGeneration} or earlier, and that
+   * were stored before anti-entropy round {@code round}.
+   */
+  private record Batch(long tombstoneGeneration, long round, ArrayDeque<Replica> tombstones) {}
 
   private final NodeContext context;
-  private final Predicate<Partition> isSynchronized;
+  private final AntiEntropy antiEntropy;
   private final ArrayDeque<Batch> batches = new ArrayDeque<>();
-  private List<Replica> postponedTombstones = new ArrayList<>();
+  private final Map<Long, ArrayDeque<Replica>> postponedTombstonesByRound = new TreeMap<>();
   private long lastStampedTombstoneGeneration = -1;
 
-  TombstoneCollector(NodeContext context, Predicate<Partition> isSynchronized) {
+  TombstoneCollector(NodeContext context, AntiEntropy antiEntropy) {
     this.context = context;
-    this.isSynchronized = isSynchronized;
+    this.antiEntropy = antiEntropy;
   }
 
   /**
@@ -41,18 +42,19 @@ final class TombstoneCollector {
       return;
     }
     lastStampedTombstoneGeneration = tombstoneGeneration;
-    if (!postponedTombstones.isEmpty()) {
-      batches.addFirst(new Batch(Long.MIN_VALUE, new ArrayDeque<>(postponedTombstones)));
-      postponedTombstones = new ArrayList<>();
-    }
+    postponedTombstonesByRound.forEach(
+        (round, postponed) -> batches.addFirst(new Batch(Long.MIN_VALUE, round, postponed)));
+    postponedTombstonesByRound.clear();
     ArrayDeque<Replica> tombstones = new ArrayDeque<>(context.table().takeNewTombstones());
     if (!tombstones.isEmpty()) {
+      long round = antiEntropy.getNextRound();
       context
           .cluster()
           .refresh(
               () ->
                   batches.add(
-                      new Batch(context.cluster().getState().tombstoneGeneration(), tombstones)));
+                      new Batch(
+                          context.cluster().getState().tombstoneGeneration(), round, tombstones)));
     }
   }
 
@@ -69,11 +71,13 @@ final class TombstoneCollector {
         batches.removeFirst();
       } else if (!tombstone.isRemoved()) {
         // Waiting for the peers is not needed for safety; it keeps them from leaking the segment,
-        // or from recreating it here. A tombstone is sent to them when it leaves the changed list.
-        if (!tombstone.isListedAsChanged() && isSynchronized.test(tombstone.getPartition())) {
+        // or from recreating it here.
+        if (antiEntropy.isSynchronized(tombstone.getPartition(), batch.round)) {
           context.table().remove(tombstone);
         } else {
-          postponedTombstones.add(tombstone);
+          postponedTombstonesByRound
+              .computeIfAbsent(batch.round, _ -> new ArrayDeque<>())
+              .add(tombstone);
         }
       }
     }

@@ -6,7 +6,6 @@ import io.puffinwal.protocol.ReplicaState;
 import io.puffinwal.protocol.cluster.Member;
 import io.puffinwal.protocol.cluster.Membership;
 import io.puffinwal.runtime.RequestScope;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Iterator;
@@ -26,7 +25,7 @@ public final class Partition {
   private final int zoneIndex;
   final TreeMap<QuorumLogId, Replica> replicas = new TreeMap<>();
   final SequencedSet<Replica> incompleteReplicas = new LinkedHashSet<>();
-  final ArrayDeque<Replica> changedReplicas = new ArrayDeque<>(0);
+  private final PartitionDigests digests = new PartitionDigests();
   long missingRecordCount;
   private Membership membership;
   private long generation;
@@ -136,34 +135,8 @@ public final class Partition {
     return (afterId == null ? replicas : replicas.tailMap(afterId, false)).values();
   }
 
-  public int countChangedReplicas() {
-    return changedReplicas.size();
-  }
-
-  /**
-   * Scans the next {@code count} changed replicas, and removes and returns those that have not
-   * changed since their previous scan.
-   */
-  public List<Replica> takeQuietReplicas(int count) {
-    List<Replica> quietReplicas = new ArrayList<>();
-    for (int scannedCount = 0; scannedCount < count; scannedCount++) {
-      Replica replica = changedReplicas.removeFirst();
-      replica.isListedAsChanged = replica.hasChangedSinceScan && !replica.isRemoved;
-      replica.hasChangedSinceScan = false;
-      if (replica.isListedAsChanged) {
-        changedReplicas.add(replica);
-      } else if (!replica.isRemoved) {
-        quietReplicas.add(replica);
-      }
-    }
-    return quietReplicas;
-  }
-
-  /** Returns a page of the changed replicas; successive calls cover all of them. */
-  public List<Replica> sampleChangedReplicas(int maxCount) {
-    List<Replica> sample = takePage(changedReplicas.iterator(), maxCount);
-    sample.forEach(_ -> changedReplicas.add(changedReplicas.removeFirst()));
-    return sample;
+  public PartitionDigests getDigests() {
+    return digests;
   }
 
   /** Consumes and returns as many replicas as fit in one message, at most {@code maxCount}. */

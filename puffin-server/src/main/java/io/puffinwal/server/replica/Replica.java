@@ -18,10 +18,8 @@ public final class Replica extends ReplicaIndex.Entry {
   boolean isObserved;
   boolean isRemoved;
 
-  /** Whether it is in its partition's list of changed replicas. */
-  boolean isListedAsChanged;
-
-  boolean hasChangedSinceScan;
+  /** The next replica of its bucket in {@link PartitionDigests}. */
+  @Nullable Replica nextInBucket;
 
   Replica(StoredLog log, Partition partition) {
     super(log.getId());
@@ -101,10 +99,5 @@ public final class Replica extends ReplicaIndex.Entry {
       index = storedIndex < end ? log.findMissingIndex(storedIndex) : end;
     }
     return count;
-  }
-
-  /** Returns true until a scan has queued the replica's latest state for its peers. */
-  public boolean isListedAsChanged() {
-    return isListedAsChanged;
   }
 }

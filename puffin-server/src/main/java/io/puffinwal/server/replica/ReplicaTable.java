@@ -310,10 +310,9 @@ public final class ReplicaTable {
         newTombstones.add(replica);
       }
     }
+    replica.getPartition().getDigests().recordTransition(id, previous, state);
     if (id.isMetadataLog()) {
-      handleMetadataLogChange(replica);
-    } else {
-      markChanged(replica);
+      metadataLogListener.accept(replica);
     }
     if (replica.isObserved
         && observer != null
@@ -335,20 +334,11 @@ public final class ReplicaTable {
       remove(replica);
       store(id, null, state, records);
     } else if (records.count() > 0 || !state.equals(replica.getState())) {
+      replica.getPartition().getDigests().recordTransition(id, replica.getState(), state);
       store.write(replica.getLog(), state, records);
       updateMissingCount(replica);
-      markChanged(replica);
       metadataLogListener.accept(replica);
     }
-  }
-
-  private void handleMetadataLogChange(Replica replica) {
-    // A join copies deleted logs from the peers, faster than the list of changes is scanned.
-    if (replica.getPartition().isVoter()
-        || !DeletedLogEvictor.isEvictable(replica.getId(), replica.getState())) {
-      markChanged(replica);
-    }
-    metadataLogListener.accept(replica);
   }
 
   /** Applies a peer's tombstone, if this node holds the segment. */
@@ -358,19 +348,11 @@ public final class ReplicaTable {
     }
   }
 
-  /** Queues {@code replica} for the exchange with its peers once it is quiet. */
-  public void markChanged(Replica replica) {
-    replica.hasChangedSinceScan = true;
-    if (!replica.isListedAsChanged) {
-      replica.isListedAsChanged = true;
-      replica.getPartition().changedReplicas.add(replica);
-    }
-  }
-
   /** Forgets {@code replica}, including its promise or tombstone. */
   public void remove(Replica replica) {
     replica.isRemoved = true;
     replicasById.remove(replica);
+    replica.getPartition().getDigests().removeReplica(replica);
     replica.getPartition().replicas.remove(replica.getId());
     setMissingCount(replica, 0);
     store.removeLog(replica.getLog());
@@ -398,6 +380,7 @@ public final class ReplicaTable {
     Replica replica = new Replica(log, partition);
     replica.isObserved = observer != null && observer.isObserved(log.getId());
     replicasById.add(replica);
+    partition.getDigests().addReplica(replica);
     partition.replicas.put(log.getId(), replica);
     return replica;
   }

@@ -51,6 +51,7 @@ public final class FaultInjector implements SimulatedNetwork.Observer {
           MessageType.JOIN_READ,
           MessageType.REPLICA_PAGE,
           MessageType.SYNCHRONIZE,
+          MessageType.COMPARE_DIGESTS,
           MessageType.CLUSTER_STATE_RESPONSE,
           MessageType.CLUSTER_DELTA);
 

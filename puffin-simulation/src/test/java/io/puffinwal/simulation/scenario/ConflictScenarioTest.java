@@ -91,8 +91,10 @@ class ConflictScenarioTest extends Scenario {
     List<Runnable> replays = new ArrayList<>();
     Runnable stopDropping =
         dropMessages(
-            matchType(MessageType.SYNCHRONIZE)
+            matchType(MessageType.COMPARE_DIGESTS)
                 .and(delivery -> replays.add(delivery.captureReplay(message))));
+    // Idle voters send each other nothing.
+    startClient().openWriter(cluster.getOracle().getLog("other"), 0);
     waitUntil(() -> !replays.isEmpty());
     stopDropping.run();
     replays.getFirst().run();

@@ -2,8 +2,10 @@ package io.puffinwal.simulation.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.puffinwal.protocol.QuorumLogId;
 import io.puffinwal.protocol.message.MessageType;
 import io.puffinwal.protocol.message.QuorumLogRequest;
+import io.puffinwal.protocol.message.Synchronize;
 import io.puffinwal.simulation.cluster.SimulatedNode;
 import io.puffinwal.simulation.oracle.AppendHistory;
 import io.puffinwal.simulation.oracle.RarePath;
@@ -11,8 +13,10 @@ import io.puffinwal.simulation.workload.SimulatedClient;
 import io.puffinwal.simulation.workload.SimulatedWriter;
 import io.puffinwal.storage.StoredLog;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.RepeatedTest;
 
@@ -80,14 +84,62 @@ class RepairScenarioTest extends Scenario {
     assertThat(getVoter(ZONE_A).getGauges().repair().unsynchronizedCount()).isPositive();
   }
 
-  /** An empty page leaves the cursor at the start, where a restart of the pass also puts it. */
   @RepeatedTest(SEED_COUNT)
-  void lateResponseToAnEmptyPageDoesNotCompleteARestartedSynchronization() {
+  void healthyLogsCauseNoSummariesAndIdleLogsNoDigests() {
+    startCluster(1);
+    List<SimulatedWriter> writers = openShards(200);
+    HeldMessages summaries = recordMessages(matchType(MessageType.SYNCHRONIZE));
+    for (SimulatedWriter writer : writers) {
+      commitRecords(writer, 2);
+      waitForValue(writer.truncateLog(1));
+      runMillis(20);
+    }
+    runMillis(2000);
+    HeldMessages digests = recordMessages(matchType(MessageType.COMPARE_DIGESTS));
+
+    runMillis(5000);
+
+    assertThat(summaries.getCount()).isZero();
+    assertThat(digests.getCount()).isZero();
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void missedRecordCausesSummariesOfOneBucketOnly() {
+    startCluster(1);
+    SimulatedWriter writer = openShards(200).getFirst();
+    runMillis(2000);
+    dropMessages(matchSender(writer.getClient()).and(matchReceiverZones(ZONE_C)));
+    Set<QuorumLogId> sentIds = new HashSet<>();
+    dropMessages(
+        delivery -> {
+          if (delivery.message() instanceof Synchronize request) {
+            request.replicas().forEach(summary -> sentIds.add(summary.id()));
+          }
+          return false;
+        });
+
+    AppendHistory append = commitRecords(writer, 1).getFirst();
+    runMillis(1500);
+
+    assertThat(storesRecord(getVoter(ZONE_C), append)).isTrue();
+    assertThat(sentIds).contains(append.getSegmentId()).hasSizeLessThan(20);
+  }
+
+  private List<SimulatedWriter> openShards(int logCount) {
+    return openAll(
+        startClient(),
+        IntStream.range(0, logCount)
+            .mapToObj(index -> cluster.getOracle().getLog("shard" + index))
+            .toList());
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void lateResponseForAnEmptyPartitionDoesNotVerifyLaterChanges() {
     startCluster(1);
     SimulatedNode node = getVoter(ZONE_C);
     HeldMessages responses =
         holdMessages(
-            matchType(MessageType.SYNCHRONIZE_RESPONSE)
+            matchType(MessageType.COMPARE_DIGESTS_RESPONSE)
                 .and(matchReceiverZones(ZONE_A, ZONE_B))
                 .and(delivery -> delivery.sender().getHost().equals(node.getHost())));
     cluster.moveVoter(0, node);
@@ -111,12 +163,7 @@ class RepairScenarioTest extends Scenario {
   @RepeatedTest(1)
   void partitionOfManyLogsMovesAwayAndBackWhileAllOfThemAreWritten() {
     startCluster(createLargeSettings(2));
-    List<SimulatedWriter> writers =
-        openAll(
-            startClient(),
-            IntStream.range(0, 1500)
-                .mapToObj(index -> cluster.getOracle().getLog("shard" + index))
-                .toList());
+    List<SimulatedWriter> writers = openShards(1500);
 
     for (SimulatedNode target : List.of(getSpare(ZONE_B), getVoter(ZONE_B))) {
       List<AppendHistory> appends =

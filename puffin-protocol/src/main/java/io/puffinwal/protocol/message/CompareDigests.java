@@ -1,0 +1,61 @@
+package io.puffinwal.protocol.message;
+
+import io.netty.buffer.ByteBuf;
+import io.puffinwal.protocol.Wire;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * R19: asks a voter in which buckets its replicas differ from the sender's. Answered by {@link
+ * CompareDigestsResponse} once the compared state is durable.
+ */
+public record CompareDigests(List<Section> sections) implements Message {
+  /**
+   * Some buckets of one partition.
+   *
+   * @param bucketBits the number of leading bits of an id's stable hash that select its bucket
+   * @param digests a sequence of {@code bucket:u32 digest:u64}
+   */
+  @SuppressWarnings("ArrayRecordComponent") // The content is compared.
+  public record Section(int partition, int bucketBits, byte[] digests) {
+    public static final int ENTRY_BYTES = Integer.BYTES + Long.BYTES;
+
+    static Section decode(ByteBuf in) {
+      return new Section(Wire.readVarInt(in), Wire.readVarInt(in), Wire.readBytes(in));
+    }
+
+    void encode(ByteBuf out) {
+      Wire.writeVarLong(out, partition);
+      Wire.writeVarLong(out, bucketBits);
+      Wire.writeBytes(out, digests);
+    }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+      return other instanceof Section section
+          && partition == section.partition
+          && bucketBits == section.bucketBits
+          && Arrays.equals(digests, section.digests);
+    }
+
+    @Override
+    public int hashCode() {
+      return Arrays.hashCode(digests);
+    }
+  }
+
+  static CompareDigests decode(ByteBuf in) {
+    return new CompareDigests(Wire.readList(in, Section::decode));
+  }
+
+  @Override
+  public MessageType getType() {
+    return MessageType.COMPARE_DIGESTS;
+  }
+
+  @Override
+  public void encode(ByteBuf out) {
+    Wire.writeList(out, sections, Section::encode);
+  }
+}

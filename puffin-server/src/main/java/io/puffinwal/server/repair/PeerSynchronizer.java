@@ -1,0 +1,221 @@
+package io.puffinwal.server.repair;
+
+import io.puffinwal.protocol.message.CompareDigests;
+import io.puffinwal.protocol.message.CompareDigestsResponse;
+import io.puffinwal.protocol.message.Message;
+import io.puffinwal.protocol.message.ReplicaSummary;
+import io.puffinwal.protocol.message.Result;
+import io.puffinwal.protocol.message.Synchronize;
+import io.puffinwal.protocol.message.SynchronizeResponse;
+import io.puffinwal.protocol.message.TrafficClass;
+import io.puffinwal.runtime.AsyncSemaphore;
+import io.puffinwal.runtime.RequestScope;
+import io.puffinwal.runtime.SchedulingGroup;
+import io.puffinwal.runtime.rpc.NodeChannel;
+import io.puffinwal.server.replica.NodeContext;
+import io.puffinwal.server.replica.Partition;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Queue;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+
+/**
+ * Compares all partitions that this node shares with one peer, in common messages, and sends it the
+ * states of the buckets that keep differing. A slow peer delays no other. Not thread-safe.
+ */
+final class PeerSynchronizer {
+  private static final Duration TIMEOUT = Duration.ofSeconds(3);
+  private static final int MAX_PAGE_BUCKET_COUNT = 4096;
+  private static final int MAX_PAGE_REPLICA_COUNT = 128;
+  private static final int MAX_PAGE_ENTRY_BYTES = 1 << 20;
+
+  /** One scheduling group gets half of a semaphore, so four pages of states are in flight. */
+  private static final int PAGE_PERMIT_COUNT = 8;
+
+  private final NodeContext context;
+  private final String nodeId;
+  private final LongSupplier round;
+  private final Consumer<Partition> onProgress;
+  private final AsyncSemaphore.Requester pageRequester;
+  private final Set<VoterComparison> comparisons = new LinkedHashSet<>();
+  private final Set<VoterComparison> sendingComparisons = new HashSet<>();
+  private final ByteBuffer scratch =
+      ByteBuffer.allocate(MAX_PAGE_BUCKET_COUNT * CompareDigests.Section.ENTRY_BYTES);
+  private boolean isComparing;
+
+  /** {@code onProgress} receives each partition whose synchronization status may have changed. */
+  PeerSynchronizer(
+      NodeContext context, String nodeId, LongSupplier round, Consumer<Partition> onProgress) {
+    this.context = context;
+    this.nodeId = nodeId;
+    this.round = round;
+    this.onProgress = onProgress;
+    pageRequester = new AsyncSemaphore(context.loop(), PAGE_PERMIT_COUNT).createRequester();
+  }
+
+  /** Returns the modifiable set of the shared partitions. */
+  Set<VoterComparison> getComparisons() {
+    return comparisons;
+  }
+
+  /** Does nothing while the previous pass is running. */
+  void startPass() {
+    getChannel().connect();
+    if (!getChannel().isResponsive()) {
+      for (VoterComparison comparison : comparisons) {
+        comparison.markSuspect(round.getAsLong());
+        onProgress.accept(comparison.getPartition());
+      }
+    } else if (!isComparing) {
+      isComparing = true;
+      comparisons.forEach(VoterComparison::startPass);
+      new Pass().sendDigests();
+    }
+  }
+
+  private void queueStates(VoterComparison comparison) {
+    if (!comparison.getQueuedMismatches().isEmpty() && sendingComparisons.add(comparison)) {
+      pageRequester.acquirePermit(
+          SchedulingGroup.MAINTENANCE,
+          1,
+          new RequestScope(),
+          permit -> new Delivery(comparison, permit).sendPage());
+    }
+  }
+
+  private NodeChannel getChannel() {
+    return context.peers().getChannel(nodeId, TrafficClass.BULK);
+  }
+
+  /** One comparison of all unverified buckets, one message at a time. */
+  private final class Pass {
+    private final long startRound = round.getAsLong();
+    private final List<VoterComparison> passComparisons = List.copyOf(comparisons);
+    private int nextIndex;
+
+    void sendDigests() {
+      List<VoterComparison> senders = new ArrayList<>();
+      List<CompareDigests.Section> sections = new ArrayList<>();
+      int byteCount = 0;
+      while (nextIndex < passComparisons.size() && byteCount < scratch.capacity()) {
+        VoterComparison comparison = passComparisons.get(nextIndex);
+        // A replaced comparison must not consume the flags of its successor.
+        if (!comparison.hasNextSection() || !comparisons.contains(comparison)) {
+          nextIndex++;
+          continue;
+        }
+        CompareDigests.Section section = comparison.takeSection(MAX_PAGE_BUCKET_COUNT, scratch);
+        if (section.digests().length > 0) {
+          senders.add(comparison);
+          sections.add(section);
+          byteCount += section.digests().length;
+        }
+      }
+      if (sections.isEmpty()) {
+        finishPass();
+      } else {
+        getChannel()
+            .request(
+                new CompareDigests(sections),
+                TIMEOUT,
+                response -> handleResponse(senders, sections, response));
+      }
+    }
+
+    private void handleResponse(
+        List<VoterComparison> senders, List<CompareDigests.Section> sections, Message message) {
+      List<CompareDigestsResponse.Section> answers =
+          message instanceof CompareDigestsResponse response ? response.sections() : List.of();
+      for (int index = 0; index < senders.size(); index++) {
+        VoterComparison comparison = senders.get(index);
+        comparison.handleSection(
+            sections.get(index),
+            index < answers.size() ? answers.get(index) : null,
+            round.getAsLong());
+        queueStates(comparison);
+      }
+      context.loop().executeInGroup(SchedulingGroup.MAINTENANCE, this::sendDigests);
+    }
+
+    private void finishPass() {
+      isComparing = false;
+      for (VoterComparison comparison : passComparisons) {
+        comparison.finishPass(startRound);
+        onProgress.accept(comparison.getPartition());
+      }
+    }
+  }
+
+  /** The states of some buckets of one partition. Only large entries need several messages. */
+  private final class Delivery {
+    private final VoterComparison comparison;
+    private final AsyncSemaphore.Permit permit;
+    private final List<VoterComparison.Mismatch> mismatches = new ArrayList<>();
+
+    /** Segments come first, so that they are sent before any of them can be deleted. */
+    private final ArrayDeque<ReplicaSummary> summaries = new ArrayDeque<>();
+
+    Delivery(VoterComparison comparison, AsyncSemaphore.Permit permit) {
+      this.comparison = comparison;
+      this.permit = permit;
+      Queue<VoterComparison.Mismatch> queue = comparison.getQueuedMismatches();
+      while (!queue.isEmpty() && summaries.size() < MAX_PAGE_REPLICA_COUNT) {
+        mismatches.add(queue.remove());
+        for (ReplicaSummary summary : mismatches.getLast().listSummaries()) {
+          if (summary.id().isMetadataLog()) {
+            summaries.addLast(summary);
+          } else {
+            summaries.addFirst(summary);
+          }
+        }
+      }
+    }
+
+    void sendPage() {
+      // R20: a node that has stopped voting passes on no state.
+      if (!comparisons.contains(comparison)) {
+        finishDelivery();
+        return;
+      }
+      List<ReplicaSummary> page = new ArrayList<>();
+      for (int entryBytes = 0; !summaries.isEmpty() && entryBytes < MAX_PAGE_ENTRY_BYTES; ) {
+        page.add(summaries.removeFirst());
+        entryBytes += page.getLast().state().entry().length;
+      }
+      int partition = comparison.getPartition().getIndex();
+      getChannel()
+          .request(
+              new Synchronize(partition, context.table().getTombstoneGeneration(), page),
+              TIMEOUT,
+              this::handleResponse);
+    }
+
+    private void handleResponse(Message message) {
+      if (message instanceof SynchronizeResponse response
+          && response.result() == Result.OK
+          && comparisons.contains(comparison)) {
+        response.deletedIds().forEach(context.table()::deleteIfPresent);
+        if (!summaries.isEmpty()) {
+          sendPage();
+          return;
+        }
+      }
+      comparison.handleDelivery(mismatches, message, round.getAsLong());
+      onProgress.accept(comparison.getPartition());
+      finishDelivery();
+      queueStates(comparison);
+    }
+
+    private void finishDelivery() {
+      permit.release();
+      sendingComparisons.remove(comparison);
+    }
+  }
+}

@@ -1,0 +1,248 @@
+package io.puffinwal.server.repair;
+
+import io.puffinwal.protocol.ReplicaState;
+import io.puffinwal.protocol.cluster.Member;
+import io.puffinwal.protocol.message.CompareDigests;
+import io.puffinwal.protocol.message.CompareDigestsResponse;
+import io.puffinwal.protocol.message.Message;
+import io.puffinwal.protocol.message.ReplicaSummary;
+import io.puffinwal.protocol.message.Result;
+import io.puffinwal.protocol.message.SynchronizeResponse;
+import io.puffinwal.server.replica.Partition;
+import io.puffinwal.server.replica.PartitionDigests;
+import io.puffinwal.server.replica.Replica;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What this node knows about the differences between its replicas of one partition and those of one
+ * other voter. Time is counted in the rounds of {@link AntiEntropy}. Not thread-safe.
+ *
+ * <p>Appends in flight make busy buckets differ too. So states are sent only if their bucket keeps
+ * differing, and as they were some rounds earlier, which changes nothing on a voter that receives
+ * the appends. If the voter then lacks no record, the bucket's next states wait twice as long.
+ */
+final class VoterComparison {
+  private static final int MIN_CAPTURE_DELAY_ROUNDS = 1;
+  private static final int MAX_CAPTURE_DELAY_ROUNDS = 16;
+  private static final int SEND_DELAY_ROUNDS = 2;
+
+  /** After a voter was silent or behind, what it missed is committed within this many rounds. */
+  private static final int SUSPECT_ROUNDS = 12;
+
+  /** A bucket that has differed in every comparison since it was last equal. */
+  static final class Mismatch {
+    private final List<Replica> replicas = new ArrayList<>(0);
+    private final List<ReplicaState> states = new ArrayList<>(0);
+    private long deliveredRound;
+    private long captureRound;
+    private int captureDelayRounds = MIN_CAPTURE_DELAY_ROUNDS;
+    private boolean isCaptured;
+    private boolean isQueued;
+
+    /** An old state of a segment that has been deleted since must not recreate it on the voter. */
+    List<ReplicaSummary> listSummaries() {
+      List<ReplicaSummary> summaries = new ArrayList<>();
+      for (int index = 0; index < replicas.size(); index++) {
+        Replica replica = replicas.get(index);
+        if (replica.getId().isMetadataLog()) {
+          summaries.add(new ReplicaSummary(replica.getId(), states.get(index)));
+        } else if (!replica.isRemoved()) {
+          boolean isDeleted = replica.getState().isDeleted();
+          summaries.add(
+              new ReplicaSummary(
+                  replica.getId(), isDeleted ? ReplicaState.TOMBSTONE : states.get(index)));
+        }
+      }
+      return summaries;
+    }
+
+    private void discardStates() {
+      replicas.clear();
+      states.clear();
+      isCaptured = false;
+    }
+  }
+
+  private final Partition partition;
+  private final PartitionDigests digests;
+  private final Member member;
+  private final int zoneIndex;
+  private final Map<Integer, Mismatch> mismatches = new LinkedHashMap<>();
+  private final ArrayDeque<Mismatch> queuedMismatches = new ArrayDeque<>();
+
+  /** The number of bits that {@link #mismatches} and {@link #nextBucket} refer to. */
+  private int bucketBits;
+
+  private int nextBucket;
+  private boolean isPassValid;
+
+  /** Every change before this round has been compared. */
+  private long comparedRound;
+
+  /** The voter has every change before this round. */
+  private long deliveredRound;
+
+  private long requiredRound;
+  private long missingRecordCount;
+
+  VoterComparison(Partition partition, int zoneIndex, long round) {
+    this.partition = partition;
+    this.zoneIndex = zoneIndex;
+    digests = partition.getDigests();
+    member = partition.getMembership().members().get(zoneIndex);
+    requiredRound = round + 1;
+    digests.markUnverified(0, 0, 1 << zoneIndex);
+  }
+
+  Partition getPartition() {
+    return partition;
+  }
+
+  Member getMember() {
+    return member;
+  }
+
+  /** Returns true if the voter last reported that it holds every record. */
+  boolean isVoterComplete() {
+    return missingRecordCount == 0;
+  }
+
+  /** Returns true if the voter has the changes before {@code round}, and all that it missed. */
+  boolean isSynchronized(long round) {
+    return deliveredRound >= Math.max(round, requiredRound);
+  }
+
+  void markSuspect(long round) {
+    requiredRound = round + SUSPECT_ROUNDS;
+  }
+
+  void startPass() {
+    if (bucketBits != digests.getBucketBits()) {
+      bucketBits = digests.getBucketBits();
+      mismatches.clear();
+      comparedRound = deliveredRound;
+    }
+    isPassValid = true;
+    nextBucket = digests.takePartitionChange(zoneIndex) ? 0 : 1 << bucketBits;
+  }
+
+  boolean hasNextSection() {
+    isPassValid &= bucketBits == digests.getBucketBits();
+    return isPassValid && nextBucket < 1 << bucketBits;
+  }
+
+  /** Returns the unverified ones of the next {@code maxBucketCount} buckets. */
+  CompareDigests.Section takeSection(int maxBucketCount, ByteBuffer scratch) {
+    scratch.clear();
+    int endBucket = Math.min(1 << bucketBits, nextBucket + maxBucketCount);
+    for (; nextBucket < endBucket; nextBucket++) {
+      if (digests.takeBucketChange(nextBucket, zoneIndex)) {
+        scratch.putInt(nextBucket).putLong(digests.getDigest(bucketBits, nextBucket));
+      }
+    }
+    byte[] entries = new byte[scratch.position()];
+    scratch.get(0, entries);
+    return new CompareDigests.Section(partition.getIndex(), bucketBits, entries);
+  }
+
+  /** Handles the answer to {@code request}, or null if there was none. */
+  void handleSection(
+      CompareDigests.Section request, CompareDigestsResponse.@Nullable Section answer, long round) {
+    if (answer == null
+        || answer.result() != Result.OK
+        || answer.memberId() != member.memberId()
+        || bucketBits != digests.getBucketBits()) {
+      isPassValid = false;
+      requiredRound = Math.max(requiredRound, answer == null ? round + 1 : 0);
+      digests.markUnverified(0, 0, 1 << zoneIndex);
+      return;
+    }
+    missingRecordCount = answer.missingRecordCount();
+    List<Integer> differingBuckets = answer.differingBuckets();
+    ByteBuffer entries = ByteBuffer.wrap(request.digests());
+    int differingIndex = 0;
+    for (int offset = 0; offset < entries.limit(); offset += CompareDigests.Section.ENTRY_BYTES) {
+      int bucket = entries.getInt(offset);
+      if (differingIndex < differingBuckets.size()
+          && differingBuckets.get(differingIndex) == bucket) {
+        differingIndex++;
+        handleMismatch(bucket, round);
+      } else if (!mismatches.isEmpty()) {
+        Mismatch resolved = mismatches.remove(bucket);
+        if (resolved != null) {
+          resolved.discardStates();
+        }
+      }
+    }
+  }
+
+  /** Ends the pass that started in {@code round}. */
+  void finishPass(long round) {
+    if (isPassValid) {
+      comparedRound = round;
+      deliveredRound = round;
+      for (Mismatch mismatch : mismatches.values()) {
+        deliveredRound = Math.min(deliveredRound, mismatch.deliveredRound);
+      }
+    }
+  }
+
+  /** Returns the buckets whose states are due. The caller removes those that it sends. */
+  Queue<Mismatch> getQueuedMismatches() {
+    return queuedMismatches;
+  }
+
+  /** Handles the response to the states of {@code sent}. */
+  void handleDelivery(List<Mismatch> sent, Message message, long round) {
+    sent.forEach(mismatch -> mismatch.isQueued = false);
+    if (!(message instanceof SynchronizeResponse response)
+        || response.result() != Result.OK
+        || response.memberId() != member.memberId()) {
+      markSuspect(round);
+      return;
+    }
+    missingRecordCount = response.missingRecordCount();
+    if (missingRecordCount > 0) {
+      markSuspect(round);
+    }
+    for (Mismatch mismatch : sent) {
+      mismatch.discardStates();
+      mismatch.deliveredRound = mismatch.captureRound;
+      mismatch.captureDelayRounds =
+          missingRecordCount > 0
+              ? MIN_CAPTURE_DELAY_ROUNDS
+              : Math.min(MAX_CAPTURE_DELAY_ROUNDS, 2 * mismatch.captureDelayRounds);
+      mismatch.captureRound = round + mismatch.captureDelayRounds;
+    }
+  }
+
+  private void handleMismatch(int bucket, long round) {
+    digests.markUnverified(bucketBits, bucket, 1 << zoneIndex);
+    Mismatch mismatch = mismatches.get(bucket);
+    if (mismatch == null) {
+      mismatch = new Mismatch();
+      mismatch.deliveredRound = comparedRound;
+      mismatch.captureRound = round + MIN_CAPTURE_DELAY_ROUNDS;
+      mismatches.put(bucket, mismatch);
+    } else if (!mismatch.isCaptured) {
+      if (round >= mismatch.captureRound) {
+        mismatch.isCaptured = true;
+        mismatch.captureRound = round;
+        digests.visitReplicas(bucket, mismatch.replicas::add);
+        for (Replica replica : mismatch.replicas) {
+          mismatch.states.add(replica.getState());
+        }
+      }
+    } else if (!mismatch.isQueued && round >= mismatch.captureRound + SEND_DELAY_ROUNDS) {
+      mismatch.isQueued = true;
+      queuedMismatches.add(mismatch);
+    }
+  }
+}
