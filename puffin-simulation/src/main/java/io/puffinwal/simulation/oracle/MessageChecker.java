@@ -86,10 +86,16 @@ final class MessageChecker implements SimulatedNetwork.Observer {
         RarePath.JOIN_READ_SEVERAL_PAGES);
     if (message instanceof ClusterDelta delta && delta.version() > delta.baseVersion()) {
       oracle.countPath(RarePath.STATE_DELTA_RECEIVED);
+      // After a restore, a version also names states of another history, with other nodes.
       oracle.require(
           oracle.listClusterStates(delta.baseVersion()).stream()
-              .map(delta::applyTo)
-              .anyMatch(oracle.listClusterStates(delta.version())::contains),
+              .anyMatch(
+                  base ->
+                      oracle.listClusterStates(delta.version()).stream()
+                          .anyMatch(
+                              expected ->
+                                  base.nodes().keySet().equals(expected.nodes().keySet())
+                                      && delta.applyTo(base).equals(expected))),
           Invariant.MEMBERSHIP,
           "The delta from version",
           delta.baseVersion(),
