@@ -18,15 +18,6 @@ public record NodeCheck(
     SecurityFindings security,
     boolean isVerifyingFiles)
     implements Message {
-  /** Creates the check of a node whose disk is verified. */
-  public NodeCheck(
-      String machineId,
-      boolean isMetadataStoreConnected,
-      List<String> unavailableMetadataServers,
-      SecurityFindings security) {
-    this(machineId, isMetadataStoreConnected, unavailableMetadataServers, security, false);
-  }
-
   static NodeCheck decode(ByteBuf in) {
     return new NodeCheck(
         Wire.readString(in),

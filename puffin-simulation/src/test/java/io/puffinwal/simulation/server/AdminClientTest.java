@@ -48,13 +48,28 @@ class AdminClientTest {
   }
 
   @Test
+  void failsHealthWhileANodeVerifiesChangedFiles() {
+    ClusterPoll poll = waitForResult(client::pollCluster);
+    poll.checks().put("a0", new NodeCheck("", true, List.of(), SecurityFindings.NONE, true));
+
+    assertThat(HealthEvaluator.evaluate(poll).causes())
+        .extracting(HealthCause::kind)
+        .containsExactly(Kind.FILES_UNVERIFIED);
+  }
+
+  @Test
   void namesUnavailableZooKeeperServerAndZonesOnOneMachine() {
     ClusterPoll poll = waitForResult(client::pollCluster);
     poll.checks()
-        .put("a0", new NodeCheck("machine-1", true, List.of("zk-c:2181"), SecurityFindings.NONE));
-    poll.checks().put("b1", new NodeCheck("machine-1", true, List.of(), SecurityFindings.NONE));
-    poll.checks().put("c0", new NodeCheck("machine-2", true, List.of(), SecurityFindings.NONE));
-    poll.checks().put("c1", new NodeCheck("machine-2", true, List.of(), SecurityFindings.NONE));
+        .put(
+            "a0",
+            new NodeCheck("machine-1", true, List.of("zk-c:2181"), SecurityFindings.NONE, false));
+    poll.checks()
+        .put("b1", new NodeCheck("machine-1", true, List.of(), SecurityFindings.NONE, false));
+    poll.checks()
+        .put("c0", new NodeCheck("machine-2", true, List.of(), SecurityFindings.NONE, false));
+    poll.checks()
+        .put("c1", new NodeCheck("machine-2", true, List.of(), SecurityFindings.NONE, false));
 
     HealthReport report = HealthEvaluator.evaluate(poll);
 

@@ -136,6 +136,10 @@ public final class LoadProcess {
     results.addLine(new ResultLine.Start(startTime.toEpochMilli()));
     results.flushResults();
     List<GeneratorThread> generators = createGenerators(context);
+    if (context.clock().getNanos() < -2 * NANOS_PER_SECOND) {
+      // Otherwise the first young collection copies the state of every log, at any time of the run.
+      System.gc();
+    }
     Queue<TailingReader> readers = new ConcurrentLinkedQueue<>();
     try {
       runGenerators(context, generators, readers);
