@@ -13,9 +13,10 @@ import org.jspecify.annotations.Nullable;
  * A weighted semaphore for one event loop. Not thread-safe.
  *
  * <p>Waiters are served by weight among groups, round-robin among a group's requesters, and in
- * order within a requester. Beyond its first permit, a group is granted no more than what then
- * remains free. One group thus holds at most half of the capacity, and permits that it never
- * releases do not block another group.
+ * order within a requester. A requester's turn covers as much weight as the largest recent waiter,
+ * so requesters share by weight and not by count. Beyond its first permit, a group is granted no
+ * more than what then remains free. One group thus holds at most half of the capacity, and permits
+ * that it never releases do not block another group.
  */
 public final class AsyncSemaphore {
   private final EventLoop loop;
@@ -46,6 +47,10 @@ public final class AsyncSemaphore {
   /** Accounts for a resource that is already in use. The total may exceed the capacity. */
   public Permit forcePermit(SchedulingGroup group, long weight) {
     return new Permit(getState(group), weight);
+  }
+
+  public long getCapacity() {
+    return capacity;
   }
 
   public long getUsedWeight() {
@@ -99,9 +104,8 @@ public final class AsyncSemaphore {
       Waiter waiter = getFirst(queue.waiters);
       Permit permit = new Permit(state, waiter.weight);
       selector.chargeGroup(group, waiter.weight);
-      // Closing the waiter's scope adds a non-empty queue again, at the end.
-      state.queues.remove(queue);
       waiter.scope.close();
+      queue.chargeTurn(waiter.weight);
       waiter.onAcquired.accept(permit);
       if (loop.shouldYield()) {
         break;
@@ -175,6 +179,10 @@ public final class AsyncSemaphore {
     final Set<WaiterQueue> queues = new LinkedHashSet<>();
 
     long heldWeight;
+
+    /** The largest weight granted since the group last had no waiter. */
+    long turnLimit;
+
     boolean isGrantScheduled;
   }
 
@@ -182,10 +190,22 @@ public final class AsyncSemaphore {
     final Set<Waiter> waiters = new LinkedHashSet<>();
     final Requester requester;
     final GroupState state;
+    long turnWeight;
 
     WaiterQueue(Requester requester, SchedulingGroup group) {
       this.requester = requester;
       state = getState(group);
+    }
+
+    /** Moves this queue to the end of its group once its next waiter exceeds the turn. */
+    void chargeTurn(long weight) {
+      state.turnLimit = state.queues.isEmpty() ? 0 : Math.max(state.turnLimit, weight);
+      turnWeight += weight;
+      if (waiters.isEmpty() || turnWeight + getFirst(waiters).weight > state.turnLimit) {
+        turnWeight = 0;
+        state.queues.remove(this);
+        updateEligibility();
+      }
     }
 
     void removeWaiter(Waiter waiter) {

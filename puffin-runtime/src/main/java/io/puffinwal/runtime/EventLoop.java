@@ -3,6 +3,8 @@ package io.puffinwal.runtime;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
 /**
@@ -29,6 +31,14 @@ public interface EventLoop extends Executor {
    */
   default boolean shouldYield() {
     return true;
+  }
+
+  /**
+   * Runs {@code task}, which must use no state of the loop, on another thread if there is one, and
+   * passes its result to {@code onResult} in a later task of the loop. Call it on the loop.
+   */
+  default <T> void offloadTask(Supplier<T> task, Consumer<T> onResult) {
+    execute(() -> onResult.accept(task.get()));
   }
 
   /** Returns monotonic time. Only liveness may depend on it. */

@@ -10,6 +10,10 @@ import io.puffinwal.protocol.message.Message;
 import io.puffinwal.protocol.message.Read;
 import io.puffinwal.protocol.message.Records;
 import io.puffinwal.protocol.message.TrafficClass;
+import io.puffinwal.runtime.AsyncSemaphore;
+import io.puffinwal.runtime.AsyncSemaphore.Permit;
+import io.puffinwal.runtime.RequestScope;
+import io.puffinwal.runtime.SchedulingGroup;
 import io.puffinwal.runtime.rpc.NodeChannel;
 import io.puffinwal.server.replica.NodeContext;
 import io.puffinwal.server.replica.Partition;
@@ -20,27 +24,34 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
-import java.util.Set;
 
 /**
- * Copies the records that this node's voters lack, fewest copies first, at the pace of a {@link
- * BackfillThrottle}. Each step takes constant time, however many replicas are incomplete.
+ * Copies the records that this node's voters lack, fewest copies first. Reads of many replicas are
+ * in flight together, so that a source can merge their disk requests; a {@link RepairWriter} sets
+ * the pace. Each step takes constant time, however many replicas are incomplete.
  */
 final class Backfiller {
-  private static final int MAX_RUNNING_COUNT = 32;
-  private static final int MAX_READ_BYTES = 128 << 10;
+  /** The expected bytes of the reads whose records are not written yet. */
+  private static final int WINDOW_BYTES = 8 << 20;
+
+  /** The fixed cost of a read, in bytes that take the same CPU time. */
+  private static final int READ_WEIGHT = 16 << 10;
+
+  private static final int MAX_READ_BYTES = 256 << 10;
   private static final Duration TIMEOUT = Duration.ofSeconds(5);
 
   private final NodeContext context;
   private final ReplicaTable table;
   private final RepairSettings settings;
   private final List<PartitionSynchronizer> synchronizers;
-  private final BackfillThrottle throttle;
+  private final RepairWriter writer;
+  private final AsyncSemaphore.Requester window;
+  private final RequestScope scope = new RequestScope();
 
   /** The partitions to copy in order, with the number of replicas left in the pass over each. */
   private final SequencedMap<Partition, Integer> remainingCounts = new LinkedHashMap<>();
@@ -48,8 +59,11 @@ final class Backfiller {
   /** Copies between two reads. They go before new ones. */
   private final ArrayDeque<ReplicaCopy> waitingCopies = new ArrayDeque<>();
 
-  private final Set<Replica> copyingReplicas = new HashSet<>();
-  private int runningCount;
+  /** The number of unfinished copies of each replica, whose ranges are disjoint. */
+  private final Map<Replica, Integer> copyCounts = new HashMap<>();
+
+  private boolean isAwaitingPermit;
+  private long meanRecordBytes = 1 << 10;
   private long nextPassNanos;
   private long repairedBytes;
   private long repairedRecordCount;
@@ -61,12 +75,11 @@ final class Backfiller {
     this.synchronizers = synchronizers;
     table = context.table();
     nextPassNanos = context.loop().getNanoTime();
-    throttle =
-        new BackfillThrottle(
-            context.loop(),
-            settings.bytesPerSecond(),
-            context.durability()::runWhenDurable,
-            this::startReads);
+    writer =
+        new RepairWriter(
+            context.loop(), settings.bytesPerSecond(), context.durability()::runWhenDurable);
+    // One scheduling group gets half of a semaphore's capacity.
+    window = new AsyncSemaphore(context.loop(), 2L * WINDOW_BYTES).createRequester();
   }
 
   long getRepairedBytes() {
@@ -105,9 +118,20 @@ final class Backfiller {
   }
 
   private void startReads() {
-    while (runningCount < MAX_RUNNING_COUNT && selectNextCopy() && throttle.tryAcquire()) {
-      waitingCopies.removeFirst().readNextRange();
+    if (isAwaitingPermit || !selectNextCopy()) {
+      return;
     }
+    isAwaitingPermit = true;
+    ReplicaCopy copy = waitingCopies.removeFirst();
+    window.acquirePermit(
+        SchedulingGroup.MAINTENANCE,
+        copy.estimateWeight(),
+        scope,
+        permit -> {
+          isAwaitingPermit = false;
+          copy.readNextRange(permit);
+          startReads();
+        });
   }
 
   /** Returns true if a copy is waiting, after starting on the next replica if none was. */
@@ -121,8 +145,8 @@ final class Backfiller {
       } else {
         remainingCounts.put(partition, remainingCount - 1);
         Replica replica = partition.selectNextIncompleteReplica();
-        if (copyingReplicas.add(replica)) {
-          waitingCopies.add(new ReplicaCopy(replica));
+        if (!copyCounts.containsKey(replica)) {
+          waitingCopies.add(new ReplicaCopy(replica, 0, Long.MAX_VALUE));
         }
       }
     }
@@ -135,7 +159,9 @@ final class Backfiller {
     Membership membership = partition.getMembership();
     List<String> nodeIds = new ArrayList<>();
     membership.members().forEach(member -> nodeIds.add(member.nodeId()));
-    Collections.rotate(nodeIds, context.loop().getRandom().nextInt(nodeIds.size()));
+    nodeIds.remove(table.getNodeId());
+    // Consecutive replicas are adjacent on disk, so each window of them is read from one source.
+    Collections.rotate(nodeIds, partition.getIndex() + (int) (repairedBytes / WINDOW_BYTES));
     for (String nodeId : membership.formerNodeIds()) {
       NodeInfo.Condition condition = state.getNode(nodeId).condition();
       boolean isPreferred =
@@ -152,46 +178,72 @@ final class Backfiller {
     return context.peers().getChannel(nodeId, TrafficClass.BULK);
   }
 
-  /** One pass over the gaps of a replica. Records that no source has are left for a later pass. */
+  /**
+   * One pass over the gaps of a replica in [startIndex, limitIndex), with one read at a time.
+   * Records that no source has are left for a later pass.
+   */
   private final class ReplicaCopy {
     private final Replica replica;
     private List<String> sources = List.of();
     private int sourceIndex;
     private int failedSourceCount;
     private long startIndex;
+    private long limitIndex;
 
     /** The least index after {@link #startIndex} that a source which lacks it has offered. */
     private long nextAvailableIndex;
 
-    ReplicaCopy(Replica replica) {
+    /** The records that the last read added, or 0. */
+    private long copiedCount;
+
+    ReplicaCopy(Replica replica, long startIndex, long limitIndex) {
       this.replica = replica;
+      this.startIndex = startIndex;
+      this.limitIndex = limitIndex;
+      copyCounts.merge(replica, 1, Integer::sum);
     }
 
-    void readNextRange() {
+    long estimateWeight() {
+      long recordCount =
+          Math.min(replica.getMissingRecordCount(), MAX_READ_BYTES / meanRecordBytes);
+      return READ_WEIGHT + Math.max(1, recordCount) * meanRecordBytes;
+    }
+
+    void readNextRange(Permit permit) {
       if (sources.isEmpty()) {
         sources = listSources(replica.getPartition());
       }
-      if (!isActive() || sources.isEmpty() || context.store().isFull()) {
-        copyingReplicas.remove(replica);
-        return;
-      }
-      ReplicaState state = replica.getState();
-      startIndex = replica.getLog().findMissingIndex(Math.max(startIndex, state.trimIndex()));
       long endIndex =
-          Math.min(state.position().end(), replica.getLog().findStoredIndex(startIndex));
+          isActive() && !sources.isEmpty() && !context.store().isFull() ? selectNextGap() : 0;
       if (startIndex >= endIndex) {
-        copyingReplicas.remove(replica);
+        permit.release();
+        finishCopy();
         return;
       }
       if (failedSourceCount == 0) {
         nextAvailableIndex = endIndex;
       }
-      runningCount++;
+      Read read = new Read(replica.getId(), startIndex, endIndex, MAX_READ_BYTES);
       getChannel(sources.get(sourceIndex))
-          .request(
-              new Read(replica.getId(), startIndex, endIndex, MAX_READ_BYTES),
-              TIMEOUT,
-              this::handleResponse);
+          .request(read, TIMEOUT, response -> handleResponse(read, response, permit));
+    }
+
+    /** Moves the start index to the next missing record, and returns the end of the next read. */
+    private long selectNextGap() {
+      ReplicaState state = replica.getState();
+      startIndex = replica.getLog().findMissingIndex(Math.max(startIndex, state.trimIndex()));
+      long endIndex =
+          Math.min(
+              Math.min(limitIndex, state.position().end()),
+              replica.getLog().findStoredIndex(startIndex));
+      if (copiedCount > 0 && endIndex - startIndex > 2 * copiedCount && !selectNextCopy()) {
+        // Too few replicas remain to fill the window, so a second copy takes half of this gap.
+        long middleIndex = startIndex + (endIndex - startIndex) / 2;
+        waitingCopies.add(new ReplicaCopy(replica, middleIndex, limitIndex));
+        limitIndex = middleIndex;
+        return middleIndex;
+      }
+      return endIndex;
     }
 
     private boolean isActive() {
@@ -200,9 +252,40 @@ final class Backfiller {
           && replica.getMissingRecordCount() > 0;
     }
 
-    private void handleResponse(Message message) {
-      runningCount--;
-      if (isActive() && message instanceof Records response && applyResponse(response)) {
+    private void handleResponse(Read read, Message message, Permit permit) {
+      if (!isActive() || !(message instanceof Records response)) {
+        finishRead(permit, () -> {});
+        return;
+      }
+      RecordBatch records = read.selectRecords(response);
+      if (records.count() == 0) {
+        finishRead(permit, () -> applyAbsence(response));
+        return;
+      }
+      meanRecordBytes += (records.getSizeBytes() / records.count() - meanRecordBytes) / 8;
+      records.data().retain();
+      context
+          .loop()
+          .offloadTask(
+              () -> records.isIntact(read.id()),
+              isIntact ->
+                  writer.submitWrite(
+                      records.getSizeBytes(),
+                      () -> {
+                        finishRead(permit, isIntact ? () -> storeRecords(records) : () -> {});
+                        records.data().release();
+                      }));
+    }
+
+    /** Applies the outcome of a read, unless the replica no longer needs it, and continues. */
+    private void finishRead(Permit permit, Runnable applyOutcome) {
+      permit.release();
+      long missingCount = replica.getMissingRecordCount();
+      if (isActive()) {
+        applyOutcome.run();
+      }
+      copiedCount = missingCount - replica.getMissingRecordCount();
+      if (copiedCount > 0) {
         failedSourceCount = 0;
       } else {
         sourceIndex = (sourceIndex + 1) % sources.size();
@@ -212,39 +295,42 @@ final class Backfiller {
         }
       }
       if (isActive()) {
-        waitingCopies.addFirst(this);
+        waitingCopies.add(this);
       } else {
-        copyingReplicas.remove(replica);
+        finishCopy();
       }
-      throttle.recordResponse(
-          message instanceof Records response ? response.records().getSizeBytes() : 0);
       startReads();
     }
 
-    /** Returns true if the response made progress. */
-    private boolean applyResponse(Records response) {
+    private void finishCopy() {
+      copyCounts.computeIfPresent(replica, (_, count) -> count == 1 ? null : count - 1);
+    }
+
+    private void storeRecords(RecordBatch records) {
+      if (!context.store().isFull()) {
+        ReplicaState state = replica.getState();
+        repairedBytes += records.getSizeBytes();
+        repairedRecordCount += records.count();
+        table.store(
+            replica.getId(),
+            replica,
+            state,
+            records.slice(state.trimIndex(), state.position().end()));
+      }
+    }
+
+    private void applyAbsence(Records response) {
       QuorumLogId id = replica.getId();
-      RecordBatch records = response.records();
-      long missingCount = replica.getMissingRecordCount();
+      long reportedIndex = response.records().firstIndex();
       switch (response.result()) {
-        case OK -> {
-          if (records.isIntact(id)) {
-            ReplicaState state = replica.getState();
-            repairedBytes += records.getSizeBytes();
-            repairedRecordCount += records.count();
-            table.store(
-                id, replica, state, records.slice(state.trimIndex(), state.position().end()));
-          }
-        }
-        case TRIMMED -> table.update(id, own -> ReplicaRules.applyTrim(own, records.firstIndex()));
+        case TRIMMED -> table.update(id, own -> ReplicaRules.applyTrim(own, reportedIndex));
         case DELETED -> table.deleteIfPresent(id);
         default -> {
-          if (records.firstIndex() > startIndex) {
-            nextAvailableIndex = Math.min(nextAvailableIndex, records.firstIndex());
+          if (reportedIndex > startIndex) {
+            nextAvailableIndex = Math.min(nextAvailableIndex, reportedIndex);
           }
         }
       }
-      return replica.getMissingRecordCount() < missingCount;
     }
   }
 }

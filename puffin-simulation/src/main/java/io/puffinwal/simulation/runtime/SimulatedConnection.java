@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One end of a connection. It carries encoded frames, in order unless a fault says otherwise, and
- * overwrites each frame after its delivery, so a receiver that retains a batch sees garbage.
+ * overwrites each frame after its delivery, so a receiver that keeps a batch without a reference
+ * count sees garbage.
  */
 public final class SimulatedConnection implements Connection {
   private static final byte POISON = (byte) 0xdb;
@@ -322,6 +323,8 @@ public final class SimulatedConnection implements Connection {
             network.observers.get(index).observeHandled(delivery);
           }
         });
-    Arrays.fill(bytes, POISON);
+    if (buffer.refCnt() == 1) {
+      Arrays.fill(bytes, POISON);
+    }
   }
 }

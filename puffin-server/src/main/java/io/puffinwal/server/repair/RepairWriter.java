@@ -1,0 +1,95 @@
+package io.puffinwal.server.repair;
+
+import io.puffinwal.runtime.EventLoop;
+import io.puffinwal.runtime.SchedulingGroup;
+import java.util.ArrayDeque;
+import java.util.concurrent.Executor;
+
+/**
+ * Runs the journal writes of copied records in the maintenance group, and bounds the delay that
+ * live appends spend behind them. A busy disk or event loop makes the copies durable later, which
+ * slows repair down but never stops it. journal/repair.md has the measurements. Not thread-safe.
+ */
+final class RepairWriter {
+  /** The window is the number of copied bytes that may be written but not durable. */
+  static final int MIN_WINDOW_BYTES = 256 << 10;
+
+  private static final int MAX_WINDOW_BYTES = 2 << 20;
+
+  /** The window grows while copies are durable within this time, and shrinks otherwise. */
+  private static final long TARGET_DELAY_NANOS = 3_000_000;
+
+  /** Later writes may use this much of the time that earlier ones left unused. */
+  private static final long MAX_RATE_CREDIT_NANOS = 1_000_000;
+
+  private record Write(int sizeBytes, Runnable action) {}
+
+  private final EventLoop loop;
+  private final long bytesPerSecond;
+  private final Executor whenDurable;
+  private final ArrayDeque<Write> writes = new ArrayDeque<>();
+  private int windowBytes = MIN_WINDOW_BYTES;
+  private long pendingBytes;
+  private long nextWriteNanos;
+  private boolean isScheduled;
+
+  /** {@code whenDurable} runs a task once everything stored so far is durable. */
+  RepairWriter(EventLoop loop, long bytesPerSecond, Executor whenDurable) {
+    this.loop = loop;
+    this.bytesPerSecond = bytesPerSecond;
+    this.whenDurable = whenDurable;
+    nextWriteNanos = loop.getNanoTime();
+  }
+
+  /** Runs {@code action}, which stores {@code sizeBytes}, later. The caller bounds the queue. */
+  void submitWrite(int sizeBytes, Runnable action) {
+    writes.add(new Write(sizeBytes, action));
+    scheduleWrites();
+  }
+
+  private boolean canWrite() {
+    return !writes.isEmpty() && pendingBytes < windowBytes;
+  }
+
+  private long getRateDelayNanos() {
+    return nextWriteNanos - loop.getNanoTime();
+  }
+
+  private void scheduleWrites() {
+    if (isScheduled || !canWrite()) {
+      return;
+    }
+    isScheduled = true;
+    Runnable submit = () -> loop.executeInGroup(SchedulingGroup.MAINTENANCE, this::runWrites);
+    long delayNanos = getRateDelayNanos();
+    if (delayNanos > 0) {
+      loop.schedule(delayNanos, submit);
+    } else {
+      submit.run();
+    }
+  }
+
+  private void runWrites() {
+    long startNanos = loop.getNanoTime();
+    long previousBytes = pendingBytes;
+    do {
+      Write write = writes.remove();
+      nextWriteNanos +=
+          Math.max(0, -getRateDelayNanos() - MAX_RATE_CREDIT_NANOS)
+              + write.sizeBytes * 1_000_000_000L / bytesPerSecond;
+      pendingBytes += write.sizeBytes;
+      write.action.run();
+    } while (canWrite() && getRateDelayNanos() <= 0 && !loop.shouldYield());
+    isScheduled = false;
+    long writtenBytes = pendingBytes - previousBytes;
+    whenDurable.execute(() -> handleDurable(writtenBytes, loop.getNanoTime() - startNanos));
+    scheduleWrites();
+  }
+
+  private void handleDurable(long sizeBytes, long delayNanos) {
+    pendingBytes -= sizeBytes;
+    long changeBytes = delayNanos <= TARGET_DELAY_NANOS ? sizeBytes / 8 : -sizeBytes / 4;
+    windowBytes = Math.clamp(windowBytes + changeBytes, MIN_WINDOW_BYTES, MAX_WINDOW_BYTES);
+    scheduleWrites();
+  }
+}
