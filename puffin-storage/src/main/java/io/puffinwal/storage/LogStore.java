@@ -3,6 +3,8 @@ package io.puffinwal.storage;
 import io.puffinwal.protocol.QuorumLogId;
 import io.puffinwal.protocol.RecordBatch;
 import io.puffinwal.protocol.ReplicaState;
+import io.puffinwal.runtime.RequestScope;
+import io.puffinwal.runtime.SchedulingGroup;
 import java.util.List;
 import java.util.UUID;
 import java.util.function.Consumer;
@@ -98,17 +100,39 @@ public interface LogStore {
 
   /**
    * Reads consecutive, verified records of [startIndexInclusive, endIndexExclusive): at least one,
-   * and more while they fit in {@code maxBytes}. The batch is empty if the first is not stored, and
-   * is valid only during the callback, which may run during this call. Callers bound the number of
-   * outstanding reads.
+   * and more while they fit in {@code maxBytes} and need at most a few hundred disk requests. The
+   * batch is empty if the first is not stored. Callers bound the number of outstanding reads.
+   *
+   * @param scope if it closes before the read has started, the batch is empty
+   * @param callback runs exactly once, possibly during this call. It must retain the batch's data
+   *     to use it later, and may then release it on any thread.
    */
   void readRecords(
       StoredLog log,
       long startIndexInclusive,
       long endIndexExclusive,
       int maxBytes,
-      ReadPriority priority,
+      SchedulingGroup group,
+      RequestScope scope,
       Consumer<RecordBatch> callback);
+
+  /** Starts a read that cannot be cancelled. */
+  default void readRecords(
+      StoredLog log,
+      long startIndexInclusive,
+      long endIndexExclusive,
+      int maxBytes,
+      ReadPriority priority,
+      Consumer<RecordBatch> callback) {
+    SchedulingGroup group =
+        priority == ReadPriority.TAIL ? SchedulingGroup.TAIL : SchedulingGroup.BULK;
+    readRecords(
+        log, startIndexInclusive, endIndexExclusive, maxBytes, group, new RequestScope(), callback);
+  }
+
+  /** Returns the cost of {@link #readRecords} with these arguments. Reads no disk. */
+  ReadCost estimateRead(
+      StoredLog log, long startIndexInclusive, long endIndexExclusive, int maxBytes);
 
   /** Returns the journal offset after the last write. It grows by about the bytes written. */
   long getWriteOffset();

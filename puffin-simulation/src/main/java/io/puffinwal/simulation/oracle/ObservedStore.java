@@ -3,10 +3,13 @@ package io.puffinwal.simulation.oracle;
 import io.puffinwal.protocol.QuorumLogId;
 import io.puffinwal.protocol.RecordBatch;
 import io.puffinwal.protocol.ReplicaState;
+import io.puffinwal.runtime.RequestScope;
+import io.puffinwal.runtime.SchedulingGroup;
 import io.puffinwal.server.metadata.StoredClusterState;
 import io.puffinwal.server.replica.DeletedLogPage;
 import io.puffinwal.storage.DiskMark;
 import io.puffinwal.storage.LogStore;
+import io.puffinwal.storage.ReadCost;
 import io.puffinwal.storage.StoreStatistics;
 import io.puffinwal.storage.StoredLog;
 import java.util.List;
@@ -114,9 +117,17 @@ final class ObservedStore implements LogStore {
       long startIndexInclusive,
       long endIndexExclusive,
       int maxBytes,
-      ReadPriority priority,
+      SchedulingGroup group,
+      RequestScope scope,
       Consumer<RecordBatch> callback) {
-    store.readRecords(log, startIndexInclusive, endIndexExclusive, maxBytes, priority, callback);
+    store.readRecords(
+        log, startIndexInclusive, endIndexExclusive, maxBytes, group, scope, callback);
+  }
+
+  @Override
+  public ReadCost estimateRead(
+      StoredLog log, long startIndexInclusive, long endIndexExclusive, int maxBytes) {
+    return store.estimateRead(log, startIndexInclusive, endIndexExclusive, maxBytes);
   }
 
   @Override

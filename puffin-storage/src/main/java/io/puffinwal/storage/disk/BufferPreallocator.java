@@ -4,20 +4,26 @@ import java.nio.ByteBuffer;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
  * Allocates aligned buffers ahead of their use, on another thread. Zeroing a new buffer faults in
  * its pages, which can block for milliseconds in a virtual machine. Thread-safe.
  */
 final class BufferPreallocator {
-  private static final int SPARE_COUNT_PER_SIZE = 16;
+  /**
+   * Buffers are slices of one allocation, which amortizes its alignment and the thread's wakeup.
+   */
+  private static final int SLAB_BUFFER_COUNT = 16;
+
+  private static final int MIN_SPARE_COUNT = 3 * SLAB_BUFFER_COUNT;
 
   private final Executor executor;
   private final Map<Integer, Queue<ByteBuffer>> sparesBySize = new ConcurrentHashMap<>();
+  private final AtomicBoolean isAllocating = new AtomicBoolean();
 
-  /** {@code executor} runs one task at a time. */
   BufferPreallocator(Executor executor) {
     this.executor = executor;
   }
@@ -25,14 +31,24 @@ final class BufferPreallocator {
   /** Returns a new zeroed buffer, and allocates it during the call only if no spare is ready. */
   ByteBuffer takeBuffer(int sizeBytes) {
     Queue<ByteBuffer> spares =
-        sparesBySize.computeIfAbsent(sizeBytes, _ -> new ConcurrentLinkedQueue<>());
+        sparesBySize.computeIfAbsent(sizeBytes, _ -> new LinkedBlockingQueue<>());
     ByteBuffer spare = spares.poll();
-    executor.execute(
-        () -> {
-          while (spares.size() < SPARE_COUNT_PER_SIZE) {
-            spares.add(DirectIo.allocateAlignedBuffer(sizeBytes));
-          }
-        });
+    if (spares.size() < MIN_SPARE_COUNT && isAllocating.compareAndSet(false, true)) {
+      executor.execute(() -> allocateSpares(spares, sizeBytes));
+    }
     return spare != null ? spare : DirectIo.allocateAlignedBuffer(sizeBytes);
+  }
+
+  private void allocateSpares(Queue<ByteBuffer> spares, int sizeBytes) {
+    try {
+      while (spares.size() < MIN_SPARE_COUNT) {
+        ByteBuffer slab = DirectIo.allocateAlignedBuffer(SLAB_BUFFER_COUNT * sizeBytes);
+        for (int index = 0; index < SLAB_BUFFER_COUNT; index++) {
+          spares.add(slab.slice(index * sizeBytes, sizeBytes));
+        }
+      }
+    } finally {
+      isAllocating.set(false);
+    }
   }
 }

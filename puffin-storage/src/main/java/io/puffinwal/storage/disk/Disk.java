@@ -1,5 +1,6 @@
 package io.puffinwal.storage.disk;
 
+import io.netty.buffer.ByteBufAllocator;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -17,15 +18,11 @@ public interface Disk extends AutoCloseable {
   /** The number of tasks that {@link #runTask} runs at once. */
   int TASK_THREAD_COUNT = 16;
 
-  /** Each class has its own queue and threads, so it never waits for another. */
+  /** Each class of writes has its own thread, so it never waits for the other. */
   enum IoClass {
     /** Group commits. */
     JOURNAL,
-    /** Reads for tailing and recovery. */
-    TAIL,
-    /** Reads for replay and repair. */
-    BULK,
-    /** Checkpoints, compaction and scrubbing. */
+    /** The archive, the manifests and the node metadata. */
     MAINTENANCE
   }
 
@@ -53,6 +50,9 @@ public interface Disk extends AutoCloseable {
   /** Returns the timings of the {@link IoClass#JOURNAL} writes. */
   WriteTimer.Timings getJournalTimings();
 
+  /** Returns the thread-safe source of the buffers that hold the results of reads. */
+  ByteBufAllocator getAllocator();
+
   /** Returns a zeroed buffer that {@link #write} accepts. */
   ByteBuffer allocateBuffer(int sizeBytes);
 
@@ -70,9 +70,6 @@ public interface Disk extends AutoCloseable {
    */
   void write(
       String fileName, long offset, ByteBuffer[] buffers, IoClass ioClass, Completion completion);
-
-  /** Performs {@code reads}, and passes those that failed to {@code completion}. */
-  void read(List<Read> reads, IoClass ioClass, Consumer<List<ReadFailure>> completion);
 
   /**
    * Runs {@code task} on another thread, where it may call {@link #readBlocking}, {@link
@@ -106,7 +103,7 @@ public interface Disk extends AutoCloseable {
   /** Returns the free space of the file system, or 0 if it is unknown. Blocks. */
   long getUsableBytes();
 
-  /** The blocking form of {@link #read}. */
+  /** Performs {@code reads}, in any order, and returns those that failed. Blocks. */
   List<ReadFailure> readBlocking(List<Read> reads);
 
   /** Atomically and durably creates a file with {@code content}. Blocks. */

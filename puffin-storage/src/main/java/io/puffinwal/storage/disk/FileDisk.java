@@ -4,6 +4,8 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.PooledByteBufAllocator;
 import io.puffinwal.protocol.message.Read;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -22,7 +24,6 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
-import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -34,11 +35,14 @@ public final class FileDisk implements Disk {
 
   private static final int ZERO_FILL_BYTES = 1 << 20;
 
-  /** The device queue depth of tail and maintenance reads; a deeper one delays group commits. */
-  private static final int READ_THREAD_COUNT = 8;
+  /** With the tasks' own threads, this bounds the device queue depth of reads. */
+  private static final int READ_THREAD_COUNT = 24;
 
-  private static final int MAX_BULK_THREAD_COUNT =
-      ReadThrottle.MAX_BUDGET_BYTES / ReadGroup.MIN_COST_BYTES;
+  /**
+   * Two arenas with chunks of 4 MiB. Other threads release the buffers, so no thread caches any.
+   */
+  private static final ByteBufAllocator ALLOCATOR =
+      new PooledByteBufAllocator(true, 0, 2, 8192, 9, 0, 0, false);
 
   public static final String LOCK_FILE = "lock";
   static final String TEMPORARY_FILE = "temporary";
@@ -59,18 +63,8 @@ public final class FileDisk implements Disk {
   private final ExecutorService fileManager = createThreads("files", 1);
   private final ExecutorService fileChecker = createThreads("check", 1);
   private final ExecutorService preallocator = createThreads("preallocate", 1);
-  private final ExecutorService tailReaders = createThreads("tail-read", READ_THREAD_COUNT);
-  private final ExecutorService bulkReaders = createThreads("bulk-read", MAX_BULK_THREAD_COUNT);
-  private final ExecutorService maintenanceReaders = createThreads("scan", READ_THREAD_COUNT);
   private final ExecutorService taskThreads = createThreads("task", TASK_THREAD_COUNT);
-  private final ExecutorService readThreads = createThreads("read", MAX_BULK_THREAD_COUNT);
-  private final ReadThrottle throttle = new ReadThrottle(System::nanoTime);
-  private final ReadQueue tailQueue =
-      createQueue(tailReaders, READ_THREAD_COUNT, () -> ReadThrottle.MAX_BUDGET_BYTES);
-  private final ReadQueue bulkQueue =
-      createQueue(bulkReaders, MAX_BULK_THREAD_COUNT, throttle::getBudgetBytes);
-  private final ReadQueue maintenanceQueue =
-      createQueue(maintenanceReaders, READ_THREAD_COUNT, () -> ReadThrottle.MAX_BUDGET_BYTES);
+  private final ExecutorService readThreads = createThreads("read", READ_THREAD_COUNT);
   private final ExecutorService bufferAllocator = createThreads("buffers", 1);
   private final BufferPreallocator spareBuffers =
       new BufferPreallocator(task -> submit(bufferAllocator, task::run, _ -> {}));
@@ -120,10 +114,6 @@ public final class FileDisk implements Disk {
         threadCount, Thread.ofPlatform().daemon().name("puffin-disk-" + name + "-", 0).factory());
   }
 
-  private ReadQueue createQueue(Executor threads, int threadCount, IntSupplier budgetBytes) {
-    return new ReadQueue(threads, threadCount, budgetBytes, this::readGroup);
-  }
-
   @Override
   public int getBlockBytes() {
     return DirectIo.BLOCK_BYTES;
@@ -151,9 +141,7 @@ public final class FileDisk implements Disk {
       submit(maintenanceWriter, () -> files.writeFully(fileName, offset, buffers), completion);
       return;
     }
-    // The throttle's time includes waiting for a core and for the loop, which reads lengthen too.
-    long startNanos = System.nanoTime();
-    boolean wasReading = bulkQueue.isReading();
+
     submit(
         journalWriter,
         () -> {
@@ -161,33 +149,12 @@ public final class FileDisk implements Disk {
           files.writeFully(fileName, offset, buffers);
           journalTimer.finishWrite();
         },
-        failure -> {
-          throttle.recordWrite(System.nanoTime() - startNanos, wasReading || bulkQueue.isReading());
-          completion.complete(failure);
-        });
+        completion);
   }
 
   @Override
-  public void read(List<Read> reads, IoClass ioClass, Consumer<List<ReadFailure>> completion) {
-    if (isClosed) {
-      return;
-    }
-    ReadQueue queue =
-        switch (ioClass) {
-          case JOURNAL, TAIL -> tailQueue;
-          case BULK -> bulkQueue;
-          case MAINTENANCE -> maintenanceQueue;
-        };
-    List<ReadGroup> groups = ReadGroup.groupReads(reads);
-    CompletableFuture<Void> result = queue.submitGroups(groups);
-    var _ =
-        result.whenComplete(
-            (_, _) ->
-                runOnLoop(
-                    () -> {
-                      result.join();
-                      completion.accept(ReadGroup.listFailures(groups));
-                    }));
+  public ByteBufAllocator getAllocator() {
+    return ALLOCATOR;
   }
 
   @Override
@@ -210,14 +177,6 @@ public final class FileDisk implements Disk {
   @Override
   public long getUsableBytes() {
     return directory.toFile().getUsableSpace();
-  }
-
-  private void readGroup(ReadGroup group) {
-    try {
-      group.readFrom(files.getChannel(group.getFileName()));
-    } catch (IOException e) {
-      group.setFailure(e);
-    }
   }
 
   @Override
@@ -315,7 +274,7 @@ public final class FileDisk implements Disk {
   @Override
   public void close() {
     isClosed = true;
-    List.of(tailQueue, bulkQueue, maintenanceQueue).forEach(ReadQueue::clearGroups);
+
     Stream.of(
             taskThreads,
             readThreads,
@@ -324,10 +283,7 @@ public final class FileDisk implements Disk {
             fileManager,
             fileChecker,
             preallocator,
-            bufferAllocator,
-            tailReaders,
-            bulkReaders,
-            maintenanceReaders)
+            bufferAllocator)
         .forEach(ExecutorService::close);
     try (lockChannel) {
       files.closeChannels();

@@ -1,5 +1,7 @@
 package io.puffinwal.storage.disk;
 
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.UnpooledByteBufAllocator;
 import io.puffinwal.protocol.message.Read;
 import io.puffinwal.runtime.EventLoop;
 import java.io.IOException;
@@ -23,6 +25,8 @@ import org.jspecify.annotations.Nullable;
  * #open} it. Not thread-safe.
  */
 public final class MemoryDisk {
+  private static final ByteBufAllocator HEAP_ALLOCATOR =
+      new UnpooledByteBufAllocator(/* preferDirect= */ false, /* disableLeakDetector= */ true);
   private static final long MAX_HANDOFF_NANOS = 200_000;
 
   /** A copy of all files. */
@@ -340,9 +344,8 @@ public final class MemoryDisk {
     }
 
     @Override
-    public void read(List<Read> reads, IoClass ioClass, Consumer<List<ReadFailure>> completion) {
-      List<ReadFailure> failures = new ArrayList<>();
-      submit(() -> failures.addAll(readBlocking(reads)), _ -> completion.accept(failures));
+    public ByteBufAllocator getAllocator() {
+      return HEAP_ALLOCATOR;
     }
 
     @Override

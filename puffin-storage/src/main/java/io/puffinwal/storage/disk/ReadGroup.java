@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -20,9 +21,7 @@ final class ReadGroup {
   /** A request occupies the device as long as transferring this many more bytes would. */
   private static final int REQUEST_COST_BYTES = 32 << 10;
 
-  static final int MIN_COST_BYTES = REQUEST_COST_BYTES + BLOCK_BYTES;
-
-  private static final int BUFFER_BYTES = 256 << 10;
+  private static final int BUFFER_BYTES = 512 << 10;
   private static final ThreadLocal<ByteBuffer> BUFFER =
       ThreadLocal.withInitial(() -> DirectIo.allocateAlignedBuffer(BUFFER_BYTES));
 
@@ -33,7 +32,9 @@ final class ReadGroup {
     this.reads = reads;
   }
 
-  static List<ReadGroup> groupReads(List<Read> reads) {
+  static List<ReadGroup> groupReads(List<Read> unorderedReads) {
+    List<Read> reads = new ArrayList<>(unorderedReads);
+    reads.sort(Comparator.comparing(Read::fileName).thenComparingLong(Read::fileOffset));
     List<ReadGroup> groups = new ArrayList<>();
     int start = 0;
     for (int end = 1; end <= reads.size(); end++) {

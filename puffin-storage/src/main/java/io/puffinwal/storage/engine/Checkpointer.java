@@ -18,16 +18,6 @@ import java.util.function.Consumer;
  * also releases files, and neither uses a stored summary.
  */
 final class Checkpointer {
-  /** About 0.1 ms of work. */
-  private static final int STEP_LOG_COUNT = 64;
-
-  private static final int STEP_EXTENT_COUNT = 512;
-
-  /** Keeps a checkpoint below a tenth of the loop's time. See journal/storage-index.md. */
-  private static final long PACED_STEP_DELAY_NANOS = 1_000_000;
-
-  /** A checkpoint that is behind its schedule takes steps this many times larger. */
-  private static final int CATCH_UP_FACTOR = 4;
 
   /** What a complete checkpoint measured. {@code discardedBytes} is the total at its start. */
   record Result(
@@ -44,18 +34,17 @@ final class Checkpointer {
   private final long discardedBytes;
   private final Consumer<Result> onComplete;
   private final long startOffset;
-  private final long spreadBytes;
+
   private final List<IndexedLog> logs;
   private final StreamUsage journalUsage;
   private final StreamUsage archiveUsage;
-  private int nextPosition;
+
   private long snapshotBytes;
 
   /**
    * Starts the checkpoint at the journal's end.
    *
    * @param idleWriteOffset logs whose last write is at or below it are treated as idle
-   * @param spreadBytes the snapshots should be written before the journal has grown by this much
    * @param archiveOffset the archive above it is retained, because a running relocation may not
    *     have added its output to the index yet
    */
@@ -63,7 +52,6 @@ final class Checkpointer {
       StoreContext context,
       ManifestFiles manifestFiles,
       long idleWriteOffset,
-      long spreadBytes,
       Victims emptiedFiles,
       long archiveOffset,
       Consumer<Result> onComplete) {
@@ -72,7 +60,7 @@ final class Checkpointer {
     this.context = context;
     this.manifestFiles = manifestFiles;
     this.idleWriteOffset = idleWriteOffset;
-    this.spreadBytes = spreadBytes;
+
     this.onComplete = onComplete;
     startOffset = context.journal().openBatch();
     logs = context.table().listLogs();
@@ -82,33 +70,22 @@ final class Checkpointer {
   }
 
   void writeSnapshots() {
-    int initialEntryBytes = context.journal().getEntries().writerIndex();
-    long writtenBytes = context.streams().journal().getEndOffset() - startOffset;
-    boolean isBehind = writtenBytes >= spreadBytes * (nextPosition + 1.0) / (logs.size() + 1);
-    int stepFactor = isBehind ? CATCH_UP_FACTOR : 1;
-    int endPosition = Math.min(logs.size(), nextPosition + stepFactor * STEP_LOG_COUNT);
-    int extentCount = 0;
-    while (nextPosition < endPosition && extentCount < stepFactor * STEP_EXTENT_COUNT) {
-      IndexedLog log = logs.get(nextPosition++);
-      if (log.isJournaled() && !log.isRemoved()) {
-        extentCount += log.getExtentCount();
-        writeSnapshot(log);
-      }
-    }
-    snapshotBytes += context.journal().getEntries().writerIndex() - initialEntryBytes;
-    if (nextPosition < logs.size()) {
-      context.scheduleStep(
-          isBehind ? StoreContext.STEP_DELAY_NANOS : PACED_STEP_DELAY_NANOS, this::writeSnapshots);
-    } else {
-      context.streams().archive().runAfterFlushes(this::writeFingerprints);
-    }
+    context.visitInSteps(
+        logs,
+        this::writeSnapshot,
+        () -> context.streams().archive().runAfterFlushes(this::writeFingerprints));
   }
 
   private void writeSnapshot(IndexedLog log) {
+    if (!log.isJournaled() || log.isRemoved()) {
+      return;
+    }
     if (log.lastWriteOffset <= idleWriteOffset) {
       context.writer().foldIdleIndex(log);
     }
+    int initialEntryBytes = context.journal().getEntries().writerIndex();
     context.writer().writeSnapshot(log);
+    snapshotBytes += context.journal().getEntries().writerIndex() - initialEntryBytes;
     for (int position = 0; position < log.getExtentCount(); position++) {
       Extent extent = log.getExtent(position);
       getUsage(extent).addExtent(extent);

@@ -24,6 +24,8 @@ final class Compactor {
     Victims.SPARSE_GARBAGE_SHARE, 0.75, 0.5, 0.25, Victims.MIN_GARBAGE_SHARE
   };
 
+  private static final int MAX_FUTILE_PASS_COUNT = 3;
+
   private final StoreContext context;
   private final SpacePolicy policy;
   private final int fileBytes;
@@ -41,6 +43,13 @@ final class Compactor {
   private long passStartOffset = -1;
 
   private Victims emptiedFiles = Victims.NONE;
+
+  // As of the last pass that lowered the garbage or followed appends or trims.
+  private long progressGarbageBytes = Long.MAX_VALUE;
+  private long progressChangedBytes;
+
+  /** The passes since then. One may gain nothing because only whole files are released. */
+  private int futilePassCount;
 
   Compactor(StoreContext context, SpacePolicy policy) {
     this.context = context;
@@ -66,6 +75,10 @@ final class Compactor {
     return context.streams().getUsedBytes() - outputBytes;
   }
 
+  private long getMinGainBytes() {
+    return policy.getMinPassGainBytes(context.streams().getUsedBytes());
+  }
+
   private long getGarbageBytes() {
     return Math.max(0, context.streams().getUsedBytes() - context.table().getLiveBytes());
   }
@@ -80,6 +93,23 @@ final class Compactor {
     emptiedFiles = Victims.NONE;
     passStartOffset = -1;
     residualGarbageBytes = Math.min(residualGarbageBytes, getGarbageBytes());
+    // A pass's index nodes and checkpoint create garbage too, which must not cause further passes.
+    if (hasRecordChanges() || getGarbageBytes() <= progressGarbageBytes - getMinGainBytes()) {
+      progressGarbageBytes = getGarbageBytes();
+      progressChangedBytes = getChangedBytes();
+      futilePassCount = 0;
+    } else {
+      futilePassCount++;
+    }
+  }
+
+  private boolean hasRecordChanges() {
+    return getChangedBytes() - progressChangedBytes >= getMinGainBytes();
+  }
+
+  /** Returns the total size of the records that have been stored, plus that of those discarded. */
+  private long getChangedBytes() {
+    return context.table().getLiveBytes() + 2 * context.table().getDiscardedBytes();
   }
 
   /**
@@ -105,7 +135,7 @@ final class Compactor {
           isJournalStalled && sparseFiles.garbageBytes() >= policy.getMinSparseBytes();
       startPass(checkpoint, isWorthwhile ? sparseFiles : Victims.NONE, onComplete);
     } else {
-      long passTargetBytes = Math.max(targetBytes, policy.getMinPassGainBytes());
+      long passTargetBytes = Math.max(targetBytes, getMinGainBytes());
       measureArchive(
           checkpoint.archive(),
           () -> startPass(checkpoint, selectVictims(checkpoint, passTargetBytes), onComplete));
@@ -121,8 +151,7 @@ final class Compactor {
     long discardedBytes = context.table().getDiscardedBytes();
     long unlocatedBytes =
         Math.min(usage.getGarbageBytes() - locatedBytes, discardedBytes - scanDiscardedBytes);
-    if (unlocatedBytes
-        < Math.max(policy.getMinPassGainBytes(), (long) fileNumbers.length * fileBytes / 64)) {
+    if (unlocatedBytes < Math.max(getMinGainBytes(), (long) fileNumbers.length * fileBytes / 64)) {
       onMeasured.run();
       return;
     }
@@ -145,9 +174,9 @@ final class Compactor {
     }
     // A pass visits every log and needs a checkpoint, so a small one is not free even if it moves
     // nothing.
-    double fixedCostBytes = policy.getMinPassGainBytes() + targetBytes / 4.0;
+    double fixedCostBytes = getMinGainBytes() + targetBytes / 4.0;
     return candidates.stream()
-        .filter(victims -> victims.garbageBytes() >= policy.getMinPassGainBytes())
+        .filter(victims -> victims.garbageBytes() >= getMinGainBytes())
         .max(
             Comparator.comparingDouble(
                 victims -> victims.garbageBytes() / (victims.liveBytes() + fixedCostBytes)))
@@ -155,7 +184,8 @@ final class Compactor {
   }
 
   private void startPass(Checkpointer.Result checkpoint, Victims victims, Runnable onComplete) {
-    if (victims.isEmpty()) {
+    if (victims.isEmpty() || (futilePassCount >= MAX_FUTILE_PASS_COUNT && !hasRecordChanges())) {
+
       long unmeasuredBytes = context.table().getDiscardedBytes() - checkpoint.discardedBytes();
       residualGarbageBytes = Math.max(0, getGarbageBytes() - unmeasuredBytes);
       if (context.streams().getUsedBytes() < policy.getNearlyFullBytes()) {
@@ -169,6 +199,7 @@ final class Compactor {
       return;
     }
     passStartOffset = context.streams().archive().getEndOffset();
+
     Consumer<Relocation.Outcome> finishPass =
         outcome -> {
           emptiedFiles =
@@ -184,7 +215,7 @@ final class Compactor {
     long startOffset = fileNumbers[0] * fileBytes;
     long endOffset = (fileNumbers[fileNumbers.length - 1] + 1) * fileBytes;
     List<IndexedLog> logs = context.table().listLogs();
-    LongSupplier maxUsedBytes = () -> policy.getCompactionLimitBytes() + 2L * fileBytes;
+    LongSupplier maxUsedBytes = policy::getPassLimitBytes;
     if (victims.stream() == StreamId.JOURNAL
         && SequentialRelocation.isDense(
             endOffset - startOffset, checkpoint.journal().estimateChunkCount(victims))) {

@@ -27,6 +27,17 @@ record ExtentReader(
     this(disk, streams, new BufferPool(), true, null);
   }
 
+  ExtentReader withoutCache() {
+    return new ExtentReader(disk, streams, buffers, false, null);
+  }
+
+  /** Returns the journal offset from which a load needs no disk request. */
+  long getCachedOffset() {
+    return isCacheAllowed
+        ? streams.journal().getCachedOffset()
+        : streams.journal().getDurableOffset();
+  }
+
   ExtentReader withReadAhead(PageBuffer buffer) {
     return new ExtentReader(disk, streams, buffers, isCacheAllowed, buffer);
   }
@@ -51,11 +62,7 @@ record ExtentReader(
       }
       contentOffset += extent.length();
     }
-    List<Disk.ReadFailure> failures = new ArrayList<>();
-    if (!reads.isEmpty()) {
-      RetryingReader.createBlocking(disk).readRanges(reads, failures::addAll);
-    }
-    return new LoadedExtents(content, failures);
+    return new LoadedExtents(content, RetryingReader.readRanges(disk, reads));
   }
 
   void releaseContent(byte[] content) {

@@ -26,17 +26,17 @@ final class FileMonitor {
 
   private final StoreContext context;
   private final Disk disk;
-  private final ExtentLoader loader;
+  private final ReadBatcher reads;
   private final Runnable rewriteState;
   private List<Runnable> pendingCallbacks = new ArrayList<>();
   private boolean isChecking;
   private boolean isVerifying;
 
-  /** {@code loader} must bypass the cache. */
-  FileMonitor(StoreContext context, Disk disk, ExtentLoader loader, Runnable rewriteState) {
+  /** {@code reads} must bypass the cache. */
+  FileMonitor(StoreContext context, Disk disk, ReadBatcher reads, Runnable rewriteState) {
     this.context = context;
     this.disk = disk;
-    this.loader = loader;
+    this.reads = reads;
     this.rewriteState = rewriteState;
   }
 
@@ -110,7 +110,7 @@ final class FileMonitor {
           modifiedFiles.size());
     }
     isVerifying = true;
-    FileVerifier.startVerification(context, loader, modifiedFiles, onChecked);
+    FileVerifier.startVerification(context, reads, modifiedFiles, onChecked);
   }
 
   private static boolean isStoreFile(String fileName) {

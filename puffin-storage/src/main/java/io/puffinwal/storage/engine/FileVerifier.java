@@ -2,10 +2,8 @@ package io.puffinwal.storage.engine;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
-import io.puffinwal.protocol.MalformedDataException;
 import io.puffinwal.storage.disk.Disk;
 import io.puffinwal.storage.index.Extent;
-import io.puffinwal.storage.index.ExtentCodec;
 import io.puffinwal.storage.index.StreamRanges;
 import io.puffinwal.storage.stream.StreamId;
 import java.util.ArrayDeque;
@@ -14,21 +12,23 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Executor;
+import java.util.function.BiConsumer;
 
 /**
  * Verifies the records and index nodes in suspect files. It descends only into nodes that span such
  * a file.
  */
 final class FileVerifier {
-  private static final int STEP_EXTENT_COUNT = 256;
-  private static final int STEP_LOG_COUNT = 256;
-  private static final int STEP_BYTES = 1 << 20;
+  private static final int TASK_EXTENT_COUNT = 256;
+
+  private static final int TASK_BYTES = 1 << 20;
 
   private record Range(IndexedLog log, long startIndex, long endIndex) {}
 
-  private record Item(IndexedLog log, Extent extent) {}
+  private record Item(IndexedLog log, Extent extent, ReadFindings findings) {}
 
-  private final ExtentLoader loader;
+  private final ExtentReader reader;
+  private final BiConsumer<Runnable, Runnable> runTask;
   private final DamageHandler damageHandler;
   private final Executor nextStep;
   private final Iterator<IndexedLog> logs;
@@ -37,14 +37,16 @@ final class FileVerifier {
   private final ArrayDeque<Item> pendingItems = new ArrayDeque<>();
   private final Runnable onComplete;
 
+  /** {@code runTask} runs a blocking task, and then its completion. */
   private FileVerifier(
       StoreContext context,
-      ExtentLoader loader,
+      BiConsumer<Runnable, Runnable> runTask,
       Set<String> suspectFiles,
       DamageHandler damageHandler,
       Executor nextStep,
       Runnable onComplete) {
-    this.loader = loader;
+    this.runTask = runTask;
+    reader = context.reader().withoutCache();
     this.damageHandler = damageHandler;
     this.nextStep = nextStep;
     this.onComplete = onComplete;
@@ -54,21 +56,37 @@ final class FileVerifier {
     suspectArchiveFiles = selectFiles(StreamId.ARCHIVE, suspectFiles, fileBytes);
   }
 
-  /** Verifies a store that nothing else uses yet. {@code loader} must block. */
-  static void verifyBlocking(StoreContext context, ExtentLoader loader, Set<String> suspectFiles) {
+  /** Verifies a store that nothing else uses yet. */
+  static void verifyBlocking(StoreContext context, Set<String> suspectFiles) {
     ArrayDeque<Runnable> steps = new ArrayDeque<>();
-    new FileVerifier(context, loader, suspectFiles, context.damageHandler(), steps::add, () -> {})
+    new FileVerifier(
+            context,
+            (task, completion) -> steps.addAll(List.of(task, completion)),
+            suspectFiles,
+            context.damageHandler(),
+            steps::add,
+            () -> {})
         .loadNextItems();
     while (!steps.isEmpty()) {
       steps.remove().run();
     }
   }
 
-  /** Verifies a running store in the background. {@code loader} must bypass the cache. */
+  /** Verifies a running store in the background. {@code reads} must bypass the cache. */
   static void startVerification(
-      StoreContext context, ExtentLoader loader, Set<String> suspectFiles, Runnable onComplete) {
-    ConfirmingHandler handler = new ConfirmingHandler(context, loader, new ArrayDeque<>());
-    new FileVerifier(context, loader, suspectFiles, handler, handler::confirmRanges, onComplete)
+      StoreContext context, ReadBatcher reads, Set<String> suspectFiles, Runnable onComplete) {
+    ConfirmingHandler handler = new ConfirmingHandler(context, reads, new ArrayDeque<>());
+    BiConsumer<Runnable, Runnable> runTask =
+        (task, completion) ->
+            context
+                .tasks()
+                .runTask(
+                    () -> {
+                      task.run();
+                      return completion;
+                    },
+                    Runnable::run);
+    new FileVerifier(context, runTask, suspectFiles, handler, handler::confirmRanges, onComplete)
         .loadNextItems();
   }
 
@@ -84,13 +102,13 @@ final class FileVerifier {
 
   private void addUnlessTrusted(IndexedLog log, Extent extent) {
     if (suspectJournalFiles.overlaps(extent) || suspectArchiveFiles.overlaps(extent)) {
-      pendingItems.push(new Item(log, extent));
+      pendingItems.push(new Item(log, extent, new ReadFindings()));
     }
   }
 
   private void loadNextItems() {
     for (int count = 0;
-        count < STEP_LOG_COUNT && pendingItems.size() < STEP_EXTENT_COUNT && logs.hasNext();
+        count < TASK_EXTENT_COUNT && pendingItems.size() < TASK_EXTENT_COUNT && logs.hasNext();
         count++) {
       IndexedLog log = logs.next();
       for (int position = 0; position < log.getExtentCount(); position++) {
@@ -103,47 +121,40 @@ final class FileVerifier {
     }
     List<Item> items = new ArrayList<>();
     for (int bytes = 0;
-        bytes < STEP_BYTES && items.size() < STEP_EXTENT_COUNT && !pendingItems.isEmpty(); ) {
+        bytes < TASK_BYTES && items.size() < TASK_EXTENT_COUNT && !pendingItems.isEmpty(); ) {
       items.add(pendingItems.pop());
       bytes += items.getLast().extent().length();
     }
-    loader.loadExtents(
-        items.stream().map(Item::extent).toList(), result -> verifyItems(items, result));
+    if (items.isEmpty()) {
+      nextStep.execute(this::loadNextItems);
+      return;
+    }
+    runTask.accept(
+        () -> verifyItems(items),
+        () -> {
+          items.forEach(item -> item.findings().reportTo(damageHandler, item.log()));
+          nextStep.execute(this::loadNextItems);
+        });
   }
 
-  private void verifyItems(List<Item> items, LoadedExtents result) {
+  /** Blocks. Uses only the ids of the logs. */
+  private void verifyItems(List<Item> items) {
+    LoadedExtents loaded = reader.loadExtents(items.stream().map(Item::extent).toList());
+    ByteBuf content = Unpooled.wrappedBuffer(loaded.content());
     int offset = 0;
     for (Item item : items) {
       Extent extent = item.extent();
-      Disk.ReadFailure failure = result.findFailure(offset, extent);
-      if (failure == null) {
-        verifyExtent(
-            item.log(), extent, Unpooled.wrappedBuffer(result.content(), offset, extent.length()));
-      } else {
-        damageHandler.handleUnreadable(item.log(), extent, failure);
+      ReadFindings findings = item.findings();
+      if (extent.isNode()) {
+        findings
+            .decodeNode(item.log().getId(), extent, loaded, offset)
+            .forEach(child -> addUnlessTrusted(item.log(), child));
+      } else if (!findings.addIfUnreadable(extent, loaded, offset)) {
+        ChunkVerifier.verifyChunk(item.log().getId(), extent, content, offset, findings::addDamage);
       }
       offset += extent.length();
     }
-    loader.releaseContent(result.content());
-    nextStep.execute(this::loadNextItems);
-  }
-
-  private void verifyExtent(IndexedLog log, Extent extent, ByteBuf content) {
-    if (!extent.isNode()) {
-      ChunkVerifier.verifyChunk(
-          log.getId(),
-          extent,
-          content,
-          0,
-          (start, end) -> damageHandler.handleDamage(log, start, end));
-      return;
-    }
-    try {
-      ExtentCodec.decodeNode(log.getId(), extent, content)
-          .forEach(child -> addUnlessTrusted(log, child));
-    } catch (MalformedDataException e) {
-      damageHandler.handleDamage(log, extent.firstIndex(), extent.endIndex());
-    }
+    reader.releaseContent(loaded.content());
   }
 
   /**
@@ -151,30 +162,27 @@ final class FileVerifier {
    * counts.
    */
   private record ConfirmingHandler(
-      StoreContext context, ExtentLoader loader, ArrayDeque<Range> ranges)
-      implements DamageHandler {
+      StoreContext context, ReadBatcher reads, ArrayDeque<Range> ranges) implements DamageHandler {
     /** Reads the reported ranges one at a time, then runs {@code onConfirmed}. */
     void confirmRanges(Runnable onConfirmed) {
       while (!ranges.isEmpty()) {
         Range range = ranges.remove();
         long startIndex = range.log().findStoredIndex(range.startIndex());
         if (startIndex < range.endIndex()) {
-          new RecordRead(
-                  loader,
-                  context.damageHandler(),
+          reads.submitRead(
+              new ReadBatcher.Request(
                   range.log(),
                   startIndex,
                   range.endIndex(),
-                  STEP_BYTES,
-                  records -> {
+                  TASK_BYTES,
+                  (records, _) -> {
                     ranges.push(new Range(range.log(), records.getEndIndex(), range.endIndex()));
-                    context.scheduleStep(0, () -> confirmRanges(onConfirmed));
-                  })
-              .startRound();
+                    context.executeStep(() -> confirmRanges(onConfirmed));
+                  }));
           return;
         }
       }
-      context.scheduleStep(StoreContext.STEP_DELAY_NANOS, onConfirmed);
+      context.executeStep(onConfirmed);
     }
 
     @Override

@@ -73,7 +73,7 @@ abstract class IndexSweep {
     }
     context
         .tasks()
-        .runMaintenanceTask(
+        .runTask(
             () -> {
               processWalk(walk);
               // Each remainder is added at the front, so a log's records stay contiguous.

@@ -29,9 +29,6 @@ final class IndexedLog extends ExtentList implements StoredLog {
   /** The position in the log table, or {@link #REMOVED}. */
   int slot;
 
-  /** Changes whenever stored records are discarded or replaced. */
-  int removalCount;
-
   /**
    * Changes unless every index keeps its record or is trimmed. While it is unchanged, a copy of the
    * records that was made meanwhile may replace them.

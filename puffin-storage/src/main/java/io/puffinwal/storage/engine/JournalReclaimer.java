@@ -26,9 +26,6 @@ final class JournalReclaimer {
   /** Recording and sweeping visit every log, so watermarks are this many bytes per log apart. */
   private static final long MIN_SPACING_BYTES_PER_LOG = 2048;
 
-  /** About 0.1 ms of work. */
-  private static final int STEP_SLOT_COUNT = 2048;
-
   private static final long NO_CHECKPOINT = -1;
 
   private final StoreContext context;
@@ -118,7 +115,7 @@ final class JournalReclaimer {
       if (watermarks.size() > MAX_WATERMARK_COUNT) {
         removeDensestWatermark();
       }
-      recordEndIndexes(watermark, watermark.getSlotCount());
+      recordEndIndexes(watermark);
     }
   }
 
@@ -145,38 +142,42 @@ final class JournalReclaimer {
     return watermarks.get(position + 1).offset - watermarks.get(position - 1).offset;
   }
 
-  /** Records the slots below {@code slotCount}, in descending steps. */
-  private void recordEndIndexes(Watermark watermark, int slotCount) {
-    int endSlot = Math.min(slotCount, table.getLogCount());
-    int startSlot = Math.max(0, endSlot - STEP_SLOT_COUNT);
-    for (int slot = startSlot; slot < endSlot; slot++) {
-      watermark.recordEndIndex(table.getLog(slot));
-    }
-    if (startSlot > 0) {
-      context.scheduleStep(
-          StoreContext.STEP_DELAY_NANOS, () -> recordEndIndexes(watermark, startSlot));
-    }
+  /** Descends, because a removal moves a log to a lower slot. */
+  private void recordEndIndexes(Watermark watermark) {
+    int[] slot = {watermark.getSlotCount()};
+    context.runSteps(
+        () -> {
+          slot[0] = Math.min(slot[0], table.getLogCount()) - 1;
+          if (slot[0] >= 0) {
+            watermark.recordEndIndex(table.getLog(slot[0]));
+          }
+          return slot[0] > 0;
+        },
+        () -> {});
   }
 
   /** If a log blocks the sweep, the next tick checks that log again. */
   private void sweepNextLogs() {
-    isSweepRunning = false;
-    if (watermarks.isEmpty()) {
-      return;
+    isSweepRunning = !watermarks.isEmpty();
+    if (isSweepRunning) {
+      context.runSteps(this::tryPassNextLog, this::finishSweepSteps);
     }
+  }
+
+  private boolean tryPassNextLog() {
     Watermark watermark = watermarks.getFirst();
     remainingSlotCount =
         Math.min(remainingSlotCount, Math.min(watermark.getSlotCount(), table.getLogCount()));
-    for (int count = 0; count < STEP_SLOT_COUNT && remainingSlotCount > 0; count++) {
-      if (watermark.mayHaveEarlierRecords(table, remainingSlotCount - 1)) {
-        return;
-      }
-      remainingSlotCount--;
+    if (remainingSlotCount == 0 || watermark.mayHaveEarlierRecords(table, remainingSlotCount - 1)) {
+      return false;
     }
-    isSweepRunning = true;
-    if (remainingSlotCount > 0) {
-      context.scheduleStep(StoreContext.STEP_DELAY_NANOS, this::sweepNextLogs);
-    } else {
+    remainingSlotCount--;
+    return true;
+  }
+
+  private void finishSweepSteps() {
+    isSweepRunning = remainingSlotCount == 0;
+    if (isSweepRunning) {
       // After a second batch, a restart cannot discard a damaged first one as a torn write.
       context.journal().runWhenDurable(() -> context.journal().runWhenDurable(this::finishSweep));
     }

@@ -4,14 +4,15 @@ import io.puffinwal.protocol.QuorumLogId;
 import io.puffinwal.protocol.RecordBatch;
 import io.puffinwal.protocol.ReplicaState;
 import io.puffinwal.runtime.EventLoop;
+import io.puffinwal.runtime.RequestScope;
+import io.puffinwal.runtime.SchedulingGroup;
 import io.puffinwal.storage.DiskMark;
 import io.puffinwal.storage.LogStore;
+import io.puffinwal.storage.ReadCost;
 import io.puffinwal.storage.StoreSettings;
 import io.puffinwal.storage.StoreStatistics;
 import io.puffinwal.storage.StoredLog;
 import io.puffinwal.storage.disk.Disk;
-import io.puffinwal.storage.disk.Disk.IoClass;
-import io.puffinwal.storage.disk.RetryingReader;
 import io.puffinwal.storage.disk.WriteTimer;
 import io.puffinwal.storage.journal.JournalEntries;
 import io.puffinwal.storage.journal.JournalWriter;
@@ -22,7 +23,9 @@ import io.puffinwal.storage.stream.FailureLatch;
 import io.puffinwal.storage.stream.Streams;
 import java.io.IOException;
 import java.util.Collections;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.function.Consumer;
@@ -39,7 +42,7 @@ public final class JournalStore implements LogStore, AutoCloseable {
   private final Recovery recovery;
   private final LogTable table;
   private final FailureLatch latch = new FailureLatch(cause -> getListener().handleFailure(cause));
-  private final BufferPool buffers = new BufferPool();
+
   private final Streams streams;
   private final JournalWriter journal;
   private final LogUpdater writer;
@@ -47,8 +50,9 @@ public final class JournalStore implements LogStore, AutoCloseable {
   private final SpacePolicy policy;
   private final VolumeMonitor volumeMonitor;
   private final Maintenance maintenance;
-  private final ExtentLoader tailLoader;
-  private final ExtentLoader bulkLoader;
+  private final Map<SchedulingGroup, ReadBatcher> readsByGroup =
+      new EnumMap<>(SchedulingGroup.class);
+  private final ReadBatcher uncachedReads;
   private final DamageTracker damage;
   private final ReadRetrier retrier;
   private final FileMonitor fileMonitor;
@@ -80,11 +84,13 @@ public final class JournalStore implements LogStore, AutoCloseable {
     policy = new SpacePolicy(settings, streams.pool());
     volumeMonitor = new VolumeMonitor(context, disk, policy);
     maintenance = new Maintenance(context, recovery.manifestFiles(), policy);
-    tailLoader = createLoader(IoClass.TAIL, true);
-    bulkLoader = createLoader(IoClass.BULK, true);
-    ExtentLoader uncachedLoader = createLoader(IoClass.MAINTENANCE, false);
-    retrier = new ReadRetrier(context, uncachedLoader);
-    fileMonitor = new FileMonitor(context, disk, uncachedLoader, this::rewriteState);
+    for (SchedulingGroup group : SchedulingGroup.values()) {
+      readsByGroup.put(group, new ReadBatcher(context, context.reader(), group));
+    }
+    uncachedReads =
+        new ReadBatcher(context, context.reader().withoutCache(), SchedulingGroup.MAINTENANCE);
+    retrier = new ReadRetrier(context, uncachedReads);
+    fileMonitor = new FileMonitor(context, disk, uncachedReads, this::rewriteState);
   }
 
   /**
@@ -146,9 +152,7 @@ public final class JournalStore implements LogStore, AutoCloseable {
   }
 
   private void verifyFiles() {
-    ExtentLoader loader =
-        new ExtentLoader(streams, buffers, false, RetryingReader.createBlocking(disk));
-    FileVerifier.verifyBlocking(context, loader, recovery.findSuspectFiles(disk));
+    FileVerifier.verifyBlocking(context, recovery.findSuspectFiles(disk));
     // The listener first sees the logs without these records.
     var _ = damage.takeChangedLogs();
     damage.setChangeListener(() -> context.scheduleStep(0, this::reportChangedLogs));
@@ -211,8 +215,7 @@ public final class JournalStore implements LogStore, AutoCloseable {
     }
     journal.finishWrite();
     maintenance.startTimer();
-    new Scrubber(context, createLoader(IoClass.MAINTENANCE, false), maintenance::requestCheckpoint)
-        .scheduleCycle();
+    new Scrubber(context, uncachedReads, maintenance::requestCheckpoint).scheduleCycle();
     fileMonitor.scheduleChecks();
   }
 
@@ -259,17 +262,26 @@ public final class JournalStore implements LogStore, AutoCloseable {
       long startIndexInclusive,
       long endIndexExclusive,
       int maxBytes,
-      ReadPriority priority,
+      SchedulingGroup group,
+      RequestScope scope,
       Consumer<RecordBatch> callback) {
-    new RecordRead(
-            priority == ReadPriority.TAIL ? tailLoader : bulkLoader,
-            context.damageHandler(),
-            (IndexedLog) log,
-            startIndexInclusive,
-            endIndexExclusive,
-            maxBytes,
-            callback)
-        .startRound();
+    Objects.requireNonNull(readsByGroup.get(group))
+        .submitRead(
+            new ReadBatcher.Request(
+                (IndexedLog) log,
+                startIndexInclusive,
+                endIndexExclusive,
+                maxBytes,
+                scope,
+                (records, _) -> callback.accept(records)));
+  }
+
+  @Override
+  public ReadCost estimateRead(
+      StoredLog log, long startIndexInclusive, long endIndexExclusive, int maxBytes) {
+    return new RecordRead(
+            context.reader(), (IndexedLog) log, startIndexInclusive, endIndexExclusive, maxBytes)
+        .getCost();
   }
 
   @Override
@@ -337,11 +349,6 @@ public final class JournalStore implements LogStore, AutoCloseable {
 
   private Listener getListener() {
     return Objects.requireNonNull(listener, "setListener must precede writes and reads");
-  }
-
-  private ExtentLoader createLoader(IoClass ioClass, boolean isCacheAllowed) {
-    return new ExtentLoader(
-        streams, buffers, isCacheAllowed, RetryingReader.createAsynchronous(disk, ioClass));
   }
 
   private IndexedLog requireWritable(StoredLog storedLog) {

@@ -93,7 +93,7 @@ final class LogTable {
   void putExtent(IndexedLog log, Extent extent) {
     liveBytes += extent.getRecordBytes();
     log.unfoldedCount++;
-    recordRemoval(log, log.putExtent(extent));
+    liveBytes -= log.putExtent(extent);
     log.clearUnreadable(extent.firstIndex(), extent.endIndex());
   }
 
@@ -116,8 +116,8 @@ final class LogTable {
 
   private long removeRecords(IndexedLog log, long startIndex, long endIndex) {
     long removedBytes = log.removeRange(startIndex, endIndex);
-    recordRemoval(log, removedBytes);
     if (removedBytes > 0) {
+      liveBytes -= removedBytes;
       discardedBytes += removedBytes;
       log.clearUnreadable(startIndex, endIndex);
     }
@@ -127,12 +127,5 @@ final class LogTable {
   /** Accounts for a change of the size estimate. */
   void adjustLiveBytes(long addedBytes) {
     liveBytes += addedBytes;
-  }
-
-  private void recordRemoval(IndexedLog log, long removedBytes) {
-    if (removedBytes > 0) {
-      liveBytes -= removedBytes;
-      log.removalCount++;
-    }
   }
 }

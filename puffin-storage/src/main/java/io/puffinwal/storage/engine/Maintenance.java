@@ -2,12 +2,16 @@ package io.puffinwal.storage.engine;
 
 import io.puffinwal.storage.journal.ManifestFiles;
 import io.puffinwal.storage.stream.DataStream;
+import io.puffinwal.storage.stream.FilePool;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Starts checkpoints, sweeps and compaction passes, and prepares and deletes files. */
 final class Maintenance {
   private static final long TICK_NANOS = 100_000_000;
+
+  /** Files are released in bursts, so spare ones are deleted only after 10 s without demand. */
+  private static final int MAX_SPARE_TICK_COUNT = 100;
 
   /** 30 MB/s. The journal's own estimate covers 10 ms, so every stall would look like idleness. */
   private static final long MAX_PREALLOCATING_TICK_BYTES = 3_000_000;
@@ -43,6 +47,7 @@ final class Maintenance {
   private long checkpointDiscardedBytes;
   private long checkpointIdleWriteOffset;
   private long tickWriteOffset;
+  private long spareTickCount;
 
   /** The bytes written per tick: the recent maximum, which decays by a tenth per tick. */
   private long peakTickBytes;
@@ -137,7 +142,10 @@ final class Maintenance {
     }
     reclaimer.handleTick();
     startCompaction();
-    context.streams().pool().deleteExcessFile(2 * context.settings().checkpointBytes());
+    FilePool pool = context.streams().pool();
+    spareTickCount =
+        pool.getSpareBytes() > 2 * context.settings().checkpointBytes() ? spareTickCount + 1 : 0;
+    pool.deleteExcessFile(spareTickCount > MAX_SPARE_TICK_COUNT);
     startDueWork();
   }
 
@@ -157,7 +165,6 @@ final class Maintenance {
             context,
             manifestFiles,
             idleWriteOffset,
-            policy.getCheckpointSpreadBytes(context.streams().getUsedBytes()),
             emptiedFiles,
             isCompacting ? compactionArchiveOffset : context.streams().archive().getEndOffset(),
             result -> {

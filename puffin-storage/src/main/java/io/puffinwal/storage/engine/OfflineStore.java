@@ -3,7 +3,6 @@ package io.puffinwal.storage.engine;
 import io.puffinwal.protocol.RecordBatch;
 import io.puffinwal.storage.StoredLog;
 import io.puffinwal.storage.disk.Disk;
-import io.puffinwal.storage.disk.RetryingReader;
 import io.puffinwal.storage.index.Extent;
 import io.puffinwal.storage.journal.NodeMetadataFiles;
 import io.puffinwal.storage.stream.FailureLatch;
@@ -24,7 +23,7 @@ public final class OfflineStore implements AutoCloseable {
 
   private final Disk disk;
   private final Recovery recovery;
-  private final ExtentLoader loader;
+  private final ExtentReader reader;
   private final DamageTracker damage;
   private final List<String> problems = new ArrayList<>();
 
@@ -35,8 +34,7 @@ public final class OfflineStore implements AutoCloseable {
 
     Streams streams = recovery.openStreams(disk, new FailureLatch(_ -> {}), 0);
     damage = new DamageTracker(recovery.table(), streams.pool());
-    loader =
-        new ExtentLoader(streams, new BufferPool(), false, RetryingReader.createBlocking(disk));
+    reader = new ExtentReader(disk, streams);
     if (recovery.manifestFiles().hasDamagedCopy()) {
       addProblem("One of the two manifest copies is damaged or missing");
     }
@@ -74,17 +72,12 @@ public final class OfflineStore implements AutoCloseable {
    * is empty, {@link StoredLog#findStoredIndex} skips the records that could not be read.
    */
   public RecordBatch readRecords(StoredLog log, long startIndex) {
-    List<RecordBatch> results = new ArrayList<>();
-    new RecordRead(
-            loader,
-            new ProblemRecorder(),
-            (IndexedLog) log,
-            startIndex,
-            Long.MAX_VALUE,
-            READ_BYTES,
-            records -> results.add(records.copy()))
-        .startRound();
-    return results.getFirst();
+    RecordRead read =
+        new RecordRead(reader, (IndexedLog) log, startIndex, Long.MAX_VALUE, READ_BYTES);
+    RecordRead.performReads(List.of(read), reader);
+    RecordBatch records = read.takeRecords(new ProblemRecorder()).copy();
+    read.releaseRecords();
+    return records;
   }
 
   /** Returns one description per finding so far, at most 100. */

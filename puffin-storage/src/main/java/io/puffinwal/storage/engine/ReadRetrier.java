@@ -14,14 +14,14 @@ final class ReadRetrier {
   private static final int READ_BYTES = 256 << 10;
 
   private final StoreContext context;
-  private final ExtentLoader loader;
+  private final ReadBatcher reads;
 
   /** The first one is being read. */
   private final SequencedSet<IndexedLog> logs = new LinkedHashSet<>();
 
-  ReadRetrier(StoreContext context, ExtentLoader loader) {
+  ReadRetrier(StoreContext context, ReadBatcher reads) {
     this.context = context;
-    this.loader = loader;
+    this.reads = reads;
   }
 
   /** Does nothing unless {@code log} has an unreadable range. */
@@ -35,20 +35,18 @@ final class ReadRetrier {
     IndexedLog log = logs.getFirst();
     Extent range = log.findUnreadable(startIndex);
     if (range != null) {
-      new RecordRead(
-              loader,
-              context.damageHandler(),
+      reads.submitRead(
+          new ReadBatcher.Request(
               log,
               range.firstIndex(),
               range.endIndex(),
               READ_BYTES,
-              records -> scheduleNextRange(range, records))
-          .startRound();
+              (records, _) -> scheduleNextRange(range, records)));
       return;
     }
     logs.removeFirst();
     if (!logs.isEmpty()) {
-      context.scheduleStep(StoreContext.STEP_DELAY_NANOS, () -> retryRange(0));
+      context.executeStep(() -> retryRange(0));
     }
     addLog(log);
   }
@@ -56,7 +54,6 @@ final class ReadRetrier {
   private void scheduleNextRange(Extent range, RecordBatch records) {
     boolean hasFailed = records.count() == 0;
     long nextIndex = hasFailed ? range.endIndex() : records.getEndIndex();
-    context.scheduleStep(
-        hasFailed ? RETRY_DELAY_NANOS : StoreContext.STEP_DELAY_NANOS, () -> retryRange(nextIndex));
+    context.scheduleStep(hasFailed ? RETRY_DELAY_NANOS : 0, () -> retryRange(nextIndex));
   }
 }

@@ -1,237 +1,239 @@
 package io.puffinwal.storage.engine;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
-import io.puffinwal.protocol.MalformedDataException;
 import io.puffinwal.protocol.RecordBatch;
-import io.puffinwal.storage.disk.Disk;
+import io.puffinwal.storage.ReadCost;
 import io.puffinwal.storage.index.Extent;
-import io.puffinwal.storage.index.ExtentCodec;
+import io.puffinwal.storage.stream.StreamId;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
 
 /**
- * One read of consecutive records. Each round plans extents from the index root, expands nodes one
- * level at a time, then loads and verifies the chunks. A checksum failure or read error counts only
- * if neither the log nor the set of files changed during the round; otherwise the round is
- * repeated.
+ * One read of consecutive records. The event loop creates it from the index root. One thread then
+ * alternates {@link #selectLoads} and {@link #acceptLoads}, which expand nodes and verify chunks,
+ * and the loop takes the result.
  */
-final class RecordRead {
-  private static final int MAX_ROUND_EXTENTS = 1024;
+final class RecordRead implements ChunkVerifier.Visitor {
+  /** Bounds one round, and the disk requests after which a read returns what it has. */
+  private static final int MAX_CHUNK_COUNT = 256;
+
   private static final int MAX_ROUND_BYTES = 8 << 20;
 
-  private final ExtentLoader loader;
-  private final DamageHandler damageHandler;
   private final IndexedLog log;
   private final long startIndex;
-  private final long endIndex;
-  private final Consumer<RecordBatch> callback;
-  private final List<ByteBuf> parts = new ArrayList<>(1);
+  private final int rewriteCount;
+  private final long cachedOffset;
+  private final ReadFindings findings = new ReadFindings();
+  private final ByteBufAllocator allocator;
+  private final ReadCost cost;
+
+  /** Contiguous, and starts at {@link #nextIndex}. */
+  private final ArrayDeque<Extent> pendingExtents = new ArrayDeque<>(4);
+
+  /** The first pending extents, during a round. */
+  private final List<Extent> roundExtents = new ArrayList<>();
+
+  private List<Extent> loads = List.of();
+  private ByteBuf data = Unpooled.EMPTY_BUFFER;
+  private byte[] content = new byte[0];
   private long nextIndex;
   private long remainingBytes;
+  private int diskRequestCount;
   private boolean isLimitReached;
-  private long version;
-  private boolean isRoundStale;
 
-  /** The parameters are those of {@link io.puffinwal.storage.LogStore#readRecords}. */
-  RecordRead(
-      ExtentLoader loader,
-      DamageHandler damageHandler,
-      IndexedLog log,
-      long startIndex,
-      long endIndex,
-      int maxBytes,
-      Consumer<RecordBatch> callback) {
-    this.loader = loader;
-    this.damageHandler = damageHandler;
+  /**
+   * The range and size are as for {@link io.puffinwal.storage.LogStore#readRecords}.
+   *
+   * @param reader will perform the loads
+   */
+  RecordRead(ExtentReader reader, IndexedLog log, long startIndex, long endIndex, int maxBytes) {
     this.log = log;
     this.startIndex = startIndex;
-    this.endIndex = endIndex;
-    this.callback = callback;
+    rewriteCount = log.rewriteCount;
+    cachedOffset = reader.getCachedOffset();
+    allocator = reader.disk().getAllocator();
     nextIndex = startIndex;
     remainingBytes = maxBytes;
-  }
-
-  /** Reads the next records, or passes the result to the callback. */
-  void startRound() {
-    Plan plan = new Plan();
-    if (!isLimitReached && nextIndex < endIndex) {
-      int position = log.findPosition(nextIndex);
-      while (position < log.getExtentCount() && plan.addExtent(log.getExtent(position))) {
-        position++;
-      }
-    }
-    if (plan.extents.isEmpty()) {
-      finishRead();
-      parts.forEach(part -> loader.releaseContent(part.array()));
-    } else {
-      version = loader.getVersion(log);
-      loadPlan(plan);
-    }
-  }
-
-  private void loadPlan(Plan plan) {
-    if (plan.hasNodes) {
-      loader.loadExtents(
-          plan.extents.stream().filter(Extent::isNode).toList(),
-          result -> expandNodes(plan.extents, result));
-    } else {
-      loader.loadExtents(plan.extents, result -> collectRecords(plan.extents, result));
-    }
-  }
-
-  private void expandNodes(List<Extent> extents, LoadedExtents result) {
-    byte[] content = result.content();
-    isRoundStale = version != loader.getVersion(log);
-    Plan plan = new Plan();
-    int offset = 0;
-    for (Extent extent : extents) {
-      if (!extent.isNode()) {
-        plan.addExtent(extent);
-        continue;
-      }
-      if (reportIfUnreadable(extent, offset, result)) {
+    long index = startIndex;
+    for (int position = log.findPosition(index);
+        position < log.getExtentCount() && index < endIndex;
+        position++) {
+      Extent extent = log.getExtent(position);
+      if (extent.firstIndex() > index) {
         break;
       }
-      List<Extent> children;
-      try {
-        children =
-            ExtentCodec.decodeNode(
-                log.getId(), extent, Unpooled.wrappedBuffer(content, offset, extent.length()));
-      } catch (MalformedDataException e) {
-        loader.releaseContent(content);
-        reportDamage(extent.firstIndex(), extent.endIndex());
-        startRound();
-        return;
-      }
-      children.forEach(plan::addExtent);
-      offset += extent.length();
-      if (plan.isFull()) {
-        break;
-      }
+      pendingExtents.add(extent.clipTo(index, endIndex));
+      index = extent.endIndex();
     }
-    loader.releaseContent(content);
-    loadPlan(plan);
+    cost = estimateCost(maxBytes);
   }
 
-  private void collectRecords(List<Extent> chunks, LoadedExtents result) {
-    isRoundStale = version != loader.getVersion(log);
-    ByteBuf data = Unpooled.wrappedBuffer(result.content());
-    RecordCollector collector = new RecordCollector(result.content());
-    int offset = 0;
-    for (Extent chunk : chunks) {
-      if (!reportIfUnreadable(chunk, offset, result) && !isLimitReached) {
-        ChunkVerifier.verifyChunk(log.getId(), chunk, data, offset, collector);
+  private ReadCost estimateCost(int maxBytes) {
+    long responseBytes = 0;
+    long requestCount = 0;
+    for (Extent extent : pendingExtents) {
+      long limitBytes =
+          responseBytes == 0
+              ? Math.max(maxBytes, extent.meanRecordBytes())
+              : maxBytes - responseBytes;
+      long bytes = Math.min(extent.getRecordBytes(), limitBytes);
+      if (bytes <= 0) {
+        break;
       }
-      offset += chunk.length();
+      responseBytes += bytes;
+      if (extent.stream() == StreamId.ARCHIVE || extent.getLowOffset() < cachedOffset) {
+        requestCount +=
+            extent.level()
+                + Math.ceilDiv(extent.estimateChunkCount() * bytes, extent.getRecordBytes());
+      }
     }
-    if (collector.collectedBytes > 0) {
-      parts.add(data.writerIndex(collector.collectedBytes));
-    } else {
-      loader.releaseContent(result.content());
-    }
-    startRound();
+    return new ReadCost((int) responseBytes, (int) Math.min(requestCount, MAX_CHUNK_COUNT));
+  }
+
+  ReadCost getCost() {
+    return cost;
+  }
+
+  int getDiskRequestCount() {
+    return diskRequestCount;
   }
 
   /**
-   * Returns true if the load of {@code extent} failed. The read ends when it reaches that extent.
+   * Completes {@code reads} together, so that their disk requests are merged and parallel. Blocks.
    */
-  private boolean reportIfUnreadable(Extent extent, int offset, LoadedExtents result) {
-    Disk.ReadFailure failure = result.findFailure(offset, extent);
-    if (failure != null && !isRoundStale) {
-      damageHandler.handleUnreadable(log, extent, failure);
-      isLimitReached |= extent.firstIndex() == nextIndex;
-    }
-    return failure != null;
-  }
-
-  private boolean acceptRecord(int recordBytes) {
-    isLimitReached = recordBytes > remainingBytes && nextIndex > startIndex;
-    if (!isLimitReached) {
-      remainingBytes -= recordBytes;
-      nextIndex++;
-    }
-    return !isLimitReached;
-  }
-
-  private void reportDamage(long damagedStartIndex, long damagedEndIndex) {
-    if (!isRoundStale) {
-      damageHandler.handleDamage(log, damagedStartIndex, damagedEndIndex);
+  static void performReads(List<RecordRead> reads, ExtentReader reader) {
+    while (true) {
+      List<Extent> extents = new ArrayList<>();
+      for (RecordRead read : reads) {
+        extents.addAll(read.selectLoads());
+      }
+      if (extents.isEmpty()) {
+        return;
+      }
+      LoadedExtents loaded = reader.loadExtents(extents);
+      int offset = 0;
+      for (RecordRead read : reads) {
+        offset += read.acceptLoads(loaded, offset);
+      }
+      reader.releaseContent(loaded.content());
     }
   }
 
-  private void finishRead() {
-    if (nextIndex == startIndex) {
-      callback.accept(RecordBatch.createEmpty(startIndex));
-      return;
+  /** Returns the nodes among the next extents, or else those chunks. It is empty at the end. */
+  private List<Extent> selectLoads() {
+    roundExtents.clear();
+    isLimitReached |= diskRequestCount >= MAX_CHUNK_COUNT && nextIndex > startIndex;
+    List<Extent> nodes = new ArrayList<>();
+    long maxBytes = Math.clamp(remainingBytes, 0, MAX_ROUND_BYTES);
+    long recordBytes = 0;
+    long chunkCount = 0;
+    while (!isLimitReached
+        && !pendingExtents.isEmpty()
+        && recordBytes <= maxBytes
+        && chunkCount < MAX_CHUNK_COUNT) {
+      Extent extent = pendingExtents.remove();
+      roundExtents.add(extent);
+      recordBytes += extent.getRecordBytes();
+      chunkCount += extent.estimateChunkCount();
+      if (extent.isNode()) {
+        nodes.add(extent);
+      }
     }
-    if (log.clearUnreadable(startIndex, nextIndex)) {
-      damageHandler.handleReadable(log);
-    }
-    ByteBuf data =
-        parts.size() == 1
-            ? parts.getFirst()
-            : Unpooled.wrappedBuffer(parts.toArray(ByteBuf[]::new));
-    // Records may have been discarded while the disk was being read.
-    callback.accept(
-        new RecordBatch(startIndex, (int) (nextIndex - startIndex), data)
-            .slice(startIndex, log.findMissingIndex(startIndex)));
+    loads = nodes.isEmpty() ? roundExtents : nodes;
+    return loads;
   }
 
-  /** Moves the verified records that the caller asked for to the start of the loaded content. */
-  private final class RecordCollector implements ChunkVerifier.Visitor {
-    private final byte[] content;
-    private int collectedBytes;
-
-    RecordCollector(byte[] content) {
-      this.content = content;
+  /**
+   * Returns the length of this read's part of {@code loaded}, which starts at {@code startOffset}.
+   */
+  private int acceptLoads(LoadedExtents loaded, int startOffset) {
+    int length = 0;
+    for (Extent extent : loads) {
+      length += extent.length();
+      diskRequestCount +=
+          extent.stream() == StreamId.ARCHIVE || extent.offset() < cachedOffset ? 1 : 0;
     }
-
-    @Override
-    public void visitDamage(long damagedStartIndex, long damagedEndIndex) {
-      reportDamage(damagedStartIndex, damagedEndIndex);
+    if (!loads.isEmpty() && loads.getFirst().isNode()) {
+      expandNodes(loaded, startOffset + length);
+    } else {
+      collectRecords(loaded, startOffset);
     }
+    return length;
+  }
 
-    @Override
-    public boolean visitRecord(long index, int offset, int recordBytes) {
-      if (index == nextIndex && acceptRecord(recordBytes)) {
-        if (offset != collectedBytes) {
-          System.arraycopy(content, offset, content, collectedBytes, recordBytes);
+  private void expandNodes(LoadedExtents loaded, int endOffset) {
+    int offset = endOffset;
+    for (Extent extent : roundExtents.reversed()) {
+      if (extent.isNode()) {
+        offset -= extent.length();
+        List<Extent> children = findings.decodeNode(log.getId(), extent, loaded, offset);
+        if (children.isEmpty()) {
+          pendingExtents.clear();
         }
-        collectedBytes += recordBytes;
+        children.reversed().forEach(pendingExtents::addFirst);
+      } else {
+        pendingExtents.addFirst(extent);
       }
-      return !isLimitReached;
     }
   }
 
-  /** Contiguous extents from the next index on, until their size exceeds the remaining bytes. */
-  private final class Plan {
-    private final List<Extent> extents = new ArrayList<>();
-    private long planEndIndex = nextIndex;
-    private long recordBytes;
-    private long loadedBytes;
-    private boolean hasNodes;
-
-    boolean isFull() {
-      return planEndIndex >= endIndex
-          || (recordBytes > remainingBytes && !extents.isEmpty())
-          || loadedBytes >= MAX_ROUND_BYTES
-          || extents.size() == MAX_ROUND_EXTENTS;
-    }
-
-    /** Returns false if the plan is full or does not continue with {@code extent}. */
-    boolean addExtent(Extent extent) {
-      if (isFull() || extent.firstIndex() > planEndIndex) {
-        return false;
+  private void collectRecords(LoadedExtents loaded, int startOffset) {
+    content = loaded.content();
+    ByteBuf view = Unpooled.wrappedBuffer(content);
+    int offset = startOffset;
+    for (Extent chunk : loads) {
+      if (!findings.addIfUnreadable(chunk, loaded, offset) && !isLimitReached) {
+        ChunkVerifier.verifyChunk(log.getId(), chunk, view, offset, this);
       }
-      Extent clipped = extent.clipTo(planEndIndex, endIndex);
-      extents.add(clipped);
-      planEndIndex = clipped.endIndex();
-      recordBytes += clipped.getRecordBytes();
-      loadedBytes += clipped.length();
-      hasNodes |= clipped.isNode();
+      offset += chunk.length();
+    }
+    isLimitReached |= !loads.isEmpty() && nextIndex < loads.getLast().endIndex();
+  }
+
+  @Override
+  public void visitDamage(long damagedStartIndex, long damagedEndIndex) {
+    findings.addDamage(damagedStartIndex, damagedEndIndex);
+  }
+
+  @Override
+  public boolean visitRecord(long index, int offset, int recordBytes) {
+    if (index != nextIndex) {
       return true;
     }
+    if (index == startIndex) {
+      data = allocator.buffer(cost.responseBytes());
+    } else if (recordBytes > remainingBytes) {
+      isLimitReached = true;
+      return false;
+    }
+    data.writeBytes(content, offset, recordBytes);
+    remainingBytes -= recordBytes;
+    nextIndex++;
+    return true;
+  }
+
+  /**
+   * Returns true if the read must be repeated: the log may now have other records at these indexes,
+   * or a failure may be due to the reuse of a file.
+   */
+  boolean isStale(boolean wereFilesReleased) {
+    return rewriteCount != log.rewriteCount || (wereFilesReleased && !findings.isEmpty());
+  }
+
+  /** Reports the findings, and returns the records that are still stored. */
+  RecordBatch takeRecords(DamageHandler damageHandler) {
+    if (nextIndex > startIndex && log.clearUnreadable(startIndex, nextIndex)) {
+      damageHandler.handleReadable(log);
+    }
+    findings.reportTo(damageHandler, log);
+    return new RecordBatch(startIndex, (int) (nextIndex - startIndex), data)
+        .slice(startIndex, log.findMissingIndex(startIndex));
+  }
+
+  void releaseRecords() {
+    data.release();
   }
 }

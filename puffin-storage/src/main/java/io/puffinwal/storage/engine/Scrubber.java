@@ -1,6 +1,5 @@
 package io.puffinwal.storage.engine;
 
-import io.puffinwal.protocol.RecordBatch;
 import java.util.Collections;
 import java.util.Iterator;
 
@@ -10,22 +9,29 @@ import java.util.Iterator;
  * a restart depends on.
  */
 final class Scrubber {
-  private static final int READ_BYTES = 256 << 10;
-  private static final int STEP_LOG_COUNT = 256;
+  private static final int READ_BYTES = 960 << 10;
 
-  // At most 32 MB/s or 2,000 requests per second.
-  private static final long NANOS_PER_BYTE = 32;
-  private static final long NANOS_PER_DISK_READ = 500_000;
+  // At most 71 MB/s, which is 6 TB a day, and 10,000 requests per second.
+  private static final long NANOS_PER_BYTE = 14;
+  private static final long NANOS_PER_DISK_REQUEST = 100_000;
+
+  /** While one worker reads, the others wait, so a read's duration does not lower the rate. */
+  private static final int WORKER_COUNT = 8;
 
   private final StoreContext context;
-  private final ExtentLoader loader;
+  private final ReadBatcher reads;
   private final Runnable requestCheckpoint;
   private Iterator<IndexedLog> logs = Collections.emptyIterator();
 
-  /** {@code loader} must bypass the cache. */
-  Scrubber(StoreContext context, ExtentLoader loader, Runnable requestCheckpoint) {
+  /** The time at which the reads so far are within the rate limits. */
+  private long scheduledNanos;
+
+  private int workerCount;
+
+  /** {@code reads} must bypass the cache. */
+  Scrubber(StoreContext context, ReadBatcher reads, Runnable requestCheckpoint) {
     this.context = context;
-    this.loader = loader;
+    this.reads = reads;
     this.requestCheckpoint = requestCheckpoint;
   }
 
@@ -36,49 +42,49 @@ final class Scrubber {
         () -> {
           requestCheckpoint.run();
           logs = context.table().listLogs().iterator();
-          scrubNextLog();
+          scheduledNanos = context.loop().getNanoTime();
+          for (workerCount = 0; workerCount < WORKER_COUNT; workerCount++) {
+            context.executeStep(this::scrubNextLog);
+          }
         });
   }
 
   private void scrubNextLog() {
-    for (int count = 0; count < STEP_LOG_COUNT; count++) {
-      if (!logs.hasNext()) {
-        scheduleCycle();
-        return;
-      }
+    if (logs.hasNext()) {
       IndexedLog log = logs.next();
-      if (log.getExtentCount() > 0) {
-        scrubRange(log, 0, log.getState().position().end());
-        return;
-      }
+      scrubRange(log, 0, log.getStoredEndIndex());
+    } else if (--workerCount == 0) {
+      scheduleCycle();
     }
-    context.scheduleStep(StoreContext.STEP_DELAY_NANOS, this::scrubNextLog);
   }
 
   private void scrubRange(IndexedLog log, long startIndex, long endIndex) {
     long storedIndex = log.findStoredIndex(startIndex);
     if (storedIndex >= endIndex) {
-      scrubNextLog();
+      context.executeStep(this::scrubNextLog);
       return;
     }
-    long initialReadCount = loader.getDiskReadCount();
-    new RecordRead(
-            loader,
-            context.damageHandler(),
+    reads.submitRead(
+        new ReadBatcher.Request(
             log,
             storedIndex,
             endIndex,
             READ_BYTES,
-            records -> scheduleNextRead(log, records, endIndex, initialReadCount))
-        .startRound();
+            (records, diskRequestCount) -> {
+              long nextIndex = records.getEndIndex();
+              context.scheduleStep(
+                  chargeRead(records.getSizeBytes(), diskRequestCount),
+                  () -> scrubRange(log, nextIndex, endIndex));
+            }));
   }
 
-  private void scheduleNextRead(
-      IndexedLog log, RecordBatch records, long endIndex, long initialReadCount) {
-    long nextIndex = records.getEndIndex();
-    context.scheduleStep(
-        records.getSizeBytes() * NANOS_PER_BYTE
-            + (loader.getDiskReadCount() - initialReadCount) * NANOS_PER_DISK_READ,
-        () -> scrubRange(log, nextIndex, endIndex));
+  /** Returns the delay of the worker's next read. */
+  private long chargeRead(long sizeBytes, int diskRequestCount) {
+    long nowNanos = context.loop().getNanoTime();
+    long delayNanos =
+        Math.max(0, scheduledNanos - nowNanos)
+            + Math.max(sizeBytes * NANOS_PER_BYTE, diskRequestCount * NANOS_PER_DISK_REQUEST);
+    scheduledNanos = nowNanos + delayNanos;
+    return delayNanos;
   }
 }

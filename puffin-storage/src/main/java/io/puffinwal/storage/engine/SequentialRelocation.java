@@ -83,7 +83,7 @@ final class SequentialRelocation {
     }
     context
         .tasks()
-        .runMaintenanceTask(
+        .runTask(
             () -> tryLoadBytes(buffer, length),
             isLoaded -> fillBuffer(buffer, isLoaded ? endOffset : buffer.getEndOffset(), onFilled));
   }

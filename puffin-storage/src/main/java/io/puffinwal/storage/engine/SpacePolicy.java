@@ -101,9 +101,19 @@ final class SpacePolicy {
     return Math.clamp(getCompactionLimitBytes() - usedBytes, fileBytes, getPassReserveBytes());
   }
 
-  /** Returns the least gain that justifies a pass and its checkpoint. */
-  long getMinPassGainBytes() {
-    return fileBytes / 8 + 2 * snapshotBytes;
+  /**
+   * Returns the used space that no pass exceeds. It leaves room for the checkpoint after the pass.
+   */
+  long getPassLimitBytes() {
+    return getCompactionLimitBytes() + 2 * fileBytes + snapshotBytes;
+  }
+
+  /**
+   * Returns the least gain that justifies a pass and its checkpoint. A pass of the maximum size can
+   * always reach it.
+   */
+  long getMinPassGainBytes(long usedBytes) {
+    return Math.min(fileBytes / 8 + 2 * snapshotBytes, getMaxPassBytes(usedBytes) / 16);
   }
 
   /**
@@ -128,11 +138,6 @@ final class SpacePolicy {
    */
   long getMaxReplayOnlyBytes() {
     return Math.max(4 * fileBytes, 256 * snapshotBytes);
-  }
-
-  /** Returns the writes over which a checkpoint is spread. Only its end releases space. */
-  long getCheckpointSpreadBytes(long usedBytes) {
-    return Math.min(getCheckpointBytes(usedBytes) / 4, (getSoftLimitBytes() - usedBytes) / 64);
   }
 
   /**

@@ -26,9 +26,6 @@ record StoreContext(
   /** A check reads the clock, which costs as much as a short step. */
   private static final int STEPS_PER_YIELD_CHECK = 16;
 
-  /** The pause between the steps of a background task, in which the loop serves requests. */
-  static final long STEP_DELAY_NANOS = 200_000;
-
   /** Runs {@code task} in the maintenance group, unless the store has stopped by then. */
   void executeStep(Runnable task) {
     loop.executeInGroup(

@@ -10,50 +10,68 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /**
- * Runs a store's blocking and CPU-intensive work off the event loop. The scheduling groups share
- * the threads, and thus the device's queue, by their weights. Used only on the loop.
+ * Runs one caller's blocking and CPU-intensive work off the event loop. All runners of a store
+ * share its threads, and thus the device's queue: by weight among scheduling groups, and in turn
+ * within one. Used only on the loop.
  */
 final class TaskRunner {
   private final EventLoop loop;
   private final Disk disk;
   private final FailureLatch latch;
-  private final AsyncSemaphore.Requester maintenanceRequester;
+  private final AsyncSemaphore threads;
+  private final AsyncSemaphore.Requester requester;
+  private final SchedulingGroup group;
 
+  /** Creates a store's first runner, in the maintenance group. */
   TaskRunner(EventLoop loop, Disk disk, FailureLatch latch) {
+    this(
+        loop,
+        disk,
+        latch,
+        new AsyncSemaphore(loop, Disk.TASK_THREAD_COUNT),
+        SchedulingGroup.MAINTENANCE);
+  }
+
+  private TaskRunner(
+      EventLoop loop,
+      Disk disk,
+      FailureLatch latch,
+      AsyncSemaphore threads,
+      SchedulingGroup group) {
     this.loop = loop;
     this.disk = disk;
     this.latch = latch;
-    AsyncSemaphore threads = new AsyncSemaphore(loop, Disk.TASK_THREAD_COUNT);
-    maintenanceRequester = threads.createRequester();
+    this.threads = threads;
+    this.group = group;
+    requester = threads.createRequester();
+  }
+
+  /** Returns another runner on the same threads. */
+  TaskRunner createRunner(SchedulingGroup otherGroup) {
+    return new TaskRunner(loop, disk, latch, threads, otherGroup);
   }
 
   /** {@code completion} runs on the event loop, unless the store has stopped by then. */
-  <T> void runMaintenanceTask(Supplier<T> task, Consumer<T> completion) {
-    runTask(
-        maintenanceRequester, SchedulingGroup.MAINTENANCE, new RequestScope(), task, completion);
+  <T> void runTask(Supplier<T> task, Consumer<T> completion) {
+    acquireThread(permit -> runTask(permit, task, completion));
   }
 
-  private <T> void runTask(
-      AsyncSemaphore.Requester requester,
-      SchedulingGroup group,
-      RequestScope scope,
-      Supplier<T> task,
-      Consumer<T> completion) {
-    requester.acquirePermit(
-        group,
-        1,
-        scope,
-        permit ->
-            disk.runTask(
-                task,
-                result ->
-                    loop.executeInGroup(
-                        group,
-                        () -> {
-                          permit.release();
-                          if (!latch.isStopped()) {
-                            completion.accept(result);
-                          }
-                        })));
+  /** Runs {@code task} with a permit from {@link #acquireThread}, and releases that. */
+  <T> void runTask(AsyncSemaphore.Permit permit, Supplier<T> task, Consumer<T> completion) {
+    disk.runTask(
+        task,
+        result ->
+            loop.executeInGroup(
+                group,
+                () -> {
+                  permit.release();
+                  if (!latch.isStopped()) {
+                    completion.accept(result);
+                  }
+                }));
+  }
+
+  void acquireThread(Consumer<AsyncSemaphore.Permit> onAcquired) {
+    requester.acquirePermit(group, 1, new RequestScope(), onAcquired);
   }
 }

@@ -39,7 +39,7 @@ final class VolumeMonitor {
     long allocatedBytes = pool.getAllocatedBytes();
     context
         .tasks()
-        .runMaintenanceTask(
+        .runTask(
             disk::getUsableBytes,
             usableBytes -> {
               updateCapacity(usableBytes, Math.min(allocatedBytes, pool.getAllocatedBytes()));

@@ -56,9 +56,13 @@ public record Extent(
     return offset + length;
   }
 
-  /** Assumes the default fanout of 32. A log with a lower one has about one record per chunk. */
+  /**
+   * Assumes the usual fanouts: 8 in the archive, and 32 in the journal, where a log with a lower
+   * one has about one record per chunk.
+   */
   public long estimateChunkCount() {
-    return Math.min(getRecordCount(), 1L << Math.min(5 * level, Integer.SIZE));
+    int fanoutShift = stream == StreamId.JOURNAL ? 5 : 3;
+    return Math.min(getRecordCount(), 1L << Math.min(fanoutShift * level, Integer.SIZE));
   }
 
   /** Returns the part within [start, end), which must overlap this extent. */

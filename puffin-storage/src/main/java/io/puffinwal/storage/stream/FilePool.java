@@ -104,13 +104,19 @@ public final class FilePool {
   }
 
   /**
-   * Starts to delete one free file if it is defective, if the total is above its limit, or if more
-   * than {@code maxFreeBytes} are free beyond the reserve.
+   * Returns the size of the free files beyond the reserve. It is negative if the reserve is
+   * incomplete.
    */
-  public void deleteExcessFile(long maxFreeBytes) {
-    boolean hasExcess =
-        (freeFiles.size() - reserveCount) * fileBytes
-            > (fileCount > maxFileCount ? 0 : maxFreeBytes);
+  public long getSpareBytes() {
+    return (freeFiles.size() - reserveCount) * fileBytes;
+  }
+
+  /**
+   * Starts to delete a defective free file, or else a spare one if {@code isSpareUnneeded} or the
+   * total is above its limit.
+   */
+  public void deleteExcessFile(boolean isSpareUnneeded) {
+    boolean hasExcess = getSpareBytes() > 0 && (isSpareUnneeded || fileCount > maxFileCount);
     if (!isDeleting && (hasExcess || !defectiveFreeFiles.isEmpty())) {
       isDeleting = true;
       String fileName =
@@ -162,7 +168,7 @@ public final class FilePool {
         disk.renameFile(
             freeFiles.removeLast(), request.fileName(), latch.createCompletion(request.onReady()));
       } else if (isAtLimit && (isDeleting || !defectiveFreeFiles.isEmpty())) {
-        deleteExcessFile(Long.MAX_VALUE);
+        deleteExcessFile(false);
         return;
       } else if (pendingReleaseCount > 0
           || isCreationSuspended

@@ -65,12 +65,8 @@ public final class FingerprintCheck {
       files.addReads(blockOffsets.get(index), blockBytes, content, index * blockBytes, reads);
     }
     BitSet failedIndexes = new BitSet();
-    RetryingReader.createBlocking(disk)
-        .readRanges(
-            reads,
-            failures ->
-                failures.forEach(
-                    failure -> failedIndexes.set(failure.read().destinationOffset() / blockBytes)));
+    RetryingReader.readRanges(disk, reads)
+        .forEach(failure -> failedIndexes.set(failure.read().destinationOffset() / blockBytes));
     List<Fingerprint> fingerprints = new ArrayList<>();
     for (int index = 0; index < blockOffsets.size(); index++) {
       if (!failedIndexes.get(index)) {

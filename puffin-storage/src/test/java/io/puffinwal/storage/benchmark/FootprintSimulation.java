@@ -69,7 +69,7 @@ public final class FootprintSimulation {
               switch (method.getName()) {
                 case "createFile" -> createdFileCount++;
                 case "deleteFile" -> deletedFileCount++;
-                case "read" -> readCount += ((List<?>) arguments[0]).size();
+                case "readBlocking" -> readCount += ((List<?>) arguments[0]).size();
                 case "write" -> checkpointCount += arguments[0].equals("manifest-a") ? 1 : 0;
                 default -> {}
               }

@@ -1,6 +1,8 @@
 package io.puffinwal.storage.benchmark;
 
 import io.puffinwal.runtime.EventLoop;
+import io.puffinwal.runtime.RequestScope;
+import io.puffinwal.runtime.SchedulingGroup;
 import io.puffinwal.storage.LogStore;
 import io.puffinwal.storage.StoredLog;
 import java.util.ArrayDeque;
@@ -49,7 +51,8 @@ final class ReplayLoad {
         range.startIndex(),
         range.endIndex(),
         READ_BYTES,
-        LogStore.ReadPriority.BULK,
+        SchedulingGroup.BULK,
+        new RequestScope(),
         records -> {
           readBytes += records.getSizeBytes();
           if (records.count() > 0 && records.getEndIndex() < range.endIndex()) {

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.puffinwal.storage.StoreSettings;
 import io.puffinwal.storage.StoredLog;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -25,10 +24,33 @@ class CheckpointScheduleTest {
   }
 
   @Test
-  void spreadsACheckpointOverTimeUnlessTheJournalGrowsFast() {
-    // Simulated time; 12,800 logs are 200 paced steps of 1 ms.
-    assertThat(measureCheckpointMillis(0)).isGreaterThanOrEqualTo(190);
-    assertThat(measureCheckpointMillis(200)).isLessThan(100);
+  void letsOtherTasksRunDuringACheckpoint() {
+    StoreFixture fixture = new StoreFixture(1, SETTINGS, 10);
+    for (int logNumber = 0; logNumber < 12_800; logNumber++) {
+      fixture.appendRecords(fixture.store.createLog(TestRecords.createSegmentId(logNumber)), 1);
+    }
+    fixture.waitUntilDurable();
+    fixture.openStore();
+    StoredLog log = fixture.getOrCreateLog(0);
+    fixture.beginIncarnation();
+    long initialOffset = fixture.store.getWriteOffset();
+
+    // Each task writes after the snapshots that the checkpoint has added since the previous one.
+    List<Long> addedBytes = new ArrayList<>();
+    for (int count = 1; count <= 500; count++) {
+      long offset = fixture.store.getWriteOffset();
+      fixture.loop.execute(
+          () -> {
+            fixture.appendRecords(log, 1);
+            addedBytes.add(fixture.store.getWriteOffset() - offset);
+          });
+      int expectedCount = count;
+      fixture.loop.runUntil(() -> addedBytes.size() == expectedCount);
+    }
+
+    long totalBytes = fixture.store.getWriteOffset() - initialOffset;
+    assertThat(totalBytes).isGreaterThan(12_800 * 20);
+    assertThat(addedBytes).allMatch(bytes -> bytes < totalBytes / 20);
   }
 
   /** Returns the write offset at which a checkpoint that the writes caused reaches the manifest. */
@@ -41,30 +63,6 @@ class CheckpointScheduleTest {
       fixture.waitUntilDurable();
     }
     return fixture.store.getWriteOffset();
-  }
-
-  /** Times the checkpoint that follows a restart. */
-  private static int measureCheckpointMillis(int recordsPerMillisecond) {
-    StoreFixture fixture = new StoreFixture(1, SETTINGS, 1000);
-    List<StoredLog> logs = new ArrayList<>();
-    for (int logNumber = 0; logNumber < 12_800; logNumber++) {
-      logs.add(fixture.store.createLog(TestRecords.createSegmentId(logNumber)));
-    }
-    logs.forEach(log -> fixture.appendRecords(log, 1));
-    fixture.waitUntilDurable();
-    fixture.disk.losePower();
-    fixture.openStore();
-    stallManifestWrites(fixture);
-    fixture.beginIncarnation();
-    StoredLog log = fixture.getOrCreateLog(0);
-    int elapsedMillis = 0;
-    for (; fixture.stalledCalls.isEmpty(); elapsedMillis++) {
-      if (recordsPerMillisecond > 0) {
-        fixture.appendRecords(log, recordsPerMillisecond);
-      }
-      fixture.loop.runFor(Duration.ofMillis(1));
-    }
-    return elapsedMillis;
   }
 
   private static void stallManifestWrites(StoreFixture fixture) {

@@ -6,8 +6,9 @@ import io.puffinwal.protocol.Position;
 import io.puffinwal.protocol.QuorumLogId;
 import io.puffinwal.protocol.RecordBatch;
 import io.puffinwal.protocol.ReplicaState;
+import io.puffinwal.runtime.RequestScope;
+import io.puffinwal.runtime.SchedulingGroup;
 import io.puffinwal.storage.DiskMark;
-import io.puffinwal.storage.LogStore.ReadPriority;
 import io.puffinwal.storage.StoreSettings;
 import io.puffinwal.storage.StoredLog;
 import io.puffinwal.storage.engine.StoreModel.LogModel;
@@ -208,7 +209,8 @@ class CrashModelTest {
         start,
         end,
         maxBytes,
-        ReadPriority.TAIL,
+        SchedulingGroup.TAIL,
+        new RequestScope(),
         batch -> {
           fixture.assertContent(log.getId(), batch);
           assertThat(batch.firstIndex()).isEqualTo(start);

@@ -1,6 +1,8 @@
 package io.puffinwal.storage.engine;
 
 import io.puffinwal.protocol.RecordBatch;
+import io.puffinwal.runtime.RequestScope;
+import io.puffinwal.runtime.SchedulingGroup;
 import io.puffinwal.runtime.transport.NettyRuntime;
 import io.puffinwal.storage.LogStore;
 import io.puffinwal.storage.StoreSettings;
@@ -44,7 +46,8 @@ final class FileStore implements LogStore.Listener, AutoCloseable {
                 startIndex,
                 Long.MAX_VALUE,
                 Integer.MAX_VALUE,
-                LogStore.ReadPriority.BULK,
+                SchedulingGroup.BULK,
+                new RequestScope(),
                 records -> result.complete(records.copy())));
     return waitForResult(result);
   }

@@ -28,7 +28,7 @@ class JournalReclaimerTest {
   void releasesTheFilesOfAPartlyTrimmedNodeWithoutACheckpointOrARead() {
     appendRounds(ROUND_COUNT);
     byte[] manifest = fixture.disk.getContent("manifest-a").clone();
-    fixture.isStalled = (method, _) -> method.equals("read");
+    fixture.isStalled = (method, _) -> method.equals("readBlocking");
 
     trimAllLogs(ROUND_COUNT / 4);
     fixture.loop.runFor(Duration.ofSeconds(1));

@@ -2,34 +2,36 @@ package io.puffinwal.storage.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.puffinwal.storage.LogStore;
+import io.puffinwal.protocol.RecordBatch;
+import io.puffinwal.runtime.RequestScope;
+import io.puffinwal.runtime.SchedulingGroup;
 import io.puffinwal.storage.StoredLog;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class ReadBufferTest {
-  private final StoreFixture fixture = new StoreFixture(1, StoreFixture.SMALL_SETTINGS, 100);
+  private final StoreFixture fixture =
+      new StoreFixture(1, StoreFixture.SMALL_SETTINGS.withCacheBytes(1 << 20), 100);
 
   @Test
-  void reusesTheBufferOfAFinishedRead() {
-    StoredLog log = writeColdLog();
-    List<byte[]> arrays = new ArrayList<>();
+  void releasesTheResultUnlessTheCallbackRetainsIt() {
+    StoredLog log = writeColdLogs(1, 10).getFirst();
+    List<RecordBatch> results = new ArrayList<>();
 
-    for (int count = 0; count < 2; count++) {
-      fixture.store.readRecords(
-          log,
-          0,
-          10,
-          1 << 20,
-          LogStore.ReadPriority.BULK,
-          batch -> arrays.add(batch.data().array()));
-      fixture.loop.runFor(Duration.ofSeconds(1));
-    }
+    startRead(log, new RequestScope(), results::add);
+    startRead(
+        log,
+        new RequestScope(),
+        batch -> results.add(new RecordBatch(0, 10, batch.data().retain())));
+    fixture.loop.runFor(Duration.ofSeconds(1));
 
-    assertThat(arrays.get(1)).isSameAs(arrays.get(0));
+    assertThat(results).extracting(batch -> batch.data().refCnt()).containsExactly(0, 1);
+    fixture.assertContent(log.getId(), results.getLast());
   }
 
   @Test
@@ -37,28 +39,64 @@ class ReadBufferTest {
     BufferPool pool = new BufferPool();
     byte[] buffer = pool.acquireBuffer(5000);
     Arrays.fill(buffer, (byte) 1);
+
     pool.releaseBuffer(buffer);
 
     assertThat(pool.acquireBuffer(6000)).isSameAs(buffer).startsWith(new byte[6000]);
   }
 
   @Test
-  void returnsARangeThatTakesSeveralRoundsAsOneBatch() {
-    StoredLog log = fixture.getOrCreateLog(1);
+  void returnsScatteredRecordsWholeFromMemoryAndInPartsFromTheDisk() {
+    StoredLog log = fixture.getOrCreateLog(0);
     for (int count = 0; count < 2500; count++) {
       fixture.appendRecords(log, 1);
     }
     fixture.waitUntilDurable();
+    assertThat(fixture.readRecords(log, 0, 2500, 1 << 20).count()).isEqualTo(2500);
+
     fixture.restartAfterPowerLoss();
 
-    assertThat(fixture.readRecords(fixture.getOrCreateLog(1), 0, 2500, 1 << 20).count())
-        .isEqualTo(2500);
+    assertThat(fixture.readRecords(fixture.getOrCreateLog(0), 0, 2500, 1 << 20).count())
+        .isBetween(100, 512);
+    assertThat(fixture.countReadableRecords(fixture.getOrCreateLog(0))).isEqualTo(2500);
   }
 
-  private StoredLog writeColdLog() {
-    fixture.appendRecords(fixture.getOrCreateLog(1), 10);
+  @Test
+  void loadsQueuedReadsTogetherAndNothingForACancelledOne() {
+    List<StoredLog> logs = writeColdLogs(20, 1);
+    List<Integer> loadSizes = new ArrayList<>();
+    fixture.isStalled =
+        (method, arguments) -> {
+          if (method.equals("readBlocking")) {
+            loadSizes.add(((List<?>) arguments.getFirst()).size());
+          }
+          return false;
+        };
+    RequestScope cancelledScope = new RequestScope();
+    List<Integer> recordCounts = new ArrayList<>();
+
+    for (int index = 0; index < logs.size(); index++) {
+      startRead(
+          logs.get(index),
+          index < 5 ? cancelledScope : new RequestScope(),
+          batch -> recordCounts.add(batch.count()));
+    }
+    cancelledScope.close();
+    fixture.loop.runFor(Duration.ofSeconds(1));
+
+    assertThat(loadSizes).containsExactly(15);
+    assertThat(recordCounts).hasSize(20).filteredOn(count -> count == 1).hasSize(15);
+  }
+
+  private void startRead(StoredLog log, RequestScope scope, Consumer<RecordBatch> callback) {
+    fixture.store.readRecords(log, 0, 10, 1 << 20, SchedulingGroup.BULK, scope, callback);
+  }
+
+  private List<StoredLog> writeColdLogs(int logCount, int recordCount) {
+    IntStream.range(0, logCount)
+        .forEach(number -> fixture.appendRecords(fixture.getOrCreateLog(number), recordCount));
     fixture.waitUntilDurable();
     fixture.restartAfterPowerLoss();
-    return fixture.getOrCreateLog(1);
+    return fixture.store.listLogs();
   }
 }

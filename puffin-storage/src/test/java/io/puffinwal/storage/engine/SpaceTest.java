@@ -2,10 +2,10 @@ package io.puffinwal.storage.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.puffinwal.storage.LogStore.ReadPriority;
+import io.puffinwal.runtime.RequestScope;
+import io.puffinwal.runtime.SchedulingGroup;
 import io.puffinwal.storage.StoreStatistics;
 import io.puffinwal.storage.StoredLog;
-import io.puffinwal.storage.disk.Disk;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -111,14 +111,16 @@ class SpaceTest {
   void repeatsAReadWhoseFileWasReleasedMeanwhile() throws Exception {
     IntStream.range(0, 100).forEach(_ -> appendToAllLogs());
     List<Integer> recordCounts = new ArrayList<>();
-    fixture.isStalled = (_, arguments) -> arguments.contains(Disk.IoClass.BULK);
+    fixture.isStalled = (method, _) -> method.equals("runTask");
     fixture.store.readRecords(
         listLogs().getFirst(),
         0,
         100,
         1 << 20,
-        ReadPriority.BULK,
+        SchedulingGroup.BULK,
+        new RequestScope(),
         records -> recordCounts.add(records.count()));
+    fixture.loop.runUntil(() -> !fixture.stalledCalls.isEmpty());
     fixture.isStalled = (_, _) -> false;
     listLogs().subList(1, LOG_COUNT).forEach(this::trimWholeLog);
     fixture.loop.runFor(Duration.ofSeconds(10));

@@ -7,6 +7,8 @@ import io.netty.buffer.Unpooled;
 import io.puffinwal.protocol.QuorumLogId;
 import io.puffinwal.protocol.RecordBatch;
 import io.puffinwal.protocol.ReplicaState;
+import io.puffinwal.runtime.RequestScope;
+import io.puffinwal.runtime.SchedulingGroup;
 import io.puffinwal.storage.LogStore;
 import io.puffinwal.storage.StoreSettings;
 import io.puffinwal.storage.StoredLog;
@@ -156,7 +158,8 @@ final class StoreFixture implements LogStore.Listener {
         startIndex,
         endIndex,
         maxBytes,
-        LogStore.ReadPriority.BULK,
+        SchedulingGroup.BULK,
+        new RequestScope(),
         batch -> results.add(batch.copy()));
     loop.runUntil(() -> !results.isEmpty());
     assertContent(log.getId(), results.getFirst());

@@ -1,0 +1,136 @@
+package io.puffinwal.storage.engine;
+
+import io.puffinwal.protocol.RecordBatch;
+import io.puffinwal.runtime.AsyncSemaphore;
+import io.puffinwal.runtime.RequestScope;
+import io.puffinwal.runtime.SchedulingGroup;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+
+/**
+ * The queued reads of one scheduling group. Whenever the group gets a thread, one task takes as
+ * many of them as fit in a batch; neighboring logs of a sorted run then share disk requests. Used
+ * only on the event loop.
+ */
+final class ReadBatcher {
+  /** Up to this size, a read from memory costs the loop less than its handoff to a task. */
+  private static final int MAX_INLINE_BYTES = 16 << 10;
+
+  /** About a millisecond of a thread and of the device. */
+  private static final int BATCH_COST_BYTES = 1 << 20;
+
+  private static final int REQUEST_COST_BYTES = 4 << 10;
+
+  /** Receives the result of a read. */
+  interface Callback {
+    void acceptRecords(RecordBatch records, int diskRequestCount);
+  }
+
+  /** The fields are as for {@link io.puffinwal.storage.LogStore#readRecords}. */
+  record Request(
+      IndexedLog log,
+      long startIndex,
+      long endIndex,
+      int maxBytes,
+      RequestScope scope,
+      Callback callback) {
+    Request(IndexedLog log, long startIndex, long endIndex, int maxBytes, Callback callback) {
+      this(log, startIndex, endIndex, maxBytes, new RequestScope(), callback);
+    }
+  }
+
+  private final StoreContext context;
+  private final ExtentReader reader;
+  private final SchedulingGroup group;
+  private final TaskRunner tasks;
+  private final ArrayDeque<Request> requests = new ArrayDeque<>();
+  private boolean isWaitingForThread;
+
+  ReadBatcher(StoreContext context, ExtentReader reader, SchedulingGroup group) {
+    this.context = context;
+    this.reader = reader;
+    this.group = group;
+    tasks = context.tasks().createRunner(group);
+  }
+
+  void submitRead(Request request) {
+    RecordRead read = createRead(request);
+    if (read.getCost().diskRequestCount() == 0
+        && read.getCost().responseBytes() <= MAX_INLINE_BYTES) {
+      RecordRead.performReads(List.of(read), reader);
+      deliverRecords(request, read);
+    } else {
+      requests.add(request);
+      requestThread();
+    }
+  }
+
+  private RecordRead createRead(Request request) {
+    return new RecordRead(
+        reader, request.log(), request.startIndex(), request.endIndex(), request.maxBytes());
+  }
+
+  private void requestThread() {
+    if (!isWaitingForThread && !requests.isEmpty()) {
+      isWaitingForThread = true;
+      tasks.acquireThread(this::startBatch);
+    }
+  }
+
+  private void startBatch(AsyncSemaphore.Permit permit) {
+    List<Request> batch = new ArrayList<>();
+    List<RecordRead> reads = new ArrayList<>();
+    for (long costBytes = 0; !requests.isEmpty(); ) {
+      Request request = requests.remove();
+      if (request.scope().isClosed()) {
+        request.callback().acceptRecords(RecordBatch.createEmpty(request.startIndex()), 0);
+        continue;
+      }
+      RecordRead read = createRead(request);
+      costBytes +=
+          read.getCost().responseBytes()
+              + (1L + read.getCost().diskRequestCount()) * REQUEST_COST_BYTES;
+      if (costBytes > BATCH_COST_BYTES && !batch.isEmpty()) {
+        requests.addFirst(request);
+        break;
+      }
+      batch.add(request);
+      reads.add(read);
+    }
+    long releaseCount = context.streams().pool().getReleaseCount();
+    tasks.runTask(
+        permit,
+        () -> {
+          RecordRead.performReads(reads, reader);
+          return reads;
+        },
+        _ -> finishReads(batch.iterator(), reads.iterator(), releaseCount));
+    isWaitingForThread = false;
+    requestThread();
+  }
+
+  private void finishReads(Iterator<Request> batch, Iterator<RecordRead> reads, long releaseCount) {
+    while (batch.hasNext() && !context.latch().isStopped()) {
+      RecordRead read = reads.next();
+      if (read.isStale(releaseCount != context.streams().pool().getReleaseCount())) {
+        read.releaseRecords();
+        submitRead(batch.next());
+      } else {
+        deliverRecords(batch.next(), read);
+      }
+      if (batch.hasNext() && context.loop().shouldYield()) {
+        context.loop().executeInGroup(group, () -> finishReads(batch, reads, releaseCount));
+        return;
+      }
+    }
+  }
+
+  private void deliverRecords(Request request, RecordRead read) {
+    request
+        .callback()
+        .acceptRecords(read.takeRecords(context.damageHandler()), read.getDiskRequestCount());
+    read.releaseRecords();
+  }
+}
