@@ -21,9 +21,18 @@ public final class Replica extends ReplicaIndex.Entry {
   /** The next replica of its bucket in {@link PartitionDigests}. */
   @Nullable Replica nextInBucket;
 
+  /** The stream whose frames name this replica by {@link #boundSlot}. It may have ended. */
+  @Nullable AppendStream boundStream;
+
+  int boundSlot;
+
+  /** A copy of the id's stable hash, which saves two cache misses per append. */
+  final long stableIdHash;
+
   Replica(StoredLog log, Partition partition) {
     super(log.getId());
     this.log = log;
+    stableIdHash = log.getId().getStableHash();
     this.partition = partition;
   }
 

@@ -7,9 +7,11 @@ import io.puffinwal.protocol.ReplicaState;
 import io.puffinwal.protocol.message.Append;
 import io.puffinwal.protocol.message.AppendBatch;
 import io.puffinwal.protocol.message.AppendBatchResponse;
+import io.puffinwal.protocol.message.AppendFrame;
 import io.puffinwal.protocol.message.AppendResponse;
 import io.puffinwal.protocol.message.Commit;
 import io.puffinwal.protocol.message.Delete;
+import io.puffinwal.protocol.message.Failure;
 import io.puffinwal.protocol.message.GetStatus;
 import io.puffinwal.protocol.message.MessageType;
 import io.puffinwal.protocol.message.QuorumLogRequest;
@@ -19,6 +21,7 @@ import io.puffinwal.protocol.message.Seal;
 import io.puffinwal.protocol.message.StatusResponse;
 import io.puffinwal.protocol.message.Trim;
 import io.puffinwal.server.session.Dispatcher;
+import io.puffinwal.server.session.InvalidRequestException;
 import io.puffinwal.server.session.Session;
 import io.puffinwal.storage.LogStore;
 import java.util.function.Function;
@@ -33,6 +36,7 @@ public final class ReplicaService {
   private final DurabilityQueue durability;
   private final NodeMetrics metrics;
   private final int partitionCount;
+  private final FrameService frames;
 
   public ReplicaService(NodeContext context) {
     table = context.table();
@@ -40,10 +44,12 @@ public final class ReplicaService {
     durability = context.durability();
     metrics = context.metrics();
     partitionCount = table.getPartitions().size();
+    frames = new FrameService(context, this::executeEntry);
   }
 
   public void registerHandlers(Dispatcher dispatcher) {
     dispatcher.setPrefetcher(table::prefetchReplicas);
+    frames.registerHandlers(dispatcher);
     dispatcher.register(MessageType.APPEND, Append.class, this::handleAppend);
     dispatcher.register(MessageType.APPEND_BATCH, AppendBatch.class, this::handleAppendBatch);
     dispatcher.register(MessageType.COMMIT, Commit.class, this::handleCommit);
@@ -99,6 +105,29 @@ public final class ReplicaService {
     if (responses.getEntryCount() > 0) {
       durability.runWhenDurable(() -> session.respond(requestId, responses));
     }
+  }
+
+  /** See {@link FrameService.EntryExecutor}. */
+  private @Nullable AppendResponse executeEntry(
+      AppendFrame frame, int entry, @Nullable Replica replica, Result admission) {
+    try {
+      if (replica != null) {
+        QuorumLogRequest request = frame.expandEntry(entry, replica.getId());
+        if (request instanceof Append append) {
+          AppendResponse response = executeAppend(replica, append, admission, store.isFull());
+          return response.result() == Result.OK ? null : response;
+        }
+        executeCommit(replica, (Commit) request);
+      }
+    } catch (InvalidRequestException e) {
+      // Validation precedes every change. The retransmission of this one append gets the failure.
+      metrics.recordFailure(Failure.Code.INVALID_REQUEST);
+    }
+    return frame.getRecordCount(entry) == 0
+        ? null
+        : createRefusal(
+            admission == Result.OK ? Result.GAP : admission,
+            table.getPartition(frame.getHeader().partition()));
   }
 
   private void handleRelay(Session session, long requestId, Relay relay) {

@@ -50,6 +50,7 @@ public final class ReplicaTable {
   private @Nullable Observer observer;
   private @Nullable ConflictListener conflictListener;
   private Consumer<Replica> metadataLogListener = _ -> {};
+  private Consumer<Replica> removalListener = _ -> {};
   private long tombstoneGeneration;
   private long missingRecordCount;
 
@@ -81,6 +82,10 @@ public final class ReplicaTable {
 
   public void setConflictListener(ConflictListener listener) {
     conflictListener = listener;
+  }
+
+  void setRemovalListener(Consumer<Replica> listener) {
+    removalListener = listener;
   }
 
   void setMetadataLogListener(Consumer<Replica> listener) {
@@ -236,6 +241,14 @@ public final class ReplicaTable {
     if (id.isMetadataLog()) {
       return admitMetadataLog(id);
     }
+    return checkSegmentAdmission(getPartition(id.partition()), confirmedTombstoneGeneration);
+  }
+
+  /** Returns the result of {@link #checkAdmission} for every segment of {@code partition}. */
+  Result checkSegmentAdmission(Partition partition, long confirmedTombstoneGeneration) {
+    if (!partition.isServing()) {
+      return Result.NOT_VOTER;
+    }
     return TombstoneGenerations.isExpired(confirmedTombstoneGeneration, tombstoneGeneration)
         ? Result.EXPIRED_ERA
         : Result.OK;
@@ -341,6 +354,11 @@ public final class ReplicaTable {
     }
   }
 
+  /** Tells the observer that the live path has advanced an observed replica's commit position. */
+  void reportProgress(Replica replica) {
+    Objects.requireNonNull(observer).handleProgress(replica);
+  }
+
   /** Applies a peer's tombstone, if this node holds the segment. */
   public void deleteIfPresent(QuorumLogId id) {
     if (findReplica(id) != null) {
@@ -351,6 +369,7 @@ public final class ReplicaTable {
   /** Forgets {@code replica}, including its promise or tombstone. */
   public void remove(Replica replica) {
     replica.isRemoved = true;
+    removalListener.accept(replica);
     replicasById.remove(replica);
     replica.getPartition().getDigests().removeReplica(replica);
     replica.getPartition().replicas.remove(replica.getId());

@@ -12,6 +12,12 @@ public interface Session {
   /** Sends {@code response}, unless {@code requestId} is 0 or the session is closed. */
   void respond(long requestId, Message response);
 
+  /** Sends {@code notice} with request id 0, unless the session is closed. */
+  void sendNotice(Message notice);
+
+  /** Returns the authenticated name of the other end, or null on a plaintext connection. */
+  @Nullable String getPrincipal();
+
   /** Returns a positive number that no other session of this process has. */
   long getId();
 

@@ -301,6 +301,18 @@ public final class SessionManager {
     }
 
     @Override
+    public void sendNotice(Message notice) {
+      if (!isClosed) {
+        account.sendMessage(0, notice);
+      }
+    }
+
+    @Override
+    public @Nullable String getPrincipal() {
+      return connection.getPrincipal();
+    }
+
+    @Override
     public TrafficClass getTrafficClass() {
       return trafficClass;
     }

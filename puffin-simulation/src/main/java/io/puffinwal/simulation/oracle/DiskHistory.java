@@ -10,7 +10,9 @@ import io.puffinwal.protocol.cluster.Member;
 import io.puffinwal.protocol.cluster.Membership;
 import io.puffinwal.protocol.message.Append;
 import io.puffinwal.protocol.message.QuorumLogRequest;
+import io.puffinwal.protocol.message.Result;
 import io.puffinwal.server.replica.DeletedLogPage;
+import io.puffinwal.server.replica.ReplicaRules;
 import io.puffinwal.simulation.runtime.Host;
 import io.puffinwal.simulation.runtime.Violation.Invariant;
 import io.puffinwal.storage.LogStore;
@@ -186,9 +188,43 @@ public final class DiskHistory {
     }
   }
 
+  /** Records an append that the live path has stored, and returns the state that R4 requires. */
+  ReplicaState addLiveAppend(Append append, ReplicaState previous, long endOffset) {
+    ReplicaRules.Transition expected = ReplicaRules.applyAppend(previous, append, index -> index);
+    oracle.require(
+        expected.result() == Result.OK,
+        Invariant.PROMISE,
+        host,
+        "stores",
+        append,
+        "despite",
+        expected);
+    addWrite(append.id(), previous, expected.state(), append.records(), endOffset);
+    return expected.state();
+  }
+
+  void checkLiveState(StoredLog log, ReplicaState expected) {
+    oracle.require(
+        log.getState().equals(expected),
+        Invariant.REPLICA_STATE,
+        host,
+        "has",
+        log,
+        "instead of",
+        expected);
+  }
+
   void addWrite(StoredLog storedLog, ReplicaState previous, RecordBatch records, long endOffset) {
-    QuorumLogHistory log = oracle.getQuorumLog(storedLog.getId());
-    ReplicaState state = storedLog.getState();
+    addWrite(storedLog.getId(), previous, storedLog.getState(), records, endOffset);
+  }
+
+  private void addWrite(
+      QuorumLogId id,
+      ReplicaState previous,
+      ReplicaState state,
+      RecordBatch records,
+      long endOffset) {
+    QuorumLogHistory log = oracle.getQuorumLog(id);
     oracle.scheduler.writeTrace(host, "writes", log.id, state, records);
     oracle.require(
         !expiredTombstoneIds.contains(log.id)

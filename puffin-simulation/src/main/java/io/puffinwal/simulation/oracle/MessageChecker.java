@@ -6,12 +6,15 @@ import io.puffinwal.protocol.ReplicaState;
 import io.puffinwal.protocol.message.Append;
 import io.puffinwal.protocol.message.AppendBatch;
 import io.puffinwal.protocol.message.AppendBatchResponse;
+import io.puffinwal.protocol.message.AppendFrame;
 import io.puffinwal.protocol.message.AppendResponse;
+import io.puffinwal.protocol.message.BindSlots;
 import io.puffinwal.protocol.message.ClusterDelta;
 import io.puffinwal.protocol.message.ClusterStateResponse;
 import io.puffinwal.protocol.message.Commit;
 import io.puffinwal.protocol.message.CompleteTail;
 import io.puffinwal.protocol.message.Failure;
+import io.puffinwal.protocol.message.FrameAck;
 import io.puffinwal.protocol.message.GetClusterDelta;
 import io.puffinwal.protocol.message.GetClusterState;
 import io.puffinwal.protocol.message.GetNodeReport;
@@ -50,6 +53,7 @@ import java.util.Set;
  */
 final class MessageChecker implements SimulatedNetwork.Observer {
   private final Oracle oracle;
+  private final FrameChecker frames;
 
   /** The quorum log of each request id of one connection. */
   private static final class Requests {
@@ -69,6 +73,7 @@ final class MessageChecker implements SimulatedNetwork.Observer {
 
   MessageChecker(Oracle oracle) {
     this.oracle = oracle;
+    frames = new FrameChecker(oracle, this);
   }
 
   @Override
@@ -116,6 +121,10 @@ final class MessageChecker implements SimulatedNetwork.Observer {
       observeRequest(delivery, delivery.requestId(), request);
     } else if (message instanceof AppendBatch batch) {
       observeBatch(delivery, batch);
+    } else if (message instanceof BindSlots request) {
+      frames.observeBindings(delivery, request);
+    } else if (message instanceof AppendFrame frame) {
+      frames.observeFrame(delivery, frame);
     }
   }
 
@@ -152,7 +161,7 @@ final class MessageChecker implements SimulatedNetwork.Observer {
     }
   }
 
-  private void observeRequest(Delivery delivery, long requestId, QuorumLogRequest request) {
+  void observeRequest(Delivery delivery, long requestId, QuorumLogRequest request) {
     if (request instanceof Seal
         || (request instanceof GetStatus query
             && query.confirmedTombstoneGeneration() != Long.MAX_VALUE)) {
@@ -192,6 +201,8 @@ final class MessageChecker implements SimulatedNetwork.Observer {
   public void observeHandled(Delivery delivery) {
     if (delivery.message() instanceof QuorumLogRequest
         || delivery.message() instanceof AppendBatch
+        || delivery.message() instanceof BindSlots
+        || delivery.message() instanceof AppendFrame
         || delivery.message() instanceof Relay) {
       DiskHistory disk = oracle.getDisk(delivery.receiver().getHost());
       disk.clientRequests.clear();
@@ -203,6 +214,9 @@ final class MessageChecker implements SimulatedNetwork.Observer {
   public void observeSend(SimulatedConnection connection, long requestId, Message message) {
     if (message instanceof Seal seal) {
       oracle.getLog(seal.id().name().toString()).addSeal(seal.epoch());
+    }
+    if (message instanceof FrameAck ack) {
+      frames.observeAck(connection.getProcess(), ack);
     }
     if (!(connection.getAttachment() instanceof Requests requests)) {
       return;
@@ -216,21 +230,12 @@ final class MessageChecker implements SimulatedNetwork.Observer {
     }
     Host host = connection.getProcess().getHost();
     switch (message) {
-      case AppendResponse response -> {
-        countResult(response.result());
-        checkDurable(host, id, response.promisedEpoch(), response.acknowledged(), message);
-        long epoch = Objects.requireNonNull(requests.appendEpochByRequestId.get(requestId));
-        oracle.require(
-            response.result() != Result.OK || epoch >= response.promisedEpoch(),
-            Invariant.PROMISE,
-            host,
-            "accepts an append of epoch",
-            epoch,
-            "to",
-            id,
-            "with",
-            response);
-      }
+      case AppendResponse response ->
+          checkAppendResponse(
+              host,
+              id,
+              Objects.requireNonNull(requests.appendEpochByRequestId.get(requestId)),
+              response);
       case StatusResponse response -> {
         countResult(response.result());
         ReplicaState state = response.state();
@@ -252,6 +257,21 @@ final class MessageChecker implements SimulatedNetwork.Observer {
       }
       default -> {}
     }
+  }
+
+  void checkAppendResponse(Host host, QuorumLogId id, long epoch, AppendResponse response) {
+    countResult(response.result());
+    checkDurable(host, id, response.promisedEpoch(), response.acknowledged(), response);
+    oracle.require(
+        response.result() != Result.OK || epoch >= response.promisedEpoch(),
+        Invariant.PROMISE,
+        host,
+        "accepts an append of epoch",
+        epoch,
+        "to",
+        id,
+        "with",
+        response);
   }
 
   private void observeAppend(Delivery delivery, long requestId, Append append) {

@@ -3,6 +3,8 @@ package io.puffinwal.simulation.oracle;
 import io.puffinwal.protocol.QuorumLogId;
 import io.puffinwal.protocol.RecordBatch;
 import io.puffinwal.protocol.ReplicaState;
+import io.puffinwal.protocol.message.Append;
+import io.puffinwal.protocol.message.AppendFrame;
 import io.puffinwal.runtime.RequestScope;
 import io.puffinwal.runtime.SchedulingGroup;
 import io.puffinwal.server.metadata.StoredClusterState;
@@ -12,7 +14,9 @@ import io.puffinwal.storage.LogStore;
 import io.puffinwal.storage.ReadCost;
 import io.puffinwal.storage.StoreStatistics;
 import io.puffinwal.storage.StoredLog;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.function.Consumer;
@@ -72,6 +76,40 @@ final class ObservedStore implements LogStore {
   public void updateCommit(StoredLog log, ReplicaState state) {
     history.checkTransition(log.getId(), log.getState(), state);
     store.updateCommit(log, state);
+  }
+
+  /** Stores a run of entries in one call, as in production, and reports each as a write. */
+  @Override
+  public int appendEntries(
+      AppendFrame frame, StoredLog[] logs, int startEntry, int endEntry, long[] committedCounts) {
+    Map<StoredLog, ReplicaState> states = new LinkedHashMap<>();
+    for (int entry = startEntry; entry < endEntry; entry++) {
+      states.put(logs[entry], logs[entry].getState());
+    }
+    int storedEnd = store.appendEntries(frame, logs, startEntry, endEntry, committedCounts);
+    for (int entry = startEntry; entry < storedEnd; entry++) {
+      Append append = (Append) frame.expandEntry(entry, logs[entry].getId());
+      states.computeIfPresent(
+          logs[entry],
+          (_, previous) -> history.addLiveAppend(append, previous, store.getWriteOffset()));
+    }
+    states.forEach(history::checkLiveState);
+    return storedEnd;
+  }
+
+  @Override
+  public long advanceCommit(StoredLog log, long commitEnd) {
+    ReplicaState previous = log.getState();
+    long addedCount = store.advanceCommit(log, commitEnd);
+    if (!log.getState().equals(previous)) {
+      history.checkTransition(log.getId(), previous, log.getState());
+    }
+    return addedCount;
+  }
+
+  @Override
+  public long getLastCommitStartNanos() {
+    return store.getLastCommitStartNanos();
   }
 
   @Override

@@ -3,6 +3,8 @@ package io.puffinwal.simulation.runtime;
 import io.puffinwal.protocol.Wire;
 import io.puffinwal.protocol.message.AppendBatch;
 import io.puffinwal.protocol.message.AppendBatchResponse;
+import io.puffinwal.protocol.message.AppendFrame;
+import io.puffinwal.protocol.message.FrameAck;
 import io.puffinwal.protocol.message.Frames;
 import io.puffinwal.protocol.message.Message;
 import io.puffinwal.protocol.message.MessageType;
@@ -27,6 +29,11 @@ public record Delivery(
     return switch (message) {
       case AppendBatch batch -> batch.hasRecords(0) ? MessageType.APPEND : MessageType.COMMIT;
       case AppendBatchResponse _ -> MessageType.APPEND_RESPONSE;
+      case AppendFrame frame ->
+          frame.getRecordOffset(frame.getEntryCount()) > frame.getRecordOffset(0)
+              ? MessageType.APPEND
+              : MessageType.COMMIT;
+      case FrameAck _ -> MessageType.APPEND_RESPONSE;
       default -> message.getType();
     };
   }
@@ -34,6 +41,7 @@ public record Delivery(
   /** Returns true for a request that names a segment. */
   public boolean isSegmentRequest() {
     return message instanceof AppendBatch
+        || message instanceof AppendFrame
         || (message instanceof QuorumLogRequest request && !request.id().isMetadataLog());
   }
 

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 final class IndexedLog extends ExtentList implements StoredLog {
   static final int REMOVED = -1;
   private static final long NO_NUMBER = -1;
+  private static final long NOT_LIVE = -1;
 
   /** Stands for the log in journal entries, from its first snapshot on. */
   long number = NO_NUMBER;
@@ -46,6 +47,9 @@ final class IndexedLog extends ExtentList implements StoredLog {
    * repair replaces them, but they stay in the index and in checkpoints until it does.
    */
   private @Nullable ExtentList unreadableExtents;
+
+  /** The position's end while the promise and the position have the creating epoch. */
+  private long liveEnd = NOT_LIVE;
 
   private long promisedEpoch;
   private long ownerId;
@@ -89,10 +93,45 @@ final class IndexedLog extends ExtentList implements StoredLog {
     commitEnd = state.commit().end();
     trimIndex = state.trimIndex();
     isDeleted = state.isDeleted();
+    boolean isOpen = !isMetadataLog && promisedEpoch == id.epoch() && positionEpoch == id.epoch();
+    liveEnd = isOpen ? positionEnd : NOT_LIVE;
     // Even an unchanged reference would mark this object for the collector to scan.
     if (entry != state.entry()) {
       entry = state.entry();
     }
+  }
+
+  /** Returns the index at which the live path may append, or a negative number. */
+  long getLiveEnd() {
+    return liveEnd;
+  }
+
+  long getCommitEnd() {
+    return commitEnd;
+  }
+
+  /** Excludes a removed log from the live path. */
+  void clearLiveEnd() {
+    liveEnd = NOT_LIVE;
+  }
+
+  /** Moves the position of an open log forward. */
+  void advancePosition(long end) {
+    positionEnd = end;
+    liveEnd = end;
+  }
+
+  /** See {@link io.puffinwal.storage.LogStore#advanceCommit}. Has no branch. */
+  long advanceCommit(long end) {
+    long addedCount = Math.max(0, Math.min(end, liveEnd) - commitEnd);
+    commitEnd += addedCount;
+    commitEpoch += (positionEpoch - commitEpoch) * Long.signum(addedCount);
+    return addedCount;
+  }
+
+  /** Reads fields from each cache line that an append modifies. The result has no meaning. */
+  long prefetchFields() {
+    return getStoredEndIndex() + liveEnd + commitEnd + unfoldedCount;
   }
 
   @Override

@@ -3,6 +3,7 @@ package io.puffinwal.storage.engine;
 import io.puffinwal.protocol.QuorumLogId;
 import io.puffinwal.protocol.RecordBatch;
 import io.puffinwal.protocol.ReplicaState;
+import io.puffinwal.protocol.message.AppendFrame;
 import io.puffinwal.runtime.EventLoop;
 import io.puffinwal.runtime.RequestScope;
 import io.puffinwal.runtime.SchedulingGroup;
@@ -46,6 +47,7 @@ public final class JournalStore implements LogStore, AutoCloseable {
   private final Streams streams;
   private final JournalWriter journal;
   private final LogUpdater writer;
+  private final FrameWriter frameWriter;
   private final StoreContext context;
   private final SpacePolicy policy;
   private final VolumeMonitor volumeMonitor;
@@ -68,6 +70,7 @@ public final class JournalStore implements LogStore, AutoCloseable {
         new JournalWriter(
             loop, streams.journal(), getManifest().salt(), recovery.scan(), this::handleDurable);
     writer = new LogUpdater(table, streams, journal, settings);
+    frameWriter = new FrameWriter(table, streams.journal(), journal, writer);
     damage = new DamageTracker(table, streams.pool());
     context =
         new StoreContext(
@@ -213,7 +216,7 @@ public final class JournalStore implements LogStore, AutoCloseable {
       log.trimCapacity();
       retrier.addLog(log);
     }
-    journal.finishWrite();
+    journal.finishWrites(1);
     maintenance.startTimer();
     new Scrubber(context, uncachedReads, maintenance::requestCheckpoint).scheduleCycle();
     fileMonitor.scheduleChecks();
@@ -249,6 +252,28 @@ public final class JournalStore implements LogStore, AutoCloseable {
   @Override
   public void updateCommit(StoredLog log, ReplicaState state) {
     ((IndexedLog) log).setState(state);
+  }
+
+  @Override
+  public int appendEntries(
+      AppendFrame frame, StoredLog[] logs, int startEntry, int endEntry, long[] committedCounts) {
+    requireWritable(logs[startEntry]);
+    return frameWriter.appendEntries(frame, logs, startEntry, endEntry, committedCounts);
+  }
+
+  @Override
+  public long advanceCommit(StoredLog log, long commitEnd) {
+    return ((IndexedLog) log).advanceCommit(commitEnd);
+  }
+
+  @Override
+  public void prefetchLogs(StoredLog[] logs, int startEntry, int endEntry) {
+    frameWriter.prefetchLogs(logs, startEntry, endEntry);
+  }
+
+  @Override
+  public long getLastCommitStartNanos() {
+    return journal.getLastCommitStartNanos();
   }
 
   @Override

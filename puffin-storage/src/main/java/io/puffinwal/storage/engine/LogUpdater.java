@@ -59,15 +59,16 @@ final class LogUpdater {
     if (records.count() > 0 && !state.isDeleted() && !log.isMetadataLog) {
       writeChunks(log, records.slice(state.trimIndex(), state.position().end()));
     }
-    log.lastWriteOffset = journal.finishWrite();
+    log.lastWriteOffset = journal.finishWrites(1);
   }
 
   void writeRemoval(IndexedLog log) {
     table.removeLog(log);
+    log.clearLiveEnd();
     if (log.isJournaled()) {
       journal.openBatch();
       JournalEntries.encodeRemoval(journal.getEntries(), log.number);
-      log.lastWriteOffset = journal.finishWrite();
+      log.lastWriteOffset = journal.finishWrites(1);
     }
   }
 
@@ -131,6 +132,10 @@ final class LogUpdater {
       start += length;
       index += count;
     }
+    foldIndexIfDue(log);
+  }
+
+  void foldIndexIfDue(IndexedLog log) {
     // Selecting the fanout reads extents that are no longer in the processor's cache.
     if (log.unfoldedCount >= fanout
         || (log.unfoldedCount % SPARSE_FANOUT == 0 && log.unfoldedCount >= selectFanout(log))) {

@@ -1,5 +1,6 @@
 package io.puffinwal.storage.engine;
 
+import io.puffinwal.protocol.Position;
 import io.puffinwal.protocol.QuorumLogId;
 import io.puffinwal.protocol.ReplicaState;
 import io.puffinwal.storage.disk.Disk;
@@ -201,6 +202,31 @@ record Recovery(
       if (currentLog != null) {
         table.putExtent(currentLog, chunk);
       }
+    }
+
+    @Override
+    public void handleAppend(long logNumber, long commitEnd, Extent chunk) {
+      table.reserveLogNumber(logNumber);
+      IndexedLog log = logsByNumber.get(logNumber);
+      if (log == null || log.isMetadataLog) {
+        return;
+      }
+      if (log.getLiveEnd() != chunk.firstIndex()) {
+        // The entry that opened the log or its previous append was in a gap, so state is lost.
+        long epoch = log.getId().epoch();
+        ReplicaState state = log.getState();
+        Position position = new Position(epoch, chunk.firstIndex());
+        if (state.isDeleted()
+            || state.promisedEpoch() > epoch
+            || state.position().end() > position.end()) {
+          return;
+        }
+        table.setState(
+            log, state.withPromise(epoch, state.ownerId()).withPosition(position, state.entry()));
+      }
+      log.advanceCommit(commitEnd);
+      log.advancePosition(chunk.endIndex());
+      table.putExtent(log, chunk);
     }
 
     @Override

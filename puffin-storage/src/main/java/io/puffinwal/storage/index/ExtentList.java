@@ -107,6 +107,24 @@ public class ExtentList {
     return removedBytes;
   }
 
+  /**
+   * Adds a journal chunk that follows all extents, without creating an {@link Extent}. Returns its
+   * {@link Extent#getRecordBytes}.
+   */
+  public final long appendJournalChunk(
+      long chunkFirstIndex, int recordCount, long offset, int length) {
+    int meanRecordBytes = (length + recordCount - 1) / recordCount;
+    ensureCapacity(size + 1);
+    int base = size++ * STRIDE;
+    words[base] = chunkFirstIndex;
+    words[base + 1] = offset << 1;
+    words[base + 2] = (long) recordCount << 32 | (long) length << 8;
+    words[base + 3] = meanRecordBytes;
+    firstIndex = Math.min(firstIndex, chunkFirstIndex);
+    endIndex = chunkFirstIndex + recordCount;
+    return (long) recordCount * meanRecordBytes;
+  }
+
   /** Removes the records [start, end) and returns their record bytes. */
   public final long removeRange(long start, long end) {
     return end <= firstIndex || start >= endIndex ? 0 : removeOverlap(start, end);

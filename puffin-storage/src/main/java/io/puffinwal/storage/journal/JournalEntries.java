@@ -22,6 +22,7 @@ import java.util.List;
  * 4 removal  = logNumber
  * 5 start    = count (startOffset endOffset)*                 (gaps that have been reported)
  * 6 files    = count (isArchive:u8 blockOffset crc:u32)*      (a checkpoint's file fingerprints)
+ * 7 append   = logNumber uncommittedCount chunk               (a live append; implies the state)
  * </pre>
  */
 public final class JournalEntries {
@@ -31,6 +32,7 @@ public final class JournalEntries {
   private static final int REMOVAL = 4;
   private static final int START = 5;
   private static final int FINGERPRINTS = 6;
+  private static final int APPEND = 7;
 
   /** A range of the journal whose entries are damaged or missing. */
   public record Gap(long startOffset, long endOffset) {}
@@ -42,6 +44,9 @@ public final class JournalEntries {
     void handleState(long logNumber, ReplicaState state);
 
     void handleChunk(Extent chunk);
+
+    /** The creating epoch has appended {@code chunk} at the log's position. */
+    void handleAppend(long logNumber, long commitEnd, Extent chunk);
 
     void handleRemoval(long logNumber);
 
@@ -66,10 +71,35 @@ public final class JournalEntries {
   }
 
   public static void encodeChunk(ByteBuf out, long batchOffset, Extent chunk) {
-    Wire.writeVarLong(out.writeByte(CHUNK), chunk.firstIndex());
-    Wire.writeVarLong(out, chunk.getRecordCount());
-    Wire.writeVarLong(out, chunk.offset() - batchOffset);
-    Wire.writeVarLong(out, chunk.length());
+    encodeChunkFields(
+        out.writeByte(CHUNK),
+        chunk.firstIndex(),
+        chunk.getRecordCount(),
+        chunk.offset() - batchOffset,
+        chunk.length());
+  }
+
+  /** {@code uncommittedCount} is the distance from the commit position to {@code firstIndex}. */
+  public static void encodeAppend(
+      ByteBuf out,
+      long logNumber,
+      long uncommittedCount,
+      long firstIndex,
+      int recordCount,
+      long offsetInBatch,
+      int length) {
+    Wire.writeVarLong(out, APPEND);
+    Wire.writeVarLong(out, logNumber);
+    Wire.writeVarLong(out, uncommittedCount);
+    encodeChunkFields(out, firstIndex, recordCount, offsetInBatch, length);
+  }
+
+  private static void encodeChunkFields(
+      ByteBuf out, long firstIndex, long recordCount, long offsetInBatch, int length) {
+    Wire.writeVarLong(out, firstIndex);
+    Wire.writeVarLong(out, recordCount);
+    Wire.writeVarLong(out, offsetInBatch);
+    Wire.writeVarLong(out, length);
   }
 
   public static void encodeRemoval(ByteBuf out, long logNumber) {
@@ -117,6 +147,12 @@ public final class JournalEntries {
               ExtentCodec.decodeExtents(in));
       case STATE -> handler.handleState(Wire.readVarLong(in), ReplicaState.decode(in));
       case CHUNK -> handler.handleChunk(decodeChunk(in, batchOffset));
+      case APPEND -> {
+        long logNumber = Wire.readVarLong(in);
+        long uncommittedCount = Wire.readVarLong(in);
+        Extent chunk = decodeChunk(in, batchOffset);
+        handler.handleAppend(logNumber, chunk.firstIndex() - uncommittedCount, chunk);
+      }
       case REMOVAL -> handler.handleRemoval(Wire.readVarLong(in));
       case START ->
           handler.handleStart(

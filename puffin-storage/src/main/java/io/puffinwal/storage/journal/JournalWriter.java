@@ -51,6 +51,7 @@ public final class JournalWriter {
   private long windowBytes;
   private boolean isRateHigh;
   private long writeCount;
+  private long lastCommitStartNanos;
 
   /** {@code onDurable} runs whenever the durable mark has advanced. */
   public JournalWriter(
@@ -85,9 +86,14 @@ public final class JournalWriter {
     return writeOffset;
   }
 
-  /** Returns the number of {@link #finishWrite} calls. */
+  /** Returns the number of writes that {@link #finishWrites} has counted. */
   public long getWriteCount() {
     return writeCount;
+  }
+
+  /** Returns the time at which the write of the last durable batch was submitted. */
+  public long getLastCommitStartNanos() {
+    return lastCommitStartNanos;
   }
 
   /** Returns true if the recent write rate is at least about 40 MB/s. */
@@ -117,8 +123,8 @@ public final class JournalWriter {
   }
 
   /** Advances the write offset past everything in the open batch, and returns it. */
-  public long finishWrite() {
-    writeCount++;
+  public long finishWrites(int count) {
+    writeCount += count;
     writeOffset = stream.getEndOffset() + entries.writerIndex();
     if (delayTimer != null && writeOffset - batchOffset >= TARGET_BATCH_BYTES) {
       delayTimer.cancel();
@@ -193,10 +199,12 @@ public final class JournalWriter {
     batchOffset = NO_BATCH;
     isWriting = true;
     isLastBatchEmpty = entryBytes == 0;
-    stream.flush(() -> finishBatch(mark, callbacks));
+    long startNanos = loop.getNanoTime();
+    stream.flush(() -> finishBatch(mark, startNanos, callbacks));
   }
 
-  private void finishBatch(DiskMark mark, List<Runnable> callbacks) {
+  private void finishBatch(DiskMark mark, long startNanos, List<Runnable> callbacks) {
+    lastCommitStartNanos = startNanos;
     isWriting = false;
     boolean hasAdvanced = !mark.equals(durableMark);
     durableMark = mark;

@@ -1,0 +1,131 @@
+package io.puffinwal.server.replica;
+
+import io.puffinwal.server.session.Session;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SequencedSet;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The streams of a node. A stream exists while it has a binding and an open session. A replica has
+ * at most one binding, so the replica limit bounds this table too. Not thread-safe.
+ */
+final class AppendStreamTable {
+  /**
+   * Bounds the frames that wait for a watermark to about 8 MB. Beyond it the oldest is forgotten,
+   * and its replicas learn the commit as they do after a lost message.
+   */
+  private static final int MAX_UNCOMMITTED_WEIGHT = 1 << 19;
+
+  /** The memory of a waiting frame itself, in entries. */
+  private static final int FRAME_WEIGHT = 12;
+
+  private final NodeContext context;
+  private final Map<AppendStream.Key, AppendStream> streamByKey = new HashMap<>();
+  private final Map<Session, Set<AppendStream>> streamsBySession = new HashMap<>();
+  private final SequencedSet<ResolvedFrame> uncommittedFrames = new LinkedHashSet<>();
+  private int uncommittedWeight;
+
+  AppendStreamTable(NodeContext context) {
+    this.context = context;
+  }
+
+  /** Returns the stream, or a new one that enters the table with its first binding. */
+  AppendStream getStream(Session session, long streamId, int partition) {
+    AppendStream.Key key = new AppendStream.Key(streamId, partition, session.getPrincipal());
+    AppendStream stream = streamByKey.get(key);
+    if (stream == null) {
+      return new AppendStream(
+          key, new FrameAcknowledger(context, streamId, context.table().getPartition(partition)));
+    }
+    attachSession(stream, session);
+    return stream;
+  }
+
+  /** Replaces the binding of {@code replica}. A slot that is in use keeps its replica. */
+  void bindSlot(Session session, AppendStream stream, int slot, Replica replica) {
+    if (stream.findReplica(slot) == null) {
+      unbindReplica(replica);
+      if (!stream.hasBindings()) {
+        streamByKey.put(stream.key, stream);
+        attachSession(stream, session);
+      }
+      stream.addBinding(slot, replica);
+    }
+  }
+
+  void unbindReplica(Replica replica) {
+    AppendStream stream = replica.boundStream;
+    if (stream != null) {
+      stream.removeBinding(replica);
+      if (!stream.hasBindings()) {
+        removeStream(stream);
+      }
+    }
+  }
+
+  /** Retains {@code frame} for its stream's watermark, unless a later one is retained already. */
+  void addUncommittedFrame(ResolvedFrame frame) {
+    ResolvedFrame last = frame.stream.uncommittedFrames.peekLast();
+    if (frame.stream.hasBindings() && (last == null || last.sequence < frame.sequence)) {
+      frame.stream.uncommittedFrames.add(frame);
+      uncommittedFrames.add(frame);
+      uncommittedWeight += FRAME_WEIGHT + frame.getEntryCount();
+      while (uncommittedWeight > MAX_UNCOMMITTED_WEIGHT) {
+        removeFirstFrame(uncommittedFrames.getFirst().stream);
+      }
+    }
+  }
+
+  /** Removes and returns the stream's first retained frame if it is below {@code endSequence}. */
+  @Nullable ResolvedFrame pollFrameBelow(AppendStream stream, long endSequence) {
+    ResolvedFrame frame = stream.uncommittedFrames.peekFirst();
+    if (frame == null || frame.sequence >= endSequence) {
+      return null;
+    }
+    removeFirstFrame(stream);
+    return frame;
+  }
+
+  private void removeFirstFrame(AppendStream stream) {
+    ResolvedFrame frame = stream.uncommittedFrames.removeFirst();
+    uncommittedFrames.remove(frame);
+    uncommittedWeight -= FRAME_WEIGHT + frame.getEntryCount();
+  }
+
+  private void attachSession(AppendStream stream, Session session) {
+    if (!stream.sessions.contains(session)) {
+      stream.sessions.add(session);
+      streamsBySession.computeIfAbsent(session, this::registerSession).add(stream);
+    }
+  }
+
+  private Set<AppendStream> registerSession(Session session) {
+    session.addCloseListener(() -> detachSession(session));
+    return new LinkedHashSet<>();
+  }
+
+  private void detachSession(Session session) {
+    for (AppendStream stream : Objects.requireNonNull(streamsBySession.remove(session))) {
+      stream.sessions.remove(session);
+      if (stream.sessions.isEmpty()) {
+        removeStream(stream);
+      }
+    }
+  }
+
+  private void removeStream(AppendStream stream) {
+    streamByKey.remove(stream.key, stream);
+    stream.clearBindings();
+    for (Session session : stream.sessions) {
+      Objects.requireNonNull(streamsBySession.get(session)).remove(stream);
+    }
+    stream.sessions.clear();
+    while (!stream.uncommittedFrames.isEmpty()) {
+      removeFirstFrame(stream);
+    }
+  }
+}

@@ -1,0 +1,152 @@
+package io.puffinwal.server.replica;
+
+import io.puffinwal.protocol.QuorumLogId;
+import io.puffinwal.protocol.RecordBatch;
+import io.puffinwal.protocol.ReplicaState;
+import io.puffinwal.protocol.message.AppendFrame;
+import io.puffinwal.protocol.message.AppendResponse;
+import io.puffinwal.protocol.message.BindSlots;
+import io.puffinwal.protocol.message.FrameAck;
+import io.puffinwal.protocol.message.MessageType;
+import io.puffinwal.protocol.message.Result;
+import io.puffinwal.server.session.Dispatcher;
+import io.puffinwal.server.session.Session;
+import io.puffinwal.storage.LogStore;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Executes append frames. Consecutive entries that continue open segments take the live path, whose
+ * effect is that of {@link ReplicaRules#applyAppend}. Every other entry is expanded to the request
+ * that it abbreviates, and {@link ReplicaService} executes that.
+ */
+final class FrameService {
+  /** Executes an entry by the general rules. */
+  interface EntryExecutor {
+    /**
+     * Returns the refusal of an append, and otherwise null.
+     *
+     * @param replica null if the entry is unbound or corrupt
+     */
+    @Nullable AppendResponse executeEntry(
+        AppendFrame frame, int entry, @Nullable Replica replica, Result admission);
+  }
+
+  private final NodeContext context;
+  private final ReplicaTable table;
+  private final LogStore store;
+  private final EntryExecutor requests;
+  private final AppendStreamTable streams;
+  private final long[] committedCounts = new long[AppendFrame.MAX_ENTRY_COUNT];
+
+  FrameService(NodeContext context, EntryExecutor requests) {
+    this.context = context;
+    this.requests = requests;
+    table = context.table();
+    store = context.store();
+    streams = new AppendStreamTable(context);
+  }
+
+  void registerHandlers(Dispatcher dispatcher) {
+    table.setRemovalListener(streams::unbindReplica);
+    dispatcher.register(MessageType.BIND_SLOTS, BindSlots.class, this::handleBindSlots);
+    dispatcher.register(MessageType.APPEND_FRAME, AppendFrame.class, this::handleFrame);
+  }
+
+  /** Skips a binding that is not allowed. The writer's retransmission then learns the cause. */
+  private void handleBindSlots(Session session, long requestId, BindSlots request) {
+    AppendStream stream = streams.getStream(session, request.streamId(), request.partition());
+    for (BindSlots.Binding binding : request.bindings()) {
+      QuorumLogId id = binding.id();
+      if (id.partition() == request.partition()
+          && !id.isMetadataLog()
+          && session.getRights().isAllowed(MessageType.Right.WRITE, id.name())) {
+        Replica replica = findOrCreateReplica(binding);
+        if (replica != null) {
+          streams.bindSlot(session, stream, binding.slot(), replica);
+        }
+      }
+    }
+  }
+
+  /** A new replica gets the state that an append with a gap would leave: only the promise. */
+  private @Nullable Replica findOrCreateReplica(BindSlots.Binding binding) {
+    QuorumLogId id = binding.id();
+    Replica replica = table.findReplica(id);
+    if (replica != null
+        || store.isFull()
+        || table.checkAdmission(id, binding.confirmedTombstoneGeneration()) != Result.OK) {
+      return replica;
+    }
+    ReplicaState state = ReplicaState.EMPTY.withPromise(id.epoch(), ReplicaState.NO_OWNER);
+    return table.store(id, null, state, RecordBatch.createEmpty(0));
+  }
+
+  private void handleFrame(Session session, long requestId, AppendFrame frame) {
+    long arrivalNanos = context.loop().getNanoTime();
+    AppendFrame.Header header = frame.getHeader();
+    Partition partition = table.getPartition(header.partition());
+    AppendStream stream = streams.getStream(session, header.streamId(), header.partition());
+    if (frame.getEntryCount() > 0
+        && !stream.acknowledger.tryAcknowledgeDuplicate(session, header.sequence())) {
+      ResolvedFrame resolved = new ResolvedFrame(stream, partition.getDigests(), frame);
+      List<FrameAck.Refusal> refusals = new ArrayList<>();
+      Result admission =
+          table.checkSegmentAdmission(partition, header.confirmedTombstoneGeneration());
+      executeEntries(frame, resolved, admission, refusals);
+      streams.addUncommittedFrame(resolved);
+      stream.acknowledger.acknowledgeFrame(session, resolved, refusals, arrivalNanos);
+    }
+    applyWatermark(stream, partition, header);
+  }
+
+  /**
+   * Each pass covers a whole run of entries before the next starts, so its cache misses overlap.
+   */
+  private void executeEntries(
+      AppendFrame frame,
+      ResolvedFrame resolved,
+      Result admission,
+      List<FrameAck.Refusal> refusals) {
+    boolean isLive = admission == Result.OK && !store.isFull();
+    int boundEnd = -1;
+    int intactEnd = -1;
+    for (int entry = 0; entry < frame.getEntryCount(); entry++) {
+      if (entry > boundEnd) {
+        boundEnd = resolved.loadLogs(entry);
+        store.prefetchLogs(resolved.getLogs(), entry, boundEnd);
+      }
+      if (entry > intactEnd) {
+        intactEnd = resolved.verifyRecords(frame, entry);
+      }
+      if (isLive && entry < intactEnd) {
+        int storedEnd =
+            store.appendEntries(frame, resolved.getLogs(), entry, intactEnd, committedCounts);
+        resolved.recordAppends(frame, entry, storedEnd, committedCounts, context.metrics());
+        entry = storedEnd;
+      }
+      if (entry < frame.getEntryCount()) {
+        Replica replica = entry < intactEnd ? resolved.getReplica(entry) : null;
+        AppendResponse refusal = requests.executeEntry(frame, entry, replica, admission);
+        if (refusal != null) {
+          refusals.add(new FrameAck.Refusal(entry, frame.getSlot(entry), refusal));
+        }
+      }
+    }
+  }
+
+  /** R5. The watermark says nothing about the frames below its start, so they are only dropped. */
+  private void applyWatermark(AppendStream stream, Partition partition, AppendFrame.Header header) {
+    List<Replica> observedReplicas = new ArrayList<>();
+    ResolvedFrame frame;
+    while ((frame = streams.pollFrameBelow(stream, header.committedEnd())) != null) {
+      if (frame.sequence >= header.committedStart() && partition.isVoter()) {
+        for (int entry = 0; entry < frame.getEntryCount(); entry++) {
+          entry = frame.commitEntries(entry, store, observedReplicas);
+        }
+      }
+    }
+    observedReplicas.forEach(table::reportProgress);
+  }
+}
