@@ -1,6 +1,7 @@
 """The server processes of one node's machine, for run-machine."""
 
 import argparse
+import contextlib
 import json
 import os
 import subprocess
@@ -19,6 +20,7 @@ class MachineServers:
         self.puffin = options.home / "bin/puffin"
         self.environment = os.environ | faults.create_environment(options.fault, directory)
         self.processes: dict[str, subprocess.Popen] = {}
+        self.node_ticks_by_pid: dict[int, int] = {}
 
     def start_servers(self) -> None:
         if self.options.system == "puffin":
@@ -123,6 +125,14 @@ class MachineServers:
         for name, process in self.select_processes(target).items():
             process.wait()
             self.start_server(name, [word for word in process.args if word != "--bootstrap"])
+
+    def sum_node_ticks(self) -> int:
+        """Returns the CPU ticks of the node's current and earlier processes."""
+        pid = self.processes[self.node.id].pid
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+            fields = Path(f"/proc/{pid}/stat").read_text().rsplit(")", 1)[1].split()
+            self.node_ticks_by_pid[pid] = sum(map(int, fields[11:13]))
+        return sum(self.node_ticks_by_pid.values())
 
     def list_exited_servers(self) -> list[str]:
         return [name for name, process in self.processes.items() if process.poll() is not None]
