@@ -54,6 +54,7 @@ public final class SubscriptionService implements ReplicaTable.Observer {
 
   private final ReplicaTable table;
   private final ReadService reads;
+  private final PeerContactMonitor peerContact;
 
   private final Map<QuorumLogId, Set<Subscription>> subscriptionsByLog = new HashMap<>();
 
@@ -63,7 +64,7 @@ public final class SubscriptionService implements ReplicaTable.Observer {
   public SubscriptionService(NodeContext context, ReadService reads) {
     this.reads = reads;
     table = context.table();
-    context.cluster().addListener(state -> endInadmissibleSubscriptions());
+    peerContact = new PeerContactMonitor(context, this::endInadmissibleSubscriptions);
   }
 
   public void registerHandlers(Dispatcher dispatcher) {
@@ -191,7 +192,9 @@ public final class SubscriptionService implements ReplicaTable.Observer {
 
   private boolean endIfInadmissible(Subscription subscription) {
     Result admission =
-        table.checkAdmission(subscription.id, subscription.confirmedTombstoneGeneration);
+        peerContact.isIsolated(subscription.id.partition())
+            ? Result.NOT_VOTER
+            : table.checkAdmission(subscription.id, subscription.confirmedTombstoneGeneration);
     if (admission != Result.OK) {
       end(subscription, new Records(admission, RecordBatch.createEmpty(0)));
     }

@@ -86,6 +86,14 @@ final class AntiEntropy {
 
   void startRound() {
     round++;
+    for (PartitionSynchronizer synchronizer : synchronizers) {
+      for (QuorumLogId id : synchronizer.getPartition().getDigests().takeNewDeletionIds()) {
+        Replica replica = context.table().findReplica(id);
+        if (replica != null) {
+          synchronizer.getComparisons().forEach(comparison -> comparison.queueDeletion(replica));
+        }
+      }
+    }
     for (PeerSynchronizer peer : peers.values()) {
       context.loop().executeInGroup(SchedulingGroup.MAINTENANCE, peer::startPass);
     }

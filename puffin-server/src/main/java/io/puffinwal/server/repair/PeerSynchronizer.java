@@ -76,6 +76,7 @@ final class PeerSynchronizer {
     } else if (!isComparing) {
       isComparing = true;
       comparisons.forEach(VoterComparison::startPass);
+      comparisons.forEach(this::queueStates);
       new Pass().sendDigests();
     }
   }

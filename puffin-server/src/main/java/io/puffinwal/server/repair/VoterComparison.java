@@ -36,7 +36,7 @@ final class VoterComparison {
   /** After a voter was silent or behind, what it missed is committed within this many rounds. */
   private static final int SUSPECT_ROUNDS = 12;
 
-  /** A bucket that has differed in every comparison since it was last equal. */
+  /** A bucket that has differed in every comparison since it was last equal, or a deleted log. */
   static final class Mismatch {
     private final List<Replica> replicas = new ArrayList<>(0);
     private final List<ReplicaState> states = new ArrayList<>(0);
@@ -45,6 +45,7 @@ final class VoterComparison {
     private int captureDelayRounds = MIN_CAPTURE_DELAY_ROUNDS;
     private boolean isCaptured;
     private boolean isQueued;
+    private boolean isDeletion;
 
     /** An old state of a segment that has been deleted since must not recreate it on the voter. */
     List<ReplicaSummary> listSummaries() {
@@ -75,7 +76,8 @@ final class VoterComparison {
   private final Member member;
   private final int zoneIndex;
   private final Map<Integer, Mismatch> mismatches = new LinkedHashMap<>();
-  private final ArrayDeque<Mismatch> queuedMismatches = new ArrayDeque<>();
+  private final ArrayDeque<Mismatch> queuedMismatches = new ArrayDeque<>(0);
+  private final List<Mismatch> unsentDeletions = new ArrayList<>(0);
 
   /** The number of bits that {@link #mismatches} and {@link #nextBucket} refer to. */
   private int bucketBits;
@@ -121,9 +123,21 @@ final class VoterComparison {
 
   void markSuspect(long round) {
     requiredRound = round + SUSPECT_ROUNDS;
+    unsentDeletions.removeIf(deletion -> deletion.replicas.getFirst().isRemoved());
+  }
+
+  /** Sends the state of a deleted log, and repeats that after failures until it is evicted. */
+  void queueDeletion(Replica replica) {
+    Mismatch deletion = new Mismatch();
+    deletion.isDeletion = true;
+    deletion.replicas.add(replica);
+    deletion.states.add(replica.getState());
+    unsentDeletions.add(deletion);
   }
 
   void startPass() {
+    queuedMismatches.addAll(unsentDeletions);
+    unsentDeletions.clear();
     if (bucketBits != digests.getBucketBits()) {
       bucketBits = digests.getBucketBits();
       mismatches.clear();
@@ -205,6 +219,7 @@ final class VoterComparison {
     if (!(message instanceof SynchronizeResponse response)
         || response.result() != Result.OK
         || response.memberId() != member.memberId()) {
+      sent.stream().filter(mismatch -> mismatch.isDeletion).forEach(unsentDeletions::add);
       markSuspect(round);
       return;
     }

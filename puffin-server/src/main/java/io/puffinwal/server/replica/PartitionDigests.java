@@ -7,6 +7,8 @@ import io.puffinwal.protocol.QuorumLogId;
 import io.puffinwal.protocol.ReplicaState;
 import io.puffinwal.protocol.Wire;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +39,7 @@ public final class PartitionDigests {
   private @Nullable Replica[] firstReplicas = new Replica[1];
   private int bucketBits;
   private int replicaCount;
+  private List<QuorumLogId> newDeletionIds = new ArrayList<>(0);
 
   /** The zones that may have an unverified bucket, and {@link #UNSCANNED_FLAG}. */
   private int changeFlags;
@@ -113,6 +116,19 @@ public final class PartitionDigests {
     return count == scanCount;
   }
 
+  /**
+   * Returns the logs whose deletion has committed here since the previous call. No digest shows it
+   * to a voter that has missed the whole log.
+   */
+  public List<QuorumLogId> takeNewDeletionIds() {
+    if (newDeletionIds.isEmpty()) {
+      return List.of();
+    }
+    List<QuorumLogId> ids = newDeletionIds;
+    newDeletionIds = new ArrayList<>(0);
+    return ids;
+  }
+
   /** Uses at least {@code 2^bits} buckets. If that adds buckets, all of them are unverified. */
   public void ensureBucketBits(int bits) {
     if (bits > bucketBits) {
@@ -146,6 +162,11 @@ public final class PartitionDigests {
   }
 
   void recordTransition(QuorumLogId id, ReplicaState previous, ReplicaState state) {
+    if (DeletedLogEvictor.isEvictable(id, state)
+        && previous.promisedEpoch() > 0
+        && !DeletedLogEvictor.isEvictable(id, previous)) {
+      newDeletionIds.add(id);
+    }
     addToBucket(
         id.getStableHash(),
         computeDigest(id, state) - computeDigest(id, previous),

@@ -3,6 +3,7 @@ package io.puffinwal.simulation.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.puffinwal.protocol.message.MessageType;
+import io.puffinwal.simulation.runtime.Host;
 import io.puffinwal.simulation.workload.Operation;
 import io.puffinwal.simulation.workload.RecordStream;
 import io.puffinwal.simulation.workload.SimulatedClient;
@@ -69,6 +70,58 @@ class TailScenarioTest extends Scenario {
     measureDelivery();
 
     assertThat(pushes.getCount()).isOne();
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void idleTailSendsNoRequestWithinATombstoneGeneration() {
+    HeldMessages requests =
+        recordMessages(matchSender(reader).and(matchType(MessageType.PING).negate()));
+    freezeClusterState();
+
+    runMillis(8000);
+
+    assertThat(requests.getCount()).isZero();
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void idleTailFollowsATakeoverThatItsNodeDidNotReceive() {
+    freezeClusterState();
+    runMillis(20_000);
+    SimulatedClient successor = cluster.startClient(ZONE_B, builder -> {});
+    waitForValue(successor.getRange(log));
+    disconnect(successor, ZONE_A);
+    writer = waitForValue(successor.openWriter(log, 0));
+
+    assertThat(measureDelivery()).isLessThan(Duration.ofMillis(1500));
+    runMillis(200);
+    assertThat(measureDelivery()).isLessThan(Duration.ofMillis(200));
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void leavesANodeThatOnlyTheReaderReaches() {
+    freezeClusterState();
+    Host node = getVoter(ZONE_A).getHost();
+    Host readerHost = reader.getProcess().getHost();
+    network.addPartition(
+        (source, destination) ->
+            (source.equals(node) && !destination.equals(readerHost))
+                || (destination.equals(node) && !source.equals(readerHost)));
+
+    assertThat(measureDelivery()).isLessThan(Duration.ofMillis(2500));
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void receivesRecordsWhileNoNodeReachesAnother() {
+    network.addPartition(
+        (source, destination) -> source.isStorageNode() && destination.isStorageNode());
+    runMillis(10_000);
+
+    assertThat(measureDelivery()).isLessThan(Duration.ofMillis(1500));
+  }
+
+  /** Each new tombstone generation would make the tail query its log. */
+  private void freezeClusterState() {
+    cluster.getMetadata().addOutage(host -> true);
   }
 
   private Duration measureDelivery() {

@@ -20,16 +20,26 @@ import org.jspecify.annotations.Nullable;
  * then subscribes again. Not thread-safe.
  */
 public final class PushSubscription implements StreamTable.Handler {
+  /** Why a subscription has ended. */
+  public enum EndCause {
+    CONNECTION_LOST,
+    /** The replica is behind, damaged or overloaded, and another one may not be. */
+    REPLICA_FAILED,
+    /** The records are discarded, or the confirmed tombstone generation has expired. */
+    VIEW_OUTDATED
+  }
+
   /** Receives the events of a subscription. */
   public interface Listener {
     /** Handles verified committed records, which are valid only during the call. */
     void handlePush(RecordBatch records);
 
     /** Called at most once, last, unless the owner cancels the subscription. */
-    void handleEnd();
+    void handleEnd(EndCause cause);
   }
 
   private final ClusterView cluster;
+  private final SubscriptionTable table;
   private final QuorumLogId id;
   private final NodeChannel channel;
   private final Listener listener;
@@ -38,8 +48,13 @@ public final class PushSubscription implements StreamTable.Handler {
   private boolean isEnded;
 
   private PushSubscription(
-      ClusterView cluster, NodeChannel channel, Subscribe request, Listener listener) {
+      ClusterView cluster,
+      SubscriptionTable table,
+      NodeChannel channel,
+      Subscribe request,
+      Listener listener) {
     this.cluster = cluster;
+    this.table = table;
     this.channel = channel;
     this.listener = listener;
     id = request.id();
@@ -52,15 +67,21 @@ public final class PushSubscription implements StreamTable.Handler {
    * zoneOffset}. Returns null if there is none.
    */
   public static @Nullable PushSubscription subscribe(
-      ClusterView cluster, Subscribe request, int zoneOffset, Listener listener) {
+      ClusterView cluster,
+      SubscriptionTable table,
+      Subscribe request,
+      int zoneOffset,
+      Listener listener) {
     Route route = cluster.getControlRoute(request.id().partition());
     int firstZoneIndex = cluster.getPreferredZoneIndex(request.id()) + zoneOffset;
     for (int step = 0; step < route.getZoneCount(); step++) {
       NodeChannel channel =
           route.getChannel(Math.floorMod(firstZoneIndex + step, route.getZoneCount()));
       if (channel != null && channel.isResponsive()) {
-        PushSubscription subscription = new PushSubscription(cluster, channel, request, listener);
+        PushSubscription subscription =
+            new PushSubscription(cluster, table, channel, request, listener);
         if (channel.send(subscription.streamId, request)) {
+          table.addSubscription(channel, subscription);
           return subscription;
         }
         subscription.cancel();
@@ -78,23 +99,7 @@ public final class PushSubscription implements StreamTable.Handler {
   public void grantCredit(int creditBytes, long confirmedTombstoneGeneration) {
     if (!isEnded
         && !channel.send(streamId, new GrantCredit(creditBytes, confirmedTombstoneGeneration))) {
-      end();
-    }
-  }
-
-  /**
-   * Returns false if the node has disconnected or has become silent. Call it at every tick: pushes
-   * are not responses, so the channel would otherwise probe the node only once per second.
-   */
-  public boolean checkChannel() {
-    channel.expectMessage();
-    return channel.isResponsive();
-  }
-
-  /** Ends the subscription if it was made on an earlier connection of {@code reconnected}. */
-  public void handleReconnect(NodeChannel reconnected) {
-    if (channel == reconnected) {
-      end();
+      end(EndCause.CONNECTION_LOST);
     }
   }
 
@@ -102,6 +107,7 @@ public final class PushSubscription implements StreamTable.Handler {
   public void cancel() {
     if (!isEnded) {
       isEnded = true;
+      table.removeSubscription(channel, this);
       cluster.getStreams().unregister(streamId);
       channel.send(streamId, new Cancel());
     }
@@ -110,7 +116,12 @@ public final class PushSubscription implements StreamTable.Handler {
   @Override
   public void handleStreamMessage(NodeChannel source, Message message) {
     if (!(message instanceof Records push) || push.result() != Result.OK) {
-      end();
+      boolean isViewOutdated =
+          message instanceof Records refusal
+              && refusal.result() != Result.NOT_VOTER
+              && refusal.result() != Result.NOT_STORED;
+      cluster.suspectStaleState();
+      end(isViewOutdated ? EndCause.VIEW_OUTDATED : EndCause.REPLICA_FAILED);
       return;
     }
     RecordBatch records = push.records().slice(nextIndex, Long.MAX_VALUE);
@@ -118,20 +129,20 @@ public final class PushSubscription implements StreamTable.Handler {
       return;
     }
     if (!id.isMetadataLog() && records.firstIndex() != nextIndex) {
-      end();
+      end(EndCause.REPLICA_FAILED);
     } else if (!records.isIntact(id)) {
       cluster.getCounters().add(Counters.Name.CHECKSUM_FAILURES, 1);
-      end();
+      end(EndCause.REPLICA_FAILED);
     } else {
       nextIndex = records.getEndIndex();
       listener.handlePush(records);
     }
   }
 
-  private void end() {
+  void end(EndCause cause) {
     if (!isEnded) {
       cancel();
-      listener.handleEnd();
+      listener.handleEnd(cause);
     }
   }
 }

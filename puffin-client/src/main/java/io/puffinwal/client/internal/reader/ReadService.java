@@ -12,6 +12,7 @@ import io.puffinwal.client.internal.cluster.ClusterView;
 import io.puffinwal.client.internal.cluster.Counters;
 import io.puffinwal.client.internal.cluster.Scope;
 import io.puffinwal.client.internal.cluster.TaskLimiter;
+import io.puffinwal.client.internal.quorum.SubscriptionTable;
 import io.puffinwal.protocol.LogName;
 import io.puffinwal.protocol.RecordBatch;
 import io.puffinwal.protocol.metadatalog.EpochHistory;
@@ -38,6 +39,8 @@ public final class ReadService {
   private final TaskLimiter queryLimiter;
   private final SharedReadState shared;
   private final PageScheduler scheduler;
+  private final SubscriptionTable subscriptions = new SubscriptionTable();
+  private final TailRenewer tailRenewer;
   private final Set<RecordStream> streams = new LinkedHashSet<>();
   private volatile int streamCount;
 
@@ -47,6 +50,17 @@ public final class ReadService {
     queryLimiter = new TaskLimiter(cluster.getLoop(), MAX_RUNNING_QUERIES, MAX_QUERY_HOLD_TICKS);
     scheduler = new PageScheduler(cluster);
     cluster.addWatcher(queryLimiter);
+    tailRenewer = new TailRenewer(cluster);
+    cluster.addWatcher(subscriptions);
+    cluster.addWatcher(tailRenewer);
+  }
+
+  SubscriptionTable getSubscriptions() {
+    return subscriptions;
+  }
+
+  TailRenewer getTailRenewer() {
+    return tailRenewer;
   }
 
   /** Returns a reader on one of the client's reader loops. Thread-safe. */

@@ -2,7 +2,6 @@ package io.puffinwal.client.internal.reader;
 
 import io.puffinwal.client.internal.cluster.ClusterView;
 import io.puffinwal.client.internal.cluster.Scope;
-import io.puffinwal.client.internal.cluster.Watcher;
 import io.puffinwal.client.internal.quorum.EntryDecoder;
 import io.puffinwal.client.internal.quorum.PushSubscription;
 import io.puffinwal.protocol.LogName;
@@ -12,20 +11,23 @@ import io.puffinwal.protocol.RecordBatch;
 import io.puffinwal.protocol.message.Subscribe;
 import io.puffinwal.protocol.metadatalog.MetadataEntry;
 import io.puffinwal.protocol.metadatalog.Segment;
+import io.puffinwal.runtime.Backoff;
+import io.puffinwal.runtime.EventLoop;
 import io.puffinwal.runtime.rpc.NodeChannel;
+import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The push side of a tailing stream: one subscription to the metadata log, which announces
  * takeovers and rolls, and one to the open segment. Not thread-safe.
  *
- * <p>A replica that is cut off from the writer pushes nothing and reports no error. So a silent
- * stream queries a quorum, at growing intervals, and changes replicas if it has missed anything.
+ * <p>While both exist it has no timer and sends nothing. A replica that is cut off from the writer
+ * learns the commits from its peers (R19), and one that is cut off from those ends its
+ * subscriptions.
  */
-final class TailFollower implements Watcher {
-  private static final int MIN_SILENT_TICKS = 20;
-  private static final int MAX_SILENT_TICKS = 160;
-  private static final int MAX_RENEWAL_DELAY_TICKS = 100;
+final class TailFollower {
+  /** Subscriptions that last this long reset the backoff. */
+  private static final int STABLE_TICKS = 20;
 
   /** The share of the read-ahead that a node may push; a process may tail thousands of logs. */
   private static final int CREDIT_DIVISOR = 8;
@@ -36,16 +38,14 @@ final class TailFollower implements Watcher {
   private final Scope scope;
   private final RecordStream stream;
   private final int creditBytes;
+  private final Backoff backoff = new Backoff(NodeChannel.TICK, Duration.ofSeconds(1));
   private @Nullable PushSubscription metadataLogSubscription;
   private @Nullable PushSubscription segmentSubscription;
   private int zoneOffset;
+  private long lastRetryTick;
   private int usedCreditBytes;
   private long subscribedTombstoneGeneration;
-  private int silentTicks;
-  private int maxSilentTicks = MIN_SILENT_TICKS;
-  private long renewalTick = Long.MAX_VALUE;
-  private long nextSubscribeTick;
-  private boolean isWatching;
+  private EventLoop.@Nullable Timer retryTimer;
 
   TailFollower(ReadService service, LogName name, Scope scope, RecordStream stream) {
     this.service = service;
@@ -62,36 +62,32 @@ final class TailFollower implements Watcher {
 
   /** Returns true if pushes are flowing, so that {@code result} may merely have overtaken them. */
   boolean mayStillReceive(LogView result) {
-    return !result.isDeleted() && receivesPushes() && silentTicks < MIN_SILENT_TICKS;
+    return !result.isDeleted() && receivesPushes();
   }
 
-  /** Returns the newer of the views, and leaves a replica that has failed to push something. */
+  /** Returns the newer of the views. */
   LogView mergeQueryResult(@Nullable LogView previous, LogView result) {
     if (previous == null) {
       return result;
     }
     boolean isNewer = !previous.metadataLogCommit().isAfter(result.metadataLogCommit());
     LogView merged = isNewer ? result.withEnd(previous.endSequence(), false) : previous;
-    if (silentTicks >= MIN_SILENT_TICKS
-        && receivesPushes()
-        && merged.endSequence() > stream.getNextSequence()) {
-      zoneOffset++;
-      cancelSubscriptions();
-    }
     checkSubscribedSegment(merged);
     return merged;
   }
 
   /** Subscribes from the stream's next sequence, which is at or after the known end. */
   void subscribe() {
-    if (!isWatching) {
-      isWatching = true;
-      cluster.addWatcher(this);
+    if (retryTimer != null) {
+      return;
     }
+    service.getTailRenewer().addFollower(this);
     LogView view = stream.getView();
     Segment segment = view.entry().findOpenSegment();
     subscribeToMetadataLog(view);
-    if (segment == null || cluster.getTick() < nextSubscribeTick) {
+    if (segment == null) {
+      // Only a query can prove the deletion, and one that was running may have missed it.
+      scheduleRetry();
       return;
     }
     long startIndex = stream.getNextSequence() - segment.startSequence();
@@ -100,10 +96,14 @@ final class TailFollower implements Watcher {
     segmentSubscription =
         PushSubscription.subscribe(
             cluster,
+            service.getSubscriptions(),
             new Subscribe(
                 segment.getId(name), startIndex, subscribedTombstoneGeneration, creditBytes),
             zoneOffset,
             new SegmentListener(segment));
+    if (segmentSubscription == null) {
+      scheduleRetry();
+    }
   }
 
   /** Returns the credit of the delivered pushes. The stream has no undelivered records. */
@@ -120,60 +120,55 @@ final class TailFollower implements Watcher {
   }
 
   void close() {
-    cluster.removeWatcher(this);
+    service.getTailRenewer().removeFollower(this);
+    if (retryTimer != null) {
+      retryTimer.cancel();
+    }
     cancelSubscriptions();
   }
 
-  @Override
-  public void handleTick() {
-    if (scope.isEnded()) {
-      return;
-    }
-    if (metadataLogSubscription != null && !metadataLogSubscription.checkChannel()) {
-      cancelMetadataLogSubscription();
-    }
-    subscribeToMetadataLog(stream.getView());
-    // Another voter continues at the next sequence without a query, usually from its cache.
-    if (segmentSubscription != null && !segmentSubscription.checkChannel()) {
-      // A non-zero offset makes renewTombstoneGeneration return to the preferred zone.
-      zoneOffset = Math.max(zoneOffset, 1);
-      cancelSegmentSubscription();
-    }
-    if (segmentSubscription == null) {
-      stream.advance();
-    }
-    if (++silentTicks % maxSilentTicks == 0) {
-      maxSilentTicks = Math.min(MAX_SILENT_TICKS, 2 * maxSilentTicks);
-      stream.refreshView();
-    }
-    renewTombstoneGeneration();
-  }
-
-  @Override
-  public void handleReconnect(NodeChannel channel) {
-    if (metadataLogSubscription != null) {
-      metadataLogSubscription.handleReconnect(channel);
-    }
-    if (segmentSubscription != null) {
-      segmentSubscription.handleReconnect(channel);
-    }
-  }
-
-  private void renewTombstoneGeneration() {
+  void renewTombstoneGeneration() {
     if (stream.getView().confirmedTombstoneGeneration()
-        >= cluster.getState().tombstoneGeneration()) {
-      renewalTick = Long.MAX_VALUE;
-    } else if (renewalTick == Long.MAX_VALUE) {
-      renewalTick =
-          cluster.getTick() + cluster.getLoop().getRandom().nextInt(MAX_RENEWAL_DELAY_TICKS);
-    } else if (cluster.getTick() >= renewalTick) {
+        < cluster.getState().tombstoneGeneration()) {
       stream.refreshView();
       if (zoneOffset != 0) {
         // The preferred zone may have recovered since the stream left it.
         zoneOffset = 0;
         cancelSubscriptions();
+        scheduleRetry();
       }
     }
+  }
+
+  private void handleSubscriptionEnd(PushSubscription.EndCause cause) {
+    if (cause == PushSubscription.EndCause.CONNECTION_LOST) {
+      // Another voter continues at the next sequence without a query, usually from its cache.
+      zoneOffset = Math.max(zoneOffset, 1);
+    } else {
+      zoneOffset += cause == PushSubscription.EndCause.REPLICA_FAILED && retryTimer == null ? 1 : 0;
+      // The query finds a deletion, a truncation, or records that only other replicas store.
+      stream.refreshView();
+    }
+    scheduleRetry();
+  }
+
+  private void scheduleRetry() {
+    if (retryTimer == null && !scope.isEnded()) {
+      if (cluster.getTick() - lastRetryTick >= STABLE_TICKS) {
+        backoff.resetDelay();
+      }
+      retryTimer = backoff.scheduleRetry(cluster.getLoop(), this::retrySubscriptions);
+    }
+  }
+
+  private void retrySubscriptions() {
+    retryTimer = null;
+    lastRetryTick = cluster.getTick();
+    if (stream.getView().entry().isDeleted()) {
+      stream.refreshView();
+    }
+    subscribeToMetadataLog(stream.getView());
+    stream.advance();
   }
 
   private void subscribeToMetadataLog(LogView view) {
@@ -181,7 +176,11 @@ final class TailFollower implements Watcher {
       QuorumLogId id = cluster.getState().getMetadataLogId(name);
       Subscribe request = new Subscribe(id, view.metadataLogCommit().end(), 0, 0);
       metadataLogSubscription =
-          PushSubscription.subscribe(cluster, request, zoneOffset, new MetadataLogListener());
+          PushSubscription.subscribe(
+              cluster, service.getSubscriptions(), request, zoneOffset, new MetadataLogListener());
+      if (metadataLogSubscription == null) {
+        scheduleRetry();
+      }
     }
   }
 
@@ -233,8 +232,9 @@ final class TailFollower implements Watcher {
     }
 
     @Override
-    public void handleEnd() {
+    public void handleEnd(PushSubscription.EndCause cause) {
       metadataLogSubscription = null;
+      handleSubscriptionEnd(cause);
     }
   }
 
@@ -247,19 +247,15 @@ final class TailFollower implements Watcher {
 
     @Override
     public void handlePush(RecordBatch records) {
-      silentTicks = 0;
-      maxSilentTicks = MIN_SILENT_TICKS;
       usedCreditBytes += records.getSizeBytes();
       stream.addRecords(service.convertRecords(segment, records));
       stream.advance();
     }
 
-    /** The query finds a deletion, a truncation, or records that only other replicas store. */
     @Override
-    public void handleEnd() {
+    public void handleEnd(PushSubscription.EndCause cause) {
       segmentSubscription = null;
-      nextSubscribeTick = cluster.getTick() + 1;
-      stream.refreshView();
+      handleSubscriptionEnd(cause);
     }
   }
 }

@@ -1,0 +1,52 @@
+package io.puffinwal.client.internal.quorum;
+
+import io.puffinwal.client.internal.cluster.Watcher;
+import io.puffinwal.runtime.rpc.NodeChannel;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Watches the connections of all subscriptions of one event loop. A silent connection costs one
+ * ping at a time, however many subscriptions it has. Not thread-safe.
+ */
+public final class SubscriptionTable implements Watcher {
+  private final Map<NodeChannel, Set<PushSubscription>> subscriptionsByChannel =
+      new LinkedHashMap<>();
+
+  void addSubscription(NodeChannel channel, PushSubscription subscription) {
+    subscriptionsByChannel.computeIfAbsent(channel, key -> new LinkedHashSet<>()).add(subscription);
+  }
+
+  void removeSubscription(NodeChannel channel, PushSubscription subscription) {
+    Set<PushSubscription> subscriptions = subscriptionsByChannel.get(channel);
+    if (subscriptions != null && subscriptions.remove(subscription) && subscriptions.isEmpty()) {
+      subscriptionsByChannel.remove(channel);
+    }
+  }
+
+  @Override
+  public void handleTick() {
+    for (NodeChannel channel : List.copyOf(subscriptionsByChannel.keySet())) {
+      // Pushes are not responses, so the channel would otherwise probe only once per second.
+      channel.expectMessage();
+      if (!channel.isResponsive()) {
+        endSubscriptions(channel);
+      }
+    }
+  }
+
+  @Override
+  public void handleReconnect(NodeChannel channel) {
+    endSubscriptions(channel);
+  }
+
+  private void endSubscriptions(NodeChannel channel) {
+    for (PushSubscription subscription :
+        List.copyOf(subscriptionsByChannel.getOrDefault(channel, Set.of()))) {
+      subscription.end(PushSubscription.EndCause.CONNECTION_LOST);
+    }
+  }
+}
