@@ -16,14 +16,15 @@ import org.jspecify.annotations.Nullable;
  * order within a requester. A requester's turn covers as much weight as the largest recent waiter,
  * so requesters share by weight and not by count. Beyond its first permit, a group is granted no
  * more than what then remains free. One group thus holds at most half of the capacity, and permits
- * that it never releases do not block another group.
+ * that it never releases do not block another group. While several groups wait, they hold permits
+ * in proportion to their weights.
  */
 public final class AsyncSemaphore {
   private final EventLoop loop;
   private final long capacity;
   private final GroupSelector selector = new GroupSelector();
   private final List<GroupState> groups =
-      Arrays.stream(SchedulingGroup.values()).map(group -> new GroupState()).toList();
+      Arrays.stream(SchedulingGroup.values()).map(GroupState::new).toList();
   private long usedWeight;
 
   public AsyncSemaphore(EventLoop loop, long capacity) {
@@ -68,7 +69,19 @@ public final class AsyncSemaphore {
 
   private boolean isAvailable(GroupState state, long weight) {
     long remainingWeight = capacity - usedWeight - weight;
-    return remainingWeight >= (state.heldWeight == 0 ? 0 : state.heldWeight + weight);
+    return state.heldWeight == 0
+        ? remainingWeight >= 0
+        : remainingWeight >= state.heldWeight + weight && !exceedsShare(state);
+  }
+
+  private boolean exceedsShare(GroupState state) {
+    long scaledWeight = state.group.scaleCost(state.heldWeight);
+    for (GroupState other : groups) {
+      if (!other.queues.isEmpty() && scaledWeight > other.group.scaleCost(other.heldWeight)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private boolean isGrantable(SchedulingGroup group) {
@@ -178,12 +191,17 @@ public final class AsyncSemaphore {
     /** The non-empty queues of requesters that are not suspended, in round-robin order. */
     final Set<WaiterQueue> queues = new LinkedHashSet<>();
 
+    final SchedulingGroup group;
     long heldWeight;
 
     /** The largest weight granted since the group last had no waiter. */
     long turnLimit;
 
     boolean isGrantScheduled;
+
+    GroupState(SchedulingGroup group) {
+      this.group = group;
+    }
   }
 
   private final class WaiterQueue {

@@ -1,6 +1,5 @@
 package io.puffinwal.server.read;
 
-import io.puffinwal.protocol.Limits;
 import io.puffinwal.runtime.AsyncSemaphore;
 import io.puffinwal.runtime.AsyncSemaphore.Permit;
 import io.puffinwal.runtime.AsyncSemaphore.Requester;
@@ -8,13 +7,17 @@ import io.puffinwal.runtime.EventLoop;
 import io.puffinwal.runtime.RequestScope;
 import io.puffinwal.runtime.SchedulingGroup;
 import io.puffinwal.server.session.Session;
-import io.puffinwal.storage.LogStore;
+import io.puffinwal.storage.ReadCost;
 import java.util.HashMap;
 import java.util.Map;
 
 /**
- * Starts a store read once its session is writable, and it has a share of the store's concurrency
- * and the memory for its response. A read whose scope closes before that never starts.
+ * Starts a store read once its session is writable, and it has a permit for its cost and the memory
+ * for its response. Groups share by weight, and a group's sessions take turns. A read whose scope
+ * closes before that never starts.
+ *
+ * <p>Invariant: a read from memory never waits for a disk read. Each kind has its own semaphore,
+ * and the disk reads of a group hold at most half of that group's share of the memory.
  */
 final class ReadScheduler {
   /** Starts a read and runs {@code onComplete} after its response, possibly during the call. */
@@ -22,78 +25,88 @@ final class ReadScheduler {
     void start(Runnable onComplete);
   }
 
-  /** One group may hold half of the slots: 128 tail reads or 16 bulk reads. */
-  private static final int SLOT_COUNT = 256;
+  /** A disk request occupies the device about as long as the transfer of this many bytes. */
+  private static final long DISK_REQUEST_WEIGHT = 32 << 10;
 
-  private static final int SLOTS_PER_BULK_READ = 8;
+  /** The fixed cost of a read, in bytes that take the same CPU time. */
+  private static final long READ_WEIGHT = 16 << 10;
 
-  /** The size is unknown until the read completes, and one record may exceed its maxBytes. */
-  private static final int RESERVED_RESPONSE_BYTES = Limits.MAX_RECORD_BYTES;
+  private static final long MEMORY_READ_CAPACITY = 8 << 20;
+  private static final long MAX_DISK_READ_CAPACITY = 64 << 20;
 
-  private final AsyncSemaphore slots;
-  private final AsyncSemaphore memory;
+  private record SessionRequesters(Requester memoryReads, Requester diskReads) {}
 
-  /** Reads request memory in the order of their slots, which is already fair among sessions. */
-  private final Requester memoryRequester;
+  private final AsyncSemaphore memoryReads;
+  private final AsyncSemaphore diskReads;
+  private final long diskReadCapacity;
+  private final AsyncSemaphore buffers;
 
-  private final Map<Session, Requester> slotRequesters = new HashMap<>();
+  /** Reads request buffers in the order of their permits, which is already fair among sessions. */
+  private final Requester bufferRequester;
 
-  ReadScheduler(EventLoop loop, AsyncSemaphore memory) {
-    this.memory = memory;
-    slots = new AsyncSemaphore(loop, SLOT_COUNT);
-    memoryRequester = memory.createRequester();
+  private final Map<Session, SessionRequesters> requestersBySession = new HashMap<>();
+
+  ReadScheduler(EventLoop loop, AsyncSemaphore buffers) {
+    this.buffers = buffers;
+    bufferRequester = buffers.createRequester();
+    diskReadCapacity = Math.min(MAX_DISK_READ_CAPACITY, buffers.getCapacity() / 2);
+    diskReads = new AsyncSemaphore(loop, diskReadCapacity);
+    memoryReads = new AsyncSemaphore(loop, MEMORY_READ_CAPACITY);
   }
 
-  static LogStore.ReadPriority getPriority(SchedulingGroup group) {
-    return switch (group) {
-      case APPEND, RECOVERY, TAIL -> LogStore.ReadPriority.TAIL;
-      case BULK, MAINTENANCE -> LogStore.ReadPriority.BULK;
-    };
-  }
-
-  void submitRead(Session session, SchedulingGroup group, RequestScope scope, ReadTask task) {
-    int slotCount = getPriority(group) == LogStore.ReadPriority.BULK ? SLOTS_PER_BULK_READ : 1;
-    slotRequesters
-        .computeIfAbsent(session, this::registerSession)
+  void submitRead(
+      Session session, SchedulingGroup group, ReadCost cost, RequestScope scope, ReadTask task) {
+    SessionRequesters requesters =
+        requestersBySession.computeIfAbsent(session, this::registerSession);
+    long weight =
+        READ_WEIGHT + cost.responseBytes() + cost.diskRequestCount() * DISK_REQUEST_WEIGHT;
+    (cost.diskRequestCount() == 0 ? requesters.memoryReads : requesters.diskReads)
         .acquirePermit(
             group,
-            slotCount,
+            Math.min(weight, diskReadCapacity / 4),
             scope,
-            slot -> new AdmittedRead(slot, task).reserveMemory(group, scope));
+            permit ->
+                new AdmittedRead(permit, task).reserveBuffer(group, cost.responseBytes(), scope));
   }
 
-  private Requester registerSession(Session session) {
-    Requester requester = slots.createRequester();
-    requester.setSuspended(!session.isWritable());
-    session.setWritabilityListener(() -> requester.setSuspended(!session.isWritable()));
-    session.addCloseListener(() -> slotRequesters.remove(session));
-    return requester;
+  private SessionRequesters registerSession(Session session) {
+    SessionRequesters requesters =
+        new SessionRequesters(memoryReads.createRequester(), diskReads.createRequester());
+    Runnable updateSuspension =
+        () -> {
+          requesters.memoryReads.setSuspended(!session.isWritable());
+          requesters.diskReads.setSuspended(!session.isWritable());
+        };
+    updateSuspension.run();
+    session.setWritabilityListener(updateSuspension);
+    session.addCloseListener(() -> requestersBySession.remove(session));
+    return requesters;
   }
 
-  /** A read that holds its slot. Once started, it keeps its permits until the store answers. */
+  /** A read that holds its permit. Once started, it keeps its permits until the store answers. */
   private final class AdmittedRead {
-    private final Permit slot;
+    private final Permit permit;
     private final ReadTask task;
     private boolean isStarted;
 
-    AdmittedRead(Permit slot, ReadTask task) {
-      this.slot = slot;
+    AdmittedRead(Permit permit, ReadTask task) {
+      this.permit = permit;
       this.task = task;
     }
 
-    void reserveMemory(SchedulingGroup group, RequestScope scope) {
-      Permit reservation = memory.tryAcquirePermit(group, RESERVED_RESPONSE_BYTES);
+    void reserveBuffer(SchedulingGroup group, int sizeBytes, RequestScope scope) {
+      Permit reservation = buffers.tryAcquirePermit(group, sizeBytes);
       if (reservation != null) {
         startTask(reservation);
         return;
       }
-      RequestScope waitScope = scope.openChild(this::releaseUnusedSlot);
-      memoryRequester.acquirePermit(
+      RequestScope waitScope = scope.openChild(this::releaseUnusedPermit);
+      bufferRequester.acquirePermit(
           group,
-          RESERVED_RESPONSE_BYTES,
+          sizeBytes,
           waitScope,
-          permit -> {
-            startTask(permit);
+          acquired -> {
+            startTask(acquired);
             waitScope.close();
           });
     }
@@ -103,13 +116,13 @@ final class ReadScheduler {
       task.start(
           () -> {
             reservation.release();
-            slot.release();
+            permit.release();
           });
     }
 
-    private void releaseUnusedSlot() {
+    private void releaseUnusedPermit() {
       if (!isStarted) {
-        slot.release();
+        permit.release();
       }
     }
   }

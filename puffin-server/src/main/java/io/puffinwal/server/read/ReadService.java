@@ -21,17 +21,17 @@ import io.puffinwal.server.session.Dispatcher;
 import io.puffinwal.server.session.InvalidRequestException;
 import io.puffinwal.server.session.Session;
 import io.puffinwal.storage.LogStore;
-import java.time.Duration;
+import io.puffinwal.storage.ReadCost;
 import java.util.function.Consumer;
 
 /** Serves the records that this node stores, as a voter or as a former member. */
 public final class ReadService {
-  /** A caller cancels a read at its own timeout. This one covers a caller that has stopped. */
-  private static final Duration READ_TIMEOUT = Duration.ofSeconds(60);
+  /** Added to a response's estimated size, with an eighth of it, so that most reads stay whole. */
+  private static final int SIZE_MARGIN_BYTES = 4 << 10;
 
   private static final Failure READ_EXPIRED =
       Failure.ofUnavailable(
-          "The read expired in the node's queue: timeoutSeconds=" + READ_TIMEOUT.toSeconds());
+          "The read expired in the node's queue: timeoutSeconds=" + Read.TIMEOUT.toSeconds());
 
   private final ReplicaTable table;
   private final LogStore store;
@@ -58,11 +58,11 @@ public final class ReadService {
     }
     RequestScope scope = session.openRequest(requestId);
     if (scope != null) {
-      scope.setDeadline(loop, READ_TIMEOUT, () -> session.respond(requestId, READ_EXPIRED));
+      scope.setDeadline(loop, Read.TIMEOUT, () -> session.respond(requestId, READ_EXPIRED));
       submitRead(
           session,
           read,
-          selectGroup(session),
+          selectGroup(session, read),
           scope,
           response -> {
             scope.close();
@@ -71,11 +71,14 @@ public final class ReadService {
     }
   }
 
-  private static SchedulingGroup selectGroup(Session session) {
+  private static SchedulingGroup selectGroup(Session session, Read read) {
     if (session.getTrafficClass() != TrafficClass.BULK) {
       return SchedulingGroup.RECOVERY;
     }
-    return session.isPeer() ? SchedulingGroup.MAINTENANCE : SchedulingGroup.BULK;
+    if (session.isPeer()) {
+      return SchedulingGroup.MAINTENANCE;
+    }
+    return read.isTailing() ? SchedulingGroup.TAIL : SchedulingGroup.BULK;
   }
 
   /**
@@ -88,14 +91,18 @@ public final class ReadService {
       SchedulingGroup group,
       RequestScope scope,
       Consumer<Records> callback) {
+    ReadCost cost = estimateCost(read);
     scheduler.submitRead(
         session,
         group,
+        cost,
         scope,
         onComplete ->
             executeRead(
                 read,
-                ReadScheduler.getPriority(group),
+                cost,
+                group,
+                scope,
                 response -> {
                   if (!scope.isClosed()) {
                     recordResponse(response);
@@ -113,7 +120,33 @@ public final class ReadService {
     }
   }
 
-  private void executeRead(Read read, LogStore.ReadPriority priority, Consumer<Records> callback) {
+  private static int getMaxBytes(Read read) {
+    return Math.min(read.maxBytes(), Limits.MAX_READ_BYTES);
+  }
+
+  private ReadCost estimateCost(Read read) {
+    Replica replica = table.findReplica(read.id());
+    if (replica == null) {
+      return new ReadCost(SIZE_MARGIN_BYTES, 0);
+    }
+    ReadCost cost =
+        store.estimateRead(
+            replica.getLog(),
+            read.startIndexInclusive(),
+            read.endIndexExclusive(),
+            getMaxBytes(read));
+    return new ReadCost(
+        cost.responseBytes() + cost.responseBytes() / 8 + SIZE_MARGIN_BYTES,
+        cost.diskRequestCount());
+  }
+
+  /** Only the first record of the response can exceed the bytes that {@code cost} has reserved. */
+  private void executeRead(
+      Read read,
+      ReadCost cost,
+      SchedulingGroup group,
+      RequestScope scope,
+      Consumer<Records> callback) {
     Replica replica = table.findReplica(read.id());
     if (replica == null) {
       callback.accept(explainAbsence(read));
@@ -123,8 +156,9 @@ public final class ReadService {
         replica.getLog(),
         read.startIndexInclusive(),
         read.endIndexExclusive(),
-        Math.min(read.maxBytes(), Limits.MAX_READ_BYTES),
-        priority,
+        Math.min(getMaxBytes(read), cost.responseBytes()),
+        group,
+        scope,
         records ->
             callback.accept(
                 records.count() > 0 ? new Records(Result.OK, records) : explainAbsence(read)));

@@ -6,12 +6,13 @@ import java.time.Duration;
  * The pace of background repair.
  *
  * @param scanInterval a difference between voters is repaired after about one interval
- * @param bytesPerSecond the greatest rate at which a node copies missing records
+ * @param bytesPerSecond the greatest rate at which a node copies missing records; unlimited by
+ *     default
  * @param historyGracePeriod how long a substitute leaves history on its predecessor, which may
  *     return
  */
 public record RepairSettings(
     Duration scanInterval, long bytesPerSecond, Duration historyGracePeriod) {
   public static final RepairSettings DEFAULT =
-      new RepairSettings(Duration.ofSeconds(1), 64L << 20, Duration.ofSeconds(10));
+      new RepairSettings(Duration.ofSeconds(1), Long.MAX_VALUE, Duration.ofSeconds(10));
 }

@@ -7,9 +7,11 @@ import io.puffinwal.client.TruncatedException;
 import io.puffinwal.protocol.message.MessageType;
 import io.puffinwal.protocol.message.Read;
 import io.puffinwal.protocol.message.Records;
+import io.puffinwal.simulation.cluster.SimulatedNode;
 import io.puffinwal.simulation.workload.RecordStream;
 import io.puffinwal.simulation.workload.SimulatedClient;
 import io.puffinwal.simulation.workload.SimulatedWriter;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.RepeatedTest;
@@ -105,6 +107,31 @@ class ReadLoadScenarioTest extends Scenario {
 
     waitForValue(owner.deleteLog());
     assertThat(replayAsOwner(owner, 3).getFailure()).isInstanceOf(LogNotFoundException.class);
+  }
+
+  @RepeatedTest(1)
+  void wipedNodeCopiesOneLargeLogWithParallelReads() {
+    startCluster(createLargeSettings(1));
+    SimulatedWriter writer = openWriter();
+    int recordCount = 400;
+    for (int count = 0; count < recordCount; count++) {
+      writer.appendRecord(100_000);
+      waitUntil(() -> writer.getPendingCount() < 8);
+    }
+    runMillis(3000);
+    SimulatedNode node = getVoter(ZONE_B);
+
+    node.crash();
+    node.wipeDisk();
+    node.start();
+    waitUntil(() -> node.isReady() && node.getGauges().repair().repairedBytes() > 0);
+
+    // 40 MB at 400 MB/s.
+    assertThat(
+            measureDuration(
+                () -> waitUntil(() -> node.getGauges().repair().missingRecordCount() == 0)))
+        .isLessThan(Duration.ofMillis(100));
+    assertThat(node.getGauges().repair().repairedRecordCount()).isEqualTo(recordCount);
   }
 
   private RecordStream replayAsOwner(SimulatedWriter owner, long startSequence) {
