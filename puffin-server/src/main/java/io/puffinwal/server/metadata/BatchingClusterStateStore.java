@@ -7,6 +7,7 @@ import io.puffinwal.runtime.EventLoop;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
@@ -66,6 +67,8 @@ public final class BatchingClusterStateStore implements ClusterStateStore {
   private long writerId;
   private long lastVerificationNanos;
   private @Nullable MetadataRefusal refusal;
+  private @Nullable StoredStateDelta watchedDelta;
+  private boolean isReadingAfterDelta;
   private boolean hasReadFailed;
   private boolean isStopped;
 
@@ -101,7 +104,7 @@ public final class BatchingClusterStateStore implements ClusterStateStore {
       Consumer<Throwable> onFatalError) {
     var publisher = new DurableStatePublisher(stateWriter, initial);
     var store = new BatchingClusterStateStore(loop, metadataStore, nodeId, publisher, onFatalError);
-    metadataStore.watch(StoredClusterState.KEY, store::handleWatchedValue);
+    metadataStore.watch(StoredStateDelta.KEY, store::handleWatchedValue);
     store.scheduleVerification();
     return store;
   }
@@ -241,8 +244,18 @@ public final class BatchingClusterStateStore implements ClusterStateStore {
             writerId = loop.getRandom().nextLong();
             unresolvedVersion = base.state().version();
           }
-          writeBackoff.scheduleRetry(loop, this::readAndWriteUpdates);
+          writeBackoff.scheduleRetry(loop, () -> retryWrite(base, result));
         });
+  }
+
+  /** After a conflict the watch has usually delivered the competing write, which saves a read. */
+  private void retryWrite(StoredClusterState failedBase, MetadataStore.WriteResult result) {
+    if (result == MetadataStore.WriteResult.CONFLICT
+        && getLatest().keyVersion() > failedBase.keyVersion()) {
+      writeUpdates(0);
+    } else {
+      readAndWriteUpdates();
+    }
   }
 
   private void readAndWriteUpdates() {
@@ -318,16 +331,31 @@ public final class BatchingClusterStateStore implements ClusterStateStore {
     return getLatest().includesState(stored);
   }
 
-  /** A watch may lag, so only a read can show that the metadata store was rolled back. */
   private void handleWatchedValue(MetadataStore.VersionedValue value) {
-    if (isStopped || value.version() == getLatest().keyVersion()) {
+    if (!isStopped && value.value().length > 0) {
+      watchedDelta = new StoredStateDelta(value.value());
+      applyDelta(watchedDelta);
+    }
+  }
+
+  /** A watch may lag, so only a read can show that the metadata store was rolled back. */
+  private void applyDelta(StoredStateDelta delta) {
+    if (delta.getKeyVersion() == getLatest().keyVersion()) {
       return;
     }
-    StoredClusterState stored = StoredClusterState.decode(value);
-    if (stored.isAcceptableAfter(getLatest())) {
+    StoredClusterState stored = delta.applyTo(getLatest());
+    if (stored != null) {
       acceptState(stored);
-    } else {
-      requestVerification();
+    } else if (!isReadingAfterDelta) {
+      isReadingAfterDelta = true;
+      requestRead(
+          () -> {
+            isReadingAfterDelta = false;
+            StoredStateDelta laterDelta = Objects.requireNonNull(watchedDelta);
+            if (laterDelta != delta && laterDelta.getKeyVersion() > getLatest().keyVersion()) {
+              applyDelta(laterDelta);
+            }
+          });
     }
   }
 

@@ -9,6 +9,7 @@ import io.puffinwal.protocol.message.ClusterDelta;
 import io.puffinwal.protocol.message.ClusterStateResponse;
 import io.puffinwal.protocol.message.Message;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * For each node and partition of one cluster state, the number of versions since it last changed,
@@ -52,7 +53,7 @@ public final class ChangeAges {
     if (!state.nodes().keySet().equals(next.nodes().keySet())) {
       return new ChangeAges(next);
     }
-    var ages = new ChangeAges(next, incrementAge(nodeSetAge));
+    var ages = new ChangeAges(next, addToAge(nodeSetAge, 1));
     List<NodeInfo> nodes = List.copyOf(state.nodes().values());
     advanceAges(nodes, List.copyOf(next.nodes().values()), nodeAges, ages.nodeAges);
     advanceAges(state.partitions(), next.partitions(), partitionAges, ages.partitionAges);
@@ -65,26 +66,65 @@ public final class ChangeAges {
     if (versionLag > nodeSetAge) {
       return new ClusterStateResponse(state);
     }
-    byte[] changes =
-        Wire.encode(
-            out ->
-                ClusterStateCodec.encodeChanges(
-                    state,
-                    nodeIndex -> nodeAges[nodeIndex] < versionLag,
-                    partition -> partitionAges[partition] < versionLag,
-                    out));
-    return new ClusterDelta(baseVersion, state.version(), changes);
+    return new ClusterDelta(
+        baseVersion, state.version(), Wire.encode(out -> encodeChanges(state, versionLag, out)));
+  }
+
+  int getNodeSetAge() {
+    return nodeSetAge;
+  }
+
+  /** Writes the parts of {@code state} that its last {@code versionCount} versions have changed. */
+  void encodeChanges(ClusterState state, long versionCount, ByteBuf out) {
+    ClusterStateCodec.encodeChanges(
+        state,
+        nodeIndex -> nodeAges[nodeIndex] < versionCount,
+        partition -> partitionAges[partition] < versionCount,
+        out);
+  }
+
+  /** Writes a list of (index, age) for the nodes, and one for the partitions. */
+  void encodeAgesBelow(int ageLimit, ByteBuf out) {
+    for (byte[] ages : List.of(nodeAges, partitionAges)) {
+      Wire.writeList(
+          out,
+          IntStream.range(0, ages.length).filter(index -> ages[index] < ageLimit).boxed().toList(),
+          (index, buffer) -> {
+            Wire.writeVarLong(buffer, index);
+            buffer.writeByte(ages[index]);
+          });
+    }
+  }
+
+  /**
+   * Returns the ages of {@code next}, which is {@code versionLag} versions later, given the output
+   * of its {@link #encodeAgesBelow} for a limit of at least that.
+   */
+  ChangeAges applyRecentAges(ClusterState next, int versionLag, ByteBuf in) {
+    var ages = new ChangeAges(next, addToAge(nodeSetAge, versionLag));
+    applyRecentAges(nodeAges, ages.nodeAges, versionLag, in);
+    applyRecentAges(partitionAges, ages.partitionAges, versionLag, in);
+    return ages;
+  }
+
+  private static void applyRecentAges(byte[] ages, byte[] nextAges, int versionLag, ByteBuf in) {
+    for (int index = 0; index < ages.length; index++) {
+      nextAges[index] = addToAge(ages[index], versionLag);
+    }
+    for (int count = Wire.readVarInt(in); count > 0; count--) {
+      nextAges[Wire.readVarInt(in)] = in.readByte();
+    }
   }
 
   private static <T> void advanceAges(
       List<T> values, List<T> nextValues, byte[] ages, byte[] nextAges) {
     for (int index = 0; index < ages.length; index++) {
       boolean isUnchanged = values.get(index).equals(nextValues.get(index));
-      nextAges[index] = isUnchanged ? incrementAge(ages[index]) : 0;
+      nextAges[index] = isUnchanged ? addToAge(ages[index], 1) : 0;
     }
   }
 
-  private static byte incrementAge(byte age) {
-    return (byte) Math.min(age + 1, MAX_AGE);
+  private static byte addToAge(byte age, int versionCount) {
+    return (byte) Math.min(age + versionCount, MAX_AGE);
   }
 }

@@ -52,6 +52,26 @@ public record Lineage(long horizonVersion, List<Write> writes) {
     return new Lineage(newHorizonVersion, newWrites);
   }
 
+  /** Returns the horizon, and only the writes of {@code firstVersion} and later. */
+  Lineage selectWritesFrom(long firstVersion) {
+    return new Lineage(
+        horizonVersion, writes.stream().filter(write -> write.version >= firstVersion).toList());
+  }
+
+  /**
+   * Returns the lineage of a descendant, of which {@code recent} has all writes after this one's.
+   */
+  Lineage addRecentWrites(Lineage recent) {
+    List<Write> newWrites = new ArrayList<>(writes);
+    for (Write write : recent.writes) {
+      newWrites.removeIf(
+          earlier ->
+              earlier.writerId == write.writerId || earlier.version <= recent.horizonVersion);
+    }
+    newWrites.addAll(recent.writes);
+    return new Lineage(recent.horizonVersion, newWrites);
+  }
+
   /** Returns the write that created the state. */
   public Write getLastWrite() {
     return writes.isEmpty() ? new Write(0, 0) : writes.getLast();

@@ -49,6 +49,18 @@ public interface MetadataStore {
   void compareAndSet(String key, int expectedVersion, byte[] value, Consumer<WriteResult> callback);
 
   /**
+   * Like {@link #compareAndSet}, and sets {@code secondKey}, whatever its version, atomically with
+   * it. An absent {@code secondKey} may be created with an empty value even if the write fails.
+   */
+  void compareAndSetBoth(
+      String key,
+      int expectedVersion,
+      byte[] value,
+      String secondKey,
+      byte[] secondValue,
+      Consumer<WriteResult> callback);
+
+  /**
    * Passes new values of {@code key} to {@code listener}. It may skip values, and may deliver an
    * older one after a reconnect or a restore, but delivers the latest one whenever the store is
    * reachable.

@@ -147,6 +147,12 @@ public record StoredClusterState(
 
   /** Writes this state if the metadata store holds its predecessor. */
   public void write(MetadataStore metadataStore, Consumer<MetadataStore.WriteResult> callback) {
-    metadataStore.compareAndSet(KEY, keyVersion - 1, encodeValue(), callback);
+    metadataStore.compareAndSetBoth(
+        KEY,
+        keyVersion - 1,
+        encodeValue(),
+        StoredStateDelta.KEY,
+        StoredStateDelta.encodeValue(this),
+        callback);
   }
 }

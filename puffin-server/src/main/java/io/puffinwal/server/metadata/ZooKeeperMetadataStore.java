@@ -23,6 +23,7 @@ import org.apache.curator.framework.state.ConnectionState;
 import org.apache.curator.retry.RetryForever;
 import org.apache.zookeeper.CreateMode;
 import org.apache.zookeeper.KeeperException.Code;
+import org.apache.zookeeper.Op;
 import org.apache.zookeeper.ZooKeeper;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -66,6 +67,10 @@ public final class ZooKeeperMetadataStore implements MetadataStore, AutoCloseabl
           Thread.ofPlatform().name("zookeeper-tls-reload").daemon().factory());
 
   private volatile @Nullable EnsembleMonitor monitor;
+
+  /** The second key of the last transaction, unless that may have found it absent. */
+  private volatile @Nullable String existingSecondKey;
+
   private volatile boolean isAclApplied;
   private volatile boolean isAccessDenied;
   private volatile boolean isUnprotected;
@@ -214,6 +219,44 @@ public final class ZooKeeperMetadataStore implements MetadataStore, AutoCloseabl
                 (code, path, context, stat) -> result.complete(toWriteResult(code, path)),
                 null);
           }
+        });
+  }
+
+  @Override
+  public void compareAndSetBoth(
+      String key,
+      int expectedVersion,
+      byte[] value,
+      String secondKey,
+      byte[] secondValue,
+      Consumer<WriteResult> callback) {
+    CompletableFuture<WriteResult> result = new CompletableFuture<>();
+    Op write =
+        expectedVersion == ABSENT_VERSION
+            ? Op.create(getPath(key), value, access.getAcl(), CreateMode.PERSISTENT)
+            : Op.setData(getPath(key), value, expectedVersion);
+    submitRequest(
+        result,
+        WriteResult.UNKNOWN,
+        callback,
+        zooKeeper -> {
+          // A transaction cannot create a znode only if it is absent.
+          if (expectedVersion == ABSENT_VERSION) {
+            createZnode(zooKeeper, ROOT_PATH, EMPTY_VALUE, new CompletableFuture<>());
+          }
+          if (!secondKey.equals(existingSecondKey)) {
+            createZnode(zooKeeper, getPath(secondKey), EMPTY_VALUE, new CompletableFuture<>());
+          }
+          zooKeeper.multi(
+              List.of(write, Op.setData(getPath(secondKey), secondValue, ANY_VERSION)),
+              (code, path, context, results) -> {
+                existingSecondKey =
+                    Code.get(code) == Code.OK || Code.get(code) == Code.BADVERSION
+                        ? secondKey
+                        : null;
+                result.complete(toWriteResult(code, getPath(key)));
+              },
+              null);
         });
   }
 

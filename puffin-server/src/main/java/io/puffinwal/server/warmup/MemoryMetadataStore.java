@@ -39,6 +39,21 @@ final class MemoryMetadataStore implements MetadataStore {
   }
 
   @Override
+  public void compareAndSetBoth(
+      String key,
+      int expectedVersion,
+      byte[] value,
+      String secondKey,
+      byte[] secondValue,
+      Consumer<WriteResult> callback) {
+    if (values.getOrDefault(key, ABSENT).version() == expectedVersion) {
+      compareAndSet(
+          secondKey, values.getOrDefault(secondKey, ABSENT).version(), secondValue, _ -> {});
+    }
+    compareAndSet(key, expectedVersion, value, callback);
+  }
+
+  @Override
   public void watch(String key, Consumer<VersionedValue> listener) {
     listenersByKey.computeIfAbsent(key, _ -> new ArrayList<>()).add(listener);
     if (values.containsKey(key)) {

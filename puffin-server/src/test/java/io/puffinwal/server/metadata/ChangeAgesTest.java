@@ -98,6 +98,70 @@ class ChangeAgesTest {
         .hasMessageContaining("stateVersion=0 baseVersion=1");
   }
 
+  @Test
+  void storedDeltaReproducesTheValueFromEachRecentAncestorOnly() {
+    var random = new Random(1);
+    List<StoredClusterState> history = new ArrayList<>();
+    for (int count = 0; count < 1000; count++) {
+      // Writers repeat, and there are enough of them for the lineage's horizon to advance.
+      long writerId = random.nextBoolean() ? random.nextInt(3) : random.nextLong();
+      stored = stored.createSuccessor(changeRandomValue(random), writerId);
+      StoredStateDelta delta = createStoredDelta(stored);
+
+      for (StoredClusterState base : history.subList(Math.max(0, count - 10), count)) {
+        if (stored.keyVersion() - base.keyVersion() <= StoredStateDelta.MAX_VERSION_COUNT) {
+          assertThat(delta.applyTo(base).encodeValue()).isEqualTo(stored.encodeValue());
+          assertThat(delta.applyTo(base).keyVersion()).isEqualTo(stored.keyVersion());
+        } else {
+          assertThat(delta.applyTo(base)).isNull();
+        }
+        assertThat(createStoredDelta(base).applyTo(stored)).isNull();
+      }
+      history.add(stored);
+    }
+    assertThat(stored.lineage().horizonVersion()).isPositive();
+  }
+
+  @Test
+  void storedDeltaDoesNotApplyToFork() {
+    stored = stored.createSuccessor(stored.state(), 1);
+    StoredClusterState fork = stored.createSuccessor(stored.state().withController("a1"), 1);
+    StoredClusterState later =
+        stored.createSuccessor(stored.state(), 2).createSuccessor(stored.state(), 2);
+
+    assertThat(createStoredDelta(later).applyTo(stored)).isNotNull();
+    assertThat(createStoredDelta(later).applyTo(fork)).isNull();
+  }
+
+  @Test
+  void storedDeltaDoesNotCarryFlaggedOrRebuiltStateOrNewNode() {
+    stored = stored.createSuccessor(stored.state(), 1);
+    StoredClusterState next = stored.createSuccessor(stored.state(), 1);
+
+    assertThat(
+            List.of(
+                next.flagRollback(StoredClusterState.Rollback.OUTDATED),
+                StoredClusterState.createRebuilt(next.state(), 1, stored.keyVersion()),
+                stored.createSuccessor(
+                    ClusterStates.createRegistration("a9").addTo(stored.state()), 1)))
+        .allSatisfy(value -> assertThat(createStoredDelta(value).applyTo(stored)).isNull());
+  }
+
+  @Test
+  void storedDeltaOmitsChangesBeyondItsSizeLimit() {
+    ClusterState state = ClusterStates.createInitial(3, 4, 4096);
+    stored = StoredClusterState.createFirst(state).createSuccessor(state, 1);
+    StoredClusterState next =
+        stored.createSuccessor(ClusterStates.completeJoins(state, _ -> true), 1);
+
+    assertThat(StoredStateDelta.encodeValue(next)).hasSizeLessThan(StoredStateDelta.MAX_SIZE_BYTES);
+    assertThat(createStoredDelta(next).applyTo(stored)).isNull();
+  }
+
+  private static StoredStateDelta createStoredDelta(StoredClusterState value) {
+    return new StoredStateDelta(StoredStateDelta.encodeValue(value));
+  }
+
   /** Conditions have few values, so they often change back. */
   private ClusterState changeRandomValue(Random random) {
     ClusterState state = stored.state();

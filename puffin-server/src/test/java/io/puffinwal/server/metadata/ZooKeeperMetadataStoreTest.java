@@ -68,6 +68,29 @@ class ZooKeeperMetadataStoreTest {
   }
 
   @Test
+  void setsSecondKeyOnlyTogetherWithTheFirst() throws Exception {
+    try (var store = openStore(server.getConnectString())) {
+      readValue(store);
+      assertThat(writeBoth(store, "first", -1, KEY, 1)).isEqualTo(WriteResult.SUCCESS);
+      assertThat(writeBoth(store, "first", -1, KEY, 2)).isEqualTo(WriteResult.CONFLICT);
+      assertThat(readValue(store).value()).containsExactly(1);
+      assertThat(writeBoth(store, "first", 0, KEY, 3)).isEqualTo(WriteResult.SUCCESS);
+      assertThat(writeBoth(store, "first", 0, KEY, 4)).isEqualTo(WriteResult.CONFLICT);
+      assertThat(readValue(store).value()).containsExactly(3);
+    }
+  }
+
+  @Test
+  void addsSecondKeyToKeyThatWasWrittenWithoutIt() throws Exception {
+    try (var store = openStore(server.getConnectString())) {
+      readValue(store);
+      startWrite(store, -1, 1).get();
+
+      assertThat(writeBoth(store, KEY, 0, "second", 2)).isEqualTo(WriteResult.SUCCESS);
+    }
+  }
+
+  @Test
   void reportsUnknownForAppliedWriteWhoseResponseIsLost() throws Exception {
     try (var proxy = new ResponseDroppingProxy(server.getPort());
         var store = openStore(proxy.getConnectString());
@@ -242,6 +265,14 @@ class ZooKeeperMetadataStoreTest {
     CompletableFuture<WriteResult> result = new CompletableFuture<>();
     store.compareAndSet(KEY, expectedVersion, new byte[] {(byte) value}, result::complete);
     return result;
+  }
+
+  private static WriteResult writeBoth(
+      MetadataStore store, String key, int expectedVersion, String secondKey, int value) {
+    CompletableFuture<WriteResult> result = new CompletableFuture<>();
+    byte[] bytes = {(byte) value};
+    store.compareAndSetBoth(key, expectedVersion, bytes, secondKey, bytes, result::complete);
+    return result.join();
   }
 
   private static VersionedValue attemptRead(MetadataStore store) throws Exception {

@@ -76,7 +76,7 @@ public final class SimulatedCluster {
     for (int index = 0; index < settings.zoneCount() * settings.nodesPerZone(); index++) {
       createNode(index / settings.nodesPerZone());
     }
-    writeState(
+    metadata.putState(
         StoredClusterState.createFirst(
             InitialClusterState.create(
                 CLUSTER_ID,
@@ -267,7 +267,7 @@ public final class SimulatedCluster {
     StoredClusterState stored =
         StoredClusterState.decode(metadata.getValue(StoredClusterState.KEY));
     if (!changed.equals(getState()) && stored.rollback() == StoredClusterState.Rollback.NONE) {
-      writeState(stored.createSuccessor(changed));
+      metadata.putState(stored.createSuccessor(changed));
     }
   }
 
@@ -312,9 +312,5 @@ public final class SimulatedCluster {
   private String createAddress() {
     addresses.add("host" + addresses.size() + ":7400");
     return addresses.getLast();
-  }
-
-  private void writeState(StoredClusterState state) {
-    metadata.putValue(StoredClusterState.KEY, state.encodeValue());
   }
 }

@@ -3,6 +3,8 @@ package io.puffinwal.simulation.runtime;
 import io.puffinwal.server.metadata.MetadataStore;
 import io.puffinwal.server.metadata.MetadataStore.VersionedValue;
 import io.puffinwal.server.metadata.MetadataStore.WriteResult;
+import io.puffinwal.server.metadata.StoredClusterState;
+import io.puffinwal.server.metadata.StoredStateDelta;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -10,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -131,6 +134,12 @@ public final class SimulatedMetadataService {
     }
   }
 
+  /** Like {@link #putValue}, for the cluster state and its delta. */
+  public void putState(StoredClusterState state) {
+    putValue(StoredClusterState.KEY, state.encodeValue());
+    putValue(StoredStateDelta.KEY, StoredStateDelta.encodeValue(state));
+  }
+
   /** Returns a backup of all keys. */
   public Map<String, VersionedValue> copyValues() {
     return Map.copyOf(valueByKey);
@@ -204,13 +213,38 @@ public final class SimulatedMetadataService {
     @Override
     public void compareAndSet(
         String key, int expectedVersion, byte[] value, Consumer<WriteResult> callback) {
+      submitWrite(key, () -> applyWrite(key, expectedVersion, value), callback);
+    }
+
+    @Override
+    public void compareAndSetBoth(
+        String key,
+        int expectedVersion,
+        byte[] value,
+        String secondKey,
+        byte[] secondValue,
+        Consumer<WriteResult> callback) {
+      BooleanSupplier write =
+          () -> {
+            boolean isApplied = applyWrite(key, expectedVersion, value);
+            if (isApplied) {
+              putValue(secondKey, secondValue);
+            }
+            return isApplied;
+          };
+      submitWrite(key, write, callback);
+    }
+
+    private void submitWrite(String key, BooleanSupplier write, Consumer<WriteResult> callback) {
       attemptCountByKey.merge(key, 1L, Long::sum);
       if (ignoredProcesses.contains(process)) {
         return;
       }
       Consumer<Runnable> interceptor = writeInterceptors.remove(process);
       if (interceptor != null) {
-        interceptor.accept(() -> applyWrite(key, expectedVersion, value));
+        interceptor.accept(() -> {
+var _ = write.getAsBoolean();
+});
         process.deliverAfter(drawLatencyNanos(), () -> callback.accept(WriteResult.UNKNOWN));
         return;
       }
@@ -224,9 +258,7 @@ public final class SimulatedMetadataService {
               random.drawNanos(0.2, 3000),
               () ->
                   ambiguousWriteCount +=
-                      restoreCount == initialRestoreCount && applyWrite(key, expectedVersion, value)
-                          ? 1
-                          : 0);
+                      restoreCount == initialRestoreCount && write.getAsBoolean() ? 1 : 0);
         }
         return;
       }
@@ -236,7 +268,7 @@ public final class SimulatedMetadataService {
             WriteResult result =
                 restoreCount != initialRestoreCount
                     ? WriteResult.UNKNOWN
-                    : getReply(applyWrite(key, expectedVersion, value));
+                    : getReply(write.getAsBoolean());
             process.deliverAfter(drawLatencyNanos(), () -> callback.accept(result));
           });
     }

@@ -111,6 +111,8 @@ class ControllerTest {
   @Test
   void keepsSlowVoterWhileOtherZoneIsMuchSlower() {
     ZONE_B.forEach(nodeId -> cluster.setSyncLatency(nodeId, Duration.ofSeconds(2)));
+    // The latency of an fsync is known only once it has elapsed.
+    runSeconds(3);
     cluster.setSyncLatency("a1", Duration.ofMillis(200));
     runSeconds(20);
 

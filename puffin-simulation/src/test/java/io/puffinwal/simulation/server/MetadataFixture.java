@@ -27,7 +27,8 @@ abstract class MetadataFixture {
         Stream.of("a", "b", "c")
             .map(zone -> new NodeRegistration(zone + "0", zone, zone + "0:1"))
             .toList();
-    putState(StoredClusterState.createFirst(InitialClusterState.create(CLUSTER_ID, nodes, 4)));
+    metadata.putState(
+        StoredClusterState.createFirst(InitialClusterState.create(CLUSTER_ID, nodes, 4)));
   }
 
   final SimulatedProcess createProcess() {
@@ -44,14 +45,10 @@ abstract class MetadataFixture {
 
   /** Changes the state as another process would. */
   void changeState(UnaryOperator<ClusterState> change) {
-    putState(getStoredState().createSuccessor(change.apply(getState())));
+    metadata.putState(getStoredState().createSuccessor(change.apply(getState())));
   }
 
   void runUntilIdle() {
     scheduler.runFor(Duration.ofSeconds(2));
-  }
-
-  private void putState(StoredClusterState state) {
-    metadata.putValue(StoredClusterState.KEY, state.encodeValue());
   }
 }
