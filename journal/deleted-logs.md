@@ -38,6 +38,9 @@ Two observations made the last option small.
    them. A joiner whose disk is not trusted stores the sources' states over its pages and only then drops those.
 4. **Repair loses nothing.** Each state in the page was committed before the repair began. Sources that are sufficient with this zone counted as lost,
    all at this node's generation, intersect the quorum that committed it or the joins since. The node's own later promises are in memory, and stay.
+   *The first version was wrong here:* it counted the zone as lost after a read error too. Seed 3011399 then replaced an intact page by the older states of a
+   stale zone and a rolled-back one. After a read error the sources must be sufficient as they are, which takes a continuous source in each of this
+   zone's quorums. Otherwise the repair, and the joins that need the page, wait until it is readable or the disk is replaced, as they do for an unreadable tail.
 
 Peer synchronization sends only replicas in memory. Safety never rested on it. A voter that has missed a deletion sends its
 older state, and the receiver then returns its own to memory and to the exchange.

@@ -86,11 +86,15 @@ final class DeletedLogRepair {
             .filter(source -> source.getResponseGeneration() == membership.generation())
             .toList();
     int readZoneMask = complete.stream().mapToInt(source -> 1 << source.getZoneIndex()).sum();
+    // A read error does not put this disk in the faulty minority. The page may hold the only intact
+    // copy, so each quorum with this zone needs a continuous source.
+    Membership sourceMembership =
+        page.isLost() ? membership.markLost(table.getZoneIndex()) : membership;
     if (page.isCurrent()
         && Objects.equals(page.findPreviousName(), previousName)
         && partition.isJoinSource()
         && partition.getGeneration() == membership.generation()
-        && membership.markLost(table.getZoneIndex()).hasSufficientSources(readZoneMask)) {
+        && sourceMembership.hasSufficientSources(readZoneMask)) {
       complete.stream()
           .flatMap(source -> source.getStates().keySet().stream())
           .filter(page::coversId)

@@ -66,6 +66,12 @@ public final class DeletedLogTable {
       return getPages(getPartition()).get(getLastName()) == this;
     }
 
+    /** Returns true if the content is destroyed. After a read error it may still be intact. */
+    public boolean isLost() {
+      return log.findStoredIndex(0) != getRecordIndex()
+          && log.findUnreadableIndex(0) == Long.MAX_VALUE;
+    }
+
     public boolean coversId(QuorumLogId id) {
       return findPage(id) == this;
     }

@@ -4,6 +4,7 @@ import io.puffinwal.protocol.cluster.NodeInfo;
 import io.puffinwal.protocol.message.ChangeNode;
 import io.puffinwal.protocol.message.TrustDisks;
 import io.puffinwal.server.admin.AdminClient;
+import io.puffinwal.server.replica.DeletedLogPage;
 import io.puffinwal.simulation.oracle.RarePath;
 import io.puffinwal.simulation.runtime.Host;
 import io.puffinwal.simulation.runtime.SimulatedProcess;
@@ -113,8 +114,8 @@ public final class Operator {
 
   /**
    * No node can tell a bad sector from a transient read error, so a join waits for an unreadable
-   * tail that may be committed. Replaces a disk that has caused such a wait in two successive
-   * calls.
+   * tail that may be committed, or page of deleted logs. Replaces a disk that has caused such a
+   * wait in two successive calls.
    */
   private void replaceBlockingDisks() {
     List<SimulatedNode> blockingNodes =
@@ -132,7 +133,9 @@ public final class Operator {
   }
 
   private boolean mayBlockJoin(StoredLog log) {
-    return log.findUnreadableIndex(log.getState().commit().end()) < log.getState().position().end()
+    long firstRequiredIndex =
+        DeletedLogPage.isPageId(log.getId()) ? 0 : log.getState().commit().end();
+    return log.findUnreadableIndex(firstRequiredIndex) < log.getState().position().end()
         && cluster.getState().getMembership(log.getId().partition()).countVoters()
             < cluster.getSettings().zoneCount();
   }

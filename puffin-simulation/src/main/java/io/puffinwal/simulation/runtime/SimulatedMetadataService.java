@@ -242,9 +242,10 @@ public final class SimulatedMetadataService {
       }
       Consumer<Runnable> interceptor = writeInterceptors.remove(process);
       if (interceptor != null) {
-        interceptor.accept(() -> {
-var _ = write.getAsBoolean();
-});
+        interceptor.accept(
+            () -> {
+              var _ = write.getAsBoolean();
+            });
         process.deliverAfter(drawLatencyNanos(), () -> callback.accept(WriteResult.UNKNOWN));
         return;
       }

@@ -12,6 +12,7 @@ import io.puffinwal.simulation.cluster.SimulatedNode;
 import io.puffinwal.simulation.oracle.AppendHistory;
 import io.puffinwal.simulation.oracle.LogHistory;
 import io.puffinwal.simulation.oracle.RarePath;
+import io.puffinwal.simulation.runtime.Host;
 import io.puffinwal.simulation.workload.Operation;
 import io.puffinwal.simulation.workload.SimulatedClient;
 import io.puffinwal.simulation.workload.SimulatedWriter;
@@ -26,6 +27,7 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import org.junit.jupiter.api.RepeatedTest;
 
@@ -137,6 +139,34 @@ class DeletedLogScenarioTest extends Scenario {
   }
 
   @RepeatedTest(SEED_COUNT)
+  void readErrorIsNotRepairedFromAStaleAndARolledBackZone() {
+    startWithDeletedLogs(1);
+    // No disk mark is recorded, so zone C's rollback goes undetected.
+    Runnable endOutage = cluster.getMetadata().addOutage(Host::isStorageNode);
+    Runnable healB = isolateZone(ZONE_B);
+    MemoryDisk.Snapshot snapshot = getVoter(ZONE_C).getDisk().createSnapshot();
+    createAndDeleteLogs(EPOCH + 1);
+    runMillis(5000);
+    SimulatedNode node = getVoter(ZONE_A);
+    Runnable endReadErrors = node.getDiskCondition().beginTransientReadErrors();
+    damagePages(node, (fileName, offset) -> node.getDisk().setUnreadable(fileName, offset, 1));
+    runMillis(10_000);
+    assertThat(countPath(RarePath.DELETED_LOG_PAGE_DAMAGED)).isGreaterThan(5);
+
+    cluster.listClients().forEach(this::killClient);
+    getVoter(ZONE_C).rollBackDisk(snapshot);
+    getVoter(ZONE_B).crash();
+    healB.run();
+    endOutage.run();
+    cluster.listNodes().forEach(SimulatedNode::start);
+    runMillis(10_000);
+    endReadErrors.run();
+    waitUntil(cluster::hasAllVoters);
+
+    assertDeletedLogsAreRemembered();
+  }
+
+  @RepeatedTest(SEED_COUNT)
   void powerLossesDuringEvictionLoseNoState() {
     startWithDeletedLogs(1);
 
@@ -196,8 +226,15 @@ class DeletedLogScenarioTest extends Scenario {
                 .allMatch(node -> node.getGauges().replicaCount() < BATCH_LOG_COUNT));
   }
 
-  /** Flips a bit in every copy of each page, and waits until the scrub has found all of them. */
+  /** Flips a bit in each page, and waits until the scrub has found all of them. */
   private void damagePages(SimulatedNode node) {
+    long initialCount = countPath(RarePath.DELETED_LOG_PAGE_DAMAGED);
+    int pageCount = damagePages(node, (fileName, offset) -> node.flipBit(fileName, offset, 0));
+    waitUntil(() -> countPath(RarePath.DELETED_LOG_PAGE_DAMAGED) >= initialCount + pageCount);
+  }
+
+  /** Damages a byte in every copy of each page, and returns the number of pages. */
+  private int damagePages(SimulatedNode node, BiConsumer<String, Integer> damageByte) {
     List<StoredLog> pages =
         node.getStore().listLogs().stream()
             .filter(stored -> DeletedLogPage.isPageId(stored.getId()))
@@ -218,18 +255,17 @@ class DeletedLogScenarioTest extends Scenario {
     }
     waitUntil(() -> payloads.size() == pages.size());
     assertThat(pages).hasSizeGreaterThan(5);
-    long expectedCount = countPath(RarePath.DELETED_LOG_PAGE_DAMAGED) + pages.size();
     for (String fileName : node.getDisk().listFiles()) {
       String content = new String(node.getDisk().getContent(fileName), StandardCharsets.ISO_8859_1);
       for (String payload : payloads) {
         for (int offset = content.indexOf(payload);
             offset >= 0;
             offset = content.indexOf(payload, offset + 1)) {
-          node.flipBit(fileName, offset + payload.length() - 1, 0);
+          damageByte.accept(fileName, offset + payload.length() - 1);
         }
       }
     }
-    waitUntil(() -> countPath(RarePath.DELETED_LOG_PAGE_DAMAGED) >= expectedCount);
+    return pages.size();
   }
 
   private void assertDeletedLogsAreRemembered() {
