@@ -173,13 +173,15 @@ public interface LogStore {
    */
   boolean isFull();
 
+  /** Returns true if new logs must be refused too, because every checkpoint holds their state. */
+  boolean isReserveExhausted();
+
   /**
-   * Returns true if recovered and relayed records must be refused too. The remaining space is for
-   * state changes and checkpoints, without which nothing could be truncated.
+   * Returns true if recovered and relayed records must be refused: the rest of the volume is for
+   * state changes and checkpoints. The configured capacity never refuses them, because a log whose
+   * tail cannot be recovered cannot be truncated either.
    */
-  default boolean isReserveExhausted() {
-    return false;
-  }
+  boolean isVolumeExhausted();
 
   /** Writes an empty batch, so that the statistics show the latency of an otherwise idle disk. */
   void probeDisk();

@@ -69,7 +69,7 @@ public final class ReplicaService {
             requestId,
             append,
             admission,
-            isLive ? store.isFull() : store.isReserveExhausted());
+            isLive ? store.isFull() : store.isVolumeExhausted());
     if (isLive && replica != null) {
       replica.bindStream(session.getId(), requestId);
     }
@@ -138,7 +138,7 @@ public final class ReplicaService {
         relay.tombstoneGeneration() < table.getTombstoneGeneration()
             ? Result.EXPIRED_ERA
             : table.checkAdmission(relay.append().id(), relay.tombstoneGeneration());
-    respondToAppend(session, requestId, relay.append(), admission, store.isReserveExhausted());
+    respondToAppend(session, requestId, relay.append(), admission, store.isVolumeExhausted());
   }
 
   /** Returns the replica, or null if the append was not admitted or stored nothing. */

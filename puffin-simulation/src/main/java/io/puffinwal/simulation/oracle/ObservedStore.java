@@ -189,6 +189,11 @@ final class ObservedStore implements LogStore {
   }
 
   @Override
+  public boolean isVolumeExhausted() {
+    return store.isVolumeExhausted();
+  }
+
+  @Override
   public void probeDisk() {
     store.probeDisk();
   }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.puffinwal.client.PlacementPolicy;
 import io.puffinwal.protocol.message.Hello;
 import io.puffinwal.protocol.message.Message;
+import io.puffinwal.protocol.message.MessageType;
 import io.puffinwal.runtime.rpc.NodeChannel;
 import io.puffinwal.simulation.cluster.SimulatedNode;
 import io.puffinwal.simulation.oracle.AppendHistory;
@@ -173,6 +174,37 @@ class LoadScenarioTest extends Scenario {
     }
 
     assertThat(storesRecord(spare, first)).isTrue();
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void fullClusterRecoversATailThatIsLargerThanItsReserve() {
+    startCluster(createSettings(1).withStore(StoreSettings.createDefault(256 << 10)));
+    SimulatedWriter writer = openWriter();
+    SimulatedClient fillingClient = startClient();
+    SimulatedWriter fillingWriter =
+        openAll(fillingClient, List.of(cluster.getOracle().getLog("filler"))).getFirst();
+    // Only zone 0 stores the tail, and only zones 1 and 2 are full.
+    Runnable resumeRepair = suspendRepair();
+    var _ = disconnect(writer.getClient(), 1, 2);
+    var _ = disconnect(fillingClient, 0);
+    Runnable resumeRelays = dropMessages(matchType(MessageType.RELAY));
+    for (int count = 0; count < 2; count++) {
+      writer.appendRecord(40_000);
+    }
+    while (!getVoter(1).getStore().isReserveExhausted()) {
+      fillingWriter.appendRecord(110_000);
+      runMillis(100);
+    }
+    killClient(writer.getClient());
+    Runnable reconnectZone = isolateZone(2);
+
+    SimulatedWriter successor = openWriter();
+
+    assertThat(successor.getSettledEndSequence()).isEqualTo(2);
+    List.of(resumeRepair, resumeRelays, reconnectZone).forEach(Runnable::run);
+    waitForValue(successor.truncateLog(2));
+    waitForValue(fillingWriter.truncateLog(2));
+    commitRecords(successor, 10);
   }
 
   @RepeatedTest(SEED_COUNT)

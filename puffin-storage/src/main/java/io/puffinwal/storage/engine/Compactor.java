@@ -215,7 +215,8 @@ final class Compactor {
     long startOffset = fileNumbers[0] * fileBytes;
     long endOffset = (fileNumbers[fileNumbers.length - 1] + 1) * fileBytes;
     List<IndexedLog> logs = context.table().listLogs();
-    LongSupplier maxUsedBytes = policy::getPassLimitBytes;
+    long usedBytes = context.streams().getUsedBytes();
+    LongSupplier maxUsedBytes = () -> policy.getPassLimitBytes(usedBytes);
     if (victims.stream() == StreamId.JOURNAL
         && SequentialRelocation.isDense(
             endOffset - startOffset, checkpoint.journal().estimateChunkCount(victims))) {

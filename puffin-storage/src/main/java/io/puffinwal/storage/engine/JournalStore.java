@@ -330,6 +330,11 @@ public final class JournalStore implements LogStore, AutoCloseable {
   }
 
   @Override
+  public boolean isVolumeExhausted() {
+    return streams.getUsedBytes() >= policy.getVolumeLimitBytes();
+  }
+
+  @Override
   public void probeDisk() {
     journal.openBatch();
   }

@@ -57,9 +57,11 @@ final class SpacePolicy {
 
   /** Returns the configured capacity, or what the file system can hold now if that is less. */
   long getCapacityBytes() {
-    return Math.min(
-        settings.capacityBytes(),
-        pool.isCreationSuspended() ? fixedBytes + pool.getAllocatedBytes() : volumeBytes);
+    return Math.min(settings.capacityBytes(), getVolumeBytes());
+  }
+
+  private long getVolumeBytes() {
+    return pool.isCreationSuspended() ? fixedBytes + pool.getAllocatedBytes() : volumeBytes;
   }
 
   long getMaxDataFileBytes() {
@@ -102,10 +104,18 @@ final class SpacePolicy {
   }
 
   /**
-   * Returns the used space that no pass exceeds. It leaves room for the checkpoint after the pass.
+   * Returns the limit of a pass that starts at {@code usedBytes}. It leaves room for the checkpoint
+   * after the pass. A store above its capacity must compact too, as far as its volume allows.
    */
-  long getPassLimitBytes() {
-    return getCompactionLimitBytes() + 2 * fileBytes + snapshotBytes;
+  long getPassLimitBytes(long usedBytes) {
+    return Math.clamp(usedBytes, getCompactionLimitBytes(), getVolumeLimitBytes())
+        + 2 * fileBytes
+        + snapshotBytes;
+  }
+
+  /** Returns what the compaction limit would be without a configured capacity. */
+  long getVolumeLimitBytes() {
+    return getCompactionLimitBytes() + (getVolumeBytes() - getCapacityBytes());
   }
 
   /**

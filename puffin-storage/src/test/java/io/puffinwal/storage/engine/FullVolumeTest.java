@@ -60,7 +60,7 @@ class FullVolumeTest {
     appendUntilFull();
     runWithinCapacity(Duration.ofSeconds(2));
     assertThat(fixture.store.isFull()).isTrue();
-    assertThat(fixture.store.isReserveExhausted()).isFalse();
+    assertThat(fixture.store.isVolumeExhausted()).isFalse();
 
     fixture.disk.setVolumeBytes(1L << 40);
     runWithinCapacity(Duration.ofSeconds(2));
@@ -73,6 +73,22 @@ class FullVolumeTest {
     appendUntil(fixture.store::isReserveExhausted);
 
     assertRestartsSealsReadsAndResumes();
+  }
+
+  @Test
+  void returnsToItsCapacityAfterTrimsIfItIsAboveIt() {
+    long capacityBytes = fixture.settings.capacityBytes();
+    while (fixture.store.getStatistics().liveBytes() < capacityBytes) {
+      logs.forEach(log -> fixture.appendRecords(log, 1));
+      fixture.waitUntilDurable();
+    }
+
+    trimTwoThirdsOfEveryFile();
+    fixture.loop.runFor(Duration.ofSeconds(20));
+
+    assertThat(fixture.store.isFull()).isFalse();
+    assertWithinCapacity();
+    assertAllRecordsAreReadable();
   }
 
   @ParameterizedTest
@@ -126,12 +142,7 @@ class FullVolumeTest {
       }
     }
     assertAllRecordsAreReadable();
-    // Every file keeps a third of its records.
-    for (int index = 0; index < logs.size(); index++) {
-      if (index % 3 != 0) {
-        fixture.trimLog(logs.get(index), logs.get(index).getState().commit().end());
-      }
-    }
+    trimTwoThirdsOfEveryFile();
     runWithinCapacity(Duration.ofSeconds(10));
     assertThat(fixture.store.isFull()).isFalse();
     long initialLiveBytes = fixture.store.getStatistics().liveBytes();
@@ -140,6 +151,14 @@ class FullVolumeTest {
     fixture.restartAfterPowerLoss();
     assertAllRecordsAreReadable();
     assertThat(fixture.failures).isEmpty();
+  }
+
+  private void trimTwoThirdsOfEveryFile() {
+    for (int index = 0; index < logs.size(); index++) {
+      if (index % 3 != 0) {
+        fixture.trimLog(logs.get(index), logs.get(index).getState().commit().end());
+      }
+    }
   }
 
   private void assertAllRecordsAreReadable() {
