@@ -312,6 +312,8 @@
           <version>3.5.6</version>
           <configuration>
             <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
+            <!-- One test class at a time per eight cores, and at least one. -->
+            <forkCount>0.125C</forkCount>
             <systemPropertyVariables>
               <puffin.home>${puffin.home}</puffin.home>
               <jqwik.reporting.onlyfailures>true</jqwik.reporting.onlyfailures>

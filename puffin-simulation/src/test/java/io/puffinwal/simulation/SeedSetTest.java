@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -14,6 +15,7 @@ class SeedSetTest {
   private static final int SEED_COUNT = 8000;
 
   @Test
+  @Tag("slow")
   void fixedSeedsHoldAllInvariantsAndReachEveryRarePath() {
     SeedSummary summary =
         SeedRunner.runSeeds(
@@ -26,6 +28,7 @@ class SeedSetTest {
   }
 
   @Test
+  @Tag("slow")
   void everySeedHasTheSameDigestInASecondRun() {
     LongStream.range(0, 200)
         .parallel()

@@ -8,6 +8,9 @@ import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
 class ControlPlaneIT extends SteadyLoadFixture {
+  /** The length of the fault, which exceeds a ZooKeeper session. */
+  private static final Duration OUTAGE_DURATION = Duration.ofSeconds(8);
+
   @Test
   void replacesKilledController() throws Exception {
     startLoad(2);
@@ -32,8 +35,7 @@ class ControlPlaneIT extends SteadyLoadFixture {
     startLoad(2);
 
     cluster.killZooKeepers();
-    // Longer than a ZooKeeper session.
-    Thread.sleep(Duration.ofSeconds(8));
+    Thread.sleep(OUTAGE_DURATION);
     load.waitForProgress();
     cluster.killNodes(cluster.getZoneNodes(1));
     takeOverIdleLog(createClient(OPERATION_TIMEOUT));

@@ -2,18 +2,34 @@ package io.puffinwal.cli.fault;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.puffinwal.cli.local.LocalNode;
 import io.puffinwal.client.AppendOutcome;
+import io.puffinwal.client.LogDescription;
 import io.puffinwal.client.LogRange;
 import io.puffinwal.client.LogRecord;
 import io.puffinwal.client.LogWriter;
 import io.puffinwal.console.Polling;
+import io.puffinwal.protocol.LogName;
+import io.puffinwal.protocol.QuorumLogId;
+import io.puffinwal.protocol.message.GetStatus;
+import io.puffinwal.protocol.message.Hello;
+import io.puffinwal.protocol.message.Message;
+import io.puffinwal.protocol.message.StatusResponse;
+import io.puffinwal.protocol.message.TrafficClass;
+import io.puffinwal.runtime.rpc.ChannelListener;
+import io.puffinwal.runtime.rpc.NodeChannel;
+import io.puffinwal.runtime.transport.NettyRuntime;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class WriterFaultIT extends ClusterFixture {
+  /** The length of the fault. */
+  private static final Duration WRITER_PAUSE_DURATION = Duration.ofSeconds(20);
+
   private static final String LOG = "payments";
 
   @Test
@@ -39,6 +55,10 @@ class WriterFaultIT extends ClusterFixture {
     ScriptedWriter writer = startWriterProcess(LOG);
     writer.commitAppends(100);
 
+    LogDescription.Segment segment = client.describeLog(LOG).join().segments().getFirst();
+    QuorumLogId segmentId =
+        new QuorumLogId(LogName.of(LOG), segment.partition(), segment.epoch(), segment.ordinal());
+
     // Of 64 appends, 24 reach every zone, 20 reach zone 0 only, and 20 reach none.
     for (int zone = 0; zone < 3; zone++) {
       cluster.getProxy().getLink(zone, writerZone).setBlocked(true);
@@ -48,7 +68,8 @@ class WriterFaultIT extends ClusterFixture {
     cluster.getProxy().getLink(writerZone, 1).setBlocked(true);
     cluster.getProxy().getLink(writerZone, 2).setBlocked(true);
     writer.sendAppends(20);
-    Thread.sleep(100);
+    assertThat(Polling.waitUntil(() -> getStoredEnd(0, segmentId) == 144, OPERATION_TIMEOUT))
+        .isTrue();
     cluster.getProxy().getLink(writerZone, 0).setBlocked(true);
     writer.sendAppends(20);
     Signals.pauseProcess(writer.getPid());
@@ -56,7 +77,7 @@ class WriterFaultIT extends ClusterFixture {
     LogWriter successor = client.openWriter(LOG).join();
     long settledEnd = successor.getSettledEndSequence();
     appendRecords(successor, settledEnd, settledEnd + 10).getLast().join();
-    Thread.sleep(Duration.ofSeconds(20));
+    Thread.sleep(WRITER_PAUSE_DURATION);
     FaultCluster.setBlocked(cluster.getZoneLinks(writerZone), false);
     Signals.resumeProcess(writer.getPid());
 
@@ -92,6 +113,30 @@ class WriterFaultIT extends ClusterFixture {
     FaultCluster.setBlocked(cluster.getZoneLinks(0), false);
     FaultCluster.setBlocked(cluster.getLinksBetween(1, 2), false);
     return writer.getEpoch();
+  }
+
+  /** Asks one node directly, because a tail query would relay its records to the other zones. */
+  private long getStoredEnd(int zoneIndex, QuorumLogId segmentId) {
+    LocalNode node = cluster.getZoneNodes(zoneIndex).getFirst();
+    CompletableFuture<Message> response = new CompletableFuture<>();
+    try (NettyRuntime runtime =
+        NettyRuntime.start("status", null, response::completeExceptionally)) {
+      runtime.execute(
+          () ->
+              new NodeChannel(
+                      runtime,
+                      runtime,
+                      node.address(),
+                      Hello.ANY_CLUSTER,
+                      node.id(),
+                      TrafficClass.CONTROL,
+                      new ChannelListener() {})
+                  .request(
+                      new GetStatus(segmentId, Long.MAX_VALUE),
+                      OPERATION_TIMEOUT,
+                      response::complete));
+      return response.join() instanceof StatusResponse status ? status.state().position().end() : 0;
+    }
   }
 
   private long getEndSequence() {

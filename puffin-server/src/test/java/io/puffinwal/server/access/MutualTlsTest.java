@@ -30,12 +30,14 @@ import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLSocket;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The transport's TLS, with certificates from {@link CertificateAuthority}. */
 @Timeout(120)
+@Tag("slow")
 class MutualTlsTest {
   private static final List<String> HOSTS = List.of("127.0.0.1");
   private static final String REQUEST = "0123456789".repeat(300_000);

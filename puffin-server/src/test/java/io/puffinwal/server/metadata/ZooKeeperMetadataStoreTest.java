@@ -24,11 +24,13 @@ import org.apache.curator.test.InstanceSpec;
 import org.apache.curator.test.TestingServer;
 import org.apache.zookeeper.KeeperException.NoAuthException;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(120)
+@Tag("slow")
 class ZooKeeperMetadataStoreTest {
   private static final String KEY = "key";
   private static final int TICK_MILLIS = 250;
@@ -120,7 +122,7 @@ class ZooKeeperMetadataStoreTest {
 
       proxy.dropResponses();
       startWrite(writer, 0, 2).get();
-      Thread.sleep(Duration.ofSeconds(7));
+      proxy.waitForNewSession();
       proxy.resetConnections();
       assertThat(versions.take()).isEqualTo(1);
       startWrite(writer, 1, 3).get();

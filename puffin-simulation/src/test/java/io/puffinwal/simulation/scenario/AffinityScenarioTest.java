@@ -9,8 +9,10 @@ import io.puffinwal.simulation.runtime.NetworkProfile;
 import io.puffinwal.simulation.workload.SimulatedWriter;
 import java.util.List;
 import org.junit.jupiter.api.RepeatedTest;
+import org.junit.jupiter.api.Tag;
 
 /** Where writers place their segments, and when they move them. */
+@Tag("slow")
 class AffinityScenarioTest extends AffinityScenario {
   @RepeatedTest(1)
   void hundredWritersUseOneNodePerZoneAndSpreadOver36Nodes() {

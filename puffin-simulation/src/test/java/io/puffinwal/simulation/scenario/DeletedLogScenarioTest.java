@@ -30,8 +30,10 @@ import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import org.junit.jupiter.api.RepeatedTest;
+import org.junit.jupiter.api.Tag;
 
 /** Deleted logs whose state is on disk only (R24). Pages are small, and only one is cached. */
+@Tag("slow")
 class DeletedLogScenarioTest extends Scenario {
   private static final int BATCH_LOG_COUNT = 8;
   private static final int LOG_COUNT = 200;

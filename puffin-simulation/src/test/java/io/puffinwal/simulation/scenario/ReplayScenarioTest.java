@@ -19,8 +19,10 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.RepeatedTest;
+import org.junit.jupiter.api.Tag;
 
 /** One client replays many logs at once. */
+@Tag("slow")
 class ReplayScenarioTest extends Scenario {
   private static final int LOG_COUNT = 500;
 

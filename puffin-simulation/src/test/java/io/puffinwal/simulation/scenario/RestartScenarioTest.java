@@ -15,8 +15,10 @@ import java.util.List;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.RepeatedTest;
+import org.junit.jupiter.api.Tag;
 
 /** How soon restarted nodes restore the quorums that other faults have broken (R21). */
+@Tag("slow")
 class RestartScenarioTest extends Scenario {
   private static final int ZONE_D = 3;
   private static final int ZONE_E = 4;

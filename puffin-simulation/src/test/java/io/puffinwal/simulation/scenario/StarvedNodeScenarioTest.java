@@ -17,8 +17,10 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import org.junit.jupiter.api.RepeatedTest;
+import org.junit.jupiter.api.Tag;
 
 /** Writers leave nodes that lack CPU time, and then stay where they are. */
+@Tag("slow")
 class StarvedNodeScenarioTest extends AffinityScenario {
   @RepeatedTest(SEED_COUNT)
   void writerLeavesAStarvedNodeDuringAZoneOutage() {

@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -317,6 +318,7 @@ class ControllerTest {
   }
 
   @Test
+  @Tag("slow")
   void replacesStalledControllerOfThreeHundredNodes() {
     cluster = ScriptedCluster.startWithBusyDisks(1, 100, 1024);
     String controllerId = cluster.getControllerId();

@@ -17,11 +17,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.function.Supplier;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Nodes whose disks are fast, but that writers report as slow. Durations are simulated time. */
+@Tag("slow")
 class LaggingNodeTest {
   private static final Duration LAG_REPLACEMENT_TIMEOUT = Duration.ofSeconds(8);
 

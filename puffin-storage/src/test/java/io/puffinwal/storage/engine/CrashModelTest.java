@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -25,6 +26,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  * Compares a store with a model under random operations and crashes. Use {@code
  * -Dstorage.seedCount=N} for longer runs.
  */
+@Tag("slow")
 class CrashModelTest {
   private static final int STEP_COUNT = 3000;
 
