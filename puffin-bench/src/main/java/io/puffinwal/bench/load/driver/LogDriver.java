@@ -28,6 +28,12 @@ public interface LogDriver extends AutoCloseable {
   /** Reads committed records without fencing. */
   CompletableFuture<Void> readRange(String logName, SequenceRange range, RecordSink sink);
 
+  /** Reads the range that the open of {@code owner} has recovered. */
+  default CompletableFuture<Void> readRecoveredRange(
+      String logName, LogOwner owner, RecordSink sink) {
+    return readRange(logName, owner.getRecoveredRange(), sink);
+  }
+
   /**
    * Delivers records as they commit, across takeovers. The future fails if delivery stops;
    * cancelling it stops delivery.

@@ -48,6 +48,13 @@ public final class PuffinDriver implements LogDriver {
   }
 
   @Override
+  public CompletableFuture<Void> readRecoveredRange(
+      String logName, LogOwner owner, RecordSink sink) {
+    return consumeRecords(
+        ((Owner) owner).writer.replayRecords(owner.getRecoveredRange().startInclusive()), sink);
+  }
+
+  @Override
   public CompletableFuture<Void> followLog(String logName, long startInclusive, RecordSink sink) {
     return consumeRecords(client.openReader(logName).tailRecords(startInclusive), sink);
   }

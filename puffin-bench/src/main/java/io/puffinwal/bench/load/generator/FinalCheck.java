@@ -24,6 +24,8 @@ final class FinalCheck {
                   context,
                   session.logIndex,
                   range,
+                  sink ->
+                      context.driver().readRange(context.getLogName(session.logIndex), range, sink),
                   Counter.CHECKED_RECORDS,
                   Counter.CHECKED_BYTES,
                   (sequence, record) ->

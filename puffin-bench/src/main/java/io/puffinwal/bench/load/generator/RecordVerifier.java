@@ -5,6 +5,7 @@ import io.puffinwal.bench.load.driver.LogDriver.SequenceRange;
 import io.puffinwal.bench.load.result.Counter;
 import java.nio.ByteBuffer;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /** Checks that the records of one read are consecutive, intact and in epoch order. */
 final class RecordVerifier {
@@ -25,11 +26,12 @@ final class RecordVerifier {
     nextSequence = startSequence;
   }
 
-  /** Reads and verifies a range, and adds its size to the two counters. */
+  /** Verifies the range that {@code read} delivers, and adds its size to the two counters. */
   static CompletableFuture<Void> verifyRange(
       RunContext context,
       int logIndex,
       SequenceRange range,
+      Function<LogDriver.RecordSink, CompletableFuture<Void>> read,
       Counter recordCounter,
       Counter byteCounter,
       RecordObserver observer) {
@@ -37,9 +39,7 @@ final class RecordVerifier {
       return CompletableFuture.completedFuture(null);
     }
     var verifier = new RecordVerifier(context, logIndex, range.startInclusive());
-    return context
-        .driver()
-        .readRange(context.getLogName(logIndex), range, verifier.createSink(observer))
+    return read.apply(verifier.createSink(observer))
         .thenRun(
             () -> {
               if (verifier.nextSequence != range.endExclusive()) {

@@ -80,6 +80,12 @@ final class Takeover {
             thread.run,
             session.logIndex,
             session.writer.getRecoveredRange(),
+            sink ->
+                thread
+                    .run
+                    .driver()
+                    .readRecoveredRange(
+                        thread.run.getLogName(session.logIndex), session.writer, sink),
             Counter.REPLAYED_RECORDS,
             Counter.REPLAYED_BYTES,
             (_, _) -> {}),
