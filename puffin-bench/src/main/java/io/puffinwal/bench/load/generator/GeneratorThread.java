@@ -1,6 +1,7 @@
 package io.puffinwal.bench.load.generator;
 
 import io.puffinwal.bench.load.driver.LogOwner;
+import io.puffinwal.bench.load.result.Counter;
 import io.puffinwal.bench.load.result.Latency;
 import io.puffinwal.bench.load.result.ResultLine;
 import java.time.Duration;
@@ -143,9 +144,19 @@ final class GeneratorThread implements Runnable {
           Math.min(
               Math.min(arrivalNanos, thread.loop.getNextTimerNanos()), nowNanos + MAX_SLEEP_NANOS);
       if (thread.loop.runSubmittedTasks(MAX_BULK_BATCH_SIZE)) {
-        LockSupport.parkNanos(wakeNanos - thread.getNanos());
+        LockSupport.parkNanos(wakeNanos - recordBusyTime(nowNanos));
+        return;
       }
     }
+    recordBusyTime(nowNanos);
+  }
+
+  /** Returns the current time. */
+  private long recordBusyTime(long iterationStartNanos) {
+    long nowNanos = thread.getNanos();
+    thread.buffer.addCount(
+        Counter.GENERATOR_BUSY_NANOS, iterationStartNanos, nowNanos - iterationStartNanos);
+    return nowNanos;
   }
 
   /** Runs arrivals and timers in time order, and returns true if none is left that is due. */

@@ -32,6 +32,8 @@ public enum Counter {
   GENERATOR_CPU_NANOS,
   /** The time that generator threads spent in the driver's append method, from a sample. */
   APPEND_CALL_NANOS,
+  /** The elapsed time in which generator threads were not parked. */
+  GENERATOR_BUSY_NANOS,
   /** Collection pauses of the writer processes. */
   CLIENT_GC_MILLIS,
   NODE_CPU_NANOS,

@@ -82,7 +82,7 @@ public final class SummaryCalculator {
         divideCounts(
             measured.getCount(Counter.CLIENT_CPU_NANOS)
                 - measured.getCount(Counter.GENERATOR_CPU_NANOS)
-                + measured.getCount(Counter.APPEND_CALL_NANOS),
+                + estimateAppendCallCpuNanos(measured),
             ackedCount * 1000),
         measured.getCount(Counter.CLIENT_GC_MILLIS),
         divideCounts(measured.getCount(Counter.NODE_CPU_NANOS), ackedCount * 1000),
@@ -103,6 +103,14 @@ public final class SummaryCalculator {
             .toList(),
         streamMessages(results, false).limit(MAX_MESSAGE_COUNT).toList(),
         run.workload());
+  }
+
+  /** Discounts the calls' elapsed time by the share in which the threads had no core. */
+  private static long estimateAppendCallCpuNanos(Measurements measured) {
+    double runningShare =
+        (double) measured.getCount(Counter.GENERATOR_CPU_NANOS)
+            / Math.max(1, measured.getCount(Counter.GENERATOR_BUSY_NANOS));
+    return (long) (measured.getCount(Counter.APPEND_CALL_NANOS) * Math.min(1, runningShare));
   }
 
   private static List<IntervalSummary> summarizeIntervals(
