@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  */
 public interface Disk extends AutoCloseable {
   /** The number of tasks that {@link #runTask} runs at once. */
-  int TASK_THREAD_COUNT = 16;
+  int TASK_THREAD_COUNT = 20;
 
   /** Each class of writes has its own thread, so it never waits for the other. */
   enum IoClass {

@@ -12,6 +12,7 @@ import io.puffinwal.storage.stream.DataStream;
 import io.puffinwal.storage.stream.StreamId;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.stream.IntStream;
 
 /**
  * Appends the verified records of loaded chunks to the archive, merged into large chunks, and then
@@ -65,7 +66,11 @@ final class ArchiveWriter {
     nodeWriter.foldExtents(id, root, fanout, sparseFanout);
     if (isLastTask) {
       nodeWriter.foldExtents(id, root, sparseFanout, sparseFanout);
-      if (root.getExtentCount() > MAX_ROOT_EXTENT_COUNT) {
+      long archiveExtentCount =
+          IntStream.range(0, root.getExtentCount())
+              .filter(position -> root.getExtent(position).stream() == StreamId.ARCHIVE)
+              .count();
+      if (archiveExtentCount > MAX_ROOT_EXTENT_COUNT) {
         nodeWriter.foldExtents(id, root, 2, 2);
       }
     }

@@ -225,7 +225,7 @@ final class Compactor {
           .relocateRange(startOffset, endOffset);
     } else {
       StreamRanges ranges = StreamRanges.ofFiles(victims.stream(), fileNumbers, fileBytes);
-      new Relocation(context, context.reader(), logs, () -> ranges, maxUsedBytes)
+      new Relocation(context, context.reader(), logs, ranges, maxUsedBytes)
           .startRelocation(finishPass);
     }
   }

@@ -18,19 +18,27 @@ final class IndexWalk {
 
   private static final int CHUNK_COST_BYTES = 128;
 
+  enum Purpose {
+    /** No chunk is loaded. */
+    MEASURE,
+    /** The chunks move, and only their ancestors are replaced. */
+    MOVE_RECORDS,
+    /** The nodes in the ranges are replaced too. */
+    EMPTY_RANGES
+  }
+
   private final StreamRanges ranges;
   private final long budgetBytes;
-  private final boolean loadsChunks;
+  private final Purpose purpose;
   private final List<IndexSnapshot> snapshots = new ArrayList<>();
   private List<Entry> frontier = new ArrayList<>();
   private List<Extent> frontierNodes = new ArrayList<>();
   private long costBytes;
 
-  /** {@code loadsChunks} makes the records' size part of the cost. */
-  IndexWalk(StreamRanges ranges, long budgetBytes, boolean loadsChunks) {
+  IndexWalk(StreamRanges ranges, long budgetBytes, Purpose purpose) {
     this.ranges = ranges;
     this.budgetBytes = budgetBytes;
-    this.loadsChunks = loadsChunks;
+    this.purpose = purpose;
   }
 
   boolean isFull() {
@@ -88,7 +96,8 @@ final class IndexWalk {
       addEntry(entry.children.getLast());
     }
     // Journal files are released by the roots' spans, so no journal node may keep spanning them.
-    if (!children.isEmpty()
+    if (purpose == Purpose.EMPTY_RANGES
+        && !children.isEmpty()
         && (node.stream() == StreamId.JOURNAL
             || ranges.countBytes(node.offset(), node.getEndOffset()) > 0)) {
       entry.markReplaced();
@@ -106,6 +115,7 @@ final class IndexWalk {
       return;
     }
     frontier.add(entry);
+    boolean loadsChunks = purpose != Purpose.MEASURE;
     if (extent.isNode()) {
       frontierNodes.add(extent);
       costBytes += NODE_COST_BYTES + (loadsChunks ? ranges.estimateRecordBytes(extent) : 0);

@@ -36,6 +36,10 @@ final class IndexedLog extends ExtentList implements StoredLog {
    */
   int rewriteCount;
 
+  // For RetentionEstimator.
+  long lastTrimNanos;
+  RetentionEstimator.Retention retention = RetentionEstimator.Retention.UNKNOWN;
+
   /** Prevents folds, because a new node would keep a reference to the records' old location. */
   boolean isRelocating;
 

@@ -87,11 +87,13 @@ public final class JournalStore implements LogStore, AutoCloseable {
     policy = new SpacePolicy(settings, streams.pool());
     volumeMonitor = new VolumeMonitor(context, disk, policy);
     maintenance = new Maintenance(context, recovery.manifestFiles(), policy);
+    TaskRunner memoryTasks = context.tasks().createMemoryRunner();
     for (SchedulingGroup group : SchedulingGroup.values()) {
-      readsByGroup.put(group, new ReadBatcher(context, context.reader(), group));
+      readsByGroup.put(group, new ReadBatcher(context, context.reader(), group, memoryTasks));
     }
     uncachedReads =
-        new ReadBatcher(context, context.reader().withoutCache(), SchedulingGroup.MAINTENANCE);
+        new ReadBatcher(
+            context, context.reader().withoutCache(), SchedulingGroup.MAINTENANCE, memoryTasks);
     retrier = new ReadRetrier(context, uncachedReads);
     fileMonitor = new FileMonitor(context, disk, uncachedReads, this::rewriteState);
   }

@@ -43,7 +43,7 @@ final class LivenessScan extends IndexSweep {
 
   @Override
   IndexWalk createWalk() {
-    return new IndexWalk(ranges, TASK_COST_BYTES, false);
+    return new IndexWalk(ranges, TASK_COST_BYTES, IndexWalk.Purpose.MEASURE);
   }
 
   @Override

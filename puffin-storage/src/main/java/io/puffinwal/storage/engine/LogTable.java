@@ -6,6 +6,7 @@ import io.puffinwal.storage.index.Extent;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** All logs of a store and their total size. Writing and recovery change them by the same calls. */
 final class LogTable {
@@ -14,10 +15,19 @@ final class LogTable {
   /** In ascending order of offset. They are indexed by slot, so a removal updates them. */
   private final List<Watermark> watermarks = new ArrayList<>();
 
+  /** Null during recovery. */
+  private @Nullable RetentionEstimator retention;
+
   private long nextLogNumber;
   private long liveBytes;
   private long discardedBytes;
   private long relocationCount;
+
+  /** Reports all logs, and from now on their trims, to {@code estimator}. */
+  void setRetentionEstimator(RetentionEstimator estimator) {
+    retention = estimator;
+    logs.forEach(estimator::addLog);
+  }
 
   long getLiveBytes() {
     return liveBytes;
@@ -63,6 +73,9 @@ final class LogTable {
     IndexedLog log = new IndexedLog(id);
     log.slot = logs.size();
     logs.add(log);
+    if (retention != null) {
+      retention.addLog(log);
+    }
     return log;
   }
 
@@ -85,8 +98,19 @@ final class LogTable {
       log.rewriteCount++;
     }
     log.setState(state);
-    removeRecords(log, 0, state.trimIndex());
+    if (state.trimIndex() > log.getStoredStartIndex()) {
+      trimRecords(log, state.trimIndex());
+    }
     discardRecords(log, state.isDeleted() ? 0 : state.position().end(), Long.MAX_VALUE);
+  }
+
+  private void trimRecords(IndexedLog log, long trimIndex) {
+    long storedCount = log.getStoredEndIndex() - log.getStoredStartIndex();
+    long trimmedCount = Math.min(storedCount, trimIndex - log.getStoredStartIndex());
+    long trimmedBytes = removeRecords(log, 0, trimIndex);
+    if (retention != null) {
+      retention.recordTrim(log, storedCount, trimmedCount, trimmedBytes);
+    }
   }
 
   /** The records of {@code extent} must equal those that it replaces. */

@@ -6,7 +6,9 @@ import io.puffinwal.storage.stream.FilePool;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
-/** Starts checkpoints, sweeps and compaction passes, and prepares and deletes files. */
+/**
+ * Starts checkpoints, sweeps, and compaction and sorting passes, and prepares and deletes files.
+ */
 final class Maintenance {
   private static final long TICK_NANOS = 100_000_000;
 
@@ -28,6 +30,7 @@ final class Maintenance {
   private final StoreContext context;
   private final ManifestFiles manifestFiles;
   private final Compactor compactor;
+  private final RunSorter sorter;
   private final SpacePolicy policy;
   private final JournalReclaimer reclaimer;
   private final DataStream journalStream;
@@ -35,11 +38,15 @@ final class Maintenance {
   private boolean isCheckpointing;
   private boolean isCheckpointRequested = true;
   private boolean isCompacting;
+  private boolean isSorting;
 
   /** The last checkpoint, until the compactor has seen it. */
   private Checkpointer.@Nullable Result unusedCheckpoint;
 
-  private long compactionArchiveOffset;
+  /** The archive's end when the running pass started. */
+  private long passArchiveOffset;
+
+  private long checkpointArchiveOffset;
   private boolean wasFullAtCheckpoint;
   private double limitShare = 1;
   private long checkpointWriteOffset;
@@ -63,6 +70,7 @@ final class Maintenance {
     this.manifestFiles = manifestFiles;
     this.policy = policy;
     compactor = new Compactor(context, policy);
+    sorter = new RunSorter(context, policy);
     reclaimer = new JournalReclaimer(context);
     journalStream = context.streams().journal();
     initialJournalOffset = journalStream.getEndOffset();
@@ -73,6 +81,7 @@ final class Maintenance {
   }
 
   void startTimer() {
+    sorter.startObserving();
     long intervalNanos = context.settings().checkpointInterval().toNanos();
     intervalStartNanos =
         context.loop().getNanoTime() - (long) ((1 - drawLimitShare()) * intervalNanos);
@@ -101,6 +110,7 @@ final class Maintenance {
     if (!isCheckpointing && (isCheckpointRequested || isCheckpointDue())) {
       startCheckpoint();
     }
+    startDuePass();
   }
 
   private boolean isCheckpointDue() {
@@ -110,12 +120,18 @@ final class Maintenance {
     return context.journal().getWriteOffset() - checkpointWriteOffset >= limitBytes
         || context.journal().getWriteCount() - checkpointWriteCount
             >= limitShare * MAX_REPLAYED_WRITE_COUNT
+        || getArchivedBytes() >= limitBytes
         || reclaimer.getReplayOnlyBytes() >= limitShare * policy.getMaxReplayOnlyBytes()
         || discardedBytes
             >= (usedBytes >= policy.getSoftLimitBytes()
                 ? context.settings().fileBytes()
                 : limitBytes)
         || (isFull() && !wasFullAtCheckpoint);
+  }
+
+  /** Returns the size of the relocations whose sources only the next checkpoint can release. */
+  private long getArchivedBytes() {
+    return context.streams().archive().getDurableOffset() - checkpointArchiveOffset;
   }
 
   private double drawLimitShare() {
@@ -138,10 +154,9 @@ final class Maintenance {
       }
       idleWriteOffset = intervalWriteOffset;
       intervalWriteOffset = writeOffset;
-      isCheckpointRequested |= checkpointIdleWriteOffset < writeOffset;
+      isCheckpointRequested |= checkpointIdleWriteOffset < writeOffset || getArchivedBytes() > 0;
     }
     reclaimer.handleTick();
-    startCompaction();
     FilePool pool = context.streams().pool();
     spareTickCount =
         pool.getSpareBytes() > 2 * context.settings().checkpointBytes() ? spareTickCount + 1 : 0;
@@ -157,6 +172,7 @@ final class Maintenance {
     checkpointWriteCount = context.journal().getWriteCount();
     checkpointDiscardedBytes = context.table().getDiscardedBytes();
     checkpointIdleWriteOffset = idleWriteOffset;
+    checkpointArchiveOffset = context.streams().archive().getDurableOffset();
     wasFullAtCheckpoint = isFull();
     boolean overlapsPass = isCompacting;
     Victims emptiedFiles = compactor.getEmptiedFiles();
@@ -166,7 +182,9 @@ final class Maintenance {
             manifestFiles,
             idleWriteOffset,
             emptiedFiles,
-            isCompacting ? compactionArchiveOffset : context.streams().archive().getEndOffset(),
+            isCompacting || isSorting
+                ? passArchiveOffset
+                : context.streams().archive().getEndOffset(),
             result -> {
               reportToReclaimer.accept(result.startOffset());
               if (!emptiedFiles.isEmpty()) {
@@ -182,18 +200,25 @@ final class Maintenance {
   private void finishCheckpoint(Checkpointer.Result result) {
     isCheckpointing = false;
     policy.setSnapshotBytes(result.snapshotBytes());
-    startCompaction();
+    startDuePass();
     // A large trim that followed its log's snapshot need not wait for a group commit or a tick.
     startDueWork();
   }
 
-  private void startCompaction() {
+  /** One pass runs at a time, and reclaiming space comes first. */
+  private void startDuePass() {
+    if (isCompacting || isSorting || !compactor.getEmptiedFiles().isEmpty()) {
+      return;
+    }
+    passArchiveOffset = context.streams().archive().getEndOffset();
     Checkpointer.Result checkpoint = unusedCheckpoint;
-    if (checkpoint != null && !isCompacting && !isCheckpointing) {
+    if (checkpoint != null && !isCheckpointing) {
       unusedCheckpoint = null;
       isCompacting = true;
-      compactionArchiveOffset = context.streams().archive().getEndOffset();
       compactor.compactFiles(checkpoint, reclaimer.isStalled(), this::finishCompaction);
+    } else if (sorter.isPassDue()) {
+      isSorting = true;
+      sorter.startPass(() -> isSorting = false);
     }
   }
 

@@ -41,18 +41,30 @@ final class ReadBatcher {
     }
   }
 
+  private static final class RequestQueue {
+    final ArrayDeque<Request> requests = new ArrayDeque<>();
+    final TaskRunner tasks;
+    boolean isWaitingForThread;
+
+    RequestQueue(TaskRunner tasks) {
+      this.tasks = tasks;
+    }
+  }
+
   private final StoreContext context;
   private final ExtentReader reader;
   private final SchedulingGroup group;
-  private final TaskRunner tasks;
-  private final ArrayDeque<Request> requests = new ArrayDeque<>();
-  private boolean isWaitingForThread;
+  private final RequestQueue diskQueue;
+  private final RequestQueue memoryQueue;
 
-  ReadBatcher(StoreContext context, ExtentReader reader, SchedulingGroup group) {
+  /** Reads from memory use the threads of {@code memoryTasks}, so they never wait for the disk. */
+  ReadBatcher(
+      StoreContext context, ExtentReader reader, SchedulingGroup group, TaskRunner memoryTasks) {
     this.context = context;
     this.reader = reader;
     this.group = group;
-    tasks = context.tasks().createRunner(group);
+    diskQueue = new RequestQueue(context.tasks().createRunner(group));
+    memoryQueue = new RequestQueue(memoryTasks.createRunner(group));
   }
 
   void submitRead(Request request) {
@@ -62,8 +74,9 @@ final class ReadBatcher {
       RecordRead.performReads(List.of(read), reader);
       deliverRecords(request, read);
     } else {
-      requests.add(request);
-      requestThread();
+      RequestQueue queue = read.getCost().diskRequestCount() == 0 ? memoryQueue : diskQueue;
+      queue.requests.add(request);
+      requestThread(queue);
     }
   }
 
@@ -72,14 +85,15 @@ final class ReadBatcher {
         reader, request.log(), request.startIndex(), request.endIndex(), request.maxBytes());
   }
 
-  private void requestThread() {
-    if (!isWaitingForThread && !requests.isEmpty()) {
-      isWaitingForThread = true;
-      tasks.acquireThread(this::startBatch);
+  private void requestThread(RequestQueue queue) {
+    if (!queue.isWaitingForThread && !queue.requests.isEmpty()) {
+      queue.isWaitingForThread = true;
+      queue.tasks.acquireThread(permit -> startBatch(queue, permit));
     }
   }
 
-  private void startBatch(AsyncSemaphore.Permit permit) {
+  private void startBatch(RequestQueue queue, AsyncSemaphore.Permit permit) {
+    ArrayDeque<Request> requests = queue.requests;
     List<Request> batch = new ArrayList<>();
     List<RecordRead> reads = new ArrayList<>();
     for (long costBytes = 0; !requests.isEmpty(); ) {
@@ -100,15 +114,15 @@ final class ReadBatcher {
       reads.add(read);
     }
     long releaseCount = context.streams().pool().getReleaseCount();
-    tasks.runTask(
+    queue.tasks.runTask(
         permit,
         () -> {
           RecordRead.performReads(reads, reader);
           return reads;
         },
         _ -> finishReads(batch.iterator(), reads.iterator(), releaseCount));
-    isWaitingForThread = false;
-    requestThread();
+    queue.isWaitingForThread = false;
+    requestThread(queue);
   }
 
   private void finishReads(Iterator<Request> batch, Iterator<RecordRead> reads, long releaseCount) {

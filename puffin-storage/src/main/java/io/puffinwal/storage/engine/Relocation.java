@@ -21,10 +21,21 @@ final class Relocation extends IndexSweep {
   private final ExtentReader reader;
   private final Supplier<StreamRanges> ranges;
   private final LongSupplier maxUsedBytes;
+  private final IndexWalk.Purpose purpose;
   private final DataStream archive;
   private final List<Extent> unreadableExtents = new ArrayList<>();
   private long availableBytes;
   private boolean isOutOfSpace;
+
+  /** Prepares a relocation that empties {@code ranges}. */
+  Relocation(
+      StoreContext context,
+      ExtentReader reader,
+      List<IndexedLog> logs,
+      StreamRanges ranges,
+      LongSupplier maxUsedBytes) {
+    this(context, reader, logs, () -> ranges, IndexWalk.Purpose.EMPTY_RANGES, maxUsedBytes);
+  }
 
   /**
    * Prepares a relocation.
@@ -37,8 +48,10 @@ final class Relocation extends IndexSweep {
       ExtentReader reader,
       List<IndexedLog> logs,
       Supplier<StreamRanges> ranges,
+      IndexWalk.Purpose purpose,
       LongSupplier maxUsedBytes) {
     super(context, logs);
+    this.purpose = purpose;
     this.reader = reader;
     this.ranges = ranges;
     this.maxUsedBytes = maxUsedBytes;
@@ -56,7 +69,7 @@ final class Relocation extends IndexSweep {
   IndexWalk createWalk() {
     availableBytes = Math.max(0, maxUsedBytes.getAsLong() - context.streams().getUsedBytes());
     return new IndexWalk(
-        ranges.get(), Math.min(MAX_TASK_BYTES, context.settings().capacityBytes() / 32), true);
+        ranges.get(), Math.min(MAX_TASK_BYTES, context.settings().capacityBytes() / 32), purpose);
   }
 
   @Override

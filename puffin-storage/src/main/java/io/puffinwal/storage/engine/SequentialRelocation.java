@@ -48,7 +48,7 @@ final class SequentialRelocation {
 
   /** Returns the size of a buffer that may be allocated in addition to the cache. */
   static long getDefaultBufferBytes(StoreSettings settings) {
-    return Math.min(32 << 20, settings.capacityBytes() / 16);
+    return Math.min(16 << 20, settings.capacityBytes() / 16);
   }
 
   void relocateRange(long startOffset, long endOffset) {
@@ -69,8 +69,7 @@ final class SequentialRelocation {
           }
         };
     Relocation relocation =
-        new Relocation(
-            context, context.reader().withReadAhead(buffer), logs, () -> part, maxUsedBytes);
+        new Relocation(context, context.reader().withReadAhead(buffer), logs, part, maxUsedBytes);
     fillBuffer(buffer, loadEndOffset, () -> relocation.startRelocation(finishPart));
   }
 

@@ -158,7 +158,9 @@ final class SpacePolicy {
       return Math.min(garbageBytes, getCapacityBytes() / 12);
     }
     long quarterBytes = getCapacityBytes() / 4;
-    long boundBytes = liveBytes * 2 / 5 + Math.min(quarterBytes, MAX_TOLERATED_GARBAGE_BYTES);
+    // Sorted records are garbage in the journal until its memory tier has passed them.
+    long maxBytes = Math.max(MAX_TOLERATED_GARBAGE_BYTES, settings.cacheBytes());
+    long boundBytes = liveBytes * 2 / 5 + Math.min(quarterBytes, maxBytes);
     long spareBytes = getSoftLimitBytes() - liveBytes;
     long headroomBytes = Math.min(Math.min(quarterBytes, MAX_HEADROOM_BYTES), spareBytes * 2 / 3);
     long toleratedBytes =

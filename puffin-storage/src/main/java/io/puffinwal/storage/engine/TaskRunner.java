@@ -15,6 +15,8 @@ import java.util.function.Supplier;
  * within one. Used only on the loop.
  */
 final class TaskRunner {
+  private static final int MEMORY_THREAD_COUNT = 4;
+
   private final EventLoop loop;
   private final Disk disk;
   private final FailureLatch latch;
@@ -28,7 +30,7 @@ final class TaskRunner {
         loop,
         disk,
         latch,
-        new AsyncSemaphore(loop, Disk.TASK_THREAD_COUNT),
+        new AsyncSemaphore(loop, Disk.TASK_THREAD_COUNT - MEMORY_THREAD_COUNT),
         SchedulingGroup.MAINTENANCE);
   }
 
@@ -44,6 +46,14 @@ final class TaskRunner {
     this.threads = threads;
     this.group = group;
     requester = threads.createRequester();
+  }
+
+  /**
+   * Returns a runner on the remaining threads, for tasks that never wait for the disk. Call it
+   * once.
+   */
+  TaskRunner createMemoryRunner() {
+    return new TaskRunner(loop, disk, latch, new AsyncSemaphore(loop, MEMORY_THREAD_COUNT), group);
   }
 
   /** Returns another runner on the same threads. */

@@ -235,6 +235,11 @@ public final class DataStream {
     }
   }
 
+  /** Sets how much of the stream's end stays in memory. Evicted pages return to the pool. */
+  public void setCacheBytes(long cacheBytes) {
+    buffer.setRetainedBytes(cacheBytes);
+  }
+
   /** Returns the offset from which the stream is in memory. */
   public long getCachedOffset() {
     return buffer.getStartOffset();

@@ -65,6 +65,12 @@ public final class PageBuffer {
     durableOffset = offset;
   }
 
+  /** Evicts at once if the buffer holds more. */
+  void setRetainedBytes(long sizeBytes) {
+    retainedBytes = sizeBytes;
+    evictPagesBelow(Math.min(durableOffset, endOffset - retainedBytes));
+  }
+
   public void appendBytes(ByteBuf source, int sourceIndex, int length) {
     for (int done = 0; done < length; ) {
       if (endOffset == lastPageEndOffset) {

@@ -12,16 +12,18 @@ import io.puffinwal.storage.LogStore;
 import io.puffinwal.storage.StoredLog;
 import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.IntToLongFunction;
 import org.HdrHistogram.Histogram;
 
 /**
- * Open-loop appends of 1 KB records, with one commit update per write, to Zipf-distributed logs.
+ * Open-loop appends of equal records, with one commit update per write, to Zipf-distributed logs.
  * Latency runs from the scheduled time to durability. Used only on the event loop.
  */
 final class AppendLoad extends FailFastListener {
-  static final int PAYLOAD_BYTES = 1000;
+  static final int PAYLOAD_BYTES = Integer.getInteger("payloadBytes", 1000);
   private static final int GROUP_SIZE = 32;
   private static final int RECORDS_PER_WRITE = Integer.getInteger("recordsPerWrite", 1);
   private static final int WRITE_COUNT = GROUP_SIZE / RECORDS_PER_WRITE;
@@ -62,8 +64,14 @@ final class AppendLoad extends FailFastListener {
     endIndexes = new long[logCount];
     nextTrimCounts = new long[logCount];
     Arrays.fill(nextTrimCounts, Long.MAX_VALUE);
+    Map<QuorumLogId, StoredLog> storedLogs = new HashMap<>();
+    store.listLogs().forEach(log -> storedLogs.put(log.getId(), log));
     Arrays.setAll(
-        logs, i -> store.createLog(new QuorumLogId(LogName.of("account-" + i), i % 1024, 1, 0)));
+        logs,
+        i ->
+            storedLogs.computeIfAbsent(
+                new QuorumLogId(LogName.of("account-" + i), i % 1024, 1, 0), store::createLog));
+    Arrays.setAll(endIndexes, i -> logs[i].getState().position().end());
     Arrays.setAll(
         skewedLogNumbers,
         _ -> (int) (logCount * Math.pow(random.nextDouble(), 1 / (1 - zipfExponent))));

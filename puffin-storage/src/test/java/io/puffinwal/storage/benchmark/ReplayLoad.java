@@ -1,5 +1,6 @@
 package io.puffinwal.storage.benchmark;
 
+import io.puffinwal.protocol.RecordBatch;
 import io.puffinwal.runtime.EventLoop;
 import io.puffinwal.runtime.RequestScope;
 import io.puffinwal.runtime.SchedulingGroup;
@@ -8,30 +9,35 @@ import io.puffinwal.storage.StoredLog;
 import java.util.ArrayDeque;
 import java.util.List;
 
-/** Reads logs from start to end, in turns, with a bounded number of outstanding reads. */
+/**
+ * Reads ranges of logs, in turns, with a bounded number of outstanding reads, and fails if a record
+ * is missing. The store verifies each record's checksum, which covers its log and index.
+ */
 final class ReplayLoad {
   private static final int READ_BYTES = 1 << 20;
 
-  private record Range(StoredLog log, long startIndex, long endIndex) {}
+  record Range(StoredLog log, long startIndex, long endIndex) {}
 
   long readBytes;
+
   private final EventLoop loop;
   private final LogStore store;
   private final ArrayDeque<Range> ranges = new ArrayDeque<>();
   private int activeCount;
 
-  ReplayLoad(EventLoop loop, LogStore store, List<StoredLog> logs, int concurrency) {
+  ReplayLoad(EventLoop loop, LogStore store, List<Range> logRanges, int concurrency) {
     this.loop = loop;
     this.store = store;
-    for (StoredLog log : logs) {
-      // One log is split into ranges, as a client's prefetching does.
-      long endIndex = log.getState().commit().end();
-      long rangeLength = logs.size() == 1 ? endIndex / concurrency + 1 : endIndex;
-      for (long index = log.getState().trimIndex(); index < endIndex; index += rangeLength) {
-        ranges.add(new Range(log, index, Math.min(endIndex, index + rangeLength)));
+    // A log is split into pages, as a client's read-ahead does.
+    long pageCount =
+        Math.max(1, READ_BYTES / (AppendLoad.PAYLOAD_BYTES + RecordBatch.RECORD_HEADER_BYTES));
+    for (Range range : logRanges) {
+      for (long index = range.startIndex(); index < range.endIndex(); index += pageCount) {
+        ranges.add(new Range(range.log(), index, Math.min(range.endIndex(), index + pageCount)));
       }
     }
-    for (activeCount = 0; activeCount < concurrency; activeCount++) {
+    activeCount = concurrency;
+    for (int count = 0; count < concurrency; count++) {
       loop.execute(this::readNextRange);
     }
   }
@@ -54,11 +60,15 @@ final class ReplayLoad {
         SchedulingGroup.BULK,
         new RequestScope(),
         records -> {
-          readBytes += records.getSizeBytes();
-          if (records.count() > 0 && records.getEndIndex() < range.endIndex()) {
-            ranges.add(new Range(range.log(), records.getEndIndex(), range.endIndex()));
+          if (records.count() == 0) {
+            throw new IllegalStateException("Record is not stored: " + range);
           }
-          loop.schedule(0, this::readNextRange);
+          readBytes +=
+              records.getSizeBytes() - (long) records.count() * RecordBatch.RECORD_HEADER_BYTES;
+          if (records.getEndIndex() < range.endIndex()) {
+            ranges.addFirst(new Range(range.log(), records.getEndIndex(), range.endIndex()));
+          }
+          loop.executeInGroup(SchedulingGroup.BULK, this::readNextRange);
         });
   }
 }

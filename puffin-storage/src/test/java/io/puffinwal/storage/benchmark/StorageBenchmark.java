@@ -1,5 +1,7 @@
 package io.puffinwal.storage.benchmark;
 
+import io.puffinwal.protocol.QuorumLogId;
+import io.puffinwal.protocol.RecordBatch;
 import io.puffinwal.protocol.text.Units;
 import io.puffinwal.runtime.transport.NettyRuntime;
 import io.puffinwal.storage.StoreSettings;
@@ -11,8 +13,13 @@ import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -24,6 +31,8 @@ import org.HdrHistogram.Histogram;
 /** Measures one store on a real disk; docs/storage.md lists the scenarios and properties. */
 public final class StorageBenchmark {
   private static final long RATE = Long.getLong("rate", 400_000);
+  private static final long LIVE_RATE = Long.getLong("liveRate", 100_000);
+  private static final int READ_CONCURRENCY = Integer.getInteger("reads", 64);
   private static final int WINDOW_SECONDS = Integer.getInteger("windowSeconds", 10);
   private static final int LOG_COUNT = Integer.getInteger("logs", 40_000);
   private static final double ZIPF = Double.parseDouble(System.getProperty("zipf", "0.8"));
@@ -31,6 +40,8 @@ public final class StorageBenchmark {
   private static final StoreSettings SETTINGS =
       StoreSettings.createDefault(getSizeProperty("capacity", "8GiB"))
           .withCacheBytes(getSizeProperty("cache", "256MiB"));
+
+  private static final Duration SCRUB_INTERVAL = Duration.ofSeconds(12);
 
   private final Path directory;
   private final CompletableFuture<Object> failure = new CompletableFuture<>();
@@ -45,7 +56,8 @@ public final class StorageBenchmark {
 
   public static void main(String[] arguments) throws Exception {
     if (arguments.length != 2) {
-      throw new IllegalArgumentException("Usage: short|mixed|restart|idle|replay PARENT_DIRECTORY");
+      throw new IllegalArgumentException(
+          "Usage: short|mixed|restart|idle|replay|backlog|repair|scrub|resume PARENT_DIRECTORY");
     }
     Path directory = Files.createTempDirectory(Path.of(arguments[1]), "storage-benchmark");
     StorageBenchmark benchmark = new StorageBenchmark(directory);
@@ -68,7 +80,10 @@ public final class StorageBenchmark {
 
   private void runScenario(String scenario) throws Exception {
     DataDirectory.format(directory, UUID.randomUUID(), "benchmark", SETTINGS);
-    store = DataDirectory.open(directory, loop, SETTINGS);
+    // Without a memory tier nothing is sorted.
+    store =
+        DataDirectory.open(
+            directory, loop, scenario.equals("backlog") ? SETTINGS.withCacheBytes(0) : SETTINGS);
     load = callOnLoop(() -> new AppendLoad(loop, store, LOG_COUNT, ZIPF));
     runOnLoop(() -> store.beginIncarnation(1));
     // A period is the number of records of all logs between two trims of one log.
@@ -81,26 +96,36 @@ public final class StorageBenchmark {
                   i % 100 == 99
                       ? Long.MAX_VALUE / 2
                       : i % 10 == 9 ? 2 * capacityRecords : capacityRecords / (4 + i % 10));
-      case "restart", "idle", "replay" -> {}
+      case "restart", "idle", "replay", "backlog", "repair", "scrub", "resume" -> {}
       default -> throw new IllegalArgumentException("Unknown scenario: " + scenario);
     }
-    runOnLoop(() -> load.startAppends(WRITE_BYTES / AppendLoad.PAYLOAD_BYTES, RATE));
-    reportUntil("append", load::isFinished);
+    if (!scenario.equals("repair")) {
+      appendRecords(WRITE_BYTES);
+    }
     switch (scenario) {
-      case "restart" -> measureRestart();
+      case "restart" -> measureRestart(SETTINGS);
       case "idle" -> measureIdleMemory();
       case "replay" -> measureReplay();
+      case "backlog" -> measureBacklog();
+      case "repair" -> measureRepair();
+      case "scrub" -> measureScrub();
+      case "resume" -> measureResume();
       default -> {}
     }
     runOnLoop(store::close);
   }
 
-  private void measureRestart() throws IOException {
+  private void appendRecords(long payloadBytes) throws InterruptedException {
+    runOnLoop(() -> load.startAppends(payloadBytes / AppendLoad.PAYLOAD_BYTES, RATE));
+    reportUntil("append", load::isFinished);
+  }
+
+  private void measureRestart(StoreSettings settings) throws IOException {
     System.out.printf("heapMB=%.1f%n", measureHeapBytes() / 1e6);
     runOnLoop(store::close);
     long startNanos = System.nanoTime();
-    store = DataDirectory.open(directory, loop, SETTINGS);
-    load = callOnLoop(() -> new AppendLoad(loop, store, 0, ZIPF));
+    store = DataDirectory.open(directory, loop, settings);
+    load = callOnLoop(() -> new AppendLoad(loop, store, LOG_COUNT, ZIPF));
     runOnLoop(() -> store.beginIncarnation(2));
     System.out.printf(
         "restartSeconds=%.2f liveGB=%.1f%n",
@@ -117,24 +142,105 @@ public final class StorageBenchmark {
     System.out.printf("heapBytesPerLog=%d%n", (storeBytes - measureHeapBytes()) / LOG_COUNT);
   }
 
-  private void measureReplay() throws InterruptedException {
-    List<StoredLog> logs = Arrays.asList(load.logs);
-    measureReplay("first log", logs.subList(0, 1), 4);
-    if (LOG_COUNT == 1) {
-      return;
+  /** Sorts what a store without a memory tier wrote, then replays it. */
+  private void measureBacklog() throws IOException, InterruptedException {
+    measureRestart(SETTINGS);
+    long startNanos = System.nanoTime();
+    reportUntil(
+        "backlog", () -> store.getStatistics().writtenBytes() >= store.getStatistics().liveBytes());
+    System.out.printf("sortSeconds=%.1f%n", (System.nanoTime() - startNanos) / 1e9);
+    measureReplay();
+  }
+
+  private void measureRepair() throws InterruptedException {
+    appendRecords(500_000L * AppendLoad.PAYLOAD_BYTES);
+    runOnLoop(() -> load.startAppends(Long.MAX_VALUE, LIVE_RATE));
+    Sample start = callOnLoop(this::takeSample);
+    RepairLoad.writeRecords(loop, store, WRITE_BYTES);
+    Sample end = callOnLoop(this::takeSample);
+    printWindow("repair", start, end);
+    System.out.printf("repair MB/s=%.0f%n", WRITE_BYTES * 1e3 / (end.nanos() - start.nanos()));
+  }
+
+  /**
+   * Times one cycle, from the first read until the process has been reading nothing for a second.
+   */
+  private void measureScrub() throws IOException, InterruptedException {
+    measureRestart(
+        new StoreSettings(
+            SETTINGS.capacityBytes(),
+            SETTINGS.fileBytes(),
+            SETTINGS.cacheBytes(),
+            SETTINGS.checkpointBytes(),
+            SETTINGS.checkpointInterval(),
+            SETTINGS.indexFanout(),
+            SCRUB_INTERVAL));
+    Thread.sleep(SCRUB_INTERVAL);
+    long startNanos = System.nanoTime();
+    long endNanos = startNanos;
+    for (String previous = ""; System.nanoTime() - endNanos < 1e9; Thread.sleep(50)) {
+      String counter =
+          Files.readAllLines(Path.of("/proc/self/io")).stream()
+              .filter(line -> line.startsWith("read_bytes"))
+              .findAny()
+              .orElseThrow();
+      endNanos = counter.equals(previous) ? endNanos : System.nanoTime();
+      previous = counter;
     }
-    runOnLoop(() -> load.startAppends(Long.MAX_VALUE, RATE));
+    System.out.printf("scrub MB/s=%.0f%n", WRITE_BYTES * 1e3 / (endNanos - startNanos));
+  }
+
+  /** Fills the store, trims its largest log, and appends half as much as that freed. */
+  private void measureResume() throws InterruptedException {
+    for (long liveBytes = 0;
+        liveBytes < callOnLoop(store::getStatistics).liveBytes();
+        Thread.sleep(3000)) {
+      liveBytes = callOnLoop(store::getStatistics).liveBytes();
+      runOnLoop(() -> load.startAppends(Long.MAX_VALUE, RATE));
+      reportUntil("fill", store::isFull);
+      runOnLoop(load::stopAppends);
+    }
+    StoredLog log = load.logs[0];
+    long recordCount = callOnLoop(() -> log.getState().commit().end());
+    System.out.printf(
+        "isFull=%b trimmedMB=%d%n",
+        callOnLoop(store::isFull), recordCount * AppendLoad.PAYLOAD_BYTES / 1_000_000);
+    runOnLoop(
+        () -> {
+          store.write(log, log.getState().withTrimIndex(recordCount), RecordBatch.createEmpty(0));
+          load.startAppends(recordCount / 2, LIVE_RATE);
+        });
+    reportUntil("resume", load::isFinished);
+  }
+
+  /** Replays the records that exist now, once later appends have evicted all of them. */
+  private void measureReplay() throws InterruptedException {
+    List<ReplayLoad.Range> ranges =
+        callOnLoop(
+            () ->
+                Arrays.stream(load.logs)
+                    .map(log -> new ReplayLoad.Range(log, 0, log.getState().commit().end()))
+                    .toList());
+    appendRecords(SETTINGS.cacheBytes());
+    runOnLoop(() -> load.startAppends(Long.MAX_VALUE, LIVE_RATE));
+    List<ReplayLoad.Range> third =
+        new ArrayList<>(
+            IntStream.range(0, LOG_COUNT).filter(i -> i % 3 == 0).mapToObj(ranges::get).toList());
+    Collections.shuffle(third, new SplittableRandom(1));
+    measureReplay("a third of the logs, in random order", third, READ_CONCURRENCY);
+    measureReplay("first log", ranges.subList(0, 1), 4);
+    var order = Comparator.comparingInt(QuorumLogId::partition).thenComparing(id -> id);
     measureReplay(
-        "a third of the logs, with appends",
-        IntStream.range(0, LOG_COUNT).filter(i -> i % 3 == 0).mapToObj(logs::get).toList(),
-        16);
+        "all logs, in repair order",
+        ranges.stream().sorted(Comparator.comparing(range -> range.log().getId(), order)).toList(),
+        READ_CONCURRENCY);
     runOnLoop(load::stopAppends);
   }
 
-  private void measureReplay(String name, List<StoredLog> logs, int concurrency)
+  private void measureReplay(String name, List<ReplayLoad.Range> logs, int concurrency)
       throws InterruptedException {
     long startNanos = System.nanoTime();
-    ReplayLoad replay = callOnLoop(() -> new ReplayLoad(loop, store, logs, concurrency));
+    ReplayLoad replay = new ReplayLoad(loop, store, logs, concurrency);
     reportUntil("replay", replay::isFinished);
     double seconds = (System.nanoTime() - startNanos) / 1e9;
     System.out.printf(

@@ -1,0 +1,58 @@
+package io.puffinwal.storage.engine;
+
+import java.util.function.LongSupplier;
+
+/**
+ * Predicts from a log's trims whether its records are short-lived. Sorting those would double their
+ * disk traffic, although most are never read. Only speed depends on a prediction.
+ */
+final class RetentionEstimator {
+  /** The longest lifetime of a short-lived record. */
+  static final long MAX_LIFETIME_NANOS = 30_000_000_000L;
+
+  private static final long MAX_BALANCE_BYTES = 64 << 20;
+
+  /** What a log's last trim showed. */
+  enum Retention {
+    UNKNOWN,
+    SHORT,
+    LONG
+  }
+
+  private final LongSupplier clock;
+
+  /** The recently trimmed bytes that were short-lived, less those that were not. */
+  private long balanceBytes;
+
+  private long lastTrimNanos;
+
+  RetentionEstimator(LongSupplier clock) {
+    this.clock = clock;
+  }
+
+  void addLog(IndexedLog log) {
+    log.lastTrimNanos = clock.getAsLong();
+  }
+
+  /** Records a trim that removed {@code trimmedCount} of {@code storedCount} records. */
+  void recordTrim(IndexedLog log, long storedCount, long trimmedCount, long trimmedBytes) {
+    lastTrimNanos = clock.getAsLong();
+    // Little's law: the lifetime is the stored records divided by the rate at which they leave.
+    double lifetimeNanos =
+        (double) (lastTrimNanos - log.lastTrimNanos) * storedCount / trimmedCount;
+    log.lastTrimNanos = lastTrimNanos;
+    log.retention = lifetimeNanos < MAX_LIFETIME_NANOS ? Retention.SHORT : Retention.LONG;
+    balanceBytes += log.retention == Retention.SHORT ? trimmedBytes : -trimmedBytes;
+    balanceBytes = Math.clamp(balanceBytes, -MAX_BALANCE_BYTES, MAX_BALANCE_BYTES);
+  }
+
+  /** A new log is assumed to resemble those that have just been trimmed. */
+  boolean isShortLived(IndexedLog log, long nowNanos) {
+    if (nowNanos - log.lastTrimNanos >= MAX_LIFETIME_NANOS) {
+      return false;
+    }
+    return log.retention == Retention.UNKNOWN
+        ? balanceBytes > 0 && nowNanos - lastTrimNanos < MAX_LIFETIME_NANOS / 10
+        : log.retention == Retention.SHORT;
+  }
+}
