@@ -65,7 +65,8 @@ final class RunSorter {
   }
 
   boolean isPassDue() {
-    if (cacheBytes == 0
+    if (SharedScan.IS_ENABLED
+        || cacheBytes == 0
         || context.streams().getUsedBytes() + context.settings().fileBytes()
             >= policy.getNearlyFullBytes()) {
       return false;
