@@ -94,6 +94,7 @@ Administrative commands still read the unconfirmed state, so that they work with
 | A compare-and-set cannot cross histories | The simulator: key versions repeat after a restore, and a paused node overwrote a rebuilt state | A key version is used for 2 s after a read. An overwrite is one more rollback, so safety does not depend on that time |
 | A node without a copy is like an unreachable one | About 1% of the seeds with lost metadata never finished: both copies of one node were damaged | It counts as an empty disk |
 | A store that all reached nodes accept needs no proof | Three of three real runs with a rolled-back zone: the command reported nothing to do while the one node with version 70, against ZooKeeper's 23, was down | Both answers need the same proof |
+| A read of the store bounds the tombstone generation of a deletion | One of 20,000 seeds: a lagging node accepted a restored store, stamped a tombstone with generation 6 instead of 9, learned 9 from a peer and forgot the tombstone | Only a generation that a later read of the store confirms expires a tombstone |
 | After a rollback, ZooKeeper is again linearizable | Two of three such runs: the stale servers reused a leader epoch, the third synchronized by transaction ids and kept another tree, and its clients' writes conflicted forever | The bundled server always synchronizes by snapshot, and the procedure starts from an empty ensemble |
 
 ## The disk mark stays

@@ -26,6 +26,12 @@ final class TombstoneCollector {
   private final Map<Long, ArrayDeque<Replica>> postponedTombstonesByRound = new TreeMap<>();
   private long lastStampedTombstoneGeneration = -1;
 
+  /**
+   * A tombstone generation that the metadata store itself has reached. A stamp from a restored
+   * store is too low, so a later generation that is known only from peers must not expire it.
+   */
+  private long verifiedTombstoneGeneration;
+
   TombstoneCollector(NodeContext context, AntiEntropy antiEntropy) {
     this.context = context;
     this.antiEntropy = antiEntropy;
@@ -46,24 +52,27 @@ final class TombstoneCollector {
         (round, postponed) -> batches.addFirst(new Batch(Long.MIN_VALUE, round, postponed)));
     postponedTombstonesByRound.clear();
     ArrayDeque<Replica> tombstones = new ArrayDeque<>(context.table().takeNewTombstones());
-    if (!tombstones.isEmpty()) {
-      long round = antiEntropy.getNextRound();
-      context
-          .cluster()
-          .refresh(
-              () ->
-                  batches.add(
-                      new Batch(
-                          context.cluster().getState().tombstoneGeneration(), round, tombstones)));
-    }
+    long round = antiEntropy.getNextRound();
+    context
+        .cluster()
+        .refresh(
+            () -> {
+              verifiedTombstoneGeneration = tombstoneGeneration;
+              if (!tombstones.isEmpty()) {
+                batches.add(
+                    new Batch(
+                        context.cluster().getState().tombstoneGeneration(), round, tombstones));
+              }
+            });
   }
 
   void removeExpiredTombstones() {
-    long tombstoneGeneration = context.table().getTombstoneGeneration();
+
     for (int count = 0; count < MAX_REMOVALS_PER_CALL; count++) {
       Batch batch = batches.peekFirst();
       if (batch == null
-          || !TombstoneGenerations.isExpired(batch.tombstoneGeneration, tombstoneGeneration)) {
+          || !TombstoneGenerations.isExpired(
+              batch.tombstoneGeneration, verifiedTombstoneGeneration)) {
         return;
       }
       Replica tombstone = batch.tombstones.pollFirst();

@@ -66,6 +66,35 @@ class MetadataRestoreScenarioTest extends Scenario {
         .isGreaterThanOrEqualTo(acknowledgedCount);
   }
 
+  /**
+   * A lagging node accepts the restored store, whose tombstone generation precedes the deletion.
+   */
+  @RepeatedTest(SEED_COUNT)
+  void tombstoneStampedFromARestoredStoreDoesNotExpire() {
+    startCluster(1);
+    SimulatedNode node = getVoter(ZONE_B);
+    SimulatedWriter writer = openWriter();
+    AppendHistory append = commitRecords(writer, 1).getFirst();
+    Runnable endNodeOutage = cluster.getMetadata().addOutage(node.getHost()::equals);
+    dropMessages(matchType(MessageType.NODE_METADATA));
+    waitForTombstoneGenerations(1);
+    var backup = cluster.getMetadata().copyValues();
+    waitForTombstoneGenerations(2);
+    cluster.getMetadata().addOutage(host -> !host.equals(node.getHost()));
+    waitForValue(writer.deleteLog());
+
+    cluster.restoreMetadata(backup);
+    endNodeOutage.run();
+    runMillis(10_000);
+
+    assertThat(findReplica(node, append).getState().isDeleted()).isTrue();
+  }
+
+  private void waitForTombstoneGenerations(int count) {
+    long generation = cluster.getState().tombstoneGeneration() + count;
+    waitUntil(() -> cluster.getState().tombstoneGeneration() >= generation);
+  }
+
   /** Returns a task that restores the present content, which {@code node} then cannot read. */
   private Runnable restrictNewStatesTo(SimulatedNode node) {
     var backup = cluster.getMetadata().copyValues();
