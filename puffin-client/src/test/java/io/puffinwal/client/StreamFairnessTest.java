@@ -33,9 +33,9 @@ final class StreamFairnessTest {
               tailRequestCount.incrementAndGet();
             }
           });
-      // On the I/O thread, so that all calls are queued before any starts.
-      AppendCallback startCalls =
-          (sequence, failure) -> {
+      // On the readers' I/O thread, so that all calls are queued before any starts.
+      Runnable startCalls =
+          () -> {
             for (int index = 0; index < TAIL_COUNT; index++) {
               client
                   .openReader("tail" + index)
@@ -44,7 +44,7 @@ final class StreamFairnessTest {
             }
             var unused = client.openReader("read").readRecords(0, 1, 1);
           };
-      client.openWriter("log").join().appendRecord(new byte[0], 0, 0, startCalls);
+      client.openReader("first").tailRecords(0).subscribe(new EndRecordingSubscriber(startCalls));
 
       assertThat(precedingRequestCount.get()).isLessThan(TAIL_COUNT / 10);
     }

@@ -1,7 +1,6 @@
 package io.puffinwal.protocol;
 
 import io.netty.buffer.ByteBuf;
-import java.util.Comparator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,12 +11,6 @@ import org.jspecify.annotations.Nullable;
  */
 public record QuorumLogId(LogName name, int partition, long epoch, int ordinal)
     implements Comparable<QuorumLogId> {
-  private static final Comparator<QuorumLogId> ORDER =
-      Comparator.comparing(QuorumLogId::name)
-          .thenComparingLong(QuorumLogId::epoch)
-          .thenComparingInt(QuorumLogId::ordinal)
-          .thenComparingInt(QuorumLogId::partition);
-
   public static QuorumLogId ofMetadataLog(LogName name, int partitionCount) {
     return new QuorumLogId(name, Math.floorMod(name.getStableHash(), partitionCount), 0, 0);
   }
@@ -45,7 +38,11 @@ public record QuorumLogId(LogName name, int partition, long epoch, int ordinal)
 
   @Override
   public int compareTo(QuorumLogId other) {
-    return ORDER.compare(this, other);
+    // A chain of Comparators is not inlined, and took a seventh of a node's time for a takeover.
+    int order = name.compareTo(other.name);
+    order = order != 0 ? order : Long.compare(epoch, other.epoch);
+    order = order != 0 ? order : Integer.compare(ordinal, other.ordinal);
+    return order != 0 ? order : Integer.compare(partition, other.partition);
   }
 
   @Override

@@ -43,6 +43,12 @@ public record CompareDigests(List<Section> sections) implements Message {
     public int hashCode() {
       return Arrays.hashCode(digests);
     }
+
+    @Override
+    public String toString() {
+      return "partition=%d bucketBits=%d bucketCount=%d"
+          .formatted(partition, bucketBits, digests.length / ENTRY_BYTES);
+    }
   }
 
   static CompareDigests decode(ByteBuf in) {

@@ -7,6 +7,7 @@ import io.puffinwal.protocol.RecordBatch;
 import io.puffinwal.protocol.Wire;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -24,6 +25,7 @@ import java.util.List;
  */
 public final class MetadataEntryCodec {
   private static final int FORMAT_VERSION = 2;
+  private static final int HEADER_FIELD_COUNT = 6;
 
   private MetadataEntryCodec() {}
 
@@ -69,6 +71,28 @@ public final class MetadataEntryCodec {
   public static boolean isDeletionRecord(byte[] record) {
     int flagOffset = RecordBatch.RECORD_HEADER_BYTES + 1;
     return record.length > flagOffset && record[flagOffset] != 0;
+  }
+
+  /**
+   * Returns true if two records, with their headers, have equal bytes from the segment list on, as
+   * they do across a truncation. Validates nothing.
+   */
+  public static boolean haveEqualSegments(byte[] left, byte[] right) {
+    return Arrays.equals(
+        left,
+        findSegmentsOffset(left),
+        left.length,
+        right,
+        findSegmentsOffset(right),
+        right.length);
+  }
+
+  private static int findSegmentsOffset(byte[] record) {
+    int offset = Math.min(record.length, RecordBatch.RECORD_HEADER_BYTES);
+    for (int fieldCount = 0; fieldCount < HEADER_FIELD_COUNT && offset < record.length; offset++) {
+      fieldCount += record[offset] >= 0 ? 1 : 0;
+    }
+    return offset;
   }
 
   private static void writeSegments(ByteBuf out, List<Segment> segments) {

@@ -38,6 +38,11 @@ final class ConflictRules {
         || Arrays.equals(left.entry(), right.entry())) {
       return false;
     }
+    boolean hasPositionConflict =
+        left.position().equals(right.position()) || arePositionsContradictory(left, right);
+    if (!hasPositionConflict && MetadataEntryCodec.haveEqualSegments(left.entry(), right.entry())) {
+      return false;
+    }
     boolean isLeftEarlier = right.position().isAfter(left.position());
     ReplicaState earlier = isLeftEarlier ? left : right;
     boolean isEarlierCommitted = earlier.commit().equals(earlier.position());
@@ -46,7 +51,7 @@ final class ConflictRules {
     if (earlierSegments == null || laterSegments == null) {
       return false;
     }
-    if (left.position().equals(right.position()) || arePositionsContradictory(left, right)) {
+    if (hasPositionConflict) {
       return true;
     }
     int laterIndex = 0;

@@ -1,6 +1,7 @@
 package io.puffinwal.client.internal.cluster;
 
 import io.puffinwal.client.PuffinException;
+import io.puffinwal.runtime.RequestScope;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -16,6 +17,7 @@ public final class Scope {
   private @Nullable List<Runnable> endListeners;
   private @Nullable Runnable blockListener;
   private @Nullable Scope problemReceiver;
+  private @Nullable RequestScope resources;
   private String lastProblem = "";
   private int queuedTaskCount;
   private long queueWaitStartNanos;
@@ -51,6 +53,9 @@ public final class Scope {
   public void end() {
     if (!isEnded) {
       isEnded = true;
+      if (resources != null) {
+        resources.close();
+      }
       if (endListeners != null) {
         endListeners.forEach(Runnable::run);
       }
@@ -103,6 +108,14 @@ public final class Scope {
     }
   }
 
+  /** Returns a scope that closes when this one itself ends, which it must not have done yet. */
+  RequestScope getResources() {
+    if (resources == null) {
+      resources = new RequestScope();
+    }
+    return resources;
+  }
+
   Scope getRoot() {
     return parent == null ? this : parent.getRoot();
   }
@@ -119,7 +132,9 @@ public final class Scope {
     }
   }
 
-  /** Returns the time for which any task of the operation has waited in a {@link TaskLimiter}. */
+  /**
+   * Returns the time for which any task of the operation has waited in an {@link OperationQueue}.
+   */
   long getQueueWaitNanos(long nowNanos) {
     return queueWaitNanos + (queuedTaskCount == 0 ? 0 : nowNanos - queueWaitStartNanos);
   }

@@ -26,6 +26,9 @@ public abstract class QuorumCall<R extends Message> implements Watcher {
   private static final Duration INITIAL_TIMEOUT = Duration.ofMillis(400);
   private static final int MAX_TIMEOUT_DOUBLINGS = 4;
 
+  /** A voter that answers pings but fails this many requests has a fault, such as a hung disk. */
+  private static final int BLOCKED_FAILURE_COUNT = 2;
+
   /** The request to one zone. */
   private final class Slot {
     @Nullable Vote<R> vote;
@@ -40,6 +43,7 @@ public abstract class QuorumCall<R extends Message> implements Watcher {
   private final Class<R> responseClass;
   private final List<Slot> slots;
   private int refusingZones;
+  private int failingZones;
   private boolean isFinished;
 
   protected QuorumCall(ClusterView cluster, Scope scope, int partition, Class<R> responseClass) {
@@ -182,6 +186,10 @@ public abstract class QuorumCall<R extends Message> implements Watcher {
     Slot slot = slots.get(zoneIndex);
     slot.failureCount++;
     recordProblem(slot, failure.description());
+    failingZones |= slot.failureCount >= BLOCKED_FAILURE_COUNT ? 1 << zoneIndex : 0;
+    if (!route.isQuorum(route.getResponsiveZones() & ~failingZones)) {
+      scope.reportBlocked();
+    }
     refusingZones |= ClusterView.isPermanent(failure) ? 1 << zoneIndex : 0;
     if (route.intersectsEveryQuorum(refusingZones)) {
       scope.fail(new RequestRefusedException(failure.description()));

@@ -107,6 +107,9 @@ public final class RecordFetcher implements Watcher {
         scope.fail(new RequestRefusedException(failure.description()));
       }
     }
+    if (isActive() && !hasResponsivePendingNode()) {
+      scope.reportBlocked();
+    }
   }
 
   private void handleRecords(String nodeId, Records response) {

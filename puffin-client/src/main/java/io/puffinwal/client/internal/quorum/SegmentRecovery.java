@@ -148,6 +148,7 @@ public final class SegmentRecovery extends QuorumCall<StatusResponse> {
 
   private void chooseTail(Position donor, List<Vote<StatusResponse>> votes) {
     if (donor.end() < commit.end()) {
+      scope.reportBlocked();
       scope.recordProblem(
           "a majority has lost committed records: segment=%s position=%s commit=%s"
               .formatted(id, donor, commit));
@@ -204,6 +205,7 @@ public final class SegmentRecovery extends QuorumCall<StatusResponse> {
           if (outcome instanceof RangeCollector.Complete complete) {
             onFetched.accept(complete.records());
           } else {
+            scope.reportBlocked();
             scope.recordProblem("the uncommitted tail exceeds its size limit: segment=" + id);
           }
         });

@@ -1,8 +1,8 @@
 package io.puffinwal.client.internal.reader;
 
 import io.puffinwal.client.internal.cluster.ClusterView;
+import io.puffinwal.client.internal.cluster.OperationQueue;
 import io.puffinwal.client.internal.cluster.Scope;
-import io.puffinwal.client.internal.cluster.TaskLimiter;
 import io.puffinwal.client.internal.quorum.EntryDecoder;
 import io.puffinwal.client.internal.quorum.QuorumCall;
 import io.puffinwal.client.internal.quorum.TailQuery;
@@ -26,7 +26,7 @@ import java.util.concurrent.CompletableFuture;
 final class LogLister {
   private final ClusterView cluster;
   private final Scope scope;
-  private final TaskLimiter limiter;
+  private final OperationQueue queue;
   private final String prefix;
   private final CompletableFuture<List<String>> future;
   private final SortedSet<LogName> names = new TreeSet<>();
@@ -35,12 +35,12 @@ final class LogLister {
   LogLister(
       ClusterView cluster,
       Scope scope,
-      TaskLimiter limiter,
+      OperationQueue queue,
       String prefix,
       CompletableFuture<List<String>> future) {
     this.cluster = cluster;
     this.scope = scope;
-    this.limiter = limiter;
+    this.queue = queue;
     this.prefix = prefix;
     this.future = future;
   }
@@ -54,7 +54,7 @@ final class LogLister {
   private void requestPage(ListMetadataLogs request) {
     pendingPageCount++;
     Scope pageScope = scope.createChild();
-    limiter.submit(pageScope, () -> new PageCall(pageScope, request).start());
+    queue.submit(pageScope, () -> new PageCall(pageScope, request).start());
   }
 
   /** Merges a quorum's pages, up to the last name that all of them cover. */

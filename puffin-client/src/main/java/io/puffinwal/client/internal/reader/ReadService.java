@@ -10,14 +10,15 @@ import io.puffinwal.client.OutcomeUnknownException;
 import io.puffinwal.client.PuffinException;
 import io.puffinwal.client.internal.cluster.ClusterView;
 import io.puffinwal.client.internal.cluster.Counters;
+import io.puffinwal.client.internal.cluster.OperationQueue;
 import io.puffinwal.client.internal.cluster.Scope;
-import io.puffinwal.client.internal.cluster.TaskLimiter;
 import io.puffinwal.client.internal.quorum.SubscriptionTable;
 import io.puffinwal.protocol.LogName;
 import io.puffinwal.protocol.RecordBatch;
 import io.puffinwal.protocol.metadatalog.EpochHistory;
 import io.puffinwal.protocol.metadatalog.MetadataEntry;
 import io.puffinwal.protocol.metadatalog.Segment;
+import io.puffinwal.runtime.AsyncSemaphore;
 import io.puffinwal.runtime.AsyncSemaphore.Requester;
 import io.puffinwal.runtime.SchedulingGroup;
 import java.time.Duration;
@@ -32,11 +33,12 @@ import java.util.function.Consumer;
 
 /** Runs the queries and page reads of one event loop, with bounded concurrency. Not thread-safe. */
 public final class ReadService {
-  private static final int MAX_RUNNING_QUERIES = 256;
-  private static final int MAX_QUERY_HOLD_TICKS = 4;
+  /** One scheduling group gets half of a semaphore, so 256 queries run at once. */
+  private static final int QUERY_PERMIT_COUNT = 512;
 
   private final ClusterView cluster;
-  private final TaskLimiter queryLimiter;
+  private final OperationQueue callQueries;
+  private final OperationQueue streamQueries;
   private final SharedReadState shared;
   private final PageScheduler scheduler;
   private final SubscriptionTable subscriptions = new SubscriptionTable();
@@ -47,9 +49,10 @@ public final class ReadService {
   public ReadService(ClusterView cluster, SharedReadState shared) {
     this.shared = shared;
     this.cluster = cluster;
-    queryLimiter = new TaskLimiter(cluster.getLoop(), MAX_RUNNING_QUERIES, MAX_QUERY_HOLD_TICKS);
+    var queryPermits = new AsyncSemaphore(cluster.getLoop(), QUERY_PERMIT_COUNT);
+    callQueries = new OperationQueue(cluster.getLoop(), queryPermits);
+    streamQueries = new OperationQueue(cluster.getLoop(), queryPermits);
     scheduler = new PageScheduler(cluster);
-    cluster.addWatcher(queryLimiter);
     tailRenewer = new TailRenewer(cluster);
     cluster.addWatcher(subscriptions);
     cluster.addWatcher(tailRenewer);
@@ -108,7 +111,7 @@ public final class ReadService {
   public void listLogs(String prefix, CompletableFuture<List<String>> future) {
     Scope scope = startOperation("listLogs", prefix + "*", future);
     cluster.runWhenReady(
-        scope, () -> new LogLister(cluster, scope, queryLimiter, prefix, future).start());
+        scope, () -> new LogLister(cluster, scope, callQueries, prefix, future).start());
   }
 
   /** Thread-safe. */
@@ -147,16 +150,16 @@ public final class ReadService {
 
   /** Finds the log's segments and tail. The query holds a permit only until it has a result. */
   public void queryLog(Scope scope, LogName name, LogQuery.Goal goal, Consumer<LogView> onView) {
-    submitQuery(TaskLimiter.Source.CALL, scope, name, goal, onView);
+    submitQuery(callQueries, scope, name, goal, onView);
   }
 
   /** Like {@link #queryLog}, for a replay or a tail. */
   void queryLogForStream(Scope scope, LogName name, LogQuery.Goal goal, Consumer<LogView> onView) {
-    submitQuery(TaskLimiter.Source.STREAM, scope, name, goal, onView);
+    submitQuery(streamQueries, scope, name, goal, onView);
   }
 
   private void submitQuery(
-      TaskLimiter.Source source,
+      OperationQueue queue,
       Scope scope,
       LogName name,
       LogQuery.Goal goal,
@@ -169,9 +172,7 @@ public final class ReadService {
         };
     cluster.runWhenReady(
         scope,
-        () ->
-            queryLimiter.submit(
-                source, query, new LogQuery(cluster, query, name, goal, onResult)::start));
+        () -> queue.submit(query, new LogQuery(cluster, query, name, goal, onResult)::start));
   }
 
   /** Like {@link #queryLog}, for a replay that holds a permit from the {@link PageScheduler}. */

@@ -81,17 +81,12 @@ final class MetadataLogWriter {
 
   /** Applies {@code change}, and runs {@code onCommit} once an entry with it is committed. */
   void updateEntry(UnaryOperator<MetadataEntry> change, Runnable onCommit) {
-    addChange(change, onCommit);
-    sendEntry();
-  }
-
-  /** Like {@link #updateEntry}, but leaves the change for the next {@link #sendEntry}. */
-  void addChange(UnaryOperator<MetadataEntry> change, Runnable onCommit) {
     latestEntry = change.apply(latestEntry);
     if (waitingCallbacks.isEmpty()) {
       waitingCallbacks = new ArrayList<>();
     }
     waitingCallbacks.add(onCommit);
+    sendEntry();
   }
 
   /** R14: trims and deletes what the committed entry allows and is not done or in progress. */
@@ -101,7 +96,7 @@ final class MetadataLogWriter {
   }
 
   /** Sends the waiting changes, if any, unless an entry is in flight. */
-  void sendEntry() {
+  private void sendEntry() {
     if (isInFlight || waitingCallbacks.isEmpty() || scope.isEnded()) {
       return;
     }

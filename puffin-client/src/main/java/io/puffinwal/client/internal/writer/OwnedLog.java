@@ -134,9 +134,8 @@ final class OwnedLog implements LoopGate.PendingCall {
       future.complete(null);
     } else {
       Scope operation = startOperation("truncateLog", future::completeExceptionally);
-      metadataLog.addChange(
+      metadataLog.updateEntry(
           entry -> entry.truncateBelow(sequence), () -> completeOperation(operation, future));
-      service.getTruncationPacer().submit(metadataLog::sendEntry);
     }
   }
 

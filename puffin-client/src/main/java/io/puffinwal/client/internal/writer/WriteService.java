@@ -5,14 +5,15 @@ import io.puffinwal.client.PuffinException;
 import io.puffinwal.client.internal.cluster.ClusterView;
 import io.puffinwal.client.internal.cluster.Counters;
 import io.puffinwal.client.internal.cluster.LoopGate;
+import io.puffinwal.client.internal.cluster.OperationQueue;
 import io.puffinwal.client.internal.cluster.Scope;
-import io.puffinwal.client.internal.cluster.TaskLimiter;
 import io.puffinwal.client.internal.cluster.Watcher;
 import io.puffinwal.client.internal.placement.AffinityPlacement;
 import io.puffinwal.client.internal.placement.LagMonitor;
 import io.puffinwal.client.internal.placement.Placement;
 import io.puffinwal.client.internal.reader.ReadService;
 import io.puffinwal.protocol.LogName;
+import io.puffinwal.runtime.AsyncSemaphore;
 import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -25,10 +26,8 @@ import java.util.function.Consumer;
  * objects that never change.
  */
 public final class WriteService implements Watcher {
-  /** At 15 ms per open across zones, this allows about 30,000 opens per second. */
-  private static final int MAX_RUNNING_OPENS = 512;
-
-  private static final int MAX_OPEN_HOLD_TICKS = 4;
+  /** Half of these opens run at once. At 30 ms per open, that is 34,000 per second. */
+  private static final int OPEN_PERMIT_COUNT = 2048;
 
   /**
    * Each writer's maintenance runs about this often, which spreads the renewals of a tombstone
@@ -47,8 +46,8 @@ public final class WriteService implements Watcher {
   private final MemoryBudget budget;
   private final PayloadPool payloads = new PayloadPool();
   private final AppendScheduler scheduler;
-  private final TruncationPacer truncationPacer;
-  private final TaskLimiter openLimiter;
+  private final TruncationBatcher truncationBatcher;
+  private final OperationQueue opens;
   private final Placement placement;
 
   /** In the order of their next maintenance. */
@@ -65,9 +64,10 @@ public final class WriteService implements Watcher {
     budget = new MemoryBudget(cluster.getSettings().maxPendingBytes());
     LagMonitor lagMonitor = new LagMonitor(cluster);
     scheduler = new AppendScheduler(cluster, lagMonitor);
-    truncationPacer = new TruncationPacer(cluster.getLoop());
-    openLimiter = new TaskLimiter(cluster.getLoop(), MAX_RUNNING_OPENS, MAX_OPEN_HOLD_TICKS);
-    cluster.addWatcher(openLimiter);
+    truncationBatcher = new TruncationBatcher(cluster.getLoop(), gate);
+    opens =
+        new OperationQueue(
+            cluster.getLoop(), new AsyncSemaphore(cluster.getLoop(), OPEN_PERMIT_COUNT));
     placement =
         switch (cluster.getSettings().placementPolicy()) {
           case HASH -> Placement.HASH;
@@ -93,7 +93,7 @@ public final class WriteService implements Watcher {
           }
         };
     Runnable open = () -> new LogOpener(this, operation, name, epoch, onOpened).start();
-    cluster.runWhenReady(operation, () -> openLimiter.submit(operation, open));
+    cluster.runWhenReady(operation, () -> opens.submit(operation, open));
   }
 
   /** Sets this loop's share of the client's memory limit. Thread-safe. */
@@ -156,8 +156,8 @@ public final class WriteService implements Watcher {
     return scheduler;
   }
 
-  TruncationPacer getTruncationPacer() {
-    return truncationPacer;
+  TruncationBatcher getTruncationBatcher() {
+    return truncationBatcher;
   }
 
   Placement getPlacement() {

@@ -199,7 +199,9 @@ public final class WriterHandle implements LogWriter {
           "Truncation point must be from 0 to the committed end: log=%s startSequenceInclusive=%d committedEndSequence=%d"
               .formatted(name, startSequenceInclusive, committedEnd));
     }
-    return service.getGate().submit(future -> log.truncateLog(startSequenceInclusive, future));
+    return service
+        .getTruncationBatcher()
+        .submit(future -> log.truncateLog(startSequenceInclusive, future));
   }
 
   @Override

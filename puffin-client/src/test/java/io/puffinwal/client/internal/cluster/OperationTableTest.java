@@ -2,6 +2,7 @@ package io.puffinwal.client.internal.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.puffinwal.runtime.AsyncSemaphore;
 import io.puffinwal.runtime.rpc.NodeChannel;
 import io.puffinwal.testing.ManualLoop;
 import java.time.Duration;
@@ -36,12 +37,12 @@ final class OperationTableTest {
   }
 
   @Test
-  void namesTheWaitInALimiter() {
-    TaskLimiter limiter = new TaskLimiter(loop, 8, 1);
+  void namesTheWaitInAQueue() {
+    OperationQueue queue = new OperationQueue(loop, new AsyncSemaphore(loop, 16));
     for (int count = 0; count < 8; count++) {
-      limiter.submit(new Scope(failure -> {}), () -> {});
+      queue.submit(new Scope(failure -> {}), () -> {});
     }
-    limiter.submit(operation.createChild(), () -> {});
+    queue.submit(operation.createChild(), () -> {});
 
     assertThat(waitForTimeoutMessage()).contains("queued for 10000 ms").doesNotContain("zones");
   }
