@@ -102,6 +102,36 @@
               </execution>
             </executions>
           </plugin>
+          <plugin>
+            <groupId>org.moditect</groupId>
+            <artifactId>moditect-maven-plugin</artifactId>
+            <version>1.3.0.Final</version>
+            <configuration>
+              <overwriteExistingFiles>true</overwriteExistingFiles>
+              <module>
+                <moduleInfoSource>
+                  module io.puffinwal.client {
+                    exports io.puffinwal.client;
+                    requires java.logging;
+                    requires java.management;
+                    requires java.naming;
+                    requires jdk.jfr;
+                    requires jdk.unsupported;
+                    requires org.slf4j;
+                    requires static org.jspecify;
+                  }
+                </moduleInfoSource>
+              </module>
+            </configuration>
+            <executions>
+              <execution>
+                <phase>package</phase>
+                <goals>
+                  <goal>add-module-info</goal>
+                </goals>
+              </execution>
+            </executions>
+          </plugin>
         </plugins>
       </build>
     </profile>
