@@ -28,7 +28,10 @@
     <!-- The repository root, which holds bin/ and conf/. -->
     <puffin.home>${maven.multiModuleProjectDirectory}</puffin.home>
     <surefire.failIfNoSpecifiedTests>false</surefire.failIfNoSpecifiedTests>
-    <argLine>"@${puffin.home}/conf/jvm/common.options" -Xmx2g</argLine>
+    <argLine>"@${puffin.home}/conf/jvm/common.options" -Xmx2g ${test.jvmOptions}</argLine>
+    <test.jvmOptions/>
+    <!-- One test class at a time per eight cores, and at least one. -->
+    <forkCount>0.125C</forkCount>
     <errorprone.options>-Xplugin:ErrorProne -XepDisableWarningsInGeneratedCode</errorprone.options>
   </properties>
 
@@ -312,8 +315,6 @@
           <version>3.5.6</version>
           <configuration>
             <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
-            <!-- One test class at a time per eight cores, and at least one. -->
-            <forkCount>0.125C</forkCount>
             <systemPropertyVariables>
               <puffin.home>${puffin.home}</puffin.home>
               <jqwik.reporting.onlyfailures>true</jqwik.reporting.onlyfailures>

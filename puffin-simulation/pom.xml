@@ -10,7 +10,7 @@
   <description>The deterministic simulator.</description>
 
   <properties>
-    <argLine>"@${puffin.home}/conf/jvm/common.options" "@${puffin.home}/conf/jvm/simulation.options"</argLine>
+    <argLine>"@${puffin.home}/conf/jvm/common.options" "@${puffin.home}/conf/jvm/simulation.options" ${test.jvmOptions}</argLine>
   </properties>
 
   <dependencies>

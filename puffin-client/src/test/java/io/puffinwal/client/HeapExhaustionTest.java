@@ -1,5 +1,6 @@
 package io.puffinwal.client;
 
+import org.junit.jupiter.api.Tag;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Files;
@@ -13,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Exhausts the heap of a client in a child JVM. The nodes run in the test's JVM. */
+@Tag("slow")
 final class HeapExhaustionTest {
   private static final int LOG_COUNT = 50;
   private static final int APPENDS_PER_LOG = 500;

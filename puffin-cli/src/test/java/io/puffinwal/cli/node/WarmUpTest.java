@@ -1,5 +1,6 @@
 package io.puffinwal.cli.node;
 
+import org.junit.jupiter.api.Tag;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -7,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
+@Tag("slow")
 class WarmUpTest {
   /** A node only logs a failed warm-up, so nothing else would reveal that it has broken. */
   @Test

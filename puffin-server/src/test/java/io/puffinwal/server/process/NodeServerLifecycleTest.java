@@ -1,5 +1,6 @@
 package io.puffinwal.server.process;
 
+import org.junit.jupiter.api.Tag;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -18,6 +19,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(180)
+@Tag("slow")
 class NodeServerLifecycleTest {
   private static final String DIRECTORY_VARIABLE = "PUFFIN_CONFIG_STORAGE_DIRECTORY";
 

@@ -1,5 +1,6 @@
 package io.puffinwal.simulation.scenario;
 
+import org.junit.jupiter.api.Tag;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.puffinwal.client.PlacementPolicy;
@@ -25,6 +26,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.RepeatedTest;
 
 /** Overload and slow nodes. The benchmarks measure the same cases in real time. */
+@Tag("slow")
 class LoadScenarioTest extends Scenario {
   @RepeatedTest(1)
   void massTakeoverAndLiveAppendsBothProgressOnSaturatedDisks() {

@@ -18,6 +18,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** All durations are simulated time. */
+@Tag("slow")
 class ControllerTest {
   private static final Duration REPLACEMENT_TIMEOUT = Duration.ofMillis(1500);
   private static final Duration SLOW_SYNC = Duration.ofMillis(50);
@@ -318,7 +319,6 @@ class ControllerTest {
   }
 
   @Test
-  @Tag("slow")
   void replacesStalledControllerOfThreeHundredNodes() {
     cluster = ScriptedCluster.startWithBusyDisks(1, 100, 1024);
     String controllerId = cluster.getControllerId();

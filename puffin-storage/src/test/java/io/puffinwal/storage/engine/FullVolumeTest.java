@@ -1,5 +1,6 @@
 package io.puffinwal.storage.engine;
 
+import org.junit.jupiter.api.Tag;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.puffinwal.storage.StoreSettings;
@@ -13,6 +14,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** Stores of 128 files that fill their capacity or their volume. All times are simulated. */
+@Tag("slow")
 class FullVolumeTest {
   private static final int LOG_COUNT = 2000;
 

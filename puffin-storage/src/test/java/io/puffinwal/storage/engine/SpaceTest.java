@@ -1,5 +1,6 @@
 package io.puffinwal.storage.engine;
 
+import org.junit.jupiter.api.Tag;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.puffinwal.runtime.RequestScope;
@@ -16,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
+@Tag("slow")
 class SpaceTest {
   private static final int LOG_COUNT = 20;
 
