@@ -48,6 +48,25 @@ older state, and the receiver then returns its own to memory and to the exchange
 The seeds draw batches of one or two logs, pages from one entry up, and a cache of one page. The oracle derives each member's state from
 replicas and pages, after crashes, rollbacks and clones too. `DeletedLogScenarioTest` covers many pages.
 
+## Measurement
+
+`bench/run-endurance deleted-logs`: three nodes on a shared 32-core machine at load averages of 20 to 80, unordered names of 45 bytes,
+10,000 to 14,000 logs a second. Each sample follows the expiry of the segments' tombstones. The first column is computed from 460 bytes per log.
+
+| Live heap, MB | Before | First run | Second run |
+|---|---|---|---|
+| Empty | 12 | 12 | 12 |
+| 300,000 deleted logs | 150 | 33 | 31 |
+| 1,000,000 | 472 | 51 | 55 |
+| 1,000,000, after SIGKILL and restart | 472 | 28 | 30 |
+| Seconds until that restart is ready | not measured | 54 | 7.5 |
+
+11,000 to 17,000 replicas stay in memory at either size, and the pages take 93 bytes of disk per log. The 25 MB that a restart frees were not
+attributed; probably they are tables that grew for the peak of the tombstones and do not shrink.
+
+*Wrong guess:* that scanning a page of 32 KiB is cheap enough. A join looks each log up twice. The second run bisects the page, and its joins
+yield by time instead of by count. Page rewrites raise the disk writes from 1.1 kB per log for the first 300,000 to between 2.4 and 2.9 kB for the rest.
+
 ## Limits
 
 - A page costs one log of the store in memory, so the heap still grows by a few bytes per deleted log.

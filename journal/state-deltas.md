@@ -44,13 +44,40 @@ CPU time for a state of that size with 11 changed partitions (best of five loops
 The simulator compares the result of every delivered delta with the stored state of that version. `ChangeAgesTest` covers
 the versions between a delta's base and its end.
 
+## Deltas for the nodes
+
+ZooKeeper was then the first limit. Every node read the whole state after every change, and again after each conflicting write.
+That grows with the square of the node count and with the state's size, by now 36 kB.
+
+| Option | Result |
+|---|---|
+| A minimum interval between a node's reads | Not built. A source answers a joiner only once it has the joiner's state, so the interval adds to every join |
+| The writer sends its change to all nodes | Not built. It needs connections between all nodes, and a fallback for a writer that dies |
+| A second znode, written after the state | Not built. A writer that dies in between leaves all nodes behind until their periodic read |
+| **A second znode with the last four changes, in the same transaction** | Nodes watch only this one. A writer retries a conflict on the state that the watch has delivered |
+
+R23 is unchanged. A delta carries the lineage's recent writes, and applies only if they include the node's own last write, above the horizon:
+the test for a whole state, or stricter. The result equals the stored value byte for byte (`ChangeAgesTest`). An older, forked, flagged or rebuilt
+state, a changed set of nodes and a gap all make the node read and verify the whole state, as it still does periodically.
+
+`bin/simulate --scale 300 1000`, seed 0, one run each. No safety check failed.
+
+| Phase | Metadata store to nodes, whole state | Deltas | Duration before; after |
+|---|---|---|---|
+| All nodes start at once | 2,698 MB/s | 104 MB/s | 2.54 s; 2.40 s |
+| Idle | 3.4 MB/s | 3.4 MB/s | |
+| One node lost | 211 MB/s | 5.2 MB/s | 0.59 s; 0.79 s |
+| Zone down, with its barriers | 216 MB/s | 7.8 MB/s | 10 s |
+| Zone returns | 3,925 MB/s, 6.4 GB in all | **97 MB/s, 142 MB** | 1.62 s; 1.47 s |
+
+The simulated store has unlimited bandwidth, and a real ensemble was not measured at this size. The longer replacement of one node was not
+investigated; earlier runs took 0.32 to 0.57 s.
+
 ## The next limits
 
-1. **ZooKeeper.** Every node reads the whole state after every change: 1.36 GB for one zone return, and 2 GB/s for 3.3 s
-   when all 300 nodes start at once. The first measurement had not counted this traffic. It grows with the square of the
-   node count and with the state's size, but not with writers. The simulated store has unlimited bandwidth; a real one would
-   make watches skip more versions and the zone's return slower. That was not measured. Four fifths of the writes (775 of
-   978) also conflict, and each sends the whole state. Fewer changes would remove both, for example if the controller
-   batched the starts and joins.
-2. **Notices:** 877,000 a second during the return, one per change and append connection. They are 12 bytes each.
-3. **The controller's probes**, 12,700 messages/s when idle.
+1. **Conflicting writes.** 85% of the attempts conflict while a zone returns, and each uploads the whole state: 105 MB.
+   Fewer changes would remove that, for example if the controller batched the starts and joins.
+2. **Each node's disk copy** is still encoded and written whole, with one write in flight and later states coalesced. It uses no shared
+   resource. Encoding was a fifth of the simulation's CPU samples while the zone was down.
+3. **Notices:** one per change and append connection, of 12 bytes each.
+4. **The controller's probes**, 12,400 messages/s when idle.

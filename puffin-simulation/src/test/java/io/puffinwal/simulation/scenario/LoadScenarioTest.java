@@ -1,6 +1,5 @@
 package io.puffinwal.simulation.scenario;
 
-import org.junit.jupiter.api.Tag;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.puffinwal.client.PlacementPolicy;
@@ -24,6 +23,7 @@ import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.RepeatedTest;
+import org.junit.jupiter.api.Tag;
 
 /** Overload and slow nodes. The benchmarks measure the same cases in real time. */
 @Tag("slow")
