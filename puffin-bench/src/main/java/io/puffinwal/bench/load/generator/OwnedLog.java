@@ -182,11 +182,12 @@ final class OwnedLog {
 
   private void recordScheduled(long scheduledNanos) {
     getAccounting(scheduledNanos).recordScheduled(scheduledNanos);
-    offeredCount += isInMeasuredInterval(scheduledNanos) ? 1 : 0;
+    offeredCount += countIfMeasured(scheduledNanos);
   }
 
-  private boolean isInMeasuredInterval(long timeNanos) {
-    return timeNanos >= 0 && timeNanos < thread.endNanos;
+  /** Returns 1 in the measured interval, else 0, without a branch that the warm-up never takes. */
+  private long countIfMeasured(long timeNanos) {
+    return (~timeNanos & (timeNanos - thread.endNanos)) >>> 63;
   }
 
   private int getBacklogSize() {
@@ -279,7 +280,7 @@ final class OwnedLog {
     } else {
       getAccounting(append.scheduledNanos)
           .recordAcknowledged(append.scheduledNanos, append.ackedNanos, append.length);
-      ackedCount += isInMeasuredInterval(append.ackedNanos) ? 1 : 0;
+      ackedCount += countIfMeasured(append.ackedNanos);
     }
     if (takeover != null) {
       takeover.recordFirstAppend(append.ackedNanos);

@@ -16,7 +16,7 @@ final class RateProfile {
   RateProfile(Workload workload) {
     pointNanos = workload.rateCurve.stream().mapToLong(point -> point.at().toNanos()).toArray();
     pointFactors = workload.rateCurve.stream().mapToDouble(RatePoint::factor).toArray();
-    warmUpNanos = workload.warmUp.toNanos();
+    warmUpNanos = Math.max(1, workload.warmUp.toNanos());
     burstPeriodNanos = workload.bursts.period.toNanos();
     burstOffsetNanos = burstPeriodNanos - workload.bursts.duration.toNanos();
     burstFactor = workload.bursts.factor;
@@ -31,11 +31,10 @@ final class RateProfile {
 
   /** The warm-up rises from zero to the initial rate in its first half. */
   double getFactor(long timeNanos) {
-    if (timeNanos < 0) {
-      return interpolateCurve(0) * Math.min(1, 2.0 * (timeNanos + warmUpNanos) / warmUpNanos);
-    }
+    // No branch on the sign of timeNanos: its first use would deoptimize the generator at second 0.
+    double rampFactor = Math.min(1, 2.0 * (timeNanos + warmUpNanos) / warmUpNanos);
     boolean inBurst = burstFactor != 1 && timeNanos % burstPeriodNanos >= burstOffsetNanos;
-    return interpolateCurve(timeNanos) * (inBurst ? burstFactor : 1);
+    return interpolateCurve(Math.max(0, timeNanos)) * rampFactor * (inBurst ? burstFactor : 1);
   }
 
   private double interpolateCurve(long timeNanos) {

@@ -53,6 +53,6 @@ final class RecordAccounting {
   }
 
   private void addPending(long scheduledNanos, int delta) {
-    pendingCountsBySecond.addTo(Math.floorDiv(scheduledNanos, NANOS_PER_SECOND), delta);
+    pendingCountsBySecond.addTo(MeasurementBuffer.computeSecond(scheduledNanos), delta);
   }
 }

@@ -17,6 +17,12 @@ public final class MeasurementBuffer {
 
   MeasurementBuffer() {}
 
+  /** Rounds down without the branch of {@code floorDiv}, which would deoptimize at second 0. */
+  public static int computeSecond(long timeNanos) {
+    return (int)
+        ((timeNanos + Integer.MAX_VALUE * NANOS_PER_SECOND) / NANOS_PER_SECOND - Integer.MAX_VALUE);
+  }
+
   public synchronized void recordLatency(Latency latency, long startNanos, long endNanos) {
     long micros = Math.max(0, Math.ceilDiv(endNanos - startNanos, 1000));
     selectSecond(startNanos).getHistogram(latency).recordValue(micros);
@@ -57,7 +63,7 @@ public final class MeasurementBuffer {
   }
 
   private Measurements selectSecond(long timeNanos) {
-    int second = (int) Math.floorDiv(timeNanos, NANOS_PER_SECOND);
+    int second = computeSecond(timeNanos);
     if (second != cachedSecond) {
       cached = seconds.computeIfAbsent(second, _ -> new Measurements());
       cachedSecond = second;
