@@ -15,10 +15,12 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jctools.queues.atomic.MpscUnboundedAtomicArrayQueue;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The thread that runs a state machine and its sockets. Each iteration reads every ready socket
- * once, runs the due timers and the queued tasks for a bounded time, and then flushes.
+ * once, runs the due timers and the queued tasks for a bounded time, and flushes. Then it runs one
+ * slice of the scheduling groups, so a message waits for at most one.
  */
 final class IoLoop implements EventLoop {
   private static final long TASK_SLICE_NANOS = 500_000;
@@ -31,13 +33,15 @@ final class IoLoop implements EventLoop {
 
   private final RandomGenerator random = new SplittableRandom();
   private final CompletableFuture<Void> termination = new CompletableFuture<>();
-  private final TaskScheduler taskScheduler = new TaskScheduler(this, System::nanoTime);
+  private final TaskScheduler taskScheduler =
+      new TaskScheduler(slice -> pendingSlice = slice, System::nanoTime);
   private final Thread thread;
   private final ManualIoEventLoop nettyLoop;
   private final FlushScheduler flushScheduler;
   private final Consumer<Throwable> onFatalError;
   private volatile boolean isStopped;
   private boolean hasFailed;
+  private @Nullable Runnable pendingSlice;
 
   IoLoop(
       String threadName,
@@ -53,7 +57,7 @@ final class IoLoop implements EventLoop {
           @Override
           protected boolean canBlock() {
             isWakeupRequired.set(true);
-            return tasks.isEmpty();
+            return tasks.isEmpty() && pendingSlice == null;
           }
         };
   }
@@ -144,13 +148,19 @@ final class IoLoop implements EventLoop {
 
   private void runUntilStopped() {
     try {
-      boolean hasUnwrittenBytes = false;
+      boolean mayHaveWork = false;
       while (!isStopped) {
         // For Netty, a negative timeout polls and 0 blocks indefinitely.
-        nettyLoop.run(hasUnwrittenBytes ? -1 : 0, TASK_SLICE_NANOS);
+        nettyLoop.run(mayHaveWork ? -1 : 0, TASK_SLICE_NANOS);
         isWakeupRequired.lazySet(false);
         runTasks();
-        hasUnwrittenBytes = !isStopped && flushScheduler.flushConnections();
+        mayHaveWork = !isStopped && flushScheduler.flushConnections();
+        Runnable slice = pendingSlice;
+        if (slice != null) {
+          pendingSlice = null;
+          runGuarded(slice);
+          mayHaveWork = true;
+        }
       }
       if (!hasFailed) {
         flushScheduler.flushConnections();
