@@ -51,4 +51,9 @@ final class BufferPreallocator {
       isAllocating.set(false);
     }
   }
+
+  boolean hasBuffer(int sizeBytes) {
+    Queue<ByteBuffer> spares = sparesBySize.get(sizeBytes);
+    return spares != null && !spares.isEmpty();
+  }
 }

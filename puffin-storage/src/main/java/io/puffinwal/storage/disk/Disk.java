@@ -64,6 +64,11 @@ public interface Disk extends AutoCloseable {
     return allocateBuffer(sizeBytes);
   }
 
+  /** Returns false if {@link #allocatePage} would now take page faults. */
+  default boolean hasSparePage(int sizeBytes) {
+    return true;
+  }
+
   /**
    * Overwrites part of an existing file with the remaining bytes of {@code buffers}. A crash before
    * the completion may persist any subset of the bytes.

@@ -135,6 +135,11 @@ public final class FileDisk implements Disk {
   }
 
   @Override
+  public boolean hasSparePage(int sizeBytes) {
+    return spareBuffers.hasBuffer(sizeBytes);
+  }
+
+  @Override
   public void write(
       String fileName, long offset, ByteBuffer[] buffers, IoClass ioClass, Completion completion) {
     if (ioClass != IoClass.JOURNAL) {

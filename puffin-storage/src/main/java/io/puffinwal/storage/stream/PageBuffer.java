@@ -18,6 +18,9 @@ import java.util.List;
  * page is reused, and a reader checks the start offset again after copying.
  */
 public final class PageBuffer {
+  /** Below this size the buffer grows even if it has to allocate. */
+  private static final long MIN_RETAINED_BYTES = 32 << 20;
+
   private final PagePool pool;
   private final int pageBytes;
   private final int pageShift;
@@ -143,6 +146,12 @@ public final class PageBuffer {
 
   private void addPage() {
     evictPagesBelow(Math.min(durableOffset, endOffset - retainedBytes));
+    if (!pool.hasReadyPage()) {
+      // Touching new memory can take longer than writing it to the disk, so the buffer grows only
+      // as fast as another thread supplies pages.
+      long evictableOffset = Math.min(durableOffset, endOffset - MIN_RETAINED_BYTES);
+      evictPagesBelow(Math.min(evictableOffset, getPageEndOffset(startOffset)));
+    }
     Page[] ring = pages;
     if ((endOffset >>> pageShift) - (startOffset >>> pageShift) == ring.length) {
       ring = new Page[2 * ring.length];

@@ -26,6 +26,11 @@ public final class PagePool {
     return pageBytes;
   }
 
+  /** Returns false if {@link #acquirePage} would have to allocate. */
+  synchronized boolean hasReadyPage() {
+    return !freePages.isEmpty() || disk.hasSparePage(pageBytes);
+  }
+
   /** Returns a page with arbitrary content. */
   Page acquirePage() {
     synchronized (this) {
