@@ -15,7 +15,7 @@ final class Maintenance {
   /** Files are released in bursts, so spare ones are deleted only after 10 s without demand. */
   private static final int MAX_SPARE_TICK_COUNT = 100;
 
-  /** 30 MB/s. The journal's own estimate covers 10 ms, so every stall would look like idleness. */
+  /** 30 MB/s. */
   private static final long MAX_PREALLOCATING_TICK_BYTES = 3_000_000;
 
   /** With small records, the time and memory of a restart follow the writes, not the bytes. */
@@ -106,7 +106,7 @@ final class Maintenance {
             ? fileBytes
             : Math.min(fileBytes + 16 * writtenBytes, SpacePolicy.LOOKAHEAD_FILE_COUNT * fileBytes),
         // Under load, preallocation doubles the disk traffic and raises the tail latency.
-        !context.journal().isRateHigh() && peakTickBytes < MAX_PREALLOCATING_TICK_BYTES);
+        peakTickBytes < MAX_PREALLOCATING_TICK_BYTES);
     if (!isCheckpointing && (isCheckpointRequested || isCheckpointDue())) {
       startCheckpoint();
     }
@@ -119,7 +119,7 @@ final class Maintenance {
     long discardedBytes = context.table().getDiscardedBytes() - checkpointDiscardedBytes;
     return context.journal().getWriteOffset() - checkpointWriteOffset >= limitBytes
         || context.journal().getWriteCount() - checkpointWriteCount
-            >= limitShare * MAX_REPLAYED_WRITE_COUNT
+            >= limitShare * Math.max(MAX_REPLAYED_WRITE_COUNT, 8L * context.table().getLogCount())
         || getArchivedBytes() >= limitBytes
         || reclaimer.getReplayOnlyBytes() >= limitShare * policy.getMaxReplayOnlyBytes()
         || discardedBytes

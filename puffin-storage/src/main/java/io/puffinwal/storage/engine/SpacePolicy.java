@@ -136,7 +136,9 @@ final class SpacePolicy {
   /** Returns how many bytes may be written or discarded before the next checkpoint. */
   long getCheckpointBytes(long usedBytes) {
     if (usedBytes < getNearlyFullBytes()) {
-      return Math.max(settings.checkpointBytes(), 8 * snapshotBytes);
+      // A snapshot byte costs the event loop about as much as 16 appended bytes.
+      long amortizingBytes = Math.min(64 * snapshotBytes, getCapacityBytes() / 8);
+      return Math.max(Math.max(settings.checkpointBytes(), 8 * snapshotBytes), amortizingBytes);
     }
     long spareBytes = Math.max(fileBytes, getCompactionLimitBytes() - usedBytes);
     return Math.min(spareBytes, Math.max(settings.checkpointBytes() / 4, 2 * snapshotBytes));

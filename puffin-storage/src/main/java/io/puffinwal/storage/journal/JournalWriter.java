@@ -18,13 +18,17 @@ import org.jspecify.annotations.Nullable;
  */
 public final class JournalWriter {
   /**
-   * When this many bytes arrive per {@link #MAX_DELAY_NANOS}, smaller batches wait to reach this
-   * size, which keeps block padding near 5%. At lower rates nothing waits.
+   * A commit costs about 0.1 ms of CPU time whatever its size. So the next one starts no earlier
+   * than this long, per write of the last, after it. Below one write per this interval nothing
+   * waits, and above it the interval grows to its maximum. See journal/append-frames.md.
    */
-  private static final int TARGET_BATCH_BYTES = 40 << 10;
+  private static final long INTERVAL_PER_WRITE_NANOS = 6_000;
 
-  private static final long MAX_DELAY_NANOS = 1_000_000;
-  private static final long RATE_WINDOW_NANOS = 10 * MAX_DELAY_NANOS;
+  private static final long MAX_INTERVAL_NANOS = 1_000_000;
+
+  /** A batch of this size does not wait. */
+  private static final int FULL_BATCH_BYTES = 512 << 10;
+
   private static final long NO_BATCH = -1;
 
   private final EventLoop loop;
@@ -38,7 +42,7 @@ public final class JournalWriter {
   private long incarnation;
   private long writeOffset;
   private long batchOffset = NO_BATCH;
-  private long batchOpenNanos;
+  private long nextCommitNanos;
   private EventLoop.@Nullable Timer delayTimer;
   private int startCount;
   private int lastHeaderCrc;
@@ -47,9 +51,7 @@ public final class JournalWriter {
   private boolean isWriting = true;
 
   private boolean isLastBatchEmpty = true;
-  private long windowStartNanos;
-  private long windowBytes;
-  private boolean isRateHigh;
+  private long committedWriteCount;
   private long writeCount;
   private long lastCommitStartNanos;
 
@@ -63,6 +65,7 @@ public final class JournalWriter {
     this.loop = loop;
     this.stream = stream;
     this.salt = salt;
+    nextCommitNanos = loop.getNanoTime();
     durableMark = scan.mark();
     lastHeaderCrc = scan.lastHeaderCrc();
     this.onDurable = onDurable;
@@ -96,11 +99,6 @@ public final class JournalWriter {
     return lastCommitStartNanos;
   }
 
-  /** Returns true if the recent write rate is at least about 40 MB/s. */
-  public boolean isRateHigh() {
-    return isRateHigh;
-  }
-
   /**
    * Opens a batch unless one is open, and returns its offset. Until the current event loop task
    * ends, data may be appended to the stream and entries to {@link #getEntries}.
@@ -108,7 +106,7 @@ public final class JournalWriter {
   public long openBatch() {
     if (batchOffset == NO_BATCH) {
       batchOffset = stream.getEndOffset();
-      batchOpenNanos = loop.getNanoTime();
+
       stream.appendZeros(BatchHeader.SIZE_BYTES);
       if (!isWriting) {
         loop.execute(this::writeBatchOrDelay);
@@ -126,7 +124,7 @@ public final class JournalWriter {
   public long finishWrites(int count) {
     writeCount += count;
     writeOffset = stream.getEndOffset() + entries.writerIndex();
-    if (delayTimer != null && writeOffset - batchOffset >= TARGET_BATCH_BYTES) {
+    if (delayTimer != null && writeOffset - batchOffset >= FULL_BATCH_BYTES) {
       delayTimer.cancel();
       delayTimer = null;
       loop.execute(this::writeBatchOrDelay);
@@ -155,19 +153,14 @@ public final class JournalWriter {
       return;
     }
     long nowNanos = loop.getNanoTime();
-    if (nowNanos - windowStartNanos >= RATE_WINDOW_NANOS) {
-      isRateHigh =
-          windowBytes / TARGET_BATCH_BYTES >= (nowNanos - windowStartNanos) / MAX_DELAY_NANOS;
-      windowStartNanos = nowNanos;
-      windowBytes = 0;
-    }
     long batchBytes = stream.getEndOffset() + entries.writerIndex() - batchOffset;
-    long remainingNanos = batchOpenNanos + MAX_DELAY_NANOS - nowNanos;
-    if (isRateHigh && batchBytes < TARGET_BATCH_BYTES && remainingNanos > 0) {
-      delayTimer = loop.schedule(remainingNanos, this::endDelay);
+    if (nextCommitNanos - nowNanos > 0 && batchBytes < FULL_BATCH_BYTES) {
+      delayTimer = loop.schedule(nextCommitNanos - nowNanos, this::endDelay);
     } else {
-      windowBytes += batchBytes;
-      writeBatch();
+      long intervalNanos = (writeCount - committedWriteCount) * INTERVAL_PER_WRITE_NANOS;
+      nextCommitNanos = nowNanos + Math.min(intervalNanos, MAX_INTERVAL_NANOS);
+      committedWriteCount = writeCount;
+      writeBatch(nowNanos);
     }
   }
 
@@ -176,7 +169,7 @@ public final class JournalWriter {
     writeBatchOrDelay();
   }
 
-  private void writeBatch() {
+  private void writeBatch(long startNanos) {
     DiskMark mark = new DiskMark(incarnation, writeOffset);
     long dataOffset = batchOffset + BatchHeader.SIZE_BYTES;
     int entryBytes = entries.writerIndex();
@@ -199,7 +192,7 @@ public final class JournalWriter {
     batchOffset = NO_BATCH;
     isWriting = true;
     isLastBatchEmpty = entryBytes == 0;
-    long startNanos = loop.getNanoTime();
+
     stream.flush(() -> finishBatch(mark, startNanos, callbacks));
   }
 
