@@ -56,6 +56,18 @@ public final class Wire {
     }
   }
 
+  /** Like four calls of {@link #writeVarLong}, but faster. */
+  public static void writeVarLongs(ByteBuf out, long first, long second, long third, long fourth) {
+    if (out instanceof VarIntBuffer buffer && (first | second | third | fourth) >= 0) {
+      buffer.writeVarLongs(first, second, third, fourth);
+    } else {
+      writeVarLong(out, first);
+      writeVarLong(out, second);
+      writeVarLong(out, third);
+      writeVarLong(out, fourth);
+    }
+  }
+
   private static void writeVarLongInPairs(ByteBuf out, long value) {
     long remaining = value;
     // Every call to the buffer is virtual and bounds-checked, so each writes two bytes if it can.

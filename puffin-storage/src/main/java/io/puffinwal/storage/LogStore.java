@@ -3,7 +3,6 @@ package io.puffinwal.storage;
 import io.puffinwal.protocol.QuorumLogId;
 import io.puffinwal.protocol.RecordBatch;
 import io.puffinwal.protocol.ReplicaState;
-import io.puffinwal.protocol.message.AppendFrame;
 import io.puffinwal.runtime.RequestScope;
 import io.puffinwal.runtime.SchedulingGroup;
 import java.util.List;
@@ -96,28 +95,8 @@ public interface LogStore {
   /** Replaces the state with one that differs only in its commit position. Writes nothing. */
   void updateCommit(StoredLog log, ReplicaState state);
 
-  /**
-   * The live path. Stores the entries of {@code frame} from {@code startEntry} on, as {@link
-   * #write} would, for as long as each has records and starts at the position of an <em>open</em>
-   * log: one whose promise and position have the epoch that created it. Raises each log's position
-   * to the end of its entry, and its commit position to that of the entry.
-   *
-   * @param logs the log of each entry
-   * @param endEntry exclusive, and above {@code startEntry}; the caller has verified the records
-   * @param committedCounts receives the number of records that each stored entry newly committed
-   * @return the first entry that was not stored, or {@code endEntry}
-   */
-  int appendEntries(
-      AppendFrame frame, StoredLog[] logs, int startEntry, int endEntry, long[] committedCounts);
-
-  /**
-   * Raises the commit position of an open log to {@code commitEnd}, but not beyond its position.
-   * Ignores any other log, and writes nothing. Returns the number of newly committed records.
-   */
-  long advanceCommit(StoredLog log, long commitEnd);
-
-  /** Makes {@link #appendEntries} faster for these entries, and has no other effect. */
-  default void prefetchLogs(StoredLog[] logs, int startEntry, int endEntry) {}
+  /** Returns the live path, which may be used after {@link #beginIncarnation}. */
+  LiveLogs getLiveLogs();
 
   /** Returns the loop's time at which the last finished group commit started its write. */
   long getLastCommitStartNanos();

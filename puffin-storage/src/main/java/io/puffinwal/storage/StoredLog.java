@@ -12,6 +12,9 @@ public interface StoredLog {
   /** Returns the write offset that must be durable before this log's state may be reported. */
   long getLastWriteOffset();
 
+  /** Sets {@link LiveLogs#isObserved}, which has no meaning to the store. */
+  default void setObserved(boolean isObserved) {}
+
   /**
    * Returns the first index at or after {@code startIndex} whose record is not stored. Skipped,
    * discarded, damaged and currently unreadable records are not stored. Reads no disk.

@@ -1,7 +1,7 @@
 package io.puffinwal.server.replica;
 
 import io.puffinwal.server.session.Session;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import io.puffinwal.storage.LiveLogs;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,30 +21,31 @@ final class AppendStream {
   /** The frames that wait for the commit watermark, in ascending order. */
   final ArrayDeque<ResolvedFrame> uncommittedFrames = new ArrayDeque<>(0);
 
-  private Int2ObjectOpenHashMap<Replica> replicaBySlot = createSlotMap();
+  private SlotMap slots = new SlotMap();
 
   AppendStream(Key key, FrameAcknowledger acknowledger) {
     this.key = key;
     this.acknowledger = acknowledger;
   }
 
-  @Nullable Replica findReplica(int slot) {
-    return replicaBySlot.get(slot);
+  long findHandle(int slot) {
+    return slots.getHandle(slot);
   }
 
   boolean hasBindings() {
-    return !replicaBySlot.isEmpty();
+    return !slots.isEmpty();
   }
 
   /** Binds an unused slot to a replica that has no binding. */
-  void addBinding(int slot, Replica replica) {
-    replicaBySlot.put(slot, replica);
+  void addBinding(int slot, Replica replica, long handle) {
+    slots.setHandle(slot, handle);
+    replica.getLog().setObserved(replica.isObserved);
     replica.boundStream = this;
     replica.boundSlot = slot;
   }
 
   void removeBinding(Replica replica) {
-    replicaBySlot.remove(replica.boundSlot);
+    slots.setHandle(replica.boundSlot, LiveLogs.NO_HANDLE);
     replica.boundStream = null;
   }
 
@@ -52,10 +53,6 @@ final class AppendStream {
    * Takes constant time: the replicas keep their references to this stream, which is then small.
    */
   void clearBindings() {
-    replicaBySlot = createSlotMap();
-  }
-
-  private static Int2ObjectOpenHashMap<Replica> createSlotMap() {
-    return new Int2ObjectOpenHashMap<>(1, Int2ObjectOpenHashMap.FAST_LOAD_FACTOR);
+    slots = new SlotMap();
   }
 }

@@ -1,6 +1,7 @@
 package io.puffinwal.server.replica;
 
 import io.puffinwal.server.session.Session;
+import io.puffinwal.storage.LiveLogs;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
@@ -47,13 +48,13 @@ final class AppendStreamTable {
 
   /** Replaces the binding of {@code replica}. A slot that is in use keeps its replica. */
   void bindSlot(Session session, AppendStream stream, int slot, Replica replica) {
-    if (stream.findReplica(slot) == null) {
+    if (stream.findHandle(slot) == LiveLogs.NO_HANDLE) {
       unbindReplica(replica);
       if (!stream.hasBindings()) {
         streamByKey.put(stream.key, stream);
         attachSession(stream, session);
       }
-      stream.addBinding(slot, replica);
+      stream.addBinding(slot, replica, context.store().getLiveLogs().getHandle(replica.getLog()));
     }
   }
 

@@ -11,9 +11,14 @@ import io.puffinwal.protocol.message.MessageType;
 import io.puffinwal.protocol.message.Result;
 import io.puffinwal.server.session.Dispatcher;
 import io.puffinwal.server.session.Session;
+import io.puffinwal.storage.LiveLogs;
 import io.puffinwal.storage.LogStore;
+import io.puffinwal.storage.StoredLog;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,6 +41,7 @@ final class FrameService {
   private final NodeContext context;
   private final ReplicaTable table;
   private final LogStore store;
+  private final LiveLogs logs;
   private final EntryExecutor requests;
   private final AppendStreamTable streams;
   private final long[] committedCounts = new long[AppendFrame.MAX_ENTRY_COUNT];
@@ -45,6 +51,7 @@ final class FrameService {
     this.requests = requests;
     table = context.table();
     store = context.store();
+    logs = store.getLiveLogs();
     streams = new AppendStreamTable(context);
   }
 
@@ -90,7 +97,7 @@ final class FrameService {
     AppendStream stream = streams.getStream(session, header.streamId(), header.partition());
     if (frame.getEntryCount() > 0
         && !stream.acknowledger.tryAcknowledgeDuplicate(session, header.sequence())) {
-      ResolvedFrame resolved = new ResolvedFrame(stream, partition.getDigests(), frame);
+      ResolvedFrame resolved = new ResolvedFrame(stream, logs, partition.getDigests(), frame);
       List<FrameAck.Refusal> refusals = new ArrayList<>();
       Result admission =
           table.checkSegmentAdmission(partition, header.confirmedTombstoneGeneration());
@@ -110,24 +117,20 @@ final class FrameService {
       Result admission,
       List<FrameAck.Refusal> refusals) {
     boolean isLive = admission == Result.OK && !store.isFull();
-    int boundEnd = -1;
+
     int intactEnd = -1;
     for (int entry = 0; entry < frame.getEntryCount(); entry++) {
-      if (entry > boundEnd) {
-        boundEnd = resolved.loadLogs(entry);
-        store.prefetchLogs(resolved.getLogs(), entry, boundEnd);
-      }
       if (entry > intactEnd) {
         intactEnd = resolved.verifyRecords(frame, entry);
       }
       if (isLive && entry < intactEnd) {
         int storedEnd =
-            store.appendEntries(frame, resolved.getLogs(), entry, intactEnd, committedCounts);
+            logs.appendEntries(frame, resolved.getHandles(), entry, intactEnd, committedCounts);
         resolved.recordAppends(frame, entry, storedEnd, committedCounts, context.metrics());
         entry = storedEnd;
       }
       if (entry < frame.getEntryCount()) {
-        Replica replica = entry < intactEnd ? resolved.getReplica(entry) : null;
+        Replica replica = entry < intactEnd ? findReplica(resolved.getHandles()[entry]) : null;
         AppendResponse refusal = requests.executeEntry(frame, entry, replica, admission);
         if (refusal != null) {
           refusals.add(new FrameAck.Refusal(entry, frame.getSlot(entry), refusal));
@@ -138,15 +141,20 @@ final class FrameService {
 
   /** R5. The watermark says nothing about the frames below its start, so they are only dropped. */
   private void applyWatermark(AppendStream stream, Partition partition, AppendFrame.Header header) {
-    List<Replica> observedReplicas = new ArrayList<>();
+    LongList observedHandles = new LongArrayList();
     ResolvedFrame frame;
     while ((frame = streams.pollFrameBelow(stream, header.committedEnd())) != null) {
       if (frame.sequence >= header.committedStart() && partition.isVoter()) {
-        for (int entry = 0; entry < frame.getEntryCount(); entry++) {
-          entry = frame.commitEntries(entry, store, observedReplicas);
-        }
+        frame.commitEntries(observedHandles);
       }
     }
-    observedReplicas.forEach(table::reportProgress);
+    for (int index = 0; index < observedHandles.size(); index++) {
+      table.reportProgress(Objects.requireNonNull(findReplica(observedHandles.getLong(index))));
+    }
+  }
+
+  private @Nullable Replica findReplica(long handle) {
+    StoredLog log = logs.findLog(handle);
+    return log == null ? null : table.findReplica(log.getId());
   }
 }

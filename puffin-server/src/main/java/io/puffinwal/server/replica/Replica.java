@@ -26,13 +26,10 @@ public final class Replica extends ReplicaIndex.Entry {
 
   int boundSlot;
 
-  /** A copy of the id's stable hash, which saves two cache misses per append. */
-  final long stableIdHash;
-
   Replica(StoredLog log, Partition partition) {
     super(log.getId());
     this.log = log;
-    stableIdHash = log.getId().getStableHash();
+
     this.partition = partition;
   }
 
@@ -70,6 +67,7 @@ public final class Replica extends ReplicaIndex.Entry {
   /** Sets whether changes are reported to the table's observer. */
   public void setObserved(boolean newIsObserved) {
     isObserved = newIsObserved;
+    log.setObserved(newIsObserved);
   }
 
   public ReplicaSummary createSummary() {

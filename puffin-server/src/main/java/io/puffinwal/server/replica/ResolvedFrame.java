@@ -1,81 +1,68 @@
 package io.puffinwal.server.replica;
 
 import io.puffinwal.protocol.message.AppendFrame;
-import io.puffinwal.storage.LogStore;
-import io.puffinwal.storage.StoredLog;
-import java.util.List;
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
+import io.puffinwal.storage.LiveLogs;
+import it.unimi.dsi.fastutil.longs.LongList;
 
 /**
- * The replicas that a frame's entries name, and the live path's loops over them. It outlives the
+ * The logs that a frame's entries name, and the live path's loops over them. It outlives the
  * frame's bytes, until the commit watermark passes it. Not thread-safe.
  *
- * <p>The loops allocate nothing. They handle only appends that continue an open segment, and leave
- * at any other entry by the exit that ends every frame, so a fault reaches no untaken branch here.
+ * <p>The loops allocate nothing. They treat an unbound or refused entry like any other, or leave by
+ * the exit that ends every frame, so a fault reaches no untaken branch here.
  */
 final class ResolvedFrame {
   final AppendStream stream;
   final long sequence;
+  private final LiveLogs logs;
   private final PartitionDigests digests;
 
-  /** Null for an unbound slot, and after the last entry. */
-  private final @Nullable Replica[] replicas;
+  /** {@link LiveLogs#NO_HANDLE} for an unbound slot, and after the last entry. */
+  private final long[] handles;
 
-  private final StoredLog[] logs;
   private final long[] endIndexes;
   private boolean hasSubscribers;
 
-  ResolvedFrame(AppendStream stream, PartitionDigests digests, AppendFrame frame) {
-    this.digests = digests;
+  ResolvedFrame(AppendStream stream, LiveLogs logs, PartitionDigests digests, AppendFrame frame) {
     this.stream = stream;
+    this.logs = logs;
+    this.digests = digests;
     sequence = frame.getHeader().sequence();
-    replicas = new Replica[frame.getEntryCount() + 1];
-    logs = new StoredLog[frame.getEntryCount()];
+    handles = new long[frame.getEntryCount() + 1];
     endIndexes = new long[frame.getEntryCount()];
     for (int entry = 0; entry < endIndexes.length; entry++) {
-      replicas[entry] = stream.findReplica(frame.getSlot(entry));
+      handles[entry] = frame.getSlot(entry);
       endIndexes[entry] = frame.getEndIndex(entry);
     }
+    // These loops are short and their iterations independent, so their cache misses overlap.
+    for (int entry = 0; entry < endIndexes.length; entry++) {
+      handles[entry] = stream.findHandle((int) handles[entry]);
+    }
     // No slot is negative, so every frame also executes the lookup's branch for an unbound slot.
-    replicas[endIndexes.length] = stream.findReplica((int) sequence | Integer.MIN_VALUE);
+    handles[endIndexes.length] = stream.findHandle((int) sequence | Integer.MIN_VALUE);
+    for (long handle : handles) {
+      hasSubscribers |= logs.isObserved(handle);
+    }
   }
 
   int getEntryCount() {
     return endIndexes.length;
   }
 
-  @Nullable Replica getReplica(int entry) {
-    return replicas[entry];
+  long[] getHandles() {
+    return handles;
   }
 
-  /** Valid for the entries that {@link #loadLogs} has passed. */
-  StoredLog[] getLogs() {
-    return logs;
-  }
-
-  /** Valid for the entries that {@link #loadLogs} has passed. */
   boolean hasSubscribers() {
     return hasSubscribers;
-  }
-
-  /** Returns the first unbound entry from {@code startEntry} on, or the entry count. */
-  int loadLogs(int startEntry) {
-    for (int entry = startEntry; ; entry++) {
-      Replica replica = replicas[entry];
-      if (replica == null) {
-        return entry;
-      }
-      logs[entry] = replica.getLog();
-      hasSubscribers |= replica.isObserved;
-    }
   }
 
   /** Returns the first unbound or corrupt entry from {@code startEntry} on, or the entry count. */
   int verifyRecords(AppendFrame frame, int startEntry) {
     for (int entry = startEntry; ; entry++) {
-      Replica replica = replicas[entry];
-      if (replica == null || !frame.areRecordsIntact(entry, replica.stableIdHash)) {
+      long handle = handles[entry];
+      if (handle == LiveLogs.NO_HANDLE
+          || !frame.areRecordsIntact(entry, logs.getStableIdHash(handle))) {
         return entry;
       }
     }
@@ -89,32 +76,26 @@ final class ResolvedFrame {
       long[] committedCounts,
       NodeMetrics metrics) {
     for (int entry = startEntry; entry < endEntry; entry++) {
+      int recordCount = frame.getRecordCount(entry);
       digests.recordProgress(
-          Objects.requireNonNull(replicas[entry]).stableIdHash,
-          frame.getRecordCount(entry),
-          committedCounts[entry]);
+          logs.getStableIdHash(handles[entry]), recordCount, committedCounts[entry]);
       metrics.recordAppend(
-          frame.getRecordCount(entry),
-          frame.getRecordOffset(entry + 1) - frame.getRecordOffset(entry));
+          recordCount, frame.getRecordOffset(entry + 1) - frame.getRecordOffset(entry));
     }
   }
 
   /**
-   * Applies the writer's statement that all entries are committed, from {@code startEntry} on.
-   * Returns the first unbound entry, or the entry count.
+   * Applies the writer's statement that all entries are committed.
    *
-   * @param observedReplicas receives the observed replicas whose commit position has advanced
+   * @param observedHandles receives the observed logs whose commit position has advanced
    */
-  int commitEntries(int startEntry, LogStore store, List<Replica> observedReplicas) {
-    for (int entry = startEntry; ; entry++) {
-      Replica replica = replicas[entry];
-      if (replica == null) {
-        return entry;
-      }
-      long addedCount = store.advanceCommit(replica.getLog(), endIndexes[entry]);
-      digests.recordProgress(replica.stableIdHash, 0, addedCount);
-      if (replica.isObserved && addedCount > 0) {
-        observedReplicas.add(replica);
+  void commitEntries(LongList observedHandles) {
+    for (int entry = 0; entry < endIndexes.length; entry++) {
+      long handle = handles[entry];
+      long addedCount = logs.advanceCommit(handle, endIndexes[entry]);
+      digests.recordProgress(logs.getStableIdHash(handle), 0, addedCount);
+      if (logs.isObserved(handle) && addedCount > 0) {
+        observedHandles.add(handle);
       }
     }
   }

@@ -3,20 +3,17 @@ package io.puffinwal.simulation.oracle;
 import io.puffinwal.protocol.QuorumLogId;
 import io.puffinwal.protocol.RecordBatch;
 import io.puffinwal.protocol.ReplicaState;
-import io.puffinwal.protocol.message.Append;
-import io.puffinwal.protocol.message.AppendFrame;
 import io.puffinwal.runtime.RequestScope;
 import io.puffinwal.runtime.SchedulingGroup;
 import io.puffinwal.server.metadata.StoredClusterState;
 import io.puffinwal.server.replica.DeletedLogPage;
 import io.puffinwal.storage.DiskMark;
+import io.puffinwal.storage.LiveLogs;
 import io.puffinwal.storage.LogStore;
 import io.puffinwal.storage.ReadCost;
 import io.puffinwal.storage.StoreStatistics;
 import io.puffinwal.storage.StoredLog;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.function.Consumer;
@@ -78,33 +75,9 @@ final class ObservedStore implements LogStore {
     store.updateCommit(log, state);
   }
 
-  /** Stores a run of entries in one call, as in production, and reports each as a write. */
   @Override
-  public int appendEntries(
-      AppendFrame frame, StoredLog[] logs, int startEntry, int endEntry, long[] committedCounts) {
-    Map<StoredLog, ReplicaState> states = new LinkedHashMap<>();
-    for (int entry = startEntry; entry < endEntry; entry++) {
-      states.put(logs[entry], logs[entry].getState());
-    }
-    int storedEnd = store.appendEntries(frame, logs, startEntry, endEntry, committedCounts);
-    for (int entry = startEntry; entry < storedEnd; entry++) {
-      Append append = (Append) frame.expandEntry(entry, logs[entry].getId());
-      states.computeIfPresent(
-          logs[entry],
-          (_, previous) -> history.addLiveAppend(append, previous, store.getWriteOffset()));
-    }
-    states.forEach(history::checkLiveState);
-    return storedEnd;
-  }
-
-  @Override
-  public long advanceCommit(StoredLog log, long commitEnd) {
-    ReplicaState previous = log.getState();
-    long addedCount = store.advanceCommit(log, commitEnd);
-    if (!log.getState().equals(previous)) {
-      history.checkTransition(log.getId(), previous, log.getState());
-    }
-    return addedCount;
+  public LiveLogs getLiveLogs() {
+    return new ObservedLiveLogs(history, store);
   }
 
   @Override

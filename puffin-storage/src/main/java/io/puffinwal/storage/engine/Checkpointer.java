@@ -80,7 +80,7 @@ final class Checkpointer {
     if (!log.isJournaled() || log.isRemoved()) {
       return;
     }
-    if (log.lastWriteOffset <= idleWriteOffset) {
+    if (log.getLastWriteOffset() <= idleWriteOffset) {
       context.writer().foldIdleIndex(log);
     }
     int initialEntryBytes = context.journal().getEntries().writerIndex();

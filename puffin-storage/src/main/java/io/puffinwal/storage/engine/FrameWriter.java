@@ -3,69 +3,101 @@ package io.puffinwal.storage.engine;
 import io.netty.buffer.Unpooled;
 import io.puffinwal.protocol.RecordBatch;
 import io.puffinwal.protocol.message.AppendFrame;
+import io.puffinwal.storage.LiveLogs;
 import io.puffinwal.storage.StoredLog;
+import io.puffinwal.storage.index.Extent;
 import io.puffinwal.storage.journal.JournalEntries;
 import io.puffinwal.storage.journal.JournalWriter;
 import io.puffinwal.storage.stream.DataStream;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The store's live path; see {@link LogStore#appendEntries}. Seals, markers, repair and metadata
- * logs use {@link LogUpdater} instead, so they never invalidate this class's compiled code.
+ * The store's live path. Seals, markers, repair and metadata logs use {@link LogUpdater} instead,
+ * so they never invalidate this class's compiled code.
  */
-final class FrameWriter {
+final class FrameWriter implements LiveLogs {
+  private final LiveRowTable rows;
   private final LogTable table;
   private final DataStream stream;
   private final JournalWriter journal;
   private final LogUpdater updater;
+  private final List<IndexedLog> foldCandidates = new ArrayList<>(AppendFrame.MAX_ENTRY_COUNT);
   private long batchOffset;
 
   /** The journal offset that corresponds to offset 0 of the current frame's buffer. */
   private long frameOffset;
 
-  /** Keeps the compiler from eliminating the loads of {@link #prefetchLogs}. */
-  @SuppressWarnings("UnusedVariable")
-  private long loadedSum;
-
-  FrameWriter(LogTable table, DataStream stream, JournalWriter journal, LogUpdater updater) {
+  FrameWriter(
+      LiveRowTable rows,
+      LogTable table,
+      DataStream stream,
+      JournalWriter journal,
+      LogUpdater updater) {
+    this.rows = rows;
     this.table = table;
     this.stream = stream;
     this.journal = journal;
     this.updater = updater;
   }
 
-  /** Each loop reads one link of a chain of cache misses for all logs, so the misses overlap. */
-  void prefetchLogs(StoredLog[] logs, int startEntry, int endEntry) {
-    long sum = 0;
-    for (int entry = startEntry; entry < endEntry; entry++) {
-      sum += ((IndexedLog) logs[entry]).prefetchFields();
-    }
-    for (int entry = startEntry; entry < endEntry; entry++) {
-      sum += logs[entry].prefetchIndex();
-    }
-    loadedSum = sum;
+  @Override
+  public long getHandle(StoredLog log) {
+    return rows.getHandle((IndexedLog) log);
   }
 
-  int appendEntries(
-      AppendFrame frame, StoredLog[] logs, int startEntry, int endEntry, long[] committedCounts) {
-    if (computeMismatch(frame, startEntry, (IndexedLog) logs[startEntry]) != 0) {
+  @Override
+  public @Nullable StoredLog findLog(long handle) {
+    return rows.findLog(handle);
+  }
+
+  @Override
+  public long getStableIdHash(long handle) {
+    return getWord(handle, LiveRow.STABLE_ID_HASH);
+  }
+
+  @Override
+  public boolean isObserved(long handle) {
+    return getWord(handle, LiveRow.IS_OBSERVED) != 0;
+  }
+
+  @Override
+  public long advanceCommit(long handle, long commitEnd) {
+    long difference = getWord(handle, LiveRow.HANDLE) ^ handle;
+    // The handle of a removed log makes the end negative.
+    long validEnd = commitEnd | ((difference | -difference) >> (Long.SIZE - 1));
+    return LiveRow.advanceCommit(rows.getPage(handle), LiveRowTable.getBase(handle), validEnd);
+  }
+
+  @Override
+  public int appendEntries(
+      AppendFrame frame, long[] handles, int startEntry, int endEntry, long[] committedCounts) {
+    if (computeMismatch(frame, startEntry, handles[startEntry]) != 0) {
       return startEntry;
     }
     batchOffset = journal.openBatch();
     int startOffset = frame.getRecordOffset(startEntry);
     frameOffset = stream.getEndOffset() - startOffset;
-    int storedEnd = indexEntries(frame, logs, startEntry, endEntry, committedCounts);
+    int storedEnd = indexEntries(frame, handles, startEntry, endEntry, committedCounts);
     stream.appendBytes(
         Unpooled.wrappedBuffer(frame.getBuffer()),
         startOffset,
         frame.getRecordOffset(storedEnd) - startOffset);
-    foldIndexes(logs, startEntry, storedEnd);
+    // Index nodes go to the journal too, so they are written only after the frame's records.
+    for (IndexedLog log : foldCandidates) {
+      updater.foldIndexIfDue(log);
+    }
+    foldCandidates.clear();
     journal.finishWrites(storedEnd - startEntry);
     return storedEnd;
   }
 
-  /** Returns 0 if the entry has records and they continue {@code log}. Has no branch. */
-  private static long computeMismatch(AppendFrame frame, int entry, IndexedLog log) {
-    return (log.getLiveEnd() ^ frame.getFirstIndex(entry))
+  /** Returns 0 if the entry has records and they continue the log. Has no branch. */
+  private long computeMismatch(AppendFrame frame, int entry, long handle) {
+    return (getWord(handle, LiveRow.HANDLE) ^ handle)
+        | (getWord(handle, LiveRow.LIVE_END) ^ frame.getFirstIndex(entry))
         | ((frame.getRecordCount(entry) - 1) >>> 31);
   }
 
@@ -74,52 +106,64 @@ final class FrameWriter {
    * which no longer continues its log. A refused entry therefore reaches no untaken branch.
    */
   private int indexEntries(
-      AppendFrame frame, StoredLog[] logs, int startEntry, int endEntry, long[] committedCounts) {
+      AppendFrame frame, long[] handles, int startEntry, int endEntry, long[] committedCounts) {
     for (int next = startEntry; ; next++) {
       int entry = Math.min(next, endEntry - 1);
-      IndexedLog log = (IndexedLog) logs[entry];
-      if (computeMismatch(frame, entry, log) != 0) {
+      if (computeMismatch(frame, entry, handles[entry]) != 0) {
         return next;
       }
-      committedCounts[entry] = log.advanceCommit(frame.getCommitEnd(entry));
-      indexEntry(frame, entry, log);
+      committedCounts[entry] = indexEntry(frame, entry, handles[entry]);
     }
   }
 
-  private void indexEntry(AppendFrame frame, int entry, IndexedLog log) {
-    long index = frame.getFirstIndex(entry);
-    long endIndex = frame.getEndIndex(entry);
-    log.advancePosition(endIndex);
+  /** Returns the number of newly committed records. */
+  private long indexEntry(AppendFrame frame, int entry, long handle) {
+    long[] page = rows.getPage(handle);
+    int base = LiveRowTable.getBase(handle);
+    long committedCount = LiveRow.advanceCommit(page, base, frame.getCommitEnd(entry));
+    int remainingCount = frame.getRecordCount(entry);
     int offset = frame.getRecordOffset(entry);
     do {
-      long firstIndex = index;
+      int recordCount = 0;
       int length = 0;
+      int nextBytes = getRecordBytes(frame, offset);
       do {
-        length += getRecordBytes(frame, offset + length);
-      } while (++index != endIndex
-          && length + getRecordBytes(frame, offset + length) <= LogUpdater.MAX_CHUNK_BYTES);
-      int recordCount = (int) (index - firstIndex);
-      long chunkOffset = frameOffset + offset;
-      table.adjustLiveBytes(log.appendJournalChunk(firstIndex, recordCount, chunkOffset, length));
-      log.unfoldedCount++;
-      JournalEntries.encodeAppend(
-          journal.getEntries(),
-          log.number,
-          firstIndex - log.getCommitEnd(),
-          firstIndex,
-          recordCount,
-          chunkOffset - batchOffset,
-          length);
+        length += nextBytes;
+        // After the last record this reads the next entry's record or the entry table.
+        nextBytes = getRecordBytes(frame, offset + length);
+        recordCount++;
+      } while (((remainingCount - recordCount - 1)
+              | (LogUpdater.MAX_CHUNK_BYTES - length - nextBytes))
+          >= 0);
+      addChunk(page, base, recordCount, frameOffset + offset, length);
       offset += length;
-    } while (index != endIndex);
-    log.lastWriteOffset = frameOffset + offset;
+      remainingCount -= recordCount;
+    } while (remainingCount > 0);
+    return committedCount;
   }
 
-  /** Index nodes go to the journal too, so they are written only after the frame's records. */
-  private void foldIndexes(StoredLog[] logs, int startEntry, int endEntry) {
-    for (int entry = startEntry; entry < endEntry; entry++) {
-      updater.foldIndexIfDue((IndexedLog) logs[entry]);
+  private void addChunk(long[] page, int base, int recordCount, long offset, int length) {
+    long firstIndex = page[base + LiveRow.LIVE_END];
+    JournalEntries.encodeAppend(
+        journal.getEntries(),
+        page[base + LiveRow.LOG_NUMBER],
+        firstIndex - page[base + LiveRow.COMMIT_END],
+        firstIndex,
+        recordCount,
+        offset - batchOffset,
+        length);
+    table.adjustLiveBytes((long) recordCount * Extent.computeMeanRecordBytes(length, recordCount));
+    LiveRow.addChunk(page, base, recordCount, offset, length);
+    if (++page[base + LiveRow.UNCHECKED_COUNT] == LiveRow.MAX_PENDING_COUNT) {
+      page[base + LiveRow.UNCHECKED_COUNT] = 0;
+      IndexedLog log = Objects.requireNonNull(rows.findLog(page[base + LiveRow.HANDLE]));
+      log.addPendingExtents();
+      foldCandidates.add(log);
     }
+  }
+
+  private long getWord(long handle, int field) {
+    return rows.getPage(handle)[LiveRowTable.getBase(handle) + field];
   }
 
   private static int getRecordBytes(AppendFrame frame, int offset) {

@@ -3,6 +3,7 @@ package io.puffinwal.storage.engine;
 import io.puffinwal.protocol.Position;
 import io.puffinwal.protocol.QuorumLogId;
 import io.puffinwal.protocol.ReplicaState;
+import io.puffinwal.storage.LiveLogs;
 import io.puffinwal.storage.StoredLog;
 import io.puffinwal.storage.index.Extent;
 import io.puffinwal.storage.index.ExtentList;
@@ -18,7 +19,6 @@ import org.jspecify.annotations.Nullable;
 final class IndexedLog extends ExtentList implements StoredLog {
   static final int REMOVED = -1;
   private static final long NO_NUMBER = -1;
-  private static final long NOT_LIVE = -1;
 
   /** Stands for the log in journal entries, from its first snapshot on. */
   long number = NO_NUMBER;
@@ -52,9 +52,10 @@ final class IndexedLog extends ExtentList implements StoredLog {
    */
   private @Nullable ExtentList unreadableExtents;
 
-  /** The position's end while the promise and the position have the creating epoch. */
-  private long liveEnd = NOT_LIVE;
+  /** Holds this log's {@link LiveRow}, which may be ahead of the fields and extents here. */
+  private long @Nullable [] livePage;
 
+  private int liveBase;
   private long promisedEpoch;
   private long ownerId;
   private long positionEpoch;
@@ -77,6 +78,13 @@ final class IndexedLog extends ExtentList implements StoredLog {
 
   @Override
   public ReplicaState getState() {
+    if (livePage != null && livePage[liveBase + LiveRow.LIVE_END] != LiveRow.NOT_LIVE) {
+      positionEnd = livePage[liveBase + LiveRow.LIVE_END];
+      if (livePage[liveBase + LiveRow.COMMIT_END] > commitEnd) {
+        commitEnd = livePage[liveBase + LiveRow.COMMIT_END];
+        commitEpoch = positionEpoch;
+      }
+    }
     return new ReplicaState(
         promisedEpoch,
         ownerId,
@@ -89,6 +97,7 @@ final class IndexedLog extends ExtentList implements StoredLog {
 
   @SuppressWarnings("ReferenceEquality")
   void setState(ReplicaState state) {
+    addPendingExtents();
     promisedEpoch = state.promisedEpoch();
     ownerId = state.ownerId();
     positionEpoch = state.position().epoch();
@@ -97,49 +106,56 @@ final class IndexedLog extends ExtentList implements StoredLog {
     commitEnd = state.commit().end();
     trimIndex = state.trimIndex();
     isDeleted = state.isDeleted();
-    boolean isOpen = !isMetadataLog && promisedEpoch == id.epoch() && positionEpoch == id.epoch();
-    liveEnd = isOpen ? positionEnd : NOT_LIVE;
+    updateLiveRow();
     // Even an unchanged reference would mark this object for the collector to scan.
     if (entry != state.entry()) {
       entry = state.entry();
     }
   }
 
-  /** Returns the index at which the live path may append, or a negative number. */
-  long getLiveEnd() {
-    return liveEnd;
+  long getLiveHandle() {
+    return livePage == null ? LiveLogs.NO_HANDLE : livePage[liveBase + LiveRow.HANDLE];
   }
 
-  long getCommitEnd() {
-    return commitEnd;
+  void attachLiveRow(long[] page, int base) {
+    livePage = page;
+    liveBase = base;
+    page[base + LiveRow.STABLE_ID_HASH] = id.getStableHash();
+    updateLiveRow();
   }
 
-  /** Excludes a removed log from the live path. */
-  void clearLiveEnd() {
-    liveEnd = NOT_LIVE;
+  void detachLiveRow() {
+    setState(getState());
+    livePage = null;
   }
 
-  /** Moves the position of an open log forward. */
-  void advancePosition(long end) {
-    positionEnd = end;
-    liveEnd = end;
+  private void updateLiveRow() {
+    if (livePage != null) {
+      boolean isOpen = promisedEpoch == id.epoch() && positionEpoch == id.epoch();
+      livePage[liveBase + LiveRow.LIVE_END] = isOpen ? positionEnd : LiveRow.NOT_LIVE;
+      livePage[liveBase + LiveRow.COMMIT_END] = commitEnd;
+      livePage[liveBase + LiveRow.LOG_NUMBER] = number;
+    }
   }
 
-  /** See {@link io.puffinwal.storage.LogStore#advanceCommit}. Has no branch. */
-  long advanceCommit(long end) {
-    long addedCount = Math.max(0, Math.min(end, liveEnd) - commitEnd);
-    commitEnd += addedCount;
-    commitEpoch += (positionEpoch - commitEpoch) * Long.signum(addedCount);
-    return addedCount;
+  @Override
+  protected void addPendingExtents() {
+    if (livePage != null && livePage[liveBase + LiveRow.PENDING_COUNT] != 0) {
+      unfoldedCount += (int) livePage[liveBase + LiveRow.PENDING_COUNT];
+      lastWriteOffset = Math.max(lastWriteOffset, LiveRow.moveChunks(livePage, liveBase, this));
+    }
   }
 
-  /** Reads fields from each cache line that an append modifies. The result has no meaning. */
-  long prefetchFields() {
-    return getStoredEndIndex() + liveEnd + commitEnd + unfoldedCount;
+  @Override
+  public void setObserved(boolean isObserved) {
+    if (livePage != null) {
+      livePage[liveBase + LiveRow.IS_OBSERVED] = isObserved ? 1 : 0;
+    }
   }
 
   @Override
   public long getLastWriteOffset() {
+    addPendingExtents();
     return lastWriteOffset;
   }
 

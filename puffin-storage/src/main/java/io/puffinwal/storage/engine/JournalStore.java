@@ -3,11 +3,11 @@ package io.puffinwal.storage.engine;
 import io.puffinwal.protocol.QuorumLogId;
 import io.puffinwal.protocol.RecordBatch;
 import io.puffinwal.protocol.ReplicaState;
-import io.puffinwal.protocol.message.AppendFrame;
 import io.puffinwal.runtime.EventLoop;
 import io.puffinwal.runtime.RequestScope;
 import io.puffinwal.runtime.SchedulingGroup;
 import io.puffinwal.storage.DiskMark;
+import io.puffinwal.storage.LiveLogs;
 import io.puffinwal.storage.LogStore;
 import io.puffinwal.storage.ReadCost;
 import io.puffinwal.storage.StoreSettings;
@@ -47,6 +47,7 @@ public final class JournalStore implements LogStore, AutoCloseable {
   private final Streams streams;
   private final JournalWriter journal;
   private final LogUpdater writer;
+  private final LiveRowTable liveRows = new LiveRowTable();
   private final FrameWriter frameWriter;
   private final StoreContext context;
   private final SpacePolicy policy;
@@ -70,7 +71,7 @@ public final class JournalStore implements LogStore, AutoCloseable {
         new JournalWriter(
             loop, streams.journal(), getManifest().salt(), recovery.scan(), this::handleDurable);
     writer = new LogUpdater(table, streams, journal, settings);
-    frameWriter = new FrameWriter(table, streams.journal(), journal, writer);
+    frameWriter = new FrameWriter(liveRows, table, streams.journal(), journal, writer);
     damage = new DamageTracker(table, streams.pool());
     context =
         new StoreContext(
@@ -257,20 +258,8 @@ public final class JournalStore implements LogStore, AutoCloseable {
   }
 
   @Override
-  public int appendEntries(
-      AppendFrame frame, StoredLog[] logs, int startEntry, int endEntry, long[] committedCounts) {
-    requireWritable(logs[startEntry]);
-    return frameWriter.appendEntries(frame, logs, startEntry, endEntry, committedCounts);
-  }
-
-  @Override
-  public long advanceCommit(StoredLog log, long commitEnd) {
-    return ((IndexedLog) log).advanceCommit(commitEnd);
-  }
-
-  @Override
-  public void prefetchLogs(StoredLog[] logs, int startEntry, int endEntry) {
-    frameWriter.prefetchLogs(logs, startEntry, endEntry);
+  public LiveLogs getLiveLogs() {
+    return frameWriter;
   }
 
   @Override
@@ -281,6 +270,7 @@ public final class JournalStore implements LogStore, AutoCloseable {
   @Override
   public void removeLog(StoredLog log) {
     writer.writeRemoval(requireWritable(log));
+    liveRows.releaseRow((IndexedLog) log);
   }
 
   @Override

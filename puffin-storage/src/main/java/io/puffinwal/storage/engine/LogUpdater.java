@@ -64,7 +64,7 @@ final class LogUpdater {
 
   void writeRemoval(IndexedLog log) {
     table.removeLog(log);
-    log.clearLiveEnd();
+
     if (log.isJournaled()) {
       journal.openBatch();
       JournalEntries.encodeRemoval(journal.getEntries(), log.number);
@@ -132,13 +132,14 @@ final class LogUpdater {
       start += length;
       index += count;
     }
-    foldIndexIfDue(log);
+    // Selecting the fanout reads extents that are no longer in the processor's cache.
+    if (log.unfoldedCount >= fanout || log.unfoldedCount % SPARSE_FANOUT == 0) {
+      foldIndexIfDue(log);
+    }
   }
 
   void foldIndexIfDue(IndexedLog log) {
-    // Selecting the fanout reads extents that are no longer in the processor's cache.
-    if (log.unfoldedCount >= fanout
-        || (log.unfoldedCount % SPARSE_FANOUT == 0 && log.unfoldedCount >= selectFanout(log))) {
+    if (log.unfoldedCount >= selectFanout(log)) {
       foldIndex(log);
     }
   }

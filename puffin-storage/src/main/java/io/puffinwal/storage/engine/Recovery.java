@@ -211,21 +211,20 @@ record Recovery(
       if (log == null || log.isMetadataLog) {
         return;
       }
-      if (log.getLiveEnd() != chunk.firstIndex()) {
-        // The entry that opened the log or its previous append was in a gap, so state is lost.
-        long epoch = log.getId().epoch();
-        ReplicaState state = log.getState();
-        Position position = new Position(epoch, chunk.firstIndex());
-        if (state.isDeleted()
-            || state.promisedEpoch() > epoch
-            || state.position().end() > position.end()) {
-          return;
-        }
-        table.setState(
-            log, state.withPromise(epoch, state.ownerId()).withPosition(position, state.entry()));
+      long epoch = log.getId().epoch();
+      ReplicaState state = log.getState();
+      // Only after a gap, which loses state, can the log be anything but open at the chunk's start.
+      if (state.isDeleted()
+          || state.promisedEpoch() > epoch
+          || state.position().end() > chunk.firstIndex()) {
+        return;
       }
-      log.advanceCommit(commitEnd);
-      log.advancePosition(chunk.endIndex());
+      Position commit =
+          commitEnd > state.commit().end() ? new Position(epoch, commitEnd) : state.commit();
+      Position position = new Position(epoch, chunk.endIndex());
+      log.setState(
+          new ReplicaState(
+              epoch, state.ownerId(), position, commit, state.trimIndex(), false, state.entry()));
       table.putExtent(log, chunk);
     }
 

@@ -28,9 +28,14 @@ public record Extent(
   /** Returns the extent of a whole chunk. */
   public static Extent ofChunk(
       long firstIndex, int recordCount, StreamId stream, long offset, int length) {
-    int meanRecordBytes = recordCount == 1 ? length : Math.ceilDiv(length, recordCount);
+    int meanRecordBytes = computeMeanRecordBytes(length, recordCount);
     return new Extent(
         firstIndex, firstIndex + recordCount, stream, offset, length, 0, 0, meanRecordBytes);
+  }
+
+  /** Returns the {@link #meanRecordBytes} of a whole chunk. */
+  public static int computeMeanRecordBytes(int length, int recordCount) {
+    return (length - 1) / recordCount + 1;
   }
 
   public boolean isNode() {

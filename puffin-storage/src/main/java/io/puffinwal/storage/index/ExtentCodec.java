@@ -43,11 +43,13 @@ public final class ExtentCodec {
           extent.level() << 2
               | (isWholeChunk ? 0 : HAS_DETAIL)
               | (extent.stream() == StreamId.ARCHIVE ? IS_ARCHIVE : 0));
-      Wire.writeVarLong(out, extent.firstIndex() - previousEndIndex);
-      Wire.writeVarLong(out, extent.getRecordCount());
       long delta = extent.offset() - previousOffset;
-      Wire.writeVarLong(out, (delta << 1) ^ (delta >> 63));
-      Wire.writeVarLong(out, extent.length());
+      Wire.writeVarLongs(
+          out,
+          extent.firstIndex() - previousEndIndex,
+          extent.getRecordCount(),
+          (delta << 1) ^ (delta >> 63),
+          extent.length());
       if (!isWholeChunk) {
         Wire.writeVarLong(out, extent.detail());
         Wire.writeVarLong(out, extent.meanRecordBytes());

@@ -22,17 +22,23 @@ public class ExtentList {
   private long firstIndex = Long.MAX_VALUE;
   private long endIndex;
 
+  /** Runs before every access. A subclass that defers appends calls {@link #appendJournalChunk}. */
+  protected void addPendingExtents() {}
+
   public final int getExtentCount() {
+    addPendingExtents();
     return size;
   }
 
   /** Returns the first covered index, or Long.MAX_VALUE. */
   public final long getStoredStartIndex() {
+    addPendingExtents();
     return firstIndex;
   }
 
   /** Returns the index after the last covered one, or 0. */
   public final long getStoredEndIndex() {
+    addPendingExtents();
     return endIndex;
   }
 
@@ -58,6 +64,7 @@ public class ExtentList {
 
   /** Returns the position of the first extent that ends after {@code index}, or the count. */
   public final int findPosition(long index) {
+    addPendingExtents();
     int low = 0;
     int high = size;
     // Tailing reads ask for the last extent.
@@ -94,6 +101,7 @@ public class ExtentList {
 
   /** Adds {@code extent}, replacing what it overlaps. Returns the record bytes that it replaced. */
   public final long putExtent(Extent extent) {
+    addPendingExtents();
     if (extent.firstIndex() >= endIndex) {
       ensureCapacity(size + 1);
       setExtent(size++, extent);
@@ -107,26 +115,22 @@ public class ExtentList {
     return removedBytes;
   }
 
-  /**
-   * Adds a journal chunk that follows all extents, without creating an {@link Extent}. Returns its
-   * {@link Extent#getRecordBytes}.
-   */
-  public final long appendJournalChunk(
+  /** Adds a journal chunk that follows all extents, without creating an {@link Extent}. */
+  public final void appendJournalChunk(
       long chunkFirstIndex, int recordCount, long offset, int length) {
-    int meanRecordBytes = (length + recordCount - 1) / recordCount;
     ensureCapacity(size + 1);
     int base = size++ * STRIDE;
     words[base] = chunkFirstIndex;
     words[base + 1] = offset << 1;
     words[base + 2] = (long) recordCount << 32 | (long) length << 8;
-    words[base + 3] = meanRecordBytes;
+    words[base + 3] = Extent.computeMeanRecordBytes(length, recordCount);
     firstIndex = Math.min(firstIndex, chunkFirstIndex);
     endIndex = chunkFirstIndex + recordCount;
-    return (long) recordCount * meanRecordBytes;
   }
 
   /** Removes the records [start, end) and returns their record bytes. */
   public final long removeRange(long start, long end) {
+    addPendingExtents();
     return end <= firstIndex || start >= endIndex ? 0 : removeOverlap(start, end);
   }
 

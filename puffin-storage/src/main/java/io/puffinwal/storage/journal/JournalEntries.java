@@ -71,7 +71,7 @@ public final class JournalEntries {
   }
 
   public static void encodeChunk(ByteBuf out, long batchOffset, Extent chunk) {
-    encodeChunkFields(
+    Wire.writeVarLongs(
         out.writeByte(CHUNK),
         chunk.firstIndex(),
         chunk.getRecordCount(),
@@ -91,15 +91,7 @@ public final class JournalEntries {
     Wire.writeVarLong(out, APPEND);
     Wire.writeVarLong(out, logNumber);
     Wire.writeVarLong(out, uncommittedCount);
-    encodeChunkFields(out, firstIndex, recordCount, offsetInBatch, length);
-  }
-
-  private static void encodeChunkFields(
-      ByteBuf out, long firstIndex, long recordCount, long offsetInBatch, int length) {
-    Wire.writeVarLong(out, firstIndex);
-    Wire.writeVarLong(out, recordCount);
-    Wire.writeVarLong(out, offsetInBatch);
-    Wire.writeVarLong(out, length);
+    Wire.writeVarLongs(out, firstIndex, recordCount, offsetInBatch, length);
   }
 
   public static void encodeRemoval(ByteBuf out, long logNumber) {

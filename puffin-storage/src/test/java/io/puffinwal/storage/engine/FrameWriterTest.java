@@ -11,9 +11,11 @@ import io.puffinwal.protocol.ReplicaState;
 import io.puffinwal.protocol.message.AppendFrame;
 import io.puffinwal.protocol.message.Frames;
 import io.puffinwal.protocol.message.Message;
+import io.puffinwal.storage.LiveLogs;
 import io.puffinwal.storage.StoreSettings;
 import io.puffinwal.storage.StoredLog;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -35,8 +37,7 @@ class FrameWriterTest {
     for (int frameCount = 0; frameCount < 40; frameCount++) {
       StoredLog[] logs =
           fixture.random.ints(4, 0, 3).mapToObj(fixture::getOrCreateLog).toArray(StoredLog[]::new);
-      assertThat(fixture.store.appendEntries(createFrame(fixture, logs), logs, 0, 4, new long[4]))
-          .isEqualTo(4);
+      assertThat(appendFrame(fixture, logs)).isEqualTo(4);
       assertThat(logs[0].getLastWriteOffset())
           .isGreaterThan(fixture.store.getDurableOffset())
           .isLessThanOrEqualTo(fixture.store.getWriteOffset());
@@ -67,9 +68,8 @@ class FrameWriterTest {
             ReplicaState.TOMBSTONE)) {
       fixture.writeState(logs[1], state);
 
-      assertThat(fixture.store.appendEntries(createFrame(fixture, logs), logs, 0, 2, new long[2]))
-          .isOne();
-      assertThat(fixture.store.advanceCommit(logs[1], 5)).isZero();
+      assertThat(appendFrame(fixture, logs)).isOne();
+      assertThat(advanceCommit(fixture, logs[1], 5)).isZero();
       assertThat(logs[1].getState()).isEqualTo(state);
     }
   }
@@ -80,9 +80,58 @@ class FrameWriterTest {
     StoredLog log = fixture.getOrCreateLog(0);
     fixture.writeState(log, TestRecords.createState(0, 5).withCommit(Position.ZERO));
 
-    assertThat(fixture.store.advanceCommit(log, 9)).isEqualTo(5);
-    assertThat(fixture.store.advanceCommit(log, 3)).isZero();
+    assertThat(advanceCommit(fixture, log, 9)).isEqualTo(5);
+    assertThat(advanceCommit(fixture, log, 3)).isZero();
     assertThat(log.getState().commit()).isEqualTo(new Position(1, 5));
+  }
+
+  @Test
+  void ignoresHandleOfRemovedLogAfterItsRowIsReused() {
+    StoreFixture fixture = new StoreFixture(1, SETTINGS, 100);
+    LiveLogs liveLogs = fixture.store.getLiveLogs();
+    fixture.appendRecords(fixture.getOrCreateLog(0), 1);
+    long[] staleHandles = {liveLogs.getHandle(fixture.getOrCreateLog(0))};
+    fixture.store.removeLog(fixture.getOrCreateLog(0));
+    StoredLog[] logs = {fixture.getOrCreateLog(1)};
+    ReplicaState state = TestRecords.createState(0, 5).withCommit(Position.ZERO);
+    fixture.writeState(logs[0], state);
+
+    assertThat(liveLogs.getHandle(logs[0])).isNotEqualTo(staleHandles[0]);
+    assertThat(liveLogs.findLog(staleHandles[0])).isNull();
+    assertThat(liveLogs.advanceCommit(staleHandles[0], 1)).isZero();
+    assertThat(liveLogs.appendEntries(createFrame(fixture, logs), staleHandles, 0, 1, new long[1]))
+        .isZero();
+    assertThat(logs[0].getState()).isEqualTo(state);
+  }
+
+  @Test
+  void discardsPendingChunksBeyondAMarker() {
+    StoreFixture fixture = new StoreFixture(1, SETTINGS, 100);
+    StoredLog log = fixture.getOrCreateLog(0);
+    fixture.appendRecords(log, 1);
+    appendFrame(fixture, new StoredLog[] {log, log, log});
+
+    fixture.writeState(
+        log,
+        TestRecords.createState(0, 1)
+            .withPromise(2, 7)
+            .withPosition(new Position(2, 2), new byte[0]));
+
+    assertThat(fixture.countReadableRecords(log)).isEqualTo(2);
+    fixture.writeState(log, ReplicaState.TOMBSTONE);
+    assertThat(fixture.store.getStatistics().liveBytes()).isZero();
+  }
+
+  private static int appendFrame(StoreFixture fixture, StoredLog[] logs) {
+    LiveLogs liveLogs = fixture.store.getLiveLogs();
+    long[] handles = Arrays.stream(logs).mapToLong(liveLogs::getHandle).toArray();
+    return liveLogs.appendEntries(
+        createFrame(fixture, logs), handles, 0, logs.length, new long[logs.length]);
+  }
+
+  private static long advanceCommit(StoreFixture fixture, StoredLog log, long commitEnd) {
+    LiveLogs liveLogs = fixture.store.getLiveLogs();
+    return liveLogs.advanceCommit(liveLogs.getHandle(log), commitEnd);
   }
 
   /** Returns a frame with one entry per element of {@code logs}, each continuing its log. */
