@@ -55,7 +55,6 @@ final class ReadBatcher {
   private final ExtentReader reader;
   private final SchedulingGroup group;
   private final RequestQueue diskQueue;
-  private final SharedScan scan;
   private final RequestQueue memoryQueue;
 
   /** Reads from memory use the threads of {@code memoryTasks}, so they never wait for the disk. */
@@ -64,7 +63,6 @@ final class ReadBatcher {
     this.context = context;
     this.reader = reader;
     this.group = group;
-    scan = new SharedScan(context, context.tasks().createRunner(group));
     diskQueue = new RequestQueue(context.tasks().createRunner(group));
     memoryQueue = new RequestQueue(memoryTasks.createRunner(group));
   }
@@ -75,13 +73,6 @@ final class ReadBatcher {
         && read.getCost().responseBytes() <= MAX_INLINE_BYTES) {
       RecordRead.performReads(List.of(read), reader);
       deliverRecords(request, read);
-    } else if (SharedScan.IS_ENABLED
-        && group == SchedulingGroup.BULK
-        && read.getCost().diskRequestCount() > 0) {
-      long releaseCount = context.streams().pool().getReleaseCount();
-      scan.addRead(
-          read,
-          () -> finishReads(List.of(request).iterator(), List.of(read).iterator(), releaseCount));
     } else {
       RequestQueue queue = read.getCost().diskRequestCount() == 0 ? memoryQueue : diskQueue;
       queue.requests.add(request);

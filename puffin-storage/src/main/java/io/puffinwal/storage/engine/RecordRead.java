@@ -43,8 +43,6 @@ final class RecordRead implements ChunkVerifier.Visitor {
   private long remainingBytes;
   private int diskRequestCount;
   private boolean isLimitReached;
-  private long windowStartOffset;
-  private long windowEndOffset = Long.MAX_VALUE;
 
   /**
    * The range and size are as for {@link io.puffinwal.storage.LogStore#readRecords}.
@@ -99,25 +97,6 @@ final class RecordRead implements ChunkVerifier.Visitor {
     return cost;
   }
 
-  boolean isComplete() {
-    return isLimitReached || pendingExtents.isEmpty();
-  }
-
-  /** Returns the lowest journal offset that the next record of an incomplete read may have. */
-  long getNextOffset() {
-    Extent extent = pendingExtents.element();
-    return extent.stream() == StreamId.JOURNAL ? extent.getLowOffset() : windowStartOffset;
-  }
-
-  /**
-   * Makes the read pause at its first record outside a journal range, and lifts its request limit.
-   */
-  void setWindow(long startOffset, long endOffset) {
-    windowStartOffset = startOffset;
-    windowEndOffset = getNextOffset() < startOffset ? 0 : endOffset;
-    diskRequestCount = Integer.MIN_VALUE;
-  }
-
   int getDiskRequestCount() {
     return diskRequestCount;
   }
@@ -153,7 +132,6 @@ final class RecordRead implements ChunkVerifier.Visitor {
     long chunkCount = 0;
     while (!isLimitReached
         && !pendingExtents.isEmpty()
-        && getNextOffset() < windowEndOffset
         && recordBytes <= maxBytes
         && chunkCount < MAX_CHUNK_COUNT) {
       Extent extent = pendingExtents.remove();

@@ -65,8 +65,7 @@ final class RunSorter {
   }
 
   boolean isPassDue() {
-    if (SharedScan.IS_ENABLED
-        || cacheBytes == 0
+    if (cacheBytes == 0
         || context.streams().getUsedBytes() + context.settings().fileBytes()
             >= policy.getNearlyFullBytes()) {
       return false;
