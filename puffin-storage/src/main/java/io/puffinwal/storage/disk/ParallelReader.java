@@ -12,7 +12,7 @@ import java.util.concurrent.atomic.AtomicInteger;
  * queue. Thread-safe.
  */
 record ParallelReader(Executor threads, FileTable files) {
-  private static final int MAX_OUTSTANDING_BYTES = 600 << 10;
+  private static final int MAX_OUTSTANDING_BYTES = 300 << 10;
 
   /** Returns the reads that failed. */
   List<Disk.ReadFailure> readRanges(List<Disk.Read> reads) {

@@ -21,7 +21,7 @@ final class ReadGroup {
   /** A request occupies the device as long as transferring this many more bytes would. */
   private static final int REQUEST_COST_BYTES = 32 << 10;
 
-  private static final int BUFFER_BYTES = 512 << 10;
+  private static final int BUFFER_BYTES = 256 << 10;
   private static final ThreadLocal<ByteBuffer> BUFFER =
       ThreadLocal.withInitial(() -> DirectIo.allocateAlignedBuffer(BUFFER_BYTES));
 

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class BufferPool {
   private static final int MIN_BUFFER_BYTES = 4 << 10;
-  private static final int MAX_IDLE_BYTES = 16 << 20;
+  private static final int MAX_IDLE_BYTES = 32 << 20;
 
   /** Indexed by the number of trailing zeros of the length, which is a power of two. */
   private final List<ArrayDeque<byte[]>> idleBuffers =
@@ -41,6 +41,12 @@ final class BufferPool {
 
   /** The caller must not use {@code buffer} afterwards. */
   synchronized void releaseBuffer(byte[] buffer) {
+    // Buffers of a size that is no longer in use must not keep this one out of the pool.
+    for (int index = 0; index < Integer.SIZE && idleBytes + buffer.length > MAX_IDLE_BYTES; index++) {
+      if (1 << index != buffer.length) {
+        var _ = takeIdleBuffer(1 << index);
+      }
+    }
     if (idleBytes + buffer.length <= MAX_IDLE_BYTES) {
       idleBytes += buffer.length;
       getIdleBuffers(buffer.length).add(buffer);
