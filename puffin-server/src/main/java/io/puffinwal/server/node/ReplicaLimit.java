@@ -17,9 +17,16 @@ import org.slf4j.LoggerFactory;
 record ReplicaLimit(ReplicaTable table, LogStore store, long maxReplicaCount) {
   private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaLimit.class);
 
+  /**
+   * The state of fewer replicas fits in the files that the smallest node keeps for state changes.
+   */
+  private static final int MIN_DISK_LIMITED_REPLICA_COUNT = 1024;
+
   @Nullable Failure findRefusal(Message request) {
     boolean isHeapFull = table.getReplicaCount() >= maxReplicaCount;
-    if ((isHeapFull || store.isReserveExhausted())
+    boolean isDiskFull =
+        table.getReplicaCount() >= MIN_DISK_LIMITED_REPLICA_COUNT && store.isReserveExhausted();
+    if ((isHeapFull || isDiskFull)
         && request instanceof Seal seal
         && seal.id().isMetadataLog()
         && table.findReplica(seal.id()) == null) {

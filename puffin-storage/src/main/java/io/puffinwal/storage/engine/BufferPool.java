@@ -42,7 +42,9 @@ final class BufferPool {
   /** The caller must not use {@code buffer} afterwards. */
   synchronized void releaseBuffer(byte[] buffer) {
     // Buffers of a size that is no longer in use must not keep this one out of the pool.
-    for (int index = 0; index < Integer.SIZE && idleBytes + buffer.length > MAX_IDLE_BYTES; index++) {
+    for (int index = 0;
+        index < Integer.SIZE && idleBytes + buffer.length > MAX_IDLE_BYTES;
+        index++) {
       if (1 << index != buffer.length) {
         var _ = takeIdleBuffer(1 << index);
       }

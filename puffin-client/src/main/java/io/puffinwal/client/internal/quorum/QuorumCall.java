@@ -203,6 +203,8 @@ public abstract class QuorumCall<R extends Message> implements Watcher {
       if (vote.result() == Result.EXPIRED_ERA) {
         handleExpiredTombstoneGeneration();
       }
+    } else if (vote.result() == Result.FULL) {
+      recordProblem(slot, member.nodeId() + " has no space for the recovered tail");
     } else if (slot.vote == null || vote.memberId() >= slot.vote.memberId()) {
       slot.vote = vote;
       if (vote.generation() > route.getMembership().generation()) {
