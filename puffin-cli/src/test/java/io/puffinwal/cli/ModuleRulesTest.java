@@ -17,6 +17,8 @@ import com.tngtech.archunit.core.domain.JavaMember;
 import com.tngtech.archunit.core.domain.JavaModifier;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import com.tngtech.archunit.library.dependencies.SliceAssignment;
+import com.tngtech.archunit.library.dependencies.SliceIdentifier;
 import io.puffinwal.client.PuffinClientBuilder;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.NullMarked;
@@ -77,6 +79,26 @@ class ModuleRulesTest {
         .beFreeOfCycles()
         .ignoreDependency(belongToAnyOf(PuffinClientBuilder.class), alwaysTrue())
         .check(CLASSES);
+  }
+
+  @Test
+  void appendPathHasNoClassCycles() {
+    SliceAssignment byTopLevelClass =
+        new SliceAssignment() {
+          @Override
+          public SliceIdentifier getIdentifierOf(JavaClass type) {
+            return type.getPackageName().equals("io.puffinwal.client.internal.append")
+                ? SliceIdentifier.of(
+                    type.getBaseComponentType().getName().replaceFirst("\\$.*", ""))
+                : SliceIdentifier.ignore();
+          }
+
+          @Override
+          public String getDescription() {
+            return "top-level classes of the append path";
+          }
+        };
+    slices().assignedFrom(byTopLevelClass).should().beFreeOfCycles().check(CLASSES);
   }
 
   @Test

@@ -8,15 +8,19 @@ import io.puffinwal.protocol.cluster.Member;
 import io.puffinwal.protocol.cluster.Membership;
 import io.puffinwal.protocol.cluster.NodeInfo;
 import io.puffinwal.protocol.message.Append;
-import io.puffinwal.protocol.message.AppendBatch;
+import io.puffinwal.protocol.message.AppendFrame;
 import io.puffinwal.protocol.message.AppendResponse;
+import io.puffinwal.protocol.message.BindSlots;
 import io.puffinwal.protocol.message.ClusterStateResponse;
+import io.puffinwal.protocol.message.FrameAck;
 import io.puffinwal.protocol.message.Frames;
+import io.puffinwal.protocol.message.Hello;
 import io.puffinwal.protocol.message.Message;
 import io.puffinwal.protocol.message.Result;
 import io.puffinwal.protocol.message.Seal;
 import io.puffinwal.protocol.message.StateNotice;
 import io.puffinwal.protocol.message.StatusResponse;
+import io.puffinwal.protocol.message.TrafficClass;
 import io.puffinwal.protocol.message.Welcome;
 import io.puffinwal.runtime.Connection;
 import io.puffinwal.runtime.ConnectionListener;
@@ -30,6 +34,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 
 /**
@@ -43,6 +48,8 @@ final class StubCluster implements AutoCloseable {
   private final List<NettyRuntime> runtimes = new ArrayList<>();
   private final ClusterState state;
   private volatile UnaryOperator<Message> responseFilter = response -> response;
+  private volatile Function<Append, Result> appendRule = append -> Result.OK;
+  private volatile TrafficClass stalledClass;
   private volatile Consumer<Message> requestListener = request -> {};
 
   StubCluster() throws IOException {
@@ -91,15 +98,27 @@ final class StubCluster implements AutoCloseable {
     responseFilter = filter;
   }
 
+  /** Decides the result of each later append, on a node's thread. */
+  void setAppendRule(Function<Append, Result> rule) {
+    appendRule = rule;
+  }
+
+  /** Stops reading later connections of {@code trafficClass} after their handshake. */
+  void stallConnections(TrafficClass trafficClass) {
+    stalledClass = trafficClass;
+  }
+
   @Override
   public void close() {
     runtimes.forEach(NettyRuntime::close);
   }
 
+  private record Slot(long streamId, int slot) {}
+
   private final class StubSession implements ConnectionListener {
     private final String nodeId;
     private final Connection connection;
-    private final Map<Long, QuorumLogId> idByStreamId = new HashMap<>();
+    private final Map<Slot, QuorumLogId> idBySlot = new HashMap<>();
 
     StubSession(String nodeId, Connection connection) {
       this.nodeId = nodeId;
@@ -108,13 +127,13 @@ final class StubCluster implements AutoCloseable {
 
     @Override
     public void handleMessage(long requestId, Message message) {
-      if (message instanceof AppendBatch batch) {
-        for (int index = 0; index < batch.getEntryCount(); index++) {
-          long streamId = batch.getStreamId(index);
-          handleMessage(streamId, batch.expandEntry(index, idByStreamId.get(streamId)));
-        }
-      } else if (message instanceof Append append) {
-        idByStreamId.put(requestId, append.id());
+      if (message instanceof AppendFrame frame && frame.getEntryCount() > 0) {
+        handleFrame(frame);
+      } else if (message instanceof Hello hello) {
+        connection.setReadEnabled(hello.trafficClass() != stalledClass);
+      } else if (message instanceof BindSlots bind) {
+        bind.bindings()
+            .forEach(each -> idBySlot.put(new Slot(bind.streamId(), each.slot()), each.id()));
       }
       requestListener.accept(message);
       Message response = createResponse(message);
@@ -126,11 +145,46 @@ final class StubCluster implements AutoCloseable {
     @Override
     public void handleClose(String cause) {}
 
+    /** Drops the acknowledgement if the filter drops the response to any entry. */
+    private void handleFrame(AppendFrame frame) {
+      long streamId = frame.getHeader().streamId();
+      List<FrameAck.Refusal> refusals = new ArrayList<>();
+      long sequence = frame.getHeader().sequence();
+      long endSequence = sequence + 1;
+      long generation = 0;
+      boolean isDropped = false;
+      for (int index = 0; index < frame.getEntryCount(); index++) {
+        Message append =
+            frame.expandEntry(index, idBySlot.get(new Slot(streamId, frame.getSlot(index))));
+        requestListener.accept(append);
+        if (createResponse(append) instanceof AppendResponse response) {
+          generation = response.generation();
+          endSequence += Math.max(0, response.acknowledged().end() - frame.getEndIndex(index));
+          if (response.result() != Result.OK) {
+            refusals.add(new FrameAck.Refusal(index, frame.getSlot(index), response));
+          }
+        } else {
+          isDropped = true;
+        }
+      }
+      if (!isDropped) {
+        connection.send(
+            0, new FrameAck(streamId, 1, generation, sequence, endSequence, 0, 0, false, refusals));
+      }
+    }
+
     private Message createResponse(Message request) {
       if (request instanceof Append append) {
+        Result result = appendRule.apply(append);
         Position position = new Position(append.epoch(), append.records().getEndIndex());
         return responseFilter.apply(
-            new AppendResponse(Result.OK, 1, 1, append.epoch(), position, false));
+            new AppendResponse(
+                result,
+                1,
+                1,
+                append.epoch(),
+                result == Result.OK ? position : Position.ZERO,
+                false));
       }
       if (request instanceof Seal seal) {
         ReplicaState promised = ReplicaState.EMPTY.withPromise(seal.epoch(), seal.ownerId());

@@ -19,8 +19,10 @@ public interface Connection {
   /**
    * Like {@link #sendFrames}, but may retain {@code frames} instead of copying them. The caller
    * keeps its reference, and never changes the readable bytes.
+   *
+   * @param onWritten for measurements: may run when the operating system has accepted the last byte
    */
-  default void sendSharedFrames(ByteBuf frames) {
+  default void sendSharedFrames(ByteBuf frames, Runnable onWritten) {
     sendFrames(frames);
   }
 

@@ -1,5 +1,7 @@
 package io.puffinwal.runtime;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.puffinwal.protocol.message.TrafficClass;
 
 /** Opens connections whose events are delivered on one {@link EventLoop}. */
@@ -7,6 +9,11 @@ public interface Network {
   /** Identifies the machine that this network interface belongs to; empty if unknown. */
   default String getMachineId() {
     return "";
+  }
+
+  /** Returns an empty buffer for {@link Connection#sendSharedFrames}. The caller releases it. */
+  default ByteBuf allocateBuffer(int capacityBytes) {
+    return Unpooled.buffer(capacityBytes, capacityBytes);
   }
 
   /**

@@ -7,5 +7,11 @@ public enum TrafficClass {
   /** Seals, tail recovery, metadata entries, status queries, tailing and membership. */
   CONTROL,
   /** Replay and background repair. */
-  BULK
+  BULK,
+  /** Like {@link #APPEND}, for the logs that have many bytes in flight. */
+  BULK_APPEND;
+
+  public boolean isAppend() {
+    return this == APPEND || this == BULK_APPEND;
+  }
 }

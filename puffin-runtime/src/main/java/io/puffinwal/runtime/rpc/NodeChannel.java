@@ -166,13 +166,21 @@ public final class NodeChannel {
     return connection != null;
   }
 
-  /** Sends frames that were encoded once for several nodes. Returns false if not queued. */
-  public boolean sendFrames(ByteBuf frames) {
+  /** See {@link Connection#sendSharedFrames}. Returns false if the frames were not queued. */
+  public boolean sendSharedFrames(ByteBuf frames, Runnable onWritten) {
     Connection connection = prepareToSend(/* expectsResponse= */ true);
     if (connection != null) {
-      connection.sendFrames(frames);
+      connection.sendSharedFrames(frames, onWritten);
     }
     return connection != null;
+  }
+
+  /** Sends a copy of an encoded frame that has no response, unless the send queue is full. */
+  public void sendNotice(ByteBuf frame) {
+    Connection connection = prepareToSend(/* expectsResponse= */ false);
+    if (connection != null) {
+      connection.sendFrames(frame);
+    }
   }
 
   /** Probes a silent node as early as for a pending request, until the next message arrives. */

@@ -16,6 +16,7 @@ import io.puffinwal.protocol.message.TrafficClass;
 import io.puffinwal.runtime.Connection;
 import io.puffinwal.runtime.ConnectionListener;
 import java.net.InetSocketAddress;
+import java.util.ArrayDeque;
 import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -33,12 +34,15 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   /** An aborted connection flushes a queue up to this size, which may end with the cause. */
   private static final int MAX_ABORT_FLUSH_BYTES = 16 << 10;
 
+  private record WriteWaiter(long endOffset, Runnable callback) {}
+
   private final IoLoop loop;
   private final FlushScheduler flushScheduler;
   private final TransportStatistics statistics;
   private final boolean isIncoming;
   private final SendQueue sendQueue;
   private final FrameReader frameReader;
+  private final ArrayDeque<WriteWaiter> writeWaiters = new ArrayDeque<>();
   private final ChannelFutureListener writeListener = this::handleWriteComplete;
   private @Nullable ConnectionListener listener;
   private @Nullable Channel channel;
@@ -50,6 +54,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   private boolean isClosed;
   private boolean isReading;
   private int inFlightBytes;
+  private long writtenBytes;
 
   NettyConnection(
       IoLoop loop,
@@ -71,7 +76,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   }
 
   void setTrafficClass(TrafficClass trafficClass) {
-    isBulk = trafficClass == TrafficClass.BULK;
+    isBulk = trafficClass == TrafficClass.BULK || trafficClass == TrafficClass.BULK_APPEND;
   }
 
   boolean isBulk() {
@@ -119,10 +124,15 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   }
 
   @Override
-  public void sendSharedFrames(ByteBuf frames) {
+  public void sendSharedFrames(ByteBuf frames, Runnable onWritten) {
+    if (isClosed) {
+      return;
+    }
+    long endOffset = writtenBytes + getQueuedBytes() + frames.readableBytes();
+    writeWaiters.add(new WriteWaiter(endOffset, onWritten));
     // A stalled receiver must not retain much more memory than its queued bytes.
     boolean canWrite = isEstablished && inFlightBytes == 0;
-    if (!isClosed && (canWrite || 2 * frames.readableBytes() >= frames.capacity())) {
+    if (canWrite || 2 * frames.readableBytes() >= frames.capacity()) {
       sendQueue.addChunk(frames.retainedSlice());
       handleQueued(frames.readableBytes());
     } else {
@@ -316,7 +326,11 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
 
   private void handleWriteComplete(ChannelFuture write) {
     statistics.queuedBytes -= inFlightBytes;
+    writtenBytes += inFlightBytes;
     inFlightBytes = 0;
+    while (!writeWaiters.isEmpty() && writeWaiters.getFirst().endOffset <= writtenBytes) {
+      writeWaiters.removeFirst().callback.run();
+    }
     if (write.isSuccess()) {
       scheduleFlush();
     } else {

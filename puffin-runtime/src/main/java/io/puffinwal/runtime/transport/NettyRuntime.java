@@ -2,6 +2,7 @@ package io.puffinwal.runtime.transport;
 
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.PooledByteBufAllocator;
 import io.netty.channel.Channel;
@@ -154,6 +155,11 @@ public final class NettyRuntime implements EventLoop, Network, AutoCloseable {
   /** Returns the current TLS contexts, or null for plaintext. */
   public @Nullable TlsContexts getTlsContexts() {
     return tls;
+  }
+
+  @Override
+  public ByteBuf allocateBuffer(int capacityBytes) {
+    return ALLOCATOR.directBuffer(capacityBytes, capacityBytes);
   }
 
   @Override

@@ -243,7 +243,7 @@ public final class StorageNode {
   }
 
   private boolean isOverloaded(TrafficClass trafficClass) {
-    boolean isAppend = trafficClass == TrafficClass.APPEND;
+    boolean isAppend = trafficClass.isAppend();
     return durability.getBacklogBytes() > (isAppend ? MAX_APPEND_BACKLOG_BYTES : MAX_BACKLOG_BYTES)
         || durability.getWaiterCount() > (isAppend ? MAX_APPEND_WAITER_COUNT : MAX_WAITER_COUNT);
   }

@@ -100,7 +100,7 @@ public final class SessionManager {
    */
   private void announceToWriters() {
     for (ServerSession session : sessions) {
-      if (session.trafficClass == TrafficClass.APPEND) {
+      if (session.trafficClass.isAppend()) {
         session.announceState();
       }
     }

@@ -2,6 +2,7 @@ package io.puffinwal.client.internal.cluster;
 
 import static java.util.Objects.requireNonNull;
 
+import io.netty.buffer.ByteBuf;
 import io.puffinwal.client.PuffinException;
 import io.puffinwal.client.RequestRefusedException;
 import io.puffinwal.protocol.QuorumLogId;
@@ -9,6 +10,7 @@ import io.puffinwal.protocol.cluster.ClusterState;
 import io.puffinwal.protocol.message.ClusterDelta;
 import io.puffinwal.protocol.message.ClusterStateResponse;
 import io.puffinwal.protocol.message.Failure;
+import io.puffinwal.protocol.message.FrameAck;
 import io.puffinwal.protocol.message.GetClusterDelta;
 import io.puffinwal.protocol.message.Hello;
 import io.puffinwal.protocol.message.Message;
@@ -32,6 +34,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -63,9 +66,11 @@ public final class ClusterView implements ChannelListener {
   private final Set<Watcher> watchers = new LinkedHashSet<>();
   private final Map<Integer, Route> controlRoutes = new LinkedHashMap<>();
   private final Map<Integer, Route> appendRoutes = new LinkedHashMap<>();
+  private final Map<Integer, Route> bulkAppendRoutes = new LinkedHashMap<>();
   private final Map<String, Long> newerVersionByNodeId = new LinkedHashMap<>();
   private final Set<String> disconnectedChannelKeys = new HashSet<>();
   private final List<WaitingTask> waitingTasks = new ArrayList<>();
+  private BiConsumer<NodeChannel, FrameAck> frameAckHandler = (channel, ack) -> {};
   private EventLoop.@Nullable Timer ticker;
   private @Nullable EndpointProbe endpointProbe;
   private volatile @Nullable ClusterState state;
@@ -165,6 +170,19 @@ public final class ClusterView implements ChannelListener {
     return getRoute(appendRoutes, partition, TrafficClass.APPEND);
   }
 
+  public Route getBulkAppendRoute(int partition) {
+    return getRoute(bulkAppendRoutes, partition, TrafficClass.BULK_APPEND);
+  }
+
+  /** See {@link Network#allocateBuffer}. */
+  public ByteBuf allocateBuffer(int capacityBytes) {
+    return network.allocateBuffer(capacityBytes);
+  }
+
+  public void setFrameAckHandler(BiConsumer<NodeChannel, FrameAck> handler) {
+    frameAckHandler = handler;
+  }
+
   /** Returns a channel that is valid until the next state change. */
   public NodeChannel getChannel(String nodeId, TrafficClass trafficClass) {
     return requireNonNull(pool).getChannel(nodeId, trafficClass);
@@ -211,6 +229,8 @@ public final class ClusterView implements ChannelListener {
   public void handleStreamMessage(NodeChannel channel, long streamId, Message message) {
     if (streamId != 0) {
       streams.dispatch(channel, streamId, message);
+    } else if (message instanceof FrameAck ack) {
+      frameAckHandler.accept(channel, ack);
     } else if (message instanceof StateNotice notice && notice.version() > getState().version()) {
       newerVersionByNodeId.put(channel.getNodeId(), notice.version());
       fetchState();
@@ -315,6 +335,7 @@ public final class ClusterView implements ChannelListener {
     currentPool.updateState(newState);
     controlRoutes.values().forEach(route -> route.update(newState, currentPool));
     appendRoutes.values().forEach(route -> route.update(newState, currentPool));
+    bulkAppendRoutes.values().forEach(route -> route.update(newState, currentPool));
     notifyWatchers(Watcher::handleStateChange);
     List<WaitingTask> tasks = List.copyOf(waitingTasks);
     waitingTasks.clear();

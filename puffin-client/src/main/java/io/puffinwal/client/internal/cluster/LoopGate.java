@@ -176,7 +176,7 @@ public final class LoopGate implements Watcher {
         && isBatchScheduled.compareAndSet(false, true)) {
       try {
         loop.execute(batchRunner);
-      } catch (OutOfMemoryError e) {
+      } catch (VirtualMachineError e) {
         isBatchScheduled.set(false);
       }
     }

@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
  * class. {@link ClusterView} keeps it current, so callers may retain it. Not thread-safe.
  */
 public final class Route {
+  /** Logs wait while a quorum's send queues are longer, so that no append is dropped. */
+  private static final int WRITABLE_BYTES = NodeChannel.MAX_QUEUED_BYTES / 4;
+
   private final int partition;
   private final TrafficClass trafficClass;
   private final @Nullable NodeChannel[] channels;
@@ -38,6 +41,10 @@ public final class Route {
 
   public int getPartition() {
     return partition;
+  }
+
+  public TrafficClass getTrafficClass() {
+    return trafficClass;
   }
 
   public Membership getMembership() {
@@ -73,6 +80,35 @@ public final class Route {
     for (int zoneIndex = 0; zoneIndex < channels.length; zoneIndex++) {
       NodeChannel channel = channels[zoneIndex];
       zoneMask |= channel != null && channel.isResponsive() ? 1 << zoneIndex : 0;
+    }
+    return zoneMask;
+  }
+
+  /** Returns a mask of the zones that have a voter whose channel has not failed. */
+  public int getConnectedZones() {
+    return selectConnectedZones(Long.MAX_VALUE);
+  }
+
+  /** Returns a mask of the connected zones whose send queues have space. */
+  public int getWritableZones() {
+    return selectConnectedZones(WRITABLE_BYTES);
+  }
+
+  /** Returns true if long send queues, and not just missing voters, prevent a quorum. */
+  public boolean isCongested() {
+    int writableZones = getWritableZones();
+    return !isQuorum(writableZones) && writableZones != getConnectedZones();
+  }
+
+  private int selectConnectedZones(long maxQueuedBytes) {
+    int zoneMask = 0;
+    for (int zoneIndex = 0; zoneIndex < channels.length; zoneIndex++) {
+      NodeChannel channel = channels[zoneIndex];
+      if (channel != null
+          && channel.getLastFailure() == null
+          && channel.getQueuedBytes() <= maxQueuedBytes) {
+        zoneMask |= 1 << zoneIndex;
+      }
     }
     return zoneMask;
   }

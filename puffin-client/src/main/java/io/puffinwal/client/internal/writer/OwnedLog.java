@@ -5,6 +5,9 @@ import static java.util.Objects.requireNonNull;
 import io.puffinwal.client.ClosedException;
 import io.puffinwal.client.FencedException;
 import io.puffinwal.client.PuffinException;
+import io.puffinwal.client.internal.append.AppendQueue;
+import io.puffinwal.client.internal.append.OpenSegment;
+import io.puffinwal.client.internal.append.SegmentAppender;
 import io.puffinwal.client.internal.cluster.ClientFuture;
 import io.puffinwal.client.internal.cluster.ClusterView;
 import io.puffinwal.client.internal.cluster.Counters;
@@ -68,7 +71,7 @@ final class OwnedLog implements LoopGate.PendingCall {
     metadataLogId = log.metadataLogId();
     name = metadataLogId.name();
     epoch = log.entry().epoch();
-    queue = new AppendQueue(service, name, epoch, log.entry().epochStartSequence());
+    queue = service.getScheduler().createQueue(name, log.entry().epochStartSequence());
     lease =
         new TombstoneGenerationLease(
             cluster,
@@ -101,7 +104,7 @@ final class OwnedLog implements LoopGate.PendingCall {
 
   /** Rolls if the placement prefers another partition and the metadata log can commit that. */
   void moveIfMisplaced() {
-    int partition = appender.getRoute().getPartition();
+    int partition = appender.getPartition();
     int destination = service.getPlacement().chooseDestination(partition);
     if (destination != partition
         && metadataLog.getCommittedEntry().segments().size() < MAX_SEGMENTS_FOR_MOVE) {
@@ -119,11 +122,9 @@ final class OwnedLog implements LoopGate.PendingCall {
     }
     isRolling = true;
     appender.drain(
-        () -> {
-          queue.setAppender(null);
-          metadataLog.updateEntry(
-              entry -> entry.rollSegment(queue.getCommittedEnd(), partition), this::finishRoll);
-        });
+        () ->
+            metadataLog.updateEntry(
+                entry -> entry.rollSegment(queue.getCommittedEnd(), partition), this::finishRoll));
   }
 
   /** R14. */
@@ -152,7 +153,7 @@ final class OwnedLog implements LoopGate.PendingCall {
               scope.fail(cause);
               future.completeExceptionally(failure);
             });
-    queue.stopWaitingForCapacity();
+    queue.notifyCapacityWaiters();
     Runnable commit = () -> commitDeletion(endSequence, cause, operation, future);
     queue.waitForCommit(endSequence, failure -> cluster.getLoop().execute(commit));
   }
@@ -167,7 +168,8 @@ final class OwnedLog implements LoopGate.PendingCall {
   public void abort(PuffinException cause) {
     stopCause = stopCause == null ? cause : stopCause;
     stopQueue(stopCause);
-    queue.failAppends(stopCause, /* areSentAbsent= */ false);
+    appender.abort();
+    queue.failAppends(epoch, stopCause, /* areSentAbsent= */ false);
     service.removeLog(this);
     termination.complete(stopCause);
   }
@@ -191,16 +193,10 @@ final class OwnedLog implements LoopGate.PendingCall {
 
   private SegmentAppender startAppender() {
     Segment segment = requireNonNull(metadataLog.getCommittedEntry().findOpenSegment());
-    SegmentAppender newAppender =
-        new SegmentAppender(
-            service.getScheduler(),
-            scope,
-            queue,
-            lease,
-            segment.getId(name),
-            segment.startSequence());
-    queue.setAppender(newAppender);
-    return newAppender;
+    return service
+        .getScheduler()
+        .startAppender(
+            new OpenSegment(segment.getId(name), segment.startSequence(), queue, scope, lease));
   }
 
   private void finishRoll() {
@@ -208,12 +204,11 @@ final class OwnedLog implements LoopGate.PendingCall {
     if (!isDeleting && !scope.isEnded()) {
       cluster.getCounters().add(Counters.Name.ROLLS, 1);
       appender = startAppender();
-      appender.requestSend();
     }
   }
 
   private void handleRenewedTombstoneGeneration() {
-    appender.getRetransmitter().handleRenewedTombstoneGeneration();
+    appender.handleRenewedLease();
   }
 
   private Scope startOperation(String action, Consumer<PuffinException> onFailure) {
@@ -236,7 +231,7 @@ final class OwnedLog implements LoopGate.PendingCall {
       LOG.debug("{}", cause.getMessage());
       cluster.getCounters().add(Counters.Name.FENCED_WRITERS, 1);
     }
-    if (cause instanceof FencedException && queue.getSentEnd() > queue.getCommittedEnd()) {
+    if (cause instanceof FencedException && queue.hasRecordsInFlight()) {
       Scope operation =
           startOperation(
               "Resolving appends", failure -> finishTermination(/* areSentAbsent= */ false));
@@ -281,12 +276,9 @@ final class OwnedLog implements LoopGate.PendingCall {
     List.copyOf(operations).forEach(operation -> operation.fail(cause));
   }
 
-  /** Afterwards the queue holds every accepted append that has no outcome. */
   private void stopQueue(PuffinException cause) {
-    handle.stopAccepting(cause);
-    queue.setAppender(null);
-    service.getScheduler().collectSubmittedAppends();
-    queue.stopWaitingForCapacity();
+    queue.stopAccepting(cause);
+    queue.notifyCapacityWaiters();
   }
 
   private void finishTermination(boolean areSentAbsent) {
@@ -294,7 +286,7 @@ final class OwnedLog implements LoopGate.PendingCall {
       return;
     }
     List.copyOf(operations).forEach(Scope::end);
-    queue.failAppends(requireNonNull(stopCause), areSentAbsent);
+    queue.failAppends(epoch, requireNonNull(stopCause), areSentAbsent);
     service.removeLog(this);
     termination.complete(stopCause);
     service.getGate().unregisterCall(this);

@@ -2,6 +2,8 @@ package io.puffinwal.client.internal.writer;
 
 import io.puffinwal.client.LogWriter;
 import io.puffinwal.client.PuffinException;
+import io.puffinwal.client.internal.append.AppendScheduler;
+import io.puffinwal.client.internal.append.MemoryBudget;
 import io.puffinwal.client.internal.cluster.ClusterView;
 import io.puffinwal.client.internal.cluster.Counters;
 import io.puffinwal.client.internal.cluster.LoopGate;
@@ -44,7 +46,6 @@ public final class WriteService implements Watcher {
   private final LoopGate gate;
   private final ReadService reads;
   private final MemoryBudget budget;
-  private final PayloadPool payloads = new PayloadPool();
   private final AppendScheduler scheduler;
   private final TruncationBatcher truncationBatcher;
   private final OperationQueue opens;
@@ -61,13 +62,13 @@ public final class WriteService implements Watcher {
     this.cluster = cluster;
     this.gate = gate;
     this.reads = reads;
-    budget = new MemoryBudget(cluster.getSettings().maxPendingBytes());
     LagMonitor lagMonitor = new LagMonitor(cluster);
     scheduler = new AppendScheduler(cluster, lagMonitor);
     truncationBatcher = new TruncationBatcher(cluster.getLoop(), gate);
     opens =
         new OperationQueue(
             cluster.getLoop(), new AsyncSemaphore(cluster.getLoop(), OPEN_PERMIT_COUNT));
+    budget = scheduler.getBudget();
     placement =
         switch (cluster.getSettings().placementPolicy()) {
           case HASH -> Placement.HASH;
@@ -114,6 +115,7 @@ public final class WriteService implements Watcher {
   /** Terminates all writers with {@code cause}. */
   public void close(PuffinException cause) {
     List.copyOf(logs).forEach(log -> log.terminate(cause));
+    scheduler.close();
   }
 
   @Override
@@ -142,14 +144,6 @@ public final class WriteService implements Watcher {
 
   ReadService getReads() {
     return reads;
-  }
-
-  MemoryBudget getBudget() {
-    return budget;
-  }
-
-  PayloadPool getPayloads() {
-    return payloads;
   }
 
   AppendScheduler getScheduler() {

@@ -4,15 +4,12 @@ import static java.util.Objects.requireNonNull;
 
 import io.puffinwal.client.AppendCallback;
 import io.puffinwal.client.AppendRejectedException;
-import io.puffinwal.client.BackpressureException;
 import io.puffinwal.client.ClosedException;
 import io.puffinwal.client.LogRecord;
 import io.puffinwal.client.LogWriter;
 import io.puffinwal.client.PuffinException;
-import io.puffinwal.client.QueueFullException;
-import io.puffinwal.client.StorageFullException;
+import io.puffinwal.client.internal.append.AppendQueue;
 import io.puffinwal.client.internal.cluster.ClientFuture;
-import io.puffinwal.client.internal.cluster.ClientSettings;
 import io.puffinwal.client.internal.cluster.HeapBackoff;
 import io.puffinwal.client.internal.reader.LogView;
 import io.puffinwal.protocol.LogName;
@@ -22,13 +19,12 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Flow;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The thread-safe side of a writer: it assigns sequences, applies backpressure and passes
- * everything else to its {@link OwnedLog} on the event loop.
+ * The thread-safe side of a writer: it passes appends to its {@link AppendQueue}, and everything
+ * else to its {@link OwnedLog} on the event loop.
  */
 public final class WriterHandle implements LogWriter {
   /** Saves one object per append. */
@@ -63,16 +59,6 @@ public final class WriterHandle implements LogWriter {
   private final MetadataEntry openedEntry;
   private volatile long startSequence;
 
-  /**
-   * The event loop takes it, so it is not this object's monitor, which the application can hold.
-   */
-  private final Object lock = new Object();
-
-  // Guarded by lock. The order of submission to the scheduler is the order of the sequences.
-  private long nextSequence;
-  private long reservedBytes;
-  private @Nullable PuffinException stopCause;
-
   WriterHandle(
       WriteService service, OwnedLog log, AppendQueue queue, LogName name, MetadataEntry entry) {
     this.service = service;
@@ -83,7 +69,6 @@ public final class WriterHandle implements LogWriter {
     epoch = entry.epoch();
     settledEndSequence = entry.epochStartSequence();
     startSequence = entry.truncationPoint();
-    nextSequence = settledEndSequence;
   }
 
   @Override
@@ -116,12 +101,10 @@ public final class WriterHandle implements LogWriter {
 
   /** Returns null once the writer has stopped, after which the log may be deleted or truncated. */
   private @Nullable LogView findSettledView() {
-    synchronized (lock) {
-      return stopCause != null
+      return queue.isStopped()
           ? null
           : new LogView(
               openedEntry, Position.ZERO, false, startSequence, settledEndSequence, false, 0);
-    }
   }
 
   @Override
@@ -144,24 +127,22 @@ public final class WriterHandle implements LogWriter {
   public long appendRecord(byte[] buffer, int offset, int length, AppendCallback callback) {
     Objects.checkFromIndexSize(offset, length, buffer.length);
     checkPayloadBytes(length);
-    byte[] payload = service.getPayloads().acquireArray(length);
-    System.arraycopy(buffer, offset, payload, 0, length);
-    long sequence = accept(new PendingAppend(queue, payload, length, requireNonNull(callback)));
-    service.getScheduler().wakeLoop();
-    return sequence;
+    return queue.appendRecord(buffer, offset, length, requireNonNull(callback));
   }
 
   @Override
   public CompletableFuture<Void> waitForCapacity(int payloadBytes) {
     checkPayloadBytes(payloadBytes);
-    if (hasCapacity(payloadBytes)) {
+    if (queue.hasCapacity(payloadBytes)) {
       CompletableFuture<Void> completed = new ClientFuture<>();
       completed.complete(null);
       return completed;
     }
-    return submit(
-        future -> queue.waitForCapacity(payloadBytes, future),
-        (future, cause) -> future.complete(null));
+    return service
+        .getGate()
+        .submit(
+            future -> queue.waitForCapacity(payloadBytes, future),
+            (future, cause) -> future.complete(null));
   }
 
   @Override
@@ -171,7 +152,7 @@ public final class WriterHandle implements LogWriter {
 
   @Override
   public CompletableFuture<Void> waitForCommit() {
-    long endSequence = getNextSequence();
+    long endSequence = queue.getAcceptedEnd();
     Consumer<CompletableFuture<Void>> wait =
         future ->
             queue.waitForCommit(
@@ -184,11 +165,13 @@ public final class WriterHandle implements LogWriter {
                   }
                 });
     // After termination, the queue no longer changes and any thread may read it.
-    return submit(
-        wait,
-        (future, cause) -> {
-          var unused = log.getTermination().thenRun(() -> wait.accept(future));
-        });
+    return service
+        .getGate()
+        .submit(
+            wait,
+            (future, cause) -> {
+              var unused = log.getTermination().thenRun(() -> wait.accept(future));
+            });
   }
 
   @Override
@@ -208,13 +191,13 @@ public final class WriterHandle implements LogWriter {
   public CompletableFuture<Void> deleteLog() {
     ClosedException cause =
         new ClosedException("Writer has deleted its log: log=%s epoch=%d.".formatted(name, epoch));
-    PuffinException earlierCause = stopAccepting(cause);
+    PuffinException earlierCause = queue.stopAccepting(cause);
     if (earlierCause != null) {
       CompletableFuture<Void> failed = new ClientFuture<>();
       failed.completeExceptionally(earlierCause);
       return failed;
     }
-    return service.getGate().submit(future -> log.deleteLog(getNextSequence(), cause, future));
+    return service.getGate().submit(future -> log.deleteLog(queue.getAcceptedEnd(), cause, future));
   }
 
   @Override
@@ -226,107 +209,17 @@ public final class WriterHandle implements LogWriter {
   public void close() {
     ClosedException cause =
         new ClosedException("Writer is closed: log=" + name + " epoch=" + epoch + ".");
-    stopAccepting(cause);
-    execute(() -> log.terminate(cause));
+    queue.stopAccepting(cause);
+    service.getGate().tryExecute(() -> log.terminate(cause));
   }
 
   /** R11, for tests: moves the log to {@code partition}, unless it is moving or has stopped. */
   public void rollSegment(int partition) {
-    execute(() -> log.rollSegment(partition));
+    service.getGate().tryExecute(() -> log.rollSegment(partition));
   }
 
   void setStartSequence(long sequence) {
     startSequence = sequence;
-  }
-
-  /** Rejects all further appends. Returns the cause of an earlier call, or null. */
-  @Nullable PuffinException stopAccepting(PuffinException cause) {
-    synchronized (lock) {
-      PuffinException earlierCause = stopCause;
-      stopCause = earlierCause == null ? cause : earlierCause;
-      return earlierCause;
-    }
-  }
-
-  private long getNextSequence() {
-    synchronized (lock) {
-      return nextSequence;
-    }
-  }
-
-  private long accept(PendingAppend append) {
-    synchronized (lock) {
-      if (stopCause != null) {
-        throw new AppendRejectedException(stopCause);
-      }
-      ClientSettings settings = service.getCluster().getSettings();
-      if (queue.isStorageFull()) {
-        throw countRefusal(new StorageFullException(name));
-      }
-      if (isQueueFull()) {
-        throw countRefusal(
-            new QueueFullException(
-                name, "maxPendingAppendsPerLog", settings.maxPendingAppendsPerLog()));
-      }
-      int memoryBytes = PendingAppend.getMemoryBytes(append.payloadBytes);
-      if (!service.getBudget().tryReserve(memoryBytes, getPendingBytes())) {
-        throw countRefusal(
-            new QueueFullException(
-                name, "maxPendingBytesPerIoThread", service.getBudget().getLimitBytes()));
-      }
-      append.sequence = nextSequence;
-      try {
-        service.getScheduler().submit(append);
-      } catch (OutOfMemoryError e) {
-        service.getBudget().cancelReservation(memoryBytes);
-        throw e;
-      }
-      reservedBytes += memoryBytes;
-      return nextSequence++;
-    }
-  }
-
-  private boolean hasCapacity(int payloadBytes) {
-    synchronized (lock) {
-      return stopCause != null
-          || (!queue.isStorageFull()
-              && !isQueueFull()
-              && service
-                  .getBudget()
-                  .hasCapacity(PendingAppend.getMemoryBytes(payloadBytes), getPendingBytes()));
-    }
-  }
-
-  private long getPendingBytes() {
-    return reservedBytes - queue.getReleasedBytes();
-  }
-
-  private boolean isQueueFull() {
-    return nextSequence - queue.getCommittedEnd()
-        >= service.getCluster().getSettings().maxPendingAppendsPerLog();
-  }
-
-  private BackpressureException countRefusal(BackpressureException refusal) {
-    service.getBudget().countRefusal();
-    return refusal;
-  }
-
-  /** Runs {@code operation} on the event loop, after the appends that were accepted before it. */
-  private CompletableFuture<Void> submit(
-      Consumer<CompletableFuture<Void>> operation,
-      BiConsumer<CompletableFuture<Void>, PuffinException> onAbort) {
-    return service
-        .getGate()
-        .submit(future -> runAfterAppends(() -> operation.accept(future)), onAbort);
-  }
-
-  private void execute(Runnable task) {
-    service.getGate().tryExecute(() -> runAfterAppends(task));
-  }
-
-  private void runAfterAppends(Runnable task) {
-    service.getScheduler().collectSubmittedAppends();
-    task.run();
   }
 
   private void checkPayloadBytes(int length) {

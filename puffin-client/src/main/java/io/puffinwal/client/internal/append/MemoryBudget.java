@@ -1,8 +1,9 @@
-package io.puffinwal.client.internal.writer;
+package io.puffinwal.client.internal.append;
 
 import java.util.ArrayDeque;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BooleanSupplier;
 
 /**
  * Bounds the memory of one event loop's pending appends. Any thread reserves; only the loop
@@ -12,7 +13,10 @@ import java.util.concurrent.atomic.LongAdder;
  * log holds, the more it must leave free. Logs with a backlog therefore converge to equal amounts,
  * and those with less are still accepted. See journal/fairness.md.
  */
-final class MemoryBudget {
+public final class MemoryBudget {
+  /** An estimate of the memory that an append uses besides its payload. */
+  static final int OVERHEAD_BYTES_PER_APPEND = 96;
+
   // Indexes of the two totals, 128 bytes from each other and from other objects.
   private static final int RESERVED = 16;
   private static final int RELEASED = 32;
@@ -26,7 +30,7 @@ final class MemoryBudget {
   private volatile long limitBytes;
   private final AtomicLongArray totals = new AtomicLongArray(RELEASED + 17);
   private final LongAdder refusalCount = new LongAdder();
-  private final ArrayDeque<AppendQueue> waitingQueues = new ArrayDeque<>();
+  private final ArrayDeque<BooleanSupplier> waitingQueues = new ArrayDeque<>();
 
   /** A lower bound of the released total, refreshed only when it seems insufficient. */
   private volatile long cachedReleasedBytes;
@@ -40,7 +44,7 @@ final class MemoryBudget {
   }
 
   /** A limit below the used bytes refuses reservations until enough are released. */
-  void setLimitBytes(long byteCount) {
+  public void setLimitBytes(long byteCount) {
     limitBytes = byteCount;
   }
 
@@ -75,7 +79,7 @@ final class MemoryBudget {
     return Math.min(limitBytes / 4, logPendingBytes * FREE_BYTES_PER_PENDING_BYTE);
   }
 
-  long getUsedBytes() {
+  public long getUsedBytes() {
     long released = totals.get(RELEASED);
     return totals.get(RESERVED) - released;
   }
@@ -84,7 +88,7 @@ final class MemoryBudget {
     refusalCount.increment();
   }
 
-  long getRefusalCount() {
+  public long getRefusalCount() {
     return refusalCount.sum();
   }
 
@@ -93,14 +97,14 @@ final class MemoryBudget {
     totals.setRelease(RELEASED, totals.getPlain(RELEASED) + byteCount);
   }
 
-  /** Runs on the event loop. */
-  void addWaitingQueue(AppendQueue queue) {
+  /** {@code queue} returns false while it still lacks memory. Runs on the event loop. */
+  void addWaitingQueue(BooleanSupplier queue) {
     waitingQueues.add(queue);
   }
 
   /** Notifies the waiting queues in order, until one still lacks memory. Runs on the event loop. */
   void notifyWaitingQueues() {
-    while (!waitingQueues.isEmpty() && waitingQueues.getFirst().handleReleasedMemory()) {
+    while (!waitingQueues.isEmpty() && waitingQueues.getFirst().getAsBoolean()) {
       waitingQueues.removeFirst();
     }
   }

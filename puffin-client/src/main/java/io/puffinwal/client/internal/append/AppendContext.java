@@ -1,0 +1,15 @@
+package io.puffinwal.client.internal.append;
+
+import io.puffinwal.client.internal.cluster.ClusterView;
+import java.util.Queue;
+
+/**
+ * What the append paths of one event loop's logs share.
+ *
+ * @param backlogListeners filled by any thread, and run by the next flush
+ */
+record AppendContext(
+    ClusterView cluster,
+    MemoryBudget budget,
+    FlushTrigger trigger,
+    Queue<Runnable> backlogListeners) {}

@@ -1,0 +1,375 @@
+package io.puffinwal.client.internal.append;
+
+import io.puffinwal.client.AppendCallback;
+import io.puffinwal.client.AppendRejectedException;
+import io.puffinwal.client.LogWriter;
+import io.puffinwal.client.PuffinException;
+import io.puffinwal.client.QueueFullException;
+import io.puffinwal.client.StorageFullException;
+import io.puffinwal.client.internal.cluster.ClientSettings;
+import io.puffinwal.protocol.Limits;
+import io.puffinwal.protocol.LogName;
+import io.puffinwal.protocol.RecordBatch;
+import io.puffinwal.protocol.message.BindSlots;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Accepts the appends of one log: assigns sequences, applies backpressure, and copies each record
+ * straight into a frame or, if it cannot be sent yet, into the log's backlog on the heap. Only the
+ * methods that say so may be called outside the event loop.
+ *
+ * <pre>
+ * committed | detached | in frames | backlog
+ *      committedEnd             sentEnd    acceptedEnd
+ * </pre>
+ *
+ * <p>Invariant: at every allocation, an accepted append without an outcome is in exactly one of
+ * these places, and no byte of the backlog has been sent. No application code runs under the lock.
+ */
+public final class AppendQueue implements Frame.Source {
+  /** A log with more bytes in flight uses the bulk connections. */
+  private static final int MAX_LIVE_BYTES = 256 << 10;
+
+  private record CapacityWaiter(int payloadBytes, CompletableFuture<Void> future) {}
+
+  private final AppendContext context;
+  private final CommitQueue commits;
+  private final int maxInFlightCount;
+  private final int maxPendingCount;
+
+  // Guarded by this.
+  private final PendingAppendList backlog = new PendingAppendList();
+  private long acceptedEnd;
+  private long acceptedPayloadBytes;
+  private int backlogCount;
+  private long backlogPayloadBytes;
+  private int slot;
+  private long segmentHash;
+  private long segmentStart;
+  private long tombstoneGeneration;
+  private boolean isStorageFull;
+  private @Nullable PuffinException stopCause;
+
+  /** Null unless a new record may be sent at once, so the live path tests nothing else. */
+  private @Nullable FrameBuilder directFrames;
+
+  // Used only on the event loop.
+  private Runnable listener = () -> {};
+  private @Nullable ArrayDeque<CapacityWaiter> capacityWaiters;
+  private boolean isWaitingForMemory;
+
+  AppendQueue(AppendContext context, LogName name, long startSequence) {
+    this.context = context;
+    ClientSettings settings = context.cluster().getSettings();
+    maxPendingCount = settings.maxPendingAppendsPerLog();
+    maxInFlightCount = Math.min(maxPendingCount, settings.maxInFlightAppendsPerLog());
+    commits = new CommitQueue(context, name, startSequence, this::handleCommit);
+    acceptedEnd = startSequence;
+  }
+
+  /** Implements {@link LogWriter#appendRecord} for valid arguments. Thread-safe. */
+  public long appendRecord(byte[] buffer, int offset, int length, AppendCallback callback) {
+    long sequence =
+        length < MAX_LIVE_BYTES
+            ? tryAddToFrame(buffer, offset, length, computeCrc(buffer, offset, length), callback)
+            : -1;
+    if (sequence < 0) {
+      sequence = addToBacklog(Arrays.copyOfRange(buffer, offset, offset + length), callback);
+    }
+    FlushTrigger trigger = context.trigger();
+    trigger.requestFlush();
+    // Once the only busy log has filled its window, waiting cannot enlarge the batch.
+    if (trigger.getInFlightRecordCount() < maxInFlightCount
+        && sequence + 1 - commits.getCommittedEnd() == maxInFlightCount) {
+      trigger.requestImmediateFlush();
+    }
+    return sequence;
+  }
+
+  /** Returns true if an append would be accepted, or if the writer has stopped. Thread-safe. */
+  public synchronized boolean hasCapacity(int payloadBytes) {
+    int memoryBytes = payloadBytes + MemoryBudget.OVERHEAD_BYTES_PER_APPEND;
+    return stopCause != null
+        || (!isStorageFull
+            && countPendingAppends() < maxPendingCount
+            && context.budget().hasCapacity(memoryBytes, getPendingBytes()));
+  }
+
+  /** Rejects all further appends. Returns the cause of an earlier call, or null. Thread-safe. */
+  public synchronized @Nullable PuffinException stopAccepting(PuffinException cause) {
+    PuffinException earlierCause = stopCause;
+    stopCause = earlierCause == null ? cause : earlierCause;
+    directFrames = null;
+    return earlierCause;
+  }
+
+  /** Thread-safe. */
+  public synchronized boolean isStopped() {
+    return stopCause != null;
+  }
+
+  /** Thread-safe. */
+  public long getCommittedEnd() {
+    return commits.getCommittedEnd();
+  }
+
+  /** Thread-safe. */
+  public synchronized long getAcceptedEnd() {
+    return acceptedEnd;
+  }
+
+  /** Thread-safe. */
+  public synchronized boolean isStorageFull() {
+    return isStorageFull;
+  }
+
+  /** Returns true if an uncommitted append is, or has been, in a frame. */
+  public synchronized boolean hasRecordsInFlight() {
+    return getSentEnd() > commits.getCommittedEnd();
+  }
+
+  /** R13: commits the sent appends below {@code endSequence}, after the appender has closed. */
+  public void commitAppends(long endSequence) {
+    commits.commitDetached(endSequence);
+  }
+
+  /**
+   * Fails all uncommitted appends, after the queue has stopped and its appender has closed. If it
+   * throws, a further call continues.
+   *
+   * @param areSentAbsent whether R13 has shown that the sent ones are absent
+   */
+  public void failAppends(long epoch, PuffinException cause, boolean areSentAbsent) {
+    commits.failAppends(backlog, epoch, cause, areSentAbsent);
+  }
+
+  /** Calls back with null once the appends below {@code endSequence} commit, or with a failure. */
+  public void waitForCommit(long endSequence, Consumer<@Nullable PuffinException> callback) {
+    commits.waitForCommit(endSequence, callback);
+  }
+
+  public void waitForCapacity(int payloadBytes, CompletableFuture<Void> future) {
+    capacityWaiters = capacityWaiters == null ? new ArrayDeque<>(2) : capacityWaiters;
+    capacityWaiters.add(new CapacityWaiter(payloadBytes, future));
+    notifyCapacityWaiters();
+  }
+
+  /** Completes the waiters for which {@link #hasCapacity} now holds. */
+  public void notifyCapacityWaiters() {
+    if (!completeCapacityWaiters() && !isWaitingForMemory) {
+      isWaitingForMemory = true;
+      context.budget().addWaitingQueue(this::handleReleasedMemory);
+    }
+  }
+
+  // A frame calls these six methods while this queue's lock is held.
+
+  @Override
+  public CommitQueue getCommits() {
+    return commits;
+  }
+
+  @Override
+  public long getSentEnd() {
+    return acceptedEnd - backlogCount;
+  }
+
+  @Override
+  public int getSlot() {
+    return slot;
+  }
+
+  @Override
+  public long getSegmentHash() {
+    return segmentHash;
+  }
+
+  @Override
+  public long getSegmentStart() {
+    return segmentStart;
+  }
+
+  @Override
+  public long getTombstoneGeneration() {
+    return tombstoneGeneration;
+  }
+
+  /** Sets what runs when a backlog starts, and after an observed commit. */
+  void setListener(Runnable newListener) {
+    listener = newListener;
+  }
+
+  /** Sets the segment that later records are sent to. */
+  synchronized void bindSegment(BindSlots.Binding binding, long startSequence) {
+    slot = binding.slot();
+    segmentHash = binding.id().getStableHash();
+    tombstoneGeneration = binding.confirmedTombstoneGeneration();
+    segmentStart = startSequence;
+  }
+
+  /** Makes new records wait in the backlog until the next {@link #sendBacklog}. */
+  synchronized void pauseSending() {
+    directFrames = null;
+  }
+
+  void setStorageFull(boolean newIsFull) {
+    synchronized (this) {
+      if (isStorageFull == newIsFull) {
+        return;
+      }
+      isStorageFull = newIsFull;
+      directFrames = null;
+    }
+    notifyCapacityWaiters();
+  }
+
+  /** Returns true if the records in flight and those that may follow now are bulk traffic. */
+  synchronized boolean exceedsLiveBytes() {
+    long byteCount = getInFlightBytes();
+    long windowEnd = commits.getCommittedEnd() + maxInFlightCount;
+    for (PendingAppend append = backlog.getFirst();
+        append != null && append.sequence < windowEnd && byteCount <= MAX_LIVE_BYTES;
+        append = append.next) {
+      byteCount += append.payloadBytes;
+    }
+    return byteCount > MAX_LIVE_BYTES;
+  }
+
+  /**
+   * Moves the backlog into frames as far as the window permits, and returns the moved bytes.
+   *
+   * @param permitsDirect whether application threads may use {@code frames} once it is empty
+   */
+  synchronized int sendBacklog(FrameBuilder frames, boolean permitsDirect) {
+    int byteCount = 0;
+    for (PendingAppend append = backlog.getFirst(); append != null; append = backlog.getFirst()) {
+      int encodedBytes = RecordBatch.RECORD_HEADER_BYTES + append.payloadBytes;
+      if (append.sequence - commits.getCommittedEnd() >= maxInFlightCount
+          || getInFlightBytes() + encodedBytes > Limits.MAX_TAIL_BYTES) {
+        commits.observeNextCommit();
+        return byteCount;
+      }
+      frames.addRecord(this, append, computeCrc(append.payload, 0, append.payloadBytes));
+      backlog.removeFirst();
+      backlogCount--;
+      backlogPayloadBytes -= append.payloadBytes;
+      byteCount += encodedBytes;
+    }
+    directFrames = permitsDirect && stopCause == null && !isStorageFull ? frames : null;
+    return byteCount;
+  }
+
+  private static int computeCrc(byte[] buffer, int offset, int length) {
+    CRC32C crc = new CRC32C();
+    crc.update(buffer, offset, length);
+    return (int) crc.getValue();
+  }
+
+  /** Returns the record's sequence, or -1 if it needs {@link #addToBacklog}. */
+  private synchronized long tryAddToFrame(
+      byte[] buffer, int offset, int length, int crc, AppendCallback callback) {
+    FrameBuilder frames = directFrames;
+    int memoryBytes = length + MemoryBudget.OVERHEAD_BYTES_PER_APPEND;
+    long pendingBytes = getPendingBytes();
+    if (frames == null
+        || countPendingAppends() >= maxInFlightCount
+        || pendingBytes + length > MAX_LIVE_BYTES
+        || !context.budget().tryReserve(memoryBytes, pendingBytes)) {
+      return -1;
+    }
+    if (!frames.tryAddRecord(this, buffer, offset, length, crc, callback)) {
+      context.budget().cancelReservation(memoryBytes);
+      return -1;
+    }
+    acceptedPayloadBytes += length;
+    return acceptedEnd++;
+  }
+
+  private synchronized long addToBacklog(byte[] payload, AppendCallback callback) {
+    if (stopCause != null) {
+      throw new AppendRejectedException(stopCause);
+    }
+    PendingAppend append = new PendingAppend(acceptedEnd, payload.length, payload, callback);
+    int memoryBytes = payload.length + MemoryBudget.OVERHEAD_BYTES_PER_APPEND;
+    reserveCapacity(memoryBytes);
+    if (backlogCount == 0) {
+      try {
+        context.backlogListeners().add(() -> listener.run());
+      } catch (VirtualMachineError e) {
+        context.budget().cancelReservation(memoryBytes);
+        throw e;
+      }
+    }
+    backlog.addLast(append);
+    directFrames = null;
+    backlogCount++;
+    backlogPayloadBytes += payload.length;
+    acceptedPayloadBytes += payload.length;
+    return acceptedEnd++;
+  }
+
+  private void reserveCapacity(int memoryBytes) {
+    MemoryBudget budget = context.budget();
+    boolean isQueueFull = countPendingAppends() >= maxPendingCount;
+    if (!isStorageFull && !isQueueFull && budget.tryReserve(memoryBytes, getPendingBytes())) {
+      return;
+    }
+    budget.countRefusal();
+    String name = commits.getName().toString();
+    if (isStorageFull) {
+      throw new StorageFullException(name);
+    }
+    throw isQueueFull
+        ? new QueueFullException(name, "maxPendingAppendsPerLog", maxPendingCount)
+        : new QueueFullException(name, "maxPendingBytesPerIoThread", budget.getLimitBytes());
+  }
+
+  private long countPendingAppends() {
+    return acceptedEnd - commits.getCommittedEnd();
+  }
+
+  private long getPendingBytes() {
+    long payloadBytes = acceptedPayloadBytes - commits.getReleasedPayloadBytes();
+    return payloadBytes + countPendingAppends() * MemoryBudget.OVERHEAD_BYTES_PER_APPEND;
+  }
+
+  private long getInFlightBytes() {
+    long payloadBytes =
+        acceptedPayloadBytes - backlogPayloadBytes - commits.getReleasedPayloadBytes();
+    return payloadBytes + (countPendingAppends() - backlogCount) * RecordBatch.RECORD_HEADER_BYTES;
+  }
+
+  synchronized boolean hasBacklog() {
+    return backlogCount > 0;
+  }
+
+  private void handleCommit() {
+    setStorageFull(false);
+    notifyCapacityWaiters();
+    listener.run();
+  }
+
+  private boolean handleReleasedMemory() {
+    isWaitingForMemory = !completeCapacityWaiters();
+    return !isWaitingForMemory;
+  }
+
+  /** Returns false if a waiter remains that only other logs' commits can give memory. */
+  private boolean completeCapacityWaiters() {
+    while (capacityWaiters != null && !capacityWaiters.isEmpty()) {
+      if (!hasCapacity(capacityWaiters.getFirst().payloadBytes)) {
+        // A log with pending appends checks again when they commit, so it does not delay the logs
+        // that have none.
+        commits.observeNextCommit();
+        return getAcceptedEnd() > commits.getCommittedEnd();
+      }
+      capacityWaiters.removeFirst().future.complete(null);
+    }
+    return true;
+  }
+}

@@ -1,0 +1,205 @@
+package io.puffinwal.client.internal.append;
+
+import static java.util.Objects.requireNonNull;
+
+import io.puffinwal.client.internal.cluster.ClusterView;
+import io.puffinwal.client.internal.cluster.Route;
+import io.puffinwal.client.internal.cluster.Watcher;
+import io.puffinwal.client.internal.placement.LagMonitor;
+import io.puffinwal.protocol.LogName;
+import io.puffinwal.protocol.message.FrameAck;
+import io.puffinwal.protocol.message.TrafficClass;
+import io.puffinwal.runtime.rpc.NodeChannel;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Consumer;
+import java.util.function.IntSupplier;
+import java.util.function.ToIntFunction;
+
+/** Flushes the streams of one event loop, and passes events to them. Not thread-safe. */
+public final class AppendScheduler implements Watcher, SegmentAppender.Scheduler {
+  private final ClusterView cluster;
+  private final LagMonitor lagMonitor;
+  private final FlushTrigger trigger;
+  private final AppendContext context;
+  private final BacklogScheduler backlogs = new BacklogScheduler();
+  private final Map<Route, AppendStream> streamByRoute = new HashMap<>();
+  private final Map<Long, AppendStream> streamById = new LinkedHashMap<>();
+
+  /** Includes every stream that has frames or waiting logs. */
+  private final Set<AppendStream> activeStreams = new LinkedHashSet<>();
+
+  private final Map<Retransmitter, Runnable> onFinishedByRetransmitter = new LinkedHashMap<>();
+
+  private long tombstoneGeneration;
+
+  public AppendScheduler(ClusterView cluster, LagMonitor lagMonitor) {
+    this.cluster = cluster;
+    this.lagMonitor = lagMonitor;
+    trigger = new FlushTrigger(cluster.getLoop(), this::flushStreams);
+    MemoryBudget budget = new MemoryBudget(cluster.getSettings().maxPendingBytes());
+    context = new AppendContext(cluster, budget, trigger, new ConcurrentLinkedQueue<>());
+    cluster.addWatcher(this);
+    cluster.setFrameAckHandler(this::handleAck);
+  }
+
+  /** Thread-safe. */
+  public MemoryBudget getBudget() {
+    return context.budget();
+  }
+
+  /** Returns the queue of a writer whose first append gets {@code startSequence}. */
+  public AppendQueue createQueue(LogName name, long startSequence) {
+    return new AppendQueue(context, name, startSequence);
+  }
+
+  /** Starts to send the segment's queue. The queue's earlier appenders must be closed. */
+  public SegmentAppender startAppender(OpenSegment segment) {
+    return new SegmentAppender(this, cluster, segment);
+  }
+
+  /** Releases all buffers, after every appender has closed. */
+  public void close() {
+    activeStreams.forEach(AppendStream::discardFrames);
+    activeStreams.clear();
+  }
+
+  @Override
+  public AppendStream selectStream(int partition, TrafficClass trafficClass) {
+    Route route =
+        trafficClass == TrafficClass.APPEND
+            ? cluster.getAppendRoute(partition)
+            : cluster.getBulkAppendRoute(partition);
+    AppendStream stream = streamByRoute.get(route);
+    if (stream == null || stream.getSlots().isExhausted()) {
+      streamById.values().removeIf(old -> old.getSlots().isExhausted() && old.getSlots().isEmpty());
+      long streamId = cluster.getLoop().getRandom().nextLong();
+      stream = new AppendStream(context, route, streamId);
+      streamByRoute.put(route, stream);
+      streamById.put(streamId, stream);
+    }
+    return stream;
+  }
+
+  @Override
+  public void scheduleSend(AppendStream stream, IntSupplier sender) {
+    activeStreams.add(stream);
+    backlogs.addLog(stream, sender);
+    trigger.requestFlush();
+  }
+
+  @Override
+  public void watchRetransmitter(Retransmitter retransmitter, Runnable onFinished) {
+    onFinishedByRetransmitter.put(retransmitter, onFinished);
+  }
+
+  @Override
+  public void unwatchRetransmitter(Retransmitter retransmitter) {
+    onFinishedByRetransmitter.remove(retransmitter);
+  }
+
+  @Override
+  public void handleTick() {
+    trigger.handleTick();
+    runBacklogListeners();
+    lagMonitor.checkSamples();
+    activeStreams.removeIf(
+        stream -> stream.handleTick(lagMonitor) && !backlogs.hasWaitingLogs(stream));
+    Set<AppendStream> stalledStreams = new LinkedHashSet<>();
+    forEachRetransmitter(
+        retransmitter -> {
+          if (retransmitter.isFinished()) {
+            requireNonNull(onFinishedByRetransmitter.get(retransmitter)).run();
+          } else {
+            stalledStreams.add(retransmitter.getStream());
+            retransmitter.handleTick();
+          }
+        });
+    stalledStreams.forEach(stream -> stream.offerLagSamples(lagMonitor));
+    resumeBacklogs();
+  }
+
+  @Override
+  public void handleStateChange() {
+    boolean haveLeasesAged = tombstoneGeneration != cluster.getState().tombstoneGeneration();
+    tombstoneGeneration = cluster.getState().tombstoneGeneration();
+    if (haveLeasesAged) {
+      streamById.values().forEach(stream -> stream.getSlots().checkLeases());
+    }
+    resetVoters(AppendStream::handleStateChange);
+    forEachRetransmitter(Retransmitter::advanceCommit);
+  }
+
+  @Override
+  public void handleReconnect(NodeChannel channel) {
+    resetVoters(
+        stream -> {
+          int zoneIndex = stream.getRoute().findZoneIndex(channel);
+          return zoneIndex < 0 ? 0 : 1 << zoneIndex;
+        });
+  }
+
+  /** Sends the uncommitted records to the zones that {@code findZones} returns for each stream. */
+  private void resetVoters(ToIntFunction<AppendStream> findZones) {
+    Map<AppendStream, Integer> zonesByStream = new HashMap<>();
+    for (AppendStream stream : List.copyOf(streamById.values())) {
+      int zoneMask = findZones.applyAsInt(stream);
+      stream.resetVoters(zoneMask);
+      zonesByStream.put(stream, zoneMask);
+    }
+    forEachRetransmitter(
+        retransmitter -> {
+          int zoneMask = zonesByStream.getOrDefault(retransmitter.getStream(), 0);
+          if (zoneMask != 0) {
+            retransmitter.resetVoters(zoneMask);
+          }
+        });
+  }
+
+  private void forEachRetransmitter(Consumer<Retransmitter> action) {
+    List.copyOf(onFinishedByRetransmitter.keySet()).forEach(action);
+  }
+
+  private void handleAck(NodeChannel channel, FrameAck ack) {
+    AppendStream stream = streamById.get(ack.streamId());
+    int zoneIndex = stream == null ? -1 : stream.getRoute().findZoneIndex(channel);
+    if (stream != null && zoneIndex >= 0) {
+      stream.handleAck(zoneIndex, ack);
+      resumeBacklogs();
+    }
+  }
+
+  private void resumeBacklogs() {
+    if (!backlogs.isEmpty()) {
+      trigger.requestFlush();
+    }
+  }
+
+  private void runBacklogListeners() {
+    Queue<Runnable> listeners = context.backlogListeners();
+    for (Runnable listener = listeners.poll(); listener != null; listener = listeners.poll()) {
+      listener.run();
+    }
+  }
+
+  private void flushStreams() {
+    runBacklogListeners();
+    if (!backlogs.isEmpty() && backlogs.sendLogs()) {
+      trigger.requestImmediateFlush();
+    }
+    for (AppendStream stream : activeStreams) {
+      stream.sendFrames();
+      if (stream.isCongested() || backlogs.hasWaitingLogs(stream)) {
+        stream.getBuilder().withdrawFrames();
+      } else if (stream.getRoute().getTrafficClass() == TrafficClass.APPEND) {
+        stream.getBuilder().supplyFrames();
+      }
+    }
+  }
+}

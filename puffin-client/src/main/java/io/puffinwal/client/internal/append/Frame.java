@@ -1,0 +1,212 @@
+package io.puffinwal.client.internal.append;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.puffinwal.client.AppendCallback;
+import io.puffinwal.protocol.Limits;
+import io.puffinwal.protocol.RecordBatch;
+import io.puffinwal.protocol.message.AppendFrame;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One {@link AppendFrame} and the callbacks of its records. A {@link FrameBuilder} fills it under
+ * its lock; afterwards it belongs to the event loop, which reuses it with another buffer.
+ *
+ * <p>Invariant: the records below {@code settledCount} have had their outcome or are in their logs'
+ * queues, and no other record is. This holds at every allocation.
+ */
+final class Frame {
+  /** The log that adds its next record. */
+  interface Source {
+    CommitQueue getCommits();
+
+    long getSentEnd();
+
+    int getSlot();
+
+    long getSegmentHash();
+
+    long getSegmentStart();
+
+    long getTombstoneGeneration();
+  }
+
+  /** The capacity that a frame needs besides the payload of its only record. */
+  static final int OVERHEAD_BYTES =
+      AppendFrame.HEADER_BYTES + RecordBatch.RECORD_HEADER_BYTES + AppendFrame.ENTRY_BYTES;
+
+  private static final byte[] NO_PAYLOAD = new byte[0];
+
+  @Nullable Frame next;
+  long sequence;
+  long flushNumber;
+  int acknowledgedZones;
+  long acceptedNanos;
+  long sentNanos;
+  final long[] writtenNanosByZone = new long[Limits.MAX_ZONE_COUNT];
+
+  private final CommitQueue[] queues;
+  private final AppendCallback[] callbacks;
+  private final long[] sequences;
+  private final long[] indexes;
+  private final int[] slots;
+  private final int[] uncommittedCounts;
+
+  /** The start of each record, and the end of the last. */
+  private final int[] offsets;
+
+  private ByteBuf buffer = Unpooled.EMPTY_BUFFER;
+  private ByteBuffer view = buffer.nioBuffer();
+  private int recordCount;
+  private int settledCount;
+  private long tombstoneGeneration;
+
+  Frame(int maxRecordCount) {
+    queues = new CommitQueue[maxRecordCount];
+    callbacks = new AppendCallback[maxRecordCount];
+    sequences = new long[maxRecordCount];
+    indexes = new long[maxRecordCount];
+    slots = new int[maxRecordCount];
+    uncommittedCounts = new int[maxRecordCount];
+    offsets = new int[maxRecordCount + 1];
+    offsets[0] = AppendFrame.HEADER_BYTES;
+  }
+
+  /** Takes over the caller's reference to {@code newBuffer}. */
+  void attachBuffer(ByteBuf newBuffer) {
+    buffer = newBuffer;
+    view = newBuffer.nioBuffer(0, newBuffer.capacity());
+    tombstoneGeneration = Long.MAX_VALUE;
+  }
+
+  /** Empties the frame. A connection may still hold its own reference to the buffer. */
+  void releaseBuffer() {
+    Arrays.fill(queues, 0, recordCount, null);
+    Arrays.fill(callbacks, 0, recordCount, null);
+    recordCount = 0;
+    settledCount = 0;
+    acknowledgedZones = 0;
+    buffer.release();
+  }
+
+  int getMaxRecordCount() {
+    return queues.length;
+  }
+
+  int getCapacityBytes() {
+    return view.capacity();
+  }
+
+  int getSizeBytes() {
+    return offsets[recordCount] + recordCount * AppendFrame.ENTRY_BYTES;
+  }
+
+  int getRecordCount() {
+    return recordCount;
+  }
+
+  int getSlot(int recordIndex) {
+    return slots[recordIndex];
+  }
+
+  /** Returns the segment's index after the record. */
+  long getEndIndex(int recordIndex) {
+    return indexes[recordIndex] + 1;
+  }
+
+  boolean hasSpace(int payloadBytes) {
+    int requiredBytes = payloadBytes + RecordBatch.RECORD_HEADER_BYTES + AppendFrame.ENTRY_BYTES;
+    return recordCount < queues.length && getSizeBytes() + requiredBytes <= getCapacityBytes();
+  }
+
+  /** Copies the record into the frame. Allocates nothing. */
+  void addRecord(
+      Source source, byte[] payload, int offset, int length, int crc, AppendCallback callback) {
+    int count = recordCount;
+    long recordSequence = source.getSentEnd();
+    long index = recordSequence - source.getSegmentStart();
+    int payloadOffset = offsets[count] + RecordBatch.RECORD_HEADER_BYTES;
+    view.putInt(offsets[count], length);
+    view.putInt(offsets[count] + 4, crc ^ RecordBatch.hashIdentity(source.getSegmentHash(), index));
+    view.put(payloadOffset, payload, offset, length);
+    offsets[count + 1] = payloadOffset + length;
+    queues[count] = source.getCommits();
+    callbacks[count] = callback;
+    sequences[count] = recordSequence;
+    indexes[count] = index;
+    slots[count] = source.getSlot();
+    uncommittedCounts[count] = (int) (recordSequence - source.getCommits().getCommittedEnd());
+    tombstoneGeneration = Math.min(tombstoneGeneration, source.getTombstoneGeneration());
+    recordCount = count + 1;
+  }
+
+  long getTombstoneGeneration() {
+    return tombstoneGeneration;
+  }
+
+  /** Adds one entry for each run of records of one log, and returns the encoded frame. */
+  ByteBuf encodeFrame(AppendFrame.Header header) {
+    buffer.writerIndex(offsets[recordCount]);
+    int first = 0;
+    for (int last = 0; last < recordCount; last++) {
+      if (last + 1 == recordCount || slots[last + 1] != slots[last]) {
+        AppendFrame.writeEntry(
+            buffer,
+            slots[last],
+            indexes[last] - uncommittedCounts[last],
+            indexes[first],
+            last + 1 - first,
+            offsets[last + 1] - offsets[first]);
+        first = last + 1;
+      }
+    }
+    AppendFrame.finishFrame(buffer, 0, offsets[recordCount] - AppendFrame.HEADER_BYTES, header);
+    return buffer;
+  }
+
+  /** Reports every record as committed. */
+  void commitRecords() {
+    while (settledCount < recordCount) {
+      commitUnobservedRecords(findObservedRecord());
+      if (settledCount < recordCount) {
+        int index = settledCount++;
+        queues[index].commitObservedRecord(
+            sequences[index], getPayloadBytes(index), callbacks[index]);
+      }
+    }
+  }
+
+  /** Moves the records to their logs' queues. If it throws, a further call continues. */
+  void detachRecords(boolean keepsPayloads) {
+    for (; settledCount < recordCount; settledCount++) {
+      int index = settledCount;
+      byte[] payload = keepsPayloads ? new byte[getPayloadBytes(index)] : NO_PAYLOAD;
+      view.get(offsets[index] + RecordBatch.RECORD_HEADER_BYTES, payload);
+      queues[index].addDetached(
+          new PendingAppend(sequences[index], getPayloadBytes(index), payload, callbacks[index]));
+    }
+  }
+
+  /** This short loop also lets the CPU overlap the cache misses of the logs. */
+  private int findObservedRecord() {
+    int index = settledCount;
+    while (index < recordCount && !queues[index].isObserved()) {
+      index++;
+    }
+    return index;
+  }
+
+  /** Has no branch that a fault takes, so no fault invalidates its compiled code. */
+  private void commitUnobservedRecords(int endIndex) {
+    while (settledCount < endIndex) {
+      int index = settledCount++;
+      queues[index].commitRecord(sequences[index], getPayloadBytes(index), callbacks[index]);
+    }
+  }
+
+  private int getPayloadBytes(int index) {
+    return offsets[index + 1] - offsets[index] - RecordBatch.RECORD_HEADER_BYTES;
+  }
+}

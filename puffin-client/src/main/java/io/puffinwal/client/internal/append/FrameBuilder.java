@@ -1,0 +1,155 @@
+package io.puffinwal.client.internal.append;
+
+import io.netty.buffer.ByteBuf;
+import io.puffinwal.client.AppendCallback;
+import io.puffinwal.runtime.EventLoop;
+import java.util.ArrayDeque;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The unsent frames of one stream. Application threads copy records into empty frames that the
+ * event loop has supplied, so the loop bounds their memory, and stops them by supplying none. Only
+ * {@link #tryAddRecord} may be called outside the event loop.
+ */
+final class FrameBuilder {
+  private static final int MIN_FRAME_BYTES = 16 << 10;
+  private static final int MAX_FRAME_BYTES = 256 << 10;
+
+  /** Smaller records fill a frame's arrays before its buffer. */
+  private static final int MIN_BYTES_PER_RECORD = 128;
+
+  private static final int SUPPLIED_FRAME_COUNT = 4;
+
+  private final EventLoop loop;
+  private final FlushTrigger trigger;
+  private final IntFunction<ByteBuf> allocator;
+  private final ArrayDeque<Frame> reusableFrames = new ArrayDeque<>();
+
+  /** Follows the size of the flushes, because a loop may have a stream for every partition. */
+  private int frameBytes = MIN_FRAME_BYTES;
+
+  private long maxFlushBytesOfTick;
+
+  // Guarded by this.
+  private final ArrayDeque<Frame> emptyFrames = new ArrayDeque<>();
+  private @Nullable Frame firstFrame;
+  private @Nullable Frame openFrame;
+
+  FrameBuilder(EventLoop loop, FlushTrigger trigger, IntFunction<ByteBuf> allocator) {
+    this.loop = loop;
+    this.trigger = trigger;
+    this.allocator = allocator;
+  }
+
+  /** Copies a record into a frame, or returns false if none has space. Allocates nothing. */
+  synchronized boolean tryAddRecord(
+      Frame.Source source,
+      byte[] payload,
+      int offset,
+      int length,
+      int crc,
+      AppendCallback callback) {
+    Frame frame =
+        openFrame != null && openFrame.hasSpace(length) ? openFrame : openNextFrame(length);
+    if (frame != null) {
+      frame.addRecord(source, payload, offset, length, crc, callback);
+    }
+    return frame != null;
+  }
+
+  /** Like {@link #tryAddRecord}, but allocates a frame if necessary. */
+  void addRecord(Frame.Source source, PendingAppend append, int crc) {
+    while (!tryAddRecord(source, append.payload, 0, append.payloadBytes, crc, append.callback)) {
+      addEmptyFrame(Math.max(frameBytes, append.payloadBytes + Frame.OVERHEAD_BYTES));
+    }
+  }
+
+  /** Removes the unsent frames, and returns the first of their list. Allocates nothing. */
+  synchronized @Nullable Frame takeFrames() {
+    Frame first = firstFrame;
+    firstFrame = null;
+    openFrame = null;
+    long flushBytes = 0;
+    for (Frame frame = first; frame != null; frame = frame.next) {
+      flushBytes += Math.max(frame.getSizeBytes(), frame.getRecordCount() * MIN_BYTES_PER_RECORD);
+    }
+    maxFlushBytesOfTick = Math.max(maxFlushBytesOfTick, flushBytes);
+    while (frameBytes < Math.min(2 * flushBytes, MAX_FRAME_BYTES)) {
+      frameBytes *= 2;
+    }
+    return first;
+  }
+
+  /** Lets application threads add records until the next flush. */
+  void supplyFrames() {
+    for (int count = countEmptyFrames(); count < SUPPLIED_FRAME_COUNT; count++) {
+      addEmptyFrame(frameBytes);
+    }
+  }
+
+  /** Releases the empty frames. */
+  synchronized void withdrawFrames() {
+    while (!emptyFrames.isEmpty()) {
+      emptyFrames.removeFirst().releaseBuffer();
+    }
+  }
+
+  /** Takes back a frame whose records are committed or detached. */
+  void recycleFrame(Frame frame) {
+    frame.next = null;
+    frame.releaseBuffer();
+    if (reusableFrames.size() < 2 * SUPPLIED_FRAME_COUNT) {
+      reusableFrames.addFirst(frame);
+    }
+  }
+
+  /** Releases what the last tick did not need. Returns true if that tick had no record. */
+  boolean trimMemory() {
+    boolean isIdle = maxFlushBytesOfTick == 0;
+    if (isIdle) {
+      withdrawFrames();
+      reusableFrames.clear();
+    }
+    if (8 * maxFlushBytesOfTick < frameBytes) {
+      frameBytes = Math.max(MIN_FRAME_BYTES, frameBytes / 2);
+    }
+    maxFlushBytesOfTick = 0;
+    return isIdle;
+  }
+
+  private synchronized int countEmptyFrames() {
+    return emptyFrames.size();
+  }
+
+  private void addEmptyFrame(int capacityBytes) {
+    int maxRecordCount = frameBytes / MIN_BYTES_PER_RECORD;
+    Frame frame = reusableFrames.pollFirst();
+    if (frame == null || frame.getMaxRecordCount() < maxRecordCount) {
+      frame = new Frame(capacityBytes > frameBytes ? 1 : maxRecordCount);
+    }
+    frame.attachBuffer(allocator.apply(capacityBytes));
+    synchronized (this) {
+      emptyFrames.addFirst(frame);
+    }
+  }
+
+  private @Nullable Frame openNextFrame(int payloadBytes) {
+    if (openFrame != null) {
+      trigger.requestImmediateFlush();
+    }
+    Frame frame = emptyFrames.peekFirst();
+    if (frame == null || !frame.hasSpace(payloadBytes)) {
+      return null;
+    }
+    frame.acceptedNanos = loop.getNanoTime();
+    emptyFrames.removeFirst();
+    if (openFrame == null) {
+      firstFrame = frame;
+    } else {
+      openFrame.next = frame;
+    }
+    openFrame = frame;
+    return frame;
+  }
+}
