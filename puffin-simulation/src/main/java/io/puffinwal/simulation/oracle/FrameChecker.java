@@ -15,11 +15,9 @@ import io.puffinwal.simulation.runtime.Violation.Invariant;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 
 /**
  * Expands frames, watermarks and cumulative acknowledgements to the requests and responses that
@@ -32,19 +30,14 @@ final class FrameChecker {
 
   private record Entry(int slot, int recordCount, long endIndex) {}
 
-  /** A node process, and the member and generation under which it has acknowledged a frame. */
-  private record Voter(SimulatedProcess process, long memberId, long generation) {}
+  /** A node process, and the member and generation under which it acknowledges a stream. */
+  private record Voter(SimulatedProcess process, long streamId, long memberId, long generation) {}
 
   private static final class FrameHistory {
     final List<Entry> entries;
 
     /** The entries that arrived at a process at or above its promise. */
     final Map<SimulatedProcess, BitSet> acceptableEntries = new HashMap<>();
-
-    /** Those whose acknowledgement of all entries has been checked. */
-    final Set<Voter> checkedVoters = new HashSet<>();
-
-    boolean isCommitChecked;
 
     FrameHistory(List<Entry> entries) {
       this.entries = entries;
@@ -55,6 +48,10 @@ final class FrameChecker {
   private final MessageChecker messages;
   private final Map<SlotKey, QuorumLogId> idBySlot = new HashMap<>();
   private final Map<FrameKey, FrameHistory> frames = new HashMap<>();
+
+  // The sequences whose entries have all been checked; cumulative ranges repeat them.
+  private final Map<Voter, BitSet> checkedAcksByVoter = new HashMap<>();
+  private final Map<Long, BitSet> checkedCommitsByStreamId = new HashMap<>();
 
   FrameChecker(Oracle oracle, MessageChecker messages) {
     this.oracle = oracle;
@@ -90,14 +87,19 @@ final class FrameChecker {
     if (frame.getEntryCount() > 0) {
       observeEntries(delivery, frame);
     }
-    for (long sequence = header.committedStart(); sequence < header.committedEnd(); sequence++) {
+    BitSet checked =
+        checkedCommitsByStreamId.computeIfAbsent(header.streamId(), id -> new BitSet());
+    for (int sequence = checked.nextClearBit(Math.toIntExact(header.committedStart()));
+        sequence < header.committedEnd();
+        sequence = checked.nextClearBit(sequence + 1)) {
       FrameHistory history = frames.get(new FrameKey(header.streamId(), sequence));
-      if (history != null && !history.isCommitChecked) {
-        history.isCommitChecked = true;
+      if (history != null) {
+        checked.set(sequence);
         for (Entry entry : history.entries) {
           QuorumLogId id = idBySlot.get(new SlotKey(header.streamId(), entry.slot));
-          history.isCommitChecked &= id != null;
-          if (id != null) {
+          if (id == null) {
+            checked.clear(sequence);
+          } else {
             oracle
                 .getQuorumLog(id)
                 .checkCommit(new Position(id.epoch(), entry.endIndex), delivery.sender());
@@ -108,8 +110,11 @@ final class FrameChecker {
   }
 
   void observeAck(SimulatedProcess process, FrameAck ack) {
-    Voter voter = new Voter(process, ack.memberId(), ack.generation());
-    for (long sequence = ack.startSequence(); sequence < ack.endSequence(); sequence++) {
+    Voter voter = new Voter(process, ack.streamId(), ack.memberId(), ack.generation());
+    BitSet checked = checkedAcksByVoter.computeIfAbsent(voter, key -> new BitSet());
+    for (int sequence = checked.nextClearBit(Math.toIntExact(ack.startSequence()));
+        sequence < ack.endSequence();
+        sequence = checked.nextClearBit(sequence + 1)) {
       FrameHistory history = frames.get(new FrameKey(ack.streamId(), sequence));
       if (history == null || !history.acceptableEntries.containsKey(process)) {
         oracle.require(
@@ -122,7 +127,8 @@ final class FrameChecker {
             ack);
       } else if (sequence == ack.endSequence() - 1 && !ack.refusals().isEmpty()) {
         checkEntries(process, ack, history, ack.refusals());
-      } else if (history.checkedVoters.add(voter)) {
+      } else {
+        checked.set(sequence);
         checkEntries(process, ack, history, List.of());
       }
     }

@@ -101,10 +101,10 @@ public final class WriterHandle implements LogWriter {
 
   /** Returns null once the writer has stopped, after which the log may be deleted or truncated. */
   private @Nullable LogView findSettledView() {
-      return queue.isStopped()
-          ? null
-          : new LogView(
-              openedEntry, Position.ZERO, false, startSequence, settledEndSequence, false, 0);
+    return queue.isStopped()
+        ? null
+        : new LogView(
+            openedEntry, Position.ZERO, false, startSequence, settledEndSequence, false, 0);
   }
 
   @Override
