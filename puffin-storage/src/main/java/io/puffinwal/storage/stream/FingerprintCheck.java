@@ -38,8 +38,13 @@ public final class FingerprintCheck {
     Set<Long> blockOffsets = new TreeSet<>();
     expected.forEach(entry -> blockOffsets.add(entry.blockOffset()));
     for (long number : files.getFileNumbers().toLongArray()) {
-      if (number * fileBytes < endOffset && files.isComplete(number)) {
-        blockOffsets.add(Math.min((number + 1) * fileBytes, endOffset) - disk.getBlockBytes());
+      if (number * fileBytes < endOffset) {
+        long blockOffset = Math.min((number + 1) * fileBytes, endOffset) - disk.getBlockBytes();
+        // Checkpoints must list a truncated or unreadable file too, or no start would miss it.
+        files.setFingerprint(new Fingerprint(files.getId(), blockOffset, 0));
+        if (files.isComplete(number)) {
+          blockOffsets.add(blockOffset);
+        }
       }
     }
     Set<Fingerprint> actual = new LinkedHashSet<>();

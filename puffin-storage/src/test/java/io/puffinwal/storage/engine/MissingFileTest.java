@@ -88,6 +88,26 @@ class MissingFileTest {
   }
 
   @Test
+  void findsTheDeletionOfAFileThatAnEarlierStartFoundTruncated() {
+    StoreFixture node = new StoreFixture(1, StoreFixture.SMALL_SETTINGS, 400);
+    for (int logNumber = 0; logNumber < 100; logNumber++) {
+      node.appendRecords(node.getOrCreateLog(logNumber), 1);
+    }
+    node.waitUntilDurable();
+    node.restartAfterPowerLoss();
+    node.loop.runFor(Duration.ofSeconds(1));
+    node.disk.truncateFile("journal-000000000000", 6000);
+    node.restartAfterPowerLoss();
+    node.loop.runFor(Duration.ofSeconds(1));
+    assertThat(node.getOrCreateLog(0).findMissingIndex(0)).isOne();
+
+    node.disk.deleteFile("journal-000000000000");
+    node.openStore();
+
+    assertThat(node.getOrCreateLog(0).findMissingIndex(0)).isZero();
+  }
+
+  @Test
   void reportsLostStateIfTheLastFilesAreDeletedWhereverTheJournalEnds() {
     for (int batch = 0; batch < 100; batch++) {
       fixture.appendRecords(fixture.getOrCreateLog(0), 1);
