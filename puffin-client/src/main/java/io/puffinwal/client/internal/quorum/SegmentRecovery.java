@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.puffinwal.client.FencedException;
 import io.puffinwal.client.internal.cluster.ClusterView;
+import io.puffinwal.client.internal.cluster.OperationQueue;
 import io.puffinwal.client.internal.cluster.Scope;
 import io.puffinwal.protocol.Limits;
 import io.puffinwal.protocol.Position;
@@ -40,6 +41,7 @@ public final class SegmentRecovery extends QuorumCall<StatusResponse> {
   private final QuorumLogId id;
   private final Seal seal;
   private final TombstoneGenerationLease lease;
+  private final OperationQueue tailCopies;
   private final long startNanos;
 
   /** For each zone, the index from which it needs the tail's records. */
@@ -53,12 +55,23 @@ public final class SegmentRecovery extends QuorumCall<StatusResponse> {
   private RecordBatch tail = RecordBatch.createEmpty(0);
   private @Nullable Scope fetchScope;
 
+  /** Holds a permit of {@link #tailCopies} from the first fetch until the marker commits. */
+  private @Nullable Scope copyScope;
+
+  /** The latest fetch, while it waits for that permit. */
+  private @Nullable Runnable waitingFetch;
+
   /** Prepares the seal of a segment, which may start before the opener has won its epoch. */
   public SegmentRecovery(
-      ClusterView cluster, Scope scope, Seal seal, TombstoneGenerationLease lease) {
+      ClusterView cluster,
+      Scope scope,
+      Seal seal,
+      TombstoneGenerationLease lease,
+      OperationQueue tailCopies) {
     super(cluster, scope, seal.id().partition(), StatusResponse.class);
     this.seal = seal;
     this.lease = lease;
+    this.tailCopies = tailCopies;
     id = seal.id();
     neededIndexByZone = new long[route.getZoneCount()];
     startNanos = cluster.getLoop().getNanoTime();
@@ -190,13 +203,37 @@ public final class SegmentRecovery extends QuorumCall<StatusResponse> {
     if (unanimityTimer != null) {
       unanimityTimer.cancel();
     }
+    if (copyScope != null) {
+      copyScope.end();
+    }
     requireNonNull(onRecovered).accept(finalPosition);
   }
 
   private void fetchTail(long startIndex, Consumer<RecordBatch> onFetched) {
     cancelFetch();
-    Scope fetch = scope.createChild();
+    boolean hasPermit = copyScope != null && waitingFetch == null;
+    if (copyScope == null) {
+      copyScope = scope.createChild();
+      scope.addEndListener(copyScope::end);
+      tailCopies.submit(copyScope, this::startWaitingFetch);
+    }
+    Scope fetch = copyScope.createChild();
     fetchScope = fetch;
+    waitingFetch = () -> collectTail(fetch, startIndex, onFetched);
+    if (hasPermit) {
+      startWaitingFetch();
+    }
+  }
+
+  private void startWaitingFetch() {
+    Runnable fetch = requireNonNull(waitingFetch);
+    waitingFetch = null;
+    if (!requireNonNull(fetchScope).isEnded()) {
+      fetch.run();
+    }
+  }
+
+  private void collectTail(Scope fetch, long startIndex, Consumer<RecordBatch> onFetched) {
     RangeCollector.collectRange(
         (readStart, readEnd, callback) -> fetchRecords(fetch, readStart, readEnd, callback),
         startIndex,
@@ -237,7 +274,7 @@ public final class SegmentRecovery extends QuorumCall<StatusResponse> {
     MarkerCall() {
       super(
           SegmentRecovery.this.cluster,
-          SegmentRecovery.this.scope,
+          copyScope != null ? copyScope : SegmentRecovery.this.scope,
           id,
           new Position(seal.epoch(), end),
           SegmentRecovery.this::createMarker,

@@ -189,7 +189,11 @@ final class LogOpener {
               cluster, scope, metadataLogId, epoch, confirmedGeneration, () -> {});
       recovery =
           new SegmentRecovery(
-              cluster, scope, new Seal(id, epoch, ownerId, confirmedGeneration), lease);
+              cluster,
+              scope,
+              new Seal(id, epoch, ownerId, confirmedGeneration),
+              lease,
+              service.getTailCopies());
       recovery.start();
       return recovery;
     }

@@ -31,6 +31,9 @@ public final class WriteService implements Watcher {
   /** Half of these opens run at once. At 30 ms per open, that is 34,000 per second. */
   private static final int OPEN_PERMIT_COUNT = 2048;
 
+  /** Half of these opens copy a tail at once: 4 MiB for full windows of 1 KiB records. */
+  private static final int TAIL_COPY_PERMIT_COUNT = 128;
+
   /**
    * Each writer's maintenance runs about this often, which spreads the renewals of a tombstone
    * generation.
@@ -49,6 +52,7 @@ public final class WriteService implements Watcher {
   private final AppendScheduler scheduler;
   private final TruncationBatcher truncationBatcher;
   private final OperationQueue opens;
+  private final OperationQueue tailCopies;
   private final Placement placement;
 
   /** In the order of their next maintenance. */
@@ -65,6 +69,9 @@ public final class WriteService implements Watcher {
     LagMonitor lagMonitor = new LagMonitor(cluster);
     scheduler = new AppendScheduler(cluster, lagMonitor);
     truncationBatcher = new TruncationBatcher(cluster.getLoop(), gate);
+    tailCopies =
+        new OperationQueue(
+            cluster.getLoop(), new AsyncSemaphore(cluster.getLoop(), TAIL_COPY_PERMIT_COUNT));
     opens =
         new OperationQueue(
             cluster.getLoop(), new AsyncSemaphore(cluster.getLoop(), OPEN_PERMIT_COUNT));
@@ -152,6 +159,10 @@ public final class WriteService implements Watcher {
 
   TruncationBatcher getTruncationBatcher() {
     return truncationBatcher;
+  }
+
+  OperationQueue getTailCopies() {
+    return tailCopies;
   }
 
   Placement getPlacement() {
