@@ -38,6 +38,15 @@ public interface Connection {
     return false;
   }
 
+  /**
+   * Returns a replacement for this accepted connection, with the same listener, whose socket work
+   * runs on another thread. That connection retains the buffer of a {@code Records} message instead
+   * of copying it, so the sender must not modify a buffer that is still referenced.
+   */
+  default Connection offloadSocket() {
+    return this;
+  }
+
   /** Pauses or resumes reading. Messages that were already read may still be delivered. */
   void setReadEnabled(boolean isEnabled);
 

@@ -2,6 +2,7 @@ package io.puffinwal.runtime.transport;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.Unpooled;
 import io.puffinwal.protocol.MalformedDataException;
 import io.puffinwal.protocol.message.Frames;
 import io.puffinwal.protocol.message.Message;
@@ -52,6 +53,13 @@ final class FrameReader {
   /** Returns the memory that is held for an incomplete frame. */
   int getBufferBytes() {
     return partialFrame == null ? 0 : partialFrame.capacity();
+  }
+
+  /** Removes the bytes of the incomplete frame, which may be none. The caller releases them. */
+  ByteBuf takePartialFrame() {
+    ByteBuf frame = partialFrame == null ? Unpooled.EMPTY_BUFFER : partialFrame;
+    partialFrame = null;
+    return frame;
   }
 
   void releaseBuffer() {

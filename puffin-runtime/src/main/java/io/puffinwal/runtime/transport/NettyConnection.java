@@ -47,6 +47,9 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   private @Nullable ConnectionListener listener;
   private @Nullable Channel channel;
   private @Nullable String principal;
+  private @Nullable BulkThread bulkThread;
+  private @Nullable OffloadedConnection replacement;
+  private Runnable drainListener = () -> {};
   private boolean isBulk;
   private boolean isEstablished;
   private boolean isReadEnabled = true;
@@ -75,6 +78,16 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     this.listener = listener;
   }
 
+  /** Allows {@link #offloadSocket}. */
+  void setBulkThread(@Nullable BulkThread bulkThread) {
+    this.bulkThread = bulkThread;
+  }
+
+  /** Runs {@code drainListener} after each completed write. */
+  void setDrainListener(Runnable drainListener) {
+    this.drainListener = drainListener;
+  }
+
   void setTrafficClass(TrafficClass trafficClass) {
     isBulk = trafficClass == TrafficClass.BULK || trafficClass == TrafficClass.BULK_APPEND;
   }
@@ -84,7 +97,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   }
 
   boolean isUsable() {
-    return isEstablished && !isClosed;
+    return replacement != null ? !replacement.isClosed() : isEstablished && !isClosed;
   }
 
   boolean isClosed() {
@@ -150,6 +163,34 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     return channel instanceof EpollSocketChannel socket
         && socket.isActive()
         && socket.tcpInfo().retransmits() >= 2;
+  }
+
+  @Override
+  public Connection offloadSocket() {
+    Channel moved = channel;
+    if (bulkThread == null || listener == null || moved == null || getQueuedBytes() > 0) {
+      return this;
+    }
+    OffloadedConnection offloaded =
+        new OffloadedConnection(bulkThread, moved.alloc(), listener, this);
+    replacement = offloaded;
+    // Netty deregisters in a later task. Until then this connection delivers, so the order is kept.
+    moved
+        .deregister()
+        .addListener(
+            result -> {
+              if (isClosed || !moved.isActive()) {
+                closeWithCause("connection closed by the other end");
+                offloaded.discard();
+                return;
+              }
+              isClosed = true;
+              statistics.connectionCount--;
+              ByteBuf partialFrame = frameReader.takePartialFrame();
+              moved.pipeline().remove(this);
+              offloaded.adoptChannel(moved, partialFrame);
+            });
+    return offloaded;
   }
 
   @Override
@@ -328,6 +369,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     statistics.queuedBytes -= inFlightBytes;
     writtenBytes += inFlightBytes;
     inFlightBytes = 0;
+    drainListener.run();
     while (!writeWaiters.isEmpty() && writeWaiters.getFirst().endOffset <= writtenBytes) {
       writeWaiters.removeFirst().callback.run();
     }

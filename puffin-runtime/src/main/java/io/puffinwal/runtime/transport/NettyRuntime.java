@@ -39,12 +39,14 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The production {@link EventLoop} and {@link Network}: one daemon thread runs the state machine
- * and its sockets. Name resolution and certificate checks run on helper threads.
+ * and its sockets. Name resolution and certificate checks run on helper threads. A runtime that
+ * listens has a {@link BulkThread} for the sockets of its bulk connections.
  *
  * <p>{@link #execute}, {@link #listen} and {@link #close} are thread-safe. Tasks submitted after
  * the runtime has stopped are discarded.
@@ -63,10 +65,13 @@ public final class NettyRuntime implements EventLoop, Network, AutoCloseable {
   private final IoLoop loop;
   private final HostResolver resolver;
   private final ChannelGroup serverChannels;
+  private final String threadName;
+  private volatile @Nullable BulkThread bulkThread;
 
   private NettyRuntime(
-      String threadName, @Nullable TlsSettings tlsSettings, Consumer<Throwable> onFatalError) {
-    tls = tlsSettings == null ? null : new TlsContexts(tlsSettings);
+      String threadName, @Nullable TlsContexts tls, Consumer<Throwable> onFatalError) {
+    this.threadName = threadName;
+    this.tls = tls;
     helperExecutor =
         Executors.newCachedThreadPool(new DefaultThreadFactory(threadName + "-helper", true));
     loop =
@@ -89,7 +94,8 @@ public final class NettyRuntime implements EventLoop, Network, AutoCloseable {
    */
   public static NettyRuntime start(
       String threadName, @Nullable TlsSettings tlsSettings, Consumer<Throwable> onFatalError) {
-    NettyRuntime runtime = new NettyRuntime(threadName, tlsSettings, onFatalError);
+    TlsContexts tls = tlsSettings == null ? null : new TlsContexts(tlsSettings);
+    NettyRuntime runtime = new NettyRuntime(threadName, tls, onFatalError);
     runtime.loop.start();
     if (runtime.tls != null) {
       runtime.scheduleTlsReload(runtime.tls);
@@ -110,6 +116,16 @@ public final class NettyRuntime implements EventLoop, Network, AutoCloseable {
   @Override
   public boolean shouldYield() {
     return loop.shouldYield();
+  }
+
+  @Override
+  public <T> void offloadTask(Supplier<T> task, Consumer<T> onResult) {
+    BulkThread bulk = startBulkThread();
+    bulk.submitTask(
+        () -> {
+          T result = task.get();
+          bulk.submitToOwner(0, () -> onResult.accept(result));
+        });
   }
 
   /** Returns the kernel's boot id, which containers on one machine share. */
@@ -165,9 +181,20 @@ public final class NettyRuntime implements EventLoop, Network, AutoCloseable {
   @Override
   public Connection connect(
       String address, TrafficClass trafficClass, ConnectionListener listener) {
+    BulkThread bulk = bulkThread;
+    if (trafficClass == TrafficClass.BULK && bulk != null) {
+      OffloadedConnection offloaded = new OffloadedConnection(bulk, ALLOCATOR, listener, null);
+      offloaded.connect(address);
+      return offloaded;
+    }
     NettyConnection connection = createConnection(false);
     connection.setListener(listener);
     connection.setTrafficClass(trafficClass);
+    resolveAndConnect(connection, address);
+    return connection;
+  }
+
+  void resolveAndConnect(NettyConnection connection, String address) {
     try {
       InetSocketAddress name = Addresses.parse(address);
       resolver.resolveHost(
@@ -175,7 +202,6 @@ public final class NettyRuntime implements EventLoop, Network, AutoCloseable {
     } catch (IllegalArgumentException e) {
       connection.closeWithCause(String.valueOf(e.getMessage()));
     }
-    return connection;
   }
 
   /**
@@ -196,6 +222,7 @@ public final class NettyRuntime implements EventLoop, Network, AutoCloseable {
   public InetSocketAddress listen(
       String address, int maxSocketCount, Function<Connection, ConnectionListener> acceptor)
       throws IOException {
+    startBulkThread();
     SocketLimiter limiter = new SocketLimiter(maxSocketCount);
     ChannelFuture bind =
         new ServerBootstrap()
@@ -231,13 +258,58 @@ public final class NettyRuntime implements EventLoop, Network, AutoCloseable {
   @Override
   public void close() {
     loop.requestStop();
-    var helperShutdown = loop.getTermination().thenRun(helperExecutor::shutdown);
+    var helperShutdown = loop.getTermination().thenRun(this::stopHelperThreads);
     if (!isLoopThread()) {
       helperShutdown.join();
     }
   }
 
-  private NettyConnection createConnection(boolean isIncoming) {
+  private synchronized BulkThread startBulkThread() {
+    BulkThread bulk = bulkThread;
+    if (bulk == null) {
+      NettyRuntime runtime =
+          new NettyRuntime(
+              threadName + "-bulk", tls, cause -> execute(() -> reportFatalError(cause)));
+      runtime.loop.start();
+      statistics.bulkStatistics = runtime.statistics;
+      bulk = new BulkThread(loop, runtime);
+      bulkThread = bulk;
+    }
+    return bulk;
+  }
+
+  private void stopHelperThreads() {
+    BulkThread bulk = bulkThread;
+    if (bulk != null) {
+      bulk.close();
+    }
+    helperExecutor.shutdown();
+  }
+
+  /** Continues an established {@code channel} of another runtime, after {@code partialFrame}. */
+  @SuppressWarnings("FutureReturnValueIgnored") // The listener receives the result.
+  void registerChannel(
+      Channel channel,
+      NettyConnection connection,
+      @Nullable String principal,
+      ByteBuf partialFrame) {
+    loop.getNettyLoop()
+        .register(channel)
+        .addListener(
+            result -> {
+              if (!result.isSuccess() || connection.isClosed()) {
+                partialFrame.release();
+                connection.closeWithCause("connection closed during its handshake");
+                channel.close();
+                return;
+              }
+              configureChannel(channel, connection);
+              connection.establish(principal, null);
+              connection.channelRead(channel.pipeline().context(connection), partialFrame);
+            });
+  }
+
+  NettyConnection createConnection(boolean isIncoming) {
     return new NettyConnection(loop, flushScheduler, statistics, ALLOCATOR, isIncoming);
   }
 
@@ -287,6 +359,7 @@ public final class NettyRuntime implements EventLoop, Network, AutoCloseable {
     channel.pipeline().addLast(new LingeringClose());
     serverChannels.add(channel);
     NettyConnection connection = createConnection(true);
+    connection.setBulkThread(bulkThread);
     if (tls != null) {
       SslHandler handler = tls.getServerContext().newHandler(ALLOCATOR, helperExecutor);
       TlsHandshake.startIncoming(channel, handler, acceptor, connection, statistics);

@@ -9,7 +9,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Bounds the file descriptors of one listener's accepted sockets, including those in a TLS
- * handshake or a lingering close. Used only on the listener's thread.
+ * handshake or a lingering close. Thread-safe, because a socket may close on the bulk thread.
  */
 public final class SocketLimiter {
   private static final Logger LOGGER = LoggerFactory.getLogger(SocketLimiter.class);
@@ -26,9 +26,9 @@ public final class SocketLimiter {
    * the oldest socket for which {@code isEvictable} holds, or else {@code channel}.
    */
   @SuppressWarnings("FutureReturnValueIgnored") // Closing a socket does not fail.
-  public void addSocket(Channel channel, BooleanSupplier isEvictable) {
+  public synchronized void addSocket(Channel channel, BooleanSupplier isEvictable) {
     sockets.put(channel, isEvictable);
-    channel.closeFuture().addListener(closed -> sockets.remove(channel));
+    channel.closeFuture().addListener(closed -> removeSocket(channel));
     if (sockets.size() > maxSocketCount) {
       Channel evicted =
           sockets.entrySet().stream()
@@ -44,5 +44,9 @@ public final class SocketLimiter {
       // Starting at the first context bypasses the handlers that would delay the close.
       evicted.pipeline().firstContext().close();
     }
+  }
+
+  private synchronized void removeSocket(Channel channel) {
+    sockets.remove(channel);
   }
 }

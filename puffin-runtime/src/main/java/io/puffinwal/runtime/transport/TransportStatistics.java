@@ -2,6 +2,7 @@ package io.puffinwal.runtime.transport;
 
 import java.time.Duration;
 import java.time.Instant;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** The counters of one {@link NettyRuntime}. Read and written only on its loop. */
@@ -17,6 +18,9 @@ public final class TransportStatistics {
   long handshakeFailureCount;
   private @Nullable CertificateValidity expiringPeer;
   private Instant expiringPeerDeadline = Instant.EPOCH;
+
+  /** The counters of the runtime's bulk thread. Reading them gives slightly outdated values. */
+  volatile @Nullable TransportStatistics bulkStatistics;
 
   TransportStatistics() {}
 
@@ -34,32 +38,37 @@ public final class TransportStatistics {
 
   /** Returns the number of open connections, incoming and outgoing. */
   public long getConnectionCount() {
-    return connectionCount;
+    return sumCounter(counters -> counters.connectionCount);
   }
 
   /** Returns the number of socket writes; each carries a batch of frames. */
   public long getWriteCount() {
-    return writeCount;
+    return sumCounter(counters -> counters.writeCount);
   }
 
   public long getSentBytes() {
-    return sentBytes;
+    return sumCounter(counters -> counters.sentBytes);
   }
 
   public long getReceivedBytes() {
-    return receivedBytes;
+    return sumCounter(counters -> counters.receivedBytes);
   }
 
   /** Returns the bytes of all connections that the operating system has not accepted yet. */
   public long getQueuedBytes() {
-    return queuedBytes;
+    return sumCounter(counters -> counters.queuedBytes);
   }
 
   public long getMalformedFrameCount() {
-    return malformedFrameCount;
+    return sumCounter(counters -> counters.malformedFrameCount);
   }
 
   public long getHandshakeFailureCount() {
-    return handshakeFailureCount;
+    return sumCounter(counters -> counters.handshakeFailureCount);
+  }
+
+  private long sumCounter(ToLongFunction<TransportStatistics> counter) {
+    TransportStatistics bulk = bulkStatistics;
+    return counter.applyAsLong(this) + (bulk == null ? 0 : counter.applyAsLong(bulk));
   }
 }

@@ -22,10 +22,10 @@ final class SessionAccount {
 
   private final EventLoop loop;
   private final SessionBudget budget;
-  private final Connection connection;
   private final Consumer<String> onDisconnect;
   private final String clientName;
   private final RequestScope scope = new RequestScope();
+  private Connection connection;
   private SchedulingGroup bufferGroup = SchedulingGroup.APPEND;
   private AsyncSemaphore.@Nullable Permit bufferPermit;
   private Runnable writabilityListener = () -> {};
@@ -51,6 +51,12 @@ final class SessionAccount {
     String principal = connection.getPrincipal();
     clientName = (principal == null ? "" : principal + "@") + connection.getRemoteHost();
     lastActiveNanos = loop.getNanoTime();
+  }
+
+  /** Moves the socket off the loop, and returns the connection that replaces the previous one. */
+  Connection offloadSocket() {
+    connection = connection.offloadSocket();
+    return connection;
   }
 
   String getClientName() {

@@ -131,11 +131,11 @@ public final class SessionManager {
 
   private final class ServerSession implements Session, ConnectionListener {
     private final long id = ++lastSessionId;
-    private final Connection connection;
     private final SessionAccount account;
     private final Map<Long, RequestScope> openRequests = new HashMap<>();
     private final EventLoop.Timer handshakeTimer;
     private final List<Runnable> closeListeners = new ArrayList<>();
+    private Connection connection;
     private AccessPolicy.Rights rights = (right, name) -> false;
     private TrafficClass trafficClass = TrafficClass.CONTROL;
     private boolean isAccepted;
@@ -205,6 +205,9 @@ public final class SessionManager {
         handshakeTimer.cancel();
         isAccepted = true;
         trafficClass = hello.trafficClass();
+        if (trafficClass == TrafficClass.BULK) {
+          connection = account.offloadSocket();
+        }
         sessions.add(this);
         connection.send(0, new Welcome(Frames.PROTOCOL_VERSION, clusterId, nodeId));
         announceState();

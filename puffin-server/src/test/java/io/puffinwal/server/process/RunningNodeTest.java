@@ -101,6 +101,15 @@ class RunningNodeTest {
   }
 
   @Test
+  void checksRightsAfterAConnectionHasMovedToTheBulkThread() throws Exception {
+    assertThat(sendRequest("auditor", TrafficClass.BULK, new GetStatus(LEDGER_LOG, 0)))
+        .isInstanceOf(StatusResponse.class);
+    assertThat(sendRequest("auditor", TrafficClass.BULK, APPEND))
+        .asString()
+        .contains("lacks the right WRITE");
+  }
+
+  @Test
   void refusesPrincipalWithoutRule() throws Exception {
     assertDenied("intern", new GetStatus(LEDGER_LOG, 0), "principal=intern has no rights");
   }
@@ -159,6 +168,11 @@ class RunningNodeTest {
   }
 
   private static Message sendRequest(String principal, Message request) throws Exception {
+    return sendRequest(principal, TrafficClass.CONTROL, request);
+  }
+
+  private static Message sendRequest(String principal, TrafficClass trafficClass, Message request)
+      throws Exception {
     CompletableFuture<Message> response = new CompletableFuture<>();
     String address = cluster.loadConfig("a1").listenAddress();
     try (NettyRuntime runtime =
@@ -171,7 +185,7 @@ class RunningNodeTest {
               address,
               Hello.ANY_CLUSTER,
               "a1",
-              TrafficClass.CONTROL,
+              trafficClass,
               new ChannelListener() {});
       runtime.execute(() -> channel.request(request, Duration.ofMinutes(1), response::complete));
       return response.get();
