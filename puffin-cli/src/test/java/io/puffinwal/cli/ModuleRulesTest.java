@@ -82,12 +82,12 @@ class ModuleRulesTest {
   }
 
   @Test
-  void appendPathHasNoClassCycles() {
+  void writerHasNoClassCycles() {
     SliceAssignment byTopLevelClass =
         new SliceAssignment() {
           @Override
           public SliceIdentifier getIdentifierOf(JavaClass type) {
-            return type.getPackageName().equals("io.puffinwal.client.internal.append")
+            return type.getPackageName().matches("io.puffinwal.client.internal.(append|writer)")
                 ? SliceIdentifier.of(
                     type.getBaseComponentType().getName().replaceFirst("\\$.*", ""))
                 : SliceIdentifier.ignore();
@@ -95,7 +95,7 @@ class ModuleRulesTest {
 
           @Override
           public String getDescription() {
-            return "top-level classes of the append path";
+            return "top-level classes of the writer";
           }
         };
     slices().assignedFrom(byTopLevelClass).should().beFreeOfCycles().check(CLASSES);

@@ -35,14 +35,7 @@ final class LogOpener {
   /** Asks the opener to choose the epoch. */
   static final long ANY_EPOCH = 0;
 
-  /** The committed first entry of an epoch. */
-  record OpenedLog(
-      QuorumLogId metadataLogId,
-      MetadataEntry entry,
-      Position position,
-      long confirmedTombstoneGeneration) {}
-
-  private final WriteService service;
+  private final WriterContext context;
   private final ClusterView cluster;
   private final Scope operation;
   private final QuorumLogId metadataLogId;
@@ -53,16 +46,16 @@ final class LogOpener {
   private int attemptCount;
 
   LogOpener(
-      WriteService service,
+      WriterContext context,
       Scope operation,
       LogName name,
       long requestedEpoch,
       Consumer<OpenedLog> onOpened) {
-    this.service = service;
+    this.context = context;
     this.operation = operation;
     this.requestedEpoch = requestedEpoch;
     this.onOpened = onOpened;
-    cluster = service.getCluster();
+    cluster = context.cluster();
     metadataLogId = cluster.getState().getMetadataLogId(name);
     ownerId = cluster.getLoop().getRandom().nextLong() | 1;
   }
@@ -193,7 +186,7 @@ final class LogOpener {
               scope,
               new Seal(id, epoch, ownerId, confirmedGeneration),
               lease,
-              service.getTailCopies());
+              context.tailCopies());
       recovery.start();
       return recovery;
     }
@@ -232,7 +225,7 @@ final class LogOpener {
       long startSequence = segment == null ? entry.truncationPoint() : segment.startSequence();
       Consumer<Position> onSettled =
           end -> {
-            int partition = service.getPlacement().choosePartition(metadataLogId);
+            int partition = context.placement().choosePartition(metadataLogId);
             commitEntry(
                 cleaner
                     .removeDeleted(entry)

@@ -38,7 +38,7 @@ final class MetadataLogWriter {
   private boolean isInFlight;
 
   MetadataLogWriter(
-      ClusterView cluster, Scope scope, LogOpener.OpenedLog log, TombstoneGenerationLease lease) {
+      ClusterView cluster, Scope scope, OpenedLog log, TombstoneGenerationLease lease) {
     this.cluster = cluster;
     this.scope = scope;
     this.lease = lease;

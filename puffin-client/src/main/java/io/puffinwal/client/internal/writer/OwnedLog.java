@@ -45,7 +45,7 @@ final class OwnedLog implements LoopGate.PendingCall {
   /** Optional rolls must not grow the entry of a log that is never truncated without bound. */
   private static final int MAX_SEGMENTS_FOR_MOVE = 1024;
 
-  private final WriteService service;
+  private final WriterContext context;
   private final ClusterView cluster;
   private final QuorumLogId metadataLogId;
   private final LogName name;
@@ -57,21 +57,23 @@ final class OwnedLog implements LoopGate.PendingCall {
   private final TombstoneGenerationLease lease;
   private final MetadataLogWriter metadataLog;
   private final AppendQueue queue;
-  private final WriterHandle handle;
+  private final Consumer<OwnedLog> onTerminated;
   private final CompletableFuture<PuffinException> termination = new ClientFuture<>();
   private final List<Scope> operations = new ArrayList<>(0);
+  private volatile long startSequence;
   private SegmentAppender appender;
   private @Nullable PuffinException stopCause;
   private boolean isRolling;
   private boolean isDeleting;
 
-  OwnedLog(WriteService service, LogOpener.OpenedLog log) {
-    this.service = service;
-    cluster = service.getCluster();
+  OwnedLog(WriterContext context, OpenedLog log, Consumer<OwnedLog> onTerminated) {
+    this.onTerminated = onTerminated;
+    this.context = context;
+    cluster = context.cluster();
     metadataLogId = log.metadataLogId();
     name = metadataLogId.name();
     epoch = log.entry().epoch();
-    queue = service.getScheduler().createQueue(name, log.entry().epochStartSequence());
+    queue = context.scheduler().createQueue(name, log.entry().epochStartSequence());
     lease =
         new TombstoneGenerationLease(
             cluster,
@@ -81,12 +83,18 @@ final class OwnedLog implements LoopGate.PendingCall {
             log.confirmedTombstoneGeneration(),
             this::handleRenewedTombstoneGeneration);
     metadataLog = new MetadataLogWriter(cluster, scope, log, lease);
-    handle = new WriterHandle(service, this, queue, name, log.entry());
+    startSequence = log.entry().truncationPoint();
     appender = startAppender();
   }
 
-  WriterHandle getHandle() {
-    return handle;
+  /** Thread-safe. */
+  AppendQueue getQueue() {
+    return queue;
+  }
+
+  /** Returns the committed truncation point. Thread-safe. */
+  long getStartSequence() {
+    return startSequence;
   }
 
   /** Thread-safe. */
@@ -105,7 +113,7 @@ final class OwnedLog implements LoopGate.PendingCall {
   /** Rolls if the placement prefers another partition and the metadata log can commit that. */
   void moveIfMisplaced() {
     int partition = appender.getPartition();
-    int destination = service.getPlacement().chooseDestination(partition);
+    int destination = context.placement().chooseDestination(partition);
     if (destination != partition
         && metadataLog.getCommittedEntry().segments().size() < MAX_SEGMENTS_FOR_MOVE) {
       Route metadataLogRoute = cluster.getControlRoute(metadataLogId.partition());
@@ -170,7 +178,7 @@ final class OwnedLog implements LoopGate.PendingCall {
     stopQueue(stopCause);
     appender.abort();
     queue.failAppends(epoch, stopCause, /* areSentAbsent= */ false);
-    service.removeLog(this);
+    onTerminated.accept(this);
     termination.complete(stopCause);
   }
 
@@ -185,7 +193,7 @@ final class OwnedLog implements LoopGate.PendingCall {
         entry -> entry.deleteLog(endSequence),
         () -> {
           operation.end();
-          handle.setStartSequence(endSequence);
+          startSequence = endSequence;
           terminate(cause);
           future.complete(null);
         });
@@ -193,8 +201,8 @@ final class OwnedLog implements LoopGate.PendingCall {
 
   private SegmentAppender startAppender() {
     Segment segment = requireNonNull(metadataLog.getCommittedEntry().findOpenSegment());
-    return service
-        .getScheduler()
+    return context
+        .scheduler()
         .startAppender(
             new OpenSegment(segment.getId(name), segment.startSequence(), queue, scope, lease));
   }
@@ -220,7 +228,7 @@ final class OwnedLog implements LoopGate.PendingCall {
 
   private void completeOperation(Scope operation, CompletableFuture<Void> future) {
     operation.end();
-    handle.setStartSequence(metadataLog.getCommittedEntry().truncationPoint());
+    startSequence = metadataLog.getCommittedEntry().truncationPoint();
     future.complete(null);
   }
 
@@ -243,8 +251,8 @@ final class OwnedLog implements LoopGate.PendingCall {
 
   /** R13. */
   private void resolveAppends(Scope operation, long delayNanos) {
-    service
-        .getReads()
+    context
+        .reads()
         .queryLog(
             operation,
             name,
@@ -287,8 +295,8 @@ final class OwnedLog implements LoopGate.PendingCall {
     }
     List.copyOf(operations).forEach(Scope::end);
     queue.failAppends(epoch, requireNonNull(stopCause), areSentAbsent);
-    service.removeLog(this);
+    onTerminated.accept(this);
     termination.complete(stopCause);
-    service.getGate().unregisterCall(this);
+    context.gate().unregisterCall(this);
   }
 }

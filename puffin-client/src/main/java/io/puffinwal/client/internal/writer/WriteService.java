@@ -47,13 +47,10 @@ public final class WriteService implements Watcher {
 
   private final ClusterView cluster;
   private final LoopGate gate;
-  private final ReadService reads;
   private final MemoryBudget budget;
   private final AppendScheduler scheduler;
-  private final TruncationBatcher truncationBatcher;
   private final OperationQueue opens;
-  private final OperationQueue tailCopies;
-  private final Placement placement;
+  private final WriterContext context;
 
   /** In the order of their next maintenance. */
   private final Set<OwnedLog> logs = new LinkedHashSet<>();
@@ -65,22 +62,27 @@ public final class WriteService implements Watcher {
   public WriteService(ClusterView cluster, LoopGate gate, ReadService reads) {
     this.cluster = cluster;
     this.gate = gate;
-    this.reads = reads;
     LagMonitor lagMonitor = new LagMonitor(cluster);
     scheduler = new AppendScheduler(cluster, lagMonitor);
-    truncationBatcher = new TruncationBatcher(cluster.getLoop(), gate);
-    tailCopies =
-        new OperationQueue(
-            cluster.getLoop(), new AsyncSemaphore(cluster.getLoop(), TAIL_COPY_PERMIT_COUNT));
     opens =
         new OperationQueue(
             cluster.getLoop(), new AsyncSemaphore(cluster.getLoop(), OPEN_PERMIT_COUNT));
     budget = scheduler.getBudget();
-    placement =
+    Placement placement =
         switch (cluster.getSettings().placementPolicy()) {
           case HASH -> Placement.HASH;
           case AFFINITY -> new AffinityPlacement(cluster, lagMonitor, this::scheduleMoves);
         };
+    context =
+        new WriterContext(
+            cluster,
+            gate,
+            reads,
+            scheduler,
+            new TruncationBatcher(cluster.getLoop(), gate),
+            new OperationQueue(
+                cluster.getLoop(), new AsyncSemaphore(cluster.getLoop(), TAIL_COPY_PERMIT_COUNT)),
+            placement);
     cluster.addWatcher(this);
   }
 
@@ -88,19 +90,20 @@ public final class WriteService implements Watcher {
   public void openWriter(LogName name, long epoch, CompletableFuture<LogWriter> future) {
     Scope operation =
         cluster.getOperations().startOperation("openWriter", name, future::completeExceptionally);
-    Consumer<LogOpener.OpenedLog> onOpened =
+    Consumer<OpenedLog> onOpened =
         opened -> {
           operation.end();
-          OwnedLog log = new OwnedLog(this, opened);
+          OwnedLog log = new OwnedLog(context, opened, this::removeLog);
           gate.registerCall(log);
           logs.add(log);
           cluster.getCounters().add(Counters.Name.OPENED_WRITERS, 1);
           cluster.getCounters().add(Counters.Name.ACTIVE_WRITERS, 1);
-          if (!future.complete(log.getHandle())) {
-            log.getHandle().close();
+          LogWriter writer = new WriterHandle(context, log, name, opened.entry());
+          if (!future.complete(writer)) {
+            writer.close();
           }
         };
-    Runnable open = () -> new LogOpener(this, operation, name, epoch, onOpened).start();
+    Runnable open = () -> new LogOpener(context, operation, name, epoch, onOpened).start();
     cluster.runWhenReady(operation, () -> opens.submit(operation, open));
   }
 
@@ -141,35 +144,7 @@ public final class WriteService implements Watcher {
     }
   }
 
-  ClusterView getCluster() {
-    return cluster;
-  }
-
-  LoopGate getGate() {
-    return gate;
-  }
-
-  ReadService getReads() {
-    return reads;
-  }
-
-  AppendScheduler getScheduler() {
-    return scheduler;
-  }
-
-  TruncationBatcher getTruncationBatcher() {
-    return truncationBatcher;
-  }
-
-  OperationQueue getTailCopies() {
-    return tailCopies;
-  }
-
-  Placement getPlacement() {
-    return placement;
-  }
-
-  void removeLog(OwnedLog log) {
+  private void removeLog(OwnedLog log) {
     if (logs.remove(log)) {
       cluster.getCounters().add(Counters.Name.ACTIVE_WRITERS, -1);
     }

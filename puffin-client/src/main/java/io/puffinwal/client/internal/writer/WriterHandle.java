@@ -50,25 +50,22 @@ public final class WriterHandle implements LogWriter {
     }
   }
 
-  private final WriteService service;
+  private final WriterContext context;
   private final OwnedLog log;
   private final AppendQueue queue;
   private final String name;
   private final long epoch;
   private final long settledEndSequence;
   private final MetadataEntry openedEntry;
-  private volatile long startSequence;
 
-  WriterHandle(
-      WriteService service, OwnedLog log, AppendQueue queue, LogName name, MetadataEntry entry) {
-    this.service = service;
+  WriterHandle(WriterContext context, OwnedLog log, LogName name, MetadataEntry entry) {
+    this.context = context;
     this.log = log;
-    this.queue = queue;
+    queue = log.getQueue();
     this.name = name.toString();
     openedEntry = entry;
     epoch = entry.epoch();
     settledEndSequence = entry.epochStartSequence();
-    startSequence = entry.truncationPoint();
   }
 
   @Override
@@ -83,7 +80,7 @@ public final class WriterHandle implements LogWriter {
 
   @Override
   public long getStartSequence() {
-    return startSequence;
+    return log.getStartSequence();
   }
 
   @Override
@@ -93,8 +90,8 @@ public final class WriterHandle implements LogWriter {
 
   @Override
   public Flow.Publisher<List<LogRecord>> replayRecords(long startSequenceInclusive) {
-    return service
-        .getReads()
+    return context
+        .reads()
         .openReader(LogName.of(name))
         .replayKnownRecords(startSequenceInclusive, settledEndSequence, this::findSettledView);
   }
@@ -104,7 +101,13 @@ public final class WriterHandle implements LogWriter {
     return queue.isStopped()
         ? null
         : new LogView(
-            openedEntry, Position.ZERO, false, startSequence, settledEndSequence, false, 0);
+            openedEntry,
+            Position.ZERO,
+            false,
+            log.getStartSequence(),
+            settledEndSequence,
+            false,
+            0);
   }
 
   @Override
@@ -138,8 +141,8 @@ public final class WriterHandle implements LogWriter {
       completed.complete(null);
       return completed;
     }
-    return service
-        .getGate()
+    return context
+        .gate()
         .submit(
             future -> queue.waitForCapacity(payloadBytes, future),
             (future, cause) -> future.complete(null));
@@ -165,8 +168,8 @@ public final class WriterHandle implements LogWriter {
                   }
                 });
     // After termination, the queue no longer changes and any thread may read it.
-    return service
-        .getGate()
+    return context
+        .gate()
         .submit(
             wait,
             (future, cause) -> {
@@ -182,8 +185,8 @@ public final class WriterHandle implements LogWriter {
           "Truncation point must be from 0 to the committed end: log=%s startSequenceInclusive=%d committedEndSequence=%d"
               .formatted(name, startSequenceInclusive, committedEnd));
     }
-    return service
-        .getTruncationBatcher()
+    return context
+        .truncationBatcher()
         .submit(future -> log.truncateLog(startSequenceInclusive, future));
   }
 
@@ -197,7 +200,7 @@ public final class WriterHandle implements LogWriter {
       failed.completeExceptionally(earlierCause);
       return failed;
     }
-    return service.getGate().submit(future -> log.deleteLog(queue.getAcceptedEnd(), cause, future));
+    return context.gate().submit(future -> log.deleteLog(queue.getAcceptedEnd(), cause, future));
   }
 
   @Override
@@ -210,16 +213,12 @@ public final class WriterHandle implements LogWriter {
     ClosedException cause =
         new ClosedException("Writer is closed: log=" + name + " epoch=" + epoch + ".");
     queue.stopAccepting(cause);
-    service.getGate().tryExecute(() -> log.terminate(cause));
+    context.gate().tryExecute(() -> log.terminate(cause));
   }
 
   /** R11, for tests: moves the log to {@code partition}, unless it is moving or has stopped. */
   public void rollSegment(int partition) {
-    service.getGate().tryExecute(() -> log.rollSegment(partition));
-  }
-
-  void setStartSequence(long sequence) {
-    startSequence = sequence;
+    context.gate().tryExecute(() -> log.rollSegment(partition));
   }
 
   private void checkPayloadBytes(int length) {

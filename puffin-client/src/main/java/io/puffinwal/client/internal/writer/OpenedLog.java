@@ -1,0 +1,12 @@
+package io.puffinwal.client.internal.writer;
+
+import io.puffinwal.protocol.Position;
+import io.puffinwal.protocol.QuorumLogId;
+import io.puffinwal.protocol.metadatalog.MetadataEntry;
+
+/** The committed first entry of an epoch. */
+record OpenedLog(
+    QuorumLogId metadataLogId,
+    MetadataEntry entry,
+    Position position,
+    long confirmedTombstoneGeneration) {}

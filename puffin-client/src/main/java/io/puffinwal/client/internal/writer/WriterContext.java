@@ -1,0 +1,18 @@
+package io.puffinwal.client.internal.writer;
+
+import io.puffinwal.client.internal.append.AppendScheduler;
+import io.puffinwal.client.internal.cluster.ClusterView;
+import io.puffinwal.client.internal.cluster.LoopGate;
+import io.puffinwal.client.internal.cluster.OperationQueue;
+import io.puffinwal.client.internal.placement.Placement;
+import io.puffinwal.client.internal.reader.ReadService;
+
+/** What the writers of one event loop share. */
+record WriterContext(
+    ClusterView cluster,
+    LoopGate gate,
+    ReadService reads,
+    AppendScheduler scheduler,
+    TruncationBatcher truncationBatcher,
+    OperationQueue tailCopies,
+    Placement placement) {}
