@@ -51,6 +51,9 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   private @Nullable OffloadedConnection replacement;
   private Runnable drainListener = () -> {};
   private boolean isBulk;
+  private boolean isControl;
+  private int receivedFrameCount;
+  private int meanFrameBytes;
   private boolean isEstablished;
   private boolean isReadEnabled = true;
   private boolean isFlushScheduled;
@@ -89,7 +92,17 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   }
 
   void setTrafficClass(TrafficClass trafficClass) {
+    isControl = trafficClass == TrafficClass.CONTROL;
     isBulk = trafficClass == TrafficClass.BULK || trafficClass == TrafficClass.BULK_APPEND;
+  }
+
+  boolean isControl() {
+    return isControl;
+  }
+
+  /** Estimates the bytes of an incomplete frame and of {@code frameCount} further ones. */
+  long estimateFrameBytes(int frameCount) {
+    return frameReader.getBufferBytes() + (long) frameCount * meanFrameBytes;
   }
 
   boolean isBulk() {
@@ -325,7 +338,9 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     int receivedBytes = in.readableBytes();
     int previousBufferBytes = frameReader.getBufferBytes();
     isReading = true;
+    receivedFrameCount = 0;
     frameReader.readFrames(in);
+    meanFrameBytes = receivedBytes / Math.max(1, receivedFrameCount);
     int bufferBytes = frameReader.getBufferBytes();
     ConnectionListener receiver = listener;
     if (previousBufferBytes + bufferBytes > 0 && receiver != null && !isClosed) {
@@ -340,6 +355,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   }
 
   private void deliverMessage(long requestId, Message message) {
+    receivedFrameCount++;
     if (isClosed || listener == null || loop.isStopped()) {
       return;
     }
