@@ -4,7 +4,8 @@ import io.netty.channel.DefaultMaxMessagesRecvByteBufAllocator;
 
 /**
  * Gives a connection one large read per loop iteration, so that none can monopolize the loop. Bulk
- * connections share a budget, after which they get only a small read. A control request costs the same at any size, so a control connection reads a number of frames.
+ * connections share a budget, after which they get only a small read. A control request costs the
+ * same at any size, so a control connection reads a number of frames.
  */
 final class ReadSizer extends DefaultMaxMessagesRecvByteBufAllocator {
   private static final int MIN_READ_BYTES = 16 << 10;
