@@ -86,8 +86,13 @@ public interface PuffinClient extends AutoCloseable {
   /** Returns the current values of the client's counters and gauges. */
   ClientMetrics getMetrics();
 
-  /** Returns the histogram of append latency with each bucket's time per stage, fastest first. */
-  List<AppendLatencyBucket> getAppendLatencyBuckets();
+  /**
+   * Returns the histogram of append latency with each bucket's time per stage, fastest first. It is
+   * empty in an implementation that measures nothing, such as a test double.
+   */
+  default List<AppendLatencyBucket> getAppendLatencyBuckets() {
+    return List.of();
+  }
 
   /**
    * Closes all writers as {@link LogWriter#close} does, fails pending operations and streams, and
