@@ -3,13 +3,14 @@ package io.puffinwal.simulation;
 import io.puffinwal.protocol.QuorumLogId;
 import io.puffinwal.protocol.cluster.ClusterState;
 import io.puffinwal.protocol.cluster.Membership;
+import io.puffinwal.runtime.RequestScope;
+import io.puffinwal.runtime.SchedulingGroup;
 import io.puffinwal.server.replica.DeletedLogPage;
 import io.puffinwal.simulation.cluster.SimulatedCluster;
 import io.puffinwal.simulation.cluster.SimulatedNode;
 import io.puffinwal.simulation.oracle.AppendHistory;
 import io.puffinwal.simulation.oracle.LogHistory;
 import io.puffinwal.simulation.runtime.Violation.Invariant;
-import io.puffinwal.storage.LogStore;
 import io.puffinwal.storage.StoredLog;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -89,7 +90,8 @@ final class ConvergenceChecker {
             expected.getFirst().getIndex(),
             expected.getLast().getIndex() + 1,
             1 << 20,
-            LogStore.ReadPriority.TAIL,
+            SchedulingGroup.RECOVERY,
+            new RequestScope(),
             records -> {
               pendingReadCount--;
               List<byte[]> payloads = records.copyPayloads();

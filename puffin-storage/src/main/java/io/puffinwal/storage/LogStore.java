@@ -33,14 +33,6 @@ public interface LogStore {
     void handleFailure(Throwable cause);
   }
 
-  /** The I/O budget that a read is charged to. */
-  enum ReadPriority {
-    /** Tailing and recovery. */
-    TAIL,
-    /** Replay and repair; neither evicts the cache nor delays appends. */
-    BULK
-  }
-
   void setListener(Listener listener);
 
   /** Returns the cluster that the directory was formatted for. */
@@ -121,20 +113,6 @@ public interface LogStore {
       SchedulingGroup group,
       RequestScope scope,
       Consumer<RecordBatch> callback);
-
-  /** Starts a read that cannot be cancelled. */
-  default void readRecords(
-      StoredLog log,
-      long startIndexInclusive,
-      long endIndexExclusive,
-      int maxBytes,
-      ReadPriority priority,
-      Consumer<RecordBatch> callback) {
-    SchedulingGroup group =
-        priority == ReadPriority.TAIL ? SchedulingGroup.TAIL : SchedulingGroup.BULK;
-    readRecords(
-        log, startIndexInclusive, endIndexExclusive, maxBytes, group, new RequestScope(), callback);
-  }
 
   /** Returns the cost of {@link #readRecords} with these arguments. Reads no disk. */
   ReadCost estimateRead(

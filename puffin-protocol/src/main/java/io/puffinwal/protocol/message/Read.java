@@ -26,6 +26,12 @@ public record Read(
   /** A node abandons a read after this time, even if its sender has not cancelled it. */
   public static final Duration TIMEOUT = Duration.ofSeconds(60);
 
+  /** The fixed cost of a read, in bytes that take the same CPU time. */
+  public static final int OVERHEAD_BYTES = 16 << 10;
+
+  /** The bytes that a sender keeps in flight, which sustain 1 GB/s at a latency of 8 ms. */
+  public static final int WINDOW_BYTES = 8 << 20;
+
   public Read(QuorumLogId id, long startIndexInclusive, long endIndexExclusive, int maxBytes) {
     this(id, startIndexInclusive, endIndexExclusive, maxBytes, false);
   }

@@ -1,5 +1,6 @@
 package io.puffinwal.server.read;
 
+import io.puffinwal.protocol.message.Read;
 import io.puffinwal.runtime.AsyncSemaphore;
 import io.puffinwal.runtime.AsyncSemaphore.Permit;
 import io.puffinwal.runtime.AsyncSemaphore.Requester;
@@ -28,12 +29,6 @@ final class ReadScheduler {
   /** A disk request occupies the device about as long as the transfer of this many bytes. */
   private static final long DISK_REQUEST_WEIGHT = 32 << 10;
 
-  /** The fixed cost of a read, in bytes that take the same CPU time. */
-  private static final long READ_WEIGHT = 16 << 10;
-
-  private static final long MEMORY_READ_CAPACITY = 8 << 20;
-  private static final long MAX_DISK_READ_CAPACITY = 64 << 20;
-
   private record SessionRequesters(Requester memoryReads, Requester diskReads) {}
 
   private final AsyncSemaphore memoryReads;
@@ -49,9 +44,9 @@ final class ReadScheduler {
   ReadScheduler(EventLoop loop, AsyncSemaphore buffers) {
     this.buffers = buffers;
     bufferRequester = buffers.createRequester();
-    diskReadCapacity = Math.min(MAX_DISK_READ_CAPACITY, buffers.getCapacity() / 2);
+    diskReadCapacity = Math.min(8L * Read.WINDOW_BYTES, buffers.getCapacity() / 2);
     diskReads = new AsyncSemaphore(loop, diskReadCapacity);
-    memoryReads = new AsyncSemaphore(loop, MEMORY_READ_CAPACITY);
+    memoryReads = new AsyncSemaphore(loop, Read.WINDOW_BYTES);
   }
 
   void submitRead(
@@ -59,7 +54,7 @@ final class ReadScheduler {
     SessionRequesters requesters =
         requestersBySession.computeIfAbsent(session, this::registerSession);
     long weight =
-        READ_WEIGHT + cost.responseBytes() + cost.diskRequestCount() * DISK_REQUEST_WEIGHT;
+        Read.OVERHEAD_BYTES + cost.responseBytes() + cost.diskRequestCount() * DISK_REQUEST_WEIGHT;
     (cost.diskRequestCount() == 0 ? requesters.memoryReads : requesters.diskReads)
         .acquirePermit(
             group,

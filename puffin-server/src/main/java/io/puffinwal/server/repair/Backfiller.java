@@ -36,13 +36,6 @@ import java.util.SequencedMap;
  * the pace. Each step takes constant time, however many replicas are incomplete.
  */
 final class Backfiller {
-  /** The expected bytes of the reads whose records are not written yet. */
-  private static final int WINDOW_BYTES = 8 << 20;
-
-  /** The fixed cost of a read, in bytes that take the same CPU time. */
-  private static final int READ_WEIGHT = 16 << 10;
-
-  private static final int MAX_READ_BYTES = 256 << 10;
   private static final Duration TIMEOUT = Duration.ofSeconds(5);
 
   private final NodeContext context;
@@ -79,7 +72,7 @@ final class Backfiller {
         new RepairWriter(
             context.loop(), settings.bytesPerSecond(), context.durability()::runWhenDurable);
     // One scheduling group gets half of a semaphore's capacity.
-    window = new AsyncSemaphore(context.loop(), 2L * WINDOW_BYTES).createRequester();
+    window = new AsyncSemaphore(context.loop(), 2L * Read.WINDOW_BYTES).createRequester();
   }
 
   long getRepairedBytes() {
@@ -161,7 +154,7 @@ final class Backfiller {
     membership.members().forEach(member -> nodeIds.add(member.nodeId()));
     nodeIds.remove(table.getNodeId());
     // Consecutive replicas are adjacent on disk, so each window of them is read from one source.
-    Collections.rotate(nodeIds, partition.getIndex() + (int) (repairedBytes / WINDOW_BYTES));
+    Collections.rotate(nodeIds, partition.getIndex() + (int) (repairedBytes / Read.WINDOW_BYTES));
     for (String nodeId : membership.formerNodeIds()) {
       NodeInfo.Condition condition = state.getNode(nodeId).condition();
       boolean isPreferred =
@@ -205,8 +198,9 @@ final class Backfiller {
 
     long estimateWeight() {
       long recordCount =
-          Math.min(replica.getMissingRecordCount(), MAX_READ_BYTES / meanRecordBytes);
-      return READ_WEIGHT + Math.max(1, recordCount) * meanRecordBytes;
+          Math.min(
+              replica.getMissingRecordCount(), RepairWriter.MIN_WINDOW_BYTES / meanRecordBytes);
+      return Read.OVERHEAD_BYTES + Math.max(1, recordCount) * meanRecordBytes;
     }
 
     void readNextRange(Permit permit) {
@@ -223,7 +217,7 @@ final class Backfiller {
       if (failedSourceCount == 0) {
         nextAvailableIndex = endIndex;
       }
-      Read read = new Read(replica.getId(), startIndex, endIndex, MAX_READ_BYTES);
+      Read read = new Read(replica.getId(), startIndex, endIndex, RepairWriter.MIN_WINDOW_BYTES);
       getChannel(sources.get(sourceIndex))
           .request(read, TIMEOUT, response -> handleResponse(read, response, permit));
     }

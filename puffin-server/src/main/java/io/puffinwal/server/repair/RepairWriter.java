@@ -19,9 +19,6 @@ final class RepairWriter {
   /** The window grows while copies are durable within this time, and shrinks otherwise. */
   private static final long TARGET_DELAY_NANOS = 3_000_000;
 
-  /** Later writes may use this much of the time that earlier ones left unused. */
-  private static final long MAX_RATE_CREDIT_NANOS = 1_000_000;
-
   private record Write(int sizeBytes, Runnable action) {}
 
   private final EventLoop loop;
@@ -74,8 +71,9 @@ final class RepairWriter {
     long previousBytes = pendingBytes;
     do {
       Write write = writes.remove();
+      // A write may make up for a late timer, but not for an idle period.
       nextWriteNanos +=
-          Math.max(0, -getRateDelayNanos() - MAX_RATE_CREDIT_NANOS)
+          Math.max(0, -getRateDelayNanos() - TARGET_DELAY_NANOS / 2)
               + write.sizeBytes * 1_000_000_000L / bytesPerSecond;
       pendingBytes += write.sizeBytes;
       write.action.run();

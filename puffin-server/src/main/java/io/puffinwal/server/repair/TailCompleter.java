@@ -14,6 +14,7 @@ import io.puffinwal.protocol.message.Message;
 import io.puffinwal.protocol.message.Relay;
 import io.puffinwal.protocol.message.Result;
 import io.puffinwal.protocol.message.TrafficClass;
+import io.puffinwal.runtime.RequestScope;
 import io.puffinwal.runtime.SchedulingGroup;
 import io.puffinwal.runtime.rpc.NodeChannel;
 import io.puffinwal.server.replica.NodeContext;
@@ -22,7 +23,6 @@ import io.puffinwal.server.replica.PartitionDigests;
 import io.puffinwal.server.replica.Replica;
 import io.puffinwal.server.replica.ReplicaRules;
 import io.puffinwal.server.replica.ReplicaTable;
-import io.puffinwal.storage.LogStore;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.HashSet;
@@ -190,7 +190,8 @@ final class TailCompleter {
                         start,
                         end,
                         Limits.MAX_TAIL_BYTES,
-                        LogStore.ReadPriority.TAIL,
+                        SchedulingGroup.RECOVERY,
+                        new RequestScope(),
                         callback),
             state.commit().end(),
             state.position().end(),

@@ -235,7 +235,13 @@ public final class DeletedLogTable {
     if (page.isCurrent()) {
       long index = page.getRecordIndex();
       store.readRecords(
-          page.log, index, index + 1, settings.pageBytes(), LogStore.ReadPriority.TAIL, onRecord);
+          page.log,
+          index,
+          index + 1,
+          settings.pageBytes(),
+          SchedulingGroup.RECOVERY,
+          new RequestScope(),
+          onRecord);
     } else {
       onRecord.accept(RecordBatch.createEmpty(0));
     }

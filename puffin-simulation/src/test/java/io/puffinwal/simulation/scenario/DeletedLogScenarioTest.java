@@ -6,6 +6,8 @@ import io.puffinwal.client.AppendOutcome;
 import io.puffinwal.client.FencedException;
 import io.puffinwal.client.UnavailableException;
 import io.puffinwal.protocol.message.MessageType;
+import io.puffinwal.runtime.RequestScope;
+import io.puffinwal.runtime.SchedulingGroup;
 import io.puffinwal.server.replica.DeletedLogPage;
 import io.puffinwal.server.replica.DeletedLogSettings;
 import io.puffinwal.simulation.cluster.SimulatedNode;
@@ -16,7 +18,6 @@ import io.puffinwal.simulation.runtime.Host;
 import io.puffinwal.simulation.workload.Operation;
 import io.puffinwal.simulation.workload.SimulatedClient;
 import io.puffinwal.simulation.workload.SimulatedWriter;
-import io.puffinwal.storage.LogStore;
 import io.puffinwal.storage.StoreSettings;
 import io.puffinwal.storage.StoredLog;
 import io.puffinwal.storage.disk.MemoryDisk;
@@ -250,7 +251,8 @@ class DeletedLogScenarioTest extends Scenario {
               index,
               index + 1,
               1,
-              LogStore.ReadPriority.TAIL,
+              SchedulingGroup.RECOVERY,
+              new RequestScope(),
               record ->
                   payloads.add(
                       new String(record.copyPayloads().getFirst(), StandardCharsets.ISO_8859_1)));

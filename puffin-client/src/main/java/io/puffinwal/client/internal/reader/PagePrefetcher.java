@@ -5,9 +5,11 @@ import io.puffinwal.client.internal.cluster.Scope;
 import io.puffinwal.protocol.Limits;
 import io.puffinwal.protocol.LogName;
 import io.puffinwal.protocol.RecordBatch;
+import io.puffinwal.protocol.message.Read;
 import io.puffinwal.protocol.metadatalog.MetadataEntry;
 import io.puffinwal.protocol.metadatalog.Segment;
 import io.puffinwal.runtime.AsyncSemaphore.Requester;
+import io.puffinwal.runtime.Backoff;
 import io.puffinwal.runtime.SchedulingGroup;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,9 +25,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class PagePrefetcher {
   private static final int MIN_PAGE_COUNT = 4;
-
-  /** As many full pages as the {@link PageScheduler} lets one scheduling group have in flight. */
-  private static final int MAX_PAGE_COUNT = 8;
 
   /** The sequences [start, end) of one segment. */
   private static final class Page {
@@ -50,6 +49,7 @@ final class PagePrefetcher {
   private final int maxPageCount;
   private final List<Page> pages = new ArrayList<>(0);
 
+  private final Backoff discardBackoff = ReadService.createDiscardBackoff();
   private final SchedulingGroup group;
 
   /** Null until the stream has been admitted, by its first query or its first page. */
@@ -72,7 +72,8 @@ final class PagePrefetcher {
     // A larger page would come back short, and its parts would be read one after the other.
     pageBytes = Math.max(1, Math.min(Limits.MAX_READ_BYTES, readAheadBytes / MIN_PAGE_COUNT));
     maxPageCount =
-        Math.max(MIN_PAGE_COUNT, Math.min(MAX_PAGE_COUNT, readAheadBytes / Limits.MAX_READ_BYTES));
+        Math.max(
+            MIN_PAGE_COUNT, Math.min(Read.WINDOW_BYTES, readAheadBytes) / Limits.MAX_READ_BYTES);
   }
 
   /** Gives the stream its own share of the {@link PageScheduler}. */
@@ -202,7 +203,7 @@ final class PagePrefetcher {
   private void handleDiscardedRecords(boolean isBlocking) {
     if (isBlocking) {
       reset();
-      service.retryLater(stream::handleDiscardedRecords);
+      discardBackoff.scheduleRetry(service.getCluster().getLoop(), stream::handleDiscardedRecords);
     }
   }
 }

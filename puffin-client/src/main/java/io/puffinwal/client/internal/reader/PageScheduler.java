@@ -2,6 +2,7 @@ package io.puffinwal.client.internal.reader;
 
 import io.puffinwal.client.internal.cluster.ClusterView;
 import io.puffinwal.protocol.RecordBatch;
+import io.puffinwal.protocol.message.Read;
 import io.puffinwal.runtime.AsyncSemaphore;
 import io.puffinwal.runtime.AsyncSemaphore.Requester;
 import java.util.HashMap;
@@ -16,12 +17,6 @@ final class PageScheduler {
   /** A replay's first query counts as this many bytes, so 32 of them run at once. */
   static final int QUERY_WEIGHT = 256 << 10;
 
-  /** One scheduling group gets half of it, which sustains 1 GB/s at a latency of 8 ms. */
-  private static final int CAPACITY_BYTES = 16 << 20;
-
-  /** The fixed cost of a request, in bytes that take the same CPU time. */
-  private static final int REQUEST_WEIGHT = 16 << 10;
-
   private final ClusterView cluster;
   private final AsyncSemaphore inFlightBytes;
   private final Map<String, Long> deliveryTickByNodeId = new HashMap<>();
@@ -31,7 +26,8 @@ final class PageScheduler {
 
   PageScheduler(ClusterView cluster) {
     this.cluster = cluster;
-    inFlightBytes = new AsyncSemaphore(cluster.getLoop(), CAPACITY_BYTES);
+    // One scheduling group gets half of a semaphore's capacity.
+    inFlightBytes = new AsyncSemaphore(cluster.getLoop(), 2L * Read.WINDOW_BYTES);
     arrivalRequester = inFlightBytes.createRequester();
   }
 
@@ -54,7 +50,8 @@ final class PageScheduler {
   /** Returns the weight of a page. {@code recordBytes} is 0 if the log's record size is unknown. */
   long estimateWeight(long recordCount, long recordBytes, int maxBytes) {
     long sizeBytes = recordBytes == 0 ? meanRecordBytes : recordBytes;
-    return REQUEST_WEIGHT + sizeBytes * Math.max(1, Math.min(recordCount, maxBytes / sizeBytes));
+    return Read.OVERHEAD_BYTES
+        + sizeBytes * Math.max(1, Math.min(recordCount, maxBytes / sizeBytes));
   }
 
   void recordDelivery(String nodeId, RecordBatch records) {

@@ -20,7 +20,9 @@ import io.puffinwal.protocol.metadatalog.MetadataEntry;
 import io.puffinwal.protocol.metadatalog.Segment;
 import io.puffinwal.runtime.AsyncSemaphore;
 import io.puffinwal.runtime.AsyncSemaphore.Requester;
+import io.puffinwal.runtime.Backoff;
 import io.puffinwal.runtime.SchedulingGroup;
+import io.puffinwal.runtime.rpc.NodeChannel;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -145,7 +147,14 @@ public final class ReadService {
 
   void readRecords(
       LogName name, long start, long end, int maxBytes, CompletableFuture<List<LogRecord>> future) {
-    readRecords(startOperation("readRecords", name, future), name, start, end, maxBytes, future);
+    readRecords(
+        startOperation("readRecords", name, future),
+        name,
+        start,
+        end,
+        maxBytes,
+        createDiscardBackoff(),
+        future);
   }
 
   /** Finds the log's segments and tail. The query holds a permit only until it has a result. */
@@ -226,6 +235,7 @@ public final class ReadService {
       long start,
       long end,
       int maxBytes,
+      Backoff backoff,
       CompletableFuture<List<LogRecord>> future) {
     Consumer<List<LogRecord>> onRecords =
         records -> {
@@ -245,10 +255,14 @@ public final class ReadService {
           } else if (start >= limit) {
             onRecords.accept(List.of());
           } else {
-            Runnable retry = () -> readRecords(scope, name, start, end, maxBytes, future);
+            Runnable retry =
+                () ->
+                    backoff.scheduleRetry(
+                        cluster.getLoop(),
+                        () -> readRecords(scope, name, start, end, maxBytes, backoff, future));
             Segment segment = view.entry().findSegment(start);
             if (segment == null) {
-              retryLater(retry);
+              retry.run();
             } else {
               Scope page = scope.createChild();
               scope.addEndListener(page::end);
@@ -259,7 +273,7 @@ public final class ReadService {
                       request,
                       scheduler.getInFlightBytes().createRequester(),
                       onRecords,
-                      () -> retryLater(retry))
+                      retry)
                   .startRead();
             }
           }
@@ -267,8 +281,8 @@ public final class ReadService {
   }
 
   /** The metadata log shows the truncation that discarded a record, but it may be unprovable. */
-  void retryLater(Runnable retry) {
-    cluster.getLoop().schedule(Duration.ofMillis(5).toNanos(), retry);
+  static Backoff createDiscardBackoff() {
+    return new Backoff(Duration.ofMillis(5), NodeChannel.TICK);
   }
 
   /** Without a later epoch, only a committed append has a final outcome. */
