@@ -7,6 +7,7 @@ import io.puffinwal.protocol.message.CheckRanges;
 import io.puffinwal.protocol.message.CheckRangesResponse;
 import io.puffinwal.protocol.message.Result;
 import io.puffinwal.protocol.message.TrafficClass;
+import io.puffinwal.runtime.SchedulingGroup;
 import io.puffinwal.server.replica.DeletedLogTable;
 import io.puffinwal.server.replica.NodeContext;
 import io.puffinwal.server.replica.Partition;
@@ -14,6 +15,7 @@ import io.puffinwal.server.replica.Replica;
 import io.puffinwal.server.session.Session;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -29,7 +31,6 @@ import java.util.TreeMap;
  */
 final class HistoryReleaser {
   private static final Duration TIMEOUT = Duration.ofSeconds(3);
-  private static final int MAX_REMOVALS_PER_TASK = 256;
 
   /**
    * Confirmed partitions wait this long for others, because each new state goes to every client.
@@ -132,15 +133,14 @@ final class HistoryReleaser {
     if (partition.getMembership().involvesNode(nodeId)) {
       return;
     }
-    List<Replica> replicas = new ArrayList<>();
-    for (Replica replica : partition.getReplicasAfter(null)) {
-      if (replicas.size() == MAX_REMOVALS_PER_TASK) {
-        context.loop().execute(() -> removeReplicas(partition));
-        break;
+    Collection<Replica> replicas = partition.getReplicasAfter(null);
+    while (!replicas.isEmpty()) {
+      context.table().remove(replicas.iterator().next());
+      if (context.loop().shouldYield()) {
+        context.loop().executeInGroup(SchedulingGroup.MAINTENANCE, () -> removeReplicas(partition));
+        return;
       }
-      replicas.add(replica);
     }
-    replicas.forEach(context.table()::remove);
     DeletedLogTable deletedLogs = context.table().getDeletedLogs();
     deletedLogs.listPages(partition.getIndex()).forEach(deletedLogs::removePage);
   }

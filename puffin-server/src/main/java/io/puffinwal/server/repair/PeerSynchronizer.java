@@ -34,7 +34,6 @@ final class PeerSynchronizer {
   private static final Duration TIMEOUT = Duration.ofSeconds(3);
   private static final int MAX_PAGE_BUCKET_COUNT = 4096;
   private static final int MAX_PAGE_REPLICA_COUNT = 128;
-  private static final int MAX_PAGE_ENTRY_BYTES = 1 << 20;
 
   /** One scheduling group gets half of a semaphore, so four pages of states are in flight. */
   private static final int PAGE_PERMIT_COUNT = 8;
@@ -186,7 +185,8 @@ final class PeerSynchronizer {
         return;
       }
       List<ReplicaSummary> page = new ArrayList<>();
-      for (int entryBytes = 0; !summaries.isEmpty() && entryBytes < MAX_PAGE_ENTRY_BYTES; ) {
+      for (int entryBytes = 0;
+          !summaries.isEmpty() && entryBytes < Partition.MAX_PAGE_ENTRY_BYTES; ) {
         page.add(summaries.removeFirst());
         entryBytes += page.getLast().state().entry().length;
       }

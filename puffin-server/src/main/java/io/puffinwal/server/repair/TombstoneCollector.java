@@ -1,6 +1,7 @@
 package io.puffinwal.server.repair;
 
 import io.puffinwal.protocol.cluster.TombstoneGenerations;
+import io.puffinwal.runtime.SchedulingGroup;
 import io.puffinwal.server.replica.NodeContext;
 import io.puffinwal.server.replica.Replica;
 import java.util.ArrayDeque;
@@ -12,8 +13,6 @@ import java.util.TreeMap;
  * the segment for current. See {@link TombstoneGenerations}.
  */
 final class TombstoneCollector {
-  private static final int MAX_REMOVALS_PER_CALL = 1024;
-
   /**
    * Tombstones whose deletion was committed in {@code tombstoneGeneration} or earlier, and that
    * were stored before anti-entropy round {@code round}.
@@ -24,6 +23,7 @@ final class TombstoneCollector {
   private final AntiEntropy antiEntropy;
   private final ArrayDeque<Batch> batches = new ArrayDeque<>();
   private final Map<Long, ArrayDeque<Replica>> postponedTombstonesByRound = new TreeMap<>();
+  private boolean isRemovalScheduled;
   private long lastStampedTombstoneGeneration = -1;
 
   /**
@@ -67,8 +67,16 @@ final class TombstoneCollector {
   }
 
   void removeExpiredTombstones() {
+    if (!batches.isEmpty() && !isRemovalScheduled) {
+      isRemovalScheduled = true;
+      context.loop().executeInGroup(SchedulingGroup.MAINTENANCE, this::removeNextTombstones);
+    }
+  }
 
-    for (int count = 0; count < MAX_REMOVALS_PER_CALL; count++) {
+  private void removeNextTombstones() {
+    isRemovalScheduled = false;
+
+    do {
       Batch batch = batches.peekFirst();
       if (batch == null
           || !TombstoneGenerations.isExpired(
@@ -89,6 +97,7 @@ final class TombstoneCollector {
               .add(tombstone);
         }
       }
-    }
+    } while (!context.loop().shouldYield());
+    removeExpiredTombstones();
   }
 }

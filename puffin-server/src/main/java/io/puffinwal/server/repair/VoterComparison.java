@@ -29,7 +29,6 @@ import org.jspecify.annotations.Nullable;
  * the appends. If the voter then lacks no record, the bucket's next states wait twice as long.
  */
 final class VoterComparison {
-  private static final int MIN_CAPTURE_DELAY_ROUNDS = 1;
   private static final int MAX_CAPTURE_DELAY_ROUNDS = 16;
   private static final int SEND_DELAY_ROUNDS = 2;
 
@@ -42,7 +41,7 @@ final class VoterComparison {
     private final List<ReplicaState> states = new ArrayList<>(0);
     private long deliveredRound;
     private long captureRound;
-    private int captureDelayRounds = MIN_CAPTURE_DELAY_ROUNDS;
+    private int captureDelayRounds = 1;
     private boolean isCaptured;
     private boolean isQueued;
     private boolean isDeletion;
@@ -232,7 +231,7 @@ final class VoterComparison {
       mismatch.deliveredRound = mismatch.captureRound;
       mismatch.captureDelayRounds =
           missingRecordCount > 0
-              ? MIN_CAPTURE_DELAY_ROUNDS
+              ? 1
               : Math.min(MAX_CAPTURE_DELAY_ROUNDS, 2 * mismatch.captureDelayRounds);
       mismatch.captureRound = round + mismatch.captureDelayRounds;
     }
@@ -244,7 +243,7 @@ final class VoterComparison {
     if (mismatch == null) {
       mismatch = new Mismatch();
       mismatch.deliveredRound = comparedRound;
-      mismatch.captureRound = round + MIN_CAPTURE_DELAY_ROUNDS;
+      mismatch.captureRound = round + mismatch.captureDelayRounds;
       mismatches.put(bucket, mismatch);
     } else if (!mismatch.isCaptured) {
       if (round >= mismatch.captureRound) {

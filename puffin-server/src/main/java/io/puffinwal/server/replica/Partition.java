@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
 
 /** This node's role in one partition, and its replicas there. */
 public final class Partition {
-  private static final int MAX_PAGE_ENTRY_BYTES = 1 << 20;
+  /** A message of replica states ends once its metadata entries reach this size. */
+  public static final int MAX_PAGE_ENTRY_BYTES = 1 << 20;
 
   private final int index;
   private final String nodeId;
