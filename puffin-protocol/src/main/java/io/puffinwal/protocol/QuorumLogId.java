@@ -56,12 +56,7 @@ public record QuorumLogId(LogName name, int partition, long epoch, int ordinal)
 
   @Override
   public int hashCode() {
-    return toHashCode(getStableHash());
-  }
-
-  /** Part of the wire format: a batch entry carries the result. */
-  public static int toHashCode(long stableHash) {
-    return (int) (stableHash >>> 32);
+    return (int) (getStableHash() >>> 32);
   }
 
   @Override

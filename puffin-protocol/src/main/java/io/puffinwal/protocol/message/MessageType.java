@@ -49,10 +49,6 @@ public enum MessageType {
   CHECK_RANGES(38, Right.PEER, CheckRanges::decode),
   CHECK_RANGES_RESPONSE(39, Right.NONE, CheckRangesResponse::decode),
 
-  /** The append that bound a stream was checked for the right to its log. */
-  APPEND_BATCH(34, Right.WRITE_ANY, AppendBatch::decode),
-  APPEND_BATCH_RESPONSE(35, Right.NONE, AppendBatchResponse::decode),
-
   /** A node checks the right to each log when it binds the log's slot. */
   BIND_SLOTS(120, Right.WRITE_ANY, BindSlots::decode),
   APPEND_FRAME(121, Right.WRITE_ANY, AppendFrame::decode),
@@ -89,7 +85,7 @@ public enum MessageType {
 
   static {
     for (MessageType type : values()) {
-      TYPE_BY_CODE[type.code] = type;
+      if (TYPE_BY_CODE[type.code] != null) { throw new IllegalStateException("Two message types have one code: code=" + type.code); } TYPE_BY_CODE[type.code] = type;
     }
   }
 

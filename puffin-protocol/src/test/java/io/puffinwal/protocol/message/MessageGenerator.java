@@ -36,11 +36,7 @@ final class MessageGenerator {
   }
 
   Message generateMessage(MessageType type) throws ClassNotFoundException {
-    if (type == MessageType.APPEND_BATCH) {
-      return generateAppendBatch();
-    } else if (type == MessageType.APPEND_BATCH_RESPONSE) {
-      return generateAppendBatchResponse();
-    } else if (type == MessageType.APPEND_FRAME) {
+    if (type == MessageType.APPEND_FRAME) {
       return generateAppendFrame();
     }
     String className =
@@ -48,40 +44,6 @@ final class MessageGenerator {
             .map(word -> word.charAt(0) + word.substring(1).toLowerCase(Locale.ROOT))
             .collect(Collectors.joining());
     return (Message) generateValue(Class.forName(Message.class.getPackageName() + "." + className));
-  }
-
-  private AppendBatch generateAppendBatch() {
-    ByteBuf out = Unpooled.buffer();
-    Wire.writeVarLong(out, random.nextInt(4096));
-    for (int count = random.nextInt(5); count > 0; count--) {
-      RecordBatch records = (RecordBatch) generateValue(RecordBatch.class);
-      long commitEnd = Math.max(0, records.firstIndex() - random.nextInt(64));
-      AppendBatch.writeEntryHeader(
-          out,
-          random.nextInt(),
-          generateLong(),
-          generateLong(),
-          commitEnd,
-          records.firstIndex(),
-          records.count());
-      out.writeBytes(records.data());
-    }
-    return AppendBatch.decode(out);
-  }
-
-  private AppendBatchResponse generateAppendBatchResponse() {
-    long memberId = generateLong();
-    long generation = generateLong();
-    int entryCount = random.nextInt(5);
-    AppendBatchResponse batch = new AppendBatchResponse(memberId, generation, entryCount);
-    for (int index = 0; index < entryCount; index++) {
-      Position position = new Position(1, generateLong() / 4);
-      batch.tryAdd(
-          generateLong(),
-          1,
-          new AppendResponse(Result.OK, memberId, generation, 1, position, random.nextBoolean()));
-    }
-    return batch;
   }
 
   private AppendFrame generateAppendFrame() {

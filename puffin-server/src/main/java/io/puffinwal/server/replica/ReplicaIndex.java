@@ -25,8 +25,7 @@ final class ReplicaIndex {
     private final long nameWord1;
     private final long nameWord2;
     private final long nameWord3;
-    private long boundSessionId;
-    private long boundStreamId;
+    
     private @Nullable Replica next;
 
     Entry(QuorumLogId id) {
@@ -43,16 +42,6 @@ final class ReplicaIndex {
 
     public final QuorumLogId getId() {
       return id;
-    }
-
-    /** Lets {@link #findBound} find this replica for one stream, in place of any earlier one. */
-    final void bindStream(long sessionId, long streamId) {
-      boundSessionId = sessionId;
-      boundStreamId = streamId;
-    }
-
-    private boolean isBoundTo(long sessionId, long streamId) {
-      return boundStreamId == streamId && boundSessionId == sessionId;
     }
 
     /** A name has no zero byte, so one that ends within the inline words is determined by them. */
@@ -85,17 +74,6 @@ final class ReplicaIndex {
     @Nullable Replica[] table = tables[getTableIndex(hash)];
     Replica replica = table[hash & (table.length - 1)];
     while (replica != null && !asEntry(replica).hasId(id, hash)) {
-      replica = asEntry(replica).next;
-    }
-    return replica;
-  }
-
-  /** Returns the replica that is bound to the stream and whose id has {@code hash}, or null. */
-  @Nullable Replica findBound(int hash, long sessionId, long streamId) {
-    @Nullable Replica[] table = tables[getTableIndex(hash)];
-    Replica replica = table[hash & (table.length - 1)];
-    while (replica != null
-        && !(asEntry(replica).hash == hash && asEntry(replica).isBoundTo(sessionId, streamId))) {
       replica = asEntry(replica).next;
     }
     return replica;

@@ -5,8 +5,6 @@ import io.puffinwal.protocol.QuorumLogId;
 import io.puffinwal.protocol.RecordBatch;
 import io.puffinwal.protocol.ReplicaState;
 import io.puffinwal.protocol.message.Append;
-import io.puffinwal.protocol.message.AppendBatch;
-import io.puffinwal.protocol.message.AppendBatchResponse;
 import io.puffinwal.protocol.message.AppendFrame;
 import io.puffinwal.protocol.message.AppendResponse;
 import io.puffinwal.protocol.message.Commit;
@@ -51,7 +49,7 @@ public final class ReplicaService {
     dispatcher.setPrefetcher(table::prefetchReplicas);
     frames.registerHandlers(dispatcher);
     dispatcher.register(MessageType.APPEND, Append.class, this::handleAppend);
-    dispatcher.register(MessageType.APPEND_BATCH, AppendBatch.class, this::handleAppendBatch);
+    
     dispatcher.register(MessageType.COMMIT, Commit.class, this::handleCommit);
     dispatcher.register(MessageType.RELAY, Relay.class, this::handleRelay);
     dispatcher.register(MessageType.SEAL, Seal.class, this::handleSeal);
@@ -63,49 +61,13 @@ public final class ReplicaService {
   private void handleAppend(Session session, long requestId, Append append) {
     Result admission = table.checkAdmission(append.id(), append.confirmedTombstoneGeneration());
     boolean isLive = append.epoch() == append.id().epoch();
-    Replica replica =
-        respondToAppend(
+    respondToAppend(
             session,
             requestId,
             append,
             admission,
             isLive ? store.isFull() : store.isVolumeExhausted());
-    if (isLive && replica != null) {
-      replica.bindStream(session.getId(), requestId);
-    }
-  }
-
-  private void handleAppendBatch(Session session, long requestId, AppendBatch batch) {
-    Partition partition = table.getPartition(batch.getPartition());
-    AppendBatchResponse responses =
-        new AppendBatchResponse(
-            partition.getMemberId(), partition.getGeneration(), batch.getEntryCount());
-    boolean isFull = store.isFull();
-    @Nullable Replica[] replicas = table.findBoundReplicas(session.getId(), batch);
-    for (int index = 0; index < replicas.length; index++) {
-      Replica replica = replicas[index];
-      long streamId = batch.getStreamId(index);
-      if (replica == null) {
-        if (batch.hasRecords(index)) {
-          session.respond(streamId, createRefusal(Result.GAP, partition));
-        }
-        continue;
-      }
-      QuorumLogRequest request = batch.expandEntry(index, replica.getId());
-      if (request instanceof Append append) {
-        Result admission = table.checkAdmission(append.id(), append.confirmedTombstoneGeneration());
-        AppendResponse response = executeAppend(replica, append, admission, isFull);
-        if (!responses.tryAdd(streamId, append.epoch(), response)) {
-          durability.respondWhenDurable(replica, session, streamId, response);
-        }
-      } else {
-        executeCommit(replica, (Commit) request);
-      }
-    }
-    if (responses.getEntryCount() > 0) {
-      durability.runWhenDurable(() -> session.respond(requestId, responses));
-    }
-  }
+}
 
   /** See {@link FrameService.EntryExecutor}. */
   private @Nullable AppendResponse executeEntry(
@@ -141,8 +103,7 @@ public final class ReplicaService {
     respondToAppend(session, requestId, relay.append(), admission, store.isVolumeExhausted());
   }
 
-  /** Returns the replica, or null if the append was not admitted or stored nothing. */
-  private @Nullable Replica respondToAppend(
+  private void respondToAppend(
       Session session, long requestId, Append append, Result admission, boolean refusesRecords) {
     Replica replica = admission == Result.OK ? table.findReplica(append.id()) : null;
     AppendResponse response = executeAppend(replica, append, admission, refusesRecords);
@@ -151,7 +112,6 @@ public final class ReplicaService {
       replica = table.findReplica(append.id());
     }
     durability.respondWhenDurable(replica, session, requestId, response);
-    return replica;
   }
 
   /**

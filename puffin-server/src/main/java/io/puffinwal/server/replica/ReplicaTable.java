@@ -6,7 +6,6 @@ import io.puffinwal.protocol.ReplicaState;
 import io.puffinwal.protocol.cluster.ClusterState;
 import io.puffinwal.protocol.cluster.Membership;
 import io.puffinwal.protocol.cluster.TombstoneGenerations;
-import io.puffinwal.protocol.message.AppendBatch;
 import io.puffinwal.protocol.message.Result;
 import io.puffinwal.server.session.InvalidRequestException;
 import io.puffinwal.storage.LogStore;
@@ -188,19 +187,6 @@ public final class ReplicaTable {
     int[] idHashes = new int[ids.size()];
     Arrays.setAll(idHashes, index -> ids.get(index).hashCode());
     prefetcher.prefetchReplicas(idHashes);
-  }
-
-  /** Returns the replica that each entry's stream is bound to in {@code sessionId}, or null. */
-  @Nullable Replica[] findBoundReplicas(long sessionId, AppendBatch batch) {
-    int[] idHashes = new int[batch.getEntryCount()];
-    Arrays.setAll(idHashes, batch::getIdHash);
-    prefetcher.prefetchReplicas(idHashes);
-    @Nullable Replica[] replicas = new Replica[idHashes.length];
-    for (int index = 0; index < replicas.length; index++) {
-      replicas[index] =
-          replicasById.findBound(idHashes[index], sessionId, batch.getStreamId(index));
-    }
-    return replicas;
   }
 
   public static ReplicaState getStateOrEmpty(@Nullable Replica replica) {

@@ -4,8 +4,6 @@ import io.puffinwal.protocol.Position;
 import io.puffinwal.protocol.QuorumLogId;
 import io.puffinwal.protocol.ReplicaState;
 import io.puffinwal.protocol.message.Append;
-import io.puffinwal.protocol.message.AppendBatch;
-import io.puffinwal.protocol.message.AppendBatchResponse;
 import io.puffinwal.protocol.message.AppendFrame;
 import io.puffinwal.protocol.message.AppendResponse;
 import io.puffinwal.protocol.message.BindSlots;
@@ -61,8 +59,7 @@ final class MessageChecker implements SimulatedNetwork.Observer {
 
     private final Map<Long, Long> appendEpochByRequestId = new HashMap<>();
 
-    /** The batched appends that arrived at or above the promise, less the acknowledged ones. */
-    private final Map<Long, Integer> acceptableEntryCountByStreamId = new HashMap<>();
+    
 
     /**
      * The requests with a confirmed tombstone generation, from whose responses a client derives a
@@ -119,45 +116,10 @@ final class MessageChecker implements SimulatedNetwork.Observer {
         getRequests(delivery.connection()).idByRequestId.put(delivery.requestId(), request.id());
       }
       observeRequest(delivery, delivery.requestId(), request);
-    } else if (message instanceof AppendBatch batch) {
-      observeBatch(delivery, batch);
-    } else if (message instanceof BindSlots request) {
+    }  else if (message instanceof BindSlots request) {
       frames.observeBindings(delivery, request);
     } else if (message instanceof AppendFrame frame) {
       frames.observeFrame(delivery, frame);
-    }
-  }
-
-  private void observeBatch(Delivery delivery, AppendBatch batch) {
-    oracle.countPathIf(batch.getEntryCount() > 1, RarePath.BATCH_WITH_SEVERAL_ENTRIES);
-    Requests requests = getRequests(delivery.connection());
-    DiskHistory disk = oracle.getDisk(delivery.receiver().getHost());
-    for (int index = 0; index < batch.getEntryCount(); index++) {
-      long streamId = batch.getStreamId(index);
-      QuorumLogId id = requests.idByRequestId.get(streamId);
-      oracle.countPathIf(id == null, RarePath.BATCH_ENTRY_UNBOUND);
-      if (id != null) {
-        observeRequest(delivery, streamId, batch.expandEntry(index, id));
-        if (batch.hasRecords(index) && id.epoch() >= disk.getLatestPromisedEpoch(id)) {
-          requests.acceptableEntryCountByStreamId.merge(streamId, 1, Integer::sum);
-        }
-      }
-    }
-  }
-
-  /** R4. An entry of {@code batch} carries no promise, so the appends that it may answer count. */
-  private void observeBatchResponse(
-      SimulatedConnection connection, Requests requests, AppendBatchResponse batch) {
-    for (int index = 0; index < batch.getEntryCount(); index++) {
-      long streamId = batch.getStreamId(index);
-      QuorumLogId id = Objects.requireNonNull(requests.idByRequestId.get(streamId));
-      oracle.require(
-          requests.acceptableEntryCountByStreamId.merge(streamId, -1, Integer::sum) >= 0,
-          Invariant.PROMISE,
-          connection.getProcess().getHost(),
-          "accepts a batched append below its promise:",
-          id);
-      observeSend(connection, streamId, batch.expandEntry(index, id.epoch()));
     }
   }
 
@@ -200,7 +162,7 @@ final class MessageChecker implements SimulatedNetwork.Observer {
   @Override
   public void observeHandled(Delivery delivery) {
     if (delivery.message() instanceof QuorumLogRequest
-        || delivery.message() instanceof AppendBatch
+        
         || delivery.message() instanceof BindSlots
         || delivery.message() instanceof AppendFrame
         || delivery.message() instanceof Relay) {
@@ -221,9 +183,7 @@ final class MessageChecker implements SimulatedNetwork.Observer {
     if (!(connection.getAttachment() instanceof Requests requests)) {
       return;
     }
-    if (message instanceof AppendBatchResponse batch) {
-      observeBatchResponse(connection, requests, batch);
-    }
+    
     QuorumLogId id = requests.idByRequestId.get(requestId);
     if (id == null) {
       return;

@@ -1,8 +1,6 @@
 package io.puffinwal.simulation.runtime;
 
 import io.puffinwal.protocol.Wire;
-import io.puffinwal.protocol.message.AppendBatch;
-import io.puffinwal.protocol.message.AppendBatchResponse;
 import io.puffinwal.protocol.message.AppendFrame;
 import io.puffinwal.protocol.message.FrameAck;
 import io.puffinwal.protocol.message.Frames;
@@ -24,11 +22,9 @@ public record Delivery(
     Message message,
     int frameBytes) {
 
-  /** Returns the message's type or, for a batch, the type that its first entry abbreviates. */
+  /** Returns the message's type or, for a frame, the type that its entries abbreviate. */
   public MessageType getProtocolType() {
     return switch (message) {
-      case AppendBatch batch -> batch.hasRecords(0) ? MessageType.APPEND : MessageType.COMMIT;
-      case AppendBatchResponse _ -> MessageType.APPEND_RESPONSE;
       case AppendFrame frame ->
           frame.getRecordOffset(frame.getEntryCount()) > frame.getRecordOffset(0)
               ? MessageType.APPEND
@@ -40,8 +36,7 @@ public record Delivery(
 
   /** Returns true for a request that names a segment. */
   public boolean isSegmentRequest() {
-    return message instanceof AppendBatch
-        || message instanceof AppendFrame
+    return  message instanceof AppendFrame
         || (message instanceof QuorumLogRequest request && !request.id().isMetadataLog());
   }
 

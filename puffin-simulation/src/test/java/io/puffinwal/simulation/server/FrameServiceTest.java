@@ -245,6 +245,16 @@ class FrameServiceTest {
     assertThat(getState(FIRST_ID).position().end()).isEqualTo(1);
   }
 
+  @Test
+  void refusesClientOfProtocolVersion1() {
+    RawClient client = new RawClient(cluster.getNode("a0"), "writer", 1);
+
+    Failure failure = (Failure) client.getLastResponse();
+    assertThat(failure.code()).isEqualTo(Failure.Code.UNSUPPORTED_VERSION);
+    assertThat(failure.description()).contains("clientVersions=1-1 nodeVersion=2");
+    assertThat(client.isClosed()).isTrue();
+  }
+
   private FrameAck assertAck(
       RawClient client, long expectedStart, long expectedEnd, Result... expectedRefusals) {
     FrameAck ack = waitForAck(client);
