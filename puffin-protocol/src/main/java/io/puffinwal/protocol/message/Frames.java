@@ -14,13 +14,14 @@ import java.util.zip.CRC32C;
  * body  = requestId:varint  type:u8  fields
  * </pre>
  *
- * <p>A response repeats its request's id. Id 0 means that no response is expected. The checksum omits the records of an {@link AppendFrame}.
+ * <p>A response repeats its request's id. Id 0 means that no response is expected. The checksum
+ * omits the records of an {@link AppendFrame}.
  */
 public final class Frames {
   public static final int HEADER_BYTES = 8;
 
   /** The only supported version. The framing, {@link Hello} and {@link Failure} never change. */
- public static final int PROTOCOL_VERSION = 2;
+  public static final int PROTOCOL_VERSION = 2;
 
   /** Receives decoded frames. */
   public interface Handler {

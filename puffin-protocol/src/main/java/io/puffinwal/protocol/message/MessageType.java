@@ -85,7 +85,10 @@ public enum MessageType {
 
   static {
     for (MessageType type : values()) {
-      if (TYPE_BY_CODE[type.code] != null) { throw new IllegalStateException("Two message types have one code: code=" + type.code); } TYPE_BY_CODE[type.code] = type;
+      if (TYPE_BY_CODE[type.code] != null) {
+        throw new IllegalStateException("Two message types have one code: code=" + type.code);
+      }
+      TYPE_BY_CODE[type.code] = type;
     }
   }
 

@@ -25,7 +25,7 @@ final class ReplicaIndex {
     private final long nameWord1;
     private final long nameWord2;
     private final long nameWord3;
-    
+
     private @Nullable Replica next;
 
     Entry(QuorumLogId id) {

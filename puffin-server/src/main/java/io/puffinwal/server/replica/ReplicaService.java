@@ -49,7 +49,7 @@ public final class ReplicaService {
     dispatcher.setPrefetcher(table::prefetchReplicas);
     frames.registerHandlers(dispatcher);
     dispatcher.register(MessageType.APPEND, Append.class, this::handleAppend);
-    
+
     dispatcher.register(MessageType.COMMIT, Commit.class, this::handleCommit);
     dispatcher.register(MessageType.RELAY, Relay.class, this::handleRelay);
     dispatcher.register(MessageType.SEAL, Seal.class, this::handleSeal);
@@ -62,12 +62,8 @@ public final class ReplicaService {
     Result admission = table.checkAdmission(append.id(), append.confirmedTombstoneGeneration());
     boolean isLive = append.epoch() == append.id().epoch();
     respondToAppend(
-            session,
-            requestId,
-            append,
-            admission,
-            isLive ? store.isFull() : store.isVolumeExhausted());
-}
+        session, requestId, append, admission, isLive ? store.isFull() : store.isVolumeExhausted());
+  }
 
   /** See {@link FrameService.EntryExecutor}. */
   private @Nullable AppendResponse executeEntry(

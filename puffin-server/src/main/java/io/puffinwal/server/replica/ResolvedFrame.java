@@ -20,6 +20,7 @@ final class ResolvedFrame {
   /** {@link LiveLogs#NO_HANDLE} for an unbound slot, and after the last entry. */
   private final long[] handles;
 
+  private final long[] stableIdHashes;
   private final long[] endIndexes;
   private boolean hasSubscribers;
 
@@ -29,6 +30,7 @@ final class ResolvedFrame {
     this.digests = digests;
     sequence = frame.getHeader().sequence();
     handles = new long[frame.getEntryCount() + 1];
+    stableIdHashes = new long[frame.getEntryCount()];
     endIndexes = new long[frame.getEntryCount()];
     for (int entry = 0; entry < endIndexes.length; entry++) {
       handles[entry] = frame.getSlot(entry);
@@ -40,8 +42,9 @@ final class ResolvedFrame {
     }
     // No slot is negative, so every frame also executes the lookup's branch for an unbound slot.
     handles[endIndexes.length] = stream.findHandle((int) sequence | Integer.MIN_VALUE);
-    for (long handle : handles) {
-      hasSubscribers |= logs.isObserved(handle);
+    for (int entry = 0; entry < endIndexes.length; entry++) {
+      hasSubscribers |= logs.isObserved(handles[entry]);
+      stableIdHashes[entry] = logs.getStableIdHash(handles[entry]);
     }
   }
 
@@ -61,8 +64,7 @@ final class ResolvedFrame {
   int verifyRecords(AppendFrame frame, int startEntry) {
     for (int entry = startEntry; ; entry++) {
       long handle = handles[entry];
-      if (handle == LiveLogs.NO_HANDLE
-          || !frame.areRecordsIntact(entry, logs.getStableIdHash(handle))) {
+      if (handle == LiveLogs.NO_HANDLE || !frame.areRecordsIntact(entry, stableIdHashes[entry])) {
         return entry;
       }
     }
@@ -77,8 +79,7 @@ final class ResolvedFrame {
       NodeMetrics metrics) {
     for (int entry = startEntry; entry < endEntry; entry++) {
       int recordCount = frame.getRecordCount(entry);
-      digests.recordProgress(
-          logs.getStableIdHash(handles[entry]), recordCount, committedCounts[entry]);
+      digests.recordProgress(stableIdHashes[entry], recordCount, committedCounts[entry]);
       metrics.recordAppend(
           recordCount, frame.getRecordOffset(entry + 1) - frame.getRecordOffset(entry));
     }
@@ -93,7 +94,7 @@ final class ResolvedFrame {
     for (int entry = 0; entry < endIndexes.length; entry++) {
       long handle = handles[entry];
       long addedCount = logs.advanceCommit(handle, endIndexes[entry]);
-      digests.recordProgress(logs.getStableIdHash(handle), 0, addedCount);
+      digests.recordProgress(stableIdHashes[entry], 0, addedCount);
       if (logs.isObserved(handle) && addedCount > 0) {
         observedHandles.add(handle);
       }

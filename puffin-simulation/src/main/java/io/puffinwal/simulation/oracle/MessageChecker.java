@@ -59,8 +59,6 @@ final class MessageChecker implements SimulatedNetwork.Observer {
 
     private final Map<Long, Long> appendEpochByRequestId = new HashMap<>();
 
-    
-
     /**
      * The requests with a confirmed tombstone generation, from whose responses a client derives a
      * tail.
@@ -116,7 +114,7 @@ final class MessageChecker implements SimulatedNetwork.Observer {
         getRequests(delivery.connection()).idByRequestId.put(delivery.requestId(), request.id());
       }
       observeRequest(delivery, delivery.requestId(), request);
-    }  else if (message instanceof BindSlots request) {
+    } else if (message instanceof BindSlots request) {
       frames.observeBindings(delivery, request);
     } else if (message instanceof AppendFrame frame) {
       frames.observeFrame(delivery, frame);
@@ -162,7 +160,6 @@ final class MessageChecker implements SimulatedNetwork.Observer {
   @Override
   public void observeHandled(Delivery delivery) {
     if (delivery.message() instanceof QuorumLogRequest
-        
         || delivery.message() instanceof BindSlots
         || delivery.message() instanceof AppendFrame
         || delivery.message() instanceof Relay) {
@@ -183,7 +180,7 @@ final class MessageChecker implements SimulatedNetwork.Observer {
     if (!(connection.getAttachment() instanceof Requests requests)) {
       return;
     }
-    
+
     QuorumLogId id = requests.idByRequestId.get(requestId);
     if (id == null) {
       return;

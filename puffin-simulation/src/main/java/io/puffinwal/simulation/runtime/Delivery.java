@@ -36,7 +36,7 @@ public record Delivery(
 
   /** Returns true for a request that names a segment. */
   public boolean isSegmentRequest() {
-    return  message instanceof AppendFrame
+    return message instanceof AppendFrame
         || (message instanceof QuorumLogRequest request && !request.id().isMetadataLog());
   }
 

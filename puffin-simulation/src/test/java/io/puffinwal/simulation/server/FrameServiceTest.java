@@ -12,6 +12,7 @@ import io.puffinwal.protocol.ReplicaState;
 import io.puffinwal.protocol.Wire;
 import io.puffinwal.protocol.message.AppendFrame;
 import io.puffinwal.protocol.message.BindSlots;
+import io.puffinwal.protocol.message.Failure;
 import io.puffinwal.protocol.message.FrameAck;
 import io.puffinwal.protocol.message.Frames;
 import io.puffinwal.protocol.message.GetStatus;

@@ -13,10 +13,11 @@ import io.puffinwal.storage.index.ExtentList;
 final class LiveRow {
   static final long NOT_LIVE = -1;
 
-  /** The row's reuse count, and in the low half its number. */
-  static final int HANDLE = 0;
+  /** With {@link #IS_OBSERVED} it encloses the other fields, so reading both loads them all. */
+  static final int STABLE_ID_HASH = 0;
 
-  static final int STABLE_ID_HASH = 1;
+  /** The row's reuse count, and in the low half its number. */
+  static final int HANDLE = 1;
 
   /** The position's end while the log is open, and otherwise {@link #NOT_LIVE}. */
   static final int LIVE_END = 2;
