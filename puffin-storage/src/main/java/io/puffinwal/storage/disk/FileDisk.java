@@ -23,6 +23,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.ThreadPoolExecutor;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -110,8 +111,11 @@ public final class FileDisk implements Disk {
   }
 
   private static ExecutorService createThreads(String name, int threadCount) {
-    return Executors.newFixedThreadPool(
+    var threads = (ThreadPoolExecutor) Executors.newFixedThreadPool(
         threadCount, Thread.ofPlatform().daemon().name("puffin-disk-" + name + "-", 0).factory());
+    // Otherwise the event loop would start them, during the first replay.
+    threads.prestartAllCoreThreads();
+    return threads;
   }
 
   @Override

@@ -13,7 +13,7 @@ import java.util.List;
  * a budget, and records in each snapshot where it stopped. Used by one thread at a time.
  */
 final class IndexWalk {
-  /** Stands for the request that loads a node. */
+  /** In a measurement, a node costs as much as the chunks that it may list. */
   private static final int NODE_COST_BYTES = 4096;
 
   private static final int CHUNK_COST_BYTES = 128;
@@ -104,6 +104,12 @@ final class IndexWalk {
     }
   }
 
+  private long estimateMoveCost(Extent node) {
+    long recordBytes = ranges.estimateRecordBytes(node);
+    double share = (double) recordBytes / node.getRecordBytes();
+    return recordBytes + (long) (share * node.estimateChunkCount() * CHUNK_COST_BYTES);
+  }
+
   private void addEntry(Entry entry) {
     IndexSnapshot snapshot = entry.snapshot;
     Extent extent = entry.extent;
@@ -115,12 +121,12 @@ final class IndexWalk {
       return;
     }
     frontier.add(entry);
-    boolean loadsChunks = purpose != Purpose.MEASURE;
+    
     if (extent.isNode()) {
       frontierNodes.add(extent);
-      costBytes += NODE_COST_BYTES + (loadsChunks ? ranges.estimateRecordBytes(extent) : 0);
+      costBytes += purpose == Purpose.MEASURE ? NODE_COST_BYTES : CHUNK_COST_BYTES + estimateMoveCost(extent);
     } else {
-      costBytes += CHUNK_COST_BYTES + (loadsChunks ? extent.length() : 0);
+      costBytes += CHUNK_COST_BYTES + (purpose == Purpose.MEASURE ? 0 : extent.length());
     }
   }
 }

@@ -28,7 +28,7 @@ final class RunSorter {
   /** A scan visits every log, so scans are at least this many journal bytes per log apart. */
   private static final long MIN_SCAN_SPACING_BYTES_PER_LOG = 256;
 
-  private static final long MAX_SORT_BUFFER_BYTES = 4L << 30;
+  
   private static final long BACKLOG_PAUSE_NANOS = 5_000_000_000L;
 
   /** Bounds a backlog pass that needs a disk request per chunk to about a second. */
@@ -85,9 +85,14 @@ final class RunSorter {
     return cacheBytes - borrowedBytes;
   }
 
-  /** The last quarter of the window is for the appends that arrive until a pass reaches a log. */
+  /**
+   * The last quarter of the window is for the appends that arrive until a pass reaches a log. Sorted
+   * records exist twice until their journal files are released, so runs are shorter when space is short.
+   */
   private long getExpiryOffset() {
-    return journal.getEndOffset() - getWindowBytes() * 3 / 4;
+    long spareBytes = policy.getNearlyFullBytes() - context.table().getLiveBytes();
+    long maxRunBytes = Math.max(spareBytes / 4, policy.getCapacityBytes() / 64);
+    return journal.getEndOffset() - Math.min(getWindowBytes() * 3 / 4, maxRunBytes);
   }
 
   /** Sorts the expiring logs, and one buffer of the backlog. No other relocation may be running. */
@@ -143,11 +148,7 @@ final class RunSorter {
     long backlogBytes = maxOffset - startOffset;
     boolean isDense = SequentialRelocation.isDense(backlogBytes, candidates.backlogChunkCount);
     long defaultBytes = SequentialRelocation.getDefaultBufferBytes(context.settings());
-    long neededBytes =
-        isDense
-            ? Math.clamp(
-                backlogBytes - defaultBytes, 0, Math.min(cacheBytes / 2, MAX_SORT_BUFFER_BYTES))
-            : 0;
+    long neededBytes = isDense ? SequentialRelocation.computeBorrowedBytes(context.settings(), backlogBytes) : 0;
     boolean isBufferReady = neededBytes <= borrowedBytes;
     borrowedBytes = neededBytes;
     if (!isBufferReady) {

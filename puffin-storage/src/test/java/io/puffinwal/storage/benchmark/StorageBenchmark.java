@@ -193,7 +193,7 @@ public final class StorageBenchmark {
   /** Fills the store, trims its largest log, and appends half as much as that freed. */
   private void measureResume() throws InterruptedException {
     for (long liveBytes = 0;
-        liveBytes < callOnLoop(store::getStatistics).liveBytes();
+        liveBytes < callOnLoop(store::getStatistics).liveBytes() || !callOnLoop(store::isFull);
         Thread.sleep(3000)) {
       liveBytes = callOnLoop(store::getStatistics).liveBytes();
       runOnLoop(() -> load.startAppends(Long.MAX_VALUE, RATE));
