@@ -1,5 +1,7 @@
 # Compaction: write once, or rewrite early
 
+[sorted-runs.md](sorted-runs.md) and [space-reclamation.md](space-reclamation.md) replace both decisions of this entry.
+
 Conditions of the measurements: see storage-layout.md.
 
 ## Problem

@@ -111,8 +111,11 @@ public final class FileDisk implements Disk {
   }
 
   private static ExecutorService createThreads(String name, int threadCount) {
-    var threads = (ThreadPoolExecutor) Executors.newFixedThreadPool(
-        threadCount, Thread.ofPlatform().daemon().name("puffin-disk-" + name + "-", 0).factory());
+    var threads =
+        (ThreadPoolExecutor)
+            Executors.newFixedThreadPool(
+                threadCount,
+                Thread.ofPlatform().daemon().name("puffin-disk-" + name + "-", 0).factory());
     // Otherwise the event loop would start them, during the first replay.
     threads.prestartAllCoreThreads();
     return threads;

@@ -1,8 +1,7 @@
 package io.puffinwal.storage.engine;
 
-import io.puffinwal.storage.stream.DataStream;
-
 import io.puffinwal.storage.index.StreamRanges;
+import io.puffinwal.storage.stream.DataStream;
 import io.puffinwal.storage.stream.StreamId;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -204,7 +203,7 @@ final class Compactor {
 
     Consumer<Relocation.Outcome> finishPass =
         outcome -> {
- context.streams().journal().setCacheBytes(context.settings().cacheBytes());
+          context.streams().journal().setCacheBytes(context.settings().cacheBytes());
           emptiedFiles =
               outcome.isOutOfSpace()
                   ? Victims.NONE
@@ -223,13 +222,19 @@ final class Compactor {
     if (victims.stream() == StreamId.JOURNAL
         && SequentialRelocation.isDense(
             endOffset - startOffset, checkpoint.journal().estimateChunkCount(victims))) {
-      // A larger buffer gives longer runs. Nothing else sorts from the cache of a nearly full store.
+      // A larger buffer gives longer runs. Nothing else sorts from the cache of a nearly full
+      // store.
       DataStream journal = context.streams().journal();
       long diskBytes = Math.min(endOffset, journal.getCachedOffset()) - startOffset;
-      long borrowedBytes = usedBytes < policy.getNearlyFullBytes() ? 0 : SequentialRelocation.computeBorrowedBytes(context.settings(), diskBytes);
-      long bufferBytes = borrowedBytes + SequentialRelocation.getDefaultBufferBytes(context.settings());
+      long borrowedBytes =
+          usedBytes < policy.getNearlyFullBytes()
+              ? 0
+              : SequentialRelocation.computeBorrowedBytes(context.settings(), diskBytes);
+      long bufferBytes =
+          borrowedBytes + SequentialRelocation.getDefaultBufferBytes(context.settings());
       journal.setCacheBytes(context.settings().cacheBytes() - borrowedBytes);
-      new SequentialRelocation(context, logs, bufferBytes, maxUsedBytes, finishPass).relocateRange(startOffset, endOffset);
+      new SequentialRelocation(context, logs, bufferBytes, maxUsedBytes, finishPass)
+          .relocateRange(startOffset, endOffset);
     } else {
       StreamRanges ranges = StreamRanges.ofFiles(victims.stream(), fileNumbers, fileBytes);
       new Relocation(context, context.reader(), logs, ranges, maxUsedBytes)

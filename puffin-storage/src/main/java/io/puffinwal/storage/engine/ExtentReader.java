@@ -75,7 +75,9 @@ record ExtentReader(
     return new LoadedExtents(content, RetryingReader.readRanges(disk, reads));
   }
 
-  /** A log's records are megabytes apart. This loop has no dependent loads, so its misses overlap. */
+  /**
+   * A log's records are megabytes apart. This loop has no dependent loads, so its misses overlap.
+   */
   private void prefetchExtents(List<Extent> extents, int from, int to) {
     int sum = 0;
     for (int index = from; index < to; index++) {

@@ -121,10 +121,13 @@ final class IndexWalk {
       return;
     }
     frontier.add(entry);
-    
+
     if (extent.isNode()) {
       frontierNodes.add(extent);
-      costBytes += purpose == Purpose.MEASURE ? NODE_COST_BYTES : CHUNK_COST_BYTES + estimateMoveCost(extent);
+      costBytes +=
+          purpose == Purpose.MEASURE
+              ? NODE_COST_BYTES
+              : CHUNK_COST_BYTES + estimateMoveCost(extent);
     } else {
       costBytes += CHUNK_COST_BYTES + (purpose == Purpose.MEASURE ? 0 : extent.length());
     }

@@ -28,7 +28,6 @@ final class RunSorter {
   /** A scan visits every log, so scans are at least this many journal bytes per log apart. */
   private static final long MIN_SCAN_SPACING_BYTES_PER_LOG = 256;
 
-  
   private static final long BACKLOG_PAUSE_NANOS = 5_000_000_000L;
 
   /** Bounds a backlog pass that needs a disk request per chunk to about a second. */
@@ -86,8 +85,9 @@ final class RunSorter {
   }
 
   /**
-   * The last quarter of the window is for the appends that arrive until a pass reaches a log. Sorted
-   * records exist twice until their journal files are released, so runs are shorter when space is short.
+   * The last quarter of the window is for the appends that arrive until a pass reaches a log.
+   * Sorted records exist twice until their journal files are released, so runs are shorter when
+   * space is short.
    */
   private long getExpiryOffset() {
     long spareBytes = policy.getNearlyFullBytes() - context.table().getLiveBytes();
@@ -148,7 +148,8 @@ final class RunSorter {
     long backlogBytes = maxOffset - startOffset;
     boolean isDense = SequentialRelocation.isDense(backlogBytes, candidates.backlogChunkCount);
     long defaultBytes = SequentialRelocation.getDefaultBufferBytes(context.settings());
-    long neededBytes = isDense ? SequentialRelocation.computeBorrowedBytes(context.settings(), backlogBytes) : 0;
+    long neededBytes =
+        isDense ? SequentialRelocation.computeBorrowedBytes(context.settings(), backlogBytes) : 0;
     boolean isBufferReady = neededBytes <= borrowedBytes;
     borrowedBytes = neededBytes;
     if (!isBufferReady) {

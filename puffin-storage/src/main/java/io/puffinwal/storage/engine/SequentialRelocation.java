@@ -17,7 +17,7 @@ import java.util.function.LongSupplier;
  */
 final class SequentialRelocation {
   private static final int LOAD_BYTES = 4 << 20;
- private static final long MAX_BORROWED_BYTES = 4L << 30;
+  private static final long MAX_BORROWED_BYTES = 4L << 30;
 
   /** Up to this distance between chunks, reading all bytes is faster than a request per chunk. */
   private static final long MAX_SPACING_BYTES = 24 << 10;
@@ -54,7 +54,10 @@ final class SequentialRelocation {
 
   /** Returns how much of the cache a buffer for {@code rangeBytes} should take in addition. */
   static long computeBorrowedBytes(StoreSettings settings, long rangeBytes) {
-    return Math.clamp(rangeBytes - getDefaultBufferBytes(settings), 0, Math.min(settings.cacheBytes() / 2, MAX_BORROWED_BYTES));
+    return Math.clamp(
+        rangeBytes - getDefaultBufferBytes(settings),
+        0,
+        Math.min(settings.cacheBytes() / 2, MAX_BORROWED_BYTES));
   }
 
   void relocateRange(long startOffset, long endOffset) {
