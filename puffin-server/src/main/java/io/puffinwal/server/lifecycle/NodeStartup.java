@@ -1,6 +1,7 @@
 package io.puffinwal.server.lifecycle;
 
 import io.puffinwal.protocol.cluster.ClusterState;
+import io.puffinwal.protocol.cluster.ClusterStateCodec;
 import io.puffinwal.protocol.cluster.Member;
 import io.puffinwal.protocol.cluster.Membership;
 import io.puffinwal.protocol.cluster.NodeInfo;
@@ -8,6 +9,7 @@ import io.puffinwal.protocol.message.MessageType;
 import io.puffinwal.protocol.message.NodeMetadata;
 import io.puffinwal.runtime.Backoff;
 import io.puffinwal.runtime.EventLoop;
+import io.puffinwal.runtime.Network;
 import io.puffinwal.runtime.rpc.NodePool;
 import io.puffinwal.server.metadata.BatchingClusterStateStore;
 import io.puffinwal.server.metadata.ClusterOperationException;
@@ -52,6 +54,7 @@ public final class NodeStartup {
   private static final int MAX_SHUTDOWN_ATTEMPTS = 8;
 
   private final EventLoop loop;
+  private final Network network;
   private final LogStore store;
   private final Consumer<Runnable> whenDurable;
   private final MetadataStore metadataStore;
@@ -71,6 +74,7 @@ public final class NodeStartup {
 
   private NodeStartup(
       EventLoop loop,
+      Network network,
       LogStore store,
       Consumer<Runnable> whenDurable,
       MetadataStore metadataStore,
@@ -79,6 +83,7 @@ public final class NodeStartup {
       Consumer<Throwable> onFatalError,
       Consumer<ClusterStateStore> onStarted) {
     this.loop = loop;
+    this.network = network;
     this.store = store;
     this.whenDurable = whenDurable;
     this.metadataStore = metadataStore;
@@ -102,6 +107,7 @@ public final class NodeStartup {
    */
   public static NodeStartup start(
       EventLoop loop,
+      Network network,
       LogStore store,
       Consumer<Runnable> whenDurable,
       MetadataStore metadataStore,
@@ -112,6 +118,7 @@ public final class NodeStartup {
     var startup =
         new NodeStartup(
             loop,
+            network,
             store,
             whenDurable,
             metadataStore,
@@ -186,7 +193,7 @@ public final class NodeStartup {
     readKey(
         RecordedMark.getKey(nodeId),
         markValue ->
-            readKey(StoredClusterState.KEY, stateValue -> raiseIncarnation(markValue, stateValue)));
+            readKey(StoredClusterState.KEY, stateValue -> verifyMetadata(markValue, stateValue)));
   }
 
   private void readKey(String key, Consumer<MetadataStore.VersionedValue> callback) {
@@ -208,7 +215,7 @@ public final class NodeStartup {
         });
   }
 
-  private void raiseIncarnation(
+  private void verifyMetadata(
       MetadataStore.VersionedValue markValue, MetadataStore.VersionedValue stateValue) {
     if (stateValue.version() == MetadataStore.ABSENT_VERSION) {
       waitForRebuild(MetadataRefusal.ABSENT);
@@ -218,6 +225,27 @@ public final class NodeStartup {
     if (!acceptState(stored)) {
       return;
     }
+    if (!ClusterStateCodec.hasOlderFormat(stateValue.value())) {
+      raiseIncarnation(markValue, stored);
+      return;
+    }
+    MigrationCheck.findOlderNodes(
+        loop,
+        network,
+        stored.state(),
+        olderNodeIds -> {
+          if (!olderNodeIds.isEmpty()) {
+            fail(
+                new ClusterOperationException(
+                    "Node %s cannot migrate the cluster state while nodes of version 0.1 are running: nodeIds=%s. No data was modified. Stop all nodes, then start them with this version."
+                        .formatted(nodeId, olderNodeIds)));
+          } else if (!isStopped) {
+            raiseIncarnation(markValue, stored);
+          }
+        });
+  }
+
+  private void raiseIncarnation(MetadataStore.VersionedValue markValue, StoredClusterState stored) {
     DiskMark recordedMark = RecordedMark.decode(markValue).mark();
     // The last condition needs no mark, which a rebuilt metadata store lacks.
     boolean isLost =

@@ -84,6 +84,7 @@ public final class StorageNode {
     startup =
         NodeStartup.start(
             environment.loop(),
+            environment.network(),
             environment.store(),
             durability::runWhenDurable,
             environment.metadataStore(),

@@ -3,16 +3,25 @@ package io.puffinwal.simulation.server;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
+import io.puffinwal.protocol.Wire;
 import io.puffinwal.protocol.cluster.ClusterState;
+import io.puffinwal.protocol.cluster.ClusterStateCodec;
 import io.puffinwal.protocol.cluster.Member;
+import io.puffinwal.protocol.message.Failure;
+import io.puffinwal.protocol.message.Message;
 import io.puffinwal.protocol.message.NodeMetadata;
+import io.puffinwal.runtime.Connection;
+import io.puffinwal.runtime.ConnectionListener;
 import io.puffinwal.server.lifecycle.NodeStartup;
 import io.puffinwal.server.lifecycle.RecordedMark;
 import io.puffinwal.server.metadata.ClusterStateStore;
+import io.puffinwal.server.metadata.MetadataStore;
 import io.puffinwal.server.metadata.NodeSupersededException;
 import io.puffinwal.server.metadata.StoredClusterState;
 import io.puffinwal.server.replica.DurabilityQueue;
 import io.puffinwal.server.replica.NodeMetrics;
+import io.puffinwal.simulation.runtime.NetworkProfile;
+import io.puffinwal.simulation.runtime.SimulatedNetwork;
 import io.puffinwal.simulation.runtime.SimulatedProcess;
 import io.puffinwal.storage.DiskMark;
 import io.puffinwal.storage.LogStore;
@@ -34,6 +43,9 @@ class NodeStartupTest extends MetadataFixture {
   private static final StoreSettings STORE_SETTINGS = StoreSettings.createDefault(8 << 20);
   private static final Duration TIMEOUT = Duration.ofSeconds(2);
 
+  private final SimulatedNetwork network =
+      new SimulatedNetwork(
+          scheduler, new NetworkProfile(1_000_000, 900_000, 0, 0, 0, 0, 0, 0, 50_000_000));
   private final NodeProcess first = new NodeProcess(formatDisk(CLUSTER_ID, "a0"));
 
   /** One start of node a0. */
@@ -71,6 +83,7 @@ class NodeStartupTest extends MetadataFixture {
       startup =
           NodeStartup.start(
               loop,
+              network.createEndpoint(loop),
               store,
               loop::execute,
               metadata.createClient(loop),
@@ -269,6 +282,47 @@ class NodeStartupTest extends MetadataFixture {
     assertThat(newerDisk.store.getDurableMark()).isEqualTo(expectedMark);
     assertThat(newerDisk.startup.describeWait()).contains("metadata store is older");
     assertThat(getState()).isEqualTo(expectedState);
+  }
+
+  @Test
+  void migratesClusterStateOnlyAfterOlderNodesHaveStopped() {
+    first.loop.kill();
+    byte[] format1Value = encodeInFormat1(getState());
+    metadata.restoreValues(
+        Map.of(StoredClusterState.KEY, new MetadataStore.VersionedValue(format1Value, 0)));
+    network.listen("b0:1", createProcess(), NodeStartupTest::createOlderNodeSession);
+
+    NodeProcess refused = startProcess(createUsedDisk(1));
+
+    assertThat(refused.fatalError).hasMessageContaining("nodeIds=[b0]");
+    assertThat(refused.store.getNodeMetadata()).isEmpty();
+    assertThat(metadata.getValue(StoredClusterState.KEY).value()).isEqualTo(format1Value);
+
+    network.stopListening("b0:1");
+
+    assertThat(startProcess(createUsedDisk(1)).stateStore).isNotNull();
+    assertThat(ClusterStateCodec.hasOlderFormat(metadata.getValue(StoredClusterState.KEY).value()))
+        .isFalse();
+  }
+
+  /** Keeps one partition, whose two zone masks are then the last bytes. Format 1 lacks them. */
+  private static byte[] encodeInFormat1(ClusterState state) {
+    ClusterState reduced = state.withPartitions(state.partitions().subList(0, 1));
+    byte[] value = Wire.encode(out -> ClusterStateCodec.encode(reduced, out));
+    value[0] = 1;
+    return Arrays.copyOf(value, value.length - 2);
+  }
+
+  private static ConnectionListener createOlderNodeSession(Connection connection) {
+    return new ConnectionListener() {
+      @Override
+      public void handleMessage(long requestId, Message message) {
+        connection.send(0, new Failure(Failure.Code.INVALID_REQUEST, "Unknown message type"));
+      }
+
+      @Override
+      public void handleClose(String cause) {}
+    };
   }
 
   private NodeProcess startProcess(MemoryDisk disk) {
