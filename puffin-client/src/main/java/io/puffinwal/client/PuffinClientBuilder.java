@@ -106,8 +106,8 @@ public final class PuffinClientBuilder {
   }
 
   /**
-   * Sets the heap memory that the pending appends of all logs may use. A further append throws
-   * {@link QueueFullException}. Default: 256 MiB, or a quarter of the maximum heap if that is less;
+   * Sets the memory that the pending appends of all logs may use. A further append throws {@link
+   * QueueFullException}. Default: 256 MiB, or a quarter of the maximum heap if that is less;
    * minimum: 4 MiB. Each I/O thread in use gets an equal share, but at least the minimum. The last
    * quarter goes to the logs with the fewest pending bytes.
    */

@@ -3,6 +3,7 @@ package io.puffinwal.client;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
+import io.puffinwal.protocol.message.AppendResponse;
 import io.puffinwal.protocol.message.Result;
 import io.puffinwal.protocol.message.TrafficClass;
 import java.lang.management.ManagementFactory;
@@ -111,6 +112,30 @@ final class AppendPathTest {
 
     assertThat(pending.join()).isZero();
     assertThat(resentPayload.join()).containsExactly(1, 2, 3);
+  }
+
+  @Test
+  void doesNotCountAFormerMembersAcknowledgementForItsSuccessor() {
+    LogWriter first = client.openWriter("first", 7).join();
+    LogWriter second = client.openWriter("second").join();
+    CompletableFuture<Void> firstReceived = new CompletableFuture<>();
+    cluster.setResponseFilter(
+        response -> {
+          String node = Thread.currentThread().getName();
+          if (node.equals("stub-a")
+              && response instanceof AppendResponse ack
+              && ack.promisedEpoch() == 7) {
+            firstReceived.complete(null);
+            return new AppendResponse(Result.OK, 0, 0, 7, ack.acknowledged(), false);
+          }
+          return node.equals("stub-c") ? null : response;
+        });
+
+    CompletableFuture<Long> withOneVote = first.appendRecord(new byte[1]);
+    firstReceived.join();
+
+    assertThat(second.appendRecord(new byte[1]).join()).isZero();
+    assertThat(withOneVote).isNotDone();
   }
 
   @Test

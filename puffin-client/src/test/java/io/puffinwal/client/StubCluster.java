@@ -151,6 +151,7 @@ final class StubCluster implements AutoCloseable {
       List<FrameAck.Refusal> refusals = new ArrayList<>();
       long sequence = frame.getHeader().sequence();
       long endSequence = sequence + 1;
+      long memberId = 0;
       long generation = 0;
       boolean isDropped = false;
       for (int index = 0; index < frame.getEntryCount(); index++) {
@@ -158,6 +159,7 @@ final class StubCluster implements AutoCloseable {
             frame.expandEntry(index, idBySlot.get(new Slot(streamId, frame.getSlot(index))));
         requestListener.accept(append);
         if (createResponse(append) instanceof AppendResponse response) {
+          memberId = response.memberId();
           generation = response.generation();
           endSequence += Math.max(0, response.acknowledged().end() - frame.getEndIndex(index));
           if (response.result() != Result.OK) {
@@ -169,7 +171,9 @@ final class StubCluster implements AutoCloseable {
       }
       if (!isDropped) {
         connection.send(
-            0, new FrameAck(streamId, 1, generation, sequence, endSequence, 0, 0, false, refusals));
+            0,
+            new FrameAck(
+                streamId, memberId, generation, sequence, endSequence, 0, 0, false, refusals));
       }
     }
 

@@ -157,7 +157,8 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     long endOffset = writtenBytes + getQueuedBytes() + frames.readableBytes();
     writeWaiters.add(new WriteWaiter(endOffset, onWritten));
     // A stalled receiver must not retain much more memory than its queued bytes.
-    boolean canWrite = isEstablished && inFlightBytes == 0;
+    boolean canWrite =
+        isEstablished && inFlightBytes == 0 && sendQueue.getSizeBytes() < frames.capacity();
     if (canWrite || 2 * frames.readableBytes() >= frames.capacity()) {
       sendQueue.addChunk(frames.retainedSlice());
       handleQueued(frames.readableBytes());

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.puffinwal.protocol.message.Failure;
 import io.puffinwal.protocol.message.Frames;
@@ -119,6 +120,44 @@ class NettyRuntimeTest {
     for (int index = 0; index < 64; index++) {
       assertThat(listener.awaitMessage().equals(message)).isTrue();
     }
+  }
+
+  @Test
+  void copiesSparseSharedBuffersInsteadOfRetainingThemForAPausedReceiver() throws Exception {
+    CompletableFuture<Connection> accepted = new CompletableFuture<>();
+    String address =
+        listen(
+            connection -> {
+              connection.setReadEnabled(false);
+              accepted.complete(connection);
+              return new EchoListener(connection);
+            });
+    Connection connection = connect(address, TrafficClass.APPEND);
+    Message large = Failure.ofUnavailable("x".repeat(900_000));
+    Message small = Failure.ofUnavailable("y");
+    ByteBuf full = client.allocateBuffer(1 << 20);
+    ByteBuf sparse = client.allocateBuffer(1 << 20);
+    Frames.writeFrame(full, 2, large);
+    Frames.writeFrame(sparse, 2, small);
+    Connection serverEnd = accepted.get(TIMEOUT_SECONDS, SECONDS);
+    int largeCount = 0;
+    for (; callOnClient(connection::getQueuedBytes) < 16 << 20; largeCount++) {
+      client.execute(() -> connection.sendSharedFrames(full, () -> {}));
+    }
+
+    CompletableFuture<Void> written = new CompletableFuture<>();
+    client.execute(() -> connection.sendSharedFrames(sparse, () -> written.complete(null)));
+
+    assertThat(callOnClient(sparse::refCnt)).isOne();
+    assertThat(callOnClient(full::refCnt)).isGreaterThan(1);
+    assertThat(written).isNotDone();
+    server.execute(() -> serverEnd.setReadEnabled(true));
+    for (int index = 0; index < largeCount; index++) {
+      assertThat(listener.awaitMessage().equals(large)).isTrue();
+    }
+    assertThat(listener.awaitMessage()).isEqualTo(small);
+    assertThat(written).isDone();
+    assertThat(callOnClient(() -> full.release() && sparse.release())).isTrue();
   }
 
   @Test

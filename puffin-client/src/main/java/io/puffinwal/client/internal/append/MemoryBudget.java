@@ -32,9 +32,6 @@ public final class MemoryBudget {
   private final LongAdder refusalCount = new LongAdder();
   private final ArrayDeque<BooleanSupplier> waitingQueues = new ArrayDeque<>();
 
-  /** A lower bound of the released total, refreshed only when it seems insufficient. */
-  private volatile long cachedReleasedBytes;
-
   MemoryBudget(long limitBytes) {
     this.limitBytes = limitBytes;
   }
@@ -53,12 +50,8 @@ public final class MemoryBudget {
     long requiredBytes = byteCount + getHeadroomBytes(logPendingBytes);
     while (true) {
       long reserved = totals.get(RESERVED);
-      if (reserved + requiredBytes - cachedReleasedBytes > limitBytes) {
-        long released = totals.get(RELEASED);
-        cachedReleasedBytes = released;
-        if (reserved + requiredBytes - released > limitBytes) {
-          return false;
-        }
+      if (reserved + requiredBytes - totals.get(RELEASED) > limitBytes) {
+        return false;
       }
       if (totals.compareAndSet(RESERVED, reserved, reserved + byteCount)) {
         return true;
