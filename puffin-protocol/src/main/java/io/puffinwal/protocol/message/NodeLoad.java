@@ -9,28 +9,15 @@ import io.puffinwal.protocol.Wire;
  * @param otherKibPerSecond the sum of the loads that all other connections have declared
  * @param livePercent the retained records' share of the node's capacity
  * @param isFull whether the node refuses new records
- * @param delayMicros how long requests have waited for the node's event loop in the last seconds,
- *     at about the 92nd percentile
- * @param peakDelayMicros the greatest {@code delayMicros} of the last minutes, decayed by its age
  * @param maxKibPerSecond the estimated sum of declared loads that leaves the node's event loop
  *     enough idle time
  */
 public record NodeLoad(
-    long otherKibPerSecond,
-    int livePercent,
-    boolean isFull,
-    long delayMicros,
-    long peakDelayMicros,
-    long maxKibPerSecond)
+    long otherKibPerSecond, int livePercent, boolean isFull, long maxKibPerSecond)
     implements Message {
   static NodeLoad decode(ByteBuf in) {
     return new NodeLoad(
-        Wire.readVarLong(in),
-        Wire.readVarInt(in),
-        in.readBoolean(),
-        Wire.readVarLong(in),
-        Wire.readVarLong(in),
-        Wire.readVarLong(in));
+        Wire.readVarLong(in), Wire.readVarInt(in), in.readBoolean(), Wire.readVarLong(in));
   }
 
   @Override
@@ -43,8 +30,6 @@ public record NodeLoad(
     Wire.writeVarLong(out, otherKibPerSecond);
     Wire.writeVarLong(out, livePercent);
     out.writeBoolean(isFull);
-    Wire.writeVarLong(out, delayMicros);
-    Wire.writeVarLong(out, peakDelayMicros);
     Wire.writeVarLong(out, maxKibPerSecond);
   }
 }

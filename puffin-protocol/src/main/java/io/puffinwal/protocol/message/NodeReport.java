@@ -12,7 +12,7 @@ import java.util.List;
  * @param isActiveController true if the node is the controller and reaches both a majority of zones
  *     and the metadata store
  * @param syncLatencyMicros the median of recent fsync latencies, or 0 if the disk is idle
- * @param sustainedSyncLatencyMicros a latency that has lasted longer than a short stall, or 0
+ * @param latencyMicros the queue delay plus the fsync latency that have outlasted a short stall
  * @param unsynchronizedCount partitions whose state it has not yet delivered to every other voter
  * @param missingRecordCount retained records that its voters have yet to copy
  * @param metadataRefusal why the node refuses the metadata store's content, or empty
@@ -28,7 +28,7 @@ public record NodeReport(
     boolean isFull,
     long writtenBytesPerSecond,
     long syncLatencyMicros,
-    long sustainedSyncLatencyMicros,
+    long latencyMicros,
     long damagedRecordCount,
     int unsynchronizedCount,
     long missingRecordCount,
@@ -70,7 +70,7 @@ public record NodeReport(
     out.writeBoolean(isFull);
     Wire.writeVarLong(out, writtenBytesPerSecond);
     Wire.writeVarLong(out, syncLatencyMicros);
-    Wire.writeVarLong(out, sustainedSyncLatencyMicros);
+    Wire.writeVarLong(out, latencyMicros);
     Wire.writeVarLong(out, damagedRecordCount);
     Wire.writeVarLong(out, unsynchronizedCount);
     Wire.writeVarLong(out, missingRecordCount);

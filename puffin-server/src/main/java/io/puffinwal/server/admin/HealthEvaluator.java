@@ -6,7 +6,7 @@ import io.puffinwal.protocol.cluster.Membership;
 import io.puffinwal.protocol.cluster.NodeInfo;
 import io.puffinwal.protocol.message.NodeCheck;
 import io.puffinwal.protocol.message.NodeReport;
-import io.puffinwal.server.report.SlowNodeDetector;
+import io.puffinwal.server.report.LatencyComparison;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -42,9 +42,9 @@ public final class HealthEvaluator {
     checkQuorums();
     checkVacancies();
     checkMetadata();
-    SlowNodeDetector slowNodes =
-        new SlowNodeDetector(poll.reports(), SlowNodeDetector.DEFAULT_SLOW_SYNC_THRESHOLD);
-    nodes.forEach(status -> checkNode(status, slowNodes));
+    LatencyComparison comparison =
+        new LatencyComparison(poll.reports().values(), LatencyComparison.DEFAULT_THRESHOLD);
+    nodes.forEach(status -> checkNode(status, comparison));
     checkReplication(nodes);
     causes.addAll(FailureDomainCheck.checkControlPlane(poll));
     warnings.addAll(FailureDomainCheck.findSharedMachines(poll));
@@ -134,7 +134,7 @@ public final class HealthEvaluator {
     }
   }
 
-  private void checkNode(NodeStatus status, SlowNodeDetector slowNodes) {
+  private void checkNode(NodeStatus status, LatencyComparison comparison) {
     int partitionCount = status.voterCount() + status.joiningCount();
     List<HealthCause> findings = partitionCount > 0 ? causes : warnings;
     String subject =
@@ -161,9 +161,9 @@ public final class HealthEvaluator {
               "%s is full: usedBytes=%d capacityBytes=%d. Truncate logs or add nodes."
                   .formatted(subject, report.usedBytes(), report.capacityBytes())));
     }
-    slowNodes
-        .describeSlowDisk(status.node().id())
-        .or(() -> slowNodes.describeLag(status.node().id(), 0))
+    comparison
+        .describeLatency(report)
+        .or(() -> comparison.describeLag(status.node().id(), 0))
         .ifPresent(
             evidence ->
                 findings.add(

@@ -1,6 +1,6 @@
 package io.puffinwal.server.controller;
 
-import io.puffinwal.server.report.SlowNodeDetector;
+import io.puffinwal.server.report.LatencyComparison;
 import java.time.Duration;
 
 /**
@@ -11,7 +11,8 @@ import java.time.Duration;
  * @param stallTimeout how long a node may be silent, slow or full before its voters are replaced
  * @param restartTimeout the same for a node that shut down cleanly, or is down together with much
  *     of its zone
- * @param slowSyncThreshold the fsync latency below which a disk never counts as slow
+ * @param slowSyncThreshold the sum of queue delay and fsync latency below which a node never counts
+ *     as slow
  * @param recoveryDelay how long a failed node must be healthy before partitions move back; it
  *     doubles with each repeated failure
  */
@@ -27,7 +28,7 @@ public record ControllerSettings(
           Duration.ofSeconds(30),
           Duration.ofMillis(700),
           Duration.ofSeconds(10),
-          SlowNodeDetector.DEFAULT_SLOW_SYNC_THRESHOLD,
+          LatencyComparison.DEFAULT_THRESHOLD,
           Duration.ofSeconds(10));
 
   /** The controller counts these instead of elapsed time, so its own pause expires nothing. */
@@ -50,7 +51,7 @@ public record ControllerSettings(
     return Math.max(1, duration.toNanos() / TICK.toNanos());
   }
 
-  /** Returns how long a node must lag, or its disk be mildly slow, before it is replaced. */
+  /** Returns how long slowness must last, unless it is that of a severely slow disk. */
   long getMildSlownessTicks() {
     return MILD_SLOWNESS_STALL_COUNT * getStallTicks();
   }

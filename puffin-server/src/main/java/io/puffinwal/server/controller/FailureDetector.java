@@ -6,11 +6,9 @@ import io.puffinwal.protocol.cluster.Membership;
 import io.puffinwal.protocol.cluster.NodeInfo;
 import io.puffinwal.protocol.message.NodeReport;
 import io.puffinwal.server.placement.NodeAssessment;
-import io.puffinwal.server.report.SlowNodeDetector;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
@@ -24,11 +22,6 @@ final class FailureDetector {
   /** At most one in this many nodes of a zone, but at least one, is replaced without delay. */
   private static final int EVICTION_LIMIT_DIVISOR = 3;
 
-  /** Slowness of less than this multiple of the limit must last for several stall timeouts. */
-  private static final int SEVERE_SLOWNESS_FACTOR = 2;
-
-  private static final int MAX_SEVERITY_DOUBLING_COUNT = 4;
-
   private static final double MAX_RECEIVER_SPACE_FRACTION = 0.75;
 
   /** What is remembered about a node between ticks. */
@@ -38,11 +31,6 @@ final class FailureDetector {
     boolean isSuspect;
     long healthyTicks;
     long fullTicks;
-    long slowTicks;
-    double severity;
-
-    /** True if the node is slow for a reason that a substitute would not inherit. */
-    boolean isSlownessLocal;
 
     /** Ticks since the node went down or, if later, since a node of its zone returned. */
     long downTicks;
@@ -59,7 +47,7 @@ final class FailureDetector {
   private final ControllerSettings settings;
   private final PeerMonitor monitor;
   private final RecoveryBackoff backoff;
-  private final LagDetector lagDetector;
+  private final OutlierDetector outliers;
   private final Map<String, Observation> observationByNodeId = new HashMap<>();
   private Map<String, NodeAssessment> assessments = new TreeMap<>();
   private List<Membership> lastPartitions = List.of();
@@ -69,7 +57,7 @@ final class FailureDetector {
     this.settings = settings;
     this.monitor = monitor;
     this.backoff = backoff;
-    lagDetector = new LagDetector(settings, monitor);
+    outliers = new OutlierDetector(settings, monitor, backoff);
   }
 
   /** Returns the assessments of the last tick. */
@@ -91,8 +79,7 @@ final class FailureDetector {
         reports.put(nodeId, report);
       }
     }
-    SlowNodeDetector slowNodes = new SlowNodeDetector(reports, settings.slowSyncThreshold());
-    lagDetector.advanceTick(reports, slowNodes);
+    outliers.advanceTick(reports);
     if (!state.partitions().equals(lastPartitions)) {
       lastPartitions = state.partitions();
       rejoiningNodeIds = findRejoiningNodeIds(state);
@@ -101,7 +88,7 @@ final class FailureDetector {
     for (String zone : state.zones()) {
       List<NodeInfo> nodes =
           state.nodes().values().stream().filter(node -> node.zone().equals(zone)).toList();
-      observeZone(nodes, reports, slowNodes);
+      observeZone(nodes, reports);
       assessZone(nodes);
     }
   }
@@ -124,14 +111,13 @@ final class FailureDetector {
     return newState;
   }
 
-  private void observeZone(
-      List<NodeInfo> nodes, Map<String, NodeReport> reports, SlowNodeDetector slowNodes) {
+  private void observeZone(List<NodeInfo> nodes, Map<String, NodeReport> reports) {
     boolean hasNodeReturned = false;
     for (NodeInfo node : nodes) {
       Observation observation = getObservation(node.id());
       boolean wasDown = observation.condition == NodeInfo.Condition.DOWN;
       NodeReport report = reports.get(node.id());
-      observeNode(node, observation, report, slowNodes);
+      observeNode(node, observation, report);
       hasNodeReturned |= wasDown && report != null;
     }
     for (NodeInfo node : nodes) {
@@ -150,19 +136,11 @@ final class FailureDetector {
     }
   }
 
-  private void observeNode(
-      NodeInfo node,
-      Observation observation,
-      @Nullable NodeReport report,
-      SlowNodeDetector slowNodes) {
+  private void observeNode(NodeInfo node, Observation observation, @Nullable NodeReport report) {
     String nodeId = node.id();
     long silentTicks = monitor.getSilentTicks(nodeId);
-    Optional<String> slowDisk = slowNodes.describeSlowDisk(nodeId);
-    Optional<String> lagFault = lagDetector.describeFault(nodeId);
+    OutlierDetector.Verdict verdict = outliers.getVerdict(nodeId);
     observation.fullTicks = report != null && report.isFull() ? observation.fullTicks + 1 : 0;
-    observation.slowTicks = slowDisk.isPresent() ? observation.slowTicks + 1 : 0;
-    observation.severity = slowNodes.computeSeverity(nodeId);
-    observation.isSlownessLocal = lagFault.isPresent() || isDiskFaulty(nodeId, observation);
     observation.isSuspect = report == null || silentTicks >= PeerMonitor.SUSPECT_TICKS;
     if (silentTicks >= settings.getStallTicks()) {
       observation.condition = NodeInfo.Condition.DOWN;
@@ -171,31 +149,19 @@ final class FailureDetector {
     } else if (observation.fullTicks >= settings.getStallTicks()) {
       observation.condition = NodeInfo.Condition.FULL;
       observation.evidence = "it refuses new records";
-    } else if (observation.isSlownessLocal
-        || (slowDisk.isPresent() && node.condition() == NodeInfo.Condition.SLOW)) {
+    } else if (verdict.isFaulty()
+        || (verdict.severity() > 1 && node.condition() == NodeInfo.Condition.SLOW)) {
       // Writers leave a node that is published as slow, so publishing needs a replacement's
       // evidence.
       observation.condition = NodeInfo.Condition.SLOW;
-      observation.evidence = slowDisk.or(() -> lagFault).orElseThrow();
+      observation.evidence = verdict.evidence();
+      observation.isSuspect |= verdict.isDegrading();
     } else {
       observation.condition = NodeInfo.Condition.HEALTHY;
       observation.evidence = "it responds normally";
-      observation.isSuspect |=
-          observation.fullTicks > 0 || slowDisk.isPresent() || slowNodes.isRecentlySlow(nodeId);
+      observation.isSuspect |= observation.fullTicks > 0 || verdict.isDiskSlow();
     }
     observation.healthyTicks = isDegraded(observation) ? 0 : observation.healthyTicks + 1;
-  }
-
-  /**
-   * When slowness moves from node to node, the cause is load, and a substitute makes it worse. Each
-   * other node that has been slow recently therefore doubles the severity that is required.
-   */
-  private boolean isDiskFaulty(String nodeId, Observation observation) {
-    return observation.slowTicks > 0
-        && (observation.severity >= SEVERE_SLOWNESS_FACTOR
-            || observation.slowTicks >= settings.getMildSlownessTicks())
-        && observation.severity
-            >= 1 << Math.min(MAX_SEVERITY_DOUBLING_COUNT, backoff.countOtherSlowNodes(nodeId));
   }
 
   private void assessZone(List<NodeInfo> nodes) {
@@ -210,6 +176,7 @@ final class FailureDetector {
     for (NodeInfo node : nodes) {
       Observation observation = getObservation(node.id());
       NodeReport report = monitor.getReport(node.id());
+      OutlierDetector.Verdict verdict = outliers.getVerdict(node.id());
       assessments.put(
           node.id(),
           new NodeAssessment(
@@ -219,14 +186,15 @@ final class FailureDetector {
               backoff.isInBackoff(node.id()),
               report != null
                   && report.liveBytes() < MAX_RECEIVER_SPACE_FRACTION * report.capacityBytes(),
-              lagDetector.isLagging(node.id()),
-              observation.condition == NodeInfo.Condition.SLOW ? observation.severity : 0,
+              verdict.isLagging(),
+              observation.condition == NodeInfo.Condition.SLOW ? verdict.severity() : 0,
               report == null ? 0 : report.writtenBytesPerSecond()));
     }
   }
 
   private boolean isEvictable(String nodeId, Observation observation, boolean isWithinLimit) {
-    if (observation.condition == NodeInfo.Condition.SLOW && !observation.isSlownessLocal) {
+    if (observation.condition == NodeInfo.Condition.SLOW
+        && !outliers.getVerdict(nodeId).isFaulty()) {
       return false;
     }
     long restartTicks = ControllerSettings.toTicks(settings.restartTimeout());

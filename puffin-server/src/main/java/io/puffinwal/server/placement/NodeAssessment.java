@@ -6,13 +6,13 @@ import io.puffinwal.protocol.cluster.NodeInfo;
  * What the controller currently believes about a node.
  *
  * @param condition the observed condition
- * @param isSuspect true if a {@code HEALTHY} node has just been silent or slow, or is not known yet
+ * @param isSuspect true if the node may be worse than its condition and severity, or is not known
+ *     yet
  * @param isEvictable true if the node is unhealthy and its partitions may be given to substitutes
  * @param isInBackoff true if the node has recovered too recently to receive partitions back
  * @param hasFreeSpace true if the node has room for other nodes' records
  * @param isLagging true if writers have just had to wait for the node, whatever the cause
- * @param diskSeverity a {@code SLOW} node's sustained fsync latency as a multiple of the limit,
- *     otherwise 0
+ * @param severity a {@code SLOW} node's latency as a multiple of the limit, otherwise 0
  */
 public record NodeAssessment(
     NodeInfo.Condition condition,
@@ -21,7 +21,7 @@ public record NodeAssessment(
     boolean isInBackoff,
     boolean hasFreeSpace,
     boolean isLagging,
-    double diskSeverity,
+    double severity,
     long writtenBytesPerSecond) {
   /** A node about which there is no observation. */
   public static final NodeAssessment UNKNOWN =
@@ -36,7 +36,7 @@ public record NodeAssessment(
    */
   public NodeAssessment withoutRate() {
     return new NodeAssessment(
-        condition, isSuspect, isEvictable, isInBackoff, hasFreeSpace, isLagging, diskSeverity, 0);
+        condition, isSuspect, isEvictable, isInBackoff, hasFreeSpace, isLagging, severity, 0);
   }
 
   /** Returns true if the node can be expected to answer, even if slowly. */

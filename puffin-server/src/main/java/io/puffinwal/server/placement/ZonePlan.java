@@ -189,7 +189,7 @@ final class ZonePlan {
         || (own.condition() == NodeInfo.Condition.SLOW
             && other.condition() == NodeInfo.Condition.SLOW
             && other.isResponsive()
-            && other.diskSeverity() <= SEVERITY_TOLERANCE_FACTOR * own.diskSeverity());
+            && other.severity() <= SEVERITY_TOLERANCE_FACTOR * own.severity());
   }
 
   private int countOtherZones(int partition, Predicate<Member> filter) {

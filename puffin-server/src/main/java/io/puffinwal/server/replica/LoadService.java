@@ -16,19 +16,16 @@ import java.util.Map;
  */
 public final class LoadService {
   private final LogStore store;
-  private final LoopDelayMonitor delayMonitor;
   private final CapacityEstimator capacityEstimator;
   private final Map<Session, Integer> loadBySession = new HashMap<>();
   private long totalKibPerSecond;
 
   public LoadService(NodeContext context) {
     store = context.store();
-    delayMonitor = new LoopDelayMonitor(context.loop());
     capacityEstimator = new CapacityEstimator(context.loop(), () -> totalKibPerSecond);
   }
 
   public void start(Dispatcher dispatcher) {
-    delayMonitor.start();
     capacityEstimator.start();
     dispatcher.register(MessageType.DECLARE_LOAD, DeclareLoad.class, this::handleDeclareLoad);
   }
@@ -48,8 +45,6 @@ public final class LoadService {
             otherKibPerSecond,
             livePercent,
             store.isFull(),
-            delayMonitor.getDelayMicros(),
-            delayMonitor.getPeakDelayMicros(),
             capacityEstimator.getMaxKibPerSecond()));
   }
 

@@ -15,9 +15,13 @@ import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 
-/** Samples the local store and builds this node's {@link NodeReport}. Not thread-safe. */
+/**
+ * Samples the store and the event loop, and builds this node's {@link NodeReport}. Not thread-safe.
+ */
 public final class NodeReporter {
   private static final Duration SAMPLE_INTERVAL = Duration.ofMillis(100);
+
+  private static final long MAX_QUEUE_SAMPLE_INTERVAL_NANOS = Duration.ofMillis(20).toNanos();
 
   /** The weight of one sample in the write rate's moving average, which spans about a second. */
   private static final double RATE_WEIGHT = 0.1;
@@ -26,7 +30,7 @@ public final class NodeReporter {
   private final LogStore store;
   private final ClusterStateStore stateStore;
   private final Supplier<RepairStatus> repairStatus;
-  private final SyncLatencyWindow syncLatencies;
+  private final HealthSignal signal;
   private final WriterLagReports lagReports;
   private ClusterState state;
   private long generationSum;
@@ -46,8 +50,7 @@ public final class NodeReporter {
     state = stateStore.getState();
     this.repairStatus = repairStatus;
     generationSum = sumGenerations(state);
-    syncLatencies =
-        new SyncLatencyWindow((int) Math.max(1, stallTimeout.dividedBy(SAMPLE_INTERVAL)));
+    signal = new HealthSignal((int) Math.max(1, stallTimeout.dividedBy(SAMPLE_INTERVAL)));
     lagReports = new WriterLagReports(stallTimeout);
     lastStatistics = store.getStatistics();
     lastSampleNanos = loop.getNanoTime();
@@ -65,6 +68,7 @@ public final class NodeReporter {
     var reporter = new NodeReporter(loop, store, stateStore, repairStatus, stallTimeout);
     stateStore.addListener(reporter::updateState);
     loop.schedulePeriodically(SAMPLE_INTERVAL, reporter::sampleStore);
+    reporter.sampleQueueDelay();
     return reporter;
   }
 
@@ -90,8 +94,8 @@ public final class NodeReporter {
         lastStatistics.liveBytes(),
         store.isFull(),
         (long) writtenBytesPerSecond,
-        TimeUnit.NANOSECONDS.toMicros(syncLatencies.computeRecentNanos()),
-        TimeUnit.NANOSECONDS.toMicros(syncLatencies.computeSustainedNanos()),
+        TimeUnit.NANOSECONDS.toMicros(signal.computeRecentSyncNanos()),
+        TimeUnit.NANOSECONDS.toMicros(signal.computeSustainedNanos()),
         lastStatistics.damagedRecordCount(),
         repair.unsynchronizedCount(),
         repair.missingRecordCount(),
@@ -105,10 +109,27 @@ public final class NodeReporter {
     generationSum = sumGenerations(newState);
   }
 
+  /**
+   * The lateness of a timer includes withheld CPU time, collector pauses and the loop's backlog,
+   * and needs no requests. Random intervals do not synchronize with a periodic CPU quota.
+   */
+  private void sampleQueueDelay() {
+    long intervalNanos =
+        loop.getRandom()
+            .nextLong(MAX_QUEUE_SAMPLE_INTERVAL_NANOS / 2, MAX_QUEUE_SAMPLE_INTERVAL_NANOS);
+    long dueNanos = loop.getNanoTime() + intervalNanos;
+    loop.schedule(
+        intervalNanos,
+        () -> {
+          signal.recordQueueDelay(loop.getNanoTime() - dueNanos);
+          sampleQueueDelay();
+        });
+  }
+
   private void sampleStore() {
     StoreStatistics statistics = store.getStatistics();
     long nowNanos = loop.getNanoTime();
-    syncLatencies.addInterval(lastStatistics, statistics);
+    signal.finishInterval(lastStatistics, statistics);
     double elapsedSeconds = Math.max(SAMPLE_INTERVAL.toNanos(), nowNanos - lastSampleNanos) / 1e9;
     double rate = (statistics.writtenBytes() - lastStatistics.writtenBytes()) / elapsedSeconds;
     writtenBytesPerSecond += RATE_WEIGHT * (rate - writtenBytesPerSecond);

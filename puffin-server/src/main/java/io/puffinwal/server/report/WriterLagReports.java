@@ -44,7 +44,7 @@ final class WriterLagReports {
           .filter(lagReport -> lagReport.lastNanos() - lagReport.firstNanos() >= minDurationNanos)
           .map(LagReport::latest)
           .sorted(Comparator.comparingInt(ReportSlowNode::lagMillis).reversed())
-          .limit(SlowNodeDetector.REQUIRED_OBSERVER_COUNT)
+          .limit(LatencyComparison.REQUIRED_OBSERVER_COUNT)
           .forEach(reports::add);
     }
     lagReportsByNodeId.values().removeIf(Map::isEmpty);

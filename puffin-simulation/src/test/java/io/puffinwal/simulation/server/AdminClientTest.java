@@ -267,7 +267,7 @@ class AdminClientTest {
         report.isFull(),
         report.writtenBytesPerSecond(),
         report.syncLatencyMicros(),
-        report.sustainedSyncLatencyMicros(),
+        report.latencyMicros(),
         report.damagedRecordCount(),
         unsynchronizedCount,
         missingCount,

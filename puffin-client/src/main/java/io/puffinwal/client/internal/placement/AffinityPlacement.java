@@ -50,7 +50,6 @@ public final class AffinityPlacement implements Placement, Watcher {
   private final LagMonitor lagMonitor;
   private final Runnable onMove;
   private final MoveRules rules = new MoveRules();
-  private final DelayDetector delayDetector = new DelayDetector();
   private final DegradationTimer degradationTimer = new DegradationTimer();
   private final Set<String> declaredNodeIds = new LinkedHashSet<>();
   private List<String> reservedNodeIds = List.of();
@@ -169,7 +168,7 @@ public final class AffinityPlacement implements Placement, Watcher {
 
   private int findSustainedZones() {
     return degradationTimer.findSustainedZones(
-        findZones(preferredPartition, lagMonitor::isSlow),
+        findZones(preferredPartition, this::isSlow),
         cluster.getCounters().get(Counters.Name.ACTIVE_WRITERS));
   }
 
@@ -177,19 +176,16 @@ public final class AffinityPlacement implements Placement, Watcher {
     Map<String, NodeLoad> usableLoads = new HashMap<>(polledLoads);
     usableLoads.values().removeIf(NodeLoad::isFull);
     usableLoads.keySet().removeIf(nodeId -> !isWorking(nodeId) || isSlow(nodeId));
-    Set<String> delayedNodeIds =
-        delayDetector.findDelayedNodes(usableLoads, listVoters(preferredPartition));
     // Overlapping polls unbalance the nodes, so a move must not make them more frequent
     // (journal/writer-affinity.md).
     pollIntervalTicks = Math.min(MAX_POLL_INTERVAL_TICKS, 2 * pollIntervalTicks);
     nextDegradedPollTick = cluster.getTick() + MIN_POLL_INTERVAL_TICKS;
-    nextPollTick =
-        delayDetector.needsConfirmation() ? drawRetryTick() : drawPollTick(pollIntervalTicks);
+    nextPollTick = drawPollTick(pollIntervalTicks);
     isPolling = false;
     moveIfWorthwhile(
-        new PartitionRanking(cluster.getState(), usableLoads, delayedNodeIds, getOwnKibPerSecond()),
+        new PartitionRanking(cluster.getState(), usableLoads, getOwnKibPerSecond()),
         new LoadLimits(cluster.getState(), polledLoads, preferredPartition, getOwnKibPerSecond()),
-        findZones(preferredPartition, id -> delayedNodeIds.contains(id) || isSlow(id)));
+        findZones(preferredPartition, this::isSlow));
   }
 
   /**
@@ -295,18 +291,11 @@ public final class AffinityPlacement implements Placement, Watcher {
     }
   }
 
-  /** Brings the next poll forward if a node in use is filling up or has become delayed. */
+  /** Brings the next poll forward if a node in use is filling up. */
   private void handleDeclarationResponse(Message response) {
-    if (!(response instanceof NodeLoad load)) {
-      return;
-    }
-    if (load.livePercent() >= nextPollPercent) {
+    if (response instanceof NodeLoad load && load.livePercent() >= nextPollPercent) {
       nextPollPercent = load.livePercent() + POLL_STEP_PERCENT;
       nextPollTick = cluster.getTick();
-    }
-    if (delayDetector.recordReport(load)) {
-      // All writers of the node learn this within a second, and must not poll together.
-      nextPollTick = Math.min(nextPollTick, drawPollTick(MIN_POLL_INTERVAL_TICKS));
     }
   }
 

@@ -28,14 +28,15 @@ final class DegradationTimer {
   /**
    * Returns the mask of the zones that have been degraded for longer than a stall.
    *
-   * @param laggingZones the mask of the zones for which the lag monitor has already waited
+   * @param slowZones the mask of the zones for which the lag monitor or the controller has already
+   *     waited
    * @param writerCount the number of logs that a move has to roll
    */
-  int findSustainedZones(int laggingZones, long writerCount) {
+  int findSustainedZones(int slowZones, long writerCount) {
     long extraTicks = Math.min(MAX_EXTRA_DEGRADED_TICKS, writerCount / WRITERS_PER_EXTRA_TICK);
     int zoneMask = 0;
     for (int zoneIndex = 0; zoneIndex < ticksByZoneIndex.length; zoneIndex++) {
-      long minTicks = extraTicks + ((laggingZones & (1 << zoneIndex)) != 0 ? 0 : DEGRADED_TICKS);
+      long minTicks = extraTicks + ((slowZones & (1 << zoneIndex)) != 0 ? 0 : DEGRADED_TICKS);
       zoneMask |= ticksByZoneIndex[zoneIndex] >= minTicks ? 1 << zoneIndex : 0;
     }
     return zoneMask;

@@ -13,8 +13,6 @@ final class MoveRules {
   enum Reason {
     /** The destination has more healthy voters. */
     HEALTH,
-    /** Every quorum includes a delayed node, and the destination has a quorum without one. */
-    LATENCY,
     /** The move evens out the nodes' costs. */
     BALANCE
   }
@@ -47,9 +45,6 @@ final class MoveRules {
         && hasBackoffExpired) {
       return Reason.HEALTH;
     }
-    if (current.isQuorumDelayed() && !best.isQuorumDelayed() && hasBackoffExpired) {
-      return Reason.LATENCY;
-    }
     return ranking.improvesBalance(current, best) ? Reason.BALANCE : null;
   }
 
@@ -68,8 +63,8 @@ final class MoveRules {
   }
 
   /**
-   * Call it for each move. A problem of health or latency may follow the writer, so the backoff of
-   * those moves doubles while they recur.
+   * Call it for each move. Slowness may follow the writer, so the backoff of those moves doubles
+   * while they recur.
    */
   void recordMove(Reason reason, long tick) {
     if (reason == Reason.BALANCE) {

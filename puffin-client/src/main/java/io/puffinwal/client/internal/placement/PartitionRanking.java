@@ -6,7 +6,6 @@ import io.puffinwal.protocol.cluster.Membership;
 import io.puffinwal.protocol.message.NodeLoad;
 import java.util.Comparator;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
@@ -25,31 +24,20 @@ final class PartitionRanking {
   /** A move must gain this share of one node's cost, so that noise causes none. */
   private static final double MIN_RELATIVE_GAIN = 0.2;
 
-  /**
-   * A delayed node costs this multiple of the mean load, and one writer like this one. So writers
-   * leave it if the zone's other nodes can share its load, but not all crowd onto a single one.
-   */
-  private static final double DELAY_COST_FACTOR = 1.5;
-
   private static final Comparator<Score> SCORE_ORDER =
-      Comparator.comparingInt(Score::degradedCount)
-          .thenComparing(Score::isQuorumDelayed)
-          .thenComparingLong(Score::cost);
+      Comparator.comparingInt(Score::degradedCount).thenComparingLong(Score::cost);
 
   /**
    * How well a partition would serve this client; lower is better.
    *
    * @param degradedCount zones without a healthy voter that answered the poll
-   * @param isQuorumDelayed whether each commit has to wait for a delayed node
-   * @param cost other writers' load, the lack of space and delay, summed over the remaining zones
+   * @param cost other writers' load and the lack of space, summed over the remaining zones
    */
-  record Score(int partition, int degradedCount, boolean isQuorumDelayed, long cost) {}
+  record Score(int partition, int degradedCount, long cost) {}
 
   private final ClusterState state;
   private final Map<String, NodeLoad> loadByNodeId;
-  private final Set<String> delayedNodeIds;
   private final long ownKibPerSecond;
-  private final long delayCost;
 
   /**
    * Creates a ranking.
@@ -57,18 +45,10 @@ final class PartitionRanking {
    * @param loadByNodeId holds only the nodes that may receive new segments
    * @param ownKibPerSecond the load that this client would move
    */
-  PartitionRanking(
-      ClusterState state,
-      Map<String, NodeLoad> loadByNodeId,
-      Set<String> delayedNodeIds,
-      long ownKibPerSecond) {
+  PartitionRanking(ClusterState state, Map<String, NodeLoad> loadByNodeId, long ownKibPerSecond) {
     this.state = state;
     this.loadByNodeId = loadByNodeId;
-    this.delayedNodeIds = delayedNodeIds;
     this.ownKibPerSecond = ownKibPerSecond;
-    double meanKibPerSecond =
-        loadByNodeId.values().stream().mapToLong(NodeLoad::otherKibPerSecond).average().orElse(0);
-    delayCost = (long) (DELAY_COST_FACTOR * meanKibPerSecond) + ownKibPerSecond;
   }
 
   int getZoneCount() {
@@ -78,7 +58,6 @@ final class PartitionRanking {
   Score computeScore(int partition) {
     Membership membership = state.getMembership(partition);
     int degradedCount = 0;
-    int delayedCount = 0;
     long cost = 0;
     for (Member member : membership.members()) {
       NodeLoad load = member.isVoter() ? loadByNodeId.get(member.nodeId()) : null;
@@ -87,13 +66,9 @@ final class PartitionRanking {
       } else {
         int excessPercent = Math.max(0, load.livePercent() - LOW_SPACE_PERCENT);
         cost += load.otherKibPerSecond() + ownKibPerSecond * excessPercent / PERCENT_PER_WRITER;
-        delayedCount += delayedNodeIds.contains(member.nodeId()) ? 1 : 0;
       }
     }
-    boolean isQuorumDelayed =
-        delayedCount > 0
-            && getZoneCount() - degradedCount - delayedCount < membership.getQuorumSize();
-    return new Score(partition, degradedCount, isQuorumDelayed, cost + delayedCount * delayCost);
+    return new Score(partition, degradedCount, cost);
   }
 
   /**

@@ -11,7 +11,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
@@ -45,11 +44,9 @@ final class PartitionRankingTest {
               nodeId.equals(state.getMembership(0).members().get(0).nodeId()) ? 1_000_000 : 0,
               0,
               false,
-              0,
-              0,
               0));
     }
-    PartitionRanking ranking = new PartitionRanking(state, loads, Set.of(), 1024);
+    PartitionRanking ranking = new PartitionRanking(state, loads, 1024);
     PartitionRanking.Score current = ranking.computeScore(0);
     PartitionRanking.Score best = ranking.findBest(0, partition -> true);
 
@@ -71,10 +68,8 @@ final class PartitionRankingTest {
         Map<String, NodeLoad> loads = new HashMap<>();
         countByNodeId.forEach(
             (nodeId, count) ->
-                loads.put(
-                    nodeId, new NodeLoad((long) count * WRITER_KIB_PER_SECOND, 0, false, 0, 0, 0)));
-        PartitionRanking ranking =
-            new PartitionRanking(state, loads, Set.of(), WRITER_KIB_PER_SECOND);
+                loads.put(nodeId, new NodeLoad((long) count * WRITER_KIB_PER_SECOND, 0, false, 0)));
+        PartitionRanking ranking = new PartitionRanking(state, loads, WRITER_KIB_PER_SECOND);
         PartitionRanking.Score current = ranking.computeScore(partitionByWriter[writer]);
         PartitionRanking.Score best = ranking.findBest(writer, partition -> true);
         if (ranking.improvesBalance(current, best)) {

@@ -1,13 +1,9 @@
 package io.puffinwal.server.report;
 
-import io.puffinwal.storage.StoreStatistics;
 import java.util.ArrayDeque;
 
-/**
- * The fsync latency of a disk's recent sampling intervals. Idle intervals are left out, so a
- * lightly loaded disk is judged by as many samples as a busy one. Not thread-safe.
- */
-final class SyncLatencyWindow {
+/** The latencies of the recent sampling intervals. Not thread-safe. */
+final class LatencyWindow {
   /** The long window, which detects intermittent slowness, as a multiple of the short one. */
   private static final int LONG_WINDOW_FACTOR = 4;
 
@@ -21,16 +17,13 @@ final class SyncLatencyWindow {
   private long intervalIndex;
 
   /** Creates a window that ignores slowness of fewer than {@code shortWindowSize} intervals. */
-  SyncLatencyWindow(int shortWindowSize) {
+  LatencyWindow(int shortWindowSize) {
     this.shortWindowSize = shortWindowSize;
   }
 
-  /** Ends an interval. An unfinished fsync counts with its age, so a stalled disk is seen too. */
-  void addInterval(StoreStatistics start, StoreStatistics end) {
+  /** Ends an interval. A {@code latencyNanos} of 0 adds no sample. */
+  void addInterval(long latencyNanos) {
     intervalIndex++;
-    long syncCount = end.syncCount() - start.syncCount();
-    long meanNanos = syncCount == 0 ? 0 : (end.syncNanos() - start.syncNanos()) / syncCount;
-    long latencyNanos = Math.max(meanNanos, end.pendingSyncNanos());
     if (latencyNanos > 0) {
       newestFirst.addFirst(new Sample(intervalIndex, latencyNanos));
     }

@@ -1,0 +1,150 @@
+package io.puffinwal.server.controller;
+
+import io.puffinwal.protocol.message.NodeReport;
+import io.puffinwal.server.report.LatencyComparison;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * Decides which nodes are slow because of a fault of their own. Replacing a node that is only busy
+ * overloads its substitutes, while a quorum hides a faulty one. Only a severely slow disk therefore
+ * counts at once; any other slowness must last, and load must not explain it. Not thread-safe.
+ */
+final class OutlierDetector {
+  /** A disk at this multiple of the limit is faulty without a further delay. */
+  private static final int SEVERE_FACTOR = 2;
+
+  private static final double DEGRADING_FACTOR = 1.5;
+  private static final int MAX_SEVERITY_DOUBLING_COUNT = 4;
+
+  /** The doubling of the required severity needs one other slow node in this many. */
+  private static final int NODES_PER_DOUBLING = 9;
+
+  /** A node is busy if it writes this multiple of the rate of every other node. */
+  private static final double BUSY_RATE_FACTOR = 1.2;
+
+  /**
+   * The result for one node.
+   *
+   * @param isFaulty true if it is slow for a reason that a substitute would not inherit
+   * @param isDiskSlow true if its disk is slow now, however briefly
+   * @param isDegrading true if its fsync latency is still rising, so {@code severity} is too low
+   * @param isLagging true if it was slow in the last few seconds, so it has no spare capacity
+   * @param severity its latency as a multiple of the limit
+   * @param evidence why it last counted as slow
+   */
+  record Verdict(
+      boolean isFaulty,
+      boolean isDiskSlow,
+      boolean isDegrading,
+      boolean isLagging,
+      double severity,
+      String evidence) {
+    static final Verdict NONE = new Verdict(false, false, false, false, 0, "");
+  }
+
+  private static final class History {
+    /** Rises in each slow tick and falls in each other one, so intermittent slowness adds up. */
+    long slowTicks;
+
+    long lagReportExpiryTick;
+    long laggingEndTick;
+    long faultEndTick;
+
+    /** The sustained latency includes a slow disk for some seconds after its recovery. */
+    long slowDiskEndTick;
+
+    Verdict verdict = Verdict.NONE;
+  }
+
+  private final ControllerSettings settings;
+  private final PeerMonitor monitor;
+  private final RecoveryBackoff backoff;
+  private final Map<String, History> historyByNodeId = new HashMap<>();
+  private Map<String, NodeReport> reports = Map.of();
+  private long tick;
+
+  OutlierDetector(ControllerSettings settings, PeerMonitor monitor, RecoveryBackoff backoff) {
+    this.settings = settings;
+    this.monitor = monitor;
+    this.backoff = backoff;
+  }
+
+  /** Evaluates the reports of the nodes that respond, and forgets the other nodes. */
+  void advanceTick(Map<String, NodeReport> newReports) {
+    tick++;
+    reports = newReports;
+    historyByNodeId.keySet().retainAll(reports.keySet());
+    var comparison = new LatencyComparison(reports.values(), settings.slowSyncThreshold());
+    reports.forEach((nodeId, report) -> evaluateNode(nodeId, report, comparison));
+  }
+
+  Verdict getVerdict(String nodeId) {
+    History history = historyByNodeId.get(nodeId);
+    return history == null ? Verdict.NONE : history.verdict;
+  }
+
+  private void evaluateNode(String nodeId, NodeReport report, LatencyComparison comparison) {
+    History history = historyByNodeId.computeIfAbsent(nodeId, key -> new History());
+    long sustainedTicks = settings.getMildSlownessTicks();
+    Optional<String> lag = comparison.describeLag(nodeId, monitor.getProbeLatencyMicros(nodeId));
+    Optional<String> evidence = comparison.describeLatency(report).or(() -> lag);
+    history.slowTicks =
+        Math.clamp(history.slowTicks + (evidence.isPresent() ? 1 : -1), 0, sustainedTicks);
+    if (evidence.isPresent()) {
+      history.laggingEndTick = tick + sustainedTicks;
+    }
+    if (lag.isPresent()) {
+      history.lagReportExpiryTick = tick + settings.getRecentSlownessTicks();
+    }
+
+    double severity = comparison.computeSeverity(report.latencyMicros());
+    double diskSeverity = comparison.computeSeverity(report.syncLatencyMicros());
+    boolean isDiskSlow = diskSeverity > 1;
+    boolean isSustained = history.slowTicks == sustainedTicks;
+    boolean isOutlier = severity > 1 && severity >= computeRequiredSeverity(nodeId);
+    if (isDiskSlow) {
+      history.slowDiskEndTick = tick + sustainedTicks;
+    }
+    if (tick < history.slowDiskEndTick) {
+      if (isOutlier && (isSustained || Math.min(severity, diskSeverity) >= SEVERE_FACTOR)) {
+        history.faultEndTick = tick + 1;
+      }
+    } else if (isSustained && (isOutlier || isOnlyReportedNode(history)) && !isBusy(report)) {
+      // An idle disk is probed, but a lack of CPU time shows only under load.
+      history.faultEndTick = tick + (isOutlier ? settings.getRecentSlownessTicks() : 1);
+    }
+    history.verdict =
+        new Verdict(
+            tick < history.faultEndTick,
+            isDiskSlow,
+            isDiskSlow && diskSeverity > DEGRADING_FACTOR * severity,
+            tick < history.laggingEndTick,
+            severity,
+            evidence.orElse(history.verdict.evidence()));
+  }
+
+  /** When slowness moves from node to node, the cause is load, and a substitute makes it worse. */
+  private int computeRequiredSeverity(String nodeId) {
+    long doublingCount =
+        backoff.countOtherSlowNodes(nodeId) / Math.max(1, reports.size() / NODES_PER_DOUBLING);
+    return 1 << Math.min(MAX_SEVERITY_DOUBLING_COUNT, doublingCount);
+  }
+
+  /** Lag reports have no median, so they single out a node only if they name no other. */
+  private boolean isOnlyReportedNode(History own) {
+    return historyByNodeId.values().stream()
+        .allMatch(history -> (tick < history.lagReportExpiryTick) == (history == own));
+  }
+
+  private boolean isBusy(NodeReport own) {
+    return reports.values().stream()
+            .filter(
+                report ->
+                    BUSY_RATE_FACTOR * report.writtenBytesPerSecond()
+                        >= own.writtenBytesPerSecond())
+            .count()
+        == 1;
+  }
+}

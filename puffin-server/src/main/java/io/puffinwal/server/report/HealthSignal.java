@@ -1,0 +1,46 @@
+package io.puffinwal.server.report;
+
+import io.puffinwal.storage.StoreStatistics;
+
+/**
+ * A node's latency: the time that work waits for its event loop, plus its fsync latency. Not
+ * thread-safe.
+ */
+final class HealthSignal {
+  private final LatencyWindow queueDelays;
+  private final LatencyWindow syncLatencies;
+  private long maxQueueDelayNanos;
+
+  /** Slowness of fewer than {@code stallIntervalCount} intervals does not count as sustained. */
+  HealthSignal(int stallIntervalCount) {
+    queueDelays = new LatencyWindow(stallIntervalCount);
+    syncLatencies = new LatencyWindow(stallIntervalCount);
+  }
+
+  /** Records a sample of the current interval, which counts with its greatest. */
+  void recordQueueDelay(long delayNanos) {
+    maxQueueDelayNanos = Math.max(maxQueueDelayNanos, delayNanos);
+  }
+
+  /**
+   * Ends an interval. An unfinished fsync counts with its age, so a stalled disk is seen too. An
+   * idle disk adds no sample, so a lightly loaded one is judged by as many samples as a busy one.
+   */
+  void finishInterval(StoreStatistics start, StoreStatistics end) {
+    long syncCount = end.syncCount() - start.syncCount();
+    long meanNanos = syncCount == 0 ? 0 : (end.syncNanos() - start.syncNanos()) / syncCount;
+    syncLatencies.addInterval(Math.max(meanNanos, end.pendingSyncNanos()));
+    queueDelays.addInterval(Math.max(1, maxQueueDelayNanos));
+    maxQueueDelayNanos = 0;
+  }
+
+  /** Returns the median of the recent fsync latencies, or 0 if the disk is idle. */
+  long computeRecentSyncNanos() {
+    return syncLatencies.computeRecentNanos();
+  }
+
+  /** Returns the latency that has lasted for longer than a stall. */
+  long computeSustainedNanos() {
+    return queueDelays.computeSustainedNanos() + syncLatencies.computeSustainedNanos();
+  }
+}
