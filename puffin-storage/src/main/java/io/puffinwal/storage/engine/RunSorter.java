@@ -45,7 +45,8 @@ final class RunSorter {
   /** Advances through the backlog, so that an unreadable extent does not block the rest. */
   private long backlogOffset;
 
-  private long scanOffset;
+  private boolean hasLongLivedLogs = true;
+ private long scanOffset;
   private long backlogDueNanos;
 
   RunSorter(StoreContext context, SpacePolicy policy) {
@@ -72,7 +73,9 @@ final class RunSorter {
     long spacingBytes =
         Math.max(
             getWindowBytes() / 16, context.table().getLogCount() * MIN_SCAN_SPACING_BYTES_PER_LOG);
-    return journal.getStartOffset() < Math.max(journal.getCachedOffset(), getExpiryOffset())
+    // Without long-lived logs, a late scan only adds a little to the backlog.
+ spacingBytes *= hasLongLivedLogs ? 1 : 8;
+ return journal.getStartOffset() < Math.max(journal.getCachedOffset(), getExpiryOffset())
         && (journal.getEndOffset() - scanOffset >= spacingBytes || isBacklogDue());
   }
 
@@ -98,7 +101,8 @@ final class RunSorter {
   /** Sorts the expiring logs, and one buffer of the backlog. No other relocation may be running. */
   void startPass(Runnable onComplete) {
     scanOffset = journal.getEndOffset();
-    long nowNanos = context.loop().getNanoTime();
+    hasLongLivedLogs = false;
+ long nowNanos = context.loop().getNanoTime();
     boolean includesBacklog = isBacklogDue();
     long cachedOffset = journal.getCachedOffset();
     long startOffset =
@@ -112,7 +116,8 @@ final class RunSorter {
     context.visitInSteps(
         context.table().listLogs(),
         log -> {
-          if (log.getExtentCount() > 0 && !retention.isShortLived(log, nowNanos)) {
+          if (!retention.isShortLived(log, nowNanos) && log.getExtentCount() > 0) {
+ hasLongLivedLogs = true;
             candidates.addLog(log);
           }
         },
