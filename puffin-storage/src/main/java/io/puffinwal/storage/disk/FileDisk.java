@@ -4,8 +4,8 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import io.netty.buffer.AdaptiveByteBufAllocator;
 import io.netty.buffer.ByteBufAllocator;
-import io.netty.buffer.PooledByteBufAllocator;
 import io.puffinwal.protocol.message.Read;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -39,11 +39,9 @@ public final class FileDisk implements Disk {
   /** With the tasks' own threads, this bounds the device queue depth of reads. */
   private static final int READ_THREAD_COUNT = 24;
 
-  /**
-   * Two arenas with chunks of 4 MiB. Other threads release the buffers, so no thread caches any.
-   */
+  /** The event loop releases these buffers, and a pooled arena's lock is held while it grows. */
   private static final ByteBufAllocator ALLOCATOR =
-      new PooledByteBufAllocator(true, 0, 2, 8192, 9, 0, 0, false);
+      new AdaptiveByteBufAllocator(/* preferDirect= */ true);
 
   public static final String LOCK_FILE = "lock";
   static final String TEMPORARY_FILE = "temporary";

@@ -46,7 +46,15 @@ final class RunSorter {
   private long backlogOffset;
 
   private boolean hasLongLivedLogs = true;
- private long scanOffset;
+
+  /**
+   * The tier's size if it has evicted lately. It does so early while new memory is slow to touch.
+   */
+  private long evictingTierBytes = Long.MAX_VALUE;
+
+  private long observedCachedOffset;
+  private long evictionEndOffset;
+  private long scanOffset;
   private long backlogDueNanos;
 
   RunSorter(StoreContext context, SpacePolicy policy) {
@@ -56,6 +64,7 @@ final class RunSorter {
     retention = new RetentionEstimator(context.loop()::getNanoTime);
     cacheBytes = context.settings().cacheBytes();
     scanOffset = journal.getEndOffset();
+    observedCachedOffset = journal.getCachedOffset();
   }
 
   /** A restart's backlog waits until trims may have shown that it is short-lived. */
@@ -70,13 +79,24 @@ final class RunSorter {
             >= policy.getNearlyFullBytes()) {
       return false;
     }
+    observeEvictions();
     long spacingBytes =
         Math.max(
             getWindowBytes() / 16, context.table().getLogCount() * MIN_SCAN_SPACING_BYTES_PER_LOG);
     // Without long-lived logs, a late scan only adds a little to the backlog.
- spacingBytes *= hasLongLivedLogs ? 1 : 8;
- return journal.getStartOffset() < Math.max(journal.getCachedOffset(), getExpiryOffset())
+    spacingBytes *= hasLongLivedLogs ? 1 : 8;
+    return journal.getStartOffset() < Math.max(journal.getCachedOffset(), getExpiryOffset())
         && (journal.getEndOffset() - scanOffset >= spacingBytes || isBacklogDue());
+  }
+
+  private void observeEvictions() {
+    if (observedCachedOffset != journal.getCachedOffset()) {
+      observedCachedOffset = journal.getCachedOffset();
+      evictionEndOffset = journal.getEndOffset();
+      evictingTierBytes = evictionEndOffset - observedCachedOffset;
+    } else if (journal.getEndOffset() - evictionEndOffset > evictingTierBytes / 4) {
+      evictingTierBytes = Long.MAX_VALUE;
+    }
   }
 
   private boolean isBacklogDue() {
@@ -95,14 +115,15 @@ final class RunSorter {
   private long getExpiryOffset() {
     long spareBytes = policy.getNearlyFullBytes() - context.table().getLiveBytes();
     long maxRunBytes = Math.max(spareBytes / 4, policy.getCapacityBytes() / 64);
-    return journal.getEndOffset() - Math.min(getWindowBytes() * 3 / 4, maxRunBytes);
+    return journal.getEndOffset()
+        - Math.min(Math.min(getWindowBytes(), evictingTierBytes) * 3 / 4, maxRunBytes);
   }
 
   /** Sorts the expiring logs, and one buffer of the backlog. No other relocation may be running. */
   void startPass(Runnable onComplete) {
     scanOffset = journal.getEndOffset();
     hasLongLivedLogs = false;
- long nowNanos = context.loop().getNanoTime();
+    long nowNanos = context.loop().getNanoTime();
     boolean includesBacklog = isBacklogDue();
     long cachedOffset = journal.getCachedOffset();
     long startOffset =
@@ -117,7 +138,7 @@ final class RunSorter {
         context.table().listLogs(),
         log -> {
           if (!retention.isShortLived(log, nowNanos) && log.getExtentCount() > 0) {
- hasLongLivedLogs = true;
+            hasLongLivedLogs = true;
             candidates.addLog(log);
           }
         },
