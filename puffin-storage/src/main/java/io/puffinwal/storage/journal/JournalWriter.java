@@ -172,20 +172,16 @@ public final class JournalWriter {
   private void writeBatch(long startNanos) {
     DiskMark mark = new DiskMark(incarnation, writeOffset);
     long dataOffset = batchOffset + BatchHeader.SIZE_BYTES;
-    int entryBytes = entries.writerIndex();
+    int dataBytes = Math.toIntExact(stream.getEndOffset() - dataOffset); int dataCrc = stream.takeAppendedCrc(); int entryBytes = entries.writerIndex(); stream.appendBytes(entries, 0, entryBytes);
     lastHeaderCrc =
         new BatchHeader(
                 batchOffset,
                 mark,
-                Math.toIntExact(stream.getEndOffset() - dataOffset),
-                stream.computeCrc32c(dataOffset, stream.getEndOffset()),
-                entryBytes,
-                Wire.computeCrc32c(entries, 0, entryBytes),
+                dataBytes, dataCrc, entryBytes, stream.takeAppendedCrc(),
                 startCount,
                 lastHeaderCrc)
             .encode(salt, header.clear());
     stream.setBytes(batchOffset, header);
-    stream.appendBytes(entries, 0, entryBytes);
     entries.clear();
     List<Runnable> callbacks = batchCallbacks;
     batchCallbacks = new ArrayList<>();

@@ -31,7 +31,10 @@ public final class DataStream {
   private final ByteBuf zeros;
   private final int fileBytes;
   private final ArrayDeque<Flush> flushes = new ArrayDeque<>();
-  private long nextFileNumber;
+  /** Covers the sources of appends, which unlike the pages are in the processor's cache. */
+private final CRC32C appendedCrc = new CRC32C();
+
+ private long nextFileNumber;
   private long releasedBytes;
   private long writtenBytes;
   private boolean isWriting;
@@ -90,11 +93,14 @@ public final class DataStream {
   /** Returns the offset of the appended bytes. */
   public long appendBytes(ByteBuf source, int sourceIndex, int length) {
     long offset = getEndOffset();
-    buffer.appendBytes(source, sourceIndex, length);
+    if (getId() == StreamId.JOURNAL) { appendedCrc.update(source.nioBuffer(sourceIndex, length)); } buffer.appendBytes(source, sourceIndex, length);
     return offset;
   }
 
-  /** Appends at most one block of zeros. */
+  /** Returns the CRC32C of the journal's {@link #appendBytes} since the previous call. */
+ public int takeAppendedCrc() { int crc = (int) appendedCrc.getValue(); appendedCrc.reset(); return crc; }
+
+ /** Appends at most one block of zeros. */
   public void appendZeros(int length) {
     buffer.appendBytes(zeros, 0, length);
   }
@@ -105,7 +111,7 @@ public final class DataStream {
   }
 
   /** Returns the CRC32C of the unflushed range [startOffset, endOffset). */
-  public int computeCrc32c(long startOffset, long endOffset) {
+  private int computeCrc32c(long startOffset, long endOffset) {
     CRC32C crc = new CRC32C();
     for (ByteBuffer slice : buffer.sliceRange(startOffset, endOffset)) {
       crc.update(slice);
