@@ -87,8 +87,10 @@ final class WarmUp {
     ThreadLocalRandom random = ThreadLocalRandom.current();
     int batchLength = random.nextInt(8) == 0 ? 4 : 1;
     CompletableFuture<Long> lastAppend = writer.appendRecord(new byte[random.nextInt(256)]);
+    // After a stall, a busy log's entries exceed one chunk of the store.
+    int maxBytes = random.nextInt(64) == 0 ? 64 << 10 : 2048;
     for (int index = 1; index < batchLength; index++) {
-      lastAppend = writer.appendRecord(new byte[random.nextInt(2048)]);
+      lastAppend = writer.appendRecord(new byte[random.nextInt(maxBytes)]);
     }
     return lastAppend.thenCompose(
         sequence -> {

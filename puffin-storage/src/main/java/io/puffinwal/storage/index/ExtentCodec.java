@@ -42,7 +42,7 @@ public final class ExtentCodec {
       out.writeByte(
           extent.level() << 2
               | (isWholeChunk ? 0 : HAS_DETAIL)
-              | (extent.stream() == StreamId.ARCHIVE ? IS_ARCHIVE : 0));
+              | (ExtentList.getArchiveBit(extent) * IS_ARCHIVE));
       long delta = extent.offset() - previousOffset;
       Wire.writeVarLongs(
           out,

@@ -14,6 +14,7 @@ import java.util.Arrays;
 public class ExtentList {
   private static final int STRIDE = 4;
   private static final long[] NO_WORDS = {};
+  private static final StreamId[] STREAM_BY_BIT = {StreamId.JOURNAL, StreamId.ARCHIVE};
 
   private long[] words = NO_WORDS;
   private int size;
@@ -54,7 +55,7 @@ public class ExtentList {
     return new Extent(
         words[base],
         words[base] + (shape >>> 32),
-        (address & 1) == 0 ? StreamId.JOURNAL : StreamId.ARCHIVE,
+        STREAM_BY_BIT[(int) address & 1],
         address >>> 1,
         (int) (shape >>> 8) & Extent.MAX_LENGTH,
         (int) shape & 0xff,
@@ -177,6 +178,16 @@ public class ExtentList {
     endIndex = size == 0 ? 0 : getEndIndex(size - 1);
   }
 
+  /** Has no branch, so a store's first archive extent does not deoptimize the live path's folds. */
+  static int getArchiveBit(Extent extent) {
+    return Math.abs(extent.stream().compareTo(StreamId.JOURNAL));
+  }
+
+  /** Omits pending extents, and for the same reason does not depend on the subclass. */
+  final int getAddedExtentCount() {
+    return size;
+  }
+
   private long getEndIndex(int position) {
     return words[position * STRIDE] + (words[position * STRIDE + 2] >>> 32);
   }
@@ -192,7 +203,7 @@ public class ExtentList {
   private void setExtent(int position, Extent extent) {
     int base = position * STRIDE;
     words[base] = extent.firstIndex();
-    words[base + 1] = extent.offset() << 1 | (extent.stream() == StreamId.ARCHIVE ? 1 : 0);
+    words[base + 1] = extent.offset() << 1 | getArchiveBit(extent);
     words[base + 2] = extent.getRecordCount() << 32 | (long) extent.length() << 8 | extent.level();
     words[base + 3] = extent.detail() << 24 | extent.meanRecordBytes();
   }

@@ -35,7 +35,7 @@ public final class NodeWriter {
     int maxLevel = 0;
     for (int level = 0; level <= maxLevel && level < Extent.MAX_LEVEL; level++) {
       int fanout = level == 0 ? chunkFanout : nodeFanout;
-      if (list.getExtentCount() < nodeFanout) {
+      if (list.getAddedExtentCount() < nodeFanout) {
         break;
       }
       int runStart = 0;
@@ -43,7 +43,7 @@ public final class NodeWriter {
       long runFirstIndex = 0;
       long runEndIndex = -1;
 
-      for (int position = 0; position < list.getExtentCount(); position++) {
+      for (int position = 0; position < list.getAddedExtentCount(); position++) {
         Extent extent = list.getExtent(position);
         maxLevel = Math.max(maxLevel, extent.level());
         if (extent.level() > level || extent.stream() != streamId) {

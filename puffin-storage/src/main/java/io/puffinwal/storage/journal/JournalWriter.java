@@ -3,7 +3,6 @@ package io.puffinwal.storage.journal;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.puffinwal.protocol.VarIntBuffer;
-import io.puffinwal.protocol.Wire;
 import io.puffinwal.runtime.EventLoop;
 import io.puffinwal.storage.DiskMark;
 import io.puffinwal.storage.stream.DataStream;
@@ -172,12 +171,18 @@ public final class JournalWriter {
   private void writeBatch(long startNanos) {
     DiskMark mark = new DiskMark(incarnation, writeOffset);
     long dataOffset = batchOffset + BatchHeader.SIZE_BYTES;
-    int dataBytes = Math.toIntExact(stream.getEndOffset() - dataOffset); int dataCrc = stream.takeAppendedCrc(); int entryBytes = entries.writerIndex(); stream.appendBytes(entries, 0, entryBytes);
+    int dataBytes = Math.toIntExact(stream.getEndOffset() - dataOffset);
+    int dataCrc = stream.takeAppendedCrc();
+    int entryBytes = entries.writerIndex();
+    stream.appendBytes(entries, 0, entryBytes);
     lastHeaderCrc =
         new BatchHeader(
                 batchOffset,
                 mark,
-                dataBytes, dataCrc, entryBytes, stream.takeAppendedCrc(),
+                dataBytes,
+                dataCrc,
+                entryBytes,
+                stream.takeAppendedCrc(),
                 startCount,
                 lastHeaderCrc)
             .encode(salt, header.clear());

@@ -31,10 +31,11 @@ public final class DataStream {
   private final ByteBuf zeros;
   private final int fileBytes;
   private final ArrayDeque<Flush> flushes = new ArrayDeque<>();
-  /** Covers the sources of appends, which unlike the pages are in the processor's cache. */
-private final CRC32C appendedCrc = new CRC32C();
 
- private long nextFileNumber;
+  /** Covers the sources of appends, which unlike the pages are in the processor's cache. */
+  private final CRC32C appendedCrc = new CRC32C();
+
+  private long nextFileNumber;
   private long releasedBytes;
   private long writtenBytes;
   private boolean isWriting;
@@ -93,14 +94,21 @@ private final CRC32C appendedCrc = new CRC32C();
   /** Returns the offset of the appended bytes. */
   public long appendBytes(ByteBuf source, int sourceIndex, int length) {
     long offset = getEndOffset();
-    if (getId() == StreamId.JOURNAL) { appendedCrc.update(source.nioBuffer(sourceIndex, length)); } buffer.appendBytes(source, sourceIndex, length);
+    if (getId() == StreamId.JOURNAL) {
+      appendedCrc.update(source.nioBuffer(sourceIndex, length));
+    }
+    buffer.appendBytes(source, sourceIndex, length);
     return offset;
   }
 
   /** Returns the CRC32C of the journal's {@link #appendBytes} since the previous call. */
- public int takeAppendedCrc() { int crc = (int) appendedCrc.getValue(); appendedCrc.reset(); return crc; }
+  public int takeAppendedCrc() {
+    int crc = (int) appendedCrc.getValue();
+    appendedCrc.reset();
+    return crc;
+  }
 
- /** Appends at most one block of zeros. */
+  /** Appends at most one block of zeros. */
   public void appendZeros(int length) {
     buffer.appendBytes(zeros, 0, length);
   }
