@@ -58,9 +58,14 @@ changes of its time, and repeated runs differ by about 10%. Figures are percent 
 | Before digests | 171; 78 | 149; 133 |
 | Digests, and no flush timer | 143; 86 | 132; 133 |
 | Tails without polling, and [batched truncations](control-batching.md) | 130; 69 | 113; 103 |
+| With append frames, sorted runs and capped control reads, on another VM | 153; 67 | 125; 110 |
+| Release 0.1.0 on that VM | 158; 76 | 144; 129 |
 
 In a profile of the first workload, comparing digests and scanning for tails took 4.5% of the loops. Updating them took another 4.8%, over half of it
 cache misses on the id's hash, which the frame path now keeps in the replica.
+
+With 10,000 logs at 30,000/s and a quarter tailed, median delivery fell from 3.2-3.5 to 2.2-2.5 ms. Its p99 rose from 7.7-9.1 to 9.9-17.7 ms. It was 15.7 ms
+before digests too, and follows the p99 of the appends, so the cause is probably elsewhere.
 
 The aim for the second workload was a third of the release's CPU, and this is far from it. What remains is not per log: 39% of the node loops and 50%
 of the client loops are in `sendto`, `recvfrom` and `epoll_pwait2`, and the journal threads use another 57% of a core, because at this rate nearly

@@ -26,6 +26,12 @@ position T, only T is possible: no voter accepts further records, and a joiner c
 own epoch, as a roll does. A quorum is not enough, because the remaining zone may hold a longer tail;
 `TakeoverScenarioTest.agreeingQuorumNeedsAMarkerWhileOneZoneIsSilent` has that case.
 
+## Result for idle logs
+
+`workloads/idle-takeover.yaml`, with three nodes and two writers on one shared 8-vCPU VM, shows **no gain**: p50 and p99 through the first append were 5.3 and 8.8 ms for
+release 0.1.0, and 5.0-5.5 and 10.2-10.7 ms in three runs with these changes. The target is a p99 of 5 ms. A single append was also slower in those builds, 1.2-1.5
+against 1.0 ms, so a takeover fell from 5.2 appends' time to 3.6-4.1. It was not measured on an idle machine.
+
 ## Mass takeovers
 
 The old limiter adapted its limit to timer lateness, and released a permit after 200 ms. Under overload it therefore admitted ever more opens. An
@@ -35,12 +41,13 @@ Single runs of `workloads/mass-takeover.yaml` at 40,000 records/s, with three no
 
 | Build | All 13,334 logs writable | Worst second's p99 of unmoved logs |
 |---|---|---|
-| Release 0.1.0 | 1,491 ms | 247 ms |
+| Release 0.1.0 | 1,491 ms; 987 ms on a quieter VM | 247 ms; 64 ms |
 | Overlapping seals, no marker | 1,188 ms | 170 ms |
 | 1,024 opens per loop through the semaphore | 1,630 ms | 823 ms |
 | The same with append frames | 1,196 ms | 403 ms |
-| 32 control frames per connection and loop iteration | 1,384 ms; 819 ms on a quieter VM | 187 ms; 67 ms |
+| 32 control frames per connection and loop iteration | 1,384 ms; 819 and 1,036 ms on the quieter VM | 187 ms; 67 and 122 ms |
 
+The result equals the release within the noise, and misses the targets of 0.5 s and no spike.
 A limit of 256 opens failed a simulation with disks of 100 ms, where the last opens timed out. The higher limit showed what the old one had hidden:
 a node read up to 256 KiB from a connection at once, which is thousands of seals before the next append. The bound now sits there. A takeover
 costs each node about 40 us of handlers on this VM, and the JVMs' compilers use as much CPU time in that second as half of the loops.
@@ -48,8 +55,17 @@ costs each node about 40 us of handlers on this VM, and the JVMs' compilers use 
 ## Tails on one replica
 
 With full windows on 13,000 logs and busy cores, 28% of the opens once took 6 to 9.5 s. `bench/AmbiguousTakeover.java` puts 64 records of 1,000 bytes of each
-log on one node, pauses another, and takes the logs over, so that 832 MB pass through the client. By reading the code, the limiter is the likely cause: once
-opens take 200 ms, their number is unbounded, markers overflow the 8 MiB send queue, and reads exceed their 2 s timeout and start again. At most 64 tails per loop are now copied at once.
+log on one node, pauses another, and takes the logs over, so that 832 MB pass through the client. Single runs on the VMs above:
 
-On the VM above with idle cores, release 0.1.0 took 2.7 s, and this build 4.3 s before that bound and 5.5 s after it. In a profile no loop was saturated, but the receiving node spent three quarters
-of a core on first touching its new, larger memory tier.
+| Build | 8 cores | 4 cores | 2 cores |
+|---|---|---|---|
+| Release 0.1.0 | 2.4, 2.7, 2.8 s | 6.4 s | 9.3 s |
+| No bound on concurrent copies | 4.1, 4.3, 5.2 s | Opens time out at 10 s | |
+| **64 copies per loop** (kept) | 5.2, 5.4, 5.5, 6.7 s | 8.0 s | Opens time out at 10 s |
+| The same with a 256 MiB cache | 4.4 s | | |
+| The same, and nodes relay no sealed tail and none during a barrier | 5.6, 8.0 s | 9.6 s | |
+
+**This case is not fixed, and is slower than in the release.** The first guess was the limiter's expiring permits together with the 2 s read timeout. But the release reaches
+6 to 9 s simply by having fewer cores, and removing the expiry did not help. All eight cores are busy, over three of them with the JVMs' compilers, so
+the time follows the CPU spent per byte. First touching the larger memory tier explains about a second of the regression. The rest is unexplained. The main suspect
+is the barrier (R21), which now copies the same tails between the two nodes while the client does. Not tried: let the holder relay the tail, so that it bypasses the client.
