@@ -38,8 +38,10 @@ final class RetentionEstimator {
   void recordTrim(IndexedLog log, long storedCount, long trimmedCount, long trimmedBytes) {
     lastTrimNanos = clock.getAsLong();
     // Little's law: the lifetime is the stored records divided by the rate at which they leave.
-    double lifetimeNanos =
-        (double) (lastTrimNanos - log.lastTrimNanos) * storedCount / trimmedCount;
+    // The added records damp the noise of a slow log. No record is older than its log.
+    double intervalCount =
+        log.retention == Retention.UNKNOWN ? 1 : (storedCount + 3.0) / (trimmedCount + 3.0);
+    double lifetimeNanos = intervalCount * (lastTrimNanos - log.lastTrimNanos);
     log.lastTrimNanos = lastTrimNanos;
     log.retention = lifetimeNanos < MAX_LIFETIME_NANOS ? Retention.SHORT : Retention.LONG;
     balanceBytes += log.retention == Retention.SHORT ? trimmedBytes : -trimmedBytes;

@@ -33,6 +33,9 @@ final class RunSorter {
   /** Bounds a backlog pass that needs a disk request per chunk to about a second. */
   private static final long MAX_SPARSE_CHUNK_COUNT = 32_768;
 
+  /** Nothing is sorted until the first trims of a new load may have shown its retention. */
+  private static final long FIRST_TRIM_DELAY_NANOS = 4_000_000_000L;
+
   private final StoreContext context;
   private final SpacePolicy policy;
   private final DataStream journal;
@@ -54,6 +57,8 @@ final class RunSorter {
 
   private long observedCachedOffset;
   private long evictionEndOffset;
+  private final long initialOffset;
+  private long loadStartNanos;
   private long scanOffset;
   private long backlogDueNanos;
 
@@ -63,13 +68,15 @@ final class RunSorter {
     journal = context.streams().journal();
     retention = new RetentionEstimator(context.loop()::getNanoTime);
     cacheBytes = context.settings().cacheBytes();
-    scanOffset = journal.getEndOffset();
+    initialOffset = journal.getEndOffset();
+    scanOffset = initialOffset + context.settings().fileBytes();
     observedCachedOffset = journal.getCachedOffset();
   }
 
   /** A restart's backlog waits until trims may have shown that it is short-lived. */
   void startObserving() {
     context.table().setRetentionEstimator(retention);
+    loadStartNanos = context.loop().getNanoTime();
     backlogDueNanos = context.loop().getNanoTime() + BACKLOG_PAUSE_NANOS;
   }
 
@@ -80,6 +87,12 @@ final class RunSorter {
       return false;
     }
     observeEvictions();
+
+    if (journal.getEndOffset() - initialOffset < context.settings().fileBytes()) {
+      loadStartNanos = context.loop().getNanoTime();
+    } else if (context.loop().getNanoTime() - loadStartNanos < FIRST_TRIM_DELAY_NANOS) {
+      return false;
+    }
     long spacingBytes =
         Math.max(
             getWindowBytes() / 16, context.table().getLogCount() * MIN_SCAN_SPACING_BYTES_PER_LOG);

@@ -58,6 +58,23 @@ class SortedRunTest {
   }
 
   @Test
+  void sortsNothingIfTheFirstTrimsFollowTheFirstEvictionAndRemoveLittle() {
+    List<StoredLog> logs = listLogs();
+    fixture.loop.runFor(Duration.ofSeconds(10));
+    for (int round = 0; round < 1000; round++) {
+      for (StoredLog log : logs) {
+        fixture.appendRecords(log, 1);
+        if (round >= 300 && round % 100 == 5) {
+          fixture.trimLog(log, round - 300);
+        }
+      }
+      fixture.loop.runFor(Duration.ofMillis(10));
+    }
+
+    assertThat(archiveBytes).isZero();
+  }
+
+  @Test
   void leavesRecordsThatAreTrimmedInMemoryEvenIfTheyLiveLong() {
     for (int round = 0; round < 1000; round++) {
       for (StoredLog log : listLogs()) {
