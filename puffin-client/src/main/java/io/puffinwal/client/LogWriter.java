@@ -47,8 +47,13 @@ public interface LogWriter extends AutoCloseable {
    * records that its successor has truncated.
    *
    * @throws IllegalArgumentException if the start is negative or above the settled end
+   * @throws UnsupportedOperationException only in an application's own implementation, such as a
+   *     test double
    */
-  Flow.Publisher<List<LogRecord>> replayRecords(long startSequenceInclusive);
+  default Flow.Publisher<List<LogRecord>> replayRecords(long startSequenceInclusive) {
+    throw new UnsupportedOperationException(
+        "replayRecords is not implemented: class=" + getClass().getName());
+  }
 
   /** Returns the exclusive end of the records that this writer knows to be committed. */
   long getCommittedEndSequence();
