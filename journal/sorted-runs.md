@@ -47,7 +47,7 @@ scan of everything. The p99 of sorted runs in this table had another cause, foun
 | A gigabyte of large arrays per second | Stale sizes filled the buffer pool | It evicts other sizes. Not measured by itself |
 | After a restart, the same 380 KB of nodes were rewritten 40 times per second | A node lay in memory although its records did not | Passes from memory replace only the ancestors of moved chunks |
 | Refusals at 10.1 GB live of 15 GiB, at 400,000 records/s | Sorted records exist twice until their journal files are released | Runs shrink with the free space: 12.2 GB |
-| A cluster with 3 s of retention on one 8-core VM had a worst p99 of 28-7,471 ms, against 4-2,785 ms without sorting, in six runs each | Probably passes before the first trim, and first trims that removed little and so looked like long retention | Nothing is sorted in a load's first 4 s, and a first trim uses the log's age |
+| A cluster with 3 s of retention on one 8-core VM had a worst p99 of 28-7,471 ms, against 4-2,785 ms without sorting, in six runs each | Probably passes before the first trim, and first trims that removed little and so looked like long retention | Nothing is sorted in a load's first 4 s, and a first trim uses the log's age. With a delay of 5 s, five runs had 5.9-13 ms |
 | Gathering 100 B records spent 55% of its time copying from the tier | Cache misses | Prefetching 64 extents at a time. Its gain was not measured |
 
 At a million 100 B records per second, beyond what that VM's loop sustained, sorting fell behind and replay reached only 24-113 MB/s
