@@ -82,7 +82,7 @@ public final class AppendQueue implements Frame.Source {
       sequence = addToBacklog(Arrays.copyOfRange(buffer, offset, offset + length), callback);
     }
     FlushTrigger trigger = context.trigger();
-    trigger.requestFlush();
+    trigger.handleAppend();
     // Once the only busy log has filled its window, waiting cannot enlarge the batch.
     if (trigger.getInFlightRecordCount() < maxInFlightCount
         && sequence + 1 - commits.getCommittedEnd() == maxInFlightCount) {

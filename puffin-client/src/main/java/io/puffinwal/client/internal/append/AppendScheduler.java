@@ -11,6 +11,7 @@ import io.puffinwal.protocol.message.FrameAck;
 import io.puffinwal.protocol.message.TrafficClass;
 import io.puffinwal.runtime.rpc.NodeChannel;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -24,6 +25,12 @@ import java.util.function.ToIntFunction;
 
 /** Flushes the streams of one event loop, and passes events to them. Not thread-safe. */
 public final class AppendScheduler implements Watcher, SegmentAppender.Scheduler {
+  /**
+   * Bounds the empty frames and the work of a flush if logs are spread over many partitions. The
+   * records of further streams pass through their logs' backlogs.
+   */
+  private static final int MAX_DIRECT_STREAM_COUNT = 16;
+
   private final ClusterView cluster;
   private final LagMonitor lagMonitor;
   private final FlushTrigger trigger;
@@ -34,6 +41,9 @@ public final class AppendScheduler implements Watcher, SegmentAppender.Scheduler
 
   /** Includes every stream that has frames or waiting logs. */
   private final Set<AppendStream> activeStreams = new LinkedHashSet<>();
+
+  /** The active streams that may have something to send at the next flush. */
+  private final Set<AppendStream> flushedStreams = new LinkedHashSet<>();
 
   private final Map<Retransmitter, Runnable> onFinishedByRetransmitter = new LinkedHashMap<>();
 
@@ -90,6 +100,7 @@ public final class AppendScheduler implements Watcher, SegmentAppender.Scheduler
   @Override
   public void scheduleSend(AppendStream stream, IntSupplier sender) {
     activeStreams.add(stream);
+    flushedStreams.add(stream);
     backlogs.addLog(stream, sender);
     trigger.requestFlush();
   }
@@ -111,6 +122,7 @@ public final class AppendScheduler implements Watcher, SegmentAppender.Scheduler
     lagMonitor.checkSamples();
     activeStreams.removeIf(
         stream -> stream.handleTick(lagMonitor) && !backlogs.hasWaitingLogs(stream));
+    flushedStreams.retainAll(activeStreams);
     Set<AppendStream> stalledStreams = new LinkedHashSet<>();
     forEachRetransmitter(
         retransmitter -> {
@@ -171,6 +183,10 @@ public final class AppendScheduler implements Watcher, SegmentAppender.Scheduler
     int zoneIndex = stream == null ? -1 : stream.getRoute().findZoneIndex(channel);
     if (stream != null && zoneIndex >= 0) {
       stream.handleAck(zoneIndex, ack);
+      if (stream.getSender().isWatermarkAwaited()) {
+        flushedStreams.add(stream);
+        trigger.requestFlush();
+      }
       resumeBacklogs();
     }
   }
@@ -193,7 +209,16 @@ public final class AppendScheduler implements Watcher, SegmentAppender.Scheduler
     if (!backlogs.isEmpty() && backlogs.sendLogs()) {
       trigger.requestImmediateFlush();
     }
-    for (AppendStream stream : activeStreams) {
+    int streamCount = 0;
+    for (Iterator<AppendStream> streams = flushedStreams.iterator(); streams.hasNext(); ) {
+      AppendStream stream = streams.next();
+      if (++streamCount > MAX_DIRECT_STREAM_COUNT && !backlogs.hasWaitingLogs(stream)) {
+        // In this order, so that no record is added after the last flush.
+        stream.getBuilder().withdrawFrames();
+        stream.sendFrames();
+        streams.remove();
+        continue;
+      }
       stream.sendFrames();
       if (stream.isCongested() || backlogs.hasWaitingLogs(stream)) {
         stream.getBuilder().withdrawFrames();

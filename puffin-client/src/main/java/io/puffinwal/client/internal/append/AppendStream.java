@@ -77,7 +77,7 @@ final class AppendStream {
   /** Sends the builder's frames, and the watermark if a reader waits for it. */
   void sendFrames() {
     for (Frame frame = takeFrames(); frame != null; frame = frame.next) {
-      frame.flushNumber = context.trigger().recordSent(frame.getRecordCount());
+      context.trigger().recordSent(frame.getRecordCount());
       sender.sendFrame(frame);
     }
     sender.sendWatermark(/* isForAllVoters= */ false);
@@ -103,9 +103,6 @@ final class AppendStream {
         || isFirstFrameBelow(ack.startSequence())) {
       handleIrregularAck(zoneIndex, ack, previousEnd);
     }
-    if (sender.isWatermarkAwaited()) {
-      context.trigger().requestFlush();
-    }
   }
 
   /** Sends the unsent frames, and moves all uncommitted records to their logs' queues. */
@@ -119,7 +116,7 @@ final class AppendStream {
     for (Frame frame = firstFrame; frame != null; frame = firstFrame) {
       frame.detachRecords(/* keepsPayloads= */ true);
       detachedFrames.addFrame(frame, voters, cluster.getTick());
-      context.trigger().recordSettled(frame.flushNumber, frame.getRecordCount());
+      context.trigger().recordSettled(frame.getRecordCount());
       removeFirstFrame(frame);
     }
     // A task, because the caller may be one of the segments.
@@ -233,8 +230,9 @@ final class AppendStream {
     long receivedNanos = cluster.getLoop().getNanoTime();
     for (Frame frame = firstFrame; frame != null && hasQuorum(frame); frame = firstFrame) {
       sender.advanceWatermark();
+      context.trigger().recordRoundTrip(receivedNanos - frame.sentNanos);
       // First, so that an append from a callback finds the trigger open.
-      context.trigger().recordSettled(frame.flushNumber, frame.getRecordCount());
+      context.trigger().recordSettled(frame.getRecordCount());
       frame.commitRecords();
       if (ack != null) {
         cluster

@@ -2,6 +2,7 @@ package io.puffinwal.client.internal.append;
 
 import io.puffinwal.runtime.EventLoop;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,17 +13,21 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Only the methods that say so are thread-safe.
  */
-public final class FlushTrigger {
-  /** Few records in flight come from callers that wait for them, and no batch would grow. */
-  private static final long DELAY_PER_RECORD_NANOS = 25_000;
-
+final class FlushTrigger {
   /** Makes the flush rate fall when the round trip grows, as it does in a congested network. */
-  private static final long DELAY_PER_FLUSH_NANOS = 350_000;
+  private static final int FLUSHES_PER_ROUND_TRIP = 3;
 
-  /** A shorter wait saves less than its timer costs. */
-  private static final long MIN_DELAY_NANOS = 100_000;
+  /** Few records in flight come from callers that wait for them, and no batch would grow. */
+  private static final long DELAY_PER_RECORD_NANOS = 100_000;
 
+  private static final long MAX_BATCH_DELAY_NANOS = 700_000;
   private static final long MAX_DELAY_NANOS = 4_000_000;
+
+  /**
+   * Callers that wait for their own appends add nothing late in a wait. After this many such waits
+   * in a row, short waits are skipped for 64 times as many flushes.
+   */
+  private static final int CLOSED_LOOP_WAIT_COUNT = 8;
 
   private final EventLoop loop;
   private final Runnable flush;
@@ -34,21 +39,31 @@ public final class FlushTrigger {
   private volatile boolean isRequested;
   private volatile boolean isDelaying;
 
+  private final AtomicLong lastAppendNanos = new AtomicLong();
   private volatile int inFlightRecordCount;
+  private int uselessWaitCount;
+  private int undelayedFlushCount;
   private EventLoop.@Nullable Timer deadlineTimer;
   private long delayNanos;
   private long lastFlushNanos;
-  private long flushCount;
-  private long settledFlushCount;
+  private long roundTripNanos;
   private boolean hasSentRecords;
 
-  public FlushTrigger(EventLoop loop, Runnable flush) {
+  FlushTrigger(EventLoop loop, Runnable flush) {
     this.loop = loop;
     this.flush = flush;
+    lastFlushNanos = loop.getNanoTime();
+    lastAppendNanos.set(lastFlushNanos);
+  }
+
+  /** Like {@link #requestFlush}, for an append that was just accepted. Thread-safe. */
+  void handleAppend() {
+    lastAppendNanos.lazySet(loop.getNanoTime());
+    requestFlush();
   }
 
   /** Makes sure that a flush starts after this call. Thread-safe. */
-  public void requestFlush() {
+  void requestFlush() {
     if (!isRequested) {
       isRequested = true;
       if (!isDelaying) {
@@ -58,7 +73,7 @@ public final class FlushTrigger {
   }
 
   /** Like {@link #requestFlush}, for a batch that cannot grow. Thread-safe. */
-  public void requestImmediateFlush() {
+  void requestImmediateFlush() {
     if (!isTaskQueued.get() && isTaskQueued.compareAndSet(false, true)) {
       try {
         loop.execute(flushTask);
@@ -70,29 +85,32 @@ public final class FlushTrigger {
   }
 
   /** Serves a request whose thread ran out of memory or stack before it had queued the task. */
-  public void handleTick() {
+  void handleTick() {
     if (isRequested && !isDelaying) {
       runFlush();
     }
   }
 
   /** Thread-safe. */
-  public int getInFlightRecordCount() {
+  int getInFlightRecordCount() {
     return inFlightRecordCount;
   }
 
-  /** Counts records of the current flush, and returns the number of that flush. */
-  public long recordSent(int recordCount) {
+  /** Counts records of the current flush. */
+  void recordSent(int recordCount) {
     addInFlightRecords(recordCount);
     hasSentRecords = true;
-    return flushCount + 1;
+  }
+
+  /** Adds the time from a flush to its commit to a moving average. */
+  void recordRoundTrip(long nanos) {
+    roundTripNanos +=
+        (Math.min(nanos, FLUSHES_PER_ROUND_TRIP * MAX_DELAY_NANOS) - roundTripNanos) / 8;
   }
 
   /** Counts sent records whose acknowledgement has arrived or is no longer expected. */
-  public void recordSettled(long flushNumber, int recordCount) {
+  void recordSettled(int recordCount) {
     addInFlightRecords(-recordCount);
-    // The maximum keeps one stalled partition from delaying the others.
-    settledFlushCount = Math.max(settledFlushCount, flushNumber);
     if (deadlineTimer != null && computeDelayNanos() < delayNanos) {
       startDelay();
     }
@@ -111,26 +129,42 @@ public final class FlushTrigger {
     flush.run();
     if (hasSentRecords) {
       hasSentRecords = false;
-      flushCount++;
-      lastFlushNanos = loop.getNanoTime();
+      long nowNanos = loop.getNanoTime();
+      detectClosedLoop(nowNanos);
+      lastFlushNanos = nowNanos;
     }
     startDelay();
   }
 
   private long computeDelayNanos() {
-    return Math.min(
-        Math.min(MAX_DELAY_NANOS, inFlightRecordCount * DELAY_PER_RECORD_NANOS),
-        (flushCount - settledFlushCount + 1) * DELAY_PER_FLUSH_NANOS);
+    long batchNanos = Math.min(inFlightRecordCount * DELAY_PER_RECORD_NANOS, MAX_BATCH_DELAY_NANOS);
+    long nanos = Math.max(batchNanos, roundTripNanos / FLUSHES_PER_ROUND_TRIP);
+    return batchNanos == 0 || (undelayedFlushCount > 0 && nanos <= MAX_BATCH_DELAY_NANOS)
+        ? 0
+        : nanos;
+  }
+
+  private void detectClosedLoop(long nowNanos) {
+    long idleNanos = nowNanos - lastAppendNanos.get();
+    boolean wasWaitUseless =
+        idleNanos > Math.max(DELAY_PER_RECORD_NANOS, (nowNanos - lastFlushNanos) / 2);
+    uselessWaitCount = wasWaitUseless ? uselessWaitCount + 1 : 0;
+    undelayedFlushCount = Math.max(0, undelayedFlushCount - 1);
+    if (uselessWaitCount == CLOSED_LOOP_WAIT_COUNT) {
+      uselessWaitCount = 0;
+      undelayedFlushCount = 64 * CLOSED_LOOP_WAIT_COUNT;
+    }
   }
 
   private void startDelay() {
     cancelDeadline();
     delayNanos = computeDelayNanos();
     long remainingNanos = delayNanos - (loop.getNanoTime() - lastFlushNanos);
-    if (Math.min(delayNanos, remainingNanos) < MIN_DELAY_NANOS) {
+    // Such a short wait saves less than its timer costs.
+    if (remainingNanos <= DELAY_PER_RECORD_NANOS) {
       endDelay();
     } else {
-      deadlineTimer = loop.schedule(Math.min(delayNanos, remainingNanos), deadlineTask);
+      deadlineTimer = loop.schedule(remainingNanos, deadlineTask);
     }
   }
 

@@ -41,7 +41,6 @@ final class Frame {
 
   @Nullable Frame next;
   long sequence;
-  long flushNumber;
   int acknowledgedZones;
   long acceptedNanos;
   long sentNanos;

@@ -1,6 +1,7 @@
 package io.puffinwal.client.internal.append;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
 
 import io.puffinwal.testing.ManualLoop;
 import java.time.Duration;
@@ -17,14 +18,16 @@ final class FlushTriggerTest {
   private final List<Long> flushMicros = new ArrayList<>();
   private long roundTripMicros = 400;
   private int unsentRecordCount;
+  private boolean isClosedLoop;
+  private int committedCount;
 
   @Test
-  void flushesAtOnceWhileFewRecordsAreInFlight() {
+  void waitsInProportionToTheRecordsInFlight() {
     appendRecords(1, 10);
     appendRecords(1, 10);
-    appendRecords(1, 10);
+    appendRecords(1, 1000);
 
-    assertThat(flushMicros).containsExactly(0L, 10L, 20L);
+    assertThat(flushMicros).containsExactly(0L, 10L, 210L);
   }
 
   @Test
@@ -36,22 +39,40 @@ final class FlushTriggerTest {
     assertThat(flushMicros).containsExactly(0L, roundTripMicros);
   }
 
+  @Test
+  void stopsDelayingCallersThatWaitForTheirAppends() {
+    isClosedLoop = true;
+    appendRecords(100, 10);
+    appendRecords(100, 450_000);
+
+    // Each group can commit 1,000 times, or half as often if it waits for the other.
+    assertThat(committedCount).isGreaterThan(195_000);
+  }
+
   @ParameterizedTest
-  @CsvSource({"3000, 900, 1100", "10000, 400, 600", "40000, 245, 300", "100000000, 245, 270"})
-  void flushesLessOftenAsTheRoundTripGrows(long newRoundTripMicros, int minCount, int maxCount) {
+  @CsvSource({
+    "3000, 50, 1000",
+    "3000, 700, 1000",
+    "7500, 50, 2500",
+    "7500, 700, 2500",
+    "40000, 50, 4000"
+  })
+  void spacesFlushesByAThirdOfTheRoundTripAtAnyRate(
+      long newRoundTripMicros, long appendIntervalMicros, long expectedIntervalMicros) {
     roundTripMicros = newRoundTripMicros;
-    for (int count = 0; count < 20_000; count++) {
-      appendRecords(1, 50);
+    while (loop.getNanoTime() < 2_000_000_000L) {
+      appendRecords(1, appendIntervalMicros);
     }
     loop.runFor(Duration.ofMillis(4));
 
-    assertThat(flushMicros).hasSizeBetween(minCount, maxCount);
+    long flushesPerSecond = flushMicros.stream().filter(micros -> micros >= 1_000_000).count();
+    assertThat(1_000_000 / flushesPerSecond).isCloseTo(expectedIntervalMicros, withinPercentage(5));
     assertThat(unsentRecordCount).isZero();
   }
 
   private void appendRecords(int recordCount, long elapsedMicros) {
     unsentRecordCount += recordCount;
-    trigger.requestFlush();
+    trigger.handleAppend();
     loop.runFor(Duration.ofNanos(1000 * elapsedMicros));
   }
 
@@ -59,7 +80,21 @@ final class FlushTriggerTest {
     int recordCount = unsentRecordCount;
     unsentRecordCount = 0;
     flushMicros.add(loop.getNanoTime() / 1000);
-    long flushNumber = trigger.recordSent(recordCount);
-    loop.schedule(1000 * roundTripMicros, () -> trigger.recordSettled(flushNumber, recordCount));
+    trigger.recordSent(recordCount);
+    loop.schedule(
+        1000 * roundTripMicros,
+        () -> {
+          trigger.recordRoundTrip(1000 * roundTripMicros);
+          trigger.recordSettled(recordCount);
+          committedCount += recordCount;
+          if (isClosedLoop) {
+            loop.schedule(
+                50_000,
+                () -> {
+                  unsentRecordCount += recordCount;
+                  trigger.handleAppend();
+                });
+          }
+        });
   }
 }
