@@ -67,11 +67,17 @@ Three 8-vCPU nodes, two surviving writers, 3,334 logs, 100,000 records/s, `bench
 
 | Retention; pages in flight | Longest replay | Live p99 during the outage | Cores stolen per node |
 |---|---|---|---|
-| 3 s; 8 MiB (kept) | 1.5, 1.9 s | 175, 332 ms | 0.4, 0.7 |
-| 3 s; a window that follows the appends' network delay | 12.1, 4.3 s | 2,867, 598 ms | 0.8, 1.2 |
+| 3 s; always 8 MiB | 1.5, 1.9 s | 175, 332 ms | 0.4, 0.7 |
+| 3 s; a delay-based window | 12.1, 4.3 s | 2,867, 598 ms | 0.8, 1.2 |
+| 60 s; always 8 MiB | 10.6 s | **Infinite: 242,000 records failed** | 0.6 |
+| 60 s; a delay-based window | 11.3 s | 1,024 ms; 13-22 ms in most seconds after the fourth | 0.15 |
 
-The slow appends spent their time in the network and behind their log's window, and under 5 ms in each stage of the node or in the
-client's queue. So the guess was that pages congest the link. The second variant started at 512 KiB, halved whenever the appends'
-network delay exceeded twice its mean, and otherwise grew by an eighth every 10 ms. It slowed the replay and lowered no p99, and was
-dropped. The p99 was as high after the replays had ended, and up to 3.8 cores were stolen, so these runs neither confirm nor refute the
-guess. It needs quiet machines.
+**No run met the p99 target, and none replayed 60 s of retention in 10 s.** The slow appends spent their time in the socket, in
+the network and behind their log's window, and under 6 ms in each stage of the node. So the guess is that pages congest the writer's
+link. The delay-based prototype starts at 512 KiB, halves whenever the appends' network delay exceeds twice its mean, and otherwise grows by an
+eighth every 10 ms.
+
+The evidence is mixed, and in each pair the variant with more stolen CPU time lost. The failed run still shows that pages need
+pacing: one writer's backlog began during its replay and outlasted it, while the other writer, on the same nodes, recovered. This
+prototype was not merged, in favor of the pacing that belongs to the writer's handling of congested links. The comparison should be
+repeated on quiet machines.
