@@ -26,6 +26,7 @@ public final class AsyncSemaphore {
   private final List<GroupState> groups =
       Arrays.stream(SchedulingGroup.values()).map(GroupState::new).toList();
   private long usedWeight;
+  private long groupLimit = Long.MAX_VALUE;
 
   public AsyncSemaphore(EventLoop loop, long capacity) {
     this.loop = loop;
@@ -50,6 +51,12 @@ public final class AsyncSemaphore {
     return new Permit(getState(group), weight);
   }
 
+  /** Limits the weight that one group may hold, unless it has only one permit. */
+  public void setGroupLimit(long weight) {
+    groupLimit = weight;
+    scheduleGrants();
+  }
+
   public long getCapacity() {
     return capacity;
   }
@@ -71,7 +78,8 @@ public final class AsyncSemaphore {
     long remainingWeight = capacity - usedWeight - weight;
     return state.heldWeight == 0
         ? remainingWeight >= 0
-        : remainingWeight >= state.heldWeight + weight && !exceedsShare(state);
+        : Math.min(remainingWeight, groupLimit) >= state.heldWeight + weight
+            && !exceedsShare(state);
   }
 
   private boolean exceedsShare(GroupState state) {

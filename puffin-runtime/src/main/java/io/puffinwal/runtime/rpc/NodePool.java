@@ -2,23 +2,25 @@ package io.puffinwal.runtime.rpc;
 
 import io.puffinwal.protocol.cluster.ClusterState;
 import io.puffinwal.protocol.cluster.NodeInfo;
+import io.puffinwal.protocol.message.Message;
 import io.puffinwal.protocol.message.TrafficClass;
 import io.puffinwal.runtime.EventLoop;
 import io.puffinwal.runtime.Network;
 import java.util.ArrayList;
-import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
 /** The {@link NodeChannel}s to all registered nodes, created on demand. Not thread-safe. */
 public final class NodePool {
+  private record ChannelKey(TrafficClass trafficClass, int channelIndex) {}
+
   private final EventLoop loop;
   private final Network network;
   private final ChannelListener listener;
+  private final ChannelListener messageListener;
   private final EventLoop.Timer ticker;
-  private final Map<String, Map<TrafficClass, NodeChannel>> channelsByNodeId =
-      new LinkedHashMap<>();
+  private final Map<String, Map<ChannelKey, NodeChannel>> channelsByNodeId = new LinkedHashMap<>();
   private ClusterState state;
   private boolean isClosed;
 
@@ -27,6 +29,13 @@ public final class NodePool {
     this.network = network;
     this.state = state;
     this.listener = listener;
+    messageListener =
+        new ChannelListener() {
+          @Override
+          public void handleStreamMessage(NodeChannel channel, long streamId, Message message) {
+            listener.handleStreamMessage(channel, streamId, message);
+          }
+        };
     ticker =
         loop.schedulePeriodically(
             NodeChannel.TICK, () -> listChannels().forEach(NodeChannel::advanceTick));
@@ -37,15 +46,35 @@ public final class NodePool {
    * channel to a node that is no longer registered is closed, so its requests fail.
    */
   public NodeChannel getChannel(String nodeId, TrafficClass trafficClass) {
+    return getOrCreateChannel(nodeId, new ChannelKey(trafficClass, 0), listener);
+  }
+
+  /**
+   * Like {@link #getChannel} for appends, which is {@code channelIndex} 0. Of the further channels,
+   * the listener gets only the messages.
+   */
+  public NodeChannel getHedgeChannel(String nodeId, int channelIndex) {
+    return getOrCreateChannel(
+        nodeId,
+        new ChannelKey(TrafficClass.APPEND, channelIndex),
+        channelIndex == 0 ? listener : messageListener);
+  }
+
+  private NodeChannel getOrCreateChannel(
+      String nodeId, ChannelKey channelKey, ChannelListener channelListener) {
+    TrafficClass trafficClass = channelKey.trafficClass;
     NodeInfo node = state.nodes().get(nodeId);
     if (node == null || isClosed) {
-      NodeChannel channel = createChannel(nodeId, "an unknown address", trafficClass);
+      NodeChannel channel =
+          createChannel(nodeId, "an unknown address", trafficClass, channelListener);
       channel.close();
       return channel;
     }
     return channelsByNodeId
-        .computeIfAbsent(nodeId, key -> new EnumMap<>(TrafficClass.class))
-        .computeIfAbsent(trafficClass, key -> createChannel(nodeId, node.address(), trafficClass));
+        .computeIfAbsent(nodeId, key -> new LinkedHashMap<>())
+        .computeIfAbsent(
+            channelKey,
+            key -> createChannel(nodeId, node.address(), trafficClass, channelListener));
   }
 
   /** Closes the channels to nodes that have been removed or have another address. */
@@ -75,8 +104,9 @@ public final class NodePool {
     listChannels().forEach(NodeChannel::close);
   }
 
-  private NodeChannel createChannel(String nodeId, String address, TrafficClass trafficClass) {
+  private NodeChannel createChannel(
+      String nodeId, String address, TrafficClass trafficClass, ChannelListener channelListener) {
     return new NodeChannel(
-        loop, network, address, state.clusterId(), nodeId, trafficClass, listener);
+        loop, network, address, state.clusterId(), nodeId, trafficClass, channelListener);
   }
 }

@@ -11,5 +11,6 @@ import java.util.Queue;
 record AppendContext(
     ClusterView cluster,
     MemoryBudget budget,
+    SendBudget sendBudget,
     FlushTrigger trigger,
     Queue<Runnable> backlogListeners) {}

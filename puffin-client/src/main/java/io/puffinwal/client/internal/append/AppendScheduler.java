@@ -54,7 +54,9 @@ public final class AppendScheduler implements Watcher, SegmentAppender.Scheduler
     this.lagMonitor = lagMonitor;
     trigger = new FlushTrigger(cluster.getLoop(), this::flushStreams);
     MemoryBudget budget = new MemoryBudget(cluster.getSettings().maxPendingBytes());
-    context = new AppendContext(cluster, budget, trigger, new ConcurrentLinkedQueue<>());
+    context =
+        new AppendContext(
+            cluster, budget, new SendBudget(budget), trigger, new ConcurrentLinkedQueue<>());
     cluster.addWatcher(this);
     cluster.setFrameAckHandler(this::handleAck);
   }
@@ -180,7 +182,7 @@ public final class AppendScheduler implements Watcher, SegmentAppender.Scheduler
 
   private void handleAck(NodeChannel channel, FrameAck ack) {
     AppendStream stream = streamById.get(ack.streamId());
-    int zoneIndex = stream == null ? -1 : stream.getRoute().findZoneIndex(channel);
+    int zoneIndex = stream == null ? -1 : stream.findZoneIndex(channel);
     if (stream != null && zoneIndex >= 0) {
       stream.handleAck(zoneIndex, ack);
       if (stream.getSender().isWatermarkAwaited()) {

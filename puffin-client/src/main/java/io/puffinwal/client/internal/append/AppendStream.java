@@ -6,6 +6,8 @@ import io.puffinwal.client.internal.placement.LagMonitor;
 import io.puffinwal.protocol.cluster.Member;
 import io.puffinwal.protocol.cluster.Membership;
 import io.puffinwal.protocol.message.FrameAck;
+import io.puffinwal.protocol.message.Result;
+import io.puffinwal.protocol.message.TrafficClass;
 import io.puffinwal.runtime.rpc.NodeChannel;
 import java.util.ArrayList;
 import java.util.List;
@@ -32,6 +34,7 @@ final class AppendStream {
   private final List<VoterProgress> voters = new ArrayList<>();
   private final FrameBuilder builder;
   private final StreamSender sender;
+  private final SendPolicy policy;
   private Membership membership;
 
   /** The zones whose bits in the frames are votes in {@link #membership}. */
@@ -47,13 +50,25 @@ final class AppendStream {
     this.route = route;
     cluster = context.cluster();
     membership = route.getMembership();
-    membership.members().forEach(member -> voters.add(new VoterProgress()));
+    membership.members().forEach(member -> voters.add(new VoterProgress(context.sendBudget())));
     builder = new FrameBuilder(cluster.getLoop(), context.trigger(), cluster::allocateBuffer);
-    sender = new StreamSender(cluster.getLoop(), route, streamId, slots, voters);
+    sender = new StreamSender(cluster, context.sendBudget(), route, streamId, slots, voters);
+    policy = new SendPolicy(cluster, route, voters, sender);
   }
 
   Route getRoute() {
     return route;
+  }
+
+  /** Returns the index of the zone whose voter {@code channel} leads to, or -1. */
+  int findZoneIndex(NodeChannel channel) {
+    for (int zoneIndex = 0; zoneIndex < voters.size(); zoneIndex++) {
+      NodeChannel routeChannel = route.getChannel(zoneIndex);
+      if (routeChannel != null && routeChannel.getNodeId().equals(channel.getNodeId())) {
+        return zoneIndex;
+      }
+    }
+    return -1;
   }
 
   SlotTable getSlots() {
@@ -76,10 +91,13 @@ final class AppendStream {
 
   /** Sends the builder's frames, and the watermark if a reader waits for it. */
   void sendFrames() {
+    int frameCount = 0;
     for (Frame frame = takeFrames(); frame != null; frame = frame.next) {
       context.trigger().recordSent(frame.getRecordCount());
-      sender.sendFrame(frame);
+      sender.addFrame(frame);
+      frameCount++;
     }
+    policy.sendDueFrames(firstFrame, frameCount);
     sender.sendWatermark(/* isForAllVoters= */ false);
   }
 
@@ -108,6 +126,7 @@ final class AppendStream {
   /** Sends the unsent frames, and moves all uncommitted records to their logs' queues. */
   void detachFrames() {
     sendFrames();
+    policy.sendBacklogs();
     if (firstFrame == null) {
       return;
     }
@@ -129,6 +148,9 @@ final class AppendStream {
    */
   void discardFrames() {
     builder.withdrawFrames();
+    for (int zoneIndex = 0; zoneIndex < voters.size(); zoneIndex++) {
+      voters.get(zoneIndex).deferredFrames.clearEntries();
+    }
     takeFrames();
     for (Frame frame = firstFrame; frame != null; frame = firstFrame) {
       frame.detachRecords(/* keepsPayloads= */ false);
@@ -142,6 +164,11 @@ final class AppendStream {
     if (firstFrame != null && ++stalledTicks >= STALL_TICKS) {
       detachFrames();
     }
+    policy.handleTick(firstFrame, isIdle);
+    policy.sendDueFrames(firstFrame, 0);
+    if (isIdle) {
+      policy.sendBacklogs();
+    }
     sender.sendWatermark(/* isForAllVoters= */ true);
     detachedFrames.removeExpiredFrames(cluster.getTick());
     if (!isIdle) {
@@ -150,7 +177,9 @@ final class AppendStream {
     }
     // A record may have been added just before the builder's frames were withdrawn.
     sendFrames();
-    return firstFrame == null && detachedFrames.isEmpty();
+    return firstFrame == null
+        && detachedFrames.isEmpty()
+        && voters.stream().allMatch(voter -> voter.deferredFrames.isEmpty());
   }
 
   /**
@@ -179,7 +208,10 @@ final class AppendStream {
   /** Prepares for voters in {@code zoneMask} that may have received nothing so far. */
   void resetVoters(int zoneMask) {
     for (int zones = zoneMask; zones != 0; zones &= zones - 1) {
-      voters.get(Integer.numberOfTrailingZeros(zones)).boundSlots.clear();
+      VoterProgress voter = voters.get(Integer.numberOfTrailingZeros(zones));
+      voter.boundSlots.clear();
+      voter.deferredFrames.clearEntries();
+      voter.channelIndex = 0;
     }
     if ((zoneMask & route.getConnectedZones()) != 0) {
       detachFrames();
@@ -195,7 +227,7 @@ final class AppendStream {
     for (int zoneIndex = 0; zoneIndex < voters.size(); zoneIndex++) {
       NodeChannel channel = route.getChannel(zoneIndex);
       VoterProgress voter = voters.get(zoneIndex);
-      if (channel != null && voter.answeredEnd < expectedEnd) {
+      if (channel != null && voter.answeredEnd < expectedEnd && !policy.isDeferring(zoneIndex)) {
         monitor.offerSample(
             channel.getNodeId(),
             () -> voter.answeredEnd >= expectedEnd || route.findZoneIndex(channel) < 0);
@@ -218,10 +250,12 @@ final class AppendStream {
   }
 
   private void markFrames(int zoneIndex, FrameAck ack) {
+    long nowNanos = cluster.getLoop().getNanoTime();
     long endSequence = ack.endSequence() - Math.min(1, ack.refusals().size());
     for (Frame frame = firstFrame;
         frame != null && frame.sequence < endSequence;
         frame = frame.next) {
+      frame.firstAckNanos = frame.acknowledgedZones == 0 ? nowNanos : frame.firstAckNanos;
       frame.acknowledgedZones |= frame.sequence >= ack.startSequence() ? 1 << zoneIndex : 0;
     }
   }
@@ -231,6 +265,10 @@ final class AppendStream {
     for (Frame frame = firstFrame; frame != null && hasQuorum(frame); frame = firstFrame) {
       sender.advanceWatermark();
       context.trigger().recordRoundTrip(receivedNanos - frame.sentNanos);
+      policy.recordCommitLatency(receivedNanos - frame.sentNanos);
+      if (route.getTrafficClass() == TrafficClass.APPEND) {
+        cluster.getReadWindow().recordCommit(receivedNanos - frame.sentNanos, receivedNanos);
+      }
       // First, so that an append from a callback finds the trigger open.
       context.trigger().recordSettled(frame.getRecordCount());
       frame.commitRecords();
@@ -268,6 +306,10 @@ final class AppendStream {
       detachedFrames.handleAck(zoneIndex, startSequence, ack);
     }
     for (FrameAck.Refusal refusal : ack.refusals()) {
+      if (refusal.response().result() == Result.GAP) {
+        // Retransmissions use the route's channel, and later frames must not overtake them.
+        voters.get(zoneIndex).channelIndex = 0;
+      }
       voters.get(zoneIndex).boundSlots.clear(refusal.slot());
       SlotTable.Handler handler = slots.findHandler(refusal.slot());
       if (handler != null) {

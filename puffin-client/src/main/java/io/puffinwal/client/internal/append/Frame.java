@@ -44,6 +44,7 @@ final class Frame {
   int acknowledgedZones;
   long acceptedNanos;
   long sentNanos;
+  long firstAckNanos;
   final long[] writtenNanosByZone = new long[Limits.MAX_ZONE_COUNT];
 
   private final CommitQueue[] queues;
@@ -145,8 +146,8 @@ final class Frame {
     return tombstoneGeneration;
   }
 
-  /** Adds one entry for each run of records of one log, and returns the encoded frame. */
-  ByteBuf encodeFrame(AppendFrame.Header header) {
+  /** Adds one entry for each run of records of one log, and the header. */
+  void encodeFrame(AppendFrame.Header header) {
     buffer.writerIndex(offsets[recordCount]);
     int first = 0;
     for (int last = 0; last < recordCount; last++) {
@@ -162,6 +163,10 @@ final class Frame {
       }
     }
     AppendFrame.finishFrame(buffer, 0, offsets[recordCount] - AppendFrame.HEADER_BYTES, header);
+  }
+
+  /** Returns the result of {@link #encodeFrame}. */
+  ByteBuf getEncoded() {
     return buffer;
   }
 

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.puffinwal.client.internal.cluster.ClusterView;
 import io.puffinwal.client.internal.cluster.Route;
 import io.puffinwal.protocol.message.AppendFrame;
 import io.puffinwal.protocol.message.BindSlots;
@@ -13,10 +14,13 @@ import io.puffinwal.runtime.rpc.NodeChannel;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Sends one stream's frames, slot bindings and commit watermark to its voters. Not thread-safe. */
 final class StreamSender {
+  private final ClusterView cluster;
   private final EventLoop loop;
+  private final SendBudget budget;
   private final Route route;
   private final long streamId;
   private final SlotTable slots;
@@ -29,24 +33,82 @@ final class StreamSender {
   private long committedEnd;
 
   StreamSender(
-      EventLoop loop, Route route, long streamId, SlotTable slots, List<VoterProgress> voters) {
-    this.loop = loop;
+      ClusterView cluster,
+      SendBudget budget,
+      Route route,
+      long streamId,
+      SlotTable slots,
+      List<VoterProgress> voters) {
+    this.cluster = cluster;
+    loop = cluster.getLoop();
+    this.budget = budget;
     this.route = route;
     this.streamId = streamId;
     this.slots = slots;
     this.voters = voters;
   }
 
-  /** Numbers and encodes {@code frame}, and gives the same buffer to every connection. */
-  void sendFrame(Frame frame) {
+  /** Numbers and encodes {@code frame}, and queues the same buffer for every voter. */
+  void addFrame(Frame frame) {
     frame.sequence = nextSequence;
     frame.sentNanos = loop.getNanoTime();
-    ByteBuf encoded = frame.encodeFrame(createHeader(frame.getTombstoneGeneration()));
+    frame.encodeFrame(createHeader(frame.getTombstoneGeneration()));
     nextSequence++;
     // A disconnected voter gets the uncommitted records when it reconnects.
     for (int zones = route.getConnectedZones(); zones != 0; zones &= zones - 1) {
-      sendToVoter(Integer.numberOfTrailingZeros(zones), frame, encoded);
+      int zoneIndex = Integer.numberOfTrailingZeros(zones);
+      deferFrame(zoneIndex, frame, committedEnd, startWriteTiming(zoneIndex, frame));
     }
+  }
+
+  /**
+   * Sends up to {@code frameCount} of the voter's oldest frames, as far as its send queue has
+   * space. While the memory for deferred frames is exhausted, it sends or drops more; the voter
+   * then skips them (R6).
+   */
+  void sendDeferredFrames(int zoneIndex, int frameCount) {
+    VoterProgress voter = voters.get(zoneIndex);
+    NodeChannel channel = findChannel(zoneIndex);
+    if (channel == null || channel.getLastFailure() != null) {
+      voter.deferredFrames.clearEntries();
+      voter.boundSlots.clear();
+      return;
+    }
+    for (int count = 0; !voter.deferredFrames.isEmpty(); count++) {
+      if ((count >= frameCount || channel.getQueuedBytes() > NodeChannel.MAX_QUEUED_BYTES / 2)
+          && !budget.isDeferralExhausted()) {
+        return;
+      }
+      DeferredFrames.Entry entry = voter.deferredFrames.getFirstEntry();
+      if ((entry.bindings().isEmpty()
+              || channel.send(0, new BindSlots(streamId, route.getPartition(), entry.bindings())))
+          && channel.sendSharedFrames(entry.encoded(), entry.onWritten())) {
+        voter.announcedEnd = Math.max(voter.announcedEnd, entry.committedEnd());
+      } else {
+        entry.bindings().forEach(binding -> voter.boundSlots.clear(binding.slot()));
+      }
+      voter.deferredFrames.removeFirstEntry();
+    }
+  }
+
+  /**
+   * Continues on the voter's connection {@code channelIndex}. Later frames may overtake the
+   * previous connection's, so the unanswered ones and their bindings are sent again.
+   */
+  void switchChannel(int zoneIndex, int channelIndex, @Nullable Frame firstFrame) {
+    VoterProgress voter = voters.get(zoneIndex);
+    sendDeferredFrames(zoneIndex, Integer.MAX_VALUE);
+    voter.channelIndex = channelIndex;
+    voter.announcedEnd = committedStart;
+    for (Frame frame = firstFrame; frame != null; frame = frame.next) {
+      if (frame.sequence >= voter.answeredEnd) {
+        for (int index = 0; index < frame.getRecordCount(); index++) {
+          voter.boundSlots.clear(frame.getSlot(index));
+        }
+        deferFrame(zoneIndex, frame, committedStart, () -> {});
+      }
+    }
+    sendDeferredFrames(zoneIndex, Integer.MAX_VALUE);
   }
 
   /** Stops the client if a node claims frames that do not exist; nothing it says can be trusted. */
@@ -88,7 +150,7 @@ final class StreamSender {
       voters.get(zoneIndex).announcedEnd = committedEnd;
       watermarkFrame.writerIndex(AppendFrame.HEADER_BYTES);
       AppendFrame.finishFrame(watermarkFrame, 0, 0, createHeader(0));
-      requireNonNull(route.getChannel(zoneIndex)).sendNotice(watermarkFrame);
+      requireNonNull(findChannel(zoneIndex)).sendNotice(watermarkFrame);
     }
   }
 
@@ -98,7 +160,9 @@ final class StreamSender {
       VoterProgress voter = voters.get(zoneIndex);
       long requiredEnd =
           isForAllVoters ? committedEnd : Math.min(committedEnd, voter.subscribedEnd);
-      zoneMask |= voter.announcedEnd < requiredEnd ? 1 << zoneIndex : 0;
+      // A watermark has no effect on the frames that it overtakes.
+      zoneMask |=
+          voter.announcedEnd < requiredEnd && voter.deferredFrames.isEmpty() ? 1 << zoneIndex : 0;
     }
     return zoneMask & route.getConnectedZones();
   }
@@ -113,23 +177,31 @@ final class StreamSender {
         tombstoneGeneration);
   }
 
-  private void sendToVoter(int zoneIndex, Frame frame, ByteBuf encoded) {
-    NodeChannel channel = requireNonNull(route.getChannel(zoneIndex));
+  /** Returns the channel that carries the voter's frames, or null if the zone is vacant. */
+  @Nullable NodeChannel findChannel(int zoneIndex) {
+    NodeChannel channel = route.getChannel(zoneIndex);
+    int channelIndex = voters.get(zoneIndex).channelIndex;
+    return channel == null || channelIndex == 0
+        ? channel
+        : cluster.getHedgeChannel(channel.getNodeId(), channelIndex);
+  }
+
+  private void deferFrame(int zoneIndex, Frame frame, long announcedEnd, Runnable onWritten) {
     VoterProgress voter = voters.get(zoneIndex);
-    if (!areSlotsBound(voter.boundSlots, frame)) {
-      bindSlots(channel, voter.boundSlots, frame);
-    }
+    List<BindSlots.Binding> bindings =
+        areSlotsBound(voter.boundSlots, frame) ? List.of() : bindSlots(voter.boundSlots, frame);
+    voter.deferredFrames.addEntry(
+        new DeferredFrames.Entry(bindings, frame.getEncoded(), announcedEnd, onWritten));
+  }
+
+  private Runnable startWriteTiming(int zoneIndex, Frame frame) {
     long sequence = frame.sequence;
     frame.writtenNanosByZone[zoneIndex] = frame.sentNanos;
-    Runnable onWritten =
-        () -> {
-          if (frame.sequence == sequence) {
-            frame.writtenNanosByZone[zoneIndex] = loop.getNanoTime();
-          }
-        };
-    if (channel.sendSharedFrames(encoded, onWritten)) {
-      voter.announcedEnd = committedEnd;
-    }
+    return () -> {
+      if (frame.sequence == sequence) {
+        frame.writtenNanosByZone[zoneIndex] = loop.getNanoTime();
+      }
+    };
   }
 
   private static boolean areSlotsBound(BitSet boundSlots, Frame frame) {
@@ -141,7 +213,7 @@ final class StreamSender {
   }
 
   /** Binds on first use, so that an idle log costs nothing, also after a reconnect. */
-  private void bindSlots(NodeChannel channel, BitSet boundSlots, Frame frame) {
+  private List<BindSlots.Binding> bindSlots(BitSet boundSlots, Frame frame) {
     List<BindSlots.Binding> bindings = new ArrayList<>();
     for (int index = 0; index < frame.getRecordCount(); index++) {
       int slot = frame.getSlot(index);
@@ -150,8 +222,6 @@ final class StreamSender {
         bindings.add(requireNonNull(slots.findHandler(slot)).createBinding());
       }
     }
-    if (!channel.send(0, new BindSlots(streamId, route.getPartition(), bindings))) {
-      bindings.forEach(binding -> boundSlots.clear(binding.slot()));
-    }
+    return bindings;
   }
 }

@@ -21,4 +21,15 @@ final class VoterProgress {
 
   /** A lost binding is refused as a gap, so this set need not be exact. */
   final BitSet boundSlots = new BitSet();
+
+  final DeferredFrames deferredFrames;
+
+  /** The connection that carries the frames; 0 is the route's channel. */
+  int channelIndex;
+
+  long nextHedgeNanos = Long.MIN_VALUE;
+
+  VoterProgress(SendBudget budget) {
+    deferredFrames = new DeferredFrames(budget);
+  }
 }

@@ -60,6 +60,7 @@ public final class ClusterView implements ChannelListener {
   private final Network network;
   private final ClientSettings settings;
   private final AtomicReference<UUID> clusterId;
+  private final ReadWindow readWindow;
   private final OperationTable operations;
   private final Counters counters = new Counters();
   private final StreamTable streams = new StreamTable();
@@ -85,7 +86,12 @@ public final class ClusterView implements ChannelListener {
    * All views of a client share {@code clusterId}. The first state sets it, unless it is pinned.
    */
   public ClusterView(
-      EventLoop loop, Network network, ClientSettings settings, AtomicReference<UUID> clusterId) {
+      EventLoop loop,
+      Network network,
+      ClientSettings settings,
+      AtomicReference<UUID> clusterId,
+      ReadWindow readWindow) {
+    this.readWindow = readWindow;
     this.clusterId = clusterId;
     this.loop = loop;
     this.network = network;
@@ -115,6 +121,11 @@ public final class ClusterView implements ChannelListener {
 
   public ClientSettings getSettings() {
     return settings;
+  }
+
+  /** Returns the window that all views of the client share. */
+  public ReadWindow getReadWindow() {
+    return readWindow;
   }
 
   public OperationTable getOperations() {
@@ -186,6 +197,11 @@ public final class ClusterView implements ChannelListener {
   /** Returns a channel that is valid until the next state change. */
   public NodeChannel getChannel(String nodeId, TrafficClass trafficClass) {
     return requireNonNull(pool).getChannel(nodeId, trafficClass);
+  }
+
+  /** See {@link NodePool#getHedgeChannel}. */
+  public NodeChannel getHedgeChannel(String nodeId, int channelIndex) {
+    return requireNonNull(pool).getHedgeChannel(nodeId, channelIndex);
   }
 
   public void addWatcher(Watcher watcher) {

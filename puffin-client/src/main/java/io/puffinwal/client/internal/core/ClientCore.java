@@ -12,6 +12,7 @@ import io.puffinwal.client.PuffinException;
 import io.puffinwal.client.internal.cluster.AppendTimings;
 import io.puffinwal.client.internal.cluster.ClientSettings;
 import io.puffinwal.client.internal.cluster.Counters;
+import io.puffinwal.client.internal.cluster.ReadWindow;
 import io.puffinwal.client.internal.reader.ReaderHandle;
 import io.puffinwal.client.internal.reader.SharedReadState;
 import io.puffinwal.protocol.LogName;
@@ -59,7 +60,8 @@ public class ClientCore implements PuffinClient {
     this.settings = settings;
     clusterId = new AtomicReference<>(settings.clusterId());
     sharedReads =
-        new SharedReadState(new Semaphore(settings.totalReadAheadBytes()), this::createReader);
+        new SharedReadState(
+            new Semaphore(settings.totalReadAheadBytes()), new ReadWindow(), this::createReader);
     writerLoopCount = writerTransports.size();
     pool = new ShardPool(writerTransports, initialCount, settings, this::startShard);
     readerPool = new ShardPool(readerTransports, initialCount, settings, this::startShard);

@@ -33,7 +33,7 @@ record ClientShard(
       SharedReadState sharedReads,
       @Nullable ClusterView sibling) {
     LoopGate gate = new LoopGate(loop);
-    ClusterView cluster = new ClusterView(loop, network, settings, clusterId);
+    ClusterView cluster = new ClusterView(loop, network, settings, clusterId, sharedReads.window());
     ReadService reads = new ReadService(cluster, sharedReads);
     WriteService writes = new WriteService(cluster, gate, reads);
     cluster.addWatcher(gate);

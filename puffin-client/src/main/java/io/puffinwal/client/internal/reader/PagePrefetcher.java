@@ -31,6 +31,7 @@ final class PagePrefetcher {
     final Segment segment;
     final long start;
     long end;
+    int maxBytes;
     int readAheadBytes;
     @Nullable Scope operation;
     @Nullable List<LogRecord> records;
@@ -45,7 +46,7 @@ final class PagePrefetcher {
   private final ReadService service;
   private final LogName name;
   private final RecordStream stream;
-  private final int pageBytes;
+  private final int maxPageBytes;
   private final int maxPageCount;
   private final List<Page> pages = new ArrayList<>(0);
 
@@ -57,6 +58,8 @@ final class PagePrefetcher {
 
   /** The mean size of the last page's records, or 0 before the first page has arrived. */
   private long recordBytes;
+
+  private int pageBytes;
 
   /**
    * A node bounds the disk requests of one read, so it returns fewer records if they are scattered.
@@ -70,7 +73,7 @@ final class PagePrefetcher {
     this.stream = stream;
     int readAheadBytes = service.getCluster().getSettings().readAheadBytes();
     // A larger page would come back short, and its parts would be read one after the other.
-    pageBytes = Math.max(1, Math.min(Limits.MAX_READ_BYTES, readAheadBytes / MIN_PAGE_COUNT));
+    maxPageBytes = Math.max(1, Math.min(Limits.MAX_READ_BYTES, readAheadBytes / MIN_PAGE_COUNT));
     maxPageCount =
         Math.max(
             MIN_PAGE_COUNT, Math.min(Read.WINDOW_BYTES, readAheadBytes) / Limits.MAX_READ_BYTES);
@@ -89,6 +92,7 @@ final class PagePrefetcher {
 
   /** Continues to read [start, end), where {@code start} follows the last polled page. */
   void fetchPages(MetadataEntry entry, long start, long end, boolean hasDemand) {
+    pageBytes = Math.min(maxPageBytes, service.getScheduler().applyWindow());
     long next = pages.isEmpty() ? start : pages.get(pages.size() - 1).end;
     while (next < end && pages.size() < maxPageCount) {
       Segment segment = entry.findSegment(next);
@@ -172,6 +176,7 @@ final class PagePrefetcher {
   private PageFetcher createFetcher(Page page) {
     Scope operation = new Scope(stream::handleFailure);
     page.operation = operation;
+    page.maxBytes = pageBytes;
     return service.createFetcher(
         operation,
         new PageRequest(name, page.segment, page.start, page.end, pageBytes, recordBytes, group),
@@ -189,7 +194,7 @@ final class PagePrefetcher {
     recordBytes = byteCount / records.size();
     page.records = records;
     long receivedEnd = page.start + records.size();
-    boolean isLimitedByNode = receivedEnd < page.end && byteCount < pageBytes / 2;
+    boolean isLimitedByNode = receivedEnd < page.end && byteCount < page.maxBytes / 2;
     nodeRecordLimit =
         isLimitedByNode ? records.size() : Math.max(nodeRecordLimit, records.size() * 5L / 4 + 2);
     int index = pages.indexOf(page);

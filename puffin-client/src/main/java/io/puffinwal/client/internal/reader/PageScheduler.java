@@ -57,6 +57,15 @@ final class PageScheduler {
   void recordDelivery(String nodeId, RecordBatch records) {
     deliveryTickByNodeId.put(nodeId, cluster.getTick());
     meanRecordBytes += (records.getSizeBytes() / records.count() - meanRecordBytes) / 8;
+    cluster.getReadWindow().recordPage(records.getSizeBytes(), cluster.getLoop().getNanoTime());
+    applyWindow();
+  }
+
+  /** Applies the current window, and returns the greatest size for a new page. */
+  int applyWindow() {
+    int windowBytes = cluster.getReadWindow().getWindowBytes(cluster.getLoop().getNanoTime());
+    inFlightBytes.setGroupLimit(windowBytes);
+    return windowBytes / 2;
   }
 
   /** Returns true if {@code nodeId} has delivered any page within the last {@code tickCount}. */

@@ -1,5 +1,6 @@
 package io.puffinwal.client.internal.reader;
 
+import io.puffinwal.client.internal.cluster.ReadWindow;
 import io.puffinwal.protocol.LogName;
 import java.util.concurrent.Semaphore;
 import java.util.function.Function;
@@ -12,4 +13,4 @@ import java.util.function.Function;
  * @param readerFactory returns a reader on an event loop that sends no appends
  */
 public record SharedReadState(
-    Semaphore readAheadBytes, Function<LogName, ReaderHandle> readerFactory) {}
+    Semaphore readAheadBytes, ReadWindow window, Function<LogName, ReaderHandle> readerFactory) {}

@@ -1,0 +1,137 @@
+package io.puffinwal.simulation.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.puffinwal.protocol.message.AppendFrame;
+import io.puffinwal.protocol.message.FrameAck;
+import io.puffinwal.protocol.message.MessageType;
+import io.puffinwal.simulation.oracle.AppendHistory;
+import io.puffinwal.simulation.oracle.RarePath;
+import io.puffinwal.simulation.runtime.Delivery;
+import io.puffinwal.simulation.runtime.SimulatedConnection;
+import io.puffinwal.simulation.workload.SimulatedClient;
+import io.puffinwal.simulation.workload.SimulatedWriter;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.RepeatedTest;
+
+/** Hedging and quorum-first sending. Durations are simulated time. */
+class SendPolicyScenarioTest extends Scenario {
+  private final List<FrameAck.Refusal> refusals = new ArrayList<>();
+  private SimulatedClient client;
+  private SimulatedWriter writer;
+
+  @BeforeEach
+  void startWriter() {
+    startCluster(createLargeSettings(1));
+    client = startClient();
+    writer = waitForValue(client.openWriter(log, 0));
+    appendForMillis(100);
+    commitRecords(writer, 1);
+    dropMessages(
+        delivery -> {
+          if (delivery.message() instanceof FrameAck ack) {
+            refusals.addAll(ack.refusals());
+          }
+          return false;
+        });
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void commitsPastAStalledConnectionWhileAZoneIsDown() {
+    isolateZone(ZONE_C);
+    appendForMillis(2000);
+    // Three connections share the stalled path.
+    Set<SimulatedConnection> stalledConnections = new HashSet<>();
+    HeldMessages stalled =
+        holdMessages(
+            matchSender(client)
+                .and(matchReceiverZones(ZONE_B))
+                .and(delivery -> delivery.message() instanceof AppendFrame)
+                .and(
+                    delivery ->
+                        stalledConnections.contains(delivery.connection())
+                            || (stalledConnections.size() < 3
+                                && stalledConnections.add(delivery.connection()))));
+
+    List<AppendHistory> appends = appendForMillis(100);
+
+    assertThat(appends.subList(0, appends.size() - 5)).allMatch(AppendHistory::isAcknowledged);
+    stalled.release();
+    appendForMillis(500);
+    commitRecords(writer, 1);
+    assertThat(refusals).isEmpty();
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void duplicatesFewFramesForAVoterThatIsAlwaysLate() {
+    isolateZone(ZONE_C);
+    appendForMillis(2000);
+    network.setSendDelay(getVoter(ZONE_B).getHost(), Duration.ofMillis(20));
+    List<Long> timelySequences = recordFrames(matchReceiverZones(ZONE_A));
+    List<Long> lateSequences = recordFrames(matchReceiverZones(ZONE_B));
+
+    appendForMillis(5000);
+
+    assertThat(lateSequences.size())
+        .isBetween(timelySequences.size() + 1, timelySequences.size() * 9 / 8);
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void defersTheThirdCopyOnACongestedLinkAndSendsItLater() {
+    List<Long> sequences = recordFrames(matchSender(client));
+    network.setSendDelay(client.getProcess().getHost(), Duration.ofMillis(30));
+
+    appendForMillis(300);
+
+    assertThat(sequences).hasSizeLessThan(Set.copyOf(sequences).size() * 9 / 4);
+    network.setSendDelay(client.getProcess().getHost(), Duration.ZERO);
+    runMillis(300);
+    assertThat(sequences).hasSize(3 * Set.copyOf(sequences).size());
+    assertThat(refusals).isEmpty();
+  }
+
+  /** The records exceed the send queue of a connection. */
+  @RepeatedTest(1)
+  void stalledVoterReceivesEveryFrame() {
+    getVoter(ZONE_C).getProcess().pause();
+    for (int count = 0; count < 150; count++) {
+      writer.appendRecord(100_000);
+      runMillis(3);
+    }
+    getVoter(ZONE_C).getProcess().resume();
+    appendForMillis(1000);
+
+    assertThat(writer.getPendingCount()).isLessThan(5);
+    assertThat(refusals).isEmpty();
+    assertThat(countPath(RarePath.REPLICA_SKIPPED)).isZero();
+  }
+
+  private List<AppendHistory> appendForMillis(int durationMillis) {
+    List<AppendHistory> appends = new ArrayList<>();
+    for (int millis = 0; millis < durationMillis; millis += 2) {
+      appends.addAll(sendRecords(writer, 1));
+      runMillis(2);
+    }
+    return appends;
+  }
+
+  /** Returns a list that receives the sequence of each matching frame that has records. */
+  private List<Long> recordFrames(Predicate<Delivery> filter) {
+    List<Long> sequences = new ArrayList<>();
+    dropMessages(
+        delivery -> {
+          if (filter.and(matchType(MessageType.APPEND)).test(delivery)
+              && delivery.message() instanceof AppendFrame frame) {
+            sequences.add(frame.getHeader().sequence());
+          }
+          return false;
+        });
+    return sequences;
+  }
+}
