@@ -1,5 +1,7 @@
 # The client's append path, takeovers and reads
 
+The append path below was replaced; see [client-frames.md](client-frames.md).
+
 The budget is 3 us of CPU per 1 KiB record. All figures here come from a 32-core VM that other work kept at a load average
 of 50 to 110. They show proportions; repeated runs differ by up to 2x.
 

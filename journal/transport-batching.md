@@ -1,5 +1,7 @@
 # Transport and write batching
 
+The flush rule below was replaced; see [flush-trigger.md](flush-trigger.md).
+
 Unless a figure says otherwise, it is from a 32-vCPU AMD EPYC VM that other work kept at a load average of 15 to 80, so
 CPU times are more reliable than latencies.
 

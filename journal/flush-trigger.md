@@ -1,0 +1,60 @@
+# When a writer flushes
+
+## Problem
+
+A token bucket in the transport delayed appends by up to 2.5 ms, and control frames by up to 5 ms at each end. It knew only the
+round trip of the TCP handshake. The writer knows what is in flight, so it now decides, and the transport never waits.
+
+## Rule
+
+With nothing in flight, a record is sent at once. Otherwise it waits for the acknowledgement, but at most for the longer of a third
+of the mean commit round trip (up to 4 ms) and 0.1 ms per record in flight (up to 0.7 ms).
+
+A fixed number of frames in flight without any deadline was not built. Those frames leave together and return together, so a
+record waits half a round trip on average, and a caller that just misses a flush waits a whole one every time.
+
+## Separate machines
+
+`bench/run-machine` with three 4-vCPU nodes and nine writer processes on three more such VMs, at 54,000 records/s for 15 s. Each
+figure is one run: p50 / p99 in ms. The hosts were shared. Runs marked * fell into five minutes in which several runs' disk or
+network stages were many times slower, so they compare poorly even with each other.
+
+| Deadline | 9 I/O threads, 3,600 logs | 36 threads, 3,600 logs | 36 threads, 72,000 logs |
+|---|---|---|---|
+| Bare TCP | 2.2 / 5.9, 2.0 / 7.0 | | |
+| 5cb4566 | 6.0 / 13.6, 6.4 / 18.8 | | 18 / 45* |
+| 0.35 ms per flush in flight, at most 25 us per record (514f50f) | 5.3 / 11.6 | | 12.5 / 33* |
+| The same with 0.175 ms | 4.8 / 10.6 | | |
+| A quarter of the round trip | 8.8 / 471* | 8.5 / 41 | 19 / 45* |
+| Half | 12 / 26* | 7.9 / 18 | 10 / 25* |
+| **A third** | 6.1 / 13.4 | | |
+
+The first rule has the better median with few writers. It was replaced because it hardly paces a writer with few records in
+flight: at 1,500 records/s it needs a round trip of 66 ms to wait 2.5 ms. A third is a compromise between the second column, where
+more frames collapse the network, and the first, where fewer add delay. These runs do not establish that it is the best value.
+**The target of a median within 1.5 ms of bare TCP was missed by every rule.** The wait is about 1 ms of the difference; the
+node's queue and disk, which bare TCP lacks, are more.
+
+## One machine
+
+8-vCPU VMs with three nodes, one run each.
+
+| Wait per record in flight | 20,000 records/s: I/O threads' cores; p50 ms | 16 logs with one append each, records/s |
+|---|---|---|
+| 5cb4566 | 0.57; 1.33 | 17,200 |
+| 25 us | 0.64; 1.02 | 17,700 |
+| **100 us** | 0.51; 1.15 | 15,000 |
+
+*Wrong guess:* that callers who wait for their own appends need only a flush when one log's window is full. Four such logs split
+into two groups that each waited for the other: 214,000 records/s against 336,000. Short waits are now skipped after eight in a row
+gathered nothing in their second half.
+
+**At low rates acknowledgements batch nothing.** Four processes at 5,000 records/s in all, with tails, used 675 us per record in
+clients and nodes, against 690 us. Each record is its own frame and journal write, so the target of a third was missed. It would
+need a wait of several milliseconds while nothing is in flight, which was not built.
+
+## Mistakes
+
+- The time of the last flush started at 0. Where the simulator's clock began below that, the first wait never ended; 16 of 500
+  seeds found it.
+- In two runs most writers committed nothing. They had opened their logs in the previous run's cluster, which was still stopping.
