@@ -47,7 +47,10 @@ node's queue and disk, which bare TCP lacks, are more.
 
 *Wrong guess:* that callers who wait for their own appends need only a flush when one log's window is full. Four such logs split
 into two groups that each waited for the other: 214,000 records/s against 336,000. Short waits are now skipped after eight in a row
-gathered nothing in their second half.
+gathered nothing in their second half. **That did not close the gap** on real processes: three later pairs gave 110,000, 172,000 and
+73,000 records/s against 172,000, 235,000 and 114,000. The nodes also used two to three times the CPU per record. A suspected cause
+is that a wait is judged after the acknowledgement's callbacks have appended again. For one such log, the last three pairs gave
+64,000, 48,000 and 95,000 against 80,000, 62,000 and 75,000. A single append took 0.72 and 0.51 ms against 0.89 and 0.70 ms.
 
 **At low rates acknowledgements batch nothing.** Four processes at 5,000 records/s in all, with tails, used 675 us per record in
 clients and nodes, against 690 us. Each record is its own frame and journal write, so the target of a third was missed. It would
