@@ -220,9 +220,7 @@ public final class JoinService {
   private void handleResult(PartitionJoin join, boolean isDurable) {
     if (isDurable) {
       releaseSlot(join);
-      if (finishedJoins.isEmpty()) {
-        context.loop().schedule(COMPLETION_BATCH_DELAY.toNanos(), this::recordFinishedJoins);
-      }
+      scheduleRecording(join);
       finishedJoins.add(join);
     } else {
       abandon(join);
@@ -230,6 +228,15 @@ public final class JoinService {
     startWaitingJoins();
     if (copyingJoins.isEmpty()) {
       recordFinishedJoins();
+    }
+  }
+
+  /** No request waits for a barrier, so its results are batched for longer than those of joins. */
+  private void scheduleRecording(PartitionJoin join) {
+    if (!join.isBarrier() && finishedJoins.stream().allMatch(PartitionJoin::isBarrier)) {
+      context.loop().schedule(COMPLETION_BATCH_DELAY.toNanos(), this::recordFinishedJoins);
+    } else if (finishedJoins.isEmpty()) {
+      context.loop().schedule(sourceTimeout.toNanos(), this::recordFinishedJoins);
     }
   }
 

@@ -73,6 +73,10 @@ final class PartitionJoin {
     sourceMembership = membership;
   }
 
+  boolean isBarrier() {
+    return isBarrier;
+  }
+
   Partition getPartition() {
     return partition;
   }

@@ -9,6 +9,7 @@ import io.puffinwal.protocol.message.Read;
 import io.puffinwal.protocol.message.Records;
 import io.puffinwal.protocol.message.Result;
 import io.puffinwal.protocol.message.Subscribe;
+import io.puffinwal.runtime.EventLoop;
 import io.puffinwal.runtime.RequestScope;
 import io.puffinwal.runtime.SchedulingGroup;
 import io.puffinwal.server.replica.NodeContext;
@@ -18,6 +19,7 @@ import io.puffinwal.server.session.Dispatcher;
 import io.puffinwal.server.session.Session;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -52,6 +54,7 @@ public final class SubscriptionService implements ReplicaTable.Observer {
     }
   }
 
+  private final EventLoop loop;
   private final ReplicaTable table;
   private final ReadService reads;
   private final PeerContactMonitor peerContact;
@@ -61,10 +64,14 @@ public final class SubscriptionService implements ReplicaTable.Observer {
   private final Map<Session, Map<Long, Subscription>> subscriptionsBySession =
       new LinkedHashMap<>();
 
+  private boolean isScanRunning;
+  private boolean isScanRequested;
+
   public SubscriptionService(NodeContext context, ReadService reads) {
     this.reads = reads;
+    loop = context.loop();
     table = context.table();
-    peerContact = new PeerContactMonitor(context, this::endInadmissibleSubscriptions);
+    peerContact = new PeerContactMonitor(context, this::requestAdmissionScan);
   }
 
   public void registerHandlers(Dispatcher dispatcher) {
@@ -184,10 +191,37 @@ public final class SubscriptionService implements ReplicaTable.Observer {
     pushRecords(subscription, table.findReplica(subscription.id));
   }
 
-  private void endInadmissibleSubscriptions() {
+  /** Every push checks admission itself, so the scan may lag: it only ends idle subscriptions. */
+  private void requestAdmissionScan() {
+    isScanRequested = true;
+    if (!isScanRunning) {
+      isScanRunning = true;
+      loop.executeInGroup(SchedulingGroup.MAINTENANCE, this::startAdmissionScan);
+    }
+  }
+
+  private void startAdmissionScan() {
+    isScanRequested = false;
     List<Subscription> subscriptions = new ArrayList<>();
     subscriptionsBySession.values().forEach(byId -> subscriptions.addAll(byId.values()));
-    subscriptions.forEach(this::endIfInadmissible);
+    continueAdmissionScan(subscriptions.iterator());
+  }
+
+  private void continueAdmissionScan(Iterator<Subscription> subscriptions) {
+    while (subscriptions.hasNext()) {
+      Subscription subscription = subscriptions.next();
+      if (!subscription.scope.isClosed()) {
+        endIfInadmissible(subscription);
+      }
+      if (loop.shouldYield()) {
+        loop.executeInGroup(SchedulingGroup.MAINTENANCE, () -> continueAdmissionScan(subscriptions));
+        return;
+      }
+    }
+    isScanRunning = false;
+    if (isScanRequested) {
+      requestAdmissionScan();
+    }
   }
 
   private boolean endIfInadmissible(Subscription subscription) {
