@@ -214,7 +214,8 @@ public final class SubscriptionService implements ReplicaTable.Observer {
         endIfInadmissible(subscription);
       }
       if (loop.shouldYield()) {
-        loop.executeInGroup(SchedulingGroup.MAINTENANCE, () -> continueAdmissionScan(subscriptions));
+        loop.executeInGroup(
+            SchedulingGroup.MAINTENANCE, () -> continueAdmissionScan(subscriptions));
         return;
       }
     }
