@@ -61,8 +61,24 @@ final class FrameBuilder {
   /** Like {@link #tryAddRecord}, but allocates a frame if necessary. */
   void addRecord(Frame.Source source, PendingAppend append, int crc) {
     while (!tryAddRecord(source, append.payload, 0, append.payloadBytes, crc, append.callback)) {
-      addEmptyFrame(Math.max(frameBytes, append.payloadBytes + Frame.OVERHEAD_BYTES));
+      int capacityBytes = computeNextCapacity(frameBytes, getOpenFrameCapacity());
+      addEmptyFrame(Math.max(capacityBytes, append.payloadBytes + Frame.OVERHEAD_BYTES));
     }
+  }
+
+  /**
+   * Returns the capacity that follows {@code previousBytes}, which is 0 at the start of a flush. A
+   * loop may have single records in flight on a thousand streams, and {@link #MIN_FRAME_BYTES} for
+   * each of them would exhaust the direct memory.
+   */
+  static int computeNextCapacity(int frameBytes, int previousBytes) {
+    return frameBytes > MIN_FRAME_BYTES
+        ? frameBytes
+        : Math.min(frameBytes, Math.max(frameBytes / 16, 4 * previousBytes));
+  }
+
+  private synchronized int getOpenFrameCapacity() {
+    return openFrame == null ? 0 : openFrame.getCapacityBytes();
   }
 
   /** Removes the unsent frames, and returns the first of their list. Allocates nothing. */
