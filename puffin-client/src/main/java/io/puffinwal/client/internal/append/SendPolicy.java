@@ -154,6 +154,9 @@ final class SendPolicy {
 
   private void hedgeFrames(Frame firstFrame, int lateZones, long nowNanos) {
     budgetStartNanos = Math.max(budgetStartNanos, nowNanos - HEDGE_COST_FACTOR * HEDGE_BURST_NANOS);
+    // Most short delays end by themselves, so they may use only a third of the budget.
+    boolean isShortDelay = nowNanos - firstFrame.firstAckNanos < 2 * LATE_NANOS;
+    long reserveNanos = isShortDelay ? HEDGE_COST_FACTOR * HEDGE_BURST_NANOS * 2 / 3 : 0;
     long costNanos = HEDGE_COST_FACTOR * (nowNanos - firstFrame.sentNanos);
     for (int zones = lateZones; zones != 0; zones &= zones - 1) {
       int zoneIndex = Integer.numberOfTrailingZeros(zones);
@@ -162,7 +165,7 @@ final class SendPolicy {
           && nowNanos > voter.nextHedgeNanos
           // The frames in flight must be all that the voter lacks, or they would arrive as a gap.
           && voter.answeredEnd == firstFrame.sequence
-          && budgetStartNanos + costNanos <= nowNanos) {
+          && budgetStartNanos + costNanos + reserveNanos <= nowNanos) {
         budgetStartNanos += costNanos;
         voter.nextHedgeNanos =
             nowNanos + firstFrame.firstAckNanos - firstFrame.sentNanos + LATE_NANOS;

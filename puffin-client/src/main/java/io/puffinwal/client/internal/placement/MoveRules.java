@@ -45,7 +45,8 @@ final class MoveRules {
         && hasBackoffExpired) {
       return Reason.HEALTH;
     }
-    return ranking.improvesBalance(current, best) ? Reason.BALANCE : null;
+    // A zone that has just returned lacks the other writers' declarations.
+    return tick >= zoneReturnEndTick && ranking.improvesBalance(current, best) ? Reason.BALANCE : null;
   }
 
   /** Call it once per poll. If the best of all partitions has degraded voters, zones are down. */
