@@ -46,7 +46,9 @@ final class MoveRules {
       return Reason.HEALTH;
     }
     // A zone that has just returned lacks the other writers' declarations.
-    return tick >= zoneReturnEndTick && ranking.improvesBalance(current, best) ? Reason.BALANCE : null;
+    return tick >= zoneReturnEndTick && ranking.improvesBalance(current, best)
+        ? Reason.BALANCE
+        : null;
   }
 
   /** Call it once per poll. If the best of all partitions has degraded voters, zones are down. */
