@@ -310,7 +310,10 @@ final class AppendStream {
         // Retransmissions use the route's channel, and later frames must not overtake them.
         voters.get(zoneIndex).channelIndex = 0;
       }
-      voters.get(zoneIndex).boundSlots.clear(refusal.slot());
+      if (refusal.response().promisedEpoch() == 0) {
+        // A refusal that reports a promise has found the slot's replica.
+        voters.get(zoneIndex).boundSlots.clear(refusal.slot());
+      }
       SlotTable.Handler handler = slots.findHandler(refusal.slot());
       if (handler != null) {
         handler.handleRefusal(zoneIndex, refusal.response());

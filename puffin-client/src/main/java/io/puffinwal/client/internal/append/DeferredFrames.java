@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.puffinwal.protocol.message.BindSlots;
 import java.util.ArrayDeque;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The frames that one voter has yet to be sent, oldest first. Not thread-safe. */
 final class DeferredFrames {
@@ -11,10 +12,16 @@ final class DeferredFrames {
    * A frame as one voter needs it.
    *
    * @param bindings must precede the frame; their segments may have closed by then
+   * @param sequence -1 for a message that is not an append frame
    * @param committedEnd the end of the watermark in {@code encoded}
+   * @param onWritten null for a message that has no response
    */
   record Entry(
-      List<BindSlots.Binding> bindings, ByteBuf encoded, long committedEnd, Runnable onWritten) {}
+      List<BindSlots.Binding> bindings,
+      ByteBuf encoded,
+      long sequence,
+      long committedEnd,
+      @Nullable Runnable onWritten) {}
 
   private final SendBudget budget;
   private final ArrayDeque<Entry> entries = new ArrayDeque<>(0);

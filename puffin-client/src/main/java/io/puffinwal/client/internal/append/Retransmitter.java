@@ -135,7 +135,7 @@ final class Retransmitter implements StreamTable.Handler {
     long endSequence = Math.min(quorumEnd, commits.getDetachedEnd());
     if (endSequence > commits.getCommittedEnd()) {
       Position position = toPosition(endSequence - segment.startSequence());
-      sendMessage(route.getConnectedZones(), 0, new Commit(segment.id(), position));
+      stream.getSender().sendCommit(new Commit(segment.id(), position));
       commits.commitDetached(endSequence);
     }
   }
@@ -233,7 +233,9 @@ final class Retransmitter implements StreamTable.Handler {
   }
 
   private void resendTail() {
-    int zoneMask = resendZones & route.getWritableZones() & route.getResponsiveZones();
+    int zoneMask = resendZones & stream.getSender().findCurrentZones();
+    // The next GAP of a skipped zone requests the tail again.
+    repairedZones &= ~resendZones | zoneMask;
     resendZones = 0;
     if (zoneMask == 0 || !segment.queue().hasRecordsInFlight()) {
       return;
@@ -259,11 +261,7 @@ final class Retransmitter implements StreamTable.Handler {
    */
   private void probeVoters() {
     isProbeDue = false;
-    int zoneMask =
-        findUnacknowledgedZones()
-            & route.getWritableZones()
-            & route.getResponsiveZones()
-            & ~fullZones;
+    int zoneMask = findUnacknowledgedZones() & stream.getSender().findCurrentZones() & ~fullZones;
     repairedZones &= ~zoneMask;
     sendAppend(zoneMask, RecordBatch.createEmpty(getDetachedIndex()));
   }
@@ -277,16 +275,10 @@ final class Retransmitter implements StreamTable.Handler {
   private void sendAppend(int zoneMask, RecordBatch records) {
     QuorumLogId id = segment.id();
     long generation = segment.lease().getConfirmedTombstoneGeneration();
-    sendMessage(
-        zoneMask,
-        requestId,
-        new Append(id, id.epoch(), toPosition(getCommitIndex()), generation, records));
-  }
-
-  private void sendMessage(int zoneMask, long messageId, Message message) {
+    Append append = new Append(id, id.epoch(), toPosition(getCommitIndex()), generation, records);
     for (int zones = zoneMask; zones != 0; zones &= zones - 1) {
       requireNonNull(route.getChannel(Integer.numberOfTrailingZeros(zones)))
-          .send(messageId, message);
+          .send(requestId, append);
     }
   }
 

@@ -4,6 +4,7 @@ import io.puffinwal.client.internal.cluster.ClusterView;
 import io.puffinwal.protocol.cluster.TombstoneGenerations;
 import io.puffinwal.protocol.message.AppendResponse;
 import io.puffinwal.protocol.message.BindSlots;
+import io.puffinwal.protocol.message.Result;
 import io.puffinwal.protocol.message.TrafficClass;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
@@ -121,7 +122,9 @@ public final class SegmentAppender implements SlotTable.Handler {
 
   @Override
   public void handleRefusal(int zoneIndex, AppendResponse response) {
-    startRetransmitter().handleResponse(zoneIndex, response);
+    if (response.result() != Result.GAP || queue.hasRecordsInFlight()) {
+      startRetransmitter().handleResponse(zoneIndex, response);
+    }
   }
 
   @Override

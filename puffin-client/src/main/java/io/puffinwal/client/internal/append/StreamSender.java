@@ -6,9 +6,12 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.puffinwal.client.internal.cluster.ClusterView;
 import io.puffinwal.client.internal.cluster.Route;
+import io.puffinwal.protocol.Wire;
 import io.puffinwal.protocol.message.AppendFrame;
 import io.puffinwal.protocol.message.BindSlots;
+import io.puffinwal.protocol.message.Commit;
 import io.puffinwal.protocol.message.FrameAck;
+import io.puffinwal.protocol.message.Frames;
 import io.puffinwal.runtime.EventLoop;
 import io.puffinwal.runtime.rpc.NodeChannel;
 import java.util.ArrayList;
@@ -80,15 +83,40 @@ final class StreamSender {
         return;
       }
       DeferredFrames.Entry entry = voter.deferredFrames.getFirstEntry();
-      if ((entry.bindings().isEmpty()
-              || channel.send(0, new BindSlots(streamId, route.getPartition(), entry.bindings())))
-          && channel.sendSharedFrames(entry.encoded(), entry.onWritten())) {
+      if (trySendEntry(channel, entry)) {
         voter.announcedEnd = Math.max(voter.announcedEnd, entry.committedEnd());
+        voter.deferredFrames.removeFirstEntry();
       } else {
-        entry.bindings().forEach(binding -> voter.boundSlots.clear(binding.slot()));
+        dropSettledFrames(voter);
+        return;
       }
-      voter.deferredFrames.removeFirstEntry();
     }
+  }
+
+  /**
+   * Sends {@code commit} to each voter after its deferred frames. If it overtook them, the voter
+   * would skip their records (R6) and copy them from its peers.
+   */
+  void sendCommit(Commit commit) {
+    ByteBuf encoded = Unpooled.wrappedBuffer(Wire.encode(out -> Frames.writeFrame(out, 0, commit)));
+    for (int zones = route.getConnectedZones(); zones != 0; zones &= zones - 1) {
+      int zoneIndex = Integer.numberOfTrailingZeros(zones);
+      DeferredFrames deferredFrames = voters.get(zoneIndex).deferredFrames;
+      if (deferredFrames.isEmpty()) {
+        requireNonNull(route.getChannel(zoneIndex)).sendNotice(encoded);
+      } else {
+        deferredFrames.addEntry(new DeferredFrames.Entry(List.of(), encoded, -1, 0, null));
+      }
+    }
+  }
+
+  /** Returns a mask of the zones that can be sent a message which follows all frames so far. */
+  int findCurrentZones() {
+    int zoneMask = route.getWritableZones() & route.getResponsiveZones();
+    for (int zoneIndex = 0; zoneIndex < voters.size(); zoneIndex++) {
+      zoneMask &= voters.get(zoneIndex).deferredFrames.isEmpty() ? -1 : ~(1 << zoneIndex);
+    }
+    return zoneMask;
   }
 
   /**
@@ -154,6 +182,30 @@ final class StreamSender {
     }
   }
 
+  private boolean trySendEntry(NodeChannel channel, DeferredFrames.Entry entry) {
+    Runnable onWritten = entry.onWritten();
+    if (onWritten == null) {
+      channel.sendNotice(entry.encoded());
+      return true;
+    }
+    return (entry.bindings().isEmpty()
+            || channel.send(0, new BindSlots(streamId, route.getPartition(), entry.bindings())))
+        && channel.sendSharedFrames(entry.encoded(), onWritten);
+  }
+
+  /**
+   * Drops all committed or detached frames at once, because a voter's cost is per log and gap,
+   * whatever the gap's length. Dropping a frame in flight would free no memory.
+   */
+  private void dropSettledFrames(VoterProgress voter) {
+    while (!voter.deferredFrames.isEmpty()
+        && voter.deferredFrames.getFirstEntry().sequence() < committedEnd) {
+      DeferredFrames.Entry entry = voter.deferredFrames.getFirstEntry();
+      entry.bindings().forEach(binding -> voter.boundSlots.clear(binding.slot()));
+      voter.deferredFrames.removeFirstEntry();
+    }
+  }
+
   private int findUnannouncedZones(boolean isForAllVoters) {
     int zoneMask = 0;
     for (int zoneIndex = 0; zoneIndex < voters.size(); zoneIndex++) {
@@ -191,7 +243,8 @@ final class StreamSender {
     List<BindSlots.Binding> bindings =
         areSlotsBound(voter.boundSlots, frame) ? List.of() : bindSlots(voter.boundSlots, frame);
     voter.deferredFrames.addEntry(
-        new DeferredFrames.Entry(bindings, frame.getEncoded(), announcedEnd, onWritten));
+        new DeferredFrames.Entry(
+            bindings, frame.getEncoded(), frame.sequence, announcedEnd, onWritten));
   }
 
   private Runnable startWriteTiming(int zoneIndex, Frame frame) {
