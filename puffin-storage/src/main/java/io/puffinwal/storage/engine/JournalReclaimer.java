@@ -21,7 +21,7 @@ import java.util.function.LongConsumer;
  */
 final class JournalReclaimer {
   /** Each watermark takes 4 bytes per log. */
-  private static final int MAX_WATERMARK_COUNT = 12;
+  private static final int MAX_WATERMARK_COUNT = 24;
 
   /** Recording and sweeping visit every log, so watermarks are this many bytes per log apart. */
   private static final long MIN_SPACING_BYTES_PER_LOG = 2048;

@@ -103,7 +103,8 @@ final class RunSorter {
   }
 
   private void observeEvictions() {
-    if (observedCachedOffset != journal.getCachedOffset()) {
+    // The eviction of released files does not indicate that the tier is full.
+    if (Math.max(observedCachedOffset, journal.getStartOffset()) < journal.getCachedOffset()) {
       observedCachedOffset = journal.getCachedOffset();
       evictionEndOffset = journal.getEndOffset();
       evictingTierBytes = evictionEndOffset - observedCachedOffset;

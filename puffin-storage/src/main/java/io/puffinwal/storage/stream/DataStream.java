@@ -278,5 +278,9 @@ public final class DataStream {
   public void releaseFile(long fileNumber) {
     releasedBytes += fileBytes;
     pool.releaseFile(files.removeFile(fileNumber));
+    // The memory tier grows only to the retained span. Another thread may append to the archive.
+    if (getId() == StreamId.JOURNAL) {
+      buffer.evictPagesBelow(Math.min(getStartOffset(), getDurableOffset()));
+    }
   }
 }

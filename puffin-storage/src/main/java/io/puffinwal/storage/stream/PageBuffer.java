@@ -143,7 +143,8 @@ public final class PageBuffer {
     evictPagesBelow(lastPageEndOffset);
   }
 
-  private void evictPagesBelow(long offset) {
+  /** Returns the pages that end at or below {@code offset} to the pool. */
+  void evictPagesBelow(long offset) {
     for (long start = startOffset; getPageEndOffset(start) <= offset; ) {
       Page page = getPage(start);
       start = getPageEndOffset(start);
