@@ -83,6 +83,16 @@ Half is now a cost per flush. Fewer I/O threads would share it among more record
 cores at 150,000 records/s. The default was kept, because a thread also selects one node per zone. Merging the handle and the two
 queues of a log into one object is untried.
 
+## Direct memory
+
+The limit on frames in flight was per stream, and hash placement has up to 1,024 streams on a loop. With 2,000 logs, 10-byte records
+and nodes that acknowledged nothing, `DirectMemoryTest` measured 62.5 MiB of buffers with a budget of 8 MiB. The loop now counts each
+frame's capacity when it is allocated, and logs wait in their backlogs while the total exceeds its share of the budget. With a budget
+of 4 MiB the test measures 4.8 MiB, including the buffers of connections and stub nodes; the smaller first frames are part of that gain.
+
+Counting at the flush instead would let one flush allocate a frame on every stream. Empty frames are supplied only below half of
+the limit, because no acknowledgement would release them. The connections' send queues keep their own limit of 8 MiB each.
+
 ## Deoptimization
 
 A writer's log of uncommon traps during a killed zone with takeovers showed two in methods that run once per frame, and none that

@@ -27,6 +27,7 @@ import io.puffinwal.runtime.ConnectionListener;
 import io.puffinwal.runtime.transport.NettyRuntime;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -53,6 +54,10 @@ final class StubCluster implements AutoCloseable {
   private volatile Consumer<Message> requestListener = request -> {};
 
   StubCluster() throws IOException {
+    this(1);
+  }
+
+  StubCluster(int partitionCount) throws IOException {
     SortedMap<String, NodeInfo> nodes = new TreeMap<>();
     List<Member> members = new ArrayList<>();
     for (String zone : ZONES) {
@@ -73,7 +78,13 @@ final class StubCluster implements AutoCloseable {
     }
     state =
         new ClusterState(
-            clusterId, 1, 0, "", ZONES, nodes, List.of(new Membership(1, members, List.of())));
+            clusterId,
+            1,
+            0,
+            "",
+            ZONES,
+            nodes,
+            Collections.nCopies(partitionCount, new Membership(1, members, List.of())));
   }
 
   PuffinClientBuilder createBuilder() {

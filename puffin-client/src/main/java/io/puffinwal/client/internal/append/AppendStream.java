@@ -20,9 +20,6 @@ import org.jspecify.annotations.Nullable;
  * A stalled log therefore holds no frame and delays no other log. Not thread-safe.
  */
 final class AppendStream {
-  /** Bounds the direct memory of the frames in flight. */
-  private static final int MAX_FRAME_MEMORY_BYTES = 32 << 20;
-
   /** Frames are detached when this many ticks in a row have seen no commit. */
   private static final int STALL_TICKS = 3;
 
@@ -51,7 +48,9 @@ final class AppendStream {
     cluster = context.cluster();
     membership = route.getMembership();
     membership.members().forEach(member -> voters.add(new VoterProgress(context.sendBudget())));
-    builder = new FrameBuilder(cluster.getLoop(), context.trigger(), cluster::allocateBuffer);
+    builder =
+        new FrameBuilder(
+            cluster.getLoop(), context.trigger(), context.sendBudget(), cluster::allocateBuffer);
     sender = new StreamSender(cluster, context.sendBudget(), route, streamId, slots, voters);
     policy = new SendPolicy(cluster, route, voters, sender);
   }
@@ -85,8 +84,7 @@ final class AppendStream {
 
   /** Returns true if further records must wait in their logs until an acknowledgement arrives. */
   boolean isCongested() {
-    return route.isCongested()
-        || frameMemoryBytes > Math.min(MAX_FRAME_MEMORY_BYTES, context.budget().getLimitBytes());
+    return route.isCongested() || context.sendBudget().areFramesExhausted(frameMemoryBytes);
   }
 
   /** Sends the builder's frames, and the watermark if a reader waits for it. */

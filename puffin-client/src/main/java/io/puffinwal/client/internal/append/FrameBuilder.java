@@ -23,6 +23,7 @@ final class FrameBuilder {
 
   private final EventLoop loop;
   private final FlushTrigger trigger;
+  private final SendBudget budget;
   private final IntFunction<ByteBuf> allocator;
   private final ArrayDeque<Frame> reusableFrames = new ArrayDeque<>();
 
@@ -36,9 +37,11 @@ final class FrameBuilder {
   private @Nullable Frame firstFrame;
   private @Nullable Frame openFrame;
 
-  FrameBuilder(EventLoop loop, FlushTrigger trigger, IntFunction<ByteBuf> allocator) {
+  FrameBuilder(
+      EventLoop loop, FlushTrigger trigger, SendBudget budget, IntFunction<ByteBuf> allocator) {
     this.loop = loop;
     this.trigger = trigger;
+    this.budget = budget;
     this.allocator = allocator;
   }
 
@@ -99,7 +102,9 @@ final class FrameBuilder {
 
   /** Lets application threads add records until the next flush. */
   void supplyFrames() {
-    for (int count = countEmptyFrames(); count < SUPPLIED_FRAME_COUNT; count++) {
+    for (int count = countEmptyFrames();
+        count < SUPPLIED_FRAME_COUNT && budget.permitsEmptyFrame();
+        count++) {
       addEmptyFrame(frameBytes);
     }
   }
@@ -107,14 +112,14 @@ final class FrameBuilder {
   /** Releases the empty frames. */
   synchronized void withdrawFrames() {
     while (!emptyFrames.isEmpty()) {
-      emptyFrames.removeFirst().releaseBuffer();
+      releaseBuffer(emptyFrames.removeFirst());
     }
   }
 
   /** Takes back a frame whose records are committed or detached. */
   void recycleFrame(Frame frame) {
     frame.next = null;
-    frame.releaseBuffer();
+    releaseBuffer(frame);
     if (reusableFrames.size() < 2 * SUPPLIED_FRAME_COUNT) {
       reusableFrames.addFirst(frame);
     }
@@ -134,17 +139,23 @@ final class FrameBuilder {
     return isIdle;
   }
 
+  private void releaseBuffer(Frame frame) {
+    budget.addFrameBytes(-frame.getCapacityBytes());
+    frame.releaseBuffer();
+  }
+
   private synchronized int countEmptyFrames() {
     return emptyFrames.size();
   }
 
   private void addEmptyFrame(int capacityBytes) {
-    int maxRecordCount = frameBytes / MIN_BYTES_PER_RECORD;
+    int maxRecordCount = Math.min(frameBytes, capacityBytes) / MIN_BYTES_PER_RECORD;
     Frame frame = reusableFrames.pollFirst();
     if (frame == null || frame.getMaxRecordCount() < maxRecordCount) {
       frame = new Frame(capacityBytes > frameBytes ? 1 : maxRecordCount);
     }
     frame.attachBuffer(allocator.apply(capacityBytes));
+    budget.addFrameBytes(frame.getCapacityBytes());
     synchronized (this) {
       emptyFrames.addFirst(frame);
     }
