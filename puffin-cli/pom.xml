@@ -32,6 +32,10 @@
       <artifactId>archunit</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>io.puffinwal</groupId>
+      <artifactId>puffin-test-support</artifactId>
+    </dependency>
   </dependencies>
 
   <build>

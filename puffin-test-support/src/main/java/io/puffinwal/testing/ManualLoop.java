@@ -65,11 +65,6 @@ public final class ManualLoop implements EventLoop {
     nowNanos = endNanos;
   }
 
-  /** Advances the clock without running tasks, as a blocked thread does. */
-  public void stallFor(Duration duration) {
-    nowNanos += duration.toNanos();
-  }
-
   public void runUntil(BooleanSupplier condition) {
     long deadlineNanos = nowNanos + Duration.ofMinutes(5).toNanos();
     while (!condition.getAsBoolean()) {

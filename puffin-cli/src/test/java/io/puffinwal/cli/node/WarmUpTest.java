@@ -3,7 +3,10 @@ package io.puffinwal.cli.node;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -30,6 +33,31 @@ class WarmUpTest {
     CompletableFuture<Boolean> cancellation = CompletableFuture.completedFuture(true);
 
     assertThat(WarmUp.exerciseRequestPaths(Duration.ofMinutes(2), cancellation)).isZero();
+  }
+
+  @Test
+  @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void stopsItsClientWhenCancelledWhileRunning() throws Exception {
+    Set<Thread> initialThreads = findClientThreads();
+    CompletableFuture<Boolean> cancellation = new CompletableFuture<>();
+    FutureTask<Long> warmUp =
+        new FutureTask<>(() -> WarmUp.exerciseRequestPaths(Duration.ofHours(1), cancellation));
+    Thread.ofPlatform().daemon().start(warmUp);
+    while (!warmUp.isDone() && initialThreads.containsAll(findClientThreads())) {
+      Thread.sleep(10);
+    }
+
+    cancellation.complete(true);
+
+    warmUp.get();
+    assertThat(findClientThreads())
+        .noneMatch(thread -> !initialThreads.contains(thread) && isRunning(thread));
+  }
+
+  private static Set<Thread> findClientThreads() {
+    return Thread.getAllStackTraces().keySet().stream()
+        .filter(thread -> thread.getName().startsWith("puffin-client"))
+        .collect(Collectors.toSet());
   }
 
   private static boolean isRunning(Thread thread) {

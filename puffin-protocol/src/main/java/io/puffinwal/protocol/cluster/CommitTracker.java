@@ -44,15 +44,6 @@ public final class CommitTracker {
     return zoneMask;
   }
 
-  /** Returns the greatest number of records that any one voter acknowledges. */
-  public long computeMaxAcknowledgedEnd(Membership membership) {
-    long end = 0;
-    for (int zoneIndex = 0; zoneIndex < getZoneCount(); zoneIndex++) {
-      end = Math.max(end, getVoterEnd(membership, zoneIndex));
-    }
-    return end;
-  }
-
   /** Returns the greatest position that a quorum acknowledges in that position's epoch. */
   public Position computeCommit(Membership membership) {
     int zoneCount = getZoneCount();
@@ -80,11 +71,6 @@ public final class CommitTracker {
       }
     }
     return new Position(commitEpoch, commitEnd);
-  }
-
-  /** Loads the fields into the CPU cache. The result has no meaning. */
-  public long prefetchFields() {
-    return fields[0] + fields[fields.length - 1];
   }
 
   private int getZoneCount() {

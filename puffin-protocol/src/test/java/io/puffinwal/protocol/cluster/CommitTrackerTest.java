@@ -49,7 +49,7 @@ class CommitTrackerTest {
     tracker.recordAcknowledgement(0, 1, 3, new Position(1, 9));
     tracker.recordAcknowledgement(0, 1, 3, new Position(1, 2));
 
-    assertThat(tracker.computeMaxAcknowledgedEnd(membership)).isEqualTo(9);
+    assertThat(tracker.findZonesBehind(membership, 10)).isEqualTo(0b111);
     assertThat(tracker.findZonesBehind(membership, 9)).isEqualTo(0b110);
   }
 }

@@ -98,13 +98,7 @@ class NettyRuntimeTest {
   @Test
   void queuesWhileReceiverIsPausedAndResumes() throws Exception {
     CompletableFuture<Connection> accepted = new CompletableFuture<>();
-    String address =
-        listen(
-            connection -> {
-              connection.setReadEnabled(false);
-              accepted.complete(connection);
-              return new EchoListener(connection);
-            });
+    String address = listenWithReadsDisabled(accepted);
     Connection connection = connect(address, TrafficClass.APPEND);
     Message message = Failure.ofUnavailable("x".repeat(1 << 20));
     for (int index = 0; index < 64; index++) {
@@ -125,13 +119,7 @@ class NettyRuntimeTest {
   @Test
   void copiesSparseSharedBuffersInsteadOfRetainingThemForAPausedReceiver() throws Exception {
     CompletableFuture<Connection> accepted = new CompletableFuture<>();
-    String address =
-        listen(
-            connection -> {
-              connection.setReadEnabled(false);
-              accepted.complete(connection);
-              return new EchoListener(connection);
-            });
+    String address = listenWithReadsDisabled(accepted);
     Connection connection = connect(address, TrafficClass.APPEND);
     Message large = Failure.ofUnavailable("x".repeat(900_000));
     Message small = Failure.ofUnavailable("y");
@@ -233,6 +221,15 @@ class NettyRuntimeTest {
     for (int index = 0; index < 20_000; index++) {
       assertThat(callOnClient(client::isLoopThread)).isTrue();
     }
+  }
+
+  private String listenWithReadsDisabled(CompletableFuture<Connection> accepted) throws Exception {
+    return listen(
+        connection -> {
+          connection.setReadEnabled(false);
+          accepted.complete(connection);
+          return new EchoListener(connection);
+        });
   }
 
   private String listen(Function<Connection, ConnectionListener> acceptor) throws IOException {

@@ -110,11 +110,11 @@ class ControllerTest {
         Duration.ofSeconds(2));
   }
 
-  @Test
-  void keepsSlowVoterWhileOtherZoneIsMuchSlower() {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 3})
+  void keepsSlowVoterWhileOtherZoneIsMuchSlower(int onsetDelaySeconds) {
     ZONE_B.forEach(nodeId -> cluster.setSyncLatency(nodeId, Duration.ofSeconds(2)));
-    // The latency of an fsync is known only once it has elapsed.
-    runSeconds(3);
+    runSeconds(onsetDelaySeconds);
     cluster.setSyncLatency("a1", Duration.ofMillis(200));
     runSeconds(20);
 
