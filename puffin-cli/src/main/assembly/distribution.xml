@@ -25,9 +25,11 @@
         <include>docs/**</include>
         <include>examples/ledger/README.md</include>
         <include>examples/ledger/src/main/**</include>
+        <include>journal/**</include>
         <include>workloads/**</include>
         <include>README.md</include>
         <include>CHANGELOG.md</include>
+        <include>CONTRIBUTING.md</include>
         <include>LICENSE</include>
       </includes>
     </fileSet>

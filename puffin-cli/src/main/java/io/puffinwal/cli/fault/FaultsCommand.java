@@ -31,7 +31,7 @@ import picocli.CommandLine.Spec;
       "The directory keeps the history, the logs and the data afterwards."
     },
     showDefaultValues = true,
-    footer = {"%nExample:", "  puffin verify faults --directory /tmp/faults --duration 10m"})
+    footer = {"%nExample:", "  puffin verify faults --directory fault-run --duration 10m"})
 final class FaultsCommand implements Callable<Integer> {
   @Spec private CommandSpec command;
   @Mixin private OutputOptions outputOptions;
