@@ -79,7 +79,7 @@ for every record.
 
 ## Old and new code, alternately
 
-The contract's benchmark on an idle 32-vCPU VM, four runs each. The collapses end because of
+The standard benchmark on an idle 32-vCPU VM, four runs each. The collapses end because of
 [disk-footprint.md](disk-footprint.md), not because of this entry.
 
 | Commit | Worst 10 s p99, ms | Node CPU, us | Client CPU, us |

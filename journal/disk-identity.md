@@ -13,7 +13,7 @@ is stricter than R21, which lets a cleanly stopped node keep its member ids.
 
 | Option | Assessment |
 |---|---|
-| **Always rejoin** (chosen) | One path, exercised by every start. Its cost is the join; see the figures in [membership](../docs/membership.md) |
+| **Always rejoin** (chosen) | One path, exercised by every start. Its cost is the join; see the figures in [healing-figures.md](healing-figures.md) |
 | Keep the member ids after a clean shutdown | Saves the join, but needs a trusted "clean" flag and generations on disk. Not built |
 | Treat every start as a lost disk | One restart during a zone outage would stop its partitions. Not built |
 

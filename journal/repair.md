@@ -35,7 +35,7 @@ A join first fetched every tail above the greatest commit position of its source
 half of a busy partition's segments had such a tail. With affinity one partition can hold 40,000 segments, and on saturated
 cores a returning zone took 23 s to vote. Two voters that hold a position under its own epoch's promise have committed it, so
 the join now applies the reader's rule to its sources and fetches only records still in flight. The change was not timed by
-itself; [the current figures](../docs/membership.md) include it.
+itself; [the later figures](healing-figures.md) include it.
 
 ## Throttling backfill
 

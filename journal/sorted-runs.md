@@ -52,3 +52,30 @@ scan of everything. The p99 of sorted runs in this table had another cause, foun
 
 At a million 100 B records per second, beyond what that VM's loop sustained, sorting fell behind and replay reached only 24-113 MB/s
 while the backlog lasted. Several sorting threads would be the next step.
+
+## Store figures at two sizes
+
+`bin/bench-storage` produced these. The replay rows are of a3b91b0, except the large one with 100 B records. That row, `repair`, `resume` and the
+large `scrub` are of a build shortly before 36d951b; the small `scrub` and `backlog` are of about 8a8bf16. All precede beebb75, whose
+4 s delay of the first sort makes the start of a small fill a backlog, so the manual omits the small size.
+
+These are single runs on 8-vCPU AMD EPYC VMs on shared hosts, whose ext4 disks wrote 1.4 GB/s and read 2.2 GB/s
+sequentially. Repeated runs differ by up to a factor of 2.5. The options were `-Dcapacity=26GiB` and `-Drate=200000`, or
+500000 for 100 B records. Small is `-Dcache=200MiB -Dwrite=1000MiB`, and large is ten times both. Rates are payload MB/s.
+The time in parentheses is the p99 of 100,000 concurrent appends/s.
+
+| `replay` of records that have left memory | A third of the logs, in random order | All logs, in repair order |
+|---|---|---|
+| Small, 3,334 logs, 1 KB | 976 (9.1 ms) | 1,290 (6.3 ms) |
+| Small, 3,334 logs, 100 B | 857 (13.6 ms) | 1,182 (4.5 ms) |
+| Small, 40,000 logs, 1 KB | 324 (10.0 ms) | 379 (7.3 ms) |
+| Large, 40,000 logs, 1 KB | 1,224 (6.1 ms) | 1,294 (6.0 ms) |
+| Large, 40,000 logs, 100 B | 1,252 (15.7 ms) | 1,885 (3.5 ms) |
+
+| Scenario | Small | Large |
+|---|---|---|
+| `repair`: ingest of 1 KB records | 994 (6.2 ms) | 1,141 (7.7 ms) |
+| `repair`: ingest of 100 B records | 850 (8.9 ms) | 986 (6.5 ms) |
+| `scrub`, without appends; this extrapolates to 6 TB a day | 71 | 70 |
+| `backlog`: time to sort everything after a restart, without appends; 3,334 and 40,000 logs | 10 s | 56 s |
+| `resume`: appends refused after a full store's largest log is truncated, at 1.5 and 15 GiB of capacity | None | For 0.15 s |

@@ -2,7 +2,7 @@
 
 ## Problem
 
-At a rate that was later carried with a p99 of 3 to 10 ms, the first ten seconds had a p99 of 100 to 900 ms. The contract's
+At a rate that was later carried with a p99 of 3 to 10 ms, the first ten seconds had a p99 of 100 to 900 ms. The standard
 benchmark warms up for five seconds, so this set its worst window.
 
 A shared 32-core machine was too noisy to find the cause. The figures are from eight separate 8-vCPU VMs, each running three
