@@ -1,6 +1,7 @@
 package io.puffinwal.protocol;
 
 import io.netty.buffer.ByteBuf;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Identifies one prefix of a quorum log. Positions are ordered by epoch, then by end.
@@ -32,6 +33,17 @@ public record Position(long epoch, long end) implements Comparable<Position> {
   @Override
   public int compareTo(Position other) {
     return epoch != other.epoch ? Long.compare(epoch, other.epoch) : Long.compare(end, other.end);
+  }
+
+  /** The generated method's chain of method handles exceeds a node's inlining depth. */
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof Position position && epoch == position.epoch && end == position.end;
+  }
+
+  @Override
+  public int hashCode() {
+    return 31 * Long.hashCode(epoch) + Long.hashCode(end);
   }
 
   @Override

@@ -34,9 +34,19 @@ public interface StoredLog {
   }
 
   /**
-   * Reads the memory that the next write modifies, to load it into the CPU cache. The caller uses
+   * The first of three steps that load this log into the CPU cache. Each step needs the addresses that the previous one loads. The caller uses
    * the result, which has no meaning, so that the compiler keeps the reads.
    */
+  default long prefetchFields() {
+    return 0;
+  }
+
+  /** The second step, after {@link #prefetchFields}. */
+  default long prefetchReferences() {
+    return 0;
+  }
+
+  /** The third step, after {@link #prefetchReferences}. */
   default long prefetchIndex() {
     return 0;
   }

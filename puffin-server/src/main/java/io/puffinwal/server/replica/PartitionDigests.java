@@ -136,6 +136,11 @@ public final class PartitionDigests {
     }
   }
 
+  /** Loads the bucket of {@code stableHash} into the CPU cache. The result has no meaning. */
+  long prefetchBucket(long stableHash) {
+    return words[2 * getBucket(stableHash)];
+  }
+
   void addReplica(Replica replica) {
     linkReplica(replica);
     if (++replicaCount > MAX_MEAN_BUCKET_SIZE << bucketBits) {

@@ -1,5 +1,9 @@
 package io.puffinwal.server.replica;
 
+import io.puffinwal.storage.LogPrefetcher;
+import io.puffinwal.storage.StoredLog;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ReplicaPrefetcher {
   private final ReplicaIndex index;
+  private final LogPrefetcher logPrefetcher = new LogPrefetcher();
 
   /** Keeps the compiler from eliminating the loads. */
   @SuppressWarnings("UnusedVariable")
@@ -22,17 +27,17 @@ final class ReplicaPrefetcher {
   void prefetchReplicas(int[] idHashes) {
     @Nullable Replica[] replicas = index.findCandidates(idHashes);
     long sum = 0;
+    List<StoredLog> logs = new ArrayList<>(replicas.length);
     for (Replica replica : replicas) {
       if (replica != null) {
-        sum +=
-            replica.missingRecordCount
-                + replica.getLog().getLastWriteOffset()
-                + replica.getId().epoch();
+        sum += replica.missingRecordCount + replica.getPartition().getIndex();
+        logs.add(replica.getLog());
       }
     }
+    logPrefetcher.prefetchLogs(logs);
     for (Replica replica : replicas) {
       if (replica != null) {
-        sum += replica.getLog().prefetchIndex() + replica.getId().name().getStableHash();
+        sum += replica.getPartition().getDigests().prefetchBucket(replica.getId().getStableHash());
       }
     }
     loadedSum = sum;

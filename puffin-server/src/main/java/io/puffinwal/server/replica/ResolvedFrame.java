@@ -24,6 +24,10 @@ final class ResolvedFrame {
   private final long[] endIndexes;
   private boolean hasSubscribers;
 
+  /** Keeps the compiler from eliminating the loads. */
+  @SuppressWarnings("UnusedVariable")
+  private long loadedSum;
+
   ResolvedFrame(AppendStream stream, LiveLogs logs, PartitionDigests digests, AppendFrame frame) {
     this.stream = stream;
     this.logs = logs;
@@ -46,6 +50,16 @@ final class ResolvedFrame {
       hasSubscribers |= logs.isObserved(handles[entry]);
       stableIdHashes[entry] = logs.getStableIdHash(handles[entry]);
     }
+    prefetchEntries();
+  }
+
+  /** Loads the row and the digest bucket of every entry. */
+  private void prefetchEntries() {
+    long sum = 0;
+    for (int entry = 0; entry < endIndexes.length; entry++) {
+      sum += logs.getStableIdHash(handles[entry]) + digests.prefetchBucket(stableIdHashes[entry]);
+    }
+    loadedSum = sum;
   }
 
   int getEntryCount() {
@@ -91,6 +105,7 @@ final class ResolvedFrame {
    * @param observedHandles receives the observed logs whose commit position has advanced
    */
   void commitEntries(LongList observedHandles) {
+    prefetchEntries();
     for (int entry = 0; entry < endIndexes.length; entry++) {
       long handle = handles[entry];
       long addedCount = logs.advanceCommit(handle, endIndexes[entry]);

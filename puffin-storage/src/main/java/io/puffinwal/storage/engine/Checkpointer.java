@@ -1,5 +1,6 @@
 package io.puffinwal.storage.engine;
 
+import io.puffinwal.storage.LogPrefetcher;
 import io.puffinwal.storage.index.Extent;
 import io.puffinwal.storage.journal.JournalEntries;
 import io.puffinwal.storage.journal.Manifest;
@@ -70,8 +71,8 @@ final class Checkpointer {
   }
 
   void writeSnapshots() {
-    context.visitInSteps(
-        logs,
+    context.visitLogs(
+        logs, new LogPrefetcher()::prefetchLogs,
         this::writeSnapshot,
         () -> context.streams().archive().runAfterFlushes(this::writeFingerprints));
   }

@@ -4,6 +4,7 @@ import io.netty.buffer.Unpooled;
 import io.puffinwal.protocol.RecordBatch;
 import io.puffinwal.protocol.message.AppendFrame;
 import io.puffinwal.storage.LiveLogs;
+import io.puffinwal.storage.LogPrefetcher;
 import io.puffinwal.storage.StoredLog;
 import io.puffinwal.storage.index.Extent;
 import io.puffinwal.storage.journal.JournalEntries;
@@ -25,6 +26,8 @@ final class FrameWriter implements LiveLogs {
   private final JournalWriter journal;
   private final LogUpdater updater;
   private final List<IndexedLog> foldCandidates = new ArrayList<>(AppendFrame.MAX_ENTRY_COUNT);
+  private final long[] candidateHandles = new long[AppendFrame.MAX_ENTRY_COUNT];
+  private final LogPrefetcher prefetcher = new LogPrefetcher();
   private long batchOffset;
 
   /** The journal offset that corresponds to offset 0 of the current frame's buffer. */
@@ -77,6 +80,9 @@ final class FrameWriter implements LiveLogs {
     if (computeMismatch(frame, startEntry, handles[startEntry]) != 0) {
       return startEntry;
     }
+    if (startEntry == 0) {
+      prefetchFoldCandidates(handles, endEntry);
+    }
     batchOffset = journal.openBatch();
     int startOffset = frame.getRecordOffset(startEntry);
     frameOffset = stream.getEndOffset() - startOffset;
@@ -92,6 +98,23 @@ final class FrameWriter implements LiveLogs {
     foldCandidates.clear();
     journal.finishWrites(storedEnd - startEntry);
     return storedEnd;
+  }
+
+  /** Loads the logs whose rows the entries below {@code endEntry} are about to fill. */
+  private void prefetchFoldCandidates(long[] handles, int endEntry) {
+    int count = 0;
+    for (int entry = 0; entry < endEntry; entry++) {
+      candidateHandles[count] = handles[entry];
+      count += ((int) getWord(handles[entry], LiveRow.UNCHECKED_COUNT) + 1) / LiveRow.MAX_PENDING_COUNT;
+    }
+    for (int index = 0; index < count; index++) {
+      IndexedLog log = rows.findLog(candidateHandles[index]);
+      if (log != null) {
+        foldCandidates.add(log);
+      }
+    }
+    prefetcher.prefetchLogs(foldCandidates);
+    foldCandidates.clear();
   }
 
   /** Returns 0 if the entry has records and they continue the log. Has no branch. */

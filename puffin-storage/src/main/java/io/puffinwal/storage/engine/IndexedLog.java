@@ -160,8 +160,28 @@ final class IndexedLog extends ExtentList implements StoredLog {
   }
 
   @Override
+  public long prefetchFields() {
+    return number + positionEpoch + trimIndex + liveBase;
+  }
+
+  @Override
+  public long prefetchReferences() {
+    return prefetchLiveRow() + getWordCapacity() + id.epoch() + entry.length;
+  }
+
+  private long prefetchLiveRow() {
+    return livePage == null ? 0 : LiveRow.prefetchRow(livePage, liveBase);
+  }
+
+  /** Equals {@link #getStoredEndIndex}, but does not access the index root. */
+  long peekStoredEndIndex() {
+    return livePage != null && livePage[liveBase + LiveRow.PENDING_COUNT] != 0
+        ? livePage[liveBase + LiveRow.LIVE_END] : getStoredEndIndex();
+  }
+
+  @Override
   public long prefetchIndex() {
-    return readNextWord() + promisedEpoch + trimIndex;
+    return prefetchWords() + id.name().getStableHash();
   }
 
   @Override

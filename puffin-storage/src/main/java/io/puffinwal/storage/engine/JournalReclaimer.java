@@ -1,5 +1,6 @@
 package io.puffinwal.storage.engine;
 
+import io.puffinwal.storage.LogPrefetcher;
 import io.puffinwal.storage.stream.DataStream;
 import java.util.List;
 import java.util.function.LongConsumer;
@@ -27,7 +28,9 @@ final class JournalReclaimer {
   private static final long MIN_SPACING_BYTES_PER_LOG = 2048;
 
   private static final long NO_CHECKPOINT = -1;
+  private static final int PREFETCH_SLOT_COUNT = 32;
 
+  private final LogPrefetcher prefetcher = new LogPrefetcher();
   private final StoreContext context;
   private final LogTable table;
   private final List<Watermark> watermarks;
@@ -147,10 +150,12 @@ final class JournalReclaimer {
     int[] slot = {watermark.getSlotCount()};
     context.runSteps(
         () -> {
-          slot[0] = Math.min(slot[0], table.getLogCount()) - 1;
-          if (slot[0] >= 0) {
-            watermark.recordEndIndex(table.getLog(slot[0]));
+          int endSlot = Math.min(slot[0], table.getLogCount());
+          List<IndexedLog> logs = prefetchSlotsBelow(endSlot);
+          for (IndexedLog log : logs) {
+            watermark.recordEndIndex(log);
           }
+          slot[0] = endSlot - logs.size();
           return slot[0] > 0;
         },
         () -> {});
@@ -171,8 +176,16 @@ final class JournalReclaimer {
     if (remainingSlotCount == 0 || watermark.mayHaveEarlierRecords(table, remainingSlotCount - 1)) {
       return false;
     }
-    remainingSlotCount--;
+    if (--remainingSlotCount % PREFETCH_SLOT_COUNT == 0) {
+      prefetchSlotsBelow(remainingSlotCount);
+    }
     return true;
+  }
+
+  private List<IndexedLog> prefetchSlotsBelow(int endSlot) {
+    List<IndexedLog> logs = table.getLogs(Math.max(0, endSlot - PREFETCH_SLOT_COUNT), endSlot);
+    prefetcher.prefetchFields(logs);
+    return logs;
   }
 
   private void finishSweepSteps() {

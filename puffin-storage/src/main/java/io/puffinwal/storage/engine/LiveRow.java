@@ -41,6 +41,11 @@ final class LiveRow {
 
   private LiveRow() {}
 
+  /** Reads every cache line of the row. The result has no meaning. */
+  static long prefetchRow(long[] page, int base) {
+    return page[base] + page[base + 8] + page[base + 16] + page[base + WORD_COUNT - 1];
+  }
+
   /** Returns the number of newly committed records. Has no branch. */
   static long advanceCommit(long[] page, int base, long commitEnd) {
     long addedCount =

@@ -46,6 +46,11 @@ final class LogTable {
     return logs.get(slot);
   }
 
+  /** Returns a view of the slots [startSlot, endSlot), valid until a log is added or removed. */
+  List<IndexedLog> getLogs(int startSlot, int endSlot) {
+    return logs.subList(startSlot, endSlot);
+  }
+
   /** Returns the mutable list. */
   List<Watermark> getWatermarks() {
     return watermarks;

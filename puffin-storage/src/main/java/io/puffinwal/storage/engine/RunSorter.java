@@ -1,6 +1,7 @@
 package io.puffinwal.storage.engine;
 
 import io.puffinwal.protocol.QuorumLogId;
+import io.puffinwal.storage.LogPrefetcher;
 import io.puffinwal.storage.index.StreamRanges;
 import io.puffinwal.storage.stream.DataStream;
 import io.puffinwal.storage.stream.StreamId;
@@ -148,8 +149,8 @@ final class RunSorter {
         includesBacklog
             ? () -> sortBacklog(candidates, startOffset, cachedOffset, onComplete)
             : onComplete;
-    context.visitInSteps(
-        context.table().listLogs(),
+    context.visitLogs(
+        context.table().listLogs(), new LogPrefetcher()::prefetchFields,
         log -> {
           if (!retention.isShortLived(log, nowNanos) && log.getExtentCount() > 0) {
             hasLongLivedLogs = true;

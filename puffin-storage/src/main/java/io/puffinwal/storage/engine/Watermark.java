@@ -31,7 +31,7 @@ final class Watermark {
 
   /** Records the current end index of {@code log}. A later call only gives a weaker bound. */
   void recordEndIndex(IndexedLog log) {
-    long endIndex = log.getStoredEndIndex();
+    long endIndex = log.peekStoredEndIndex();
     float rounded = (float) endIndex;
     endIndexes[log.slot] = (long) rounded < endIndex ? Math.nextUp(rounded) : rounded;
   }

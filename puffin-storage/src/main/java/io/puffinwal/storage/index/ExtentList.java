@@ -33,7 +33,10 @@ public class ExtentList {
 
   /** Returns the first covered index, or Long.MAX_VALUE. */
   public final long getStoredStartIndex() {
-    addPendingExtents();
+    // Pending extents follow all others.
+    if (size == 0) {
+      addPendingExtents();
+    }
     return firstIndex;
   }
 
@@ -43,9 +46,18 @@ public class ExtentList {
     return endIndex;
   }
 
-  /** Reads the word that the next appended extent overwrites. */
-  protected final long readNextWord() {
-    return size * STRIDE < words.length ? words[size * STRIDE] : 0;
+  protected final int getWordCapacity() {
+    return words.length;
+  }
+
+  /** Reads the cache lines of the first 16 extents. A fixed trip count is never mispredicted. */
+  protected final long prefetchWords() {
+    int lastIndex = words.length - 1;
+    long sum = 0;
+    for (int index = STRIDE; index <= 17 * STRIDE && lastIndex >= 0; index += 2 * STRIDE) {
+      sum += words[Math.min(index, lastIndex)];
+    }
+    return sum;
   }
 
   public final Extent getExtent(int position) {
