@@ -23,6 +23,9 @@ public interface LiveLogs {
   /** Returns the last {@link StoredLog#setObserved} since the log got its handle. */
   boolean isObserved(long handle);
 
+  /** Returns true if the entry has records and starts at the position of the open log {@code handle}. */
+  boolean continuesLog(AppendFrame frame, int entry, long handle);
+
   /**
    * Stores the entries of {@code frame} from {@code startEntry} on, as {@link LogStore#write}
    * would, for as long as each has records and starts at the position of an open log. Raises each

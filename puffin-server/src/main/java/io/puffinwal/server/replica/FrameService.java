@@ -38,6 +38,9 @@ final class FrameService {
         AppendFrame frame, int entry, @Nullable Replica replica, Result admission);
   }
 
+  /** A frame with this many expanded entries probably follows a gap, and has many more. */
+  private static final int PREFETCH_THRESHOLD_COUNT = 3;
+
   private final NodeContext context;
   private final ReplicaTable table;
   private final LogStore store;
@@ -119,6 +122,7 @@ final class FrameService {
     boolean isLive = admission == Result.OK && !store.isFull();
 
     int intactEnd = -1;
+    int expandedCount = 0;
     for (int entry = 0; entry < frame.getEntryCount(); entry++) {
       if (entry > intactEnd) {
         intactEnd = resolved.verifyRecords(frame, entry);
@@ -130,6 +134,9 @@ final class FrameService {
         entry = storedEnd;
       }
       if (entry < frame.getEntryCount()) {
+        if (++expandedCount == PREFETCH_THRESHOLD_COUNT) {
+          prefetchReplicas(frame, resolved.getHandles(), entry);
+        }
         Replica replica = entry < intactEnd ? findReplica(resolved.getHandles()[entry]) : null;
         AppendResponse refusal = requests.executeEntry(frame, entry, replica, admission);
         if (refusal != null) {
@@ -137,6 +144,18 @@ final class FrameService {
         }
       }
     }
+  }
+
+  /** Loads the replicas of the entries from {@code startEntry} on that are not live. */
+  private void prefetchReplicas(AppendFrame frame, long[] handles, int startEntry) {
+    List<StoredLog> expandedLogs = new ArrayList<>();
+    for (int entry = startEntry; entry < frame.getEntryCount(); entry++) {
+      StoredLog log = logs.continuesLog(frame, entry, handles[entry]) ? null : logs.findLog(handles[entry]);
+      if (log != null) {
+        expandedLogs.add(log);
+      }
+    }
+    table.prefetchReplicas(expandedLogs.stream().map(StoredLog::getId).toList());
   }
 
   /** R5. The watermark says nothing about the frames below its start, so they are only dropped. */

@@ -298,11 +298,10 @@ public final class ReplicaTable {
       store.updateCommit(replica.getLog(), state);
     } else {
       store.write(replica.getLog(), state, records);
-      boolean hasSkipped =
-          state.position().end() > previous.position().end()
-              && (records.count() == 0 || records.firstIndex() > previous.position().end());
-      if (hasSkipped
-          || (replica.missingRecordCount > 0 && !isContiguousAppend(previous, state, records))) {
+      long addedCount = state.position().end() - previous.position().end();
+      if (!id.isMetadataLog() && isExtension(previous, state, records)) {
+        setMissingCount(replica, replica.missingRecordCount + addedCount - records.count());
+      } else if (addedCount > 0 || replica.missingRecordCount > 0) {
         updateMissingCount(replica);
       }
       if (state.isDeleted()) {
@@ -398,12 +397,12 @@ public final class ReplicaTable {
         && state.isDeleted() == previous.isDeleted();
   }
 
-  /** Such a write changes no gap, and a recount would cost time in proportion to the extents. */
-  private static boolean isContiguousAppend(
+  /** Such a write changes no earlier gap, and a recount would cost time in proportion to the extents. */
+  private static boolean isExtension(
       ReplicaState previous, ReplicaState state, RecordBatch records) {
-    return records.count() > 0
-        && records.firstIndex() == previous.position().end()
-        && records.getEndIndex() == state.position().end()
+    return state.position().end() > previous.position().end()
+        && (records.count() == 0 || (records.firstIndex() >= previous.position().end()
+        && records.getEndIndex() == state.position().end()))
         && state.trimIndex() == previous.trimIndex();
   }
 

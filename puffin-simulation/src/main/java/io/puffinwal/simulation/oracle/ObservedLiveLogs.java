@@ -61,6 +61,11 @@ record ObservedLiveLogs(DiskHistory history, LogStore store) implements LiveLogs
   }
 
   @Override
+  public boolean continuesLog(AppendFrame frame, int entry, long handle) {
+    return store.getLiveLogs().continuesLog(frame, entry, handle);
+  }
+
+  @Override
   public boolean isObserved(long handle) {
     return store.getLiveLogs().isObserved(handle);
   }

@@ -75,6 +75,11 @@ final class FrameWriter implements LiveLogs {
   }
 
   @Override
+  public boolean continuesLog(AppendFrame frame, int entry, long handle) {
+    return computeMismatch(frame, entry, handle) == 0;
+  }
+
+  @Override
   public int appendEntries(
       AppendFrame frame, long[] handles, int startEntry, int endEntry, long[] committedCounts) {
     if (computeMismatch(frame, startEntry, handles[startEntry]) != 0) {
