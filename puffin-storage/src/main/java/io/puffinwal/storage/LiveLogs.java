@@ -23,7 +23,10 @@ public interface LiveLogs {
   /** Returns the last {@link StoredLog#setObserved} since the log got its handle. */
   boolean isObserved(long handle);
 
-  /** Returns true if the entry has records and starts at the position of the open log {@code handle}. */
+  /**
+   * Returns true if the entry has records and starts at the position of the open log {@code
+   * handle}.
+   */
   boolean continuesLog(AppendFrame frame, int entry, long handle);
 
   /**

@@ -4,8 +4,9 @@ import java.util.List;
 
 /**
  * Loads several logs into the CPU cache. Appended bytes evict all logs within milliseconds, and
- * using one follows a chain of dependent cache misses. Each loop here reads one link of every log's chain,
- * so the CPU overlaps the misses. It changes no log. Not thread-safe. See journal/append-loop.md.
+ * using one follows a chain of dependent cache misses. Each loop here reads one link of every log's
+ * chain, so the CPU overlaps the misses. It changes no log. Not thread-safe. See
+ * journal/append-loop.md.
  */
 public final class LogPrefetcher {
   /** Keeps the compiler from eliminating the loads. */

@@ -34,8 +34,9 @@ public interface StoredLog {
   }
 
   /**
-   * The first of three steps that load this log into the CPU cache. Each step needs the addresses that the previous one loads. The caller uses
-   * the result, which has no meaning, so that the compiler keeps the reads.
+   * The first of three steps that load this log into the CPU cache. Each step needs the addresses
+   * that the previous one loads. The caller uses the result, which has no meaning, so that the
+   * compiler keeps the reads.
    */
   default long prefetchFields() {
     return 0;

@@ -32,6 +32,9 @@ final class VoterComparison {
   private static final int MAX_CAPTURE_DELAY_ROUNDS = 16;
   private static final int SEND_DELAY_ROUNDS = 2;
 
+  /** A bucket that keeps changing must differ this many more times before it is captured. */
+  private static final int BUSY_DELAY_ROUNDS = 2;
+
   /** After a voter was silent or behind, what it missed is committed within this many rounds. */
   private static final int SUSPECT_ROUNDS = 12;
 
@@ -41,6 +44,7 @@ final class VoterComparison {
     private final List<ReplicaState> states = new ArrayList<>(0);
     private long deliveredRound;
     private long captureRound;
+    private long digest;
     private int captureDelayRounds = 1;
     private boolean isCaptured;
     private boolean isQueued;
@@ -90,6 +94,9 @@ final class VoterComparison {
   /** The voter has every change before this round. */
   private long deliveredRound;
 
+  /** Until this round the voter is new or has been silent, so a difference is probably real. */
+  private long outageEndRound;
+
   private long requiredRound;
   private long missingRecordCount;
 
@@ -99,6 +106,7 @@ final class VoterComparison {
     digests = partition.getDigests();
     member = partition.getMembership().members().get(zoneIndex);
     requiredRound = round + 1;
+    outageEndRound = round + SUSPECT_ROUNDS;
     digests.markUnverified(0, 0, 1 << zoneIndex);
   }
 
@@ -121,6 +129,11 @@ final class VoterComparison {
   }
 
   void markSuspect(long round) {
+    outageEndRound = round + SUSPECT_ROUNDS;
+    markBehind(round);
+  }
+
+  private void markBehind(long round) {
     requiredRound = round + SUSPECT_ROUNDS;
     unsentDeletions.removeIf(deletion -> deletion.replicas.getFirst().isRemoved());
   }
@@ -186,7 +199,7 @@ final class VoterComparison {
       if (differingIndex < differingBuckets.size()
           && differingBuckets.get(differingIndex) == bucket) {
         differingIndex++;
-        handleMismatch(bucket, round);
+        handleMismatch(bucket, entries.getLong(offset + Integer.BYTES), round);
       } else if (!mismatches.isEmpty()) {
         Mismatch resolved = mismatches.remove(bucket);
         if (resolved != null) {
@@ -224,7 +237,7 @@ final class VoterComparison {
     }
     missingRecordCount = response.missingRecordCount();
     if (missingRecordCount > 0) {
-      markSuspect(round);
+      markBehind(round);
     }
     for (Mismatch mismatch : sent) {
       mismatch.discardStates();
@@ -237,7 +250,7 @@ final class VoterComparison {
     }
   }
 
-  private void handleMismatch(int bucket, long round) {
+  private void handleMismatch(int bucket, long digest, long round) {
     digests.markUnverified(bucketBits, bucket, 1 << zoneIndex);
     Mismatch mismatch = mismatches.get(bucket);
     if (mismatch == null) {
@@ -246,7 +259,8 @@ final class VoterComparison {
       mismatch.captureRound = round + mismatch.captureDelayRounds;
       mismatches.put(bucket, mismatch);
     } else if (!mismatch.isCaptured) {
-      if (round >= mismatch.captureRound) {
+      boolean isBusy = digest != mismatch.digest && round >= outageEndRound;
+      if (round >= mismatch.captureRound + (isBusy ? BUSY_DELAY_ROUNDS : 0)) {
         mismatch.isCaptured = true;
         mismatch.captureRound = round;
         digests.visitReplicas(bucket, mismatch.replicas::add);
@@ -258,5 +272,6 @@ final class VoterComparison {
       mismatch.isQueued = true;
       queuedMismatches.add(mismatch);
     }
+    mismatch.digest = digest;
   }
 }

@@ -150,7 +150,8 @@ final class FrameService {
   private void prefetchReplicas(AppendFrame frame, long[] handles, int startEntry) {
     List<StoredLog> expandedLogs = new ArrayList<>();
     for (int entry = startEntry; entry < frame.getEntryCount(); entry++) {
-      StoredLog log = logs.continuesLog(frame, entry, handles[entry]) ? null : logs.findLog(handles[entry]);
+      StoredLog log =
+          logs.continuesLog(frame, entry, handles[entry]) ? null : logs.findLog(handles[entry]);
       if (log != null) {
         expandedLogs.add(log);
       }

@@ -397,12 +397,16 @@ public final class ReplicaTable {
         && state.isDeleted() == previous.isDeleted();
   }
 
-  /** Such a write changes no earlier gap, and a recount would cost time in proportion to the extents. */
+  /**
+   * Such a write changes no earlier gap, and a recount would cost time in proportion to the
+   * extents.
+   */
   private static boolean isExtension(
       ReplicaState previous, ReplicaState state, RecordBatch records) {
     return state.position().end() > previous.position().end()
-        && (records.count() == 0 || (records.firstIndex() >= previous.position().end()
-        && records.getEndIndex() == state.position().end()))
+        && (records.count() == 0
+            || (records.firstIndex() >= previous.position().end()
+                && records.getEndIndex() == state.position().end()))
         && state.trimIndex() == previous.trimIndex();
   }
 

@@ -124,7 +124,9 @@ class FrameServiceTest {
 
   @Test
   void countsMissingRecordsOfRepeatedSkips() {
-    sendFrame(writer, 1,
+    sendFrame(
+        writer,
+        1,
         new Entry(0, 3, createRecord(FIRST_ID, 3)),
         new Entry(0, 7, createRecord(FIRST_ID, 7)),
         new Entry(0, 9, createRecord(FIRST_ID, 12)),

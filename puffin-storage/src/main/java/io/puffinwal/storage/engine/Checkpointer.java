@@ -72,7 +72,8 @@ final class Checkpointer {
 
   void writeSnapshots() {
     context.visitLogs(
-        logs, new LogPrefetcher()::prefetchLogs,
+        logs,
+        new LogPrefetcher()::prefetchLogs,
         this::writeSnapshot,
         () -> context.streams().archive().runAfterFlushes(this::writeFingerprints));
   }

@@ -110,7 +110,8 @@ final class FrameWriter implements LiveLogs {
     int count = 0;
     for (int entry = 0; entry < endEntry; entry++) {
       candidateHandles[count] = handles[entry];
-      count += ((int) getWord(handles[entry], LiveRow.UNCHECKED_COUNT) + 1) / LiveRow.MAX_PENDING_COUNT;
+      count +=
+          ((int) getWord(handles[entry], LiveRow.UNCHECKED_COUNT) + 1) / LiveRow.MAX_PENDING_COUNT;
     }
     for (int index = 0; index < count; index++) {
       IndexedLog log = rows.findLog(candidateHandles[index]);

@@ -176,7 +176,8 @@ final class IndexedLog extends ExtentList implements StoredLog {
   /** Equals {@link #getStoredEndIndex}, but does not access the index root. */
   long peekStoredEndIndex() {
     return livePage != null && livePage[liveBase + LiveRow.PENDING_COUNT] != 0
-        ? livePage[liveBase + LiveRow.LIVE_END] : getStoredEndIndex();
+        ? livePage[liveBase + LiveRow.LIVE_END]
+        : getStoredEndIndex();
   }
 
   @Override

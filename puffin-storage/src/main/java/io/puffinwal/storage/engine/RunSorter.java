@@ -150,7 +150,8 @@ final class RunSorter {
             ? () -> sortBacklog(candidates, startOffset, cachedOffset, onComplete)
             : onComplete;
     context.visitLogs(
-        context.table().listLogs(), new LogPrefetcher()::prefetchFields,
+        context.table().listLogs(),
+        new LogPrefetcher()::prefetchFields,
         log -> {
           if (!retention.isShortLived(log, nowNanos) && log.getExtentCount() > 0) {
             hasLongLivedLogs = true;
