@@ -41,6 +41,7 @@ final class FlushTrigger {
 
   private final AtomicLong lastAppendNanos = new AtomicLong();
   private volatile int inFlightRecordCount;
+  private boolean wasWaitUseless;
   private int uselessWaitCount;
   private int undelayedFlushCount;
   private EventLoop.@Nullable Timer deadlineTimer;
@@ -129,9 +130,8 @@ final class FlushTrigger {
     flush.run();
     if (hasSentRecords) {
       hasSentRecords = false;
-      long nowNanos = loop.getNanoTime();
-      detectClosedLoop(nowNanos);
-      lastFlushNanos = nowNanos;
+      detectClosedLoop();
+      lastFlushNanos = loop.getNanoTime();
     }
     startDelay();
   }
@@ -144,11 +144,9 @@ final class FlushTrigger {
         : nanos;
   }
 
-  private void detectClosedLoop(long nowNanos) {
-    long idleNanos = nowNanos - lastAppendNanos.get();
-    boolean wasWaitUseless =
-        idleNanos > Math.max(DELAY_PER_RECORD_NANOS, (nowNanos - lastFlushNanos) / 2);
+  private void detectClosedLoop() {
     uselessWaitCount = wasWaitUseless ? uselessWaitCount + 1 : 0;
+    wasWaitUseless = false;
     undelayedFlushCount = Math.max(0, undelayedFlushCount - 1);
     if (uselessWaitCount == CLOSED_LOOP_WAIT_COUNT) {
       uselessWaitCount = 0;
@@ -169,6 +167,10 @@ final class FlushTrigger {
   }
 
   private void endDelay() {
+    // Judged here, before the callbacks of an acknowledgement cause further appends.
+    long nowNanos = loop.getNanoTime();
+    long idleNanos = nowNanos - lastAppendNanos.get();
+    wasWaitUseless = idleNanos > Math.max(DELAY_PER_RECORD_NANOS, (nowNanos - lastFlushNanos) / 2);
     deadlineTimer = null;
     isDelaying = false;
     if (isRequested) {
