@@ -83,10 +83,8 @@ public final class AppendQueue implements Frame.Source {
     }
     FlushTrigger trigger = context.trigger();
     trigger.handleAppend();
-    // Once the only busy log has filled its window, waiting cannot enlarge the batch.
-    if (trigger.getInFlightRecordCount() < maxInFlightCount
-        && sequence + 1 - commits.getCommittedEnd() == maxInFlightCount) {
-      trigger.requestImmediateFlush();
+    if (sequence + 1 - commits.getCommittedEnd() == maxInFlightCount) {
+      trigger.handleFullWindow(maxInFlightCount);
     }
     return sequence;
   }
@@ -352,6 +350,13 @@ public final class AppendQueue implements Frame.Source {
     setStorageFull(false);
     notifyCapacityWaiters();
     listener.run();
+    if (doesBacklogFillWindow()) {
+      context.trigger().handleFullWindow(maxInFlightCount);
+    }
+  }
+
+  private synchronized boolean doesBacklogFillWindow() {
+    return backlogCount > 0 && countPendingAppends() >= maxInFlightCount;
   }
 
   private boolean handleReleasedMemory() {

@@ -29,6 +29,9 @@ final class FlushTrigger {
    */
   private static final int CLOSED_LOOP_WAIT_COUNT = 8;
 
+  /** Keeps many logs with small windows from flushing once per record. */
+  private static final long MAX_UNDELAYED_WINDOW_COUNT = 16;
+
   private final EventLoop loop;
   private final Runnable flush;
   private final Runnable flushTask = this::runFlush;
@@ -92,9 +95,14 @@ final class FlushTrigger {
     }
   }
 
-  /** Thread-safe. */
-  int getInFlightRecordCount() {
-    return inFlightRecordCount;
+  /**
+   * Flushes for a log whose unsent records fill its window of {@code windowRecordCount}, because
+   * any delay lowers that log's throughput. Thread-safe.
+   */
+  void handleFullWindow(int windowRecordCount) {
+    if (inFlightRecordCount < MAX_UNDELAYED_WINDOW_COUNT * windowRecordCount) {
+      requestImmediateFlush();
+    }
   }
 
   /** Counts records of the current flush. */

@@ -50,6 +50,17 @@ final class FlushTriggerTest {
   }
 
   @ParameterizedTest
+  @CsvSource({"64, 10", "1, 400"})
+  void flushesAFullWindowUnlessManyWindowsAreInFlight(int windowRecordCount, long expectedMicros) {
+    appendRecords(192, 10);
+    appendRecords(windowRecordCount, 0);
+    trigger.handleFullWindow(windowRecordCount);
+    loop.runFor(Duration.ofMillis(1));
+
+    assertThat(flushMicros).containsExactly(0L, expectedMicros);
+  }
+
+  @ParameterizedTest
   @CsvSource({
     "3000, 50, 1000",
     "3000, 700, 1000",
