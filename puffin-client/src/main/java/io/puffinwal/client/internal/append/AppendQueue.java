@@ -342,6 +342,11 @@ public final class AppendQueue implements Frame.Source {
     return payloadBytes + (countPendingAppends() - backlogCount) * RecordBatch.RECORD_HEADER_BYTES;
   }
 
+  /** Returns true if an uncommitted append is in a frame, and not yet detached. */
+  synchronized boolean hasRecordsInFrames() {
+    return getSentEnd() > Math.max(commits.getCommittedEnd(), commits.getDetachedEnd());
+  }
+
   synchronized boolean hasBacklog() {
     return backlogCount > 0;
   }

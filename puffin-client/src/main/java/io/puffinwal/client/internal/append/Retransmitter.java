@@ -240,7 +240,10 @@ final class Retransmitter implements StreamTable.Handler {
     if (zoneMask == 0 || !segment.queue().hasRecordsInFlight()) {
       return;
     }
-    stream.detachFrames();
+    // Detaching costs every log of the stream a copy and a commit message to each voter.
+    if (segment.queue().hasRecordsInFrames()) {
+      stream.detachFrames();
+    }
     zoneMask &= findUnacknowledgedZones();
     if (zoneMask != 0) {
       List<byte[]> payloads = new ArrayList<>();
