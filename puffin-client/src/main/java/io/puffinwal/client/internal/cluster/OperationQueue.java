@@ -38,8 +38,7 @@ public final class OperationQueue {
             permit.release();
             return;
           }
-          RequestScope holder = root.getResources().openChild(permit::release);
-          scope.addEndListener(holder::close);
+          RequestScope holder = scope.addResource(permit::release);
           scope.setBlockListener(holder::close);
           body.run();
         });

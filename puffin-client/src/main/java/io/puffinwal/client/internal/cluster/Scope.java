@@ -108,12 +108,18 @@ public final class Scope {
     }
   }
 
-  /** Returns a scope that closes when this one itself ends, which it must not have done yet. */
-  RequestScope getResources() {
-    if (resources == null) {
-      resources = new RequestScope();
+  /**
+   * Runs {@code release} once, when this scope or its root ends or the result is closed. This scope
+   * must not have ended yet.
+   */
+  public RequestScope addResource(Runnable release) {
+    Scope root = getRoot();
+    if (root.resources == null) {
+      root.resources = new RequestScope();
     }
-    return resources;
+    RequestScope holder = root.resources.openChild(release);
+    addEndListener(holder::close);
+    return holder;
   }
 
   Scope getRoot() {

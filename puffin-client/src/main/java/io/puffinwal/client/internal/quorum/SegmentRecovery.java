@@ -2,6 +2,7 @@ package io.puffinwal.client.internal.quorum;
 
 import static java.util.Objects.requireNonNull;
 
+import io.netty.buffer.ByteBuf;
 import io.puffinwal.client.FencedException;
 import io.puffinwal.client.internal.cluster.ClusterView;
 import io.puffinwal.client.internal.cluster.OperationQueue;
@@ -238,6 +239,7 @@ public final class SegmentRecovery extends QuorumCall<StatusResponse> {
         (readStart, readEnd, callback) -> fetchRecords(fetch, readStart, readEnd, callback),
         startIndex,
         end,
+        this::allocateTailBuffer,
         outcome -> {
           if (outcome instanceof RangeCollector.Complete complete) {
             onFetched.accept(complete.records());
@@ -246,6 +248,16 @@ public final class SegmentRecovery extends QuorumCall<StatusResponse> {
             scope.recordProblem("the uncommitted tail exceeds its size limit: segment=" + id);
           }
         });
+  }
+
+  /**
+   * Returns a pooled buffer, because new heap pages cost more than the whole copy. Only calls in
+   * {@link #copyScope} read it, so it is released with that scope.
+   */
+  private ByteBuf allocateTailBuffer(int capacityBytes) {
+    ByteBuf buffer = cluster.allocateBuffer(capacityBytes);
+    requireNonNull(copyScope).addResource(buffer::release);
+    return buffer;
   }
 
   private void fetchRecords(
