@@ -19,7 +19,7 @@ import java.util.List;
 import java.util.function.Consumer;
 
 /**
- * Reads a prefix of a range of a segment for a takeover, from all nodes that may hold it at once,
+ * Reads a prefix of a range of a segment for a takeover, from any node that holds it,
  * and verifies the checksums. Retries until the scope ends. Not thread-safe.
  */
 public final class RecordFetcher implements Watcher {
@@ -37,6 +37,7 @@ public final class RecordFetcher implements Watcher {
   private long hedgeTick;
 
   private int refusalCount;
+  private boolean hasAskedAllNodes;
   private boolean isFinished;
 
   /**
@@ -58,10 +59,21 @@ public final class RecordFetcher implements Watcher {
     this.onDiscarded = onDiscarded;
   }
 
-  /** Asks all nodes at once in the control traffic class, because a takeover is waiting. */
-  void startUrgentRead() {
+  /**
+   * Asks {@code holderNodeIds} in the control traffic class, because a takeover is waiting. All
+   * other nodes are asked once those have failed or are slow.
+   */
+  void startUrgentRead(List<String> holderNodeIds) {
     cluster.addWatcher(this);
-    startRound();
+    hedgeTick = cluster.getTick() + HEDGE_TICKS;
+    holderNodeIds.forEach(this::askNode);
+    widenReadIfNeeded();
+  }
+
+  private void widenReadIfNeeded() {
+    if (!hasAskedAllNodes && isActive() && !hasResponsivePendingNode()) {
+      startRound();
+    }
   }
 
   @Override
@@ -74,6 +86,7 @@ public final class RecordFetcher implements Watcher {
 
   private void startRound() {
     Membership membership = cluster.getState().getMembership(read.id().partition());
+    hasAskedAllNodes = true;
     refusalCount = 0;
     hedgeTick = cluster.getTick() + HEDGE_TICKS;
     membership.members().forEach(member -> askNode(member.nodeId()));
@@ -107,6 +120,7 @@ public final class RecordFetcher implements Watcher {
         scope.fail(new RequestRefusedException(failure.description()));
       }
     }
+    widenReadIfNeeded();
     if (isActive() && !hasResponsivePendingNode()) {
       scope.reportBlocked();
     }

@@ -265,7 +265,18 @@ public final class SegmentRecovery extends QuorumCall<StatusResponse> {
     Read read = new Read(id, startIndex, endIndex, Limits.MAX_TAIL_BYTES);
     // The metadata log showed all truncations of earlier epochs, so only a later one can discard
     // these.
-    new RecordFetcher(cluster, fetch, read, onRecords, () -> failAsFenced(0)).startUrgentRead();
+    new RecordFetcher(cluster, fetch, read, onRecords, () -> failAsFenced(0)).startUrgentRead(listHolders(startIndex));
+  }
+
+  /** Returns the nodes whose grants have reported a position that includes {@code index}. */
+  private List<String> listHolders(long index) {
+    List<String> nodeIds = new ArrayList<>();
+    for (int zoneIndex = 0; zoneIndex < neededIndexByZone.length; zoneIndex++) {
+      if (neededIndexByZone[zoneIndex] > index) {
+        nodeIds.add(route.getMembership().members().get(zoneIndex).nodeId());
+      }
+    }
+    return nodeIds;
   }
 
   private void cancelFetch() {
