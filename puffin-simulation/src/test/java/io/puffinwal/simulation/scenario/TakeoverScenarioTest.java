@@ -8,6 +8,7 @@ import io.puffinwal.simulation.runtime.Delivery;
 import io.puffinwal.simulation.workload.Operation;
 import io.puffinwal.simulation.workload.SimulatedClient;
 import io.puffinwal.simulation.workload.SimulatedWriter;
+import java.time.Duration;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.RepeatedTest;
 
@@ -76,6 +77,23 @@ class TakeoverScenarioTest extends Scenario {
 
     assertThat(writer.getEpoch()).isEqualTo(2);
     assertThat(writer.getSettledEndSequence()).isEqualTo(3);
+  }
+
+  /** Nodes announce new states only on append connections, and the successor has none yet. */
+  @RepeatedTest(SEED_COUNT)
+  void openKeepsFetchingTheStateThatItsVotesRequire() {
+    Runnable allowFetches =
+        dropMessages(matchSender(successor).and(matchType(MessageType.GET_CLUSTER_DELTA)));
+    isolateZone(ZONE_C);
+    waitUntil(() -> !getMember(ZONE_C).isVoter());
+    runMillis(200);
+    Operation<SimulatedWriter> open = successor.openWriter(log, 0);
+    runMillis(500);
+
+    allowFetches.run();
+
+    // The ping of an idle connection would come at least 500 ms later, and that of a busy one never.
+    assertThat(measureDuration(() -> waitForValue(open))).isLessThan(Duration.ofMillis(450));
   }
 
   private static boolean isSecondMetadataSeal(Delivery delivery) {

@@ -42,6 +42,7 @@ public abstract class QuorumCall<R extends Message> implements Watcher {
   protected final Route route;
   private final Class<R> responseClass;
   private final List<Slot> slots;
+  private long maxVoteGeneration;
   private int refusingZones;
   private int failingZones;
   private boolean isFinished;
@@ -120,6 +121,7 @@ public abstract class QuorumCall<R extends Message> implements Watcher {
     if (!isActive()) {
       return;
     }
+    checkGeneration();
     if (!route.isQuorum(route.getResponsiveZones())) {
       scope.reportBlocked();
       cluster.suspectStaleState();
@@ -213,10 +215,20 @@ public abstract class QuorumCall<R extends Message> implements Watcher {
       recordProblem(slot, member.nodeId() + " has no space for the recovered tail");
     } else if (slot.vote == null || vote.memberId() >= slot.vote.memberId()) {
       slot.vote = vote;
-      if (vote.generation() > route.getMembership().generation()) {
-        cluster.suspectStaleState();
-      }
+      maxVoteGeneration = Math.max(maxVoteGeneration, vote.generation());
+      checkGeneration();
       evaluateCurrentVotes();
+    }
+  }
+
+  /**
+   * A vote of a later generation counts only with that state, and is not requested again. One
+   * version check may reach a node that is down or has not confirmed the state, so every tick
+   * repeats it.
+   */
+  private void checkGeneration() {
+    if (maxVoteGeneration > route.getMembership().generation()) {
+      cluster.suspectStaleState();
     }
   }
 
