@@ -38,7 +38,11 @@ public final class RangeCollector {
   private long nextIndex;
 
   private RangeCollector(
-      Source source, long startIndex, long endIndex, IntFunction<ByteBuf> allocator, Consumer<Outcome> callback) {
+      Source source,
+      long startIndex,
+      long endIndex,
+      IntFunction<ByteBuf> allocator,
+      Consumer<Outcome> callback) {
     this.source = source;
     this.allocator = allocator;
     this.startIndex = startIndex;
@@ -59,7 +63,11 @@ public final class RangeCollector {
    * @param allocator returns an empty buffer of the given capacity, and remains its owner
    */
   public static void collectRange(
-      Source source, long startIndex, long endIndex, IntFunction<ByteBuf> allocator, Consumer<Outcome> callback) {
+      Source source,
+      long startIndex,
+      long endIndex,
+      IntFunction<ByteBuf> allocator,
+      Consumer<Outcome> callback) {
     new RangeCollector(source, startIndex, endIndex, allocator, callback).readNext();
   }
 
@@ -82,7 +90,8 @@ public final class RangeCollector {
       return;
     }
     if (data.writableBytes() < records.getSizeBytes()) {
-      int capacityBytes = Math.min(MAX_RANGE_BYTES, 2 * data.readableBytes() + records.getSizeBytes());
+      int capacityBytes =
+          Math.min(MAX_RANGE_BYTES, 2 * data.readableBytes() + records.getSizeBytes());
       data = allocator.apply(capacityBytes).writeBytes(data, 0, data.readableBytes());
     }
     data.writeBytes(records.data(), records.data().readerIndex(), records.getSizeBytes());

@@ -3,6 +3,7 @@ package io.puffinwal.protocol;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.zip.CRC32C;
@@ -111,12 +112,25 @@ public record RecordBatch(long firstIndex, int count, ByteBuf data) {
 
   /** Returns true if every record has the checksum that it must have in {@code id}. */
   public boolean isIntact(QuorumLogId id) {
-    int offset = data.readerIndex();
+    // One view for the batch, because a slice allocates a new one for every range.
+    ByteBuffer view = data.nioBuffer();
+    int endOffset = view.limit();
+    CRC32C crc = new CRC32C();
     for (int index = 0; index < count; index++) {
-      if (!isRecordIntact(data, offset, id, firstIndex + index)) {
+      if (view.limit(endOffset).remaining() < RECORD_HEADER_BYTES) {
         return false;
       }
-      offset = findOffsetAfter(offset, 1);
+      int length = view.getInt();
+      int checksum = view.getInt();
+      if (length < 0 || length > view.remaining()) {
+        return false;
+      }
+      crc.reset();
+      crc.update(view.limit(view.position() + length));
+      if (checksum
+          != ((int) crc.getValue() ^ hashIdentity(id.getStableHash(), firstIndex + index))) {
+        return false;
+      }
     }
     return true;
   }

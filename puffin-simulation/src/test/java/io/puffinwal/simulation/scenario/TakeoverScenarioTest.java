@@ -92,7 +92,8 @@ class TakeoverScenarioTest extends Scenario {
 
     allowFetches.run();
 
-    // The ping of an idle connection would come at least 500 ms later, and that of a busy one never.
+    // The ping of an idle connection would come at least 500 ms later, and that of a busy one
+    // never.
     assertThat(measureDuration(() -> waitForValue(open))).isLessThan(Duration.ofMillis(450));
   }
 

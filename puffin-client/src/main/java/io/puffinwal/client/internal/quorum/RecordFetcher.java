@@ -19,8 +19,8 @@ import java.util.List;
 import java.util.function.Consumer;
 
 /**
- * Reads a prefix of a range of a segment for a takeover, from any node that holds it,
- * and verifies the checksums. Retries until the scope ends. Not thread-safe.
+ * Reads a prefix of a range of a segment for a takeover, from any node that holds it, and verifies
+ * the checksums. Retries until the scope ends. Not thread-safe.
  */
 public final class RecordFetcher implements Watcher {
   private static final Duration URGENT_TIMEOUT = Duration.ofSeconds(2);

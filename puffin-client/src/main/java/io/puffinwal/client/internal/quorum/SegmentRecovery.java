@@ -265,7 +265,8 @@ public final class SegmentRecovery extends QuorumCall<StatusResponse> {
     Read read = new Read(id, startIndex, endIndex, Limits.MAX_TAIL_BYTES);
     // The metadata log showed all truncations of earlier epochs, so only a later one can discard
     // these.
-    new RecordFetcher(cluster, fetch, read, onRecords, () -> failAsFenced(0)).startUrgentRead(listHolders(startIndex));
+    new RecordFetcher(cluster, fetch, read, onRecords, () -> failAsFenced(0))
+        .startUrgentRead(listHolders(startIndex));
   }
 
   /** Returns the nodes whose grants have reported a position that includes {@code index}. */
