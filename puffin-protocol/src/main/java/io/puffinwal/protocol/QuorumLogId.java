@@ -15,6 +15,11 @@ public record QuorumLogId(LogName name, int partition, long epoch, int ordinal)
     return new QuorumLogId(name, Math.floorMod(name.getStableHash(), partitionCount), 0, 0);
   }
 
+  /** Returns the id under which a node stores a page of deleted logs. No client can use it. */
+  public static QuorumLogId ofDeletedLogPage(int partition, LogName lastName) {
+    return new QuorumLogId(lastName, partition, Long.MAX_VALUE, Integer.MAX_VALUE);
+  }
+
   public static QuorumLogId decode(ByteBuf in) {
     return new QuorumLogId(
         LogName.decode(in), Wire.readVarInt(in), Wire.readVarLong(in), Wire.readVarInt(in));
@@ -29,6 +34,10 @@ public record QuorumLogId(LogName name, int partition, long epoch, int ordinal)
 
   public boolean isMetadataLog() {
     return epoch == 0;
+  }
+
+  public boolean isDeletedLogPage() {
+    return epoch == Long.MAX_VALUE && ordinal == Integer.MAX_VALUE;
   }
 
   /** Returns a hash that is part of the format: record checksums include it. */

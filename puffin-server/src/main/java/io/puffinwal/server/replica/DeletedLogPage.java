@@ -41,11 +41,11 @@ public final class DeletedLogPage {
   }
 
   public static boolean isPageId(QuorumLogId id) {
-    return id.epoch() == Long.MAX_VALUE && id.ordinal() == Integer.MAX_VALUE;
+    return id.isDeletedLogPage();
   }
 
   static QuorumLogId createPageId(int partition, LogName lastName) {
-    return new QuorumLogId(lastName, partition, Long.MAX_VALUE, Integer.MAX_VALUE);
+    return QuorumLogId.ofDeletedLogPage(partition, lastName);
   }
 
   public static DeletedLogPage fromRecord(RecordBatch record) {

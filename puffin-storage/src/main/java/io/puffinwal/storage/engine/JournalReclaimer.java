@@ -16,8 +16,7 @@ import java.util.function.LongConsumer;
  *   <li>A sweep has passed it. A node follows its chunks, so no live record needs a node in it.
  *   <li>The writes up to the end of that sweep are durable, so a restart repeats their trims.
  *   <li>It precedes the checkpoint in both manifests, so a restart does not replay it.
- *   <li>That checkpoint includes all relocations up to the end of that sweep, which are not
- *       journaled.
+ *   <li>That checkpoint includes all relocations of its records, which are not journaled.
  * </ol>
  */
 final class JournalReclaimer {
@@ -53,17 +52,14 @@ final class JournalReclaimer {
   /** Conditions 1 and 2 hold below this offset. */
   private long trimmedOffset;
 
-  /** The relocation count when {@link #trimmedOffset} was set. */
-  private long sweptRelocationCount;
-
   /** Condition 3 holds below this offset. */
   private long checkpointOffset = NO_CHECKPOINT;
 
   /** Conditions 1, 2 and 4 hold below this offset. */
   private long releasableOffset;
 
-  /** The relocation count when the last complete checkpoint started. */
-  private long checkpointRelocationCount;
+  /** The lowest source offset of the relocations that the running checkpoint makes durable. */
+  private long pendingRelocatedOffset = Long.MAX_VALUE;
 
   JournalReclaimer(StoreContext context) {
     this.context = context;
@@ -78,10 +74,11 @@ final class JournalReclaimer {
   /** Reports the start of a checkpoint. The result takes its start offset once it is complete. */
   LongConsumer trackCheckpoint() {
     long initialTrimmedOffset = trimmedOffset;
-    long relocationCount = table.getRelocationCount();
+    pendingRelocatedOffset = table.getMinRelocatedOffset();
+    table.resetMinRelocatedOffset();
     return startOffset -> {
       checkpointOffset = startOffset;
-      checkpointRelocationCount = relocationCount;
+      pendingRelocatedOffset = Long.MAX_VALUE;
       releasableOffset = Math.max(releasableOffset, initialTrimmedOffset);
       releaseFiles();
     };
@@ -198,7 +195,6 @@ final class JournalReclaimer {
 
   private void finishSweep() {
     trimmedOffset = watermarks.removeFirst().offset;
-    sweptRelocationCount = table.getRelocationCount();
     sweptEndOffset = stream.getEndOffset();
     remainingSlotCount = Integer.MAX_VALUE;
     releaseFiles();
@@ -206,9 +202,8 @@ final class JournalReclaimer {
   }
 
   private void releaseFiles() {
-    if (sweptRelocationCount <= checkpointRelocationCount) {
-      releasableOffset = trimmedOffset;
-    }
+    long relocatedOffset = Math.min(pendingRelocatedOffset, table.getMinRelocatedOffset());
+    releasableOffset = Math.max(releasableOffset, Math.min(trimmedOffset, relocatedOffset));
     for (long fileNumber : stream.listFilesBelow(Math.min(releasableOffset, checkpointOffset))) {
       stream.releaseFile(fileNumber);
     }

@@ -3,6 +3,7 @@ package io.puffinwal.storage.engine;
 import io.puffinwal.protocol.QuorumLogId;
 import io.puffinwal.protocol.ReplicaState;
 import io.puffinwal.storage.index.Extent;
+import io.puffinwal.storage.stream.StreamId;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -21,7 +22,7 @@ final class LogTable {
   private long nextLogNumber;
   private long liveBytes;
   private long discardedBytes;
-  private long relocationCount;
+  private long minRelocatedOffset = Long.MAX_VALUE;
 
   /** Reports all logs, and from now on their trims, to {@code estimator}. */
   void setRetentionEstimator(RetentionEstimator estimator) {
@@ -128,12 +129,30 @@ final class LogTable {
 
   /** Like {@link #putExtent}, for a change that is not journaled and only a checkpoint records. */
   void putRelocatedExtent(IndexedLog log, Extent extent) {
-    relocationCount++;
+    for (int position = log.findPosition(extent.firstIndex());
+        position < log.getExtentCount();
+        position++) {
+      Extent source = log.getExtent(position);
+      if (source.firstIndex() >= extent.endIndex()) {
+        break;
+      }
+      if (source.stream() == StreamId.JOURNAL) {
+        minRelocatedOffset = Math.min(minRelocatedOffset, source.getLowOffset());
+      }
+    }
     putExtent(log, extent);
   }
 
-  long getRelocationCount() {
-    return relocationCount;
+  /**
+   * Returns the lowest journal offset that the extents replaced by relocations since {@link
+   * #resetMinRelocatedOffset} depend on, or {@link Long#MAX_VALUE}.
+   */
+  long getMinRelocatedOffset() {
+    return minRelocatedOffset;
+  }
+
+  void resetMinRelocatedOffset() {
+    minRelocatedOffset = Long.MAX_VALUE;
   }
 
   /** Discards records whose indexes may be written again. */

@@ -16,7 +16,9 @@ final class RetentionEstimator {
   enum Retention {
     UNKNOWN,
     SHORT,
-    LONG
+    LONG,
+    /** A page of deleted logs. A trim only replaces its record, and predicts nothing. */
+    PERMANENT
   }
 
   private final LongSupplier clock;
@@ -32,10 +34,16 @@ final class RetentionEstimator {
 
   void addLog(IndexedLog log) {
     log.lastTrimNanos = clock.getAsLong();
+    if (log.getId().isDeletedLogPage()) {
+      log.retention = Retention.PERMANENT;
+    }
   }
 
   /** Records a trim that removed {@code trimmedCount} of {@code storedCount} records. */
   void recordTrim(IndexedLog log, long storedCount, long trimmedCount, long trimmedBytes) {
+    if (log.retention == Retention.PERMANENT) {
+      return;
+    }
     lastTrimNanos = clock.getAsLong();
     // Little's law: the lifetime is the stored records divided by the rate at which they leave.
     // The added records damp the noise of a slow log. No record is older than its log.

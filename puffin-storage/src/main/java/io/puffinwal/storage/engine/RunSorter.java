@@ -49,6 +49,7 @@ final class RunSorter {
   /** Advances through the backlog, so that an unreadable extent does not block the rest. */
   private long backlogOffset;
 
+  /** True if the last scan found a long-lived log whose last record is in the journal. */
   private boolean hasLongLivedLogs = true;
 
   /**
@@ -154,7 +155,9 @@ final class RunSorter {
         new LogPrefetcher()::prefetchFields,
         log -> {
           if (!retention.isShortLived(log, nowNanos) && log.getExtentCount() > 0) {
-            hasLongLivedLogs = true;
+            hasLongLivedLogs =
+                hasLongLivedLogs
+                    || log.getExtent(log.getExtentCount() - 1).stream() == StreamId.JOURNAL;
             candidates.addLog(log);
           }
         },

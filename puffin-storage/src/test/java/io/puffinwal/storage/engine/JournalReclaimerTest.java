@@ -2,6 +2,7 @@ package io.puffinwal.storage.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.puffinwal.protocol.QuorumLogId;
 import io.puffinwal.storage.StoreSettings;
 import io.puffinwal.storage.StoredLog;
 import io.puffinwal.storage.disk.Disk;
@@ -17,7 +18,7 @@ class JournalReclaimerTest {
   private static final int ROUND_COUNT = 64;
   private static final String FIRST_FILE = "journal-000000000000";
 
-  private final StoreFixture fixture =
+  private StoreFixture fixture =
       new StoreFixture(
           1,
           new StoreSettings(
@@ -127,6 +128,23 @@ class JournalReclaimerTest {
 
     // The garbage limit alone would allow more than three windows.
     assertThat(measureFootprintPerWindowByte(appendRarely)).isLessThan(2.5);
+
+    assertThat(fixture.listFiles("archive-")).isNotEmpty();
+    assertRecordsSurvivePowerLoss();
+  }
+
+  @Test
+  void keepsNoFilesForThePagesOfDeletedLogs() {
+    fixture = new StoreFixture(1, fixture.settings.withCacheBytes(512 << 10), 400);
+    Runnable writePage =
+        () -> {
+          int logNumber = fixture.store.listLogs().size();
+          QuorumLogId id =
+              QuorumLogId.ofDeletedLogPage(0, TestRecords.createSegmentId(logNumber).name());
+          fixture.appendRecords(fixture.getOrCreateLog(id), 1);
+        };
+
+    assertThat(measureFootprintPerWindowByte(writePage)).isLessThan(1.4);
 
     assertThat(fixture.listFiles("archive-")).isNotEmpty();
     assertRecordsSurvivePowerLoss();
