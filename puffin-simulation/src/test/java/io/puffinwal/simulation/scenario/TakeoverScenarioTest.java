@@ -79,22 +79,20 @@ class TakeoverScenarioTest extends Scenario {
     assertThat(writer.getSettledEndSequence()).isEqualTo(3);
   }
 
-  /** Nodes announce new states only on append connections, and the successor has none yet. */
-  @RepeatedTest(SEED_COUNT)
-  void openKeepsFetchingTheStateThatItsVotesRequire() {
-    Runnable allowFetches =
-        dropMessages(matchSender(successor).and(matchType(MessageType.GET_CLUSTER_DELTA)));
+  /** The successor misses the new state, and a version check may go to the isolated node. */
+  @RepeatedTest(4 * SEED_COUNT)
+  void openKeepsCheckingForTheStateThatItsVotesRequire() {
+    waitForValue(successor.openWriter(log, 0));
+    Runnable allowNotices =
+        dropMessages(matchReceiver(successor).and(matchType(MessageType.STATE_NOTICE)));
     isolateZone(ZONE_C);
     waitUntil(() -> !getMember(ZONE_C).isVoter());
-    runMillis(200);
-    Operation<SimulatedWriter> open = successor.openWriter(log, 0);
-    runMillis(500);
+    runMillis(1000);
+    allowNotices.run();
 
-    allowFetches.run();
-
-    // The ping of an idle connection would come at least 500 ms later, and that of a busy one
-    // never.
-    assertThat(measureDuration(() -> waitForValue(open))).isLessThan(Duration.ofMillis(450));
+    // The ping of an idle connection would take 1 s, and a busy connection sends none.
+    assertThat(measureDuration(() -> waitForValue(successor.openWriter(log, 0))))
+        .isLessThan(Duration.ofMillis(800));
   }
 
   private static boolean isSecondMetadataSeal(Delivery delivery) {
