@@ -67,5 +67,4 @@ log on one node, pauses another, and takes the logs over, so that 832 MB pass th
 
 **This case is not fixed, and is slower than in the release.** The first guess was the limiter's expiring permits together with the 2 s read timeout. But the release reaches
 6 to 9 s simply by having fewer cores, and removing the expiry did not help. All eight cores are busy, over three of them with the JVMs' compilers, so
-the time follows the CPU spent per byte. First touching the larger memory tier explains about a second of the regression. The rest is unexplained. The main suspect
-is the barrier (R21), which now copies the same tails between the two nodes while the client does. Not tried: let the holder relay the tail, so that it bypasses the client.
+the time follows the CPU spent per byte. First touching the larger memory tier explains about a second of the regression. The profile and the later fixes are in [tail-copies.md](tail-copies.md).
