@@ -26,7 +26,8 @@ Milliseconds until all logs are writable. Each row includes the earlier ones. On
 | 128 copies at once instead of 64 | 3,847, 4,005 | 2,708 | 3,180, 3,466 |
 
 **The result is still 15 to 45% slower than the release, and far from the target.** On two cores, opens still time out after 10 s, at log 6,673 of 13,000;
-the release finishes in 9.6 s. Not tried: a warm-up that includes tail copies, and a relay from the holder that bypasses the client.
+the release finishes in 9.6 s. On two cores C2 takes 47% of the CPU time. `-XX:CICompilerCount=2` in all JVMs gave 2,992 and 3,110 ms on VM 1; it was not adopted, because its
+effect on the warm-up is unmeasured and the application owns the client's JVM. Not tried: a warm-up that includes tail copies, and a relay from the holder that bypasses the client.
 
 ## A stall on an outdated cluster state
 
@@ -63,3 +64,6 @@ The last run was minutes after the two before it, on a host whose noise varies, 
 At 5,000 records/s from four writers, with 40,000 logs and tails, the nodes' CPU time was 52% loops, 26% journal threads, 15% compilers, 2% garbage collection and 2% cache growth.
 Handlers were 18% of a loop; most of the rest was socket calls and wakeups. The clients' time was 61% loops, 27% compilers and 11% generator.
 At this rate nearly every record has its own messages, disk write and wakeups. A third of that cost needs batches, and so a delay, which was not added.
+
+Twelve writers and six nodes at 15,000 records/s saturate the VM: 206 us per record on the nodes and 243 on the clients, against 201 and 239 in the release.
+That run left five checks unverified; the two printed failures were tails whose first record had been truncated before they read it. The cause was not investigated.
