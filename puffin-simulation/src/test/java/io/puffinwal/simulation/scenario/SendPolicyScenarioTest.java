@@ -15,6 +15,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.HashMap;
+import io.puffinwal.protocol.message.Commit;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.BeforeEach;
@@ -94,6 +97,33 @@ class SendPolicyScenarioTest extends Scenario {
     runMillis(300);
     assertThat(sequences).hasSize(3 * Set.copyOf(sequences).size());
     assertThat(refusals).isEmpty();
+  }
+
+  /** The delay detaches the frames in flight, so each log announces its own commit position. */
+  @RepeatedTest(SEED_COUNT)
+  void commitOfDetachedRecordsDoesNotOvertakeDeferredFrames() {
+    List<Long> overtakenEnds = new ArrayList<>();
+    Map<SimulatedConnection, Long> sentEndByConnection = new HashMap<>();
+    dropMessages(
+        delivery -> {
+          if (delivery.message() instanceof AppendFrame frame && frame.getEntryCount() > 0) {
+            sentEndByConnection.put(delivery.connection(), frame.getEndIndex(frame.getEntryCount() - 1));
+          } else if (delivery.message() instanceof Commit commit
+              && commit.commit().end() > sentEndByConnection.getOrDefault(delivery.connection(), Long.MAX_VALUE)) {
+            overtakenEnds.add(commit.commit().end());
+          }
+          return false;
+        });
+    getVoter(ZONE_C).getProcess().pause();
+    appendForMillis(400);
+    getVoter(ZONE_B).getProcess().pause();
+    appendForMillis(220);
+    getVoter(ZONE_B).getProcess().resume();
+    appendForMillis(50);
+    getVoter(ZONE_C).getProcess().resume();
+    appendForMillis(500);
+
+    assertThat(overtakenEnds).isEmpty();
   }
 
   /** The records exceed the send queue of a connection. */
