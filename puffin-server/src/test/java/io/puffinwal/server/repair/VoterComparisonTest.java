@@ -31,7 +31,8 @@ class VoterComparisonTest {
     while (comparison.getQueuedMismatches().isEmpty() && roundCount < 20) {
       partition.getDigests().recordProgress(1, recordsPerRound, recordsPerRound);
       comparison.startPass();
-      comparison.handleSection(comparison.takeSection(1, scratch), answer, FIRST_ROUND + roundCount++);
+      comparison.handleSection(
+          comparison.takeSection(1, scratch), answer, FIRST_ROUND + roundCount++);
     }
 
     assertThat(roundCount).isEqualTo(expectedRoundCount);

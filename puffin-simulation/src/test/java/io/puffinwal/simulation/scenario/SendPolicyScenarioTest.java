@@ -3,6 +3,7 @@ package io.puffinwal.simulation.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.puffinwal.protocol.message.AppendFrame;
+import io.puffinwal.protocol.message.Commit;
 import io.puffinwal.protocol.message.FrameAck;
 import io.puffinwal.protocol.message.MessageType;
 import io.puffinwal.simulation.oracle.AppendHistory;
@@ -13,11 +14,10 @@ import io.puffinwal.simulation.workload.SimulatedClient;
 import io.puffinwal.simulation.workload.SimulatedWriter;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.HashMap;
-import io.puffinwal.protocol.message.Commit;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.BeforeEach;
@@ -107,9 +107,11 @@ class SendPolicyScenarioTest extends Scenario {
     dropMessages(
         delivery -> {
           if (delivery.message() instanceof AppendFrame frame && frame.getEntryCount() > 0) {
-            sentEndByConnection.put(delivery.connection(), frame.getEndIndex(frame.getEntryCount() - 1));
+            sentEndByConnection.put(
+                delivery.connection(), frame.getEndIndex(frame.getEntryCount() - 1));
           } else if (delivery.message() instanceof Commit commit
-              && commit.commit().end() > sentEndByConnection.getOrDefault(delivery.connection(), Long.MAX_VALUE)) {
+              && commit.commit().end()
+                  > sentEndByConnection.getOrDefault(delivery.connection(), Long.MAX_VALUE)) {
             overtakenEnds.add(commit.commit().end());
           }
           return false;
