@@ -41,6 +41,8 @@ The first run's gain comes from 24 watermarks in place of 12. The other two chan
 **Safety.** Relocations are not journaled, so a restart reads a moved record at its source until a checkpoint that started after
 the move is complete. Every chunk and node of a replaced extent lies at or above that extent's low offset. No file from the
 minimum of these offsets on is released before that checkpoint, unless a sweep had passed it before the move.
+Ignoring the relocations that precede a running checkpoint fails a test in `JournalReclaimerTest`. Ignoring the later ones fails 2
+of 100 seeds in the release mode of `CrashModelTest`.
 
 The footprint still grows from run to run, and files are released in larger steps. The probable cause is that watermarks are at
 least 2 KiB per replica apart, which counts the tombstones of deleted segments. That was not verified.
@@ -56,3 +58,20 @@ growth takes up to a quarter of a core per node, once per process.
 | Huge pages by `madvise` | Rejected. A microbenchmark touched 390-410 MB/s, against 1,630-1,660 with small pages, probably because the host had to back every huge page anew |
 | Touch the whole tier at the start | Not built. It only moves the cost, and every idle node would hold its whole tier |
 | Grow only after reads miss | Not built. The first replay after a zone's loss would read from the disk |
+
+## Replay soon after a fast fill
+
+Three nodes, the live load of 100,000 records/s and the reader ran on 18 cores of a shared 32-vCPU VM, with one disk. The commands
+are `bench/run-reads replay repair --megabytes 3000 --cache-size 512MiB`, and the same with
+`--megabytes 1400 --record-bytes 100 --cache-size 256MiB`.
+
+| Phase | MB/s | Live p99 of the median and the worst second, ms |
+|---|---|---|
+| Replay, 1 KB | 111 | 24, 188 |
+| The same, with the script's live warm-up changed from 6 s to 36 s | 660 | 16, 260 |
+| Replay, 100 B | 81 | 15, 18 |
+| Repair, 1 KB | 354 | 9, 17 |
+| Repair, 100 B | 209 | 17, 24 |
+
+The probable cause of the slow rows: nothing is sorted in a load's first 4 s, which is much of the fill, and the live load's trims
+then make the filled logs look short-lived until they are 30 s old. So their backlog is read unsorted. This is not fixed.
