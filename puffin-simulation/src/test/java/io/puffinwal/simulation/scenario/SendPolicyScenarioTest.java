@@ -128,6 +128,19 @@ class SendPolicyScenarioTest extends Scenario {
     assertThat(overtakenEnds).isEmpty();
   }
 
+  @RepeatedTest(SEED_COUNT)
+  void defersTheFramesOfTheSlowestVoter() {
+    network.setSendDelay(getVoter(ZONE_C).getHost(), Duration.ofMillis(20));
+    appendForMillis(100);
+    List<Long> fastSequences = recordFrames(matchReceiverZones(ZONE_A));
+    List<Long> slowSequences = recordFrames(matchReceiverZones(ZONE_C));
+    network.setSendDelay(client.getProcess().getHost(), Duration.ofMillis(30));
+
+    appendForMillis(300);
+
+    assertThat(slowSequences).hasSizeLessThan(fastSequences.size() / 2);
+  }
+
   /** The records exceed the send queue of a connection. */
   @RepeatedTest(1)
   void stalledVoterReceivesEveryFrame() {

@@ -30,6 +30,10 @@ final class DeferredFrames {
     this.budget = budget;
   }
 
+  int getEntryCount() {
+    return entries.size();
+  }
+
   boolean isEmpty() {
     return entries.isEmpty();
   }

@@ -63,7 +63,7 @@ final class SendPolicy {
     int readyZones = findReadyZones();
     int quorumZones = readyZones;
     while (Integer.bitCount(quorumZones) > route.getQuorumSize()) {
-      quorumZones &= ~(1 << findSlowestZone(quorumZones));
+      quorumZones &= ~(1 << findSlowestZone(quorumZones, newFrameCount));
     }
     long nowNanos = cluster.getLoop().getNanoTime();
     int spareFrameCount = newFrameCount + 1;
@@ -124,12 +124,13 @@ final class SendPolicy {
     return route.getWritableZones() & route.getResponsiveZones();
   }
 
-  private int findSlowestZone(int zoneMask) {
+  private int findSlowestZone(int zoneMask, int newFrameCount) {
     int slowestIndex = Integer.numberOfTrailingZeros(zoneMask);
     for (int zones = zoneMask; zones != 0; zones &= zones - 1) {
       int zoneIndex = Integer.numberOfTrailingZeros(zones);
-      // A deferral shows in the acknowledgements only a round trip later.
-      if (!voters.get(zoneIndex).deferredFrames.isEmpty()) {
+      // A deferral shows in the acknowledgements only a round trip later. The new frames are
+      // queued for every voter, so only older entries are a deferral.
+      if (voters.get(zoneIndex).deferredFrames.getEntryCount() > newFrameCount) {
         return zoneIndex;
       }
       if (voters.get(zoneIndex).answeredEnd < voters.get(slowestIndex).answeredEnd) {
