@@ -99,6 +99,23 @@ A writer's log of uncommon traps during a killed zone with takeovers showed two 
 the fault caused in those that run per record. It also showed one every nine seconds without any fault: the memory budget
 refreshed a cached total once per 256 MiB, so rarely that the compiler omitted the branch. The cache is gone.
 
+## Recovery from a backlog
+
+`SendPolicy` took the first zone with queued frames for the slowest voter, but new frames are queued for every voter. On a congested link it
+therefore always deferred the first zone, and commits waited for the slower of the others. It now counts only older frames. A retransmission
+also no longer detaches the stream if its own log has no record in a frame; no gain was measured for that.
+
+`bench/run-scenario` on 8-vCPU VMs that also ran the three nodes; each figure is the p99 of one run. Other changes lie between the columns too.
+
+| Scenario | Before | After | 5cb4566 |
+|---|---|---|---|
+| `cpu --duration 14s` | 8.1 s, 5.0 s | 19 ms, 78 ms | 18 ms |
+| The same at 150,000 records/s for 16 s; two zones pause for 1 s, later the third | 1.9 s, 2.3 s | 3.6 s, on another VM | Not run |
+
+**Recovery from a stall is still slow:** p99 was about 1 s six seconds after the last pause began. The time is spent in the windows of hot logs. The suspected
+cause is the standing queue in the sockets, 16-84 ms at p99, with which 64 appends in flight barely exceed such a log's rate.
+The client library used 4.6 and 5.0 us per record in the two later runs without faults, and 5.0 us in 5cb4566.
+
 ## Not done
 
 Send queues are still bounded by bytes, 2 MiB before logs wait, and not by delay. A shorter queue helps only if logs with little

@@ -56,6 +56,31 @@ is that a wait is judged after the acknowledgement's callbacks have appended aga
 clients and nodes, against 690 us. Each record is its own frame and journal write, so the target of a third was missed. It would
 need a wait of several milliseconds while nothing is in flight, which was not built.
 
+## Full windows
+
+`bench/run-scenario hot-log --logs 4 --warm-up 4s --duration 4s` on one 8-vCPU VM with its three nodes, alternating:
+
+| Rule | Thousand records/s |
+|---|---|
+| 5cb4566 | 191, 200, 209 |
+| As above | 147, 151, 161 |
+| A wait is judged before the acknowledgement's callbacks | 168, 174, 161 |
+| **Also: a log that fills its window flushes, unless 16 windows are in flight** | 181, 201, 198 |
+| That rule without skipping useless waits | 182, 188, 196 |
+
+The client's queue at p99 fell from 1.73 to 0.66 and 0.35 ms. Skipping stays for callers whose own window is smaller than the client's.
+
+| With 8 s of warm-up | Now | 5cb4566 |
+|---|---|---|
+| Four logs, thousand records/s | 207, 227, 210 | 222, 226, 299 |
+| Their nodes, us per record | 11.2, 9.4, 10.3 | 7.6, 7.7, 5.5 |
+| One log, thousand records/s | 39, 66, 49 | 40, 47, 45 |
+| Its p99, ms | 4.4, 1.8, 3.0 | 3.6, 2.6, 2.5 |
+
+Two regressions remain. `seq 1000000 | puffin log append` takes 2.7-2.8 s against 1.8-2.1 s. The flush rule is not the main cause: it took 2.3-2.7 s
+without any wait, and extending the window rule to backlogs gained nothing. One series of an intermediate build took 4.9-5.5 s, unexplained.
+With 1 MiB records and 4 s of warm-up, nodes use 11.7 and 13.6 ms per record against 5.3 and 7.6.
+
 ## Mistakes
 
 - The time of the last flush started at 0. Where the simulator's clock began below that, the first wait never ended; 16 of 500
