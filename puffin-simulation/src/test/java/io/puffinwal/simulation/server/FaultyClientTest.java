@@ -70,8 +70,9 @@ class FaultyClientTest {
     RawClient writer = new RawClient(cluster.getNode("a0"), "writer");
     for (int ordinal = 0; ordinal < 100; ordinal++) {
       for (long end : LARGE_VALUES) {
-        writer.sendRequest(
-            2, new Trim(new QuorumLogId(NAME, 0, 1, ordinal), new Position(1, end), 0));
+        QuorumLogId id = new QuorumLogId(NAME, 0, 1, ordinal);
+        writer.sendRequest(2, new Trim(id, new Position(1, end), 0));
+        writer.sendRequest(0, new Commit(id, new Position(1, end)));
         writer.sendRequest(4, new GetNodeReport());
         assertThat(((NodeReport) writer.getLastResponse()).missingRecordCount()).isPositive();
       }
