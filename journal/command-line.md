@@ -84,3 +84,37 @@ A directory alone cannot always number its records: a segment's start sequence i
 `node export` merges any number of directories, and prints a null sequence rather than a guess. It omits records beyond a settled end, which a
 replica can still store, because printing them would be a phantom payment. Commit positions are not synced, so the last records of an open segment
 may be printed with `committed: false` although they were acknowledged. Counting copies would not prove a commit without the membership's history.
+
+## Timings after the rewrite of the append path
+
+`seq 1000000 | puffin log append x` had taken 2.7-2.8 s against 1.8-2.1 s for 5cb4566. The comparison was repeated on another 8-vCPU VM, with one
+three-node local cluster per version. Figures are wall seconds in run order; "now" is 375abb32.
+
+| Each version alone on a new cluster | Now | 5cb4566 |
+|---|---|---|
+| Append 1,000,000 lines | 5.18, 3.32, 2.74 | 2.99, 2.77, 2.38 |
+| Append one line | 0.91, 0.88, 0.80 | 1.17, 0.87, 1.12 |
+| Read one record | 0.70, 0.75, 0.68 | 0.71, 0.90, 1.12 |
+| Read 1,000,000 records | 1.37 | 1.62 |
+| `puffin demo`, on a 2-vCPU VM | 30.8, 24.9 | 24.1 |
+
+The 5.18 s and the 30.8 s were the first runs on their VMs after boot. Next, both clusters stayed up and the variants alternated:
+
+| Variant | 1,000,000 short lines | 300,000 lines of 1,000 B |
+|---|---|---|
+| 5cb4566 | 3.14, 2.84, 3.13, 2.47 | 3.19, 3.27 |
+| **Now** | 3.34, 2.56, 3.28, 2.02 | 2.81, 2.43 |
+| Now, `maxPendingAppendsPerLog` 8,194 | 3.53, 2.66, 2.70, 2.36 | |
+| Now, `--max-in-flight 4096` | 2.16, 2.53, 2.42, 2.11 | 2.77, 2.31 |
+| Now, both | 1.95, 2.06, 2.12, 2.22 | 3.27, 2.39 |
+| 5cb4566, `--max-in-flight 4096` | 2.50, 2.54, 2.43, 2.46 | |
+
+The regression appears on a new cluster, and is within the noise in the alternating runs. Those gave the new version's nodes twice as many runs,
+so JIT warm-up of the nodes is a suspected cause. The nodes were not profiled.
+
+One CPU profile of the command per version (async-profiler, 1 ms) shows a second cost. The input thread used 0.94 s against 0.61 s, because
+`appendRecord` now computes the checksum and tries the frame before it falls back to the backlog. The event loop used 1.76 s against 1.43 s.
+
+- Wrong guess: backpressure by `QueueFullException` dominates. A pending limit of 8,194 avoids it and gained nothing by itself.
+- A window of 4,096 with that limit saves about 0.8 s on short lines, and nothing on long ones. Not adopted: it quadruples the documented
+  number of lines whose outcome can be unknown, and does not remove either cost.
