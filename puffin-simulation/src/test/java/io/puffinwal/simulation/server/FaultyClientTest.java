@@ -71,7 +71,7 @@ class FaultyClientTest {
     for (int ordinal = 0; ordinal < 100; ordinal++) {
       for (long end : LARGE_VALUES) {
         QuorumLogId id = new QuorumLogId(NAME, 0, 1, ordinal);
-        writer.sendRequest(2, new Trim(id, new Position(1, end), 0));
+        writer.sendRequest(2, new Trim(id, new Position(1, end), 1));
         writer.sendRequest(0, new Commit(id, new Position(1, end)));
         writer.sendRequest(4, new GetNodeReport());
         assertThat(((NodeReport) writer.getLastResponse()).missingRecordCount()).isPositive();
