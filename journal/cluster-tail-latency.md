@@ -96,7 +96,7 @@ The median machine's p99 per second was 20-35 before, up to 173 during the moves
 
 ### Comparison of the three allocations
 
-[The current figures](../docs/performance-cluster.md) are from f28451a. Each commit ran on its own allocation of VMs, so the code's share
+The figures of the first release are from f28451a. Each commit ran on its own allocation of VMs, so the code's share
 of any difference is unknown. Since 366ca98, each writer has its own 4-vCPU machine instead of half an 8-vCPU one, and the data
 directories avoid the loop device. The fault runs of 366ca98 left out the machines with the most steal; those of f28451a did not.
 
@@ -254,3 +254,32 @@ guess that a tail catches up too slowly after its segment closes, but does not t
 first stayed there for 12 s after the cut, and recovered after two moves. Refused moves are not logged, so the load limits may have
 delayed it. The second moved five times during the loss, and was also behind on other nodes. Three runs per commit cannot compare the
 frequency of such backlogs; 366ca98 had one in its 36-node zone loss. A regression that needs 36 nodes is not excluded either.
+
+## With frames and hedging
+
+[hedging.md](hedging.md) has the mechanisms. These are all the runs with an undivided set of writers. Values are the worst 10 s p99 before, during and after a zone's pause.
+
+| Machines | Run | p50 before | Before | During | After |
+|---|---|---|---|---|---|
+| 9 nodes, 12 8-vCPU writers | Bare TCP; two senders failed | 2.5 | 7.3 | 328 | 11 |
+| | 5cb4566, an early build and BookKeeper | 8.1, 8.3, 14.8 | 7,078, 1,769, 218 | Unbounded | Unbounded |
+| 9 nodes, 24 4-vCPU writers | Bare TCP | 2.5 | 9.7 | 12.5 | 7.3 |
+| | 5cb4566 | 5.7 | 12.9 | 91 | 17 |
+| | 514f50f, frames without hedging; two runs | 6.4 | 14.7, 17.4 | 58, 54 | 18, 21 |
+| | The first version of hedging | 6.0 | 13.7 | 9,503 | 1,712 |
+| | Before 0bc7c71, with its mechanisms; TLS, 60 s of retention | 5.4 | 14.3 | 69 | 15 |
+| | d4d92ee | 5.8 | 60 | 37 | 17 |
+| | BookKeeper | 13.2 | 62 | Unbounded | Unbounded |
+| 36 nodes, 102 writers | Bare TCP | 2.8 | 11.4 | 348 | 19 |
+| | c0c546a | 9.2 | 55 | 4,784 | 367 |
+| | c0c546a, ambiguous records | 7.2 | 220 | 11,010 | 5,800 |
+| | c0c546a, five minutes without a fault | 7.6 | 106 | | |
+| | 375abb32, slow disk instead of a pause; three writers missing | 7.0 | 27 | 24 | 21 |
+
+The full-size zone losses are worse than the 758 and 1,933 ms of f28451a. Those had other machines, no TLS, 3 s of retention and hot logs of 2,000 records/s, which
+diverge at 32 ms instead of 21. No run compares the two under equal conditions, so a regression at that size is not excluded. Some nodes' own result files are missing
+from the c0c546a runs, all of them in the ambiguous one, because the nodes were stopped early; the latencies and checks come from the writers.
+
+The median on nine nodes, at 514f50f: 2.5 ms of network, about 1 of waiting for the flush, 0.85 for the node's previous write, 0.84 for its own, and 0.7 until the acknowledgement is queued.
+A node made 7,400 socket writes a second, about 2,600 of them acknowledgements. Next: a second journal write in flight, fewer packets for tails, and machines on
+which the bare baseline holds during the loss.

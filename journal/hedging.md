@@ -80,6 +80,9 @@ It helps for about a second: the usual latency is allowed to rise by 20 ms a sec
 `SendPolicyScenarioTest` found two bugs. The slowest voter was chosen by acknowledgements, which show a deferral only a round trip later, so the choice alternated and
 nothing was deferred. And a backlog that was released at once overflowed the send queue.
 
+The fix of the first was itself wrong: every voter has a queued frame at that point, so the first zone was always the deferred one, and commits waited for a lagging
+other zone. The test counted copies and missed it. Builds from 0bc7c71 until 571f6d56 have this bug, the table above included.
+
 ## The read window
 
 A new owner's replay kept 8 MiB in flight, which waits in the same network queues as its appends. `ReadWindow` starts at 256 KiB and grows only while the client's smoothed commit
@@ -94,3 +97,16 @@ latency is within 3 ms of its minimum.
 A range is that of the two halves of the writers. The 163 is one writer's stall; the median writer had 53. The evidence is thin, and the replay misses its target of 2 s:
 these machines' jitter alone is about 3 ms, so the window probably stays at its minimum. With 60 s of retention the longest replay took 25 s, against a target of 10 s.
 A process that only reads has no signal, and is not paced.
+
+### A floor on the rate
+
+On 36 nodes, at a commit latency of 15 to 20 ms, the longest replay took 56 s. A floor of 256 KiB allows only about 15 MB/s there. The alternative keeps the window at or above
+40 MB/s times the smoothed latency. Two clusters of three nodes and three writers, with 4 vCPUs each and 10 ms of added jitter, ran both at 36,000 records/s, in opposite order.
+
+| Floor | Longest replay | Shed records | Worst 10 s p99 during the loss |
+|---|---|---|---|
+| 256 KiB | 27 s; 20 s | 10,617; 6,021 | 76; 69 |
+| 40 MB/s | 9.0 s; 7.5 s | 0; 0 | 494; 157 |
+
+The 494 comes from a stall 17 s after the loss, when the replay had ended. In the first run on each cluster, one for each variant, some tails failed with `LogNotFoundException`.
+The choice is open: the rate floor replays three times as fast, and raised the first second's p99 from 97-136 to about 220 ms.
