@@ -322,3 +322,77 @@ the [load limit](writer-affinity.md#moves-that-overload-the-neighbor) prevents a
 Not exercised: a long outage of all ZooKeeper servers, stepped clocks, torn blocks, bit flips, full disks, failed fsyncs, five zones, a client's full
 memory budget, decommissioning a destroyed node, a saturated destination for moving writers, and the customer's rate. Run 6's steady recorder was not
 repeated. TAIL and EPOCH across recorders are checked only to within 100 ms.
+
+## Runs 9 to 11: after the rewrite of appends, storage and reads
+
+**No history showed a wrong answer. F1 missed its latency target widely, and two `verify faults` seeds failed.** The setup is that of run 1
+with a capacity of 2 GiB. Four nodes have a 32 MiB cache and a 20 s scrub interval. Every node wrote and freed archive files; compaction was not
+counted. The background `bench run` retains 25 s, and zone c's uses `HASH` placement. Zone c's client had 42% steal time in run 11, and much
+steal time before. Runs 9 and 10 precede the fix of the send policy in 571f6d56.
+
+A probe on that client, which is not in the repository, covers what the recorder omits: 32 writers with records from 0 B to 2 MiB that never
+truncate, `LogWriter.replayRecords` with every byte compared, a second client that reads each new tail, and an idle writer fenced every 5 s.
+
+The schedule of runs 9 and 11 follows. Run 10 had only steps 2, 6 and 7. Each disk fault required a successful health check.
+
+1. F1: zone a is isolated for 26 s and its servers lose power, under `zone-loss-ambiguous-3s.yaml` at 30,000 records/s.
+2. All servers lose power. Zone b's disks are copied before its nodes restart.
+3. F2: a client is paused for 20 s after 1 s at 20 Mbit/s. F3: c2's disk has 30 operations/s and 2 MiB/s for 20 s, and a2 is paused for 1 s.
+4. All zones are isolated for 8 s, then zone b for 5 s in one direction.
+5. Reads of all existing files fail on both nodes of zone a for 15 s.
+6. Zone c's nodes are isolated for 4 s. Zone b's lose power and return on the copies, while zone a's are isolated for 16 s.
+7. Zone a's nodes are isolated for 4 s. All servers lose power, and zone c returns empty while zone b's nodes are isolated for 18 s.
+8. All ZooKeeper servers lose their data, b2 loses power, and the metadata is rebuilt.
+9. Servers lose 1% of their packets, duplicate 5% and reorder 10% for 18 s, while a1 and then a client lose power.
+
+| | Run 9, 0bc7c71 | Run 10, 53c42445 | Run 11, 375abb32 |
+|---|---|---|---|
+| Violations; servers that exited | 0; 0 | 0; 0 | 0; 0 |
+| Committed / rejected / unknown | 4,116,181 / 410,690 / 86,685 | 1,646,142 / 166,455 / 34,045 | 4,205,033 / 434,266 / 88,393 |
+| Takeovers | 20,022 | 7,770 | 20,781 |
+| No commit after step 2 | 8.8 s | 5.9 s | 8.4 s |
+| Healthy after step 6 | Not within 38 s, so **the wipe was skipped** | After 40 to 53 s | Within 9 s |
+| F1: all logs writable; worst 10 s p99 | 2.1 s; 264 ms | | 4.8 s; 631 ms |
+
+| Promise | Evidence in run 11 |
+|---|---|
+| P1, P2 | 4,991,104 records read by range, 2,746,976 by tailing and 332,705 in the final read. The probe replayed all its 75,420 records |
+| P3, EPOCH, F2 | Appends that spanned the pause: 1,174 committed, 1,060 rejected, 77 unknown. Readers fenced no probe writer. All 83 idle writers learned that they were fenced, the slowest after 39 s |
+| P4 | 13,398 appends resolved as committed and 39,511 as absent |
+| P5 | Three `--quorum-lost` intervals of 7, 15 and 17 s, in steps 4, 6 and 7 |
+| APPEND_ORDER, TAIL, TRUNCATION | 75,956 tail queries, 2,307 truncations, 1,563 deletions |
+| PROGRESS, F3 | No timeout in a `--stable` interval of 24 s. Commits stopped for over 0.8 s only in steps 2, 4, 6 and 7. c2 was marked `SLOW` after 1 s |
+
+### Seeds of `verify faults`
+
+Each seed had its own 8-core machine. By last digit, the selections were: 2, all kinds; 3, all kinds with TLS and one node per zone; 4, disk
+faults; 5, misbehaving clients with kills; 6, process, network, ZooKeeper and writer faults with TLS. Selections 3, 4 and 6 had a 16 MiB cache.
+
+| Commit | Seeds, duration | Result |
+|---|---|---|
+| 0bc7c71 | 81102-81106, 420 s | All passed: 237 faults of all 34 kinds, 11.7 million commits |
+| 53c42445 | 82102-82106, 270 s | All passed: 162 faults, 9.4 million commits |
+| 375abb32 | 83102-83106, 450 s | Three passed: 184 faults, 7.5 million commits. **83102 and 83104 failed**; neither was fixed or repeated |
+| 375abb32 | 84103, 84105 and 84106, 50 s | All passed: 12 rollbacks and file deletions, the four kinds that the previous row had not drawn |
+
+### Failures and worse observations
+
+1. **Seed 83104: b1 exited at its start.** Two of the three bit flips hit `manifest-a` and `manifest-b`. The node reported "Data directory has no
+   intact manifest". That is safe, but needs an operator, whereas the run expects a damaged node to catch up. The fault model now states the limit.
+2. **Seed 83102: the metadata rebuild timed out.** `KILL_CLUSTER` came 0.5 s after `WIPE_ZOOKEEPER` had launched the empty servers, and restarted them
+   without `--bootstrap`. None had a snapshot, so none could vote, as designed. `FaultCluster.wipeZooKeepers` should wait for a quorum. The checks of both
+   partial histories report as many violations as there are logs, and those that they print are all the missing final read.
+3. **Health was slow in runs 9 and 10.** In run 10, zone b kept repairing 7-8 MB/s for 25 s after its bulk copy, about 330 of 512 partitions stayed
+   unsynchronized on the other nodes, and both ended when the starved `HASH` writer stopped. That is this writer's whole rate, so it probably never resumed
+   direct appends to the rejoined voters. This was not traced. It did not recur in run 11, but no run isolates the send policy's fix as the reason.
+4. **F1 was far worse than in run 8** (1.2 s and 82 ms). The clients had half the cores, one was starved, and the caches were tiny, so these runs neither
+   show nor exclude a regression. The worst interval followed zone a's return. In run 11, two of the generator's appends were rejected as fenced, and
+   some replays failed as truncated, probably because the 3 s retention had passed.
+5. **40 operations timed out after step 2** of run 11, so some partitions or clients needed over 10 s.
+6. **An open that times out also blocks tail queries.** In run 9, one log's queries failed for 20 s after step 6, until its next open. The TAIL limit had
+   named only a crashed opener.
+7. **A wrong guess:** the `HASH` writer's median of over 100 ms looked like a regression. The same load, alone on each other client, had 3.5 and 4.5 ms.
+
+The background load shed records during the outages, and one of its runs exited with an error in each of runs 10 and 11, during an outage.
+Not exercised: expired epochs, stepped clocks, torn blocks, failed fsyncs, a full volume, five zones, membership changes, certificate reloads and the
+customer's rate. Outages of single partitions were not probed.
