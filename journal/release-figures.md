@@ -58,3 +58,92 @@ the same machine. That was not tested.
 On separate machines, with both commits, a few tailing readers fell more than the 3 s of retention behind a writer that moved its logs several times.
 From reading the code, and not tested: after a move, a reader fetches the rest of the closed segment through `ReadService`'s page limiter. It shares those 32
 permits with the mass replay, whose reads are cold. A priority for tailing readers' pages is the first thing to try.
+
+## The performance page of 5cb4566
+
+Three nodes and the load generator ran on an otherwise idle VM: 32 AMD EPYC vCPUs, one virtual ext4 disk shared by all
+nodes, Temurin 25.0.3, loopback. Settings are the defaults. Puffin WAL is commit f28451a unless a row says otherwise, and no run
+found a verification violation. The final check read at least 1% of the logs, and all of them in three runs at 200,000 records/s.
+A figure marked * is from a run in which the VM's host withheld 8 to 130 CPU seconds. The [journal](../journal/release-figures.md) compares the main figures with 4f6eacd, run by run.
+
+### Rate and latency
+
+```sh
+bench/run-summary --logs 40000 --rate 200000 --duration 20s
+bench/run-summary --system bookkeeper --processes 4 --warm-up 10s --duration 10s --rate 100000
+```
+
+Records are skewed over the logs and have a mean of 1 KiB. Latencies are in ms. CPU is in us per record; the nodes'
+figure is the sum of all, and the client's includes the generator's threads (2.9 to 4.3 us with Puffin WAL).
+Three runs each at 200,000 and 250,000 records/s are of 6a0021f, which has the same append path.
+
+| System | Offered/s | Runs | p50 | Worst 10 s p99 | Node CPU | Client CPU |
+|---|---|---|---|---|---|---|
+| Puffin WAL | 100,000 | 1 | 1.8 | 3.4 | 23.0 | 16.5 |
+| | 200,000 | 6 | 1.9-2.3 | 4.0-7.2; 7.2 * and 8.5 * | 13.6-14.2 | 10.0-11.4 |
+| | 200,000 with TLS (`--server-flag --tls`) | 1 | 2.1 | 4.5 | 15.9 | 11.8 |
+| | **250,000** | 5 of 6 | 2.0-2.2 | **4.6-6.1** | 11.6-12.2 | 9.0-9.8 |
+| | | 1 of 6 | 2.4 | 1.5% of the appends failed while the disk was slow | 11.2 | 9.4 |
+| | 300,000 | 1 | 2.4 | 639, once the disk slowed | 10.3 | 8.8 |
+| The `baseline` tag | 200,000 | 3 | 244-1,352 | Acknowledges only 155,000-173,000/s | 17.9-27.9 | 9.8-11.7 |
+| BookKeeper 4.18.2 | 75,000 | 1 | 2.3 | 9.4 | 69.5 | 60.8 |
+| | **100,000** | 3 | 2.2-2.5 | **6.5-7.4** | 54.1-59.5 | 46.7-49.9 |
+| | 125,000 * | 3 | 2.9-6.5 | 10.1, 13.0, 141 | 49.7-53.2 | 43.2-45.4 |
+| Target | 800,000 | | | 7.5 | 6 | 3 |
+
+**The rate and CPU targets are not met.** Within 7.5 ms, Puffin WAL usually carries 2.5 times BookKeeper's rate (target 4).
+The ratio would be 2 if BookKeeper reached 125,000 records/s on a quiet host. There are two limits:
+
+- **The disk** slows from 0.1 to 6 ms per write once about 12 GB of distinct blocks are in use. The workload retains up to 13 s of records,
+  which reaches that size between 250,000 and 300,000 records/s. BookKeeper's driver does not truncate, so its runs are shorter. With its data in memory
+  it had 2.7 ms at 125,000 records/s, and fell behind after 7 s at 150,000 and 200,000.
+- **A node's event loop** saturates between 300,000 and 400,000 records/s of 1 KB.
+
+More nodes and a shorter retention avoid both. These runs add `--warm-up 10s --set truncation.retention=1s --set truncation.interval=INTERVAL
+--nodes-per-zone N --processes N`; the last two use `--workload workloads/small-records.yaml` and its own retention.
+All but the row for 600,000 are of 4b7cbfd.
+
+| Offered/s | Record | Nodes | Interval | p50 | Worst 10 s p99 | Node CPU | Client CPU |
+|---|---|---|---|---|---|---|---|
+| 500,000 | 1 KB | 6 | 3 s | 2.8, 4.5 * | 9.9, 1,548 * | 12.6, 16.4 * | 10.6, 11.2 * |
+| 600,000 | 1 KB | 9 | 3 s | 3.4, 3.2 * | 11.1, 10.6 * | 11.9, 12.0 * | 11.5 |
+| 800,000 | 1 KB | 9 | 2 s | 6.2 | 606; 8-28 per second after the first four | 9.4 | 9.9 |
+| 800,000 | 100 B | 3 | 10 s | 3.6 | 27.9 | 5.4 | 4.4 |
+| 800,000 | 100 B | 6 | 10 s | 2.1 | 4.5 | 6.2 | 5.5 |
+
+At 800,000 records/s of 1 KB the disk writes 2.6 GB/s, of the 2.5 to 3.8 that it reaches without Puffin WAL.
+
+### Other workloads
+
+`bench/run-summary --workload workloads/NAME.yaml`, with the flags shown.
+
+| Workload | Result | Target |
+|---|---|---|
+| `idle-takeover` | Through the first append: p50 4.0 and 4.3 ms, p99 8.8 and 11.8 ms. BookKeeper: p50 8.7 ms, p99 30 ms | p99 5 ms: not met |
+| `mass-takeover --duration 10s` | 13,334 logs writable in 0.39 and 0.40 s under 100,000 records/s; unmoved logs' worst 10 s p99 11.9 and 12.5 ms | 1 s, 15 ms: met |
+| `zone-loss-ambiguous --server-flag --tls --nodes-per-zone 2 --processes 3 --rate 30000 --warm-up 8s --duration 30s` | The same with up to 64 records in flight per log, and no node down: 0.56-0.91 s and 23-60 ms in three runs | 3 s: met. 15 ms: not met |
+| `cold-replay --processes 2` | A mass takeover with a cold replay of each log, under 40,000 records/s: 20 ms in two runs. The takeover's second has 36-44 ms, and the replay's 4-8 ms | 15 ms: not met |
+| `replay` | 682 and 723 MB/s with one client; [storage.md](../docs/storage.md) has small and interleaved records | 500 MB/s: met |
+| `tailing --rate 100000 --duration 10s` | From scheduling to delivery: p50 3.4 ms, p99 5.6 ms; to the acknowledgement: 1.8 and 3.2 ms | Within 5 ms of the acknowledgement: the p99s differ by 2.4 ms |
+| `single-append --duration 5s --warm-up 3s` | 1,583 records/s, p50 0.58 ms, p99 1.2 ms | |
+| `hot-log --duration 5s --warm-up 3s` | 57,671 records/s, p50 1.0 ms, p99 2.0 ms | |
+| `large-records --duration 10s` | 1 MiB, 200 records/s: p50 7.2 ms, p99 18 ms | |
+| `small-records --rate 1600000 --processes 2 --duration 15s` * (4b7cbfd) | Three nodes acknowledge 1,177,612 records/s. The rest are refused or shed | See [Overload](#overload) |
+| `steady --logs 400000 --rate 100000 --duration 15s --processes 4` (4b7cbfd) | p50 3.2-3.9 ms and worst 10 s p99 10.3-10.6 ms in three runs; 187 ms *. The nodes' loops are saturated, which is the first limit | |
+
+### Overload
+
+Twice the sustainable rate on 10,000 logs, for 12 or 15 s. Three nodes have four cores, and `bench/slow-disk.c` with a longer delay
+(70 ms per write for 1 KB, 200 ms for 100 B) sets their limit. These are single runs on a shared VM, before 4b7cbfd. The flags of `bench run` are `--logs 10000 --rate RATE --warm-up 8s
+--set shedTimeout=2s`, with truncation every 3 s. [Benchmarking](../docs/benchmarking.md#fairness) defines the shares.
+
+| Records | Sustainable | Traffic | Acknowledged/s | Slowest second | Jain's index | Minimum share |
+|---|---|---|---|---|---|---|
+| 1 KB | 45,168/s | Uniform | 43,958 | 33,473 | 0.94 | 0.39 |
+| | | Skewed | 43,738 | 39,620 | 0.93 | 0.42 |
+| | | Skewed, `maxInFlightPerLog=4096` | 43,372 | 37,297 | 0.94 | 0.35 |
+| 100 B | 154,956/s | Uniform | 152,866 | 125,190 | 0.99 | 0.70 |
+| | | Skewed | 150,923 | 122,642 | 0.99 | 0.63 |
+| | | Skewed, `maxInFlightPerLog=4096` | 154,038 | 147,219 | 0.99 | 0.69 |
+
+No log starves, but every log's appends wait for seconds, cold ones included, because the client queues up to `maxPendingBytes`.
