@@ -181,7 +181,7 @@ On 375abb32, six of these 100,000 seeds fail. None is fixed. `bin/simulate --tra
 
 | Seeds | Invariant | Diagnosis | Candidate fix, untested |
 |---|---|---|---|
-| 5020793 | `STORE_RECOVERY` | A store lost durable state without reporting it. The cause is unknown | |
+| 5020793 | `STORE_RECOVERY` | A batch from a failed write, which the oracle expected to stay absent after one restart, was present after the next. The cause is unknown | |
 | 5011809 | `MEMBERSHIP` | A node that started for the first time wrote version 2 over a rebuilt state, apparently because the key's version had repeated. That state's commit set is empty, so the node joined without a source | Make each compare-and-set also check a znode that is unique to one initialization or rebuild |
 | 5051335; 5083244 has the same message | `PROGRESS` | One voter alone knew a closed segment's final commit position, and forgot it when it rejoined. The seal prevents a relay, so the third zone never copies the last record | Let `OrphanCollector` apply a closed segment's commit position from the metadata entry |
 | 5034901; 5064521 has the same message | `NO_UNEXPECTED_ERROR` | After a metadata restore and a disk rollback, a start claimed an incarnation below the disk's, and the node crashed | Compare the disk's incarnation with the state's even if the disk has a copy of the state. The rebuild must then see the same evidence |
