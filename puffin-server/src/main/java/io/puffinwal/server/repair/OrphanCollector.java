@@ -29,7 +29,9 @@ import org.jspecify.annotations.Nullable;
  * would ever delete them. An opener creates one when it seals the segment of a metadata entry that
  * is later overwritten. A delayed trim, a peer's state or a relay creates one after the tombstone
  * of a deleted segment has expired. It also applies the truncations that no owner tells a former
- * member about; otherwise one that is full could never take over from a dead voter.
+ * member about; otherwise one that is full could never take over from a dead voter. And it restores
+ * the commit position of a closed segment, which all replicas may have lost: commit notices are
+ * neither retried nor durable, and the seal prevents a relay from proving it again.
  *
  * <p>Any committed entry, however old, is sufficient proof: every later entry derives from it and
  * adds only segments that follow its last one. The collector cycles through all segments at a
@@ -87,7 +89,7 @@ final class OrphanCollector {
     if (nodeId.equals(context.table().getNodeId())) {
       // Like a peer, this node answers only as a voter: any other state may be from a damaged disk.
       if (context.table().getPartition(metadataLogId.partition()).isVoter()) {
-        deleteOrphans(
+        applyMetadataLog(
             ReplicaTable.getStateOrEmpty(context.table().findReplica(metadataLogId)), segments);
       }
       return;
@@ -100,20 +102,21 @@ final class OrphanCollector {
             TIMEOUT,
             message -> {
               if (message instanceof StatusResponse response) {
-                deleteOrphans(response.state(), segments);
+                applyMetadataLog(response.state(), segments);
               }
             });
   }
 
-  private void deleteOrphans(ReplicaState metadataLog, List<Replica> segments) {
-    MetadataEntry entry =
-        metadataLog.commit().equals(metadataLog.position()) ? decodeEntry(metadataLog) : null;
+  private void applyMetadataLog(ReplicaState metadataLog, List<Replica> segments) {
+    MetadataEntry entry = decodeEntry(metadataLog);
     if (entry == null) {
       return;
     }
+    boolean isCommitted = metadataLog.commit().equals(metadataLog.position());
     for (Replica replica : segments) {
+      QuorumLogId id = replica.getId();
       if (!replica.isRemoved()) {
-        context.table().update(replica.getId(), own -> applyEntry(replica.getId(), own, entry));
+        context.table().update(id, own -> applyEntry(id, own, entry, isCommitted));
       }
     }
   }
@@ -133,18 +136,26 @@ final class OrphanCollector {
     }
   }
 
-  private static ReplicaState applyEntry(QuorumLogId id, ReplicaState own, MetadataEntry entry) {
+  /**
+   * The ends of closed segments are final even in an uncommitted entry; nothing else is used of
+   * one.
+   */
+  private static ReplicaState applyEntry(
+      QuorumLogId id, ReplicaState own, MetadataEntry entry, boolean isCommitted) {
+    long truncationPoint = isCommitted ? entry.truncationPoint() : 0;
     for (Segment segment : entry.segments()) {
       if (segment.getId(id.name()).equals(id)) {
-        return segment.isObsolete(entry.truncationPoint())
+        return isCommitted && segment.isObsolete(truncationPoint)
             ? ReplicaState.TOMBSTONE
-            : ReplicaRules.applyTrim(own, entry.truncationPoint() - segment.startSequence());
+            : ReplicaRules.applyTrim(
+                ReplicaRules.applyCommit(id, own, segment.getCommit(truncationPoint)),
+                truncationPoint - segment.startSequence());
       }
     }
     Segment open = entry.findOpenSegment();
     boolean mayBeAddedLater =
         id.epoch() > entry.epoch()
             || (id.epoch() == entry.epoch() && open != null && id.ordinal() > open.ordinal());
-    return mayBeAddedLater ? own : ReplicaState.TOMBSTONE;
+    return mayBeAddedLater || !isCommitted ? own : ReplicaState.TOMBSTONE;
   }
 }

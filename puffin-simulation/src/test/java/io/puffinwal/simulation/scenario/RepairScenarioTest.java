@@ -9,6 +9,7 @@ import io.puffinwal.protocol.message.Synchronize;
 import io.puffinwal.simulation.cluster.SimulatedNode;
 import io.puffinwal.simulation.oracle.AppendHistory;
 import io.puffinwal.simulation.oracle.RarePath;
+import io.puffinwal.simulation.workload.Operation;
 import io.puffinwal.simulation.workload.SimulatedClient;
 import io.puffinwal.simulation.workload.SimulatedWriter;
 import io.puffinwal.storage.StoredLog;
@@ -123,6 +124,69 @@ class RepairScenarioTest extends Scenario {
 
     assertThat(storesRecord(getVoter(ZONE_C), append)).isTrue();
     assertThat(sentIds).contains(append.getSegmentId()).hasSizeLessThan(20);
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void openWithoutAMarkerSendsTheCommitPositionToVotersThatLackIt() {
+    startCluster(1);
+    suspendRepair();
+    dropMessages(matchType(MessageType.GET_STATUS));
+    AppendHistory append = commitRecordWithNoticeToZoneBOnly();
+
+    openWithoutMarker();
+
+    waitUntil(() -> findReplica(getVoter(ZONE_A), append).getState().commit().end() == 1);
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void closedSegmentIsRepairedAfterEveryVoterHasLostItsCommitPosition() {
+    startCluster(1);
+    Runnable resumeRepair = suspendRepair();
+    Runnable allowEntryQueries = dropMessages(matchType(MessageType.GET_STATUS));
+    AppendHistory append = commitRecordWithNoticeToZoneBOnly();
+    dropMessages(matchSegmentRequests(MessageType.COMMIT));
+    openWithoutMarker();
+    long oldMemberId = getMember(ZONE_B).memberId();
+    getVoter(ZONE_B).wipeDisk();
+    getVoter(ZONE_B).start();
+    waitUntil(() -> getMember(ZONE_B).memberId() > oldMemberId && cluster.hasAllVoters());
+    assertThat(cluster.listNodes())
+        .allMatch(node -> findReplica(node, append).getState().commit().end() == 0);
+
+    resumeRepair.run();
+    allowEntryQueries.run();
+
+    waitUntil(() -> storesRecord(getVoter(ZONE_C), append));
+  }
+
+  /** Zones A and B store the record, and its writer is killed. */
+  private AppendHistory commitRecordWithNoticeToZoneBOnly() {
+    SimulatedWriter writer = openWriter();
+    disconnect(writer.getClient(), ZONE_C);
+    dropMessages(
+        matchSender(writer.getClient())
+            .and(matchSegmentRequests(MessageType.COMMIT))
+            .and(matchReceiverZones(ZONE_A)));
+    AppendHistory append = commitRecords(writer, 1).getFirst();
+    waitUntil(() -> findReplica(getVoter(ZONE_B), append).getState().commit().end() == 1);
+    killClient(writer.getClient());
+    return append;
+  }
+
+  /** Zone B grants the seal first, so that every quorum of grants includes the commit position. */
+  private void openWithoutMarker() {
+    SimulatedClient successor = startClient();
+    HeldMessages markers =
+        recordMessages(matchSender(successor).and(matchSegmentRequests(MessageType.APPEND)));
+    HeldMessages seals =
+        holdMessages(
+            matchSegmentRequests(MessageType.SEAL).and(matchReceiverZones(ZONE_A, ZONE_C)));
+    Operation<SimulatedWriter> open = successor.openWriter(log, 0);
+    waitUntil(() -> seals.getCount() == 2);
+    runMillis(50);
+    seals.release();
+    waitForValue(open);
+    assertThat(markers.getCount()).isZero();
   }
 
   private List<SimulatedWriter> openShards(int logCount) {

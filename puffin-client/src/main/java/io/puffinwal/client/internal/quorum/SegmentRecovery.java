@@ -14,6 +14,7 @@ import io.puffinwal.protocol.RangeCollector;
 import io.puffinwal.protocol.RecordBatch;
 import io.puffinwal.protocol.ReplicaState;
 import io.puffinwal.protocol.message.Append;
+import io.puffinwal.protocol.message.Commit;
 import io.puffinwal.protocol.message.Message;
 import io.puffinwal.protocol.message.Read;
 import io.puffinwal.protocol.message.Seal;
@@ -134,6 +135,10 @@ public final class SegmentRecovery extends QuorumCall<StatusResponse> {
     boolean isSettled =
         Position.max(positions.get(votes.size() - 1), new Position(id.epoch(), 0)).equals(settled);
     if (isSettled && votes.size() == route.getZoneCount()) {
+      if (votes.stream().anyMatch(vote -> commit.isAfter(vote.response().state().commit()))) {
+        // No marker carries the commit position, and the seal prevents a relay.
+        route.broadcast(new Commit(id, commit));
+      }
       finishRecovery(settled);
     } else if (isSettled
         && !hasUnanimityTimedOut
