@@ -193,18 +193,26 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
         .deregister()
         .addListener(
             result -> {
-              if (isClosed || !moved.isActive()) {
-                closeWithCause("connection closed by the other end");
-                offloaded.discard();
-                return;
+              loop.runGuarded(() -> moveChannel(moved, offloaded));
+              if (loop.isStopped()) {
+                // A stopping loop closes only registered channels.
+                moved.unsafe().closeForcibly();
               }
-              isClosed = true;
-              statistics.connectionCount--;
-              ByteBuf partialFrame = frameReader.takePartialFrame();
-              moved.pipeline().remove(this);
-              offloaded.adoptChannel(moved, partialFrame);
             });
     return offloaded;
+  }
+
+  private void moveChannel(Channel moved, OffloadedConnection offloaded) {
+    if (isClosed || !moved.isActive()) {
+      closeWithCause("connection closed by the other end");
+      offloaded.discard();
+      return;
+    }
+    isClosed = true;
+    statistics.connectionCount--;
+    ByteBuf partialFrame = frameReader.takePartialFrame();
+    moved.pipeline().remove(this);
+    offloaded.adoptChannel(moved, partialFrame);
   }
 
   @Override
@@ -350,8 +358,9 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   }
 
   private void prefetchState(List<Message> messages) {
-    if (listener != null) {
-      listener.prefetchState(messages);
+    ConnectionListener receiver = listener;
+    if (receiver != null) {
+      loop.runGuarded(() -> receiver.prefetchState(messages));
     }
   }
 
@@ -386,9 +395,9 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     statistics.queuedBytes -= inFlightBytes;
     writtenBytes += inFlightBytes;
     inFlightBytes = 0;
-    drainListener.run();
+    loop.runGuarded(drainListener);
     while (!writeWaiters.isEmpty() && writeWaiters.getFirst().endOffset <= writtenBytes) {
-      writeWaiters.removeFirst().callback.run();
+      loop.runGuarded(writeWaiters.removeFirst().callback);
     }
     if (write.isSuccess()) {
       scheduleFlush();

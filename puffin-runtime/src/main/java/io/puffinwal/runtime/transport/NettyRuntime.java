@@ -331,7 +331,7 @@ public final class NettyRuntime implements EventLoop, Network, AutoCloseable {
         loop,
         addresses,
         address -> bootstrap.connect(address, name.getPort()),
-        attempt -> handleConnectResult(connection, name, attempt));
+        attempt -> loop.runGuarded(() -> handleConnectResult(connection, name, attempt)));
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // Nothing was sent on the closed channel.
