@@ -10,13 +10,16 @@ import java.util.List;
  * @param machineId equal for nodes that run on one kernel; empty if unknown
  * @param unavailableMetadataServers the metadata store's servers that do not serve this node
  * @param isVerifyingFiles true while the node does not know whether changed files are intact
+ * @param unreadablePartitions the partitions with a vacancy in which read errors hide state that a
+ *     join may need from this node: an uncommitted tail or a page of deleted logs
  */
 public record NodeCheck(
     String machineId,
     boolean isMetadataStoreConnected,
     List<String> unavailableMetadataServers,
     SecurityFindings security,
-    boolean isVerifyingFiles)
+    boolean isVerifyingFiles,
+    List<Integer> unreadablePartitions)
     implements Message {
   static NodeCheck decode(ByteBuf in) {
     return new NodeCheck(
@@ -24,7 +27,8 @@ public record NodeCheck(
         in.readBoolean(),
         Wire.readList(in, Wire::readString),
         SecurityFindings.decode(in),
-        in.readBoolean());
+        in.readBoolean(),
+        Wire.readList(in, Wire::readVarInt));
   }
 
   @Override
@@ -40,5 +44,7 @@ public record NodeCheck(
         out, unavailableMetadataServers, (server, buffer) -> Wire.writeString(buffer, server));
     security.encode(out);
     out.writeBoolean(isVerifyingFiles);
+    Wire.writeList(
+        out, unreadablePartitions, (partition, buffer) -> Wire.writeVarLong(buffer, partition));
   }
 }

@@ -4,6 +4,7 @@ import io.puffinwal.protocol.cluster.Member;
 import io.puffinwal.protocol.cluster.Membership;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntUnaryOperator;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
@@ -11,13 +12,11 @@ import java.util.stream.IntStream;
 final class BlockedJoins {
 
   private final ClusterPoll poll;
+  private final UnavailableSources unavailable;
 
   BlockedJoins(ClusterPoll poll) {
     this.poll = poll;
-  }
-
-  static boolean isBlocked(Membership membership, ClusterPoll poll) {
-    return membership.hasConflict() || findUncoveredZones(membership, poll) != 0;
+    unavailable = UnavailableSources.fromPoll(poll);
   }
 
   List<HealthCause> listCauses() {
@@ -32,11 +31,13 @@ final class BlockedJoins {
     }
     List<Integer> waiting =
         selectPartitions(
-            membership ->
-                membership.countVoters() < membership.members().size()
-                    && !membership.hasConflict()
-                    && !membership.isStateLost()
-                    && isBlocked(membership, poll));
+                membership ->
+                    membership.countVoters() < membership.members().size()
+                        && !membership.hasConflict()
+                        && !membership.isStateLost())
+            .stream()
+            .filter(partition -> findUncoveredZones(partition) != 0)
+            .toList();
     if (!waiting.isEmpty()) {
       causes.add(new HealthCause(HealthCause.Kind.SOURCE_MISSING, describeWait(waiting)));
     }
@@ -51,7 +52,7 @@ final class BlockedJoins {
   }
 
   private String describeLoss(List<Integer> partitions) {
-    List<String> nodeIds = listUncoveredNodes(partitions, Member::isLost);
+    List<String> nodeIds = listUncoveredNodes(partitions, _ -> -1, Member::isLost);
     return ("The disks of a majority of zones (nodes %s) were empty, rolled back or damaged. "
             + "Acknowledged records may be lost, so these stay unavailable: %s. Only if those nodes "
             + "run on their latest, intact disks again, run '%s'.")
@@ -65,15 +66,28 @@ final class BlockedJoins {
    * A disk that is known to have lost state is never proposed as a replacement for a missing one.
    */
   private String describeWait(List<Integer> partitions) {
-    Predicate<Member> isReachable = member -> poll.reports().containsKey(member.nodeId());
-    List<String> missingIds =
-        listUncoveredNodes(partitions, member -> !member.isLost() && !isReachable.test(member));
+    IntUnaryOperator selectAvailableZones =
+        partition ->
+            unavailable.selectAvailableZones(partition, poll.state().getMembership(partition));
+    List<String> unavailableIds =
+        listUncoveredNodes(
+            partitions, selectAvailableZones.andThen(mask -> ~mask), member -> !member.isLost());
     List<String> restartedIds =
-        listUncoveredNodes(partitions, member -> !member.isLost() && isReachable.test(member));
+        listUncoveredNodes(partitions, selectAvailableZones, member -> !member.isLost());
     String description =
-        "Joins of %s are waiting for the state on %s, which may be the only copy of acknowledged records. Start or reconnect %2$s."
+        "Joins of %s are waiting for the state on %s, which may be the only copy of acknowledged records."
             .formatted(
-                HealthEvaluator.describePartitions(partitions), String.join(", ", missingIds));
+                HealthEvaluator.describePartitions(partitions), String.join(", ", unavailableIds));
+    List<String> missingIds = unavailableIds.stream().filter(poll.failures()::containsKey).toList();
+    if (!missingIds.isEmpty()) {
+      description += " Start or reconnect %s.".formatted(String.join(", ", missingIds));
+    }
+    List<String> unreadableIds =
+        unavailableIds.stream().filter(poll.reports()::containsKey).toList();
+    if (!unreadableIds.isEmpty()) {
+      description +=
+          " Fix the read errors on the disk of %s.".formatted(String.join(", ", unreadableIds));
+    }
     if (TrustPlan.fromPoll(poll, restartedIds).partitionCount() == 0) {
       return description;
     }
@@ -89,11 +103,16 @@ final class BlockedJoins {
         .toList();
   }
 
-  private List<String> listUncoveredNodes(List<Integer> partitions, Predicate<Member> filter) {
+  private List<String> listUncoveredNodes(
+      List<Integer> partitions, IntUnaryOperator selectZones, Predicate<Member> filter) {
     return partitions.stream()
-        .map(poll.state()::getMembership)
         .flatMap(
-            membership -> membership.listMembers(findUncoveredZones(membership, poll)).stream())
+            partition ->
+                poll
+                    .state()
+                    .getMembership(partition)
+                    .listMembers(findUncoveredZones(partition) & selectZones.applyAsInt(partition))
+                    .stream())
         .filter(filter)
         .map(Member::nodeId)
         .distinct()
@@ -101,9 +120,8 @@ final class BlockedJoins {
         .toList();
   }
 
-  private static int findUncoveredZones(Membership membership, ClusterPoll poll) {
-    return membership.findUncoveredZones(
-        membership.selectZones(member -> poll.reports().containsKey(member.nodeId())));
+  private int findUncoveredZones(int partition) {
+    return unavailable.findUncoveredZones(partition, poll.state().getMembership(partition));
   }
 
   private static String formatCommand(List<String> nodeIds) {

@@ -10,7 +10,7 @@ public record HealthCause(Kind kind, String description) {
     STATE_LOST,
     /** R23: the metadata store is empty or older than the nodes' disks. */
     METADATA_REFUSED,
-    /** R21: joins wait for an unreachable node. */
+    /** R21: joins wait for a node that is unreachable or has read errors. */
     SOURCE_MISSING,
     NO_QUORUM,
     NODE_UNREACHABLE,

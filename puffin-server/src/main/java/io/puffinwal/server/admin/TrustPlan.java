@@ -12,7 +12,7 @@ import java.util.TreeSet;
  *
  * @param partitionCount the partitions whose joins it unblocks
  * @param remainingPartitionCount the partitions whose joins stay blocked
- * @param abandonedNodeIds the missing nodes whose state it gives up
+ * @param abandonedNodeIds the missing or unreadable nodes whose state it gives up
  * @param reinstatedNodeIds the trusted nodes whose disks had been found empty, old or damaged
  */
 public record TrustPlan(
@@ -21,17 +21,26 @@ public record TrustPlan(
     int remainingPartitionCount,
     SortedSet<String> abandonedNodeIds,
     SortedSet<String> reinstatedNodeIds) {
-  static TrustPlan fromPoll(ClusterPoll poll, List<String> trustedNodeIds) {
+  public static TrustPlan fromPoll(ClusterPoll poll, List<String> trustedNodeIds) {
+    UnavailableSources unavailable = UnavailableSources.fromPoll(poll);
     TrustDisks request =
-        new TrustDisks(trustedNodeIds, List.copyOf(poll.failures().keySet()), true);
+        new TrustDisks(
+            trustedNodeIds,
+            List.copyOf(unavailable.missingNodeIds()),
+            List.copyOf(unavailable.unreadableSources()),
+            true);
     SortedSet<String> abandonedNodeIds = new TreeSet<>();
     SortedSet<String> reinstatedNodeIds = new TreeSet<>();
     int partitionCount = 0;
     int remainingCount = 0;
-    for (Membership before : poll.state().partitions()) {
-      Membership after = DiskTrust.trustDisks(before, request);
+    for (int partition = 0; partition < poll.state().partitions().size(); partition++) {
+      Membership before = poll.state().getMembership(partition);
+      Membership after =
+          DiskTrust.trustDisks(
+              before, unavailable.selectAvailableZones(partition, before), request);
       partitionCount += after.equals(before) ? 0 : 1;
-      remainingCount += BlockedJoins.isBlocked(after, poll) ? 1 : 0;
+      remainingCount +=
+          after.hasConflict() || unavailable.findUncoveredZones(partition, after) != 0 ? 1 : 0;
       for (Member member : after.members()) {
         if (!before.members().contains(member)) {
           (member.isLost() ? abandonedNodeIds : reinstatedNodeIds).add(member.nodeId());
@@ -40,7 +49,11 @@ public record TrustPlan(
     }
     // A loss that is found after the preview must stand.
     return new TrustPlan(
-        new TrustDisks(trustedNodeIds, request.missingNodeIds(), !reinstatedNodeIds.isEmpty()),
+        new TrustDisks(
+            trustedNodeIds,
+            request.missingNodeIds(),
+            request.unreadableSources(),
+            !reinstatedNodeIds.isEmpty()),
         partitionCount,
         remainingCount,
         abandonedNodeIds,

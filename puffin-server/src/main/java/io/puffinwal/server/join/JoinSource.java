@@ -23,6 +23,7 @@ import io.puffinwal.server.replica.Partition;
 import io.puffinwal.server.replica.ReplicaRules;
 import io.puffinwal.server.replica.ReplicaTable;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -156,28 +157,64 @@ final class JoinSource {
         afterName == null ? List.of() : List.of(new QuorumLogId(afterName, partitionIndex, 0, 0)));
   }
 
-  /** Collects the uncommitted records [startIndex, endIndex) of {@code id}. */
-  void readTail(
-      QuorumLogId id, long startIndex, long endIndex, Consumer<RangeCollector.Outcome> callback) {
+  /**
+   * Collects the uncommitted records [startIndex, endIndex) of {@code id}, each from any of {@code
+   * sources}. An index of a segment never has two different records, whatever a source's position.
+   */
+  static void readTail(
+      List<JoinSource> sources,
+      QuorumLogId id,
+      long startIndex,
+      long endIndex,
+      Consumer<RangeCollector.Outcome> callback) {
+    ArrayDeque<JoinSource> rotation = new ArrayDeque<>(sources);
     RangeCollector.collectRange(
-        (start, end, onRecords) -> readRecords(id, start, end, onRecords),
+        (start, end, onRecords) ->
+            readFromAny(
+                rotation,
+                rotation.size(),
+                new Read(id, start, end, Limits.MAX_TAIL_BYTES),
+                onRecords),
         startIndex,
         endIndex,
         callback);
   }
 
-  /** Reads a prefix of a range of {@code id}; an empty batch if the source cannot supply it. */
-  private void readRecords(
-      QuorumLogId id, long startIndex, long endIndex, Consumer<RecordBatch> callback) {
+  /** A source that fails moves to the end of {@code rotation}, so that later reads ask it last. */
+  private static void readFromAny(
+      ArrayDeque<JoinSource> rotation,
+      int remainingCount,
+      Read read,
+      Consumer<RecordBatch> callback) {
+    if (remainingCount == 0) {
+      callback.accept(RecordBatch.createEmpty(read.startIndexInclusive()));
+      return;
+    }
+    rotation
+        .getFirst()
+        .readRecords(
+            read,
+            records -> {
+              if (records.count() > 0 && records.firstIndex() == read.startIndexInclusive()) {
+                callback.accept(records);
+              } else {
+                rotation.add(rotation.removeFirst());
+                readFromAny(rotation, remainingCount - 1, read, callback);
+              }
+            });
+  }
+
+  /** Reads a prefix of a range; an empty batch if the source cannot supply it. */
+  private void readRecords(Read read, Consumer<RecordBatch> callback) {
     getChannel()
         .request(
-            new Read(id, startIndex, endIndex, Limits.MAX_TAIL_BYTES),
+            read,
             TIMEOUT,
             response ->
                 callback.accept(
-                    response instanceof Records records && records.records().isIntact(id)
+                    response instanceof Records records && records.records().isIntact(read.id())
                         ? records.records()
-                        : RecordBatch.createEmpty(startIndex)));
+                        : RecordBatch.createEmpty(read.startIndexInclusive())));
   }
 
   private void requestPage(List<QuorumLogId> after) {

@@ -329,7 +329,7 @@ final class PartitionJoin {
         storeState(id, merged, tail.slice(startIndex, endIndex));
       } else {
         fetchCount++;
-        fetchTail(id, startIndex, merged.position(), 0);
+        fetchTail(id, startIndex, merged.position());
       }
     }
 
@@ -343,18 +343,23 @@ final class PartitionJoin {
       }
     }
 
-    /** Asks the sources that hold {@code position} in turn, starting at {@code sourceIndex}. */
-    private void fetchTail(QuorumLogId id, long startIndex, Position position, int sourceIndex) {
+    /**
+     * Asks the donors, which hold {@code position}, and then the sources with a part of the tail.
+     */
+    private void fetchTail(QuorumLogId id, long startIndex, Position position) {
       List<JoinSource> donors =
           completeSources.stream()
               .filter(source -> getSourceState(source, id).position().equals(position))
               .toList();
-      if (sourceIndex == donors.size()) {
-        handleUnavailableTail(id, donors);
-        return;
-      }
-      JoinSource donor = donors.get(sourceIndex);
-      donor.readTail(
+      List<JoinSource> holders = new ArrayList<>(donors);
+      completeSources.stream()
+          .filter(
+              source ->
+                  !donors.contains(source)
+                      && getSourceState(source, id).position().end() > startIndex)
+          .forEach(holders::add);
+      JoinSource.readTail(
+          holders,
           id,
           startIndex,
           position.end(),
@@ -363,7 +368,7 @@ final class PartitionJoin {
               return;
             }
             if (outcome == RangeCollector.Incomplete.UNAVAILABLE) {
-              fetchTail(id, startIndex, position, sourceIndex + 1);
+              handleUnavailableTail(id, donors);
               return;
             }
             fetchCount--;

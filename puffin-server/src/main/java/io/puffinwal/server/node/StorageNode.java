@@ -228,6 +228,7 @@ public final class StorageNode {
         MessageType.CHECK_NODE,
         new NodeCheckHandler(
             store,
+            table,
             environment.metadataStore(),
             environment.network().getMachineId(),
             () -> securityFindings.get()));

@@ -1,17 +1,23 @@
 package io.puffinwal.server.report;
 
+import io.puffinwal.protocol.cluster.Member;
 import io.puffinwal.protocol.message.Message;
 import io.puffinwal.protocol.message.NodeCheck;
 import io.puffinwal.protocol.message.SecurityFindings;
 import io.puffinwal.server.metadata.MetadataStore;
+import io.puffinwal.server.replica.Partition;
+import io.puffinwal.server.replica.Replica;
+import io.puffinwal.server.replica.ReplicaTable;
 import io.puffinwal.server.session.RequestHandler;
 import io.puffinwal.server.session.Session;
 import io.puffinwal.storage.LogStore;
+import java.util.List;
 import java.util.function.Supplier;
 
 /** Answers a health check after a durable write, because an idle node's disk fails unnoticed. */
 public record NodeCheckHandler(
     LogStore store,
+    ReplicaTable table,
     MetadataStore metadataStore,
     String machineId,
     Supplier<SecurityFindings> securityFindings)
@@ -27,11 +33,37 @@ public record NodeCheckHandler(
                     metadataStore.isConnected(),
                     metadataStore.listUnavailableServers(),
                     securityFindings.get(),
-                    store.isVerifyingFiles()));
+                    store.isVerifyingFiles(),
+                    listUnreadablePartitions()));
     if (store.isVerifyingFiles()) {
       sendResponse.run();
     } else {
       store.verifyDisk(sendResponse);
     }
+  }
+
+  private List<Integer> listUnreadablePartitions() {
+    return table.getPartitions().stream()
+        .filter(Partition::isJoinSource)
+        .filter(
+            partition -> !partition.getMembership().members().stream().allMatch(Member::isVoter))
+        .filter(partition -> hasUnreadableTail(partition) || hasUnreadablePage(partition))
+        .map(Partition::getIndex)
+        .toList();
+  }
+
+  private static boolean hasUnreadableTail(Partition partition) {
+    return partition.getMissingRecordCount() > 0
+        && partition.getReplicasAfter(null).stream()
+            .map(Replica::getLog)
+            .anyMatch(
+                log ->
+                    log.findUnreadableIndex(log.getState().commit().end())
+                        < log.getState().position().end());
+  }
+
+  private boolean hasUnreadablePage(Partition partition) {
+    return table.getDeletedLogs().getUnreadablePages().stream()
+        .anyMatch(page -> page.getPartition() == partition.getIndex() && !page.isLost());
   }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.puffinwal.protocol.cluster.Member;
 import io.puffinwal.protocol.cluster.Membership;
 import io.puffinwal.protocol.message.TrustDisks;
+import io.puffinwal.protocol.message.TrustDisks.UnreadableSource;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -14,14 +15,38 @@ class DiskTrustTest {
           .completeJoin(0)
           .completeJoin(1)
           .completeJoin(2);
-  private static final TrustDisks A_WITHOUT_B = new TrustDisks(List.of("a1"), List.of("b1"), false);
+  private static final TrustDisks A_WITHOUT_B =
+      new TrustDisks(List.of("a1"), List.of("b1"), List.of(), false);
+
+  @Test
+  void abandonsAnUnreadableSourceOnlyInItsBlockedPartition() {
+    var request =
+        new TrustDisks(List.of("a1"), List.of(), List.of(new UnreadableSource("b1", 0)), false);
+
+    assertThat(trustDisks(FULL.markRestarted(0), request))
+        .isEqualTo(FULL.markRestarted(0).markLost(1));
+    assertUnchanged(FULL, request);
+    assertUnchanged(FULL.markRestarted(2), request);
+    assertUnchanged(
+        FULL.markRestarted(0),
+        new TrustDisks(List.of("a1"), List.of(), List.of(new UnreadableSource("b1", 1)), false));
+  }
+
+  @Test
+  void trustsADiskWithReadErrorsInsteadOfAMissingNode() {
+    var request =
+        new TrustDisks(List.of("a1"), List.of("b1"), List.of(new UnreadableSource("a1", 0)), false);
+
+    assertThat(trustDisks(FULL.markRestarted(0), request))
+        .isEqualTo(FULL.markRestarted(0).markLost(1));
+  }
 
   @Test
   void abandonsTheAwaitedMemberOnce() {
-    Membership result = DiskTrust.trustDisks(FULL.markRestarted(0), A_WITHOUT_B);
+    Membership result = trustDisks(FULL.markRestarted(0), A_WITHOUT_B);
 
     assertThat(result).isEqualTo(FULL.markRestarted(0).markLost(1));
-    assertThat(DiskTrust.trustDisks(result, A_WITHOUT_B)).isEqualTo(result);
+    assertThat(trustDisks(result, A_WITHOUT_B)).isEqualTo(result);
   }
 
   @Test
@@ -37,22 +62,29 @@ class DiskTrustTest {
     assertUnchanged(FULL.markRestarted(0).markRestarted(2), A_WITHOUT_B);
     assertUnchanged(FULL.markLost(0), A_WITHOUT_B);
     assertUnchanged(
-        FULL.markRestarted(0), new TrustDisks(List.of("a1"), List.of("b1", "c1"), true));
+        FULL.markRestarted(0), new TrustDisks(List.of("a1"), List.of("b1", "c1"), List.of(), true));
   }
 
   @Test
   void reinstatesLostMembersOnlyOnRequest() {
     Membership lost = FULL.markLost(0).markLost(1);
-    assertUnchanged(lost, new TrustDisks(List.of("a1", "b1"), List.of(), false));
+    assertUnchanged(lost, new TrustDisks(List.of("a1", "b1"), List.of(), List.of(), false));
 
     assertThat(
-            DiskTrust.trustDisks(lost, new TrustDisks(List.of("a1", "b1"), List.of(), true))
+            trustDisks(lost, new TrustDisks(List.of("a1", "b1"), List.of(), List.of(), true))
                 .members())
         .extracting(Member::state)
         .containsExactly(Member.State.RESTARTED, Member.State.RESTARTED, Member.State.VOTER);
   }
 
   private static void assertUnchanged(Membership membership, TrustDisks request) {
-    assertThat(DiskTrust.trustDisks(membership, request)).isEqualTo(membership);
+    assertThat(trustDisks(membership, request)).isEqualTo(membership);
+  }
+
+  private static Membership trustDisks(Membership membership, TrustDisks request) {
+    return DiskTrust.trustDisks(
+        membership,
+        UnavailableSources.fromRequest(request).selectAvailableZones(0, membership),
+        request);
   }
 }

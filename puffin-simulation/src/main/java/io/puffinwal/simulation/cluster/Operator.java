@@ -4,14 +4,17 @@ import io.puffinwal.protocol.cluster.NodeInfo;
 import io.puffinwal.protocol.message.ChangeNode;
 import io.puffinwal.protocol.message.TrustDisks;
 import io.puffinwal.server.admin.AdminClient;
-import io.puffinwal.server.replica.DeletedLogPage;
+import io.puffinwal.server.admin.ClusterPoll;
+import io.puffinwal.server.admin.HealthEvaluator;
+import io.puffinwal.server.admin.TrustPlan;
 import io.puffinwal.simulation.oracle.RarePath;
 import io.puffinwal.simulation.runtime.Host;
 import io.puffinwal.simulation.runtime.SimulatedProcess;
-import io.puffinwal.storage.StoredLog;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,11 +24,14 @@ import org.jspecify.annotations.Nullable;
 public final class Operator {
   private static final Duration RETRY_INTERVAL = Duration.ofMillis(400);
 
-  private static final Duration DISK_REPLACEMENT_INTERVAL = Duration.ofSeconds(15);
+  private static final Duration HEALTH_CHECK_INTERVAL = Duration.ofSeconds(15);
+  private static final Pattern READ_ERROR_ADVICE =
+      Pattern.compile(
+          "read errors on the disk of ([^.]+)\\. [^.]*'puffin cluster trust-disks ([^']+)'");
 
   private final SimulatedCluster cluster;
   private final SimulatedProcess process;
-  private List<SimulatedNode> previousBlockingNodes = List.of();
+  private List<String> previousUnreadableIds = List.of();
 
   Operator(SimulatedCluster cluster) {
     this.cluster = cluster;
@@ -35,7 +41,7 @@ public final class Operator {
   void startMaintenance() {
     process.schedulePeriodically(RETRY_INTERVAL, this::removeObsoleteNodes);
     process.schedulePeriodically(RETRY_INTERVAL, this::abandonDestroyedNodes);
-    process.schedulePeriodically(DISK_REPLACEMENT_INTERVAL, this::replaceBlockingDisks);
+    process.schedulePeriodically(HEALTH_CHECK_INTERVAL, this::checkBadSectors);
   }
 
   /** Returns the nodes that have yet to be removed. */
@@ -68,25 +74,17 @@ public final class Operator {
     }
   }
 
-  /**
-   * Trusts the remaining disks only where joins wait for a node that can never return, and only if
-   * none of them hides a loss (R21). A disk that does is replaced first.
-   */
+  /** Trusts the remaining disks only where joins wait for a node that can never return. */
   private void abandonDestroyedNodes() {
-    List<SimulatedNode> survivors =
-        cluster.listNodes().stream().filter(node -> !node.isRetired()).toList();
-    survivors.stream()
+    listSurvivors().stream()
         .filter(SimulatedNode::isReady)
         .forEach(node -> node.getDiskCondition().markRejoined());
-    List<SimulatedNode> staleNodes =
-        survivors.stream().filter(node -> node.getDiskCondition().hasUnreportedLoss()).toList();
     List<String> destroyedIds =
         cluster.listNodes().stream()
             .filter(SimulatedNode::isRetired)
             .map(SimulatedNode::getId)
             .toList();
     if (destroyedIds.isEmpty()
-        || !cluster.isMetadataVerified()
         || cluster.getState().partitions().stream()
             .allMatch(
                 membership ->
@@ -95,49 +93,65 @@ public final class Operator {
                             member -> !destroyedIds.contains(member.nodeId()))))) {
       return;
     }
-    for (SimulatedNode node : staleNodes) {
-      node.wipeDisk();
-      node.start();
-    }
-    if (survivors.stream().anyMatch(node -> node.getGauges() == null)) {
-      return;
-    }
-    List<String> trustedIds = survivors.stream().map(SimulatedNode::getId).toList();
-    cluster.getScheduler().writeTrace("operator trusts", trustedIds, "without", destroyedIds);
-    cluster.getOracle().countPath(RarePath.DISKS_TRUSTED);
-    AdminClient admin = createAdminClient();
-    admin.trustDisks(
-        new TrustDisks(trustedIds, destroyedIds, false),
-        state -> process.execute(admin::close),
-        failure -> process.execute(admin::close));
+    trustDisks(
+        new TrustDisks(
+            listSurvivors().stream().map(SimulatedNode::getId).toList(),
+            destroyedIds,
+            List.of(),
+            false));
   }
 
-  /**
-   * No node can tell a bad sector from a transient read error, so a join waits for an unreadable
-   * tail that may be committed, or page of deleted logs. Replaces a disk that has caused such a
-   * wait in two successive calls.
-   */
-  private void replaceBlockingDisks() {
-    List<SimulatedNode> blockingNodes =
-        cluster.listNodes().stream()
-            .filter(node -> node.isUp() && node.getDiskCondition().hasBadSectors())
-            .filter(node -> node.getStore().listLogs().stream().anyMatch(this::mayBlockJoin))
-            .toList();
-    for (SimulatedNode node : blockingNodes) {
-      if (previousBlockingNodes.contains(node)) {
+  /** Makes the statement only if no disk hides a loss (R21). A disk that does is replaced first. */
+  private void trustDisks(TrustDisks request) {
+    if (!cluster.isMetadataVerified()) {
+      return;
+    }
+    for (SimulatedNode node : listSurvivors()) {
+      if (node.getDiskCondition().hasUnreportedLoss()) {
         node.wipeDisk();
         node.start();
       }
     }
-    previousBlockingNodes = blockingNodes;
+    if (listSurvivors().stream().anyMatch(node -> node.getGauges() == null)) {
+      return;
+    }
+    cluster.getScheduler().writeTrace("operator sends", request);
+    cluster.getOracle().countPath(RarePath.DISKS_TRUSTED);
+    AdminClient admin = createAdminClient();
+    admin.trustDisks(
+        request, state -> process.execute(admin::close), failure -> process.execute(admin::close));
   }
 
-  private boolean mayBlockJoin(StoredLog log) {
-    long firstRequiredIndex =
-        DeletedLogPage.isPageId(log.getId()) ? 0 : log.getState().commit().end();
-    return log.findUnreadableIndex(firstRequiredIndex) < log.getState().position().end()
-        && cluster.getState().getMembership(log.getId().partition()).countVoters()
-            < cluster.getSettings().zoneCount();
+  private void checkBadSectors() {
+    if (listSurvivors().stream().anyMatch(node -> node.getDiskCondition().hasBadSectors())
+        && !cluster.hasAllVoters()) {
+      AdminClient admin = createAdminClient();
+      admin.pollCluster(
+          poll -> {
+            process.execute(admin::close);
+            abandonUnreadableSources(poll);
+          },
+          failure -> process.execute(admin::close));
+    }
+  }
+
+  /** Runs the command that two successive health checks propose for a disk with bad sectors. */
+  private void abandonUnreadableSources(ClusterPoll poll) {
+    Matcher advice = READ_ERROR_ADVICE.matcher(HealthEvaluator.evaluate(poll).causes().toString());
+    List<String> unreadableIds = advice.find() ? List.of(advice.group(1).split(", ")) : List.of();
+    if (listSurvivors().stream()
+        .filter(node -> node.getDiskCondition().hasBadSectors())
+        .map(SimulatedNode::getId)
+        .anyMatch(id -> unreadableIds.contains(id) && previousUnreadableIds.contains(id))) {
+      TrustDisks planned = TrustPlan.fromPoll(poll, List.of(advice.group(2).split(" "))).request();
+      trustDisks(
+          new TrustDisks(planned.trustedNodeIds(), List.of(), planned.unreadableSources(), false));
+    }
+    previousUnreadableIds = unreadableIds;
+  }
+
+  private List<SimulatedNode> listSurvivors() {
+    return cluster.listNodes().stream().filter(node -> !node.isRetired()).toList();
   }
 
   private boolean isDraining(SimulatedNode node) {

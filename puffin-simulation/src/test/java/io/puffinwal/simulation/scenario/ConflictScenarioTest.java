@@ -109,7 +109,7 @@ class ConflictScenarioTest extends Scenario {
             cluster.getState().nodes().values().stream().map(NodeInfo::address).toList());
     List<Boolean> results = new ArrayList<>();
     admin.trustDisks(
-        new TrustDisks(List.of(nodeIds), List.of(), false),
+        new TrustDisks(List.of(nodeIds), List.of(), List.of(), false),
         _ -> results.add(true),
         _ -> results.add(false));
     waitUntil(() -> !results.isEmpty());

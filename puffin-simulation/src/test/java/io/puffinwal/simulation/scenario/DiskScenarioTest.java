@@ -19,6 +19,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.ObjIntConsumer;
 import org.junit.jupiter.api.RepeatedTest;
 
 /** Disks that lose or damage data (R1, R20-R22). */
@@ -55,20 +56,12 @@ class DiskScenarioTest extends Scenario {
 
   @RepeatedTest(SEED_COUNT)
   void damagedUncommittedTailDoesNotBlockAJoinThatNeedsItsNode() {
-    ClusterSettings settings = createSettings(1);
-    startCluster(settings.withStore(settings.store().withCacheBytes(0)));
-    SimulatedWriter writer = openWriter();
-    suspendRepair();
+    SimulatedWriter writer = startWithoutCache(3);
     disconnect(writer.getClient(), ZONE_B, ZONE_C);
     AppendHistory append = sendRecords(writer, 1).getFirst();
     runMillis(20);
     killClient(writer.getClient());
-    // Later writes evict the record from the journal's buffers.
-    SimulatedWriter other =
-        waitForValue(startClient().openWriter(cluster.getOracle().getLog("other"), 0));
-    for (int count = 0; count < 100; count++) {
-      commitRecords(other, 20);
-    }
+    evictJournalBuffers();
     damageRecord(getVoter(ZONE_A), append);
 
     getVoter(ZONE_B).crash();
@@ -76,6 +69,54 @@ class DiskScenarioTest extends Scenario {
 
     waitUntil(getVoter(ZONE_B)::isReady);
     assertThat(storesRecord(getVoter(ZONE_B), append)).isFalse();
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void joinReadsAnUnreadableTailRecordFromASourceWithAShorterTail() {
+    SimulatedWriter writer = startWithoutCache(5);
+    disconnect(writer.getClient(), ZONE_B, 3, 4);
+    AppendHistory shared = sendRecords(writer, 1).getFirst();
+    evictJournalBuffers();
+    disconnect(writer.getClient(), ZONE_C);
+    AppendHistory last = sendRecords(writer, 1).getFirst();
+    waitUntil(() -> storesRecord(getVoter(ZONE_A), last));
+    killClient(writer.getClient());
+    addBadSector(getVoter(ZONE_A), shared);
+    // Without zone 4, zone A is a required source.
+    isolateZone(4);
+
+    getVoter(ZONE_B).crash();
+    getVoter(ZONE_B).start();
+
+    waitUntil(getVoter(ZONE_B)::isReady);
+    assertThat(List.of(shared, last)).allMatch(append -> storesRecord(getVoter(ZONE_B), append));
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void healthNamesTheDiskWhoseUnreadableTailBlocksAJoinAndTheCommand() {
+    SimulatedWriter writer = startWithoutCache(3);
+    AppendHistory committed = commitRecords(writer, 1).getFirst();
+    evictJournalBuffers();
+    disconnect(writer.getClient(), ZONE_B, ZONE_C);
+    AppendHistory append = sendRecords(writer, 1).getFirst();
+    waitUntil(() -> storesRecord(getVoter(ZONE_A), append));
+    killClient(writer.getClient());
+    evictJournalBuffers();
+    addBadSector(getVoter(ZONE_A), append);
+
+    getVoter(ZONE_B).crash();
+    getVoter(ZONE_B).start();
+
+    runMillis(10_000);
+    assertThat(cluster.getOperator().findHealthProblem())
+        .contains(
+            "SOURCE_MISSING",
+            "read errors on the disk of " + getVoter(ZONE_A).getId(),
+            "'puffin cluster trust-disks " + getVoter(ZONE_B).getId() + "'");
+    // The simulated operator runs that command.
+    waitUntil(() -> countPath(RarePath.DISKS_TRUSTED) > 0 && cluster.hasAllVoters());
+    assertThat(storesRecord(getVoter(ZONE_A), committed)).isTrue();
+    assertThat(openWriter().getSettledEndSequence()).isEqualTo(1);
   }
 
   @RepeatedTest(SEED_COUNT)
@@ -227,15 +268,43 @@ class DiskScenarioTest extends Scenario {
     waitUntil(cluster::hasAllVoters);
   }
 
-  /** Flips a bit in every copy of the record's payload on the node's disk. */
+  private SimulatedWriter startWithoutCache(int zoneCount) {
+    ClusterSettings settings = createSettings(1).withZoneCount(zoneCount);
+    startCluster(settings.withStore(settings.store().withCacheBytes(0)));
+    SimulatedWriter writer = openWriter();
+    suspendRepair();
+    return writer;
+  }
+
+  /** Writes to another log until earlier records can be read only from disk. */
+  private void evictJournalBuffers() {
+    SimulatedWriter other =
+        waitForValue(startClient().openWriter(cluster.getOracle().getLog("other"), 0));
+    for (int count = 0; count < 100; count++) {
+      commitRecords(other, 20);
+    }
+  }
+
+  private static void addBadSector(SimulatedNode node, AppendHistory append) {
+    node.getDiskCondition().markBadSectors();
+    visitCopies(
+        node, append, (fileName, offset) -> node.getDisk().setUnreadable(fileName, offset, 1));
+  }
+
   private static void damageRecord(SimulatedNode node, AppendHistory append) {
+    visitCopies(node, append, (fileName, offset) -> node.flipBit(fileName, offset + 20, 3));
+  }
+
+  /** Passes the file name and offset of every copy of the record's payload on the node's disk. */
+  private static void visitCopies(
+      SimulatedNode node, AppendHistory append, ObjIntConsumer<String> visitor) {
     ByteBuf pattern = Unpooled.wrappedBuffer(append.getPayload());
     int copyCount = 0;
     for (String fileName : node.getDisk().listFiles()) {
       int offset =
           ByteBufUtil.indexOf(pattern, Unpooled.wrappedBuffer(node.getDisk().getContent(fileName)));
       if (offset >= 0) {
-        node.flipBit(fileName, offset + 20, 3);
+        visitor.accept(fileName, offset);
         copyCount++;
       }
     }

@@ -50,7 +50,8 @@ class AdminClientTest {
   @Test
   void failsHealthWhileANodeVerifiesChangedFiles() {
     ClusterPoll poll = waitForResult(client::pollCluster);
-    poll.checks().put("a0", new NodeCheck("", true, List.of(), SecurityFindings.NONE, true));
+    poll.checks()
+        .put("a0", new NodeCheck("", true, List.of(), SecurityFindings.NONE, true, List.of()));
 
     assertThat(HealthEvaluator.evaluate(poll).causes())
         .extracting(HealthCause::kind)
@@ -63,13 +64,20 @@ class AdminClientTest {
     poll.checks()
         .put(
             "a0",
-            new NodeCheck("machine-1", true, List.of("zk-c:2181"), SecurityFindings.NONE, false));
+            new NodeCheck(
+                "machine-1", true, List.of("zk-c:2181"), SecurityFindings.NONE, false, List.of()));
     poll.checks()
-        .put("b1", new NodeCheck("machine-1", true, List.of(), SecurityFindings.NONE, false));
+        .put(
+            "b1",
+            new NodeCheck("machine-1", true, List.of(), SecurityFindings.NONE, false, List.of()));
     poll.checks()
-        .put("c0", new NodeCheck("machine-2", true, List.of(), SecurityFindings.NONE, false));
+        .put(
+            "c0",
+            new NodeCheck("machine-2", true, List.of(), SecurityFindings.NONE, false, List.of()));
     poll.checks()
-        .put("c1", new NodeCheck("machine-2", true, List.of(), SecurityFindings.NONE, false));
+        .put(
+            "c1",
+            new NodeCheck("machine-2", true, List.of(), SecurityFindings.NONE, false, List.of()));
 
     HealthReport report = HealthEvaluator.evaluate(poll);
 
