@@ -47,6 +47,13 @@ Two cases remained. The batches of a reported gap can reappear when a file is pu
 without them. And if the entry that reported the gap is damaged too, log numbers could collide; after a gap they now
 continue at the journal's end offset, which exceeds every number that the gap can have defined.
 
+Seed 5020793 looked like a third case, but the oracle was wrong. A write failed, a lost-write fault hid its batch from the next start,
+the same fault put the block back, and that start failed at its first write, before either manifest. The start after it replayed the batch.
+That is a prefix of the writes, as after any crash, and the start in between cannot have told anyone otherwise: a node creates its services only
+once its first batch is durable, which follows both manifests. The oracle had forgotten the unrecovered writes when the store was opened. It now
+forgets them when the incarnation is durable, and checks what that relies on: no write and no reported state before then.
+`InterruptedStartScenarioTest` has both sides.
+
 ## Missing and replaced files
 
 A missing last file looked like the journal's end. Now the file of the next header exists before a batch is written,

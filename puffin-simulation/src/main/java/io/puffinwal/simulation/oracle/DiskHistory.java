@@ -50,6 +50,13 @@ public final class DiskHistory {
   private final Oracle oracle;
   private final Host host;
   private final ArrayDeque<Write> pendingWrites = new ArrayDeque<>();
+
+  /**
+   * The writes that were not durable and that the last start did not find. A later start may find
+   * them until an incarnation is durable, so the node must not serve before that.
+   */
+  private final List<Write> unrecoveredWrites = new ArrayList<>();
+
   private final Map<QuorumLogId, ReplicaImage> durableImages = new LinkedHashMap<>();
   private final Map<QuorumLogId, ReplicaState> reportableStates = new HashMap<>();
   private Map<QuorumLogId, ReplicaImage> latestImages = new LinkedHashMap<>();
@@ -76,6 +83,8 @@ public final class DiskHistory {
    */
   public boolean checkRecovery(LogStore openedStore, boolean isDamaged, boolean hasReadErrors) {
     store = null;
+    pendingWrites.addAll(unrecoveredWrites);
+    List<Write> candidateWrites = List.copyOf(pendingWrites);
     latestImages = new LinkedHashMap<>();
     openedStore
         .listLogs()
@@ -86,12 +95,16 @@ public final class DiskHistory {
         hasReadErrors && !isDamaged ? ReplicaImage::includesContent : ReplicaImage::matchesContent;
     String difference = findDifference(expected, isMatch);
     boolean hasAllState = findDifference(expected, ReplicaImage::matchesState) == null;
+    int recoveredCount = hasAllState ? 0 : candidateWrites.size();
     while (difference != null && !pendingWrites.isEmpty()) {
       Write write = pendingWrites.remove();
       expected.put(write.log.id, write.image);
       survivingWrites.add(write);
       difference = findDifference(expected, isMatch);
-      hasAllState |= findDifference(expected, ReplicaImage::matchesState) == null;
+      if (findDifference(expected, ReplicaImage::matchesState) == null) {
+        hasAllState = true;
+        recoveredCount = survivingWrites.size();
+      }
     }
     oracle.require(
         isDamaged
@@ -104,6 +117,8 @@ public final class DiskHistory {
         openedStore.hasLostState());
     oracle.countPathIf(!pendingWrites.isEmpty(), RarePath.UNSYNCED_WRITES_LOST);
     pendingWrites.clear();
+    unrecoveredWrites.clear();
+    unrecoveredWrites.addAll(candidateWrites.subList(recoveredCount, candidateWrites.size()));
     mayLackRecords = hasReadErrors && (mayLackRecords || difference != null);
     if (difference == null) {
       latestImages.replaceAll(
@@ -132,6 +147,9 @@ public final class DiskHistory {
   /** Applies the writes that the store has declared durable since the last call. */
   public void advanceDurability() {
     LogStore currentStore = store;
+    if (isIncarnationDurable()) {
+      unrecoveredWrites.clear();
+    }
     while (currentStore != null
         && !pendingWrites.isEmpty()
         && pendingWrites.element().endOffset <= currentStore.getDurableOffset()) {
@@ -156,6 +174,7 @@ public final class DiskHistory {
    * a deletion in the same group commit.
    */
   ReplicaState getReportableState(QuorumLogId id) {
+    requireDurableIncarnation(id);
     advanceDurability();
     return reportableStates.getOrDefault(id, ReplicaState.EMPTY);
   }
@@ -226,6 +245,7 @@ public final class DiskHistory {
       long endOffset) {
     QuorumLogHistory log = oracle.getQuorumLog(id);
     oracle.scheduler.writeTrace(host, "writes", log.id, state, records);
+    requireDurableIncarnation(id);
     oracle.require(
         !expiredTombstoneIds.contains(log.id)
             || clientRequests.stream().noneMatch(request -> request.id().equals(log.id)),
@@ -330,6 +350,19 @@ public final class DiskHistory {
     oracle.scheduler.writeTrace(host, "finds damaged records in", log.getId());
     oracle.countPath(RarePath.DAMAGED_RECORD_FOUND);
     oracle.countPathIf(DeletedLogPage.isPageId(log.getId()), RarePath.DELETED_LOG_PAGE_DAMAGED);
+  }
+
+  private boolean isIncarnationDurable() {
+    return store != null && store.getDurableMark().incarnation() == incarnation;
+  }
+
+  private void requireDurableIncarnation(QuorumLogId id) {
+    oracle.require(
+        isIncarnationDurable(),
+        Invariant.DURABLE_RESPONSE,
+        host,
+        "writes or reports a log before its start is durable:",
+        id);
   }
 
   /** Returns the state of a replica, or else of the page of deleted logs that covers it. */
