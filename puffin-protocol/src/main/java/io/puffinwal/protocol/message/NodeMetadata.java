@@ -10,11 +10,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * A node's own copy of the metadata store's content.
  *
+ * @param incarnation the last incarnation that began on the data directory; 0 if none
  * @param storedState the latest cluster state that the node has accepted, encoded as in the
  *     metadata store; empty if it has none
  */
 @SuppressWarnings("ArrayRecordComponent") // Never modified; equals compares its content.
-public record NodeMetadata(UUID clusterId, String nodeId, Status status, byte[] storedState)
+public record NodeMetadata(
+    UUID clusterId, String nodeId, Status status, long incarnation, byte[] storedState)
     implements Message {
   /** The progress of the node's start. */
   public enum Status {
@@ -29,6 +31,7 @@ public record NodeMetadata(UUID clusterId, String nodeId, Status status, byte[] 
         Wire.readUuid(in),
         Wire.readString(in),
         Wire.readEnum(in, Status.values()),
+        Wire.readVarLong(in),
         Wire.readBytes(in));
   }
 
@@ -42,6 +45,7 @@ public record NodeMetadata(UUID clusterId, String nodeId, Status status, byte[] 
     Wire.writeUuid(out, clusterId);
     Wire.writeString(out, nodeId);
     Wire.writeEnum(out, status);
+    Wire.writeVarLong(out, incarnation);
     Wire.writeBytes(out, storedState);
   }
 
@@ -51,17 +55,18 @@ public record NodeMetadata(UUID clusterId, String nodeId, Status status, byte[] 
         && clusterId.equals(metadata.clusterId)
         && nodeId.equals(metadata.nodeId)
         && status == metadata.status
+        && incarnation == metadata.incarnation
         && Arrays.equals(storedState, metadata.storedState);
   }
 
   @Override
   public int hashCode() {
-    return Objects.hash(clusterId, nodeId, status, Arrays.hashCode(storedState));
+    return Objects.hash(clusterId, nodeId, status, incarnation, Arrays.hashCode(storedState));
   }
 
   @Override
   public String toString() {
-    return "NodeMetadata[clusterId=%s, nodeId=%s, status=%s, storedStateBytes=%d]"
-        .formatted(clusterId, nodeId, status, storedState.length);
+    return "NodeMetadata[clusterId=%s, nodeId=%s, status=%s, incarnation=%d, storedStateBytes=%d]"
+        .formatted(clusterId, nodeId, status, incarnation, storedState.length);
   }
 }

@@ -71,7 +71,8 @@ public final class ClusterBootstrap implements AutoCloseable {
 
   /** Returns the cluster state, or empty if no cluster has been initialized. */
   public Optional<ClusterState> findClusterState() {
-    return readStoredState(computeDeadlineNanos(), false).map(StoredClusterState::state);
+    return decodeState(readStateValue(computeDeadlineNanos(), false))
+        .map(StoredClusterState::state);
   }
 
   /** Returns the id to format a data directory with. The node must be registered. */
@@ -96,13 +97,14 @@ public final class ClusterBootstrap implements AutoCloseable {
     long deadlineNanos = computeDeadlineNanos();
     boolean isOutcomeUnknown = false;
     while (true) {
-      Optional<StoredClusterState> stored = readStoredState(deadlineNanos, isOutcomeUnknown);
+      MetadataStore.VersionedValue value = readStateValue(deadlineNanos, isOutcomeUnknown);
+      Optional<StoredClusterState> stored = decodeState(value);
       StoredClusterState successor = change.apply(stored);
       if (stored.equals(Optional.of(successor))) {
         return successor.state();
       }
       CompletableFuture<MetadataStore.WriteResult> result = new CompletableFuture<>();
-      successor.write(metadataStore, result::complete);
+      successor.write(metadataStore, value, result::complete);
       if (result.join() == MetadataStore.WriteResult.SUCCESS) {
         return successor.state();
       }
@@ -111,7 +113,13 @@ public final class ClusterBootstrap implements AutoCloseable {
     }
   }
 
-  private Optional<StoredClusterState> readStoredState(
+  private static Optional<StoredClusterState> decodeState(MetadataStore.VersionedValue value) {
+    return value.version() == MetadataStore.ABSENT_VERSION
+        ? Optional.empty()
+        : Optional.of(StoredClusterState.decode(value));
+  }
+
+  private MetadataStore.VersionedValue readStateValue(
       long deadlineNanos, boolean isOutcomeUnknown) {
     while (true) {
       CompletableFuture<Optional<MetadataStore.VersionedValue>> result = new CompletableFuture<>();
@@ -123,9 +131,7 @@ public final class ClusterBootstrap implements AutoCloseable {
                   Optional.empty(), deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS)
               .join();
       if (value.isPresent()) {
-        return value
-            .filter(present -> present.version() != MetadataStore.ABSENT_VERSION)
-            .map(StoredClusterState::decode);
+        return value.get();
       }
       waitBeforeRetry(deadlineNanos, isOutcomeUnknown);
     }

@@ -8,6 +8,7 @@ import io.puffinwal.storage.LogStore;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * R20: copies the store's durable mark to the metadata store. Every write is conditional on a
@@ -22,8 +23,10 @@ final class MarkRecorder {
   private final Consumer<Throwable> onFatalError;
   private final List<Consumer<Boolean>> waitingCallbacks = new ArrayList<>();
   private DiskMark recordedMark;
-  private int keyVersion;
-  private boolean isKeyVersionKnown = true;
+
+  /** The content of the key; null after a write that did not succeed. */
+  private MetadataStore.@Nullable VersionedValue keyValue;
+
   private boolean isRecording;
 
   /** Continues from {@code claim}, which this process has written as {@code keyVersion}. */
@@ -35,7 +38,7 @@ final class MarkRecorder {
       Consumer<Throwable> onFatalError) {
     this.store = store;
     this.metadataStore = metadataStore;
-    this.keyVersion = keyVersion;
+    keyValue = new MetadataStore.VersionedValue(claim.encode(), keyVersion);
     this.onFatalError = onFatalError;
     key = RecordedMark.getKey(store.getNodeId());
     incarnation = claim.ownerIncarnation();
@@ -69,8 +72,8 @@ final class MarkRecorder {
             startAttempt();
           }
         };
-    if (isKeyVersionKnown) {
-      writeMark(onComplete);
+    if (keyValue != null) {
+      writeMark(keyValue, onComplete);
     } else {
       readAndWriteMark(onComplete);
     }
@@ -96,13 +99,12 @@ final class MarkRecorder {
             return;
           }
           recordedMark = recorded.mark();
-          keyVersion = value.version();
-          isKeyVersionKnown = true;
-          writeMark(onComplete);
+          keyValue = value;
+          writeMark(value, onComplete);
         });
   }
 
-  private void writeMark(Consumer<Boolean> onComplete) {
+  private void writeMark(MetadataStore.VersionedValue expected, Consumer<Boolean> onComplete) {
     DiskMark mark = store.getDurableMark();
     if (mark.compareTo(recordedMark) < 0) {
       onFatalError.accept(
@@ -116,17 +118,19 @@ final class MarkRecorder {
       onComplete.accept(true);
       return;
     }
+    byte[] value = new RecordedMark(incarnation, mark).encode();
     metadataStore.compareAndSet(
         key,
-        keyVersion,
-        new RecordedMark(incarnation, mark).encode(),
+        expected,
+        value,
         result -> {
-          isKeyVersionKnown = result == MetadataStore.WriteResult.SUCCESS;
-          if (isKeyVersionKnown) {
-            keyVersion++;
+          boolean isRecorded = result == MetadataStore.WriteResult.SUCCESS;
+          keyValue =
+              isRecorded ? new MetadataStore.VersionedValue(value, expected.version() + 1) : null;
+          if (isRecorded) {
             recordedMark = mark;
           }
-          onComplete.accept(isKeyVersionKnown);
+          onComplete.accept(isRecorded);
         });
   }
 }

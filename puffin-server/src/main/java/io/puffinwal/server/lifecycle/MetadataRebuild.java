@@ -37,7 +37,7 @@ public final class MetadataRebuild {
   private final SortedMap<String, String> failureByAddress = new TreeMap<>();
   private @Nullable UUID clusterId;
   private @Nullable RebuildPlan plan;
-  private int keyVersion;
+  private MetadataStore.VersionedValue storeValue = MetadataStore.VersionedValue.ABSENT;
 
   private MetadataRebuild(EventLoop loop, Network network, MetadataStore metadataStore) {
     this.loop = loop;
@@ -77,9 +77,11 @@ public final class MetadataRebuild {
       completion.complete(null);
       return completion;
     }
-    StoredClusterState.createRebuilt(getPlan().state(), loop.getRandom().nextLong(), keyVersion)
+    StoredClusterState.createRebuilt(
+            getPlan().state(), loop.getRandom().nextLong(), storeValue.version())
         .write(
             metadataStore,
+            storeValue,
             result -> {
               switch (result) {
                 case SUCCESS -> completion.complete(null);
@@ -127,7 +129,7 @@ public final class MetadataRebuild {
     StoredClusterState stored = StoredClusterState.decodeCopy(metadata.storedState());
     copyByNodeId.merge(
         metadata.nodeId(),
-        new RebuildPlanner.NodeCopy(metadata.status(), stored),
+        new RebuildPlanner.NodeCopy(metadata.status(), metadata.incarnation(), stored),
         RebuildPlanner.NodeCopy::selectLater);
     return stored == null
         ? List.of()
@@ -160,9 +162,9 @@ public final class MetadataRebuild {
 
   private MetadataRebuild computePlan(
       MetadataStore.VersionedValue value, boolean acceptsUnreachable) {
-    keyVersion = value.version();
+    storeValue = value;
     StoredClusterState stored =
-        keyVersion == MetadataStore.ABSENT_VERSION ? null : StoredClusterState.decode(value);
+        value.version() == MetadataStore.ABSENT_VERSION ? null : StoredClusterState.decode(value);
     if (stored != null && clusterId != null && !stored.state().clusterId().equals(clusterId)) {
       throw new ClusterOperationException(
           "ZooKeeper holds cluster %s, but the nodes belong to cluster %s; nothing was changed. Check the connect string, or start ZooKeeper with empty data directories."

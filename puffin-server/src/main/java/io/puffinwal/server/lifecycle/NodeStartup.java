@@ -174,6 +174,7 @@ public final class NodeStartup {
           store.getClusterId(),
           nodeId,
           NodeMetadata.Status.SERVING,
+          store.getDurableMark().incarnation(),
           stateStore.getLatest().encodeValue());
     }
     return new NodeMetadata(
@@ -182,6 +183,7 @@ public final class NodeStartup {
         isDiskEmpty() || (diskState == null && store.hasLostState())
             ? NodeMetadata.Status.EMPTY
             : NodeMetadata.Status.STARTING,
+        store.getDurableMark().incarnation(),
         store.getNodeMetadata());
   }
 
@@ -222,11 +224,11 @@ public final class NodeStartup {
       return;
     }
     StoredClusterState stored = StoredClusterState.decode(stateValue);
-    if (!acceptState(stored)) {
+    if (!acceptState(stateValue, stored)) {
       return;
     }
     if (!ClusterStateCodec.hasOlderFormat(stateValue.value())) {
-      raiseIncarnation(markValue, stored);
+      raiseIncarnation(markValue, stateValue, stored);
       return;
     }
     MigrationCheck.findOlderNodes(
@@ -240,12 +242,15 @@ public final class NodeStartup {
                     "Node %s cannot migrate the cluster state while nodes of version 0.1 are running: nodeIds=%s. No data was modified. Stop all nodes, then start them with this version."
                         .formatted(nodeId, olderNodeIds)));
           } else if (!isStopped) {
-            raiseIncarnation(markValue, stored);
+            raiseIncarnation(markValue, stateValue, stored);
           }
         });
   }
 
-  private void raiseIncarnation(MetadataStore.VersionedValue markValue, StoredClusterState stored) {
+  private void raiseIncarnation(
+      MetadataStore.VersionedValue markValue,
+      MetadataStore.VersionedValue stateValue,
+      StoredClusterState stored) {
     DiskMark recordedMark = RecordedMark.decode(markValue).mark();
     // The last condition needs no mark, which a rebuilt metadata store lacks.
     boolean isLost =
@@ -269,11 +274,12 @@ public final class NodeStartup {
         };
     successor.write(
         metadataStore,
+        stateValue,
         continueOnSuccess(
             () ->
                 metadataStore.compareAndSet(
                     RecordedMark.getKey(nodeId),
-                    markValue.version(),
+                    markValue,
                     claim.encode(),
                     continueOnSuccess(onClaimed))));
   }
@@ -292,7 +298,7 @@ public final class NodeStartup {
   }
 
   /** Returns true if the node may start on {@code stored}. Otherwise the start fails or waits. */
-  private boolean acceptState(StoredClusterState stored) {
+  private boolean acceptState(MetadataStore.VersionedValue value, StoredClusterState stored) {
     ClusterState state = stored.state();
     if (!state.clusterId().equals(store.getClusterId())) {
       fail(
@@ -304,14 +310,11 @@ public final class NodeStartup {
     }
     NodeInfo node = state.nodes().get(nodeId);
     long diskIncarnation = store.getDurableMark().incarnation();
-    long maxIncarnation =
-        Math.max(
-            node == null ? state.version() : node.incarnation(), stored.lineage().horizonVersion());
-    // A disk without a copy of the state still shows the version of its last start.
+    boolean includesCopy = diskState == null || stored.includesState(diskState);
     MetadataRefusal newRefusal =
-        diskState == null && diskIncarnation > maxIncarnation
-            ? MetadataRefusal.flagRollback(metadataStore, stored, diskIncarnation, false)
-            : MetadataRefusal.verifyState(metadataStore, stored, diskState);
+        includesCopy && !stored.includesIncarnation(nodeId, diskIncarnation, diskState)
+            ? MetadataRefusal.flagRollback(metadataStore, value, stored, diskIncarnation, false)
+            : MetadataRefusal.verifyState(metadataStore, value, stored, diskState);
     if (newRefusal != null) {
       waitForRebuild(newRefusal);
       return false;
@@ -396,6 +399,7 @@ public final class NodeStartup {
               .createSuccessor(vacateVoters(stored.state(), false))
               .write(
                   metadataStore,
+                  value,
                   result -> {
                     if (result == MetadataStore.WriteResult.CONFLICT && attemptCount > 1) {
                       backoff.scheduleRetry(

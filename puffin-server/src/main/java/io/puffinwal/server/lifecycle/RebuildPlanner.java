@@ -25,7 +25,7 @@ final class RebuildPlanner {
   private static final long MIN_COUNTER_GAP = 1 << 20;
 
   /** The answer of one node. */
-  record NodeCopy(Status status, @Nullable StoredClusterState stored) {
+  record NodeCopy(Status status, long incarnation, @Nullable StoredClusterState stored) {
     /** Chooses between two answers for one node id, from two addresses or from a clone. */
     NodeCopy selectLater(NodeCopy other) {
       return other.getVersion() > getVersion() ? other : this;
@@ -60,8 +60,7 @@ final class RebuildPlanner {
           "No node supplied a cluster state: nodesWithoutState=%s failures=%s. Start the nodes, which then wait for the rebuild, and check the endpoints."
               .formatted(copyByNodeId.keySet(), failureByAddress));
     }
-    boolean isNeeded =
-        storeState == null || !heads.stream().allMatch(storeState::isAcceptableAfter);
+    boolean isNeeded = storeState == null || !isAcceptedByAllNodes(storeState);
     addHead(storeState);
     ClusterState latest =
         HistoryMerger.mergeStates(heads.stream().map(StoredClusterState::state).toList());
@@ -75,6 +74,15 @@ final class RebuildPlanner {
         latest.nodes().keySet().stream().filter(this::isReached).toList(),
         describeFailures(latest, List.copyOf(latest.nodes().keySet())),
         isNeeded ? createState(latest, computeCounterGap(now)) : latest);
+  }
+
+  private boolean isAcceptedByAllNodes(StoredClusterState stored) {
+    return heads.stream().allMatch(stored::isAcceptableAfter)
+        && copyByNodeId.entrySet().stream()
+            .allMatch(
+                entry ->
+                    stored.includesIncarnation(
+                        entry.getKey(), entry.getValue().incarnation, entry.getValue().stored));
   }
 
   private void addHead(@Nullable StoredClusterState stored) {
@@ -180,7 +188,12 @@ final class RebuildPlanner {
   }
 
   private ClusterState createState(ClusterState latest, long counterGap) {
-    long version = latest.version() + counterGap;
+    // An incarnation is a version that its node has used, even if no copy holds it any longer.
+    long version =
+        copyByNodeId.values().stream()
+                .mapToLong(NodeCopy::incarnation)
+                .reduce(latest.version(), Math::max)
+            + counterGap;
     SortedMap<String, NodeInfo> nodes = new TreeMap<>(latest.nodes());
     // No process has the new incarnation, so one that is still running stops.
     nodes.replaceAll(

@@ -41,12 +41,6 @@ public final class BatchingClusterStateStore implements ClusterStateStore {
   /** Larger clusters verify less often, which bounds the metadata store's read rate. */
   private static final int MAX_VERIFICATIONS_PER_INTERVAL = 50;
 
-  /**
-   * A restored store repeats key versions, so a compare-and-set after a pause or an outage could
-   * replace another history. That would be safe, as any rollback is, but need another rebuild.
-   */
-  private static final Duration KEY_VERSION_LIFETIME = Duration.ofSeconds(2);
-
   private record Update(UnaryOperator<ClusterState> change, Runnable onComplete) {}
 
   private final EventLoop loop;
@@ -65,7 +59,6 @@ public final class BatchingClusterStateStore implements ClusterStateStore {
   private long unresolvedVersion = -1;
 
   private long writerId;
-  private long lastVerificationNanos;
   private @Nullable MetadataRefusal refusal;
   private @Nullable StoredStateDelta watchedDelta;
   private boolean isReadingAfterDelta;
@@ -85,7 +78,6 @@ public final class BatchingClusterStateStore implements ClusterStateStore {
     this.onFatalError = onFatalError;
     incarnation = publisher.getLatest().state().getNode(nodeId).incarnation();
     writerId = loop.getRandom().nextLong();
-    lastVerificationNanos = loop.getNanoTime() - KEY_VERSION_LIFETIME.toNanos();
   }
 
   /**
@@ -212,9 +204,7 @@ public final class BatchingClusterStateStore implements ClusterStateStore {
       return;
     }
     StoredClusterState base = getLatest();
-    if (refusal != null
-        || loop.getNanoTime() - lastVerificationNanos >= KEY_VERSION_LIFETIME.toNanos()
-        || base.keyVersion() == MetadataStore.ABSENT_VERSION) {
+    if (refusal != null || base.keyVersion() == MetadataStore.ABSENT_VERSION) {
       readAndWriteUpdates();
       return;
     }
@@ -230,6 +220,7 @@ public final class BatchingClusterStateStore implements ClusterStateStore {
     StoredClusterState successor = base.createSuccessor(changedState, writerId);
     successor.write(
         metadataStore,
+        new MetadataStore.VersionedValue(base.encodeValue(), base.keyVersion()),
         result -> {
           if (result == MetadataStore.WriteResult.SUCCESS) {
             acceptState(successor);
@@ -286,7 +277,6 @@ public final class BatchingClusterStateStore implements ClusterStateStore {
       return;
     }
     int callbackCount = readCallbacks.size();
-    long startNanos = loop.getNanoTime();
     StoredClusterState known = getLatest();
     metadataStore.read(
         StoredClusterState.KEY,
@@ -299,7 +289,6 @@ public final class BatchingClusterStateStore implements ClusterStateStore {
             readBackoff.scheduleRetry(loop, this::readState);
             return;
           }
-          lastVerificationNanos = startNanos;
           readBackoff.resetDelay();
           List<Runnable> completed = removeFirst(readCallbacks, callbackCount);
           if (!readCallbacks.isEmpty()) {
@@ -323,7 +312,7 @@ public final class BatchingClusterStateStore implements ClusterStateStore {
               false));
       return false;
     }
-    setRefusal(MetadataRefusal.verifyState(metadataStore, stored, known));
+    setRefusal(MetadataRefusal.verifyState(metadataStore, value, stored, known));
     if (refusal != null) {
       return false;
     }

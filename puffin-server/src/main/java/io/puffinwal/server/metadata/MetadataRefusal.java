@@ -22,13 +22,17 @@ public record MetadataRefusal(String cause, boolean isForked) {
    * Returns null if a node that has accepted {@code known} may use {@code stored}. Otherwise it
    * also flags {@code stored}, so that nodes which never saw {@code known} refuse it too.
    *
-   * @param stored the result of a read that started after {@code known} was accepted
+   * @param value the result of a read that started after {@code known} was accepted
+   * @param stored the decoded {@code value}
    */
   public static @Nullable MetadataRefusal verifyState(
-      MetadataStore metadataStore, StoredClusterState stored, @Nullable StoredClusterState known) {
+      MetadataStore metadataStore,
+      MetadataStore.VersionedValue value,
+      StoredClusterState stored,
+      @Nullable StoredClusterState known) {
     if (known != null && !stored.includesState(known)) {
       return flagRollback(
-          metadataStore, stored, known.state().version(), !known.includesState(stored));
+          metadataStore, value, stored, known.state().version(), !known.includesState(stored));
     }
     return stored.rollback() == Rollback.NONE
         ? null
@@ -43,11 +47,15 @@ public record MetadataRefusal(String cause, boolean isForked) {
    * and returns the refusal. Callers verify the store periodically, which repeats a failed attempt.
    */
   public static MetadataRefusal flagRollback(
-      MetadataStore metadataStore, StoredClusterState stored, long nodeVersion, boolean isForked) {
+      MetadataStore metadataStore,
+      MetadataStore.VersionedValue value,
+      StoredClusterState stored,
+      long nodeVersion,
+      boolean isForked) {
     Rollback rollback =
         isForked || stored.rollback() == Rollback.FORKED ? Rollback.FORKED : Rollback.OUTDATED;
     if (rollback != stored.rollback()) {
-      stored.flagRollback(rollback).write(metadataStore, _ -> {});
+      stored.flagRollback(rollback).write(metadataStore, value, _ -> {});
     }
     return new MetadataRefusal(
         "The metadata store is older than this node's data directory%s: storeVersion=%d nodeVersion=%d"

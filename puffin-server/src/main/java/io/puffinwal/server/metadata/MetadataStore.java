@@ -2,6 +2,7 @@ package io.puffinwal.server.metadata;
 
 import io.puffinwal.runtime.Backoff;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -15,14 +16,28 @@ public interface MetadataStore {
   int ABSENT_VERSION = -1;
 
   /** A value and its version; empty and {@link #ABSENT_VERSION} if the key does not exist. */
-  @SuppressWarnings("ArrayRecordComponent") // Never compared or modified.
-  record VersionedValue(byte[] value, int version) {}
+  @SuppressWarnings("ArrayRecordComponent") // Never modified; equals compares its content.
+  record VersionedValue(byte[] value, int version) {
+    public static final VersionedValue ABSENT = new VersionedValue(new byte[0], ABSENT_VERSION);
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+      return other instanceof VersionedValue that
+          && version == that.version
+          && Arrays.equals(value, that.value);
+    }
+
+    @Override
+    public int hashCode() {
+      return 31 * version + Arrays.hashCode(value);
+    }
+  }
 
   /** The outcome of a compare-and-set. */
   enum WriteResult {
-    /** Applied; the key's version is now {@code expectedVersion + 1}. */
+    /** Applied; the key's version is now {@code expected.version() + 1}. */
     SUCCESS,
-    /** Not applied, because the version differs. */
+    /** Not applied, because the version or the value differs. */
     CONFLICT,
     /** It may have been applied, or may still be. */
     UNKNOWN
@@ -46,7 +61,12 @@ public interface MetadataStore {
   /** Reads a value at least as recent as this call, or yields null if the store is unreachable. */
   void read(String key, Consumer<@Nullable VersionedValue> callback);
 
-  void compareAndSet(String key, int expectedVersion, byte[] value, Consumer<WriteResult> callback);
+  /**
+   * Sets {@code key} if both its version and its value equal {@code expected}. The version alone
+   * does not identify a value, because a restored or erased store assigns versions again.
+   */
+  void compareAndSet(
+      String key, VersionedValue expected, byte[] value, Consumer<WriteResult> callback);
 
   /**
    * Like {@link #compareAndSet}, and sets {@code secondKey}, whatever its version, atomically with
@@ -54,7 +74,7 @@ public interface MetadataStore {
    */
   void compareAndSetBoth(
       String key,
-      int expectedVersion,
+      VersionedValue expected,
       byte[] value,
       String secondKey,
       byte[] secondValue,

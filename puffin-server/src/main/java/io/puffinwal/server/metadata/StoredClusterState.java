@@ -4,6 +4,7 @@ import io.netty.buffer.Unpooled;
 import io.puffinwal.protocol.Wire;
 import io.puffinwal.protocol.cluster.ClusterState;
 import io.puffinwal.protocol.cluster.ClusterStateCodec;
+import io.puffinwal.protocol.cluster.NodeInfo;
 import java.util.List;
 import java.util.UUID;
 import java.util.function.Consumer;
@@ -129,6 +130,20 @@ public record StoredClusterState(
                     >= other.state.getMembership(partition).generation());
   }
 
+  /**
+   * Returns false if this state precedes the last start on a node's disk. An incarnation is the
+   * version of the state that introduced it, which matters if the disk's {@code copy} is missing or
+   * older than that.
+   */
+  public boolean includesIncarnation(
+      String nodeId, long incarnation, @Nullable StoredClusterState copy) {
+    NodeInfo node = state.nodes().get(nodeId);
+    boolean hasCurrentCopy = copy != null && copy.state.version() >= incarnation;
+    // A node that was removed and registered again has incarnation 0 in a later state.
+    long maxIncarnation = node == null || hasCurrentCopy ? state.version() : node.incarnation();
+    return incarnation <= Math.max(maxIncarnation, lineage.horizonVersion());
+  }
+
   /** Returns true if a node that has accepted {@code known} may use this state. */
   public boolean isAcceptableAfter(StoredClusterState known) {
     return rollback == Rollback.NONE && includesState(known);
@@ -145,11 +160,14 @@ public record StoredClusterState(
         });
   }
 
-  /** Writes this state if the metadata store holds its predecessor. */
-  public void write(MetadataStore metadataStore, Consumer<MetadataStore.WriteResult> callback) {
+  /** Writes this state if {@link #KEY} holds {@code expected}, its predecessor. */
+  public void write(
+      MetadataStore metadataStore,
+      MetadataStore.VersionedValue expected,
+      Consumer<MetadataStore.WriteResult> callback) {
     metadataStore.compareAndSetBoth(
         KEY,
-        keyVersion - 1,
+        expected,
         encodeValue(),
         StoredStateDelta.KEY,
         StoredStateDelta.encodeValue(this),

@@ -4,6 +4,7 @@ import io.puffinwal.runtime.transport.TlsFiles;
 import io.puffinwal.server.metadata.EnsembleMonitor.ServerStatus;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -21,9 +22,7 @@ import org.apache.curator.framework.recipes.cache.CuratorCache;
 import org.apache.curator.framework.recipes.cache.CuratorCacheListener;
 import org.apache.curator.framework.state.ConnectionState;
 import org.apache.curator.retry.RetryForever;
-import org.apache.zookeeper.CreateMode;
 import org.apache.zookeeper.KeeperException.Code;
-import org.apache.zookeeper.Op;
 import org.apache.zookeeper.ZooKeeper;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -39,9 +38,9 @@ import org.slf4j.LoggerFactory;
  */
 public final class ZooKeeperMetadataStore implements MetadataStore, AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(ZooKeeperMetadataStore.class);
-  private static final String ROOT_PATH = "/puffin";
-  private static final byte[] EMPTY_VALUE = new byte[0];
-  private static final int ANY_VERSION = -1;
+  static final String ROOT_PATH = "/puffin";
+  static final byte[] EMPTY_VALUE = new byte[0];
+  static final int ANY_VERSION = -1;
 
   /** The client abandons a silent server after two thirds of this. */
   private static final int SESSION_TIMEOUT_MILLIS = 3000;
@@ -67,9 +66,6 @@ public final class ZooKeeperMetadataStore implements MetadataStore, AutoCloseabl
           Thread.ofPlatform().name("zookeeper-tls-reload").daemon().factory());
 
   private volatile @Nullable EnsembleMonitor monitor;
-
-  /** The second key of the last transaction, unless that may have found it absent. */
-  private volatile @Nullable String existingSecondKey;
 
   private volatile boolean isAclApplied;
   private volatile boolean isAccessDenied;
@@ -190,7 +186,7 @@ public final class ZooKeeperMetadataStore implements MetadataStore, AutoCloseabl
                     || !isAnswered(Code.get(code), path)) {
                   result.complete(Optional.empty());
                 } else if (Code.get(code) == Code.NONODE) {
-                  result.complete(Optional.of(new VersionedValue(EMPTY_VALUE, ABSENT_VERSION)));
+                  result.complete(Optional.of(VersionedValue.ABSENT));
                 } else {
                   result.complete(Optional.of(new VersionedValue(data, stat.getVersion())));
                 }
@@ -201,63 +197,19 @@ public final class ZooKeeperMetadataStore implements MetadataStore, AutoCloseabl
 
   @Override
   public void compareAndSet(
-      String key, int expectedVersion, byte[] value, Consumer<WriteResult> callback) {
-    CompletableFuture<WriteResult> result = new CompletableFuture<>();
-    submitRequest(
-        result,
-        WriteResult.UNKNOWN,
-        callback,
-        zooKeeper -> {
-          if (expectedVersion == ABSENT_VERSION) {
-            createZnode(zooKeeper, ROOT_PATH, EMPTY_VALUE, new CompletableFuture<>());
-            createZnode(zooKeeper, getPath(key), value, result);
-          } else {
-            zooKeeper.setData(
-                getPath(key),
-                value,
-                expectedVersion,
-                (code, path, context, stat) -> result.complete(toWriteResult(code, path)),
-                null);
-          }
-        });
+      String key, VersionedValue expected, byte[] value, Consumer<WriteResult> callback) {
+    submitWrite(key, expected, value, Map.of(), callback);
   }
 
   @Override
   public void compareAndSetBoth(
       String key,
-      int expectedVersion,
+      VersionedValue expected,
       byte[] value,
       String secondKey,
       byte[] secondValue,
       Consumer<WriteResult> callback) {
-    CompletableFuture<WriteResult> result = new CompletableFuture<>();
-    Op write =
-        expectedVersion == ABSENT_VERSION
-            ? Op.create(getPath(key), value, access.getAcl(), CreateMode.PERSISTENT)
-            : Op.setData(getPath(key), value, expectedVersion);
-    submitRequest(
-        result,
-        WriteResult.UNKNOWN,
-        callback,
-        zooKeeper -> {
-          // A transaction cannot create a znode only if it is absent.
-          if (expectedVersion == ABSENT_VERSION) {
-            createZnode(zooKeeper, ROOT_PATH, EMPTY_VALUE, new CompletableFuture<>());
-          }
-          if (!secondKey.equals(existingSecondKey)) {
-            createZnode(zooKeeper, getPath(secondKey), EMPTY_VALUE, new CompletableFuture<>());
-          }
-          zooKeeper.multi(
-              List.of(write, Op.setData(getPath(secondKey), secondValue, ANY_VERSION)),
-              (code, path, context, results) -> {
-                existingSecondKey =
-                    Code.get(code) == Code.OK || Code.get(code) == Code.BADVERSION
-                        ? secondKey
-                        : null;
-                result.complete(toWriteResult(code, getPath(key)));
-              },
-              null);
-        });
+    submitWrite(key, expected, value, Map.of(secondKey, secondValue), callback);
   }
 
   @Override
@@ -348,22 +300,29 @@ public final class ZooKeeperMetadataStore implements MetadataStore, AutoCloseabl
     }
   }
 
-  private void createZnode(
-      ZooKeeper zooKeeper, String path, byte[] value, CompletableFuture<WriteResult> result) {
-    zooKeeper.create(
-        path,
-        value,
-        access.getAcl(),
-        CreateMode.PERSISTENT,
-        (code, requestPath, context, name) -> result.complete(toWriteResult(code, path)),
-        null);
+  private void submitWrite(
+      String key,
+      VersionedValue expected,
+      byte[] value,
+      Map<String, byte[]> otherValueByKey,
+      Consumer<WriteResult> callback) {
+    CompletableFuture<WriteResult> result = new CompletableFuture<>();
+    Consumer<Code> onComplete = code -> result.complete(toWriteResult(code, getPath(key)));
+    submitRequest(
+        result,
+        WriteResult.UNKNOWN,
+        callback,
+        zooKeeper ->
+            new ZnodeCompareAndSet(
+                    zooKeeper, access.getAcl(), key, expected, value, otherValueByKey, onComplete)
+                .start());
   }
 
-  private WriteResult toWriteResult(int code, String path) {
-    recordResult(Code.get(code), path);
-    return switch (Code.get(code)) {
+  private WriteResult toWriteResult(Code code, String path) {
+    recordResult(code, path);
+    return switch (code) {
       case OK -> WriteResult.SUCCESS;
-      case BADVERSION, NODEEXISTS, NONODE -> WriteResult.CONFLICT;
+      case BADVERSION, NODEEXISTS, NONODE, NOTEMPTY -> WriteResult.CONFLICT;
       default -> WriteResult.UNKNOWN;
     };
   }
@@ -385,12 +344,12 @@ public final class ZooKeeperMetadataStore implements MetadataStore, AutoCloseabl
         isAccessDenied = true;
       }
       // Curator logs the changes of the connection state.
-      case BADVERSION, NODEEXISTS, NONODE, CONNECTIONLOSS, SESSIONEXPIRED -> {}
+      case BADVERSION, NODEEXISTS, NONODE, NOTEMPTY, CONNECTIONLOSS, SESSIONEXPIRED -> {}
       default -> LOGGER.warn("ZooKeeper request failed: path={} code={}", path, code);
     }
   }
 
-  private static String getPath(String key) {
+  static String getPath(String key) {
     return ROOT_PATH + "/" + key;
   }
 }

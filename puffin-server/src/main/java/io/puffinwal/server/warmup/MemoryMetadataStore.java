@@ -11,7 +11,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The metadata store of nodes that share one event loop. */
 final class MemoryMetadataStore implements MetadataStore {
-  private static final VersionedValue ABSENT = new VersionedValue(new byte[0], ABSENT_VERSION);
 
   private final Executor loop;
   private final Map<String, VersionedValue> values = new HashMap<>();
@@ -23,17 +22,17 @@ final class MemoryMetadataStore implements MetadataStore {
 
   @Override
   public void read(String key, Consumer<@Nullable VersionedValue> callback) {
-    loop.execute(() -> callback.accept(values.getOrDefault(key, ABSENT)));
+    loop.execute(() -> callback.accept(getValue(key)));
   }
 
   @Override
   public void compareAndSet(
-      String key, int expectedVersion, byte[] value, Consumer<WriteResult> callback) {
-    if (values.getOrDefault(key, ABSENT).version() != expectedVersion) {
+      String key, VersionedValue expected, byte[] value, Consumer<WriteResult> callback) {
+    if (!getValue(key).equals(expected)) {
       loop.execute(() -> callback.accept(WriteResult.CONFLICT));
       return;
     }
-    values.put(key, new VersionedValue(value, expectedVersion + 1));
+    values.put(key, new VersionedValue(value, expected.version() + 1));
     loop.execute(() -> callback.accept(WriteResult.SUCCESS));
     listenersByKey.getOrDefault(key, List.of()).forEach(listener -> read(key, listener));
   }
@@ -41,16 +40,15 @@ final class MemoryMetadataStore implements MetadataStore {
   @Override
   public void compareAndSetBoth(
       String key,
-      int expectedVersion,
+      VersionedValue expected,
       byte[] value,
       String secondKey,
       byte[] secondValue,
       Consumer<WriteResult> callback) {
-    if (values.getOrDefault(key, ABSENT).version() == expectedVersion) {
-      compareAndSet(
-          secondKey, values.getOrDefault(secondKey, ABSENT).version(), secondValue, _ -> {});
+    if (getValue(key).equals(expected)) {
+      compareAndSet(secondKey, getValue(secondKey), secondValue, _ -> {});
     }
-    compareAndSet(key, expectedVersion, value, callback);
+    compareAndSet(key, expected, value, callback);
   }
 
   @Override
@@ -59,5 +57,9 @@ final class MemoryMetadataStore implements MetadataStore {
     if (values.containsKey(key)) {
       read(key, listener);
     }
+  }
+
+  private VersionedValue getValue(String key) {
+    return values.getOrDefault(key, VersionedValue.ABSENT);
   }
 }

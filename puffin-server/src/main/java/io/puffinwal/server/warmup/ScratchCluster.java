@@ -5,6 +5,7 @@ import io.puffinwal.runtime.transport.NettyRuntime;
 import io.puffinwal.server.access.AccessPolicy;
 import io.puffinwal.server.lifecycle.InitialClusterState;
 import io.puffinwal.server.lifecycle.NodeRegistration;
+import io.puffinwal.server.metadata.MetadataStore;
 import io.puffinwal.server.metadata.StoredClusterState;
 import io.puffinwal.server.metrics.RequestMetrics;
 import io.puffinwal.server.node.NodeEnvironment;
@@ -80,7 +81,10 @@ public final class ScratchCluster {
   private void startNodes(CompletableFuture<String> endpoint) {
     ClusterState state = InitialClusterState.create(clusterId, registrations, PARTITION_COUNT);
     StoredClusterState.createFirst(state)
-        .write(metadataStore, result -> nodes.forEach(StorageNode::start));
+        .write(
+            metadataStore,
+            MetadataStore.VersionedValue.ABSENT,
+            result -> nodes.forEach(StorageNode::start));
     runtime.schedulePeriodically(
         Duration.ofMillis(5),
         () -> {

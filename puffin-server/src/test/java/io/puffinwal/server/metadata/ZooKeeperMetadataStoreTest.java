@@ -1,5 +1,6 @@
 package io.puffinwal.server.metadata;
 
+import static io.puffinwal.server.metadata.MetadataStore.VersionedValue.ABSENT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -57,15 +58,44 @@ class ZooKeeperMetadataStoreTest {
   ZooKeeperMetadataStoreTest() throws Exception {}
 
   @Test
-  void writesOnlyAtExpectedVersion() throws Exception {
+  void writesOnlyAtExpectedVersionAndValue() throws Exception {
     try (var store = openStore(server.getConnectString())) {
-      assertThat(readValue(store).version()).isEqualTo(MetadataStore.ABSENT_VERSION);
-      assertThat(startWrite(store, 0, 1).get()).isEqualTo(WriteResult.CONFLICT);
-      assertThat(startWrite(store, -1, 2).get()).isEqualTo(WriteResult.SUCCESS);
-      assertThat(startWrite(store, -1, 3).get()).isEqualTo(WriteResult.CONFLICT);
-      assertThat(startWrite(store, 0, 4).get()).isEqualTo(WriteResult.SUCCESS);
-      assertThat(startWrite(store, 0, 5).get()).isEqualTo(WriteResult.CONFLICT);
-      assertThat(readValue(store).value()).containsExactly(4);
+      assertThat(readValue(store)).isEqualTo(ABSENT);
+      assertThat(startWrite(store, createValue(1, 0), 1).get()).isEqualTo(WriteResult.CONFLICT);
+      assertThat(startWrite(store, ABSENT, 2).get()).isEqualTo(WriteResult.SUCCESS);
+      assertThat(startWrite(store, ABSENT, 3).get()).isEqualTo(WriteResult.CONFLICT);
+      assertThat(startWrite(store, createValue(2, 0), 2).get()).isEqualTo(WriteResult.SUCCESS);
+      assertThat(startWrite(store, createValue(2, 0), 4).get()).isEqualTo(WriteResult.CONFLICT);
+      assertThat(startWrite(store, createValue(3, 1), 5).get()).isEqualTo(WriteResult.CONFLICT);
+      assertThat(readValue(store)).isEqualTo(createValue(2, 1));
+    }
+  }
+
+  @Test
+  void rejectsWriteFromErasedHistoryWithEqualVersion() throws Exception {
+    try (var store = openStore(server.getConnectString());
+        var otherClient = openOtherClient()) {
+      startWrite(store, readValue(store), 1).get();
+      VersionedValue staleValue = readValue(store);
+      otherClient.delete().deletingChildrenIfNeeded().forPath("/puffin");
+      startWrite(store, ABSENT, 2).get();
+
+      assertThat(writeBoth(store, KEY, staleValue, "second", 3)).isEqualTo(WriteResult.CONFLICT);
+      assertThat(readValue(store)).isEqualTo(createValue(2, staleValue.version()));
+    }
+  }
+
+  @Test
+  void comparesValueThatAnotherClientHasWritten() throws Exception {
+    try (var store = openStore(server.getConnectString());
+        var otherClient = openOtherClient()) {
+      otherClient.create().creatingParentsIfNeeded().forPath("/puffin/" + KEY, new byte[] {1});
+      assertThat(startWrite(store, readValue(store), 2).get()).isEqualTo(WriteResult.SUCCESS);
+
+      otherClient.setData().forPath("/puffin/" + KEY, new byte[] {3});
+      assertThat(startWrite(store, createValue(1, 2), 4).get()).isEqualTo(WriteResult.CONFLICT);
+      assertThat(startWrite(store, createValue(3, 2), 4).get()).isEqualTo(WriteResult.SUCCESS);
+      assertThat(otherClient.getChildren().forPath("/puffin/digest-" + KEY)).hasSize(1);
     }
   }
 
@@ -73,11 +103,13 @@ class ZooKeeperMetadataStoreTest {
   void setsSecondKeyOnlyTogetherWithTheFirst() throws Exception {
     try (var store = openStore(server.getConnectString())) {
       readValue(store);
-      assertThat(writeBoth(store, "first", -1, KEY, 1)).isEqualTo(WriteResult.SUCCESS);
-      assertThat(writeBoth(store, "first", -1, KEY, 2)).isEqualTo(WriteResult.CONFLICT);
+      assertThat(writeBoth(store, "first", ABSENT, KEY, 1)).isEqualTo(WriteResult.SUCCESS);
+      assertThat(writeBoth(store, "first", ABSENT, KEY, 2)).isEqualTo(WriteResult.CONFLICT);
       assertThat(readValue(store).value()).containsExactly(1);
-      assertThat(writeBoth(store, "first", 0, KEY, 3)).isEqualTo(WriteResult.SUCCESS);
-      assertThat(writeBoth(store, "first", 0, KEY, 4)).isEqualTo(WriteResult.CONFLICT);
+      assertThat(writeBoth(store, "first", createValue(1, 0), KEY, 3))
+          .isEqualTo(WriteResult.SUCCESS);
+      assertThat(writeBoth(store, "first", createValue(1, 0), KEY, 4))
+          .isEqualTo(WriteResult.CONFLICT);
       assertThat(readValue(store).value()).containsExactly(3);
     }
   }
@@ -85,10 +117,9 @@ class ZooKeeperMetadataStoreTest {
   @Test
   void addsSecondKeyToKeyThatWasWrittenWithoutIt() throws Exception {
     try (var store = openStore(server.getConnectString())) {
-      readValue(store);
-      startWrite(store, -1, 1).get();
-
-      assertThat(writeBoth(store, KEY, 0, "second", 2)).isEqualTo(WriteResult.SUCCESS);
+      startWrite(store, readValue(store), 1).get();
+      assertThat(writeBoth(store, KEY, createValue(1, 0), "second", 2))
+          .isEqualTo(WriteResult.SUCCESS);
     }
   }
 
@@ -97,15 +128,15 @@ class ZooKeeperMetadataStoreTest {
     try (var proxy = new ResponseDroppingProxy(server.getPort());
         var store = openStore(proxy.getConnectString());
         var observer = openStore(server.getConnectString())) {
-      readValue(store);
+      startWrite(store, readValue(store), 0).get();
       proxy.dropResponses();
-      CompletableFuture<WriteResult> result = startWrite(store, -1, 1);
-      while (readValue(observer).version() != 0) {
+      CompletableFuture<WriteResult> result = startWrite(store, createValue(0, 0), 1);
+      while (readValue(observer).version() != 1) {
         Thread.sleep(10);
       }
       proxy.resetConnections();
       assertThat(result.get()).isEqualTo(WriteResult.UNKNOWN);
-      assertThat(readValue(store).version()).isZero();
+      assertThat(readValue(store)).isEqualTo(createValue(1, 1));
     }
   }
 
@@ -117,15 +148,15 @@ class ZooKeeperMetadataStoreTest {
       BlockingQueue<Integer> versions = new LinkedBlockingQueue<>();
       store.watch(KEY, value -> versions.add(value.version()));
       readValue(writer);
-      startWrite(writer, -1, 1).get();
+      startWrite(writer, ABSENT, 1).get();
       assertThat(versions.take()).isZero();
 
       proxy.dropResponses();
-      startWrite(writer, 0, 2).get();
+      startWrite(writer, createValue(1, 0), 2).get();
       proxy.waitForNewSession();
       proxy.resetConnections();
       assertThat(versions.take()).isEqualTo(1);
-      startWrite(writer, 1, 3).get();
+      startWrite(writer, createValue(2, 1), 3).get();
       assertThat(versions.take()).isEqualTo(2);
     }
   }
@@ -137,11 +168,11 @@ class ZooKeeperMetadataStoreTest {
       BlockingQueue<Integer> versions = new LinkedBlockingQueue<>();
       store.watch(KEY, value -> versions.add(value.version()));
       assertThat(attemptRead(store)).isNull();
-      assertThat(startWrite(store, 5, 1).get()).isEqualTo(WriteResult.UNKNOWN);
+      assertThat(startWrite(store, createValue(0, 5), 1).get()).isEqualTo(WriteResult.UNKNOWN);
 
       server.restart();
       readValue(store);
-      startWrite(store, -1, 1).get();
+      startWrite(store, ABSENT, 1).get();
       assertThat(versions.take()).isZero();
     }
   }
@@ -171,7 +202,7 @@ class ZooKeeperMetadataStoreTest {
     try (var store = openProtectedStore(SECRET);
         var otherClient = openOtherClient()) {
       readValue(store);
-      assertThat(startWrite(store, -1, 1).get()).isEqualTo(WriteResult.SUCCESS);
+      assertThat(startWrite(store, ABSENT, 1).get()).isEqualTo(WriteResult.SUCCESS);
 
       assertAccessDenied(otherClient);
     }
@@ -182,7 +213,7 @@ class ZooKeeperMetadataStoreTest {
     try (var openStore = openStore(server.getConnectString());
         var otherClient = openOtherClient()) {
       readValue(openStore);
-      assertThat(startWrite(openStore, -1, 1).get()).isEqualTo(WriteResult.SUCCESS);
+      assertThat(startWrite(openStore, ABSENT, 1).get()).isEqualTo(WriteResult.SUCCESS);
       try (var oldStore = openProtectedStore(SECRET)) {
         waitUntilDenied(openStore);
         assertAccessDenied(otherClient);
@@ -245,7 +276,8 @@ class ZooKeeperMetadataStoreTest {
 
   /** The expected version never matches, so no write is applied. */
   private static void waitUntilDenied(ZooKeeperMetadataStore store) throws Exception {
-    while (startWrite(store, 99, 0).get() != WriteResult.UNKNOWN || store.isConnected()) {
+    while (startWrite(store, createValue(0, 99), 0).get() != WriteResult.UNKNOWN
+        || store.isConnected()) {
       Thread.sleep(50);
     }
   }
@@ -262,18 +294,22 @@ class ZooKeeperMetadataStoreTest {
     return ZooKeeperMetadataStore.open(ZooKeeperSettings.ofPlaintext(connectString), Runnable::run);
   }
 
+  private static VersionedValue createValue(int value, int version) {
+    return new VersionedValue(new byte[] {(byte) value}, version);
+  }
+
   private static CompletableFuture<WriteResult> startWrite(
-      MetadataStore store, int expectedVersion, int value) {
+      MetadataStore store, VersionedValue expected, int value) {
     CompletableFuture<WriteResult> result = new CompletableFuture<>();
-    store.compareAndSet(KEY, expectedVersion, new byte[] {(byte) value}, result::complete);
+    store.compareAndSet(KEY, expected, new byte[] {(byte) value}, result::complete);
     return result;
   }
 
   private static WriteResult writeBoth(
-      MetadataStore store, String key, int expectedVersion, String secondKey, int value) {
+      MetadataStore store, String key, VersionedValue expected, String secondKey, int value) {
     CompletableFuture<WriteResult> result = new CompletableFuture<>();
     byte[] bytes = {(byte) value};
-    store.compareAndSetBoth(key, expectedVersion, bytes, secondKey, bytes, result::complete);
+    store.compareAndSetBoth(key, expected, bytes, secondKey, bytes, result::complete);
     return result.join();
   }
 

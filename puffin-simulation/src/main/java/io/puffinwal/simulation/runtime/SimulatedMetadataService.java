@@ -23,8 +23,6 @@ import org.jspecify.annotations.Nullable;
  * that lag and skip values. Its content can also be replaced by an earlier one.
  */
 public final class SimulatedMetadataService {
-  private static final VersionedValue ABSENT =
-      new VersionedValue(new byte[0], MetadataStore.ABSENT_VERSION);
 
   /**
    * Random faults of the operations.
@@ -119,7 +117,7 @@ public final class SimulatedMetadataService {
   }
 
   public VersionedValue getValue(String key) {
-    return valueByKey.getOrDefault(key, ABSENT);
+    return valueByKey.getOrDefault(key, VersionedValue.ABSENT);
   }
 
   /** Writes at once and unconditionally, as an operator's successful compare-and-set does. */
@@ -172,8 +170,8 @@ public final class SimulatedMetadataService {
     return random.drawNanos(5, 1000);
   }
 
-  private boolean applyWrite(String key, int expectedVersion, byte[] value) {
-    if (getValue(key).version() != expectedVersion) {
+  private boolean applyWrite(String key, VersionedValue expected, byte[] value) {
+    if (!getValue(key).equals(expected)) {
       return false;
     }
     putValue(key, value);
@@ -212,21 +210,21 @@ public final class SimulatedMetadataService {
 
     @Override
     public void compareAndSet(
-        String key, int expectedVersion, byte[] value, Consumer<WriteResult> callback) {
-      submitWrite(key, () -> applyWrite(key, expectedVersion, value), callback);
+        String key, VersionedValue expected, byte[] value, Consumer<WriteResult> callback) {
+      submitWrite(key, () -> applyWrite(key, expected, value), callback);
     }
 
     @Override
     public void compareAndSetBoth(
         String key,
-        int expectedVersion,
+        VersionedValue expected,
         byte[] value,
         String secondKey,
         byte[] secondValue,
         Consumer<WriteResult> callback) {
       BooleanSupplier write =
           () -> {
-            boolean isApplied = applyWrite(key, expectedVersion, value);
+            boolean isApplied = applyWrite(key, expected, value);
             if (isApplied) {
               putValue(secondKey, secondValue);
             }
@@ -296,7 +294,7 @@ public final class SimulatedMetadataService {
     private final SimulatedProcess process;
     private final String key;
     private final Consumer<VersionedValue> listener;
-    private VersionedValue deliveredValue = ABSENT;
+    private VersionedValue deliveredValue = VersionedValue.ABSENT;
     private boolean isNotifying;
 
     Watch(SimulatedProcess process, String key, Consumer<VersionedValue> listener) {
@@ -305,12 +303,11 @@ public final class SimulatedMetadataService {
       this.listener = listener;
     }
 
-    @SuppressWarnings("ReferenceEquality") // A restored store reuses versions for other values.
     void scheduleNotification() {
       VersionedValue value = getValue(key);
       if (isNotifying
-          || value == deliveredValue
-          || value == ABSENT
+          || value.equals(deliveredValue)
+          || value.equals(VersionedValue.ABSENT)
           || !isReachable(process)
           || unnotifiedProcesses.contains(process)) {
         return;

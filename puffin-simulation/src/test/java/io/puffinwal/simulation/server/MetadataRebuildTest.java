@@ -16,6 +16,7 @@ import io.puffinwal.server.metadata.MetadataStore;
 import io.puffinwal.server.replica.NodeMetrics;
 import io.puffinwal.simulation.runtime.SimulatedProcess;
 import io.puffinwal.storage.disk.MemoryDisk;
+import io.puffinwal.storage.journal.NodeMetadataFiles;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -212,6 +213,30 @@ class MetadataRebuildTest {
     assertThat(stoppedNodeIds).containsExactlyInAnyOrder("a0", "c0");
     startNodes(nodeIds);
     assertThat(rebuildMetadata(false).isForked()).isTrue();
+    assertAllRecordsSurvive();
+  }
+
+  @Test
+  void rebuildsStoreThatOnlyADiskIncarnationShowsAsRestored() {
+    startCluster(1, 1);
+    killNodes(nodeIds);
+    var backup = cluster.metadata.copyValues();
+    MemoryDisk disk = cluster.getNode("a0").getDisk();
+    byte[] oldCopy = disk.getContent(NodeMetadataFiles.FILE_NAMES.getFirst()).clone();
+    for (int startCount = 0; startCount < 2; startCount++) {
+      startNodes(List.of("a0"));
+      killNodes(List.of("a0"));
+    }
+    for (String fileName : NodeMetadataFiles.FILE_NAMES) {
+      System.arraycopy(oldCopy, 0, disk.getContent(fileName), 0, oldCopy.length);
+    }
+    cluster.machines.replaceMetadata(backup);
+    // The outage prevents a0 from flagging the store.
+    cluster.metadata.addOutage(cluster.getNode("a0").getHost()::equals);
+    startNodes(nodeIds);
+
+    assertThat(rebuildMetadata(false).isNeeded()).isTrue();
+    cluster.metadata.heal();
     assertAllRecordsSurvive();
   }
 

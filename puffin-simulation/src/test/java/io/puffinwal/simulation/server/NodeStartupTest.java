@@ -285,6 +285,41 @@ class NodeStartupTest extends MetadataFixture {
   }
 
   @Test
+  void keepsRebuiltStateWhoseKeyVersionEqualsThatOfDelayedStart() {
+    first.loop.kill();
+    NodeProcess second = new NodeProcess(cloneFirstDisk());
+    List<Runnable> delayedWrites = new ArrayList<>();
+    metadata.interceptNextWrite(second.loop, delayedWrites::add);
+    second.start();
+    assertThat(scheduler.runUntil(() -> !delayedWrites.isEmpty(), TIMEOUT)).isTrue();
+    int keyVersion = getStoredState().keyVersion();
+    var rebuilt = StoredClusterState.createRebuilt(getState().withVersion(1000), 1, keyVersion - 1);
+    metadata.restoreValues(
+        Map.of(
+            StoredClusterState.KEY,
+            new MetadataStore.VersionedValue(rebuilt.encodeValue(), keyVersion)));
+
+    delayedWrites.getFirst().run();
+
+    assertThat(getState()).isEqualTo(rebuilt.state());
+  }
+
+  @Test
+  void refusesStateBelowDiskIncarnationAlthoughItIncludesTheDiskCopy() {
+    NodeProcess previous = new NodeProcess(cloneFirstDisk());
+    previous.store.beginIncarnation(1000);
+    runUntilIdle();
+    previous.loop.kill();
+    previous.disk.killProcess();
+
+    NodeProcess process = startProcess(previous.disk);
+
+    assertThat(process.stateStore).isNull();
+    assertThat(process.startup.describeWait())
+        .contains("metadata store is older", "nodeVersion=1000");
+  }
+
+  @Test
   void migratesClusterStateOnlyAfterOlderNodesHaveStopped() {
     first.loop.kill();
     byte[] format1Value = encodeInFormat1(getState());
