@@ -65,6 +65,8 @@ class DeploymentIT {
     cluster.waitUntilExported(
         "puffin_tls_certificate_expiry_timestamp_seconds{certificate=\"zookeeper_server\"} "
             + (double) notAfter.getEpochSecond());
+    // The gauge is the minimum over all servers, so it does not show that server 1 has reloaded.
+    cluster.waitUntilLogged("zk1", "Reloaded TLS certificate");
     Files.writeString(directory.resolve("zookeeper-tls/zk1.pem"), "");
     cluster.waitUntilExported("puffin_tls_reload_failing{certificate=\"zookeeper_server\"} 1");
     // The authority backdates by an hour, so 3 minutes are less than 5% of the validity period.

@@ -3,6 +3,7 @@ package io.puffinwal.cli;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.puffinwal.runtime.transport.TlsFiles;
 import io.puffinwal.server.access.CertificateAuthority;
 import java.io.IOException;
 import java.net.URI;
@@ -177,7 +178,8 @@ final class NamedHostCluster implements AutoCloseable {
     // Netty cannot create its libraries in a regular file, which has the effect of a noexec mount.
     runner.setVariable(
         "JDK_JAVA_OPTIONS",
-        "-Dio.netty.native.workdir=%1$s -Djdk.net.hosts.file=%1$s".formatted(hostsFileName));
+        "-Dio.netty.native.workdir=%1$s -Djdk.net.hosts.file=%1$s -Dorg.slf4j.simpleLogger.log.%2$s=info"
+            .formatted(hostsFileName, TlsFiles.class.getName()));
     runner.setVariable("PUFFIN_ENDPOINTS", "nodes.test:" + NODE_PORT);
     runner.setVariable("PUFFIN_TLS_CERTIFICATE", "tls/operator.pem");
     runner.setVariable("PUFFIN_TLS_KEY", "tls/operator.pem");
