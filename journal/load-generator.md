@@ -82,3 +82,12 @@ bottlenecks and are not performance figures. None had a violation.
   latencies stop near 1.2 s. The summary and the HTML page have the true values.
 - `ambiguousRecords` fills the old owner's window as it stops. Without a partition most of those
   records simply commit; the hard case, a tail on one surviving replica, needs an injected fault.
+
+## Three writers that never finished
+
+In a slow-disk run on 36 nodes, three of 102 writers were stopped by the script 21 s after the load. The suspected cause was an append future that never
+ended. Their result files show otherwise: each had one rejected append in the warm-up, and then shed every record of that log.
+
+The processes had started late, so a planned takeover ran before the log's first owner had opened it, and that open fenced the new owner. A fenced writer rejects
+new appends at once, and resolves those in flight later. Here these all resolved as committed, and the generator reopened a log only if the last outcome was a failure.
+The log then waited for the 30 s of `drainTimeout`. `LoadProcessTest` has the case.

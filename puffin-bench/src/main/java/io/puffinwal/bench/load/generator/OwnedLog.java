@@ -264,6 +264,16 @@ final class OwnedLog {
     } else {
       handleFailure(current, append, append.failure);
     }
+    // The last outcome may be a commit: a stopped writer rejects new appends before it resolves
+    // those in flight.
+    if (current.failed && current.inFlightCount == 0) {
+      reportOwnership(current);
+      if (!isFencingExpected()) {
+        session = null;
+        Takeover.reopenLog(thread, this);
+      }
+    }
+    closeIfHandedOver();
   }
 
   private void handleCommit(WriterSession current, PendingAppends.Entry append) {
@@ -286,7 +296,6 @@ final class OwnedLog {
       takeover.recordFirstAppend(append.ackedNanos);
     }
     fillWindow();
-    closeIfHandedOver();
   }
 
   private void handleFailure(WriterSession current, PendingAppends.Entry append, Throwable cause) {
@@ -294,23 +303,14 @@ final class OwnedLog {
     if (append.isRejected) {
       current.firstRejected = Math.min(current.firstRejected, append.sequence);
     }
-    boolean fencingExpected = isFencingExpected();
     if (append.scheduledNanos == UNMEASURED) {
       unmeasuredInFlightCount--;
-    } else if (fencingExpected) {
+    } else if (isFencingExpected()) {
       recordFailed(append.scheduledNanos, Counter.FENCED_RECORDS);
     } else {
       getAccounting(append.scheduledNanos).recordFailed(append.scheduledNanos);
       thread.run.reportFailure(Counter.ERROR_RECORDS, "append", logIndex, cause);
     }
-    if (current.inFlightCount == 0) {
-      reportOwnership(current);
-      if (!fencingExpected) {
-        session = null;
-        Takeover.reopenLog(thread, this);
-      }
-    }
-    closeIfHandedOver();
   }
 
   /** Returns true once the next owner may have opened the log. */

@@ -29,6 +29,8 @@ public final class InMemoryDriver implements LogDriver {
     STALL_APPENDS,
     /** Fails the appends of the first epoch from sequence 1. */
     FAIL_FIRST_WRITER,
+    /** Like {@link #FAIL_FIRST_WRITER}, and reports sequence 0 after the first failure. */
+    COMMIT_AFTER_REJECTION,
     /** Fails every range read. */
     FAIL_READS
   }
@@ -124,6 +126,7 @@ public final class InMemoryDriver implements LogDriver {
     private final long epoch;
     private final SequenceRange recoveredRange;
     private long nextSequence;
+    private Runnable delayedCommit = () -> {};
 
     Owner(StoredLog log, long epoch, SequenceRange recoveredRange) {
       this.log = log;
@@ -150,12 +153,25 @@ public final class InMemoryDriver implements LogDriver {
         if (fault == Fault.REFUSE_APPENDS && attemptCount % 10 == 0) {
           throw new AppendRefusedException("injected refusal");
         }
-        if (log.epoch != epoch || (fault == Fault.FAIL_FIRST_WRITER && isAfterFirstRecord())) {
+        if (fault == Fault.COMMIT_AFTER_REJECTION && epoch == 1) {
+          appendWithDelayedCommit(Arrays.copyOf(payload, length), listener);
+        } else if (log.epoch != epoch || (fault == Fault.FAIL_FIRST_WRITER && isAfterFirstRecord())) {
           listener.onFailed(new IllegalStateException("fenced"), true);
         } else if (fault != Fault.STALL_APPENDS) {
           storeRecord(Arrays.copyOf(payload, length));
           listener.onCommitted(nextSequence++);
         }
+      }
+    }
+
+    private void appendWithDelayedCommit(byte[] record, AppendListener listener) {
+      if (nextSequence++ == 0) {
+        storeRecord(record);
+        delayedCommit = () -> listener.onCommitted(0);
+      } else {
+        listener.onFailed(new IllegalStateException("fenced"), true);
+        delayedCommit.run();
+        delayedCommit = () -> {};
       }
     }
 

@@ -138,6 +138,14 @@ class LoadProcessTest {
   }
 
   @Test
+  void reopensFailedWriterWhoseLastOutcomeIsACommit() throws Exception {
+    Summary summary = runWorkload(Fault.COMMIT_AFTER_REJECTION, 1);
+
+    assertThat(summary.failedCount()).isPositive().isEqualTo(summary.totals().get("error_records"));
+    assertThat(summary.isVerified()).isTrue();
+  }
+
+  @Test
   void survivorsTakeOverAndReplayTheLogsOfLostZone() throws Exception {
     Summary summary =
         runWorkload(
