@@ -121,6 +121,8 @@ public final class AppendScheduler implements Watcher, SegmentAppender.Scheduler
   public void handleTick() {
     trigger.handleTick();
     runBacklogListeners();
+    // A cancelled reservation or a raised limit frees memory without a commit.
+    context.budget().notifyWaitingQueues();
     lagMonitor.checkSamples();
     activeStreams.removeIf(
         stream -> stream.handleTick(lagMonitor) && !backlogs.hasWaitingLogs(stream));

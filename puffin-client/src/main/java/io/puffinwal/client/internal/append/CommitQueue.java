@@ -1,5 +1,7 @@
 package io.puffinwal.client.internal.append;
 
+import java.util.Comparator;
+import java.util.PriorityQueue;
 import static java.util.Objects.requireNonNull;
 
 import io.puffinwal.client.AppendCallback;
@@ -38,14 +40,14 @@ final class CommitQueue {
   private volatile long releasedPayloadBytes;
   private long detachedEnd;
   private boolean isObserved;
-  private @Nullable ArrayDeque<CommitWaiter> waiters;
+  private @Nullable PriorityQueue<CommitWaiter> waiters;
   private @Nullable PuffinException firstFailure;
 
-  CommitQueue(AppendContext context, LogName name, long startSequence, Runnable observer) {
+  CommitQueue(MemoryBudget budget, Counters counters, LogName name, long startSequence, Runnable observer) {
     this.name = name;
     this.observer = observer;
-    budget = context.budget();
-    counters = context.cluster().getCounters();
+    this.budget = budget;
+    this.counters = counters;
     committedEnd = startSequence;
   }
 
@@ -125,7 +127,8 @@ final class CommitQueue {
     } else if (firstFailure != null) {
       callback.accept(firstFailure);
     } else {
-      waiters = waiters == null ? new ArrayDeque<>(2) : waiters;
+      // Concurrent callers register in any order.
+      waiters = waiters == null ? new PriorityQueue<>(2, Comparator.comparingLong(CommitWaiter::endSequence)) : waiters;
       waiters.add(new CommitWaiter(endSequence, callback));
       isObserved = true;
     }
@@ -151,7 +154,7 @@ final class CommitQueue {
       failFirstAppend(unsentAppends, rejection);
     }
     while (waiters != null && !waiters.isEmpty()) {
-      waiters.removeFirst().callback.accept(firstFailure);
+      waiters.remove().callback.accept(firstFailure);
     }
     budget.notifyWaitingQueues();
   }
@@ -183,8 +186,8 @@ final class CommitQueue {
   private void completeWaiters() {
     while (waiters != null
         && !waiters.isEmpty()
-        && waiters.getFirst().endSequence <= committedEnd) {
-      waiters.removeFirst().callback.accept(null);
+        && waiters.element().endSequence <= committedEnd) {
+      waiters.remove().callback.accept(null);
     }
   }
 

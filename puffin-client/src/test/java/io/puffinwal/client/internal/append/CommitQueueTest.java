@@ -1,0 +1,33 @@
+package io.puffinwal.client.internal.append;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.puffinwal.client.ClosedException;
+import io.puffinwal.client.internal.cluster.Counters;
+import io.puffinwal.protocol.LogName;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+final class CommitQueueTest {
+  /** Each thread reads its end sequence before it queues its task, so tasks have any order. */
+  @Test
+  void completesWaitersByTheirOwnEndSequenceInAnyRegistrationOrder() {
+    CommitQueue queue =
+        new CommitQueue(new MemoryBudget(1 << 20), new Counters(), LogName.of("log"), 0, () -> {});
+    for (int sequence = 0; sequence < 3; sequence++) {
+      queue.addDetached(new PendingAppend(sequence, 0, new byte[0], (unused, failure) -> {}));
+    }
+    List<String> outcomes = new ArrayList<>();
+    for (int endSequence : new int[] {3, 1, 2}) {
+      queue.waitForCommit(
+          endSequence, failure -> outcomes.add(endSequence + (failure == null ? " committed" : " failed")));
+    }
+
+    queue.commitDetached(2);
+    assertThat(outcomes).containsExactly("1 committed", "2 committed");
+
+    queue.failAppends(new PendingAppendList(), 1, new ClosedException("closed"), false);
+    assertThat(outcomes).containsExactly("1 committed", "2 committed", "3 failed");
+  }
+}
