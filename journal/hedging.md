@@ -83,6 +83,19 @@ nothing was deferred. And a backlog that was released at once overflowed the sen
 The fix of the first was itself wrong: every voter has a queued frame at that point, so the first zone was always the deferred one, and commits waited for a lagging
 other zone. The test counted copies and missed it. Builds from 0bc7c71 until 571f6d56 have this bug, the table above included.
 
+### A voter that stayed behind
+
+In a fault run, a zone kept copying one starved writer's whole rate from its peers, and health failed until that writer stopped. Its commit latency
+fluctuated between 50 ms and 1 s. The first guesses were wrong: hash placement and a writer that is paused two thirds of the time reproduced nothing, on real
+processes or in the simulator. A fluctuating network delay did, with 90 skips a second for as long as it lasted:
+
+- Every low value resets the usual latency, so the link counts as congested most of the time, and the third copy's delay was bounded only by memory.
+- Peers send states that are 500 ms old. The voter skips to them, copies the records, and is reported as unsynchronized for 3 s after each skip.
+- A voter with deferred frames was never sent a tail after a gap, so it refused all further records of a log that always has some in flight.
+
+A frame is now deferred for at most 350 ms while its voter responds, and a gap sends the voter's backlog and then the tail. This shortens the gain in the table above,
+which was not measured again. The original run was not traced, so this is a sufficient cause, not a proven one.
+
 ## The read window
 
 A new owner's replay kept 8 MiB in flight, which waits in the same network queues as its appends. `ReadWindow` starts at 256 KiB and grows only while the client's smoothed commit

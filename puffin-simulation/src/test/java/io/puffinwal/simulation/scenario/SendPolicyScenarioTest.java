@@ -6,6 +6,7 @@ import io.puffinwal.protocol.message.AppendFrame;
 import io.puffinwal.protocol.message.Commit;
 import io.puffinwal.protocol.message.FrameAck;
 import io.puffinwal.protocol.message.MessageType;
+import io.puffinwal.simulation.cluster.SimulatedNode;
 import io.puffinwal.simulation.oracle.AppendHistory;
 import io.puffinwal.simulation.oracle.RarePath;
 import io.puffinwal.simulation.runtime.Delivery;
@@ -155,6 +156,39 @@ class SendPolicyScenarioTest extends Scenario {
     assertThat(writer.getPendingCount()).isLessThan(5);
     assertThat(refusals).isEmpty();
     assertThat(countPath(RarePath.REPLICA_SKIPPED)).isZero();
+  }
+
+  /** A latency that keeps fluctuating looks like a congested link most of the time. */
+  @RepeatedTest(SEED_COUNT)
+  void sendsTheThirdCopyBeforeThePeersRepairIt() {
+    appendWithFluctuatingDelay(12_000);
+
+    assertThat(countPath(RarePath.REPLICA_SKIPPED)).isZero();
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void resendsTheTailToARestartedVoterWhoseFramesAreDeferred() {
+    SimulatedNode voter = getVoter(ZONE_B);
+    voter.crash();
+    appendWithFluctuatingDelay(1000);
+    voter.start();
+    appendWithFluctuatingDelay(4000);
+    refusals.clear();
+    long skipCount = countPath(RarePath.REPLICA_SKIPPED);
+
+    appendWithFluctuatingDelay(6000);
+
+    assertThat(refusals).isEmpty();
+    assertThat(countPath(RarePath.REPLICA_SKIPPED)).isEqualTo(skipCount);
+  }
+
+  private void appendWithFluctuatingDelay(int durationMillis) {
+    for (int millis = 0; millis < durationMillis; millis += 5) {
+      network.setSendDelay(
+          client.getProcess().getHost(), Duration.ofMillis(millis % 1000 < 100 ? 20 : 90));
+      sendRecords(writer, 1);
+      runMillis(5);
+    }
   }
 
   private List<AppendHistory> appendForMillis(int durationMillis) {

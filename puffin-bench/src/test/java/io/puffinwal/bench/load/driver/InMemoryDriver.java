@@ -155,7 +155,8 @@ public final class InMemoryDriver implements LogDriver {
         }
         if (fault == Fault.COMMIT_AFTER_REJECTION && epoch == 1) {
           appendWithDelayedCommit(Arrays.copyOf(payload, length), listener);
-        } else if (log.epoch != epoch || (fault == Fault.FAIL_FIRST_WRITER && isAfterFirstRecord())) {
+        } else if (log.epoch != epoch
+            || (fault == Fault.FAIL_FIRST_WRITER && isAfterFirstRecord())) {
           listener.onFailed(new IllegalStateException("fenced"), true);
         } else if (fault != Fault.STALL_APPENDS) {
           storeRecord(Arrays.copyOf(payload, length));

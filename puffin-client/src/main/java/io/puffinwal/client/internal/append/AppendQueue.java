@@ -68,7 +68,13 @@ public final class AppendQueue implements Frame.Source {
     ClientSettings settings = context.cluster().getSettings();
     maxPendingCount = settings.maxPendingAppendsPerLog();
     maxInFlightCount = Math.min(maxPendingCount, settings.maxInFlightAppendsPerLog());
-    commits = new CommitQueue(context.budget(), context.cluster().getCounters(), name, startSequence, this::handleCommit);
+    commits =
+        new CommitQueue(
+            context.budget(),
+            context.cluster().getCounters(),
+            name,
+            startSequence,
+            this::handleCommit);
     acceptedEnd = startSequence;
   }
 

@@ -124,7 +124,7 @@ final class AppendStream {
   /** Sends the unsent frames, and moves all uncommitted records to their logs' queues. */
   void detachFrames() {
     sendFrames();
-    policy.sendBacklogs();
+    sender.sendBacklogs(route.getConnectedZones());
     if (firstFrame == null) {
       return;
     }
@@ -165,7 +165,7 @@ final class AppendStream {
     policy.handleTick(firstFrame, isIdle);
     policy.sendDueFrames(firstFrame, 0);
     if (isIdle) {
-      policy.sendBacklogs();
+      sender.sendBacklogs(route.getConnectedZones());
     }
     sender.sendWatermark(/* isForAllVoters= */ true);
     detachedFrames.removeExpiredFrames(cluster.getTick());

@@ -1,7 +1,5 @@
 package io.puffinwal.client.internal.append;
 
-import java.util.Comparator;
-import java.util.PriorityQueue;
 import static java.util.Objects.requireNonNull;
 
 import io.puffinwal.client.AppendCallback;
@@ -11,7 +9,8 @@ import io.puffinwal.client.PuffinException;
 import io.puffinwal.client.internal.cluster.ApplicationCalls;
 import io.puffinwal.client.internal.cluster.Counters;
 import io.puffinwal.protocol.LogName;
-import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.PriorityQueue;
 import java.util.concurrent.atomic.AtomicLongFieldUpdater;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -43,7 +42,8 @@ final class CommitQueue {
   private @Nullable PriorityQueue<CommitWaiter> waiters;
   private @Nullable PuffinException firstFailure;
 
-  CommitQueue(MemoryBudget budget, Counters counters, LogName name, long startSequence, Runnable observer) {
+  CommitQueue(
+      MemoryBudget budget, Counters counters, LogName name, long startSequence, Runnable observer) {
     this.name = name;
     this.observer = observer;
     this.budget = budget;
@@ -128,7 +128,10 @@ final class CommitQueue {
       callback.accept(firstFailure);
     } else {
       // Concurrent callers register in any order.
-      waiters = waiters == null ? new PriorityQueue<>(2, Comparator.comparingLong(CommitWaiter::endSequence)) : waiters;
+      waiters =
+          waiters == null
+              ? new PriorityQueue<>(2, Comparator.comparingLong(CommitWaiter::endSequence))
+              : waiters;
       waiters.add(new CommitWaiter(endSequence, callback));
       isObserved = true;
     }
@@ -184,9 +187,7 @@ final class CommitQueue {
   }
 
   private void completeWaiters() {
-    while (waiters != null
-        && !waiters.isEmpty()
-        && waiters.element().endSequence <= committedEnd) {
+    while (waiters != null && !waiters.isEmpty() && waiters.element().endSequence <= committedEnd) {
       waiters.remove().callback.accept(null);
     }
   }

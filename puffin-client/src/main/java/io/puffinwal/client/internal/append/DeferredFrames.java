@@ -14,6 +14,7 @@ final class DeferredFrames {
    * @param bindings must precede the frame; their segments may have closed by then
    * @param sequence -1 for a message that is not an append frame
    * @param committedEnd the end of the watermark in {@code encoded}
+   * @param tick when the entry was added
    * @param onWritten null for a message that has no response
    */
   record Entry(
@@ -21,6 +22,7 @@ final class DeferredFrames {
       ByteBuf encoded,
       long sequence,
       long committedEnd,
+      long tick,
       @Nullable Runnable onWritten) {}
 
   private final SendBudget budget;

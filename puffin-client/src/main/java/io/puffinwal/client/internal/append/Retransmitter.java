@@ -87,6 +87,8 @@ final class Retransmitter implements StreamTable.Handler {
   /** Sends what has been requested since the last call. */
   void sendRetransmissions() {
     if (resendZones != 0) {
+      // A voter that has refused one record refuses all later ones until it gets the tail.
+      stream.getSender().sendBacklogs(resendZones);
       resendTail();
     }
     if (isProbeDue) {

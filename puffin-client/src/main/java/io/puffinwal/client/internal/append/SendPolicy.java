@@ -83,15 +83,6 @@ final class SendPolicy {
     }
   }
 
-  /** Sends the backlog of every voter that responds, as far as its send queue has space. */
-  void sendBacklogs() {
-    for (int zoneIndex = 0; zoneIndex < voters.size(); zoneIndex++) {
-      if (isDeferring(zoneIndex)) {
-        sender.sendDeferredFrames(zoneIndex, Integer.MAX_VALUE);
-      }
-    }
-  }
-
   /**
    * Connects ahead of a hedge, and returns voters to the route's channel when they need no other.
    */

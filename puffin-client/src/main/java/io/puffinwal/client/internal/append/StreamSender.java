@@ -21,6 +21,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Sends one stream's frames, slot bindings and commit watermark to its voters. Not thread-safe. */
 final class StreamSender {
+  /** After 500 ms, a voter's peers would make it skip the records (R6) and copy them. */
+  private static final int MAX_DEFERRAL_TICKS = 7;
+
   private final ClusterView cluster;
   private final EventLoop loop;
   private final SendBudget budget;
@@ -65,9 +68,9 @@ final class StreamSender {
   }
 
   /**
-   * Sends up to {@code frameCount} of the voter's oldest frames, as far as its send queue has
-   * space. While the memory for deferred frames is exhausted, it sends or drops more; the voter
-   * then skips them (R6).
+   * Sends up to {@code frameCount} of the voter's oldest frames and all overdue ones, as far as its
+   * send queue has space. While the memory for deferred frames is exhausted, it sends or drops
+   * more; the voter then skips them (R6).
    */
   void sendDeferredFrames(int zoneIndex, int frameCount) {
     VoterProgress voter = voters.get(zoneIndex);
@@ -78,11 +81,14 @@ final class StreamSender {
       return;
     }
     for (int count = 0; !voter.deferredFrames.isEmpty(); count++) {
-      if ((count >= frameCount || channel.getQueuedBytes() > NodeChannel.MAX_QUEUED_BYTES / 2)
+      DeferredFrames.Entry entry = voter.deferredFrames.getFirstEntry();
+      boolean isDue =
+          count < frameCount
+              || (cluster.getTick() - entry.tick() >= MAX_DEFERRAL_TICKS && channel.isResponsive());
+      if ((!isDue || channel.getQueuedBytes() > NodeChannel.MAX_QUEUED_BYTES / 2)
           && !budget.isDeferralExhausted()) {
         return;
       }
-      DeferredFrames.Entry entry = voter.deferredFrames.getFirstEntry();
       if (trySendEntry(channel, entry)) {
         voter.announcedEnd = Math.max(voter.announcedEnd, entry.committedEnd());
         voter.deferredFrames.removeFirstEntry();
@@ -90,6 +96,14 @@ final class StreamSender {
         dropSettledFrames(voter);
         return;
       }
+    }
+  }
+
+  /** Sends the deferred frames of the responsive voters in {@code zoneMask}. */
+  void sendBacklogs(int zoneMask) {
+    int readyZones = zoneMask & route.getWritableZones() & route.getResponsiveZones();
+    for (int zones = readyZones; zones != 0; zones &= zones - 1) {
+      sendDeferredFrames(Integer.numberOfTrailingZeros(zones), Integer.MAX_VALUE);
     }
   }
 
@@ -105,7 +119,8 @@ final class StreamSender {
       if (deferredFrames.isEmpty()) {
         requireNonNull(route.getChannel(zoneIndex)).sendNotice(encoded);
       } else {
-        deferredFrames.addEntry(new DeferredFrames.Entry(List.of(), encoded, -1, 0, null));
+        deferredFrames.addEntry(
+            new DeferredFrames.Entry(List.of(), encoded, -1, 0, cluster.getTick(), null));
       }
     }
   }
@@ -244,7 +259,12 @@ final class StreamSender {
         areSlotsBound(voter.boundSlots, frame) ? List.of() : bindSlots(voter.boundSlots, frame);
     voter.deferredFrames.addEntry(
         new DeferredFrames.Entry(
-            bindings, frame.getEncoded(), frame.sequence, announcedEnd, onWritten));
+            bindings,
+            frame.getEncoded(),
+            frame.sequence,
+            announcedEnd,
+            cluster.getTick(),
+            onWritten));
   }
 
   private Runnable startWriteTiming(int zoneIndex, Frame frame) {

@@ -21,7 +21,8 @@ final class CommitQueueTest {
     List<String> outcomes = new ArrayList<>();
     for (int endSequence : new int[] {3, 1, 2}) {
       queue.waitForCommit(
-          endSequence, failure -> outcomes.add(endSequence + (failure == null ? " committed" : " failed")));
+          endSequence,
+          failure -> outcomes.add(endSequence + (failure == null ? " committed" : " failed")));
     }
 
     queue.commitDetached(2);
