@@ -100,6 +100,21 @@ The migration is the manifest write of the first start. It does not happen while
 for a wrong node id or cluster leaves the directory in format 1. A three-node cluster of release 0.1, killed under load
 with 40,000 logs, came up healthy, and 0.1 then refused its directory.
 
+## Both manifests lost
+
+In a `verify faults` run, two of three bit flips hit the two manifests, and the node refused to start, as release 0.1 does. Its advice was to format
+the directory, which destroys intact records, and `node export` could not read them either.
+
+| Option | Assessment |
+|---|---|
+| Start as an empty disk | Destroys what may be the last copies |
+| Several copies inside each file | Covers bit flips, but not deleted or overwritten files |
+| Replay the journal from its oldest file | Relocations are not journaled, so archived records would be dropped and their files released |
+| **The metadata files hold an earlier manifest, and each checkpoint ends with an entry that describes it** (chosen) | One extra scan finds the last complete checkpoint, so every record is kept |
+
+Only the last start record cannot be rebuilt. It decides which batches are superseded, so the node reports lost state and rejoins from its peers.
+`LostManifestTest` covers flipped and deleted manifests with archived records, and a power loss at each step of the start that rewrites them.
+
 ## Wrong guesses
 
 - Holding the first batch until the manifests are durable moved the first checkpoint to offset 0, which the reclaimer

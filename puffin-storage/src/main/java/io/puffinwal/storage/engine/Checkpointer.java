@@ -113,17 +113,20 @@ final class Checkpointer {
                     !emptiedFiles.containsFile(entry.stream(), entry.blockOffset() / fileBytes))
             .toList();
     context.journal().runWhenDurable(this::writeManifest);
-    JournalEntries.encodeFingerprints(context.journal().getEntries(), fingerprints);
+    JournalEntries.encodeCheckpoint(
+        context.journal().getEntries(), createCheckpoint(), fingerprints);
   }
 
   private void writeManifest() {
-    Manifest.Checkpoint checkpoint =
-        new Manifest.Checkpoint(
-            startOffset,
-            context.streams().journal().getDurableOffset(),
-            context.streams().archive().getDurableOffset(),
-            context.journal().getDurableMark());
-    manifestFiles.writeCheckpoint(checkpoint, context.latch(), this::releaseFiles);
+    manifestFiles.writeCheckpoint(createCheckpoint(), context.latch(), this::releaseFiles);
+  }
+
+  private Manifest.Checkpoint createCheckpoint() {
+    return new Manifest.Checkpoint(
+        startOffset,
+        context.streams().journal().getDurableOffset(),
+        context.streams().archive().getDurableOffset(),
+        context.journal().getDurableMark());
   }
 
   private void releaseFiles() {

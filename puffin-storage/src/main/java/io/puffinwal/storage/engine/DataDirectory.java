@@ -6,11 +6,13 @@ import io.puffinwal.storage.StoreSettings;
 import io.puffinwal.storage.disk.FileDisk;
 import io.puffinwal.storage.disk.VerificationMark;
 import io.puffinwal.storage.journal.ManifestFiles;
+import io.puffinwal.storage.journal.NodeMetadataFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.UUID;
+import java.util.stream.Stream;
 
 /** Blocking operations on a store in the file system. Each fails if the directory is in use. */
 public final class DataDirectory {
@@ -18,7 +20,7 @@ public final class DataDirectory {
   private DataDirectory() {}
 
   public static boolean isFormatted(Path directory) {
-    return ManifestFiles.FILE_NAMES.stream()
+    return Stream.concat(ManifestFiles.FILE_NAMES.stream(), NodeMetadataFiles.FILE_NAMES.stream())
         .anyMatch(name -> Files.exists(directory.resolve(name)));
   }
 

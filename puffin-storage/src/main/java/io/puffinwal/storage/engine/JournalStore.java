@@ -128,8 +128,7 @@ public final class JournalStore implements LogStore, AutoCloseable {
 
   /** Returns {@link #getNodeMetadata} without a replay. Blocks, and does not close {@code disk}. */
   public static byte[] readNodeMetadata(Disk disk) throws IOException {
-    Manifest manifest = new ManifestFiles(disk).getManifest();
-    return new NodeMetadataFiles(disk, manifest).getValue();
+    return new NodeMetadataFiles(disk, new ManifestFiles(disk)).getValue();
   }
 
   /**
@@ -142,8 +141,9 @@ public final class JournalStore implements LogStore, AutoCloseable {
       Recovery recovery = Recovery.readDirectory(disk);
       if (recovery.hasLostState()) {
         LOGGER.warn(
-            "State may be lost: journalGaps={} intactMetadataCopyCount={}",
+            "State may be lost: journalGaps={} intactManifestCopyCount={} intactMetadataCopyCount={}",
             recovery.scan().gaps(),
+            recovery.manifestFiles().getIntactCopyCount(),
             recovery.nodeMetadata().getIntactCopyCount());
       }
       int fileBytes = recovery.manifestFiles().getManifest().fileBytes();

@@ -35,7 +35,9 @@ public final class OfflineStore implements AutoCloseable {
     Streams streams = recovery.openStreams(disk, new FailureLatch(_ -> {}), 0);
     damage = new DamageTracker(recovery.table(), streams.pool());
     reader = new ExtentReader(disk, streams);
-    if (recovery.manifestFiles().hasDamagedCopy()) {
+    if (recovery.manifestFiles().isRebuilt()) {
+      addProblem("Both manifest copies are damaged or missing");
+    } else if (recovery.manifestFiles().getIntactCopyCount() == 1) {
       addProblem("One of the two manifest copies is damaged or missing");
     }
     int intactCopyCount = recovery.nodeMetadata().getIntactCopyCount();

@@ -33,8 +33,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * What a data directory holds after replaying its journal.
  *
- * @param hasLostState true if the journal has a gap that no later start has reported, or the node
- *     metadata is lost
+ * @param hasLostState true if the journal has a gap that no later start has reported, or the
+ *     manifest or the node metadata is lost
  * @param fingerprints those of the checkpoint
  */
 record Recovery(
@@ -58,7 +58,7 @@ record Recovery(
           "Data directory has blockBytes=%d, but the disk has blockBytes=%d"
               .formatted(manifest.blockBytes(), disk.getBlockBytes()));
     }
-    NodeMetadataFiles nodeMetadata = new NodeMetadataFiles(disk, manifest);
+    NodeMetadataFiles nodeMetadata = new NodeMetadataFiles(disk, manifestFiles);
     StreamFiles files = new StreamFiles(StreamId.JOURNAL, manifest.fileBytes(), fileSizes);
     JournalScanner scanner = new JournalScanner(disk, files, manifest);
     Replayer replayer = new Replayer();
@@ -77,6 +77,7 @@ record Recovery(
     }
     boolean hasLostState =
         !replayer.reportedGaps.containsAll(scan.gaps())
+            || manifestFiles.isRebuilt()
             || (scan.startCount() > 0 && nodeMetadata.getIntactCopyCount() == 0);
     return new Recovery(
         fileSizes,
@@ -245,7 +246,8 @@ record Recovery(
     }
 
     @Override
-    public void handleFingerprints(List<Fingerprint> checkpointFingerprints) {
+    public void handleCheckpoint(
+        Manifest.Checkpoint checkpoint, List<Fingerprint> checkpointFingerprints) {
       if (fingerprints.isEmpty()) {
         fingerprints = checkpointFingerprints;
       }

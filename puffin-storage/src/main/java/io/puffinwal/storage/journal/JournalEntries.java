@@ -21,7 +21,7 @@ import java.util.List;
  * 3 chunk    = firstIndex recordCount offsetInBatch length    (of the preceding state entry's log)
  * 4 removal  = logNumber
  * 5 start    = count (startOffset endOffset)*                 (gaps that have been reported)
- * 6 files    = count (isArchive:u8 blockOffset crc:u32)*      (a checkpoint's file fingerprints)
+ * 6 complete = checkpoint count (isArchive:u8 blockOffset crc:u32)*   (with file fingerprints)
  * 7 append   = logNumber uncommittedCount chunk               (a live append; implies the state)
  * </pre>
  */
@@ -31,7 +31,7 @@ public final class JournalEntries {
   private static final int CHUNK = 3;
   private static final int REMOVAL = 4;
   private static final int START = 5;
-  private static final int FINGERPRINTS = 6;
+  private static final int CHECKPOINT = 6;
   private static final int APPEND = 7;
 
   /** A range of the journal whose entries are damaged or missing. */
@@ -39,20 +39,21 @@ public final class JournalEntries {
 
   /** Receives decoded entries. */
   public interface Handler {
-    void handleSnapshot(long logNumber, QuorumLogId id, ReplicaState state, List<Extent> extents);
+    default void handleSnapshot(
+        long logNumber, QuorumLogId id, ReplicaState state, List<Extent> extents) {}
 
-    void handleState(long logNumber, ReplicaState state);
+    default void handleState(long logNumber, ReplicaState state) {}
 
-    void handleChunk(Extent chunk);
+    default void handleChunk(Extent chunk) {}
 
     /** The creating epoch has appended {@code chunk} at the log's position. */
-    void handleAppend(long logNumber, long commitEnd, Extent chunk);
+    default void handleAppend(long logNumber, long commitEnd, Extent chunk) {}
 
-    void handleRemoval(long logNumber);
+    default void handleRemoval(long logNumber) {}
 
-    void handleStart(List<Gap> reportedGaps);
+    default void handleStart(List<Gap> reportedGaps) {}
 
-    void handleFingerprints(List<Fingerprint> fingerprints);
+    default void handleCheckpoint(Manifest.Checkpoint checkpoint, List<Fingerprint> fingerprints) {}
   }
 
   private JournalEntries() {}
@@ -108,8 +109,10 @@ public final class JournalEntries {
         });
   }
 
-  public static void encodeFingerprints(ByteBuf out, List<Fingerprint> fingerprints) {
-    Wire.writeList(out.writeByte(FINGERPRINTS), fingerprints, Fingerprint::encode);
+  public static void encodeCheckpoint(
+      ByteBuf out, Manifest.Checkpoint checkpoint, List<Fingerprint> fingerprints) {
+    checkpoint.encode(out.writeByte(CHECKPOINT));
+    Wire.writeList(out, fingerprints, Fingerprint::encode);
   }
 
   /**
@@ -149,7 +152,9 @@ public final class JournalEntries {
       case START ->
           handler.handleStart(
               Wire.readList(in, gap -> new Gap(Wire.readVarLong(gap), Wire.readVarLong(gap))));
-      case FINGERPRINTS -> handler.handleFingerprints(Wire.readList(in, Fingerprint::decode));
+      case CHECKPOINT ->
+          handler.handleCheckpoint(
+              Manifest.Checkpoint.decode(in), Wire.readList(in, Fingerprint::decode));
       default -> throw new MalformedDataException("Unknown journal entry: type=" + type);
     }
   }

@@ -38,6 +38,19 @@ public record Manifest(
    */
   public record Checkpoint(long startOffset, long endOffset, long archiveEndOffset, DiskMark mark) {
     public static final Checkpoint INITIAL = new Checkpoint(0, 0, 0, new DiskMark(0, 0));
+
+    void encode(ByteBuf out) {
+      Wire.writeVarLongs(out, startOffset, endOffset, archiveEndOffset, mark.incarnation());
+      Wire.writeVarLong(out, mark.offset());
+    }
+
+    static Checkpoint decode(ByteBuf in) {
+      return new Checkpoint(
+          Wire.readVarLong(in),
+          Wire.readVarLong(in),
+          Wire.readVarLong(in),
+          new DiskMark(Wire.readVarLong(in), Wire.readVarLong(in)));
+    }
   }
 
   /**
@@ -93,19 +106,19 @@ public record Manifest(
   public byte[] encode() {
     byte[] bytes = new byte[SIZE_BYTES];
     ByteBuf out = Unpooled.wrappedBuffer(bytes).writerIndex(CHECKSUM_BYTES);
-    out.writeLong(MAGIC).writeInt(formatVersion);
+    encodeFields(out.writeLong(MAGIC));
+    out.setInt(0, computeChecksum(out));
+    return bytes;
+  }
+
+  void encodeFields(ByteBuf out) {
+    out.writeInt(formatVersion);
     Wire.writeUuid(out, clusterId);
     Wire.writeString(out, nodeId);
     out.writeInt(fileBytes).writeInt(blockBytes).writeLong(salt);
-    Wire.writeVarLong(out, checkpoint.startOffset());
-    Wire.writeVarLong(out, checkpoint.endOffset());
-    Wire.writeVarLong(out, checkpoint.archiveEndOffset());
-    Wire.writeVarLong(out, checkpoint.mark().incarnation());
-    Wire.writeVarLong(out, checkpoint.mark().offset());
+    checkpoint.encode(out);
     Wire.writeVarLong(out, start.count());
     Wire.writeVarLong(out, start.offset());
-    out.setInt(0, computeChecksum(out));
-    return bytes;
   }
 
   /**
@@ -114,13 +127,19 @@ public record Manifest(
    * @throws MalformedDataException if they are damaged
    */
   public static Manifest decode(byte[] bytes) {
-    return Wire.decode(Unpooled.wrappedBuffer(bytes), Manifest::decodeFields);
+    return Wire.decode(Unpooled.wrappedBuffer(bytes), Manifest::decodeFile);
   }
 
-  private static Manifest decodeFields(ByteBuf in) {
+  private static Manifest decodeFile(ByteBuf in) {
     if (in.readInt() != computeChecksum(in) || in.readLong() != MAGIC) {
       throw new MalformedDataException("Manifest fails its checksum");
     }
+    Manifest manifest = decodeFields(in);
+    in.skipBytes(in.readableBytes());
+    return manifest;
+  }
+
+  static Manifest decodeFields(ByteBuf in) {
     int formatVersion = in.readInt();
     if (formatVersion != FORMAT_VERSION && formatVersion != Format1.VERSION) {
       throw new UnsupportedFormatException(formatVersion);
@@ -132,18 +151,13 @@ public record Manifest(
             in.readInt(),
             in.readInt(),
             in.readLong(),
-            new Checkpoint(
-                Wire.readVarLong(in),
-                Wire.readVarLong(in),
-                Wire.readVarLong(in),
-                new DiskMark(Wire.readVarLong(in), Wire.readVarLong(in))),
+            Checkpoint.decode(in),
             new Start(Wire.readVarInt(in), Wire.readVarLong(in)),
             formatVersion);
     if (manifest.fileBytes < StoreSettings.MIN_FILE_BYTES
         || Integer.bitCount(manifest.fileBytes) != 1) {
       throw new MalformedDataException("Invalid manifest: fileBytes=" + manifest.fileBytes);
     }
-    in.skipBytes(in.readableBytes());
     return manifest;
   }
 

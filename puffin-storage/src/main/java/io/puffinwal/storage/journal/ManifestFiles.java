@@ -2,13 +2,17 @@ package io.puffinwal.storage.journal;
 
 import io.puffinwal.storage.disk.Disk;
 import io.puffinwal.storage.stream.FailureLatch;
+import io.puffinwal.storage.stream.Fingerprint;
+import io.puffinwal.storage.stream.StreamFiles;
+import io.puffinwal.storage.stream.StreamId;
 import java.io.IOException;
 import java.util.Comparator;
 import java.util.List;
 
 /**
  * The two copies of the manifest. Files are released, and a start's first batch is written, only
- * after both are durable. So either copy alone opens the directory.
+ * after both are durable. So either copy alone opens the directory. If neither is intact, the
+ * manifest is rebuilt from the node metadata and the last checkpoint in the journal.
  */
 public final class ManifestFiles {
   public static final List<String> FILE_NAMES = List.of("manifest-a", "manifest-b");
@@ -28,11 +32,12 @@ public final class ManifestFiles {
     } catch (Manifest.UnsupportedFormatException e) {
       throw new IOException(e.getMessage(), e);
     }
-    List<Manifest> copies = files.getIntactValues();
+    List<Manifest> copies =
+        isRebuilt() ? NodeMetadataFiles.readManifests(disk) : files.getIntactValues();
     if (copies.isEmpty()) {
       throw new IOException(
-          "Data directory has no intact manifest: files=%s. Format an empty directory for the node."
-              .formatted(FILE_NAMES));
+          "Data directory has no intact manifest: files=%s and %s. Format an empty directory for the node."
+              .formatted(FILE_NAMES, NodeMetadataFiles.FILE_NAMES));
     }
     manifest = copies.getLast();
     if (copies.getFirst().salt() != manifest.salt()) {
@@ -40,6 +45,25 @@ public final class ManifestFiles {
           "The manifests belong to different data directories: files=%s. Remove the one that was copied here."
               .formatted(FILE_NAMES));
     }
+    if (isRebuilt()) {
+      findLastCheckpoint(disk);
+    }
+  }
+
+  /** An earlier checkpoint would lack the relocations of records whose files were released. */
+  private void findLastCheckpoint(Disk disk) throws IOException {
+    var journalFiles = new StreamFiles(StreamId.JOURNAL, manifest.fileBytes(), disk.listFiles());
+    var _ =
+        new JournalScanner(disk, journalFiles, manifest)
+            .replayEntries(
+                new JournalEntries.Handler() {
+                  @Override
+                  public void handleCheckpoint(
+                      Manifest.Checkpoint checkpoint, List<Fingerprint> fingerprints) {
+                    manifest = manifest.withCheckpoint(checkpoint);
+                  }
+                },
+                List.of());
   }
 
   /** Creates both copies. Blocks. */
@@ -53,9 +77,16 @@ public final class ManifestFiles {
     return manifest;
   }
 
-  /** Returns true if one copy was damaged, unreadable or missing when the directory was opened. */
-  public boolean hasDamagedCopy() {
-    return files.getIntactValues().size() < FILE_NAMES.size();
+  /** Returns the number of copies that were intact when the directory was opened. */
+  public int getIntactCopyCount() {
+    return files.getIntactValues().size();
+  }
+
+  /**
+   * Returns true if no copy was intact. The last start, and what it superseded, is then unknown.
+   */
+  public boolean isRebuilt() {
+    return getIntactCopyCount() == 0;
   }
 
   /** Records {@code start} in both copies. */

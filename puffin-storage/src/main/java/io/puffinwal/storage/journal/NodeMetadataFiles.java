@@ -5,6 +5,7 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.puffinwal.protocol.MalformedDataException;
 import io.puffinwal.protocol.Wire;
+import io.puffinwal.storage.StoreSettings;
 import io.puffinwal.storage.disk.Disk;
 import io.puffinwal.storage.stream.FailureLatch;
 import java.io.IOException;
@@ -13,35 +14,37 @@ import java.util.Comparator;
 import java.util.List;
 
 /**
- * The two copies of the opaque node metadata.
+ * The two copies of the opaque node metadata. Each includes the manifest as of its write, which
+ * identifies the directory even if both manifest files are lost.
  *
  * <pre>
- * checksum:u32 length:u32 salt:u64 version:u64 value
+ * checksum:u32 length:u32 version:u64 manifestFields value
  * </pre>
  */
 public final class NodeMetadataFiles {
   public static final List<String> FILE_NAMES = List.of("metadata-a", "metadata-b");
 
   private static final int CHECKSUM_BYTES = 4;
-  private static final int HEADER_BYTES = 24;
+  private static final int HEADER_BYTES = 8;
   private static final int MAX_RESERVED_BYTES = (1 << 20) + 4096;
 
-  private record Copy(long version, ByteBuf value) {}
+  private record Copy(long version, Manifest manifest, ByteBuf value) {}
 
   private final MirroredFiles<Copy> files;
-  private final long salt;
+  private final ManifestFiles manifestFiles;
   private long version;
   private byte[] value = new byte[0];
 
   /** Reads both copies. Blocks. */
-  public NodeMetadataFiles(Disk disk, Manifest manifest) throws IOException {
-    salt = manifest.salt();
+  public NodeMetadataFiles(Disk disk, ManifestFiles manifestFiles) throws IOException {
+    this.manifestFiles = manifestFiles;
+    Manifest manifest = manifestFiles.getManifest();
     files =
         new MirroredFiles<>(
             disk,
             FILE_NAMES,
             getReservedBytes(manifest.fileBytes()),
-            content -> decodeCopy(manifest.salt(), content),
+            content -> requireSalt(decodeCopy(content), manifest.salt()),
             Comparator.comparingLong(Copy::version));
     if (!files.getIntactValues().isEmpty()) {
       Copy newest = files.getIntactValues().getLast();
@@ -53,11 +56,22 @@ public final class NodeMetadataFiles {
   /** Creates both copies with an empty value. Blocks. */
   public static void createFiles(Disk disk, Manifest manifest) throws IOException {
     byte[] content =
-        Arrays.copyOf(
-            encodeCopy(manifest.salt(), 0, new byte[0]), getReservedBytes(manifest.fileBytes()));
+        Arrays.copyOf(encodeCopy(manifest, 0, new byte[0]), getReservedBytes(manifest.fileBytes()));
     for (String fileName : FILE_NAMES) {
       disk.createFileBlocking(fileName, content);
     }
+  }
+
+  /** Returns the manifests of the intact copies, oldest first. Blocks. */
+  static List<Manifest> readManifests(Disk disk) throws IOException {
+    var files =
+        new MirroredFiles<>(
+            disk,
+            FILE_NAMES,
+            StoreSettings.MIN_FILE_BYTES,
+            NodeMetadataFiles::decodeCopy,
+            Comparator.comparingLong(Copy::version));
+    return files.getIntactValues().stream().map(Copy::manifest).toList();
   }
 
   public byte[] getValue() {
@@ -71,7 +85,8 @@ public final class NodeMetadataFiles {
 
   /** Replaces the value in both copies. */
   public void writeValue(byte[] newValue, FailureLatch latch, Runnable onDurable) {
-    files.writeContent(encodeCopy(salt, ++version, newValue), latch, onDurable);
+    files.writeContent(
+        encodeCopy(manifestFiles.getManifest(), ++version, newValue), latch, onDurable);
     value = newValue.clone();
   }
 
@@ -80,15 +95,15 @@ public final class NodeMetadataFiles {
     return Math.min(fileBytes, MAX_RESERVED_BYTES);
   }
 
-  private static byte[] encodeCopy(long salt, long version, byte[] value) {
-    byte[] content = new byte[HEADER_BYTES + value.length];
-    ByteBuf out = Unpooled.wrappedBuffer(content).writerIndex(CHECKSUM_BYTES);
-    out.writeInt(value.length).writeLong(salt).writeLong(version).writeBytes(value);
-    out.setInt(0, computeChecksum(out, value.length));
-    return content;
+  private static byte[] encodeCopy(Manifest manifest, long version, byte[] value) {
+    ByteBuf out = Unpooled.buffer().writeZero(HEADER_BYTES).writeLong(version);
+    manifest.encodeFields(out);
+    int length = out.writeBytes(value).writerIndex() - HEADER_BYTES;
+    out.setInt(CHECKSUM_BYTES, length).setInt(0, computeChecksum(out, length));
+    return ByteBufUtil.getBytes(out);
   }
 
-  private static Copy decodeCopy(long salt, byte[] content) {
+  private static Copy decodeCopy(byte[] content) {
     ByteBuf in = Unpooled.wrappedBuffer(content);
     int checksum = in.readInt();
     int length = in.readInt();
@@ -97,14 +112,20 @@ public final class NodeMetadataFiles {
         || checksum != computeChecksum(in, length)) {
       throw new MalformedDataException("Node metadata fails its checksum");
     }
-    if (in.readLong() != salt) {
-      throw new MalformedDataException("Node metadata belongs to another data directory");
-    }
     return new Copy(
-        in.readLong(), Unpooled.wrappedBuffer(ByteBufUtil.getBytes(in, HEADER_BYTES, length)));
+        in.writerIndex(HEADER_BYTES + length).readLong(),
+        Manifest.decodeFields(in),
+        Unpooled.wrappedBuffer(ByteBufUtil.getBytes(in)));
   }
 
-  private static int computeChecksum(ByteBuf content, int valueBytes) {
-    return Wire.computeCrc32c(content, CHECKSUM_BYTES, HEADER_BYTES - CHECKSUM_BYTES + valueBytes);
+  private static Copy requireSalt(Copy copy, long salt) {
+    if (copy.manifest().salt() != salt) {
+      throw new MalformedDataException("Node metadata belongs to another data directory");
+    }
+    return copy;
+  }
+
+  private static int computeChecksum(ByteBuf content, int bodyBytes) {
+    return Wire.computeCrc32c(content, CHECKSUM_BYTES, HEADER_BYTES - CHECKSUM_BYTES + bodyBytes);
   }
 }

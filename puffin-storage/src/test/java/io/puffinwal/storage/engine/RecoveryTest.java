@@ -221,18 +221,19 @@ class RecoveryTest {
     }
   }
 
-  /** A failed batch that spans two files is torn, so its record may be absent. */
+  /** A failed batch that spans two files is torn, so its records may be absent. */
   @Test
   void keepsTheReportedPositionIfAnUnsyncedBatchSpansTwoFiles() {
     int tornCount = 0;
     for (int round = 0; round < 60; round++) {
       long previousEnd = fixture.getOrCreateLog(0).getState().position().end();
       fixture.disk.failNextWrite();
-      fixture.appendRecords(fixture.getOrCreateLog(0), 1);
+      int recordCount = 1 + round % 12;
+      fixture.appendRecords(fixture.getOrCreateLog(0), recordCount);
       fixture.loop.runFor(Duration.ofMillis(5));
       fixture.openStore();
       long reportedEnd = fixture.getOrCreateLog(0).getState().position().end();
-      assertThat(reportedEnd).isBetween(previousEnd, previousEnd + 1);
+      assertThat(reportedEnd).isIn(previousEnd, previousEnd + recordCount);
       tornCount += reportedEnd == previousEnd ? 1 : 0;
 
       fixture.restartAfterPowerLoss();
@@ -257,14 +258,6 @@ class RecoveryTest {
     assertThat(describeFiles()).isEqualTo(expectedFiles);
     assertThatThrownBy(() -> fixture.appendRecords(fixture.getOrCreateLog(0), 1))
         .hasMessageContaining("beginIncarnation");
-  }
-
-  @Test
-  void refusesToOpenWithoutAnIntactManifest() {
-    fixture.disk.getContent("manifest-a")[100] ^= 1;
-    fixture.disk.getContent("manifest-b")[100] ^= 1;
-
-    assertThatThrownBy(fixture::openStore).hasMessageContaining("no intact manifest");
   }
 
   private List<String> describeFiles() {
