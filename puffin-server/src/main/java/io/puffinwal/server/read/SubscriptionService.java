@@ -57,7 +57,7 @@ public final class SubscriptionService implements ReplicaTable.Observer {
   private final EventLoop loop;
   private final ReplicaTable table;
   private final ReadService reads;
-  private final PeerContactMonitor peerContact;
+  private final IsolationMonitor isolation;
 
   private final Map<QuorumLogId, Set<Subscription>> subscriptionsByLog = new HashMap<>();
 
@@ -71,7 +71,7 @@ public final class SubscriptionService implements ReplicaTable.Observer {
     this.reads = reads;
     loop = context.loop();
     table = context.table();
-    peerContact = new PeerContactMonitor(context, this::requestAdmissionScan);
+    isolation = new IsolationMonitor(context, this::requestAdmissionScan);
   }
 
   public void registerHandlers(Dispatcher dispatcher) {
@@ -227,7 +227,7 @@ public final class SubscriptionService implements ReplicaTable.Observer {
 
   private boolean endIfInadmissible(Subscription subscription) {
     Result admission =
-        peerContact.isIsolated(subscription.id.partition())
+        isolation.isIsolated(subscription.id.partition())
             ? Result.NOT_VOTER
             : table.checkAdmission(subscription.id, subscription.confirmedTombstoneGeneration);
     if (admission != Result.OK) {

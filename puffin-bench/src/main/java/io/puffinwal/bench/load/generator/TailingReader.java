@@ -3,8 +3,10 @@ package io.puffinwal.bench.load.generator;
 import io.puffinwal.bench.load.result.Counter;
 import io.puffinwal.bench.load.result.Latency;
 import io.puffinwal.bench.load.result.MeasurementBuffer;
+import io.puffinwal.client.LogNotFoundException;
 import java.nio.ByteBuffer;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -13,24 +15,45 @@ import java.util.concurrent.TimeUnit;
  * unverified.
  */
 final class TailingReader {
-  private static final long POLL_INTERVAL_MILLIS = 20;
+  private static final Executor POLL_EXECUTOR =
+      CompletableFuture.delayedExecutor(20, TimeUnit.MILLISECONDS);
 
   private final RunContext context;
   private final int logIndex;
   private final RecordVerifier verifier;
-  private final CompletableFuture<Void> subscription;
+  private final CompletableFuture<Void> subscription = new CompletableFuture<>();
 
   TailingReader(RunContext context, int logIndex, long startSequence) {
     this.context = context;
     this.logIndex = logIndex;
     verifier = new RecordVerifier(context, logIndex, startSequence);
-    subscription =
+    followLog();
+  }
+
+  /** An owner on another machine may create the log at any time before the measured interval. */
+  private void followLog() {
+    boolean isWarmingUp = context.clock().getNanos() < 0;
+    CompletableFuture<Void> attempt =
         context
             .driver()
             .followLog(
                 context.getLogName(logIndex),
-                startSequence,
+                verifier.getNextSequence(),
                 verifier.createSink((_, record) -> recordDelivery(context, record)));
+    var _ = subscription.whenComplete((_, _) -> attempt.cancel(false));
+    var _ =
+        attempt.whenComplete(
+            (_, failure) -> {
+              if (failure == null) {
+                subscription.complete(null);
+              } else if (failure instanceof LogNotFoundException
+                  && isWarmingUp
+                  && verifier.getNextSequence() == 0) {
+                POLL_EXECUTOR.execute(this::followLog);
+              } else {
+                subscription.completeExceptionally(failure);
+              }
+            });
   }
 
   private static void recordDelivery(RunContext context, ByteBuffer record) {
@@ -59,9 +82,7 @@ final class TailingReader {
     if (subscription.isDone()) {
       return subscription;
     }
-    return CompletableFuture.runAsync(
-            () -> {},
-            CompletableFuture.delayedExecutor(POLL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS))
+    return CompletableFuture.runAsync(() -> {}, POLL_EXECUTOR)
         .thenCompose(_ -> awaitSequence(endSequence));
   }
 

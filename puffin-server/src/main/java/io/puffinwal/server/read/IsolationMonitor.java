@@ -13,9 +13,10 @@ import java.util.stream.Collectors;
 
 /**
  * Finds the partitions in which this node may miss commits without noticing, because a quorum can
- * form of voters that it does not hear. Such a node must not keep subscribers waiting.
+ * form of voters that it does not hear, or because its journal is stalled: writers then skip it,
+ * and anti-entropy waits for its fsync. Such a node must not keep subscribers waiting.
  */
-final class PeerContactMonitor {
+final class IsolationMonitor {
   /** A peer counts as silent if it is unresponsive at two consecutive checks. */
   private static final Duration CHECK_INTERVAL = Duration.ofMillis(500);
 
@@ -24,17 +25,34 @@ final class PeerContactMonitor {
   private final BitSet isolatedPartitions = new BitSet();
   private Set<String> unresponsiveNodeIds = Set.of();
   private Set<String> silentNodeIds = Set.of();
+  private boolean isAwaitingFsync;
+  private boolean isJournalStalled;
 
-  /** Calls {@code onUpdate} after each new cluster state and each change of the silent peers. */
-  PeerContactMonitor(NodeContext context, Runnable onUpdate) {
+  /**
+   * Calls {@code onUpdate} after each new cluster state and each change of the silent peers, and
+   * when the journal stalls.
+   */
+  IsolationMonitor(NodeContext context, Runnable onUpdate) {
     this.context = context;
     this.onUpdate = onUpdate;
     context.cluster().addListener(_ -> updatePartitions());
     context.loop().schedulePeriodically(CHECK_INTERVAL, this::checkPeers);
+    context.loop().schedulePeriodically(CHECK_INTERVAL, this::checkJournal);
   }
 
   boolean isIsolated(int partition) {
-    return isolatedPartitions.get(partition);
+    return isJournalStalled || isolatedPartitions.get(partition);
+  }
+
+  /** The journal is stalled if the writes before the previous check are not yet durable. */
+  private void checkJournal() {
+    isJournalStalled = isAwaitingFsync;
+    if (isJournalStalled) {
+      onUpdate.run();
+    } else {
+      isAwaitingFsync = true;
+      context.durability().runWhenDurable(() -> isAwaitingFsync = false);
+    }
   }
 
   /** Anti-entropy keeps a bulk channel to every other voter. */
