@@ -27,7 +27,8 @@ version overlooked two callers that did. The simulator found a join that dropped
 a transient error and the other copy was rolled back. Reading the rest found that a former member would release
 unreadable records without a check. Both now use `StoredLog.findUnreadableIndex`. This costs availability: a permanent bad
 sector under the only copy of an uncommitted tail, while another zone restarts, looks exactly like the unsafe case, and
-waits for a disk replacement. That happened in 1 of 400 seeds with only bad sectors, read errors and power losses.
+waits for an operator. That happened in 1 of 400 seeds with only bad sectors, read errors and power losses;
+see [unreadable-tails.md](unreadable-tails.md).
 
 At a start, an error in the replayed files fails the start. Treating it as a gap would turn a transient error into a
 lost member. The price is that a permanent bad sector there needs a disk replacement, so a file that has failed a read
