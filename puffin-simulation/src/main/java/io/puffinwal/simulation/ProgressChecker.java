@@ -96,7 +96,7 @@ public final class ProgressChecker {
     waitUntilResolved(this::findPendingAppend);
   }
 
-  /** Without a later seal, a log needs no takeover: its writer commits and its readers catch up. */
+  /** No reader needs a takeover to catch up. Without a later seal, the writer commits too. */
   private void checkSurvivingWriters(SimulatedClient reader) {
     appendWithAllWriters();
     for (LogHistory log : oracle.listLogs()) {
@@ -200,9 +200,7 @@ public final class ProgressChecker {
     for (SimulatedClient client : cluster.listClients()) {
       for (RecordStream stream : client.listStreams()) {
         LogHistory log = stream.getLog();
-        if (stream.mustTerminate()
-            || (!log.hasUnfinishedOpen()
-                && stream.getNextSequence() < log.getBounds().endSequence())) {
+        if (stream.mustTerminate() || stream.getNextSequence() < log.getBounds().endSequence()) {
           return client.getProcess() + " has a lagging " + stream + " " + log.getBounds();
         }
       }

@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.puffinwal.protocol.MalformedDataException;
 import io.puffinwal.protocol.RecordBatch;
+import io.puffinwal.protocol.RecoveryEpochs;
 import io.puffinwal.protocol.Wire;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -236,7 +237,9 @@ public final class MetadataEntryCodec {
       check(segment.isClosed() != isOpen, "only the last segment of an existing log is open");
       check(segment.startSequence() <= coveredEnd, "retained records have no segment");
       check(
-          Math.max(segment.epoch(), segment.closingEpoch()) <= entry.epoch(),
+          segment.epoch() <= entry.epoch()
+              && (segment.closingEpoch() <= entry.epoch()
+                  || RecoveryEpochs.isRecoveryEpoch(segment.closingEpoch())),
           "a segment is from a later epoch");
       check(
           !isOpen || segment.endSequence() == segment.startSequence(),

@@ -14,6 +14,7 @@ import io.puffinwal.protocol.message.Message;
 import io.puffinwal.protocol.message.Relay;
 import io.puffinwal.protocol.message.Result;
 import io.puffinwal.protocol.message.TrafficClass;
+import io.puffinwal.runtime.Backoff;
 import io.puffinwal.runtime.RequestScope;
 import io.puffinwal.runtime.SchedulingGroup;
 import io.puffinwal.runtime.rpc.NodeChannel;
@@ -35,7 +36,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * R7: relays an uncommitted tail to the other voters, and learns the commit position from their
- * acknowledgements. A dead writer's last records thereby become readable without a takeover.
+ * acknowledgements. A dead writer's last records thereby become readable without a takeover. If an
+ * opener has sealed the segment and does not finish, a {@link TailRecovery} precedes the relay.
  */
 final class TailCompleter {
   private static final int MAX_RUNNING_COUNT = 64;
@@ -43,6 +45,11 @@ final class TailCompleter {
 
   /** Scans until a bucket's tails are recorded, and again until the unchanged ones are relayed. */
   private static final int STALL_SCAN_COUNT = 3;
+
+  /** The time that an opener has to commit its marker before a node competes with it. */
+  private static final Duration MIN_RECOVERY_DELAY = Duration.ofSeconds(2);
+
+  static final Duration MAX_RECOVERY_DELAY = Duration.ofSeconds(16);
 
   private record Candidate(Replica replica, Position position, long dueScanCount) {}
 
@@ -57,6 +64,9 @@ final class TailCompleter {
 
   /** Tails that every other voter has refused. They are relayed again only after a change. */
   private final Map<Replica, BlockedTail> blockedTails = new WeakHashMap<>();
+
+  private final Map<Replica, Backoff> recoveryBackoffs = new WeakHashMap<>();
+  private final Set<Replica> scheduledRecoveries = new HashSet<>();
 
   private final ArrayDeque<PartitionDigests> unscannedPartitions = new ArrayDeque<>();
   private int nextBucket;
@@ -147,6 +157,30 @@ final class TailCompleter {
     }
   }
 
+  /** The delay grows with each attempt, so competing recoveries end however slow the disks are. */
+  private void scheduleRecovery(Replica replica, long promise) {
+    if (promise == Long.MAX_VALUE || !scheduledRecoveries.add(replica)) {
+      return;
+    }
+    ReplicaState state = replica.getState();
+    Backoff backoff =
+        recoveryBackoffs.computeIfAbsent(
+            replica, _ -> new Backoff(MIN_RECOVERY_DELAY, MAX_RECOVERY_DELAY));
+    context
+        .loop()
+        .schedule(
+            MIN_RECOVERY_DELAY.toNanos()
+                + backoff.computeNextDelayNanos(context.loop().getRandom()),
+            () -> {
+              scheduledRecoveries.remove(replica);
+              if (!replica.isRemoved()
+                  && replica.getPartition().isServing()
+                  && replica.getState().equals(state)) {
+                new TailRecovery(context, replica, promise, () -> completeTail(replica)).start();
+              }
+            });
+  }
+
   private final class Completion {
     private final Replica replica;
     private final Partition partition;
@@ -154,6 +188,11 @@ final class TailCompleter {
     private final CommitTracker tracker;
     private final long generation;
     private int outstandingCount;
+
+    /** The voters, this one included, that have promised an epoch above the tail's. */
+    private int sealedVoterCount;
+
+    private long maxPromise;
     private boolean isRetryable;
     private boolean isFinished;
 
@@ -162,6 +201,7 @@ final class TailCompleter {
       partition = replica.getPartition();
       state = replica.getState();
       generation = partition.getGeneration();
+      recordPromise(state.promisedEpoch());
       tracker = new CommitTracker(partition.getMembership().members().size());
       tracker.recordAcknowledgement(
           table.getZoneIndex(),
@@ -232,12 +272,18 @@ final class TailCompleter {
           response -> handleResponse(zoneIndex, response));
     }
 
+    private void recordPromise(long promise) {
+      sealedVoterCount += promise > state.position().epoch() ? 1 : 0;
+      maxPromise = Math.max(maxPromise, promise);
+    }
+
     private void handleResponse(int zoneIndex, Message message) {
       outstandingCount--;
       if (message instanceof AppendResponse response) {
         tracker.recordAcknowledgement(
             zoneIndex, response.memberId(), response.generation(), response.acknowledged());
-        // A higher promise is final: only the next open can settle the tail.
+        recordPromise(response.promisedEpoch());
+        // A higher promise is final, so a repeated relay would be refused too.
         isRetryable |= response.result() != Result.FENCED;
         if (response.result() == Result.DELETED && partition.isVoter()) {
           table.deleteIfPresent(replica.getId());
@@ -267,7 +313,14 @@ final class TailCompleter {
         return;
       }
       isFinished = true;
-      if (!isRetryable && hasUncommittedTail(replica)) {
+      // A sealed quorum means that the tail's writer is fenced already, so a recovery fences no
+      // one.
+      if (sealedVoterCount >= partition.getMembership().getQuorumSize()
+          && !replica.getId().isMetadataLog()
+          && !replica.isRemoved()
+          && replica.getState().position().end() > replica.getState().commit().end()) {
+        scheduleRecovery(replica, Math.max(maxPromise, replica.getState().promisedEpoch()));
+      } else if (!isRetryable && hasUncommittedTail(replica)) {
         blockedTails.put(replica, new BlockedTail(state, generation));
       }
       runningReplicas.remove(replica);

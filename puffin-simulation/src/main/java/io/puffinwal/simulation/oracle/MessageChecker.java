@@ -2,6 +2,7 @@ package io.puffinwal.simulation.oracle;
 
 import io.puffinwal.protocol.Position;
 import io.puffinwal.protocol.QuorumLogId;
+import io.puffinwal.protocol.RecoveryEpochs;
 import io.puffinwal.protocol.ReplicaState;
 import io.puffinwal.protocol.message.Append;
 import io.puffinwal.protocol.message.AppendFrame;
@@ -122,16 +123,17 @@ final class MessageChecker implements SimulatedNetwork.Observer {
   }
 
   void observeRequest(Delivery delivery, long requestId, QuorumLogRequest request) {
-    if (request instanceof Seal
+    boolean isFromNode = delivery.sender().getHost().isStorageNode();
+    if ((request instanceof Seal && !isFromNode)
         || (request instanceof GetStatus query
             && query.confirmedTombstoneGeneration() != Long.MAX_VALUE)) {
       getRequests(delivery.connection()).tailRequestIds.add(requestId);
     }
     QuorumLogHistory log = oracle.getQuorumLog(request.id());
-    boolean isFromNode = delivery.sender().getHost().isStorageNode();
+    oracle.countPathIf(request instanceof Seal && isFromNode, RarePath.SEGMENT_SEALED_BY_NODE);
     oracle.countPathIf(
         log.hasExpiredTombstone && !isFromNode, RarePath.REQUEST_AFTER_TOMBSTONE_EXPIRY);
-    if (request instanceof Append || request instanceof Seal) {
+    if (request instanceof Append || (request instanceof Seal && !isFromNode)) {
       oracle.getDisk(delivery.receiver().getHost()).clientRequests.add(request);
     }
     switch (request) {
@@ -140,7 +142,8 @@ final class MessageChecker implements SimulatedNetwork.Observer {
         log.checkWriter(append.epoch(), delivery.sender());
         if (append.id().isMetadataLog()) {
           observeEntry(log, append);
-        } else if (append.epoch() > append.id().epoch()) {
+        } else if (append.epoch() > append.id().epoch()
+            && !RecoveryEpochs.isRecoveryEpoch(append.epoch())) {
           // A marker and the entry of its epoch come from one process.
           oracle
               .getQuorumLog(oracle.getClusterState().getMetadataLogId(append.id().name()))
@@ -171,7 +174,9 @@ final class MessageChecker implements SimulatedNetwork.Observer {
 
   @Override
   public void observeSend(SimulatedConnection connection, long requestId, Message message) {
-    if (message instanceof Seal seal) {
+    // A recovery epoch is no open, so it must explain no fenced writer.
+    if (message instanceof Seal seal
+        && (seal.id().isMetadataLog() || !RecoveryEpochs.isRecoveryEpoch(seal.epoch()))) {
       oracle.getLog(seal.id().name().toString()).addSeal(seal.epoch());
     }
     if (message instanceof FrameAck ack) {

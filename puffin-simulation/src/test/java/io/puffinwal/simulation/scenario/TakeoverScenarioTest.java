@@ -9,6 +9,7 @@ import io.puffinwal.simulation.workload.Operation;
 import io.puffinwal.simulation.workload.SimulatedClient;
 import io.puffinwal.simulation.workload.SimulatedWriter;
 import java.time.Duration;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.RepeatedTest;
 
@@ -93,6 +94,26 @@ class TakeoverScenarioTest extends Scenario {
     // The ping of an idle connection would take 1 s, and a busy connection sends none.
     assertThat(measureDuration(() -> waitForValue(successor.openWriter(log, 0))))
         .isLessThan(Duration.ofMillis(800));
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void openRepeatsADroppedFetchOfTheStateThatItsVotesRequire() {
+    Predicate<Delivery> isFetch =
+        matchSender(successor).and(matchType(MessageType.GET_CLUSTER_DELTA));
+    HeldMessages fetches = recordMessages(isFetch);
+    Runnable allowFetches = dropMessages(isFetch);
+    isolateZone(ZONE_C);
+    waitUntil(() -> !getMember(ZONE_C).isVoter());
+    runMillis(200);
+    Operation<SimulatedWriter> open = successor.openWriter(log, 0);
+    runMillis(500);
+    assertThat(fetches.getCount()).isPositive();
+    assertThat(open.isDone()).isFalse();
+
+    allowFetches.run();
+
+    // The dropped fetches time out only after 5 s.
+    assertThat(measureDuration(() -> waitForValue(open))).isLessThan(Duration.ofMillis(450));
   }
 
   private static boolean isSecondMetadataSeal(Delivery delivery) {

@@ -2,10 +2,12 @@ package io.puffinwal.simulation.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.puffinwal.protocol.Limits;
 import io.puffinwal.protocol.LogName;
 import io.puffinwal.protocol.Position;
 import io.puffinwal.protocol.QuorumLogId;
 import io.puffinwal.protocol.RecordBatch;
+import io.puffinwal.protocol.ReplicaState;
 import io.puffinwal.protocol.message.Append;
 import io.puffinwal.protocol.message.AppendResponse;
 import io.puffinwal.protocol.message.Commit;
@@ -76,6 +78,23 @@ class FaultyClientTest {
         writer.sendRequest(4, new GetNodeReport());
         assertThat(((NodeReport) writer.getLastResponse()).missingRecordCount()).isPositive();
       }
+    }
+  }
+
+  @Test
+  void trimAtIndexZeroDoesNotSkipToAHugeCommitPosition() {
+    RawClient writer = new RawClient(startCluster(1).getNode("a0"), "writer");
+    for (long end : LARGE_VALUES) {
+      writer.sendRequest(2, new Trim(SEGMENT_ID, new Position(1, end), 0));
+
+      if (end > Limits.MAX_RECORD_COUNT) {
+        assertFailure(writer, Failure.Code.INVALID_REQUEST);
+      } else {
+        assertThat(((StatusResponse) writer.getLastResponse()).state())
+            .isEqualTo(ReplicaState.EMPTY);
+      }
+      writer.sendRequest(4, new GetNodeReport());
+      assertThat(((NodeReport) writer.getLastResponse()).missingRecordCount()).isZero();
     }
   }
 

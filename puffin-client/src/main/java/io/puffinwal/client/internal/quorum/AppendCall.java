@@ -5,6 +5,7 @@ import io.puffinwal.client.internal.cluster.ClusterView;
 import io.puffinwal.client.internal.cluster.Scope;
 import io.puffinwal.protocol.Position;
 import io.puffinwal.protocol.QuorumLogId;
+import io.puffinwal.protocol.RecoveryEpochs;
 import io.puffinwal.protocol.message.Append;
 import io.puffinwal.protocol.message.AppendResponse;
 import io.puffinwal.protocol.message.Commit;
@@ -37,9 +38,19 @@ public class AppendCall extends QuorumCall<AppendResponse> {
     this.onCommit = onCommit;
   }
 
-  /** Returns the failure of the owner of {@code epoch}. A tombstone reports no promise. */
+  /**
+   * Returns the failure of the owner of {@code epoch}. A tombstone reports no promise, and a
+   * recovery epoch hides the opener's.
+   */
   public static FencedException createFencedException(QuorumLogId id, long epoch, long promise) {
-    return new FencedException(id.name().toString(), epoch, Math.max(promise, epoch + 1));
+    boolean isLogEpoch = id.isMetadataLog() || !RecoveryEpochs.isRecoveryEpoch(promise);
+    return new FencedException(
+        id.name().toString(), epoch, Math.max(isLogEpoch ? promise : 0, epoch + 1));
+  }
+
+  /** Called when a voter has a higher promise, or a tombstone. Must end the call or its scope. */
+  protected void handleRefusal(long promise) {
+    scope.fail(createFencedException(id, position.epoch(), promise));
   }
 
   /** Called while the position is uncommitted and the zones in {@code zoneMask} lack records. */
@@ -61,7 +72,7 @@ public class AppendCall extends QuorumCall<AppendResponse> {
     int gapZones = 0;
     for (Vote<AppendResponse> vote : votes) {
       if (vote.result() == Result.FENCED || vote.result() == Result.DELETED) {
-        scope.fail(createFencedException(id, position.epoch(), vote.response().promisedEpoch()));
+        handleRefusal(vote.response().promisedEpoch());
         return;
       }
       gapZones |= vote.result() == Result.GAP ? 1 << vote.zoneIndex() : 0;

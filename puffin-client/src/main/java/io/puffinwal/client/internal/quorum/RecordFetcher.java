@@ -33,6 +33,7 @@ public final class RecordFetcher implements Watcher {
   private final Read read;
   private final Consumer<RecordBatch> onRecords;
   private final Runnable onDiscarded;
+  private final Runnable onRetry;
   private final List<String> pendingNodeIds = new ArrayList<>();
   private long hedgeTick;
 
@@ -45,18 +46,21 @@ public final class RecordFetcher implements Watcher {
    *
    * @param onRecords receives at least one record, in a batch that is valid only during the call
    * @param onDiscarded called instead if the first record has been trimmed or deleted
+   * @param onRetry called each time that all nodes are asked again
    */
   public RecordFetcher(
       ClusterView cluster,
       Scope scope,
       Read read,
       Consumer<RecordBatch> onRecords,
-      Runnable onDiscarded) {
+      Runnable onDiscarded,
+      Runnable onRetry) {
     this.cluster = cluster;
     this.scope = scope;
     this.read = read;
     this.onRecords = onRecords;
     this.onDiscarded = onDiscarded;
+    this.onRetry = onRetry;
   }
 
   /**
@@ -81,6 +85,7 @@ public final class RecordFetcher implements Watcher {
     if (isActive() && (cluster.getTick() >= hedgeTick || !hasResponsivePendingNode())) {
       cluster.suspectStaleState();
       startRound();
+      onRetry.run();
     }
   }
 

@@ -3,7 +3,6 @@ package io.puffinwal.client.internal.quorum;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
-import io.puffinwal.client.FencedException;
 import io.puffinwal.client.internal.cluster.ClusterView;
 import io.puffinwal.client.internal.cluster.OperationQueue;
 import io.puffinwal.client.internal.cluster.Scope;
@@ -12,11 +11,13 @@ import io.puffinwal.protocol.Position;
 import io.puffinwal.protocol.QuorumLogId;
 import io.puffinwal.protocol.RangeCollector;
 import io.puffinwal.protocol.RecordBatch;
+import io.puffinwal.protocol.RecoveryEpochs;
 import io.puffinwal.protocol.ReplicaState;
 import io.puffinwal.protocol.message.Append;
 import io.puffinwal.protocol.message.Commit;
 import io.puffinwal.protocol.message.Message;
 import io.puffinwal.protocol.message.Read;
+import io.puffinwal.protocol.message.Result;
 import io.puffinwal.protocol.message.Seal;
 import io.puffinwal.protocol.message.StatusResponse;
 import io.puffinwal.runtime.EventLoop;
@@ -26,11 +27,12 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * R2-R5 for a segment: seals it, chooses the tail, copies the tail to the replicas that lack it and
- * commits the epoch marker. Fails the scope with {@link FencedException} if a later epoch exists.
+ * commits the epoch marker.
  *
  * <p>Any quorum of grants determines a valid tail (R3). This class uses the quorum with the
  * shortest tail, and chooses again with each further grant until it sends the marker. So a donor
@@ -51,11 +53,13 @@ public final class SegmentRecovery extends QuorumCall<StatusResponse> {
 
   private Position commit = Position.ZERO;
   private @Nullable Consumer<Position> onRecovered;
+  private @Nullable LongConsumer onRefused;
   private EventLoop.@Nullable Timer unanimityTimer;
   private boolean hasUnanimityTimedOut;
   private long end = -1;
   private RecordBatch tail = RecordBatch.createEmpty(0);
   private @Nullable Scope fetchScope;
+  private @Nullable MarkerCall markerCall;
 
   /** Holds a permit of {@link #tailCopies} from the first fetch until the marker commits. */
   private @Nullable Scope copyScope;
@@ -88,8 +92,12 @@ public final class SegmentRecovery extends QuorumCall<StatusResponse> {
    *
    * @param knownCommit a position that the metadata log proves to be committed
    * @param onRecovered receives the segment's final position, possibly during this call
+   * @param onRefused receives instead the promise that has stopped this recovery, or 0 if a later
+   *     owner has discarded the records
    */
-  public void recoverTail(Position knownCommit, Consumer<Position> onRecovered) {
+  public void recoverTail(
+      Position knownCommit, Consumer<Position> onRecovered, LongConsumer onRefused) {
+    this.onRefused = onRefused;
     this.onRecovered = onRecovered;
     commit = knownCommit;
     evaluateCurrentVotes();
@@ -109,6 +117,7 @@ public final class SegmentRecovery extends QuorumCall<StatusResponse> {
 
   /**
    * The metadata log's quorum granted the epoch to this opener alone, so any equal promise is ours.
+   * That does not hold for a recovery epoch, which a node or another opener may use too.
    */
   @Override
   protected void evaluateVotes(List<Vote<StatusResponse>> votes) {
@@ -118,8 +127,10 @@ public final class SegmentRecovery extends QuorumCall<StatusResponse> {
     List<Position> positions = new ArrayList<>(votes.size());
     for (Vote<StatusResponse> vote : votes) {
       ReplicaState state = vote.response().state();
-      if (state.isDeleted() || state.promisedEpoch() > seal.epoch()) {
-        failAsFenced(state.promisedEpoch());
+      if (state.isDeleted()
+          || state.promisedEpoch() > seal.epoch()
+          || (vote.result() != Result.OK && RecoveryEpochs.isRecoveryEpoch(seal.epoch()))) {
+        reportRefusal(state.promisedEpoch());
         return;
       }
       positions.add(state.position());
@@ -191,7 +202,8 @@ public final class SegmentRecovery extends QuorumCall<StatusResponse> {
     finish();
     cancelFetch();
     tail = records;
-    new MarkerCall().start();
+    markerCall = new MarkerCall();
+    markerCall.start();
   }
 
   private Append createMarker(int zoneIndex) {
@@ -204,7 +216,15 @@ public final class SegmentRecovery extends QuorumCall<StatusResponse> {
   }
 
   private void finishRecovery(Position finalPosition) {
+    stopRequests();
+    requireNonNull(onRecovered).accept(finalPosition);
+  }
+
+  private void stopRequests() {
     finish();
+    if (markerCall != null) {
+      markerCall.finish();
+    }
     cancelFetch();
     if (unanimityTimer != null) {
       unanimityTimer.cancel();
@@ -212,7 +232,6 @@ public final class SegmentRecovery extends QuorumCall<StatusResponse> {
     if (copyScope != null) {
       copyScope.end();
     }
-    requireNonNull(onRecovered).accept(finalPosition);
   }
 
   private void fetchTail(long startIndex, Consumer<RecordBatch> onFetched) {
@@ -270,7 +289,8 @@ public final class SegmentRecovery extends QuorumCall<StatusResponse> {
     Read read = new Read(id, startIndex, endIndex, Limits.MAX_TAIL_BYTES);
     // The metadata log showed all truncations of earlier epochs, so only a later one can discard
     // these.
-    new RecordFetcher(cluster, fetch, read, onRecords, () -> failAsFenced(0))
+    new RecordFetcher(
+            cluster, fetch, read, onRecords, () -> reportRefusal(0), this::recheckPromises)
         .startUrgentRead(listHolders(startIndex));
   }
 
@@ -291,8 +311,14 @@ public final class SegmentRecovery extends QuorumCall<StatusResponse> {
     }
   }
 
-  private void failAsFenced(long promise) {
-    scope.fail(AppendCall.createFencedException(id, seal.epoch(), promise));
+  /** A later recovery may have discarded the tail that this one is fetching. */
+  private void recheckPromises() {
+    (markerCall == null ? this : markerCall).repeatRequests(-1);
+  }
+
+  private void reportRefusal(long promise) {
+    stopRequests();
+    requireNonNull(onRefused).accept(promise);
   }
 
   /** Sends the whole uncommitted tail to replicas that turn out to lack part of it. */
@@ -313,6 +339,11 @@ public final class SegmentRecovery extends QuorumCall<StatusResponse> {
     @Override
     protected void handleExpiredTombstoneGeneration() {
       lease.renew();
+    }
+
+    @Override
+    protected void handleRefusal(long promise) {
+      reportRefusal(promise);
     }
 
     @Override

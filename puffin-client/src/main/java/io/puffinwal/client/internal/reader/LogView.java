@@ -8,6 +8,7 @@ import io.puffinwal.protocol.LogName;
 import io.puffinwal.protocol.Position;
 import io.puffinwal.protocol.cluster.TombstoneGenerations;
 import io.puffinwal.protocol.metadatalog.MetadataEntry;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,6 +53,25 @@ public record LogView(
         Math.max(endSequence, end),
         isExact,
         confirmedTombstoneGeneration);
+  }
+
+  /**
+   * Adopts the end and the tombstone generation of a query result that has the same open segment.
+   * The result may prove less of the metadata log, because an unfinished open can make that proof
+   * unrepeatable.
+   */
+  LogView withConfirmation(LogView result) {
+    if (!Objects.equals(entry.findOpenSegment(), result.entry.findOpenSegment())) {
+      return this;
+    }
+    return new LogView(
+        entry,
+        metadataLogCommit,
+        isDeleted,
+        startSequence,
+        Math.max(endSequence, result.endSequence),
+        false,
+        Math.max(confirmedTombstoneGeneration, result.confirmedTombstoneGeneration));
   }
 
   /**

@@ -71,7 +71,8 @@ final class TailFollower {
       return result;
     }
     boolean isNewer = !previous.metadataLogCommit().isAfter(result.metadataLogCommit());
-    LogView merged = isNewer ? result.withEnd(previous.endSequence(), false) : previous;
+    LogView merged =
+        isNewer ? result.withEnd(previous.endSequence(), false) : previous.withConfirmation(result);
     checkSubscribedSegment(merged);
     return merged;
   }

@@ -4,6 +4,7 @@ import io.puffinwal.client.FencedException;
 import io.puffinwal.client.PuffinException;
 import io.puffinwal.client.internal.cluster.ClusterView;
 import io.puffinwal.client.internal.cluster.Scope;
+import io.puffinwal.client.internal.quorum.AppendCall;
 import io.puffinwal.client.internal.quorum.EntryDecoder;
 import io.puffinwal.client.internal.quorum.QuorumCall;
 import io.puffinwal.client.internal.quorum.SegmentRecovery;
@@ -14,6 +15,7 @@ import io.puffinwal.client.internal.quorum.Vote;
 import io.puffinwal.protocol.LogName;
 import io.puffinwal.protocol.Position;
 import io.puffinwal.protocol.QuorumLogId;
+import io.puffinwal.protocol.RecoveryEpochs;
 import io.puffinwal.protocol.ReplicaState;
 import io.puffinwal.protocol.message.Message;
 import io.puffinwal.protocol.message.Result;
@@ -57,7 +59,11 @@ final class LogOpener {
     this.onOpened = onOpened;
     cluster = context.cluster();
     metadataLogId = cluster.getState().getMetadataLogId(name);
-    ownerId = cluster.getLoop().getRandom().nextLong() | 1;
+    ownerId = generateOwnerId();
+  }
+
+  private long generateOwnerId() {
+    return cluster.getLoop().getRandom().nextLong() | 1;
   }
 
   /** A seal at epoch 1 opens a new log at once, and returns an existing log's promises. */
@@ -174,21 +180,50 @@ final class LogOpener {
       if (recovery != null && recovery.getId().equals(id)) {
         return recovery;
       }
+      return startRecovery(new Seal(id, epoch, ownerId, confirmedGeneration));
+    }
+
+    private SegmentRecovery startRecovery(Seal seal) {
       if (recovery != null) {
         recovery.finish();
       }
       var lease =
           new TombstoneGenerationLease(
-              cluster, scope, metadataLogId, epoch, confirmedGeneration, () -> {});
-      recovery =
-          new SegmentRecovery(
-              cluster,
-              scope,
-              new Seal(id, epoch, ownerId, confirmedGeneration),
-              lease,
-              context.tailCopies());
+              cluster, scope, metadataLogId, epoch, seal.confirmedTombstoneGeneration(), () -> {});
+      recovery = new SegmentRecovery(cluster, scope, seal, lease, context.tailCopies());
       recovery.start();
       return recovery;
+    }
+
+    /**
+     * R25: a recovery epoch does not fence this opener, which recovers the segment again above it.
+     */
+    private void recoverTail(
+        SegmentRecovery current, Position knownCommit, Consumer<Position> onSettled) {
+      current.recoverTail(
+          knownCommit,
+          onSettled,
+          promise -> {
+            if (!RecoveryEpochs.isRecoveryEpoch(promise) || promise == Long.MAX_VALUE) {
+              scope.fail(AppendCall.createFencedException(current.getId(), epoch, promise));
+              return;
+            }
+            Seal seal =
+                new Seal(
+                    current.getId(),
+                    RecoveryEpochs.computeNextEpoch(promise),
+                    generateOwnerId(),
+                    tombstoneGeneration);
+            scope.recordProblem(
+                "concurrent recoveries keep sealing the segment: segment=" + seal.id());
+            backoff.scheduleRetry(
+                cluster.getLoop(),
+                () -> {
+                  if (!scope.isEnded()) {
+                    recoverTail(startRecovery(seal), knownCommit, onSettled);
+                  }
+                });
+          });
     }
 
     /** A replica's refusal of the entry can overtake its response to the seal. */
@@ -239,8 +274,10 @@ final class LogOpener {
       if (segment == null) {
         onSettled.accept(Position.ZERO);
       } else {
-        sealSegment(segment, tombstoneGeneration)
-            .recoverTail(segment.getCommit(entry.truncationPoint()), onSettled);
+        recoverTail(
+            sealSegment(segment, tombstoneGeneration),
+            segment.getCommit(entry.truncationPoint()),
+            onSettled);
       }
     }
 

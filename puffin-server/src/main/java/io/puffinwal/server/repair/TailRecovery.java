@@ -1,0 +1,122 @@
+package io.puffinwal.server.repair;
+
+import io.puffinwal.protocol.Position;
+import io.puffinwal.protocol.QuorumLogId;
+import io.puffinwal.protocol.RecordBatch;
+import io.puffinwal.protocol.RecoveryEpochs;
+import io.puffinwal.protocol.cluster.ClusterState;
+import io.puffinwal.protocol.cluster.Member;
+import io.puffinwal.protocol.cluster.Membership;
+import io.puffinwal.protocol.message.Append;
+import io.puffinwal.protocol.message.Message;
+import io.puffinwal.protocol.message.Result;
+import io.puffinwal.protocol.message.Seal;
+import io.puffinwal.protocol.message.StatusResponse;
+import io.puffinwal.protocol.message.TrafficClass;
+import io.puffinwal.server.replica.NodeContext;
+import io.puffinwal.server.replica.Partition;
+import io.puffinwal.server.replica.Replica;
+import io.puffinwal.server.replica.ReplicaRules;
+import io.puffinwal.server.replica.ReplicaTable;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * R25: one attempt of a voter to recover a segment that an opener has sealed and abandoned. It
+ * seals the segment at a recovery epoch, and writes that epoch's marker to its own replica if it is
+ * the donor of a quorum of grants. A relay then commits the marker.
+ */
+final class TailRecovery {
+  private record Grant(int zoneIndex, long memberId, long generation) {}
+
+  private final NodeContext context;
+  private final ReplicaTable table;
+  private final Replica replica;
+  private final Partition partition;
+  private final QuorumLogId id;
+  private final Position position;
+  private final long memberId;
+  private final Seal seal;
+  private final Runnable onMarkerWritten;
+
+  /** The grants of the voters whose positions are at most {@link #position}. */
+  private final List<Grant> grants = new ArrayList<>();
+
+  /** {@code promise} is the greatest that any voter has reported, and is below the maximum. */
+  TailRecovery(NodeContext context, Replica replica, long promise, Runnable onMarkerWritten) {
+    this.context = context;
+    this.replica = replica;
+    this.onMarkerWritten = onMarkerWritten;
+    table = context.table();
+    partition = replica.getPartition();
+    id = replica.getId();
+    position = replica.getState().position();
+    memberId = partition.getMemberId();
+    seal =
+        new Seal(
+            id,
+            RecoveryEpochs.computeNextEpoch(promise),
+            context.loop().getRandom().nextLong() | 1,
+            table.getTombstoneGeneration());
+  }
+
+  void start() {
+    table.update(id, own -> ReplicaRules.applySeal(own, seal.epoch(), seal.ownerId()).state());
+    Grant ownGrant = new Grant(table.getZoneIndex(), memberId, partition.getGeneration());
+    context.durability().runWhenDurable(() -> context.loop().execute(() -> addGrant(ownGrant)));
+    List<Member> members = partition.getMembership().members();
+    for (int zoneIndex = 0; zoneIndex < members.size(); zoneIndex++) {
+      if (zoneIndex != table.getZoneIndex() && members.get(zoneIndex).isVoter()) {
+        requestGrant(zoneIndex, members.get(zoneIndex).nodeId());
+      }
+    }
+  }
+
+  private void requestGrant(int zoneIndex, String nodeId) {
+    context
+        .peers()
+        .getChannel(nodeId, TrafficClass.CONTROL)
+        .request(
+            seal,
+            TailCompleter.MAX_RECOVERY_DELAY,
+            response -> handleResponse(zoneIndex, response));
+  }
+
+  private void handleResponse(int zoneIndex, Message message) {
+    if (message instanceof StatusResponse response
+        && response.result() == Result.OK
+        && !response.state().position().isAfter(position)) {
+      // The peer's state may rest on an expired tombstone.
+      table.raiseTombstoneGeneration(response.tombstoneGeneration());
+      addGrant(new Grant(zoneIndex, response.memberId(), response.generation()));
+    }
+  }
+
+  private void addGrant(Grant grant) {
+    grants.add(grant);
+    ClusterState confirmed = context.cluster().getConfirmedState().findState();
+    if (confirmed == null || !isReplicaUnchanged()) {
+      return;
+    }
+    Membership membership = confirmed.getMembership(partition.getIndex());
+    long voteCount =
+        grants.stream()
+            .filter(vote -> membership.isVote(vote.zoneIndex, vote.memberId, vote.generation))
+            .count();
+    if (voteCount >= membership.getQuorumSize()) {
+      Append marker =
+          new Append(id, seal.epoch(), Position.ZERO, 0, RecordBatch.createEmpty(position.end()));
+      table.update(
+          id,
+          own -> ReplicaRules.applyAppend(own, marker, replica.getLog()::findMissingIndex).state());
+      onMarkerWritten.run();
+    }
+  }
+
+  private boolean isReplicaUnchanged() {
+    return !replica.isRemoved()
+        && partition.isServing()
+        && partition.getMemberId() == memberId
+        && replica.getState().position().equals(position);
+  }
+}

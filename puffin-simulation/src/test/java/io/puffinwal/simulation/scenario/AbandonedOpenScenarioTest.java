@@ -1,0 +1,170 @@
+package io.puffinwal.simulation.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.puffinwal.protocol.message.MessageType;
+import io.puffinwal.simulation.cluster.SimulatedNode;
+import io.puffinwal.simulation.oracle.AppendHistory;
+import io.puffinwal.simulation.oracle.RarePath;
+import io.puffinwal.simulation.workload.Operation;
+import io.puffinwal.simulation.workload.RecordStream;
+import io.puffinwal.simulation.workload.SimulatedClient;
+import io.puffinwal.simulation.workload.SimulatedWriter;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.RepeatedTest;
+
+/** R25: the nodes recover a segment that an opener has sealed and not finished. */
+class AbandonedOpenScenarioTest extends Scenario {
+  private SimulatedWriter writer;
+  private SimulatedClient opener;
+  private Runnable resumeRepair;
+
+  @BeforeEach
+  void createLog() {
+    startCluster(1);
+    writer = openWriter();
+    commitRecords(writer, 2);
+    opener = cluster.startClient(ZONE_A, builder -> builder.setOperationTimeout(TIMEOUT));
+    runMillis(200);
+    resumeRepair = suspendRepair();
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void readersReceiveAnAcknowledgedRecordAfterItsWriterTheOpenerAndAZoneAreLost() {
+    disconnect(writer.getClient(), ZONE_C);
+    dropMessages(matchSender(writer.getClient()).and(matchType(MessageType.COMMIT)));
+    commitRecords(writer, 1);
+    killClient(writer.getClient());
+    getVoter(ZONE_B).losePower();
+    abandonOpen(0);
+
+    RecordStream tail = startClient().tailRecords(log, 0);
+    waitUntil(() -> tail.getNextSequence() == 3);
+
+    assertThat(waitForValue(startClient().getRange(log)).endSequenceExclusive()).isEqualTo(3);
+    // The recovery has consumed no epoch of the log.
+    assertThat(waitForValue(startClient().openWriter(log, 3)).getSettledEndSequence()).isEqualTo(3);
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void openerWithADelayedShorterMarkerAdoptsTheRecoveredTail() {
+    AppendHistory append = storeRecordInZoneAOnly();
+    disconnect(opener, ZONE_A);
+    HeldMessages markers = holdMarkers();
+    Operation<SimulatedWriter> open = opener.openWriter(log, 2);
+    waitUntil(() -> markers.getCount() >= 2);
+    resumeRepair.run();
+    waitUntil(() -> findReplica(getVoter(ZONE_A), append).getState().commit().end() == 3);
+
+    markers.release();
+
+    assertThat(waitForValue(open).getSettledEndSequence()).isEqualTo(3);
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void openerThatIsFetchingALongerTailAdoptsTheRecoveredTail() {
+    disconnect(writer.getClient(), ZONE_C);
+    dropMessages(matchReceiver(writer.getClient()));
+    sendRecords(writer, 1);
+    runMillis(10);
+    AppendHistory discarded = storeRecordInZoneAOnly();
+    dropMessages(
+        matchReceiver(opener).and(delivery -> delivery.sender() == getVoter(ZONE_C).getProcess()));
+    dropMessages(
+        matchType(MessageType.SEAL)
+            .and(delivery -> delivery.sender() == getVoter(ZONE_A).getProcess()));
+    Runnable allowAcknowledgements =
+        dropMessages(matchType(MessageType.RELAY).and(matchReceiverZones(ZONE_A, ZONE_B)));
+    HeldMessages reads = holdMessages(matchSender(opener).and(matchType(MessageType.READ)));
+    Operation<SimulatedWriter> open = opener.openWriter(log, 2);
+    waitUntil(() -> reads.getCount() > 0);
+
+    resumeRepair.run();
+    waitUntil(() -> !storesRecord(getVoter(ZONE_A), discarded));
+    allowAcknowledgements.run();
+
+    reads.release();
+
+    assertThat(waitForValue(open).getSettledEndSequence()).isEqualTo(3);
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void openSucceedsAtAnEpochThatARecoveryHasUsedInTheSegment() {
+    long abandonedEpoch = 1L << 62;
+    AppendHistory append = storeRecordInZoneAOnly();
+    abandonOpen(abandonedEpoch);
+    waitUntil(() -> findReplica(getVoter(ZONE_A), append).getState().commit().end() == 3);
+
+    SimulatedWriter successor = waitForValue(startClient().openWriter(log, 0));
+
+    assertThat(successor.getEpoch()).isEqualTo(abandonedEpoch + 1);
+    assertThat(successor.getSettledEndSequence()).isEqualTo(3);
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void sealOfAMinorityStartsNoRecovery() {
+    dropMessages(
+        matchSegmentRequests(MessageType.SEAL)
+            .and(matchSender(opener))
+            .and(matchReceiverZones(ZONE_A, ZONE_B)));
+    Runnable allowRelays =
+        dropMessages(matchType(MessageType.RELAY).and(matchReceiverZones(ZONE_B)));
+    AppendHistory append = storeRecordInZoneAOnly();
+    opener.openWriter(log, 0);
+    waitUntil(() -> findReplica(getVoter(ZONE_C), append).getState().promisedEpoch() == 2);
+    killClient(opener);
+    resumeRepair.run();
+
+    runMillis(30_000);
+
+    assertThat(countPath(RarePath.TAIL_RELAYED)).isPositive();
+    assertThat(countPath(RarePath.SEGMENT_SEALED_BY_NODE)).isZero();
+    allowRelays.run();
+  }
+
+  /** The reader has proved the last entry from acknowledgements, which a restart then discards. */
+  @RepeatedTest(SEED_COUNT)
+  void tailRenewsItsTombstoneGenerationFromAnEntryThatIsNoLongerProvable() {
+    dropMessages(matchType(MessageType.COMMIT).and(delivery -> !delivery.isSegmentRequest()));
+    SimulatedWriter successor = openWriter();
+    SimulatedClient reader = startClient();
+    RecordStream tail = reader.tailRecords(log, 0);
+    waitUntil(() -> tail.getNextSequence() == 2);
+    dropMessages(matchSender(opener).and(matchSegmentRequests(MessageType.SEAL)));
+    opener.openWriter(log, 3);
+    runMillis(200);
+    killClient(opener);
+    Runnable reconnectReader = disconnect(reader, ZONE_A, ZONE_B, ZONE_C);
+    commitRecords(successor, 1);
+    cluster.listNodes().forEach(SimulatedNode::losePower);
+    cluster.listNodes().forEach(SimulatedNode::start);
+    long tombstoneGeneration = cluster.getState().tombstoneGeneration();
+    waitUntil(() -> cluster.getState().tombstoneGeneration() >= tombstoneGeneration + 3);
+    resumeRepair.run();
+
+    reconnectReader.run();
+
+    waitUntil(() -> tail.getNextSequence() == 3);
+  }
+
+  private AppendHistory storeRecordInZoneAOnly() {
+    dropMessages(matchSender(writer.getClient()).and(matchReceiverZones(ZONE_B, ZONE_C)));
+    AppendHistory append = sendRecords(writer, 1).getFirst();
+    waitUntil(() -> append.getSegmentId() != null && storesRecord(getVoter(ZONE_A), append));
+    killClient(writer.getClient());
+    return append;
+  }
+
+  private HeldMessages holdMarkers() {
+    return holdMessages(matchSender(opener).and(matchSegmentRequests(MessageType.APPEND)));
+  }
+
+  /** Kills the opener between its seal and its marker. */
+  private void abandonOpen(long epoch) {
+    HeldMessages markers = holdMarkers();
+    opener.openWriter(log, epoch);
+    waitUntil(() -> markers.getCount() > 0);
+    killClient(opener);
+    resumeRepair.run();
+  }
+}
