@@ -14,5 +14,10 @@
       <groupId>io.puffinwal</groupId>
       <artifactId>puffin-runtime</artifactId>
     </dependency>
+    <dependency>
+      <groupId>org.junit.jupiter</groupId>
+      <artifactId>junit-jupiter-api</artifactId>
+      <scope>provided</scope>
+    </dependency>
   </dependencies>
 </project>

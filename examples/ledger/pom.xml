@@ -26,6 +26,10 @@
       <version>${project.version}</version>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>io.puffinwal</groupId>
+      <artifactId>puffin-test-support</artifactId>
+    </dependency>
   </dependencies>
 
   <build>

@@ -33,11 +33,10 @@ class ClusterIdentityIT {
     }
   }
 
+  /** Ignores the exit code, which is 1 until a new cluster is healthy. */
   private static String readClusterId(CommandRunner runner, String flags) throws Exception {
-    return runner
-        .runSuccessfully("cluster status -o json" + flags)
-        .parseJson()
-        .get("clusterId")
-        .asText();
+    CommandRunner.Result result = runner.runCommand("cluster status -o json" + flags);
+    assertThat(result.stdout()).as("stdout of %s", result).isNotEmpty();
+    return result.parseJson().get("clusterId").asText();
   }
 }

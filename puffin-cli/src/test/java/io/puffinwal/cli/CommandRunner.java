@@ -6,13 +6,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.puffinwal.cli.local.JavaCommand;
+import io.puffinwal.cli.local.PortReservation;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** Runs {@code puffin} as a separate process. Command lines are split at spaces. */
 final class CommandRunner {
@@ -28,8 +32,18 @@ final class CommandRunner {
     }
   }
 
+  private static final Duration OUTPUT_TIMEOUT = Duration.ofMinutes(2);
+
+  /** Three ZooKeeper servers and six nodes, so that a cluster can grow to two nodes per zone. */
+  private static final int PORT_COUNT = 3 * 3 + 6 * 2;
+
   private final Path directory;
   private final Map<String, String> environment = new HashMap<>(Map.of("PUFFIN_TIMEOUT", "60s"));
+
+  /**
+   * Outlives {@code local start}, so that no other cluster takes the ports of a stopped process.
+   */
+  private PortReservation ports;
 
   CommandRunner(Path directory) {
     this.directory = directory;
@@ -37,8 +51,13 @@ final class CommandRunner {
 
   /** Starts or restarts the local cluster, and points later commands at it. */
   JsonNode startCluster(String flags) throws Exception {
+    if (ports == null) {
+      ports = PortReservation.reserveRange(0, PORT_COUNT);
+    }
     JsonNode manifest =
-        runSuccessfully("local start --directory cluster --node-capacity 256MiB -o json " + flags)
+        runSuccessfully(
+                "local start --directory cluster --node-capacity 256MiB --base-port %d -o json %s"
+                    .formatted(ports.getBasePort(), flags))
             .parseJson();
     manifest
         .get("environment")
@@ -53,6 +72,24 @@ final class CommandRunner {
 
   Result runSuccessfully(String commandLine) throws Exception {
     return runCommand(commandLine, "").assertExitCode(0);
+  }
+
+  /** Repeats a read-only command until its stdout and stderr match all {@code expectedPatterns}. */
+  Result waitForOutput(String commandLine, String... expectedPatterns) throws Exception {
+    long deadlineNanos = System.nanoTime() + OUTPUT_TIMEOUT.toNanos();
+    while (true) {
+      Result result = runCommand(commandLine);
+      String output = result.stdout() + result.stderr();
+      if (Stream.of(expectedPatterns)
+          .allMatch(pattern -> Pattern.compile(pattern).matcher(output).find())) {
+        return result;
+      }
+      if (System.nanoTime() - deadlineNanos >= 0) {
+        throw new AssertionError(
+            "'%s' did not print %s within %s: %s"
+                .formatted(commandLine, List.of(expectedPatterns), OUTPUT_TIMEOUT, result));
+      }
+    }
   }
 
   Result runCommand(String commandLine) throws Exception {

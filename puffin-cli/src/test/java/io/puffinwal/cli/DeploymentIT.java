@@ -72,9 +72,11 @@ class DeploymentIT {
     // The authority backdates by an hour, so 3 minutes are less than 5% of the validity period.
     CertificateAuthority.openOrCreate(directory.resolve("tls"))
         .issueCertificate("operator", List.of(), Instant.now().plus(Duration.ofMinutes(3)));
-    CommandRunner.Result health = runner.runCommand("cluster health").assertExitCode(1);
-    assertThat(health.stdout())
-        .contains("TLS_FILES_UNUSABLE", "zk1.test", "SECURITY_WARNING", "CN=operator");
+    runner.runCommand("cluster health").assertExitCode(1);
+    runner
+        .waitForOutput(
+            "cluster health", "TLS_FILES_UNUSABLE", "zk1.test", "SECURITY_WARNING", "CN=operator")
+        .assertExitCode(1);
 
     // The next quorum needs new connections of server 1 and of the nodes, under the new authority.
     cluster.killProcess("zk2");

@@ -3,8 +3,10 @@ package io.puffinwal.cli;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.puffinwal.cli.fault.Signals;
 import io.puffinwal.runtime.transport.TlsFiles;
 import io.puffinwal.server.access.CertificateAuthority;
+import io.puffinwal.testing.LoopbackSubnets;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -18,7 +20,6 @@ import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ThreadLocalRandom;
 
 /**
  * Three nodes and three ZooKeeper servers as a container platform runs them: host names from a
@@ -34,11 +35,7 @@ final class NamedHostCluster implements AutoCloseable {
   private static final String CONNECT_STRING = joinZones("zk%1$d.test:" + ZOOKEEPER_PORT, ",");
 
   private final Path directory;
-  private final String subnet =
-      "127.%d.%d."
-          .formatted(
-              ThreadLocalRandom.current().nextInt(1, 255),
-              ThreadLocalRandom.current().nextInt(256));
+  private final String subnet = LoopbackSubnets.choosePrefix();
   private final CommandRunner serverRunner;
   private final CommandRunner clientRunner;
   private final Map<String, Process> processes = new HashMap<>();
@@ -132,7 +129,7 @@ final class NamedHostCluster implements AutoCloseable {
   void killProcess(String name) {
     Process process = processes.remove(name);
     if (process != null) {
-      process.destroyForcibly().onExit().join();
+      Signals.killProcess(process);
     }
   }
 

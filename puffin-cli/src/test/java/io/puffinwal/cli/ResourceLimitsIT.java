@@ -114,8 +114,8 @@ class ResourceLimitsIT {
     // These records span several journal files, each of which needs a descriptor.
     appendAndRead("second", 10);
 
-    assertThat(Files.readString(logFile))
-        .contains("Too many connections", "connection buffers are full");
+    waitUntilLogged(logFile, "Too many connections");
+    waitUntilLogged(logFile, "connection buffers are full");
     assertThat(Files.readAllLines(logFile)).hasSizeLessThan(1000);
     String status = Files.readString(Path.of("/proc/" + process.pid() + "/status"));
     assertThat(Long.parseLong(status.replaceAll("(?s).*VmHWM:\\s+(\\d+).*", "$1")))
@@ -167,9 +167,21 @@ class ResourceLimitsIT {
         URI.create(node.getAdminUrl() + "/health/ready").toURL().openStream().close();
         return;
       } catch (IOException e) {
-        assertThat(process.waitFor(100, TimeUnit.MILLISECONDS)).as("the node has exited").isFalse();
+        waitForNextPoll();
       }
     }
+  }
+
+  /** A node writes its log asynchronously. */
+  private void waitUntilLogged(Path logFile, String expectedText)
+      throws IOException, InterruptedException {
+    while (!Files.readString(logFile).contains(expectedText)) {
+      waitForNextPoll();
+    }
+  }
+
+  private void waitForNextPoll() throws InterruptedException {
+    assertThat(process.waitFor(100, TimeUnit.MILLISECONDS)).as("the node has exited").isFalse();
   }
 
   /** Writes records of the maximum size to the limited node alone, and reads each one. */

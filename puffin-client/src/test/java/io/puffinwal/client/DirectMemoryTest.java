@@ -42,7 +42,7 @@ final class DirectMemoryTest {
       Semaphore receivedCount = new Semaphore(0);
       cluster.setRequestListener(
           request -> {
-            if (request instanceof Append append) {
+            if (request instanceof Append append && !append.id().isMetadataLog()) {
               long endIndex = append.records().getEndIndex();
               for (long index = append.records().firstIndex(); index < endIndex; index++) {
                 receivedCount.release(receivedRecords.add(append.id() + "/" + index) ? 1 : 0);

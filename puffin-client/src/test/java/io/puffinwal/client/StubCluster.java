@@ -26,6 +26,7 @@ import io.puffinwal.runtime.Connection;
 import io.puffinwal.runtime.ConnectionListener;
 import io.puffinwal.runtime.transport.NettyRuntime;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -34,6 +35,7 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
@@ -48,6 +50,7 @@ final class StubCluster implements AutoCloseable {
   private final UUID clusterId = UUID.randomUUID();
   private final List<NettyRuntime> runtimes = new ArrayList<>();
   private final ClusterState state;
+  private final Map<Ownership, Rules> rulesByOwnership = new ConcurrentHashMap<>();
   private volatile UnaryOperator<Message> responseFilter = response -> response;
   private volatile Function<Append, Result> appendRule = append -> Result.OK;
   private volatile TrafficClass stalledClass;
@@ -88,7 +91,8 @@ final class StubCluster implements AutoCloseable {
   }
 
   PuffinClientBuilder createBuilder() {
-    return PuffinClient.createBuilder(state.getNode("a").address());
+    return PuffinClient.createBuilder(state.getNode("a").address())
+        .setOperationTimeout(Duration.ofMinutes(1));
   }
 
   UUID getClusterId() {
@@ -123,6 +127,23 @@ final class StubCluster implements AutoCloseable {
   public void close() {
     runtimes.forEach(NettyRuntime::close);
   }
+
+  /**
+   * An open completes with a majority, so the third node may receive its requests after the test
+   * has changed the rules. Metadata requests therefore keep the rules of their epoch's first
+   * request.
+   */
+  private Rules selectRules(QuorumLogId id, long epoch) {
+    Rules rules = new Rules(appendRule, responseFilter);
+    return id.isMetadataLog()
+        ? rulesByOwnership.computeIfAbsent(new Ownership(id, epoch), ownership -> rules)
+        : rules;
+  }
+
+  private record Rules(
+      Function<Append, Result> appendRule, UnaryOperator<Message> responseFilter) {}
+
+  private record Ownership(QuorumLogId id, long epoch) {}
 
   private record Slot(long streamId, int slot) {}
 
@@ -190,9 +211,10 @@ final class StubCluster implements AutoCloseable {
 
     private Message createResponse(Message request) {
       if (request instanceof Append append) {
-        Result result = appendRule.apply(append);
+        Rules rules = selectRules(append.id(), append.epoch());
+        Result result = rules.appendRule.apply(append);
         Position position = new Position(append.epoch(), append.records().getEndIndex());
-        return responseFilter.apply(
+        return rules.responseFilter.apply(
             new AppendResponse(
                 result,
                 1,
@@ -203,8 +225,9 @@ final class StubCluster implements AutoCloseable {
       }
       if (request instanceof Seal seal) {
         ReplicaState promised = ReplicaState.EMPTY.withPromise(seal.epoch(), seal.ownerId());
-        return responseFilter.apply(
-            new StatusResponse(Result.OK, 1, 1, 0, promised, Position.ZERO, 0));
+        return selectRules(seal.id(), seal.epoch())
+            .responseFilter
+            .apply(new StatusResponse(Result.OK, 1, 1, 0, promised, Position.ZERO, 0));
       }
       return switch (request.getType()) {
         case HELLO -> new Welcome(Frames.PROTOCOL_VERSION, clusterId, nodeId);

@@ -19,7 +19,7 @@ final class ClientFaults {
     return new Fault(
         kind.name(),
         () -> processes.add(runFaultyClient(cluster, kind)),
-        () -> processes.getFirst().destroyForcibly().onExit().join(),
+        () -> Signals.killProcess(processes.getFirst()),
         () -> deleteLogs(cluster));
   }
 

@@ -74,9 +74,6 @@ final class CommandLauncher implements AutoCloseable {
   /** Kills the commands that still run. */
   @Override
   public void close() {
-    // onExit waits by pid, and another process may have reused that of an exited command.
-    logFiles.keySet().stream()
-        .filter(Process::isAlive)
-        .forEach(process -> process.destroyForcibly().onExit().join());
+    logFiles.keySet().forEach(Signals::killProcess);
   }
 }

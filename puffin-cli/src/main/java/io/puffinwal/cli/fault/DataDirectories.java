@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
@@ -20,11 +21,17 @@ public final class DataDirectories {
 
   private DataDirectories() {}
 
-  /** Deletes everything in {@code directory}, and keeps the directory. */
+  /**
+   * Deletes everything in {@code directory}, and keeps the directory. A running node may rename or
+   * delete files meanwhile.
+   */
   public static void deleteContents(Path directory) throws IOException {
-    for (Path path : listPaths(directory).reversed()) {
-      if (!path.equals(directory)) {
-        Files.delete(path);
+    try (Stream<Path> paths = Files.list(directory)) {
+      for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
+        if (Files.isDirectory(path, LinkOption.NOFOLLOW_LINKS)) {
+          deleteContents(path);
+        }
+        Files.deleteIfExists(path);
       }
     }
   }

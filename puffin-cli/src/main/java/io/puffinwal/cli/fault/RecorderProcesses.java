@@ -46,7 +46,7 @@ final class RecorderProcesses {
   }
 
   void killRecorder(int zoneIndex) {
-    getProcess(zoneIndex).destroyForcibly().onExit().join();
+    Signals.killProcess(getProcess(zoneIndex));
     processesByZone.remove(zoneIndex);
   }
 

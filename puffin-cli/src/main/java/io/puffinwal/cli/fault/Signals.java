@@ -2,13 +2,14 @@ package io.puffinwal.cli.fault;
 
 import io.puffinwal.console.Polling;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.stream.Stream;
 
-/** Pauses and resumes processes that this JVM started. Linux only. */
-final class Signals {
+/** Pauses, resumes and kills processes that this JVM started. Linux only. */
+public final class Signals {
   private Signals() {}
 
   /** Sends SIGSTOP, and waits until no thread of the process can run or finish a write. */
@@ -19,6 +20,13 @@ final class Signals {
 
   static void resumeProcess(long pid) throws IOException, InterruptedException {
     sendSignal("CONT", pid);
+  }
+
+  /** Sends SIGKILL and waits for the exit. Does nothing if {@code process} has exited. */
+  public static void killProcess(Process process) {
+    process.destroyForcibly();
+    // Process.onExit waits by pid, which another process or thread may have reused.
+    Polling.waitUntil(() -> !process.isAlive(), Polling.UNBOUNDED);
   }
 
   private static void sendSignal(String signalName, long pid)
@@ -43,7 +51,7 @@ final class Signals {
         }
       }
       return true;
-    } catch (IOException exception) {
+    } catch (IOException | UncheckedIOException exception) {
       // A thread or the whole process has exited.
       return ProcessHandle.of(pid).isEmpty();
     }

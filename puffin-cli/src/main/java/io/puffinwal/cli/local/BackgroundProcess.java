@@ -55,10 +55,17 @@ public final class BackgroundProcess {
     return findHandle().isPresent();
   }
 
-  /** Sends SIGKILL and waits for the exit. Does nothing if the process is not running. */
+  /**
+   * Sends SIGKILL and waits until the process has released its ports and file locks. Does nothing
+   * if it is not running.
+   */
   public void kill() {
-    findHandle().ifPresent(ProcessHandle::destroyForcibly);
-    Polling.waitUntil(() -> !isRunning(), Polling.UNBOUNDED);
+    findHandle()
+        .ifPresent(
+            handle -> {
+              handle.destroyForcibly();
+              Polling.waitUntil(() -> !isRunning() && hasClosedFiles(handle), Polling.UNBOUNDED);
+            });
   }
 
   /** Sends SIGTERM and returns at once. */
@@ -100,6 +107,17 @@ public final class BackgroundProcess {
       Files.write(pidFile, List.of(Long.toString(process.pid()), marker));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
+    }
+  }
+
+  /** The command line vanishes when the first thread exits, and files close with the last one. */
+  private static boolean hasClosedFiles(ProcessHandle handle) {
+    try {
+      String status = Files.readString(Path.of("/proc", Long.toString(handle.pid()), "status"));
+      return !handle.isAlive()
+          || (status.contains("State:\tZ") && status.contains("Threads:\t1\n"));
+    } catch (IOException _) {
+      return !handle.isAlive();
     }
   }
 

@@ -3,6 +3,7 @@ package io.puffinwal.cli.local;
 import io.puffinwal.console.CommandException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.BindException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.util.ArrayList;
@@ -13,7 +14,7 @@ import java.util.concurrent.ThreadLocalRandom;
  * Consecutive loopback ports that no other local cluster selects while this object is open, even if
  * nothing listens on them yet. It holds the same port numbers on another loopback address.
  */
-final class PortReservation implements AutoCloseable {
+public final class PortReservation implements AutoCloseable {
   private static final InetAddress SERVER_ADDRESS =
       InetAddress.ofLiteral(LocalLayout.LOOPBACK_HOST);
   private static final InetAddress RESERVATION_ADDRESS = InetAddress.ofLiteral("127.0.0.254");
@@ -31,18 +32,22 @@ final class PortReservation implements AutoCloseable {
   }
 
   /**
-   * Reserves {@code portCount} ports from {@code basePort}, or a random range if that is 0.
+   * Reserves {@code portCount} ports from {@code basePort}, or a random range if that is 0. An
+   * explicit range may already be reserved, as by a caller that keeps it across restarts.
    *
    * @throws CommandException if a port is in use
    */
-  static PortReservation reserveRange(int basePort, int portCount) {
-    if (basePort == 0) {
-      return reserveRandomRange(portCount);
-    }
+  public static PortReservation reserveRange(int basePort, int portCount) {
+    return basePort == 0
+        ? reserveRandomRange(portCount)
+        : reservePorts(basePort, portCount, /* isExclusive= */ false);
+  }
+
+  private static PortReservation reservePorts(int basePort, int portCount, boolean isExclusive) {
     var reservation = new PortReservation(basePort);
     for (int port = basePort; port < basePort + portCount; port++) {
       try {
-        reservation.sockets.add(new ServerSocket(port, 1, RESERVATION_ADDRESS));
+        reservation.reservePort(port, isExclusive);
         new ServerSocket(port, 1, SERVER_ADDRESS).close();
       } catch (IOException e) {
         reservation.close();
@@ -54,7 +59,17 @@ final class PortReservation implements AutoCloseable {
     return reservation;
   }
 
-  int getBasePort() {
+  private void reservePort(int port, boolean isExclusive) throws IOException {
+    try {
+      sockets.add(new ServerSocket(port, 1, RESERVATION_ADDRESS));
+    } catch (BindException e) {
+      if (isExclusive) {
+        throw e;
+      }
+    }
+  }
+
+  public int getBasePort() {
     return basePort;
   }
 
@@ -72,8 +87,8 @@ final class PortReservation implements AutoCloseable {
   private static PortReservation reserveRandomRange(int portCount) {
     for (int attemptCount = 1; ; attemptCount++) {
       try {
-        return reserveRange(
-            ThreadLocalRandom.current().nextInt(MIN_BASE_PORT, MAX_BASE_PORT), portCount);
+        int basePort = ThreadLocalRandom.current().nextInt(MIN_BASE_PORT, MAX_BASE_PORT);
+        return reservePorts(basePort, portCount, /* isExclusive= */ true);
       } catch (CommandException e) {
         if (attemptCount == MAX_ATTEMPT_COUNT) {
           throw e;

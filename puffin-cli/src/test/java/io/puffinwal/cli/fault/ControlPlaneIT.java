@@ -16,6 +16,7 @@ class ControlPlaneIT extends SteadyLoadFixture {
     startLoad(2);
     ClusterAdmin admin = connectAdmin();
     assertThat(Polling.waitUntil(() -> !getControllerId(admin).isEmpty(), OPERATION_TIMEOUT))
+        .as("election of a controller")
         .isTrue();
     String controllerId = getControllerId(admin);
 

@@ -70,8 +70,11 @@ class FileFaultIT extends ClusterFixture {
   void repairsDeletedOrModifiedJournalFileBeforeHealthSucceeds(boolean isDeleted) throws Exception {
     startCluster(createSpec(1).withNodeCapacityBytes(128L << 20));
     LogWriter writer = client.openWriter(LOG).join();
-    for (int start = 0; start < 9_000; start += 1_000) {
-      appendRecords(writer, start, start + 1_000).getLast().join();
+    appendRecords(writer, 0, 10).getLast().join();
+    // A lagging node would copy these records later, into another file than its oldest.
+    cluster.waitUntilHealthy();
+    for (int end = 1_000; end <= 9_000; end += 1_000) {
+      appendRecords(writer, Math.max(10, end - 1_000), end).getLast().join();
     }
     // A checkpoint starts after an eighth of the capacity, so no restart replays the oldest file.
     LogWriter paddingWriter = client.openWriter("padding").join();

@@ -75,7 +75,7 @@ final class ScriptedWriter implements AutoCloseable {
 
   @Override
   public void close() {
-    process.destroyForcibly().onExit().join();
+    Signals.killProcess(process);
   }
 
   private void writeLine(String line) throws IOException {

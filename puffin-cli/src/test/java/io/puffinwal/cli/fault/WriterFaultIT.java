@@ -59,17 +59,23 @@ class WriterFaultIT extends ClusterFixture {
     QuorumLogId segmentId =
         new QuorumLogId(LogName.of(LOG), segment.partition(), segment.epoch(), segment.ordinal());
 
+    // Without responses, the writer can neither connect to a node nor fill a gap there.
+    for (int zone = 0; zone < 3; zone++) {
+      waitUntilStored(zone, segmentId, 100);
+    }
+
     // Of 64 appends, 24 reach every zone, 20 reach zone 0 only, and 20 reach none.
     for (int zone = 0; zone < 3; zone++) {
       cluster.getProxy().getLink(zone, writerZone).setBlocked(true);
     }
     writer.sendAppends(24);
-    assertThat(Polling.waitUntil(() -> getEndSequence() == 124, OPERATION_TIMEOUT)).isTrue();
+    assertThat(Polling.waitUntil(() -> getEndSequence() == 124, OPERATION_TIMEOUT))
+        .as("endSequence=124")
+        .isTrue();
     cluster.getProxy().getLink(writerZone, 1).setBlocked(true);
     cluster.getProxy().getLink(writerZone, 2).setBlocked(true);
     writer.sendAppends(20);
-    assertThat(Polling.waitUntil(() -> getStoredEnd(0, segmentId) == 144, OPERATION_TIMEOUT))
-        .isTrue();
+    waitUntilStored(0, segmentId, 144);
     cluster.getProxy().getLink(writerZone, 0).setBlocked(true);
     writer.sendAppends(20);
     Signals.pauseProcess(writer.getPid());
@@ -113,6 +119,13 @@ class WriterFaultIT extends ClusterFixture {
     FaultCluster.setBlocked(cluster.getZoneLinks(0), false);
     FaultCluster.setBlocked(cluster.getLinksBetween(1, 2), false);
     return writer.getEpoch();
+  }
+
+  private void waitUntilStored(int zoneIndex, QuorumLogId segmentId, long expectedEnd) {
+    Polling.waitUntil(() -> getStoredEnd(zoneIndex, segmentId) == expectedEnd, OPERATION_TIMEOUT);
+    assertThat(getStoredEnd(zoneIndex, segmentId))
+        .as("stored end in zone=%d", zoneIndex)
+        .isEqualTo(expectedEnd);
   }
 
   /** Asks one node directly, because a tail query would relay its records to the other zones. */

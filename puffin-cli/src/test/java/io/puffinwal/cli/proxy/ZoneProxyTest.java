@@ -3,6 +3,7 @@ package io.puffinwal.cli.proxy;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.puffinwal.cli.local.PortReservation;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
@@ -11,6 +12,7 @@ import java.net.SocketTimeoutException;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -20,18 +22,18 @@ class ZoneProxyTest {
   private static final Duration ROUND_TRIP = Duration.ofMillis(100);
   private static final int SERVER_ZONE = 1;
 
+  @AutoClose private final PortReservation ports = PortReservation.reserveRange(0, 1);
   private ServerSocket listener;
   private ZoneProxy proxy;
 
   @BeforeEach
   void startProxy() throws IOException {
-    int freePort;
-    try (var probe = new ServerSocket(0)) {
-      freePort = probe.getLocalPort();
-    }
+
     listener = new ServerSocket();
-    listener.bind(new InetSocketAddress(ZoneProxy.SERVER_HOST, freePort));
-    proxy = ZoneProxy.start(List.of(new ZoneProxy.Route(freePort, SERVER_ZONE)), 3, ROUND_TRIP);
+    listener.bind(new InetSocketAddress(ZoneProxy.SERVER_HOST, ports.getBasePort()));
+    proxy =
+        ZoneProxy.start(
+            List.of(new ZoneProxy.Route(ports.getBasePort(), SERVER_ZONE)), 3, ROUND_TRIP);
   }
 
   @AfterEach

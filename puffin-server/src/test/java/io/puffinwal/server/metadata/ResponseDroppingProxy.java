@@ -1,7 +1,9 @@
 package io.puffinwal.server.metadata;
 
+import io.puffinwal.runtime.transport.Addresses;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.ByteBuffer;
@@ -17,8 +19,8 @@ final class ResponseDroppingProxy implements AutoCloseable {
   private final CountDownLatch newSessionLatch = new CountDownLatch(1);
   private volatile boolean isDropping;
 
-  ResponseDroppingProxy(int serverPort) throws IOException {
-    Thread.ofVirtual().start(() -> acceptConnections(serverPort));
+  ResponseDroppingProxy(String serverAddress) throws IOException {
+    Thread.ofVirtual().start(() -> acceptConnections(Addresses.parse(serverAddress)));
   }
 
   String getConnectString() {
@@ -48,11 +50,11 @@ final class ResponseDroppingProxy implements AutoCloseable {
     resetConnections();
   }
 
-  private void acceptConnections(int serverPort) {
+  private void acceptConnections(InetSocketAddress serverAddress) {
     try {
       while (true) {
         Socket client = listener.accept();
-        Socket server = new Socket(listener.getInetAddress(), serverPort);
+        Socket server = new Socket(serverAddress.getHostString(), serverAddress.getPort());
         sockets.addAll(List.of(client, server));
         Thread.ofVirtual().start(() -> forwardRequests(client, server));
         Thread.ofVirtual().start(() -> forwardBytes(server, client, () -> isDropping));

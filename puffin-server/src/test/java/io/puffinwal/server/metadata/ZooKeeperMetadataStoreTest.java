@@ -13,7 +13,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -21,7 +20,6 @@ import java.util.concurrent.LinkedBlockingQueue;
 import org.apache.curator.framework.CuratorFramework;
 import org.apache.curator.framework.CuratorFrameworkFactory;
 import org.apache.curator.retry.RetryForever;
-import org.apache.curator.test.InstanceSpec;
 import org.apache.curator.test.TestingServer;
 import org.apache.zookeeper.KeeperException.NoAuthException;
 import org.junit.jupiter.api.AutoClose;
@@ -34,26 +32,11 @@ import org.junit.jupiter.api.io.TempDir;
 @Tag("slow")
 class ZooKeeperMetadataStoreTest {
   private static final String KEY = "key";
-  private static final int TICK_MILLIS = 250;
   private static final String SECRET = "0123456789abcdef";
 
   @TempDir private Path secretDirectory;
 
-  @AutoClose
-  private final TestingServer server =
-      new TestingServer(
-          new InstanceSpec(
-              null,
-              -1,
-              -1,
-              -1,
-              true,
-              -1,
-              TICK_MILLIS,
-              -1,
-              Map.of("clientPortAddress", "127.0.0.1"),
-              "127.0.0.1"),
-          true);
+  @AutoClose private final TestingServer server = ZooKeeperServers.startServer();
 
   ZooKeeperMetadataStoreTest() throws Exception {}
 
@@ -125,7 +108,7 @@ class ZooKeeperMetadataStoreTest {
 
   @Test
   void reportsUnknownForAppliedWriteWhoseResponseIsLost() throws Exception {
-    try (var proxy = new ResponseDroppingProxy(server.getPort());
+    try (var proxy = new ResponseDroppingProxy(server.getConnectString());
         var store = openStore(proxy.getConnectString());
         var observer = openStore(server.getConnectString())) {
       startWrite(store, readValue(store), 0).get();
@@ -142,7 +125,7 @@ class ZooKeeperMetadataStoreTest {
 
   @Test
   void deliversChangeMadeWhileSessionWasExpired() throws Exception {
-    try (var proxy = new ResponseDroppingProxy(server.getPort());
+    try (var proxy = new ResponseDroppingProxy(server.getConnectString());
         var store = openStore(proxy.getConnectString());
         var writer = openStore(server.getConnectString())) {
       BlockingQueue<Integer> versions = new LinkedBlockingQueue<>();

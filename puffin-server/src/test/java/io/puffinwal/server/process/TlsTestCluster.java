@@ -10,8 +10,10 @@ import io.puffinwal.server.config.NodeConfig;
 import io.puffinwal.server.config.NodeConfigLoader;
 import io.puffinwal.server.lifecycle.ClusterBootstrap;
 import io.puffinwal.server.lifecycle.NodeRegistration;
+import io.puffinwal.server.metadata.ZooKeeperServers;
 import io.puffinwal.server.warmup.WarmUpWorkload;
 import io.puffinwal.storage.engine.DataDirectory;
+import io.puffinwal.testing.LoopbackSubnets;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -24,7 +26,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
-import org.apache.curator.test.InstanceSpec;
 import org.apache.curator.test.TestingServer;
 
 /** ZooKeeper and the formatted directories of three nodes with mutual TLS, in this process. */
@@ -32,6 +33,7 @@ final class TlsTestCluster implements AutoCloseable {
   static final List<String> NODE_IDS = List.of("a1", "b1", "c1");
 
   private final Path directory;
+  private final String subnet = LoopbackSubnets.choosePrefix();
   private final TestingServer zooKeeper;
   private final CertificateAuthority authority;
   private final TlsSettings monitoringTls;
@@ -39,12 +41,12 @@ final class TlsTestCluster implements AutoCloseable {
 
   TlsTestCluster(Path directory) throws Exception {
     this.directory = directory;
-    zooKeeper = new TestingServer();
+    zooKeeper = ZooKeeperServers.startServer();
     authority = CertificateAuthority.openOrCreate(directory.resolve("tls"));
     monitoringTls = issueCertificate("prometheus");
     List<NodeRegistration> registrations = new ArrayList<>();
     for (String nodeId : NODE_IDS) {
-      authority.issueNodeCertificate(nodeId, List.of("127.0.0.1"));
+      authority.issueNodeCertificate(nodeId, List.of(getHost(nodeId)));
       Files.writeString(directory.resolve(nodeId + ".yaml"), formatConfig(nodeId));
       registrations.add(
           new NodeRegistration(nodeId, nodeId.substring(0, 1), loadConfig(nodeId).listenAddress()));
@@ -118,14 +120,18 @@ final class TlsTestCluster implements AutoCloseable {
     zooKeeper.close();
   }
 
+  private String getHost(String nodeId) {
+    return subnet + (1 + NODE_IDS.indexOf(nodeId));
+  }
+
   private String formatConfig(String nodeId) {
     return """
       nodeId: %1$s
-      listenAddress: 127.0.0.1:%2$d
+      listenAddress: %2$s:19400
       warmUpDuration: 0
-      admin.address: 127.0.0.1:%3$d
+      admin.address: %2$s:19401
       storage: {directory: %1$s, capacity: 64MiB}
-      zookeeper.connectString: %4$s
+      zookeeper.connectString: %3$s
       tls:
         certificateFile: tls/puffin-node-%1$s.pem
         privateKeyFile: tls/puffin-node-%1$s.pem
@@ -134,10 +140,6 @@ final class TlsTestCluster implements AutoCloseable {
         - {principal: ledger, right: write, logPrefix: ledger/}
         - {principal: auditor, right: read, logPrefix: ledger/}
       """
-        .formatted(
-            nodeId,
-            InstanceSpec.getRandomPort(),
-            InstanceSpec.getRandomPort(),
-            zooKeeper.getConnectString());
+        .formatted(nodeId, getHost(nodeId), zooKeeper.getConnectString());
   }
 }

@@ -21,7 +21,11 @@ class QuorumProbeTest {
 
   @Test
   void oneStalledPeerDoesNotBlockTheQuorum() throws Exception {
-    QuorumProbe.Result result = measureWithStalledPeers(1, Duration.ofSeconds(5));
+    QuorumProbe.Result result = measureWithStalledPeers(1, Duration.ofSeconds(1));
+    // A probe waits its whole timeout for the stalled peer, so only a slow run gets a long one.
+    if (Double.isInfinite(result.quorumMs().max())) {
+      result = measureWithStalledPeers(1, Duration.ofMinutes(1));
+    }
 
     assertThat(result.quorumMs().max()).isFinite();
     assertThat(result.peerMs().getFirst().p50()).isInfinite();
