@@ -1,4 +1,5 @@
 package io.puffinwal.cli.fault;
+import io.puffinwal.server.lifecycle.ClusterBootstrap;
 
 import io.puffinwal.cli.admin.AdminConnection;
 import io.puffinwal.cli.admin.HealthSummary;
@@ -236,12 +237,15 @@ final class FaultCluster implements AutoCloseable {
     }
   }
 
-  /** Replaces the ensemble by an empty one. */
+  /** Replaces the ensemble by an empty one, and waits for its quorum. A server that is restarted before it has joined one cannot vote. */
   void wipeZooKeepers() throws IOException {
     killZooKeepers();
     for (int zoneIndex = 0; zoneIndex < zoneCount; zoneIndex++) {
       DataDirectories.deleteContents(getZooKeeperDirectory(zoneIndex));
       cluster.bootstrapZooKeeper(zoneIndex);
+    }
+    try (var bootstrap = ClusterBootstrap.open(cluster.getLayout().getZooKeeperSettings(), HEALTH_TIMEOUT)) {
+      var _ = bootstrap.findClusterState();
     }
   }
 
