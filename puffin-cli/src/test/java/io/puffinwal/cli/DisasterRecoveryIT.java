@@ -3,37 +3,21 @@ package io.puffinwal.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.puffinwal.cli.local.BackgroundProcess;
-import io.puffinwal.cli.local.LocalCluster;
 import io.puffinwal.cli.local.LocalNode;
 import io.puffinwal.console.ExitCodes;
 import io.puffinwal.console.Polling;
+import io.puffinwal.server.lifecycle.ClusterBootstrap;
 import java.io.IOException;
 import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.io.TempDir;
 
 /** The procedures of docs/backup-and-recovery.md, each on its own cluster. */
-@Timeout(value = 600, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
-class DisasterRecoveryIT {
-  @TempDir private Path directory;
+class DisasterRecoveryIT extends CommandClusterFixture {
+  private static final long MIN_REBUILT_VERSION = 1 << 20;
+
   private final StringBuilder expectedRecords = new StringBuilder();
-  private CommandRunner runner;
-
-  @BeforeEach
-  void createRunner() {
-    runner = new CommandRunner(directory);
-  }
-
-  @AfterEach
-  void killCluster() throws IOException {
-    openCluster().close();
-  }
 
   @Test
   void rebuildsLostMetadataOfStoppedClusterWithTls() throws Exception {
@@ -54,7 +38,7 @@ class DisasterRecoveryIT {
   }
 
   @Test
-  void rebuildsRestoredMetadataWhileNodesKeepServing() throws Exception {
+  void nodesRebuildRestoredMetadataWhileTheyKeepServing() throws Exception {
     startClusterWithRecord("");
     runner.stopCluster();
     copyDirectory("cluster/zookeeper", "backup");
@@ -67,16 +51,17 @@ class DisasterRecoveryIT {
       openCluster().startZooKeeper(zoneIndex);
     }
 
-    try (var connection = openCluster().connectAdmin()) {
-      Polling.waitUntil(
-          () ->
-              connection.getAdmin().checkHealth().causes().toString().contains("rebuild-metadata"),
-          Duration.ofMinutes(2));
-    }
-    assertThat(runner.runCommand("cluster health").assertExitCode(1).stdout())
-        .contains("metadata store is older", "puffin cluster rebuild-metadata");
     appendRecord();
-    runner.runSuccessfully(startClusterForRebuild() + " --yes");
+    Duration timeout = Duration.ofMinutes(2);
+    try (var bootstrap =
+        ClusterBootstrap.open(openCluster().getLayout().getZooKeeperSettings(), timeout)) {
+      assertThat(
+              Polling.waitUntil(
+                  () -> bootstrap.findClusterState().orElseThrow().version() > MIN_REBUILT_VERSION,
+                  timeout))
+          .as("automatic rebuild")
+          .isTrue();
+    }
 
     assertClusterRecovers();
     assertThat(listNodePids()).isEqualTo(expectedPids);
@@ -169,9 +154,5 @@ class DisasterRecoveryIT {
 
   private void movePath(String source, String destination) throws IOException {
     Files.move(directory.resolve(source), directory.resolve(destination));
-  }
-
-  private LocalCluster openCluster() throws IOException {
-    return LocalCluster.open(directory.resolve("cluster"));
   }
 }

@@ -4,34 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.puffinwal.cli.fault.DataDirectories;
-import io.puffinwal.cli.local.LocalCluster;
 import io.puffinwal.cli.local.LocalNode;
 import io.puffinwal.console.ExitCodes;
-import java.io.IOException;
-import java.nio.file.Path;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.io.TempDir;
 
 /** The procedures of docs/operations.md, each on its own cluster. */
-@Timeout(value = 600, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
-class OperationsIT {
+class OperationsIT extends CommandClusterFixture {
   private static final String RECORDS = "first\nsecond\n";
-
-  @TempDir private Path directory;
-  private CommandRunner runner;
-
-  @BeforeEach
-  void createRunner() {
-    runner = new CommandRunner(directory);
-  }
-
-  @AfterEach
-  void killCluster() throws IOException {
-    openCluster().close();
-  }
 
   @Test
   void appendSaysThatTheClusterIsFull() throws Exception {
@@ -175,9 +154,5 @@ class OperationsIT {
     JsonNode manifest = runner.startCluster(flags);
     runner.runCommand("log append orders", RECORDS).assertExitCode(0);
     return manifest;
-  }
-
-  private LocalCluster openCluster() throws IOException {
-    return LocalCluster.open(directory.resolve("cluster"));
   }
 }

@@ -69,20 +69,15 @@ final class RebuildMetadataCommand implements Runnable {
         ZooKeeperMetadataStore metadataStore =
             ZooKeeperMetadataStore.open(
                 zooKeeperOptions.createSettings(connectString), connection.getRuntime())) {
-      NettyRuntime runtime = connection.getRuntime();
       MetadataRebuild rebuild = prepareRebuild(connection, metadataStore);
-      RebuildPlan plan = rebuild.getPlan();
-      UUID clusterId = plan.state().clusterId();
+      UUID clusterId = rebuild.getPlan().state().clusterId();
       UUID expectedClusterId = clientOptions.getClusterId().orElse(clusterId);
       if (!clusterId.equals(expectedClusterId)) {
         throw new ClusterOperationException(
             "The nodes belong to cluster %s, but --cluster-id is %s. Nothing was changed."
                 .formatted(clusterId, expectedClusterId));
       }
-      if (plan.isNeeded()) {
-        confirmationOptions.confirmChange(() -> formatPreview(plan));
-        runOnLoop(runtime, () -> rebuild.apply().thenApply(_ -> plan));
-      }
+      RebuildPlan plan = applyRebuild(rebuild, connection, metadataStore);
       clientOptions.printResult(
           new Result(
               plan.isNeeded(),
@@ -97,6 +92,27 @@ final class RebuildMetadataCommand implements Runnable {
                       .formatted(plan.state().clusterId(), plan.reachedNodeIds().size())
                   : "ZooKeeper is as recent as the %d of %d nodes that answered; nothing was changed."
                       .formatted(plan.reachedNodeIds().size(), plan.state().nodes().size()));
+    }
+  }
+
+  /** Returns the applied plan, or a plan that is not needed if the store is current. */
+  private RebuildPlan applyRebuild(
+      MetadataRebuild rebuild, AdminConnection connection, MetadataStore metadataStore) {
+    RebuildPlan plan = rebuild.getPlan();
+    if (plan.isNeeded()) {
+      confirmationOptions.confirmChange(() -> formatPreview(plan));
+    }
+    try {
+      return runOnLoop(connection.getRuntime(), () -> rebuild.apply().thenApply(_ -> plan));
+    } catch (CompletionException e) {
+      if (e.getCause() instanceof ClusterOperationException cause && !cause.isOutcomeUnknown()) {
+        // The nodes may have rebuilt the store since the preview.
+        RebuildPlan currentPlan = prepareRebuild(connection, metadataStore).getPlan();
+        if (!currentPlan.isNeeded()) {
+          return currentPlan;
+        }
+      }
+      throw e;
     }
   }
 

@@ -1,5 +1,4 @@
 package io.puffinwal.cli.fault;
-import io.puffinwal.server.lifecycle.ClusterBootstrap;
 
 import io.puffinwal.cli.admin.AdminConnection;
 import io.puffinwal.cli.admin.HealthSummary;
@@ -11,6 +10,7 @@ import io.puffinwal.cli.proxy.ZoneLink;
 import io.puffinwal.cli.proxy.ZoneProxy;
 import io.puffinwal.console.CommandException;
 import io.puffinwal.console.Polling;
+import io.puffinwal.server.lifecycle.ClusterBootstrap;
 import io.puffinwal.server.metadata.ZooKeeperSettings;
 import io.puffinwal.storage.engine.DataDirectory;
 import java.io.IOException;
@@ -237,14 +237,18 @@ final class FaultCluster implements AutoCloseable {
     }
   }
 
-  /** Replaces the ensemble by an empty one, and waits for its quorum. A server that is restarted before it has joined one cannot vote. */
+  /**
+   * Replaces the ensemble by an empty one, and waits for its quorum. A server that is restarted
+   * before it has joined one cannot vote.
+   */
   void wipeZooKeepers() throws IOException {
     killZooKeepers();
     for (int zoneIndex = 0; zoneIndex < zoneCount; zoneIndex++) {
       DataDirectories.deleteContents(getZooKeeperDirectory(zoneIndex));
       cluster.bootstrapZooKeeper(zoneIndex);
     }
-    try (var bootstrap = ClusterBootstrap.open(cluster.getLayout().getZooKeeperSettings(), HEALTH_TIMEOUT)) {
+    try (var bootstrap =
+        ClusterBootstrap.open(cluster.getLayout().getZooKeeperSettings(), HEALTH_TIMEOUT)) {
       var _ = bootstrap.findClusterState();
     }
   }

@@ -38,6 +38,9 @@ final class StartupMonitor {
    */
   void waitUntilServing(Duration timeout) {
     if (!Polling.waitUntil(this::checkServing, timeout, POLL_INTERVAL)) {
+      if (lastFinding.contains(MetadataRefusal.REBUILD_COMMAND)) {
+        throw createRebuildException();
+      }
       throw new CommandException(
           "the nodes did not serve within %s: %s"
               .formatted(Units.formatDuration(timeout), lastFinding));
@@ -74,18 +77,23 @@ final class StartupMonitor {
   /** Throws if the nodes wait for an operator to rebuild the metadata. They keep running. */
   private void recordFinding(String finding) {
     lastFinding = finding;
-    if (finding.contains(MetadataRefusal.REBUILD_COMMAND)) {
-      ZooKeeperSettings.Tls tls = zooKeeper.tls();
-      throw new CommandException(
-          "ZooKeeper's data is missing or older than the nodes' data directories. The nodes are running; rebuild it with:%n  %s --zookeeper %s%s"
-              .formatted(
-                  MetadataRefusal.REBUILD_COMMAND,
-                  zooKeeper.connectString(),
-                  tls == null
-                      ? ""
-                      : " --zookeeper-key-store %s --zookeeper-trust-store %s"
-                          .formatted(tls.keyStoreFile(), tls.trustStoreFile())));
+    // The nodes may rebuild a restored store, but never an empty one.
+    if (finding.contains(MetadataRefusal.ABSENT.cause())) {
+      throw createRebuildException();
     }
+  }
+
+  private CommandException createRebuildException() {
+    ZooKeeperSettings.Tls tls = zooKeeper.tls();
+    return new CommandException(
+        "ZooKeeper's data is missing or older than the nodes' data directories. The nodes are running; rebuild it with:%n  %s --zookeeper %s%s"
+            .formatted(
+                MetadataRefusal.REBUILD_COMMAND,
+                zooKeeper.connectString(),
+                tls == null
+                    ? ""
+                    : " --zookeeper-key-store %s --zookeeper-trust-store %s"
+                        .formatted(tls.keyStoreFile(), tls.trustStoreFile())));
   }
 
   private boolean isStarted(NodeStatus status) {

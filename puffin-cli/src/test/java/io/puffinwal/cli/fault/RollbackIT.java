@@ -43,12 +43,11 @@ class RollbackIT extends ClusterFixture {
     cluster.killZone(ZONE_A);
     client.close();
     snapshot.restoreFiles();
-    // The cluster state forks if it changed after the snapshot. Nodes then exit until it is
-    // rebuilt.
+    // The cluster state forks if it changed after the snapshot. Nodes then exit, and rebuild it
+    // after their restart.
     cluster.getNodes().forEach(cluster::superviseNode);
 
     assertRestartWaitsForZoneB();
-    cluster.rebuildMetadata();
     assertRecordIsRepaired();
   }
 

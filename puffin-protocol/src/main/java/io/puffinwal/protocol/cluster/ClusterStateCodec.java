@@ -15,6 +15,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import java.util.zip.CRC32C;
 
 /** Encodes a {@link ClusterState} for the metadata store and for clients. */
 public final class ClusterStateCodec {
@@ -96,6 +97,13 @@ public final class ClusterStateCodec {
         base.zones(),
         nodes,
         partitions);
+  }
+
+  /** Returns the CRC32C of the encoded {@code state}. */
+  public static int computeChecksum(ClusterState state) {
+    var checksum = new CRC32C();
+    checksum.update(Wire.encode(out -> encode(state, out)));
+    return (int) checksum.getValue();
   }
 
   /** Returns true if {@code encodedState} precedes the format that {@link #encode} writes. */

@@ -2,6 +2,7 @@ package io.puffinwal.protocol.message;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.puffinwal.protocol.MalformedDataException;
 import io.puffinwal.protocol.Wire;
 import io.puffinwal.protocol.cluster.ClusterState;
 import io.puffinwal.protocol.cluster.ClusterStateCodec;
@@ -10,19 +11,26 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Turns any cluster state from {@code baseVersion} on into the state of {@code version}. All those
- * states have the same node ids.
+ * Turns any cluster state of one history, from {@code baseVersion} on, into the state of {@code
+ * version}. All those states have the same node ids.
  *
+ * @param checksum the {@link ClusterStateCodec#computeChecksum} of the resulting state
  * @param changes in the format of {@link ClusterStateCodec#encodeChanges}
  */
 @SuppressWarnings("ArrayRecordComponent") // Never modified; equals compares its content.
-public record ClusterDelta(long baseVersion, long version, byte[] changes) implements Message {
+public record ClusterDelta(long baseVersion, long version, int checksum, byte[] changes)
+    implements Message {
   static ClusterDelta decode(ByteBuf in) {
-    return new ClusterDelta(Wire.readVarLong(in), Wire.readVarLong(in), Wire.readBytes(in));
+    return new ClusterDelta(
+        Wire.readVarLong(in), Wire.readVarLong(in), in.readInt(), Wire.readBytes(in));
   }
 
-  /** Returns the state of {@code version}, or {@code state} if that is at least as recent. */
-  public ClusterState applyTo(ClusterState state) {
+  /**
+   * Returns the state of {@code version}, or {@code state} if that is at least as recent. Returns
+   * null if {@code state} belongs to another history, whose versions a restored metadata store has
+   * assigned again.
+   */
+  public @Nullable ClusterState applyTo(ClusterState state) {
     if (state.version() >= version) {
       return state;
     }
@@ -31,8 +39,16 @@ public record ClusterDelta(long baseVersion, long version, byte[] changes) imple
           "Cluster state precedes the delta: stateVersion=%d baseVersion=%d"
               .formatted(state.version(), baseVersion));
     }
-    return Wire.decode(
-        Unpooled.wrappedBuffer(changes), in -> ClusterStateCodec.applyChanges(state, version, in));
+    try {
+      ClusterState result =
+          Wire.decode(
+              Unpooled.wrappedBuffer(changes),
+              in -> ClusterStateCodec.applyChanges(state, version, in));
+      return ClusterStateCodec.computeChecksum(result) == checksum ? result : null;
+    } catch (MalformedDataException e) {
+      // The changes name a node that the other history lacks.
+      return null;
+    }
   }
 
   @Override
@@ -44,6 +60,7 @@ public record ClusterDelta(long baseVersion, long version, byte[] changes) imple
   public void encode(ByteBuf out) {
     Wire.writeVarLong(out, baseVersion);
     Wire.writeVarLong(out, version);
+    out.writeInt(checksum);
     Wire.writeBytes(out, changes);
   }
 
@@ -52,12 +69,13 @@ public record ClusterDelta(long baseVersion, long version, byte[] changes) imple
     return other instanceof ClusterDelta delta
         && baseVersion == delta.baseVersion
         && version == delta.version
+        && checksum == delta.checksum
         && Arrays.equals(changes, delta.changes);
   }
 
   @Override
   public int hashCode() {
-    return Objects.hash(baseVersion, version, Arrays.hashCode(changes));
+    return Objects.hash(baseVersion, version, checksum, Arrays.hashCode(changes));
   }
 
   @Override

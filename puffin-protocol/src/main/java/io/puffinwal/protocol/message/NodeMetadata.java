@@ -10,13 +10,19 @@ import org.jspecify.annotations.Nullable;
 /**
  * A node's own copy of the metadata store's content.
  *
+ * @param refusesStore true if the node refused the content of the metadata store at its last read
  * @param incarnation the last incarnation that began on the data directory; 0 if none
  * @param storedState the latest cluster state that the node has accepted, encoded as in the
  *     metadata store; empty if it has none
  */
 @SuppressWarnings("ArrayRecordComponent") // Never modified; equals compares its content.
 public record NodeMetadata(
-    UUID clusterId, String nodeId, Status status, long incarnation, byte[] storedState)
+    UUID clusterId,
+    String nodeId,
+    Status status,
+    boolean refusesStore,
+    long incarnation,
+    byte[] storedState)
     implements Message {
   /** The progress of the node's start. */
   public enum Status {
@@ -31,6 +37,7 @@ public record NodeMetadata(
         Wire.readUuid(in),
         Wire.readString(in),
         Wire.readEnum(in, Status.values()),
+        in.readBoolean(),
         Wire.readVarLong(in),
         Wire.readBytes(in));
   }
@@ -45,6 +52,7 @@ public record NodeMetadata(
     Wire.writeUuid(out, clusterId);
     Wire.writeString(out, nodeId);
     Wire.writeEnum(out, status);
+    out.writeBoolean(refusesStore);
     Wire.writeVarLong(out, incarnation);
     Wire.writeBytes(out, storedState);
   }
@@ -55,18 +63,20 @@ public record NodeMetadata(
         && clusterId.equals(metadata.clusterId)
         && nodeId.equals(metadata.nodeId)
         && status == metadata.status
+        && refusesStore == metadata.refusesStore
         && incarnation == metadata.incarnation
         && Arrays.equals(storedState, metadata.storedState);
   }
 
   @Override
   public int hashCode() {
-    return Objects.hash(clusterId, nodeId, status, incarnation, Arrays.hashCode(storedState));
+    return Objects.hash(
+        clusterId, nodeId, status, refusesStore, incarnation, Arrays.hashCode(storedState));
   }
 
   @Override
   public String toString() {
-    return "NodeMetadata[clusterId=%s, nodeId=%s, status=%s, incarnation=%d, storedStateBytes=%d]"
-        .formatted(clusterId, nodeId, status, incarnation, storedState.length);
+    return "NodeMetadata[clusterId=%s, nodeId=%s, status=%s, refusesStore=%s, incarnation=%d, storedStateBytes=%d]"
+        .formatted(clusterId, nodeId, status, refusesStore, incarnation, storedState.length);
   }
 }

@@ -70,6 +70,12 @@ public final class MetadataRebuild {
     return Objects.requireNonNull(plan);
   }
 
+  /** Returns true if every registered node has answered that it refuses the metadata store. */
+  boolean isStoreRefusedByAllNodes() {
+    return getPlan().failureByNodeId().isEmpty()
+        && copyByNodeId.values().stream().allMatch(RebuildPlanner.NodeCopy::refusesStore);
+  }
+
   /** Writes the planned state, if it is needed and the metadata store has not changed since. */
   public CompletableFuture<@Nullable Void> apply() {
     CompletableFuture<@Nullable Void> completion = new CompletableFuture<>();
@@ -78,7 +84,7 @@ public final class MetadataRebuild {
       return completion;
     }
     StoredClusterState.createRebuilt(
-            getPlan().state(), loop.getRandom().nextLong(), storeValue.version())
+            getPlan().state(), getPlan().gaps(), loop.getRandom().nextLong(), storeValue.version())
         .write(
             metadataStore,
             storeValue,
@@ -129,7 +135,8 @@ public final class MetadataRebuild {
     StoredClusterState stored = StoredClusterState.decodeCopy(metadata.storedState());
     copyByNodeId.merge(
         metadata.nodeId(),
-        new RebuildPlanner.NodeCopy(metadata.status(), metadata.incarnation(), stored),
+        new RebuildPlanner.NodeCopy(
+            metadata.status(), metadata.refusesStore(), metadata.incarnation(), stored),
         RebuildPlanner.NodeCopy::selectLater);
     return stored == null
         ? List.of()

@@ -65,6 +65,7 @@ public final class NodeStartup {
   private final Backoff backoff = MetadataStore.createBackoff();
   private final String nodeId;
   private final @Nullable StoredClusterState diskState;
+  private final AutomaticRebuilder rebuilder;
   private @Nullable MetadataRefusal refusal;
   private @Nullable MarkRecorder markRecorder;
   private @Nullable BatchingClusterStateStore stateStore;
@@ -93,6 +94,7 @@ public final class NodeStartup {
     this.onStarted = onStarted;
     nodeId = store.getNodeId();
     diskState = StoredClusterState.decodeCopy(store.getNodeMetadata());
+    rebuilder = new AutomaticRebuilder(loop, network, metadataStore, nodeId, this::fail);
   }
 
   /**
@@ -157,7 +159,19 @@ public final class NodeStartup {
         (session, requestId, _) -> session.respond(requestId, createNodeMetadata()));
     var poller = new PeerStatePoller(nodeId, Objects.requireNonNull(stateStore), peers);
     loop.schedulePeriodically(PeerStatePoller.INTERVAL, poller::pollNextPeer);
+    loop.schedulePeriodically(PeerStatePoller.INTERVAL, this::rebuildIfRefused);
     new StateConfirmer(loop, nodeId, stateStore, peers).start(dispatcher);
+  }
+
+  private void rebuildIfRefused() {
+    if (!isStopped
+        && stateStore != null
+        && stateStore
+            .findRefusal()
+            .filter(found -> !found.equals(MetadataRefusal.ABSENT))
+            .isPresent()) {
+      rebuilder.requestRebuild(stateStore.getState());
+    }
   }
 
   /** Returns why the node does not serve yet. */
@@ -174,6 +188,7 @@ public final class NodeStartup {
           store.getClusterId(),
           nodeId,
           NodeMetadata.Status.SERVING,
+          stateStore.findRefusal().isPresent(),
           store.getDurableMark().incarnation(),
           stateStore.getLatest().encodeValue());
     }
@@ -183,6 +198,7 @@ public final class NodeStartup {
         isDiskEmpty() || (diskState == null && store.hasLostState())
             ? NodeMetadata.Status.EMPTY
             : NodeMetadata.Status.STARTING,
+        refusal != null,
         store.getDurableMark().incarnation(),
         store.getNodeMetadata());
   }
@@ -317,6 +333,7 @@ public final class NodeStartup {
             : MetadataRefusal.verifyState(metadataStore, value, stored, diskState);
     if (newRefusal != null) {
       waitForRebuild(newRefusal);
+      rebuilder.requestRebuild(diskState == null ? state : diskState.state());
       return false;
     }
     refusal = null;

@@ -1,6 +1,7 @@
 package io.puffinwal.server.lifecycle;
 
 import io.puffinwal.protocol.cluster.ClusterState;
+import io.puffinwal.server.metadata.Lineage;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.SortedMap;
@@ -10,16 +11,20 @@ import java.util.SortedMap;
  *
  * @param isNeeded false if every node that answered accepts the metadata store as it is
  * @param isForked true if the copies belong to several histories, so that all nodes must rejoin
+ * @param hasDivergentJoin true if one history has a join that another lacks
  * @param storeVersion the version of the metadata store's state; empty if it holds none
  * @param latestVersion the greatest version of any copy
  * @param failureByNodeId why each unreachable node did not supply a copy
  * @param state the content of the metadata store after the rebuild
+ * @param gaps the gaps of the lineage of {@code state}
  */
 public record RebuildPlan(
     boolean isNeeded,
     boolean isForked,
+    boolean hasDivergentJoin,
     OptionalLong storeVersion,
     long latestVersion,
     List<String> reachedNodeIds,
     SortedMap<String, String> failureByNodeId,
-    ClusterState state) {}
+    ClusterState state,
+    List<Lineage.Gap> gaps) {}

@@ -6,6 +6,7 @@ import io.puffinwal.protocol.cluster.Membership;
 import io.puffinwal.protocol.cluster.NodeInfo;
 import io.puffinwal.protocol.message.NodeMetadata.Status;
 import io.puffinwal.server.metadata.ClusterOperationException;
+import io.puffinwal.server.metadata.Lineage;
 import io.puffinwal.server.metadata.StoredClusterState;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -25,7 +26,8 @@ final class RebuildPlanner {
   private static final long MIN_COUNTER_GAP = 1 << 20;
 
   /** The answer of one node. */
-  record NodeCopy(Status status, long incarnation, @Nullable StoredClusterState stored) {
+  record NodeCopy(
+      Status status, boolean refusesStore, long incarnation, @Nullable StoredClusterState stored) {
     /** Chooses between two answers for one node id, from two addresses or from a clone. */
     NodeCopy selectLater(NodeCopy other) {
       return other.getVersion() > getVersion() ? other : this;
@@ -66,14 +68,33 @@ final class RebuildPlanner {
         HistoryMerger.mergeStates(heads.stream().map(StoredClusterState::state).toList());
     // The store may also look current only because the nodes with a later state are unreachable.
     requireProof(latest, acceptsUnreachable);
+    // An incarnation is a version that its node has used, even if no copy holds it any longer.
+    long maxVersion =
+        copyByNodeId.values().stream()
+            .mapToLong(NodeCopy::incarnation)
+            .reduce(latest.version(), Math::max);
+    ClusterState rebuilt = createState(latest, maxVersion, computeCounterGap(now));
     return new RebuildPlan(
         isNeeded,
         isForked(),
+        heads.stream().map(head -> head.lineage().lastJoin()).distinct().count() > 1,
         storeState == null ? OptionalLong.empty() : OptionalLong.of(storeState.state().version()),
         latest.version(),
         latest.nodes().keySet().stream().filter(this::isReached).toList(),
         describeFailures(latest, List.copyOf(latest.nodes().keySet())),
-        isNeeded ? createState(latest, computeCounterGap(now)) : latest);
+        isNeeded ? rebuilt : latest,
+        listGaps(maxVersion, rebuilt.version()));
+  }
+
+  /**
+   * An unreachable node's state is either a few versions above {@code maxVersion}, or belongs to
+   * another rebuild. Clocks cannot order two rebuilds, so the new gap makes the latter a fork.
+   */
+  private List<Lineage.Gap> listGaps(long maxVersion, long rebuiltVersion) {
+    List<Lineage.Gap> gaps = new ArrayList<>(heads.getFirst().lineage().gaps());
+    heads.forEach(head -> gaps.retainAll(head.lineage().gaps()));
+    gaps.add(new Lineage.Gap(maxVersion + MIN_COUNTER_GAP / 2, rebuiltVersion));
+    return gaps;
   }
 
   private boolean isAcceptedByAllNodes(StoredClusterState stored) {
@@ -187,13 +208,8 @@ final class RebuildPlanner {
     return MIN_COUNTER_GAP + Math.max(0, now.toEpochMilli());
   }
 
-  private ClusterState createState(ClusterState latest, long counterGap) {
-    // An incarnation is a version that its node has used, even if no copy holds it any longer.
-    long version =
-        copyByNodeId.values().stream()
-                .mapToLong(NodeCopy::incarnation)
-                .reduce(latest.version(), Math::max)
-            + counterGap;
+  private ClusterState createState(ClusterState latest, long maxVersion, long counterGap) {
+    long version = maxVersion + counterGap;
     SortedMap<String, NodeInfo> nodes = new TreeMap<>(latest.nodes());
     // No process has the new incarnation, so one that is still running stops.
     nodes.replaceAll(

@@ -61,13 +61,16 @@ public final class ChangeAges {
   }
 
   /** Returns a delta from {@code baseVersion} to {@code state}, or else the whole state. */
-  Message describeChanges(ClusterState state, long baseVersion) {
+  Message describeChanges(ClusterState state, int checksum, long baseVersion) {
     long versionLag = state.version() - baseVersion;
     if (versionLag > nodeSetAge) {
       return new ClusterStateResponse(state);
     }
     return new ClusterDelta(
-        baseVersion, state.version(), Wire.encode(out -> encodeChanges(state, versionLag, out)));
+        baseVersion,
+        state.version(),
+        checksum,
+        Wire.encode(out -> encodeChanges(state, versionLag, out)));
   }
 
   int getNodeSetAge() {

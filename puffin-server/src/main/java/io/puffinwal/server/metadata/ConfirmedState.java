@@ -1,6 +1,7 @@
 package io.puffinwal.server.metadata;
 
 import io.puffinwal.protocol.cluster.ClusterState;
+import io.puffinwal.protocol.cluster.ClusterStateCodec;
 import io.puffinwal.protocol.message.ClusterStateResponse;
 import io.puffinwal.protocol.message.Failure;
 import io.puffinwal.protocol.message.GetClusterDelta;
@@ -18,6 +19,9 @@ public final class ConfirmedState {
   private final List<Runnable> listeners = new ArrayList<>();
   private @Nullable StoredClusterState confirmed;
 
+  /** The checksum of {@link #confirmed}; null until a client requests that state. */
+  private @Nullable Integer checksum;
+
   /** Returns null until this process has confirmed a state. */
   public @Nullable ClusterState findState() {
     return confirmed == null ? null : confirmed.state();
@@ -33,9 +37,12 @@ public final class ConfirmedState {
     if (confirmed == null) {
       return Failure.ofUnavailable("the node has not reached a majority of zones since its start");
     }
+    if (checksum == null) {
+      checksum = ClusterStateCodec.computeChecksum(confirmed.state());
+    }
     return request.equals(GetClusterDelta.WHOLE_STATE)
         ? new ClusterStateResponse(confirmed.state())
-        : confirmed.ages().describeChanges(confirmed.state(), request.baseVersion());
+        : confirmed.ages().describeChanges(confirmed.state(), checksum, request.baseVersion());
   }
 
   /** Calls {@code listener} after each change. */
@@ -46,6 +53,7 @@ public final class ConfirmedState {
   public void advanceTo(StoredClusterState stored) {
     if (stored.state().version() > getVersion()) {
       confirmed = stored;
+      checksum = null;
       listeners.forEach(Runnable::run);
     }
   }

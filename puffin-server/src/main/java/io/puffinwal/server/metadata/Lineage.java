@@ -14,34 +14,59 @@ import java.util.List;
  *
  * @param horizonVersion the writers of versions up to this one may no longer be listed
  * @param writes the last write of each recent writer, in version order
+ * @param lastJoin the last write that completed a join or a rebuild
+ * @param gaps the versions that rebuilds have skipped. Only the history of another rebuild uses
+ *     them
  */
-public record Lineage(long horizonVersion, List<Write> writes) {
+public record Lineage(long horizonVersion, List<Write> writes, Write lastJoin, List<Gap> gaps) {
   /** The lineage of a new cluster, and of a state that was stored without one. */
-  static final Lineage EMPTY = new Lineage(0, List.of());
+  static final Lineage EMPTY = new Lineage(0, List.of(), new Write(0, 0), List.of());
 
   /** The creation of state {@code version} by {@code writerId}. */
-  public record Write(long writerId, long version) {}
+  public record Write(long writerId, long version) {
+    private static Write decode(ByteBuf in) {
+      return new Write(in.readLong(), Wire.readVarLong(in));
+    }
+
+    private void encode(ByteBuf out) {
+      Wire.writeVarLong(out.writeLong(writerId), version);
+    }
+  }
+
+  /** The versions from {@code startVersion} to before {@code rebuiltVersion}. */
+  public record Gap(long startVersion, long rebuiltVersion) {
+    private static Gap decode(ByteBuf in) {
+      return new Gap(Wire.readVarLong(in), Wire.readVarLong(in));
+    }
+
+    private void encode(ByteBuf out) {
+      Wire.writeVarLong(out, startVersion);
+      Wire.writeVarLong(out, rebuiltVersion);
+    }
+  }
 
   public Lineage {
     writes = List.copyOf(writes);
+    gaps = List.copyOf(gaps);
   }
 
   static Lineage decode(ByteBuf in) {
     return new Lineage(
         Wire.readVarLong(in),
-        Wire.readList(in, buffer -> new Write(buffer.readLong(), Wire.readVarLong(buffer))));
+        Wire.readList(in, Write::decode),
+        Write.decode(in),
+        Wire.readList(in, Gap::decode));
   }
 
   void encode(ByteBuf out) {
     Wire.writeVarLong(out, horizonVersion);
-    Wire.writeList(
-        out,
-        writes,
-        (write, buffer) -> Wire.writeVarLong(buffer.writeLong(write.writerId), write.version));
+    Wire.writeList(out, writes, Write::encode);
+    lastJoin.encode(out);
+    Wire.writeList(out, gaps, Gap::encode);
   }
 
   /** Returns the lineage after {@code write}, without the writers beyond {@code maxWriterCount}. */
-  Lineage addWrite(Write write, int maxWriterCount) {
+  Lineage addWrite(Write write, boolean isJoin, int maxWriterCount) {
     List<Write> newWrites = new ArrayList<>(writes);
     newWrites.removeIf(earlier -> earlier.writerId == write.writerId);
     newWrites.add(write);
@@ -49,17 +74,21 @@ public record Lineage(long horizonVersion, List<Write> writes) {
     while (newWrites.size() > maxWriterCount) {
       newHorizonVersion = newWrites.removeFirst().version;
     }
-    return new Lineage(newHorizonVersion, newWrites);
+    return new Lineage(newHorizonVersion, newWrites, isJoin ? write : lastJoin, gaps);
   }
 
-  /** Returns the horizon, and only the writes of {@code firstVersion} and later. */
+  /** Returns the horizon, the last join, and only the writes of {@code firstVersion} and later. */
   Lineage selectWritesFrom(long firstVersion) {
     return new Lineage(
-        horizonVersion, writes.stream().filter(write -> write.version >= firstVersion).toList());
+        horizonVersion,
+        writes.stream().filter(write -> write.version >= firstVersion).toList(),
+        lastJoin,
+        List.of());
   }
 
   /**
    * Returns the lineage of a descendant, of which {@code recent} has all writes after this one's.
+   * None of them may be a rebuild.
    */
   Lineage addRecentWrites(Lineage recent) {
     List<Write> newWrites = new ArrayList<>(writes);
@@ -69,7 +98,7 @@ public record Lineage(long horizonVersion, List<Write> writes) {
               earlier.writerId == write.writerId || earlier.version <= recent.horizonVersion);
     }
     newWrites.addAll(recent.writes);
-    return new Lineage(recent.horizonVersion, newWrites);
+    return new Lineage(recent.horizonVersion, newWrites, recent.lastJoin, gaps);
   }
 
   /** Returns the write that created the state. */
@@ -77,10 +106,17 @@ public record Lineage(long horizonVersion, List<Write> writes) {
     return writes.isEmpty() ? new Write(0, 0) : writes.getLast();
   }
 
-  /** Returns true if the state descends from {@code write}, or that is not above the horizon. */
+  /**
+   * Returns true if the state descends from {@code write}, or that is not above the horizon and in
+   * no gap.
+   */
   boolean includesWrite(Write write) {
-    return write.version <= horizonVersion
-        || writes.reversed().stream()
-            .anyMatch(last -> last.writerId == write.writerId && last.version >= write.version);
+    if (write.version <= horizonVersion) {
+      return gaps.stream()
+          .noneMatch(
+              gap -> write.version >= gap.startVersion && write.version < gap.rebuiltVersion);
+    }
+    return writes.reversed().stream()
+        .anyMatch(last -> last.writerId == write.writerId && last.version >= write.version);
   }
 }

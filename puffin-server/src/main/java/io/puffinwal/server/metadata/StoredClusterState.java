@@ -73,11 +73,13 @@ public record StoredClusterState(
         MetadataStore.ABSENT_VERSION + 1);
   }
 
-  /** Returns a state that supersedes every earlier version of every history. */
+  /**
+   * Returns a state that supersedes every earlier version of every history, except in {@code gaps}.
+   */
   public static StoredClusterState createRebuilt(
-      ClusterState state, long writerId, int replacedKeyVersion) {
-    var lineage =
-        new Lineage(state.version() - 1, List.of(new Lineage.Write(writerId, state.version())));
+      ClusterState state, List<Lineage.Gap> gaps, long writerId, int replacedKeyVersion) {
+    var write = new Lineage.Write(writerId, state.version());
+    var lineage = new Lineage(state.version() - 1, List.of(write), write, gaps);
     return new StoredClusterState(
         state, new ChangeAges(state), lineage, Rollback.NONE, replacedKeyVersion + 1);
   }
@@ -101,9 +103,22 @@ public record StoredClusterState(
         ages.createSuccessor(state, next),
         lineage.addWrite(
             new Lineage.Write(writerId, next.version()),
+            hasNewMember(next),
             MIN_WRITER_COUNT + WRITER_COUNT_PER_NODE * next.nodes().size()),
         Rollback.NONE,
         keyVersion + 1);
+  }
+
+  private boolean hasNewMember(ClusterState next) {
+    for (int partition = 0; partition < state.partitions().size(); partition++) {
+      long generation = state.getMembership(partition).generation();
+      // A member id is the generation that its join created.
+      if (next.getMembership(partition).selectZones(member -> member.memberId() > generation)
+          != 0) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Returns the next value of the key: the same state, flagged with {@code newRollback}. */
@@ -117,17 +132,16 @@ public record StoredClusterState(
    */
   public boolean includesState(StoredClusterState other) {
     if (!state.clusterId().equals(other.state.clusterId())
-        || state.version() < other.state.version()) {
+        || state.version() < other.state.version()
+        || !lineage.includesWrite(other.lineage.getLastWrite())) {
       return false;
     }
-    if (other.state.version() > lineage.horizonVersion()) {
-      return lineage.includesWrite(other.lineage.getLastWrite());
-    }
-    return IntStream.range(0, state.partitions().size())
-        .allMatch(
-            partition ->
-                state.getMembership(partition).generation()
-                    >= other.state.getMembership(partition).generation());
+    return other.state.version() > lineage.horizonVersion()
+        || IntStream.range(0, state.partitions().size())
+            .allMatch(
+                partition ->
+                    state.getMembership(partition).generation()
+                        >= other.state.getMembership(partition).generation());
   }
 
   /**

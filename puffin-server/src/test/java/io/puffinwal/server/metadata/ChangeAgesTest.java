@@ -141,10 +141,23 @@ class ChangeAgesTest {
     assertThat(
             List.of(
                 next.flagRollback(StoredClusterState.Rollback.OUTDATED),
-                StoredClusterState.createRebuilt(next.state(), 1, stored.keyVersion()),
+                StoredClusterState.createRebuilt(next.state(), List.of(), 1, stored.keyVersion()),
                 stored.createSuccessor(
                     ClusterStates.createRegistration("a9").addTo(stored.state()), 1)))
         .allSatisfy(value -> assertThat(createStoredDelta(value).applyTo(stored)).isNull());
+  }
+
+  @Test
+  void rejectsClientDeltaOnStateOfAnotherHistoryWithEqualVersion() {
+    ClusterState base = stored.state();
+    stored =
+        stored.createSuccessor(base.withNode(base.getNode("a1").withMode(NodeInfo.Mode.DRAINING)));
+    var delta = (ClusterDelta) describeChanges(base.version());
+
+    assertThat(delta.applyTo(base)).isEqualTo(stored.state());
+    assertThat(delta.applyTo(base.withNode(base.getNode("b1").withMode(NodeInfo.Mode.DRAINING))))
+        .isNull();
+    assertThat(delta.applyTo(base.withNodes(base.nodes().tailMap("b1")))).isNull();
   }
 
   @Test
@@ -189,6 +202,9 @@ class ChangeAgesTest {
   }
 
   private Message describeChanges(long baseVersion) {
-    return stored.ages().describeChanges(stored.state(), baseVersion);
+    return stored
+        .ages()
+        .describeChanges(
+            stored.state(), ClusterStateCodec.computeChecksum(stored.state()), baseVersion);
   }
 }

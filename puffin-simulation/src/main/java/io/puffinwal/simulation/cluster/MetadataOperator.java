@@ -16,6 +16,7 @@ final class MetadataOperator {
   private final SimulatedCluster cluster;
   private final Supplier<List<String>> addresses;
   private @Nullable SimulatedProcess currentProcess;
+  private long clockOffsetNanos;
   private boolean isMetadataVerified = true;
   private boolean hasAcceptedUnreachable = true;
 
@@ -34,9 +35,14 @@ final class MetadataOperator {
     if (currentProcess != null) {
       cluster.getNetwork().killProcess(currentProcess, false);
     }
-    // A rebuild requires that the wall clock has advanced since the previous rebuild.
+    // The wall clock matters only while a reached node may lack the previous rebuilt state.
+    if (cluster.listNodes().stream()
+        .allMatch(node -> node.getServedVersion() >= cluster.getOracle().getRebuiltVersion())) {
+      clockOffsetNanos = cluster.getScheduler().getRandom().drawNanos(1, 3_600_000);
+    }
     currentProcess =
         new SimulatedProcess(cluster.getScheduler(), new Host("operator", 0, false), 1);
+    currentProcess.stepClock(clockOffsetNanos);
     scheduleRebuild(currentProcess);
   }
 

@@ -46,7 +46,6 @@ public final class SimulatedCluster {
   private final Map<Host, List<String>> endpointsByHost = new HashMap<>();
   private final int[] nodeCountByZone;
   private int clientCount;
-  private boolean hasRestoredMetadata;
 
   public SimulatedCluster(Scheduler scheduler, ClusterSettings settings) {
     this(scheduler, settings, NodeOverrides.NONE);
@@ -233,7 +232,6 @@ public final class SimulatedCluster {
 
   /** Replaces the metadata store's content by {@code backup}, which is empty if it is lost. */
   public void replaceMetadata(Map<String, VersionedValue> backup) {
-    hasRestoredMetadata = true;
     metadata.restoreValues(backup);
     VersionedValue value = backup.get(StoredClusterState.KEY);
     if (value == null) {
@@ -251,8 +249,8 @@ public final class SimulatedCluster {
     return metadataOperator.isMetadataVerified();
   }
 
-  boolean hasRestoredMetadata() {
-    return hasRestoredMetadata;
+  MetadataHistory getMetadataHistory() {
+    return metadataHistory;
   }
 
   /**

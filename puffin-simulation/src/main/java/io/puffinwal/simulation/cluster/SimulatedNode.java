@@ -5,6 +5,7 @@ import io.puffinwal.runtime.ConnectionListener;
 import io.puffinwal.server.lifecycle.NodeRegistration;
 import io.puffinwal.server.metadata.ClusterOperationException;
 import io.puffinwal.server.metadata.NodeSupersededException;
+import io.puffinwal.server.metadata.StoredClusterState;
 import io.puffinwal.server.node.NodeEnvironment;
 import io.puffinwal.server.node.NodeGauges;
 import io.puffinwal.server.node.StorageNode;
@@ -278,7 +279,10 @@ public final class SimulatedNode {
 
   /** A node stops if it finds a forked history, or if a rebuild has not found it serving. */
   private boolean isCausedByRestoredMetadata(Throwable cause) {
-    return cluster.hasRestoredMetadata()
+    MetadataHistory metadataHistory = cluster.getMetadataHistory();
+    return (metadataHistory.hasUnresolvedFork(
+                StoredClusterState.decodeCopy(getStore().getNodeMetadata()))
+            || metadataHistory.isRevoked(id, getStore().getDurableMark().incarnation()))
         && (cause instanceof ClusterOperationException || cause instanceof NodeSupersededException);
   }
 

@@ -93,10 +93,7 @@ final class MessageChecker implements SimulatedNetwork.Observer {
               .anyMatch(
                   base ->
                       oracle.listClusterStates(delta.version()).stream()
-                          .anyMatch(
-                              expected ->
-                                  base.nodes().keySet().equals(expected.nodes().keySet())
-                                      && delta.applyTo(base).equals(expected))),
+                          .anyMatch(expected -> expected.equals(delta.applyTo(base)))),
           Invariant.MEMBERSHIP,
           "The delta from version",
           delta.baseVersion(),

@@ -14,6 +14,7 @@ import io.puffinwal.server.lifecycle.RebuildPlan;
 import io.puffinwal.server.metadata.ClusterOperationException;
 import io.puffinwal.server.metadata.MetadataStore;
 import io.puffinwal.server.replica.NodeMetrics;
+import io.puffinwal.simulation.runtime.Host;
 import io.puffinwal.simulation.runtime.SimulatedProcess;
 import io.puffinwal.storage.disk.MemoryDisk;
 import io.puffinwal.storage.journal.NodeMetadataFiles;
@@ -51,10 +52,11 @@ class MetadataRebuildTest {
     killNodes(nodeIds);
 
     cluster.machines.replaceMetadata(backup);
-    startNodes(nodeIds);
+    List<String> allButLastNode = nodeIds.subList(0, nodeIds.size() - 1);
+    startNodes(allButLastNode);
 
-    nodeIds.forEach(this::assertWaitsForRebuild);
-    assertThat(rebuildMetadata(false).isForked()).isFalse();
+    allButLastNode.forEach(this::assertWaitsForRebuild);
+    startNodes(nodeIds);
     assertAllRecordsSurvive();
   }
 
@@ -211,8 +213,8 @@ class MetadataRebuildTest {
     assertThatThrownBy(() -> rebuildMetadata(false)).hasMessageContainingAll("cannot prove", "b0");
     startNodes(List.of("b0"));
     assertThat(stoppedNodeIds).containsExactlyInAnyOrder("a0", "c0");
+    // Neither history has a join, so the nodes merge them without the command.
     startNodes(nodeIds);
-    assertThat(rebuildMetadata(false).isForked()).isTrue();
     assertAllRecordsSurvive();
   }
 
@@ -237,6 +239,67 @@ class MetadataRebuildTest {
 
     assertThat(rebuildMetadata(false).isNeeded()).isTrue();
     cluster.metadata.heal();
+    assertAllRecordsSurvive();
+  }
+
+  @Test
+  void nodesDoNotRebuildWhileOneOfThemAcceptsItsStore() {
+    startCluster(1, 1);
+    var backup = cluster.metadata.copyValues();
+    cluster.restartNode("a0");
+    cluster.runFor(SETTLING_DURATION);
+    cluster.metadata.dropRequests(cluster.getNode("c0").getProcess());
+    cluster.machines.replaceMetadata(backup);
+
+    cluster.runFor(SETTLING_DURATION.multipliedBy(3));
+
+    assertThat(rebuildMetadata(false).isNeeded()).isTrue();
+  }
+
+  @Test
+  void rebuildExceedsEarlierRebuildAlthoughItsClockIsBehind() {
+    startCluster(1, 1);
+    cluster.machines.replaceMetadata(Map.of());
+    long firstVersion = rebuildMetadata(false, Duration.ofDays(1)).state().version();
+    assertAllRecordsSurvive();
+    cluster.machines.replaceMetadata(Map.of());
+
+    assertThat(rebuildMetadata(false).state().version()).isGreaterThan(firstVersion);
+    assertAllRecordsSurvive();
+  }
+
+  @Test
+  void keepsMovedLogsWhenNodeReturnsWithEarlierRebuildOfGreaterVersion() {
+    startCluster(1, 2);
+    List<String> secondNodes = List.of("a1", "b1", "c1");
+    drainNodes(secondNodes);
+    Host onlyHolder = cluster.getNode("c1").getHost();
+    Runnable endOutage =
+        cluster.metadata.addOutage(host -> !host.equals(onlyHolder) && host.isStorageNode());
+    cluster.runFor(SETTLING_DURATION);
+    List<String> otherNodes = nodeIds.stream().filter(nodeId -> !nodeId.equals("c1")).toList();
+    cluster.machines.replaceMetadata(Map.of());
+    long firstVersion = rebuildMetadata(false, Duration.ofDays(1)).state().version();
+    killNodes(otherNodes);
+    cluster.runFor(SETTLING_DURATION);
+    killNodes(nodeIds);
+    cluster.machines.replaceMetadata(Map.of());
+    endOutage.run();
+    startNodes(otherNodes);
+    assertThat(rebuildMetadata(false).state().version()).isLessThan(firstVersion);
+    cluster.runFor(SETTLING_DURATION);
+    setMode(List.of("a1", "b1"), NodeInfo.Mode.ACTIVE);
+    drainNodes(List.of("a0", "b0"));
+    killNodes(List.of("c0"));
+    appendToAllLogs();
+    killNodes(nodeIds);
+
+    startNodes(List.of("c1"));
+    startNodes(nodeIds);
+
+    RebuildPlan plan = rebuildMetadata(false);
+    assertThat(ScriptedCluster.streamMembers(plan.state()).map(Member::nodeId))
+        .containsOnly("a1", "b1", "c0");
     assertAllRecordsSurvive();
   }
 
@@ -317,7 +380,12 @@ class MetadataRebuildTest {
 
   /** Throws {@link CompletionException} if the rebuild is refused. */
   private RebuildPlan rebuildMetadata(boolean acceptsUnreachable) {
+    return rebuildMetadata(acceptsUnreachable, Duration.ZERO);
+  }
+
+  private RebuildPlan rebuildMetadata(boolean acceptsUnreachable, Duration clockOffset) {
     SimulatedProcess loop = cluster.createProcess("operator");
+    loop.stepClock(clockOffset.toNanos());
     MetadataRebuild rebuild =
         waitForResult(
             MetadataRebuild.prepare(

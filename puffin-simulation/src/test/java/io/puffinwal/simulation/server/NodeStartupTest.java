@@ -293,7 +293,9 @@ class NodeStartupTest extends MetadataFixture {
     second.start();
     assertThat(scheduler.runUntil(() -> !delayedWrites.isEmpty(), TIMEOUT)).isTrue();
     int keyVersion = getStoredState().keyVersion();
-    var rebuilt = StoredClusterState.createRebuilt(getState().withVersion(1000), 1, keyVersion - 1);
+    var rebuilt =
+        StoredClusterState.createRebuilt(
+            getState().withVersion(1000), List.of(), 1, keyVersion - 1);
     metadata.restoreValues(
         Map.of(
             StoredClusterState.KEY,

@@ -80,6 +80,7 @@ public final class ClusterView implements ChannelListener {
   private long nextFetchTick;
   private int sampleOffset;
   private boolean isStateSuspect;
+  private boolean needsWholeState;
   private boolean isClosed;
 
   /**
@@ -327,17 +328,29 @@ public final class ClusterView implements ChannelListener {
     newerVersionByNodeId.remove(nodeId);
     getChannel(nodeId, TrafficClass.CONTROL)
         .request(
-            new GetClusterDelta(getState().version()),
+            needsWholeState
+                ? GetClusterDelta.WHOLE_STATE
+                : new GetClusterDelta(getState().version()),
             FETCH_TIMEOUT,
             response -> {
               if (response instanceof ClusterStateResponse stateResponse) {
                 applyState(stateResponse.state());
               } else if (response instanceof ClusterDelta delta) {
-                applyState(delta.applyTo(getState()));
+                applyDelta(nodeId, delta);
               }
               nextFetchTick = tick;
               fetchState();
             });
+  }
+
+  private void applyDelta(String nodeId, ClusterDelta delta) {
+    ClusterState newState = delta.applyTo(getState());
+    if (newState != null) {
+      applyState(newState);
+    } else if (getState().nodes().containsKey(nodeId)) {
+      needsWholeState = true;
+      newerVersionByNodeId.putIfAbsent(nodeId, delta.version());
+    }
   }
 
   private void applyState(ClusterState newState) {
@@ -345,6 +358,7 @@ public final class ClusterView implements ChannelListener {
       return;
     }
     state = newState;
+    needsWholeState = false;
     newerVersionByNodeId.values().removeIf(version -> version <= newState.version());
     NodePool currentPool = pool == null ? new NodePool(loop, network, newState, this) : pool;
     pool = currentPool;
