@@ -4,6 +4,7 @@ import io.puffinwal.protocol.LogName;
 import io.puffinwal.protocol.QuorumLogId;
 import io.puffinwal.protocol.ReplicaState;
 import io.puffinwal.protocol.cluster.ClusterState;
+import io.puffinwal.protocol.cluster.NodeInfo;
 import io.puffinwal.server.replica.DeletedLogPage;
 import io.puffinwal.simulation.runtime.Host;
 import io.puffinwal.simulation.runtime.Scheduler;
@@ -124,11 +125,19 @@ public final class Oracle {
     return Objects.requireNonNull(diskByHost.get(host));
   }
 
-  /** Returns the disk of the machine that runs, or last ran, the node's latest incarnation. */
+  /**
+   * Returns the disk of the machine that runs, or last ran, the node's latest incarnation. After a
+   * metadata restore, a machine of a lost history can have a higher one than the stored state
+   * names.
+   */
   DiskHistory getLatestDisk(String nodeId) {
+    NodeInfo node = listHeadStates().getFirst().nodes().get(nodeId);
     return diskByHost.values().stream()
         .filter(disk -> disk.nodeId.equals(nodeId))
-        .max(Comparator.comparingLong(disk -> disk.incarnation))
+        .max(
+            Comparator.comparing(
+                    (DiskHistory disk) -> node != null && disk.incarnation == node.incarnation())
+                .thenComparingLong(disk -> disk.incarnation))
         .orElseThrow();
   }
 
