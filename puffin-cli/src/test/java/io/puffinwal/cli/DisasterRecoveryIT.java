@@ -30,8 +30,13 @@ class DisasterRecoveryIT extends CommandClusterFixture {
 
     assertThat(runner.runCommand("cluster health --timeout 5s").assertExitCode(1).toString())
         .contains("holds no cluster", "puffin cluster rebuild-metadata");
-    assertThat(runner.runCommand(rebuildCommand).assertExitCode(ExitCodes.USAGE).stderr())
-        .contains("Version in ZooKeeper: none", "a1, b1, c1", "--yes");
+    // "local start" returns at the first node's refusal, while the others may still be starting.
+    assertThat(
+            runner
+                .waitForOutput(rebuildCommand, "a1, b1, c1")
+                .assertExitCode(ExitCodes.USAGE)
+                .stderr())
+        .contains("Version in ZooKeeper: none", "--yes");
     runner.runSuccessfully(rebuildCommand + " --yes");
     assertClusterRecovers();
     assertThat(runner.runSuccessfully(rebuildCommand).stdout()).contains("nothing was changed");
@@ -80,8 +85,8 @@ class DisasterRecoveryIT extends CommandClusterFixture {
       movePath("intact-" + nodeId, "cluster/data/" + nodeId);
     }
     runner.startCluster("");
-    assertThat(runner.runCommand("cluster health").assertExitCode(1).stdout())
-        .contains("trust-disks");
+    runner.runCommand("cluster health").assertExitCode(1);
+    runner.waitForOutput("cluster health", "trust-disks").assertExitCode(1);
 
     runner.runSuccessfully("cluster trust-disks a1 b1 --yes");
 

@@ -28,9 +28,8 @@ class OperationsIT extends CommandClusterFixture {
     LocalNode node = openCluster().getNodes().get(1);
     node.process().kill();
 
-    assertThat(runner.runCommand("cluster status").assertExitCode(1).stdout())
-        .containsPattern("! +b1 +b +\\S+ +UNREACHABLE")
-        .containsPattern("\n +a1 +a ");
+    assertThat(runner.waitForOutput("cluster status", "\n +a1 +a ").assertExitCode(1).stdout())
+        .containsPattern("! +b1 +b +\\S+ +UNREACHABLE");
     assertThat(runner.runSuccessfully("node inspect --directory cluster/data/b1").stdout())
         .contains("intact");
     runner.runCommand("node format --config cluster/b1.yaml").assertExitCode(1);
@@ -73,7 +72,12 @@ class OperationsIT extends CommandClusterFixture {
     startClusterWithRecords("--partitions 64");
     runner.startCluster("--nodes-per-zone 2");
     runner.runSuccessfully("cluster rebalance --wait 2m");
-    assertThat(runner.runSuccessfully("cluster status -o json").parseJson().get("nodes"))
+    assertThat(
+            runner
+                .waitForOutput("cluster status -o json", "\"healthy\":true")
+                .assertExitCode(0)
+                .parseJson()
+                .get("nodes"))
         .hasSize(6)
         .allSatisfy(node -> assertThat(node.get("voterCount").asInt()).isBetween(24, 40));
 

@@ -106,10 +106,12 @@ class ResourceLimitsIT {
           Unpooled.buffer().writeInt(Limits.MAX_FRAME_BYTES - Frames.HEADER_BYTES).writeInt(0));
     }
     for (int count = 0; count < 250; count++) {
-      Socket stalledReader = connectClient(TrafficClass.BULK);
+      // One write, because the node may evict the stalled reader after its first request.
+      ByteBuf frames = Unpooled.buffer();
       for (int requestId = 2; requestId <= 16; requestId += 2) {
-        sendMessage(stalledReader, requestId, new Read(id, 0, 1, 1));
+        Frames.writeFrame(frames, requestId, new Read(id, 0, 1, 1));
       }
+      writeBytes(connectClient(TrafficClass.BULK), frames);
     }
     // These records span several journal files, each of which needs a descriptor.
     appendAndRead("second", 10);

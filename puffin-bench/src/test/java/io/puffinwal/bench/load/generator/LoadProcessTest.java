@@ -12,6 +12,7 @@ import io.puffinwal.bench.load.result.SummaryCalculator;
 import io.puffinwal.bench.load.workload.Workload;
 import io.puffinwal.bench.load.workload.WorkloadFile;
 import io.puffinwal.bench.load.workload.WorkloadValidator;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -30,7 +31,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 @Timeout(120)
 @Tag("slow")
 class LoadProcessTest {
-  @TempDir Path directory;
+  @TempDir Path parentDirectory;
 
   private InMemoryDriver driver;
 
@@ -71,8 +72,12 @@ class LoadProcessTest {
 
   @Test
   void reportsExcessiveTruncation() throws Exception {
-    Summary summary =
-        runWorkload(Fault.TRUNCATE_TOO_FAR, 1, "truncation={interval: 100ms, retention: 0s}");
+    // A generator that is descheduled for the whole run truncates nothing.
+    Summary summary;
+    do {
+      summary =
+          runWorkload(Fault.TRUNCATE_TOO_FAR, 1, "truncation={interval: 100ms, retention: 0s}");
+    } while (summary.totals().getOrDefault("truncations", 0L) == 0);
 
     assertThat(summary.violations())
         .anyMatch(message -> message.contains("above the truncation point"));
@@ -106,8 +111,12 @@ class LoadProcessTest {
 
   @Test
   void closedLoopContinuesAfterRefusal() throws Exception {
-    Summary summary =
-        runWorkload(Fault.REFUSE_APPENDS, 1, "logs=1", "closedLoop=true", "maxInFlightPerLog=1");
+    // A generator that is descheduled for the whole run does not reach the first refusal.
+    Summary summary;
+    do {
+      summary =
+          runWorkload(Fault.REFUSE_APPENDS, 1, "logs=1", "closedLoop=true", "maxInFlightPerLog=1");
+    } while (driver.getAppendAttemptCount() < 10);
 
     assertThat(summary.failures()).anyMatch(message -> message.contains("injected refusal"));
     assertThat(driver.getAppendAttemptCount()).isGreaterThan(10);
@@ -216,7 +225,9 @@ class LoadProcessTest {
 
   /** Runs 2,000 records/s on 20 logs for 1 s, with a thread standing for each process. */
   private Summary runWorkload(Fault fault, int processCount, String... overrides) throws Exception {
+    Path directory = Files.createTempDirectory(parentDirectory, "results");
     var workload = new Workload();
+    workload.shedTimeout = Duration.ofMinutes(2);
     workload.logs = 20;
     workload.rate = 2_000;
     workload.duration = Duration.ofSeconds(1);
