@@ -161,6 +161,8 @@ final class RebuildMetadataCommand implements Runnable {
         .forEach(
             (nodeId, failure) ->
                 lines.add("  Unreachable:          %s at %s".formatted(nodeId, failure)));
+    plan.unknownAddresses().forEach(address -> lines.add("  Unreachable:          " + address));
+    lines.add("If a node of the cluster is not listed, cancel and add it to --endpoints.");
     if (plan.isForked()) {
       lines.add("The history has forked. The histories are merged, and every node rejoins.");
     }

@@ -84,6 +84,10 @@ final class AutomaticRebuilder {
           "Not every node has reported that it refuses the metadata store: unreachableNodes="
               + plan.failureByNodeId());
     }
+    if (!rebuild.isRollbackProven()) {
+      throw new ClusterOperationException(
+          "No node that answered holds the later state for which the metadata store was flagged.");
+    }
     return rebuild
         .apply()
         .thenRun(

@@ -8,6 +8,7 @@ import io.puffinwal.runtime.Backoff;
 import io.puffinwal.runtime.EventLoop;
 import io.puffinwal.runtime.Network;
 import io.puffinwal.server.metadata.ClusterOperationException;
+import io.puffinwal.server.metadata.Lineage;
 import io.puffinwal.server.metadata.MetadataStore;
 import io.puffinwal.server.metadata.StoredClusterState;
 import java.time.Duration;
@@ -19,6 +20,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,8 +48,8 @@ public final class MetadataRebuild {
   }
 
   /**
-   * Queries {@code endpoints} and every node that their states name, and computes the plan. Changes
-   * nothing.
+   * Queries {@code endpoints}, the node that has announced a copy, and every node that their states
+   * name, and computes the plan. Changes nothing.
    *
    * @param acceptsUnreachable true if the operator states that no unreachable node holds a later
    *     state. A majority of each partition's members must answer in any case
@@ -62,7 +64,9 @@ public final class MetadataRebuild {
     // The store is read last, so that a current store includes every state that a node reported.
     return rebuild
         .queryNodes(endpoints)
-        .thenCompose(_ -> rebuild.readStore())
+        .thenCompose(_ -> rebuild.readKey(CopyAnnouncer.KEY))
+        .thenCompose(rebuild::queryAnnouncedNode)
+        .thenCompose(_ -> rebuild.readKey(StoredClusterState.KEY))
         .thenApply(value -> rebuild.computePlan(value, acceptsUnreachable));
   }
 
@@ -74,6 +78,13 @@ public final class MetadataRebuild {
   boolean isStoreRefusedByAllNodes() {
     return getPlan().failureByNodeId().isEmpty()
         && copyByNodeId.values().stream().allMatch(RebuildPlanner.NodeCopy::refusesStore);
+  }
+
+  /** Returns false if the store is flagged, but by a node that has not answered. */
+  boolean isRollbackProven() {
+    StoredClusterState stored = StoredClusterState.decode(storeValue);
+    return !copyByNodeId.entrySet().stream()
+        .allMatch(entry -> entry.getValue().isIncludedIn(stored, entry.getKey()));
   }
 
   /** Writes the planned state, if it is needed and the metadata store has not changed since. */
@@ -116,6 +127,22 @@ public final class MetadataRebuild {
             .toArray(CompletableFuture<?>[]::new));
   }
 
+  /** An announcement is obsolete once a rebuild has superseded its version. */
+  private CompletableFuture<?> queryAnnouncedNode(MetadataStore.VersionedValue value) {
+    CopyAnnouncer.Announcement announcement = CopyAnnouncer.Announcement.decode(value);
+    long rebuiltVersion =
+        copyByNodeId.values().stream()
+            .flatMap(copy -> Stream.ofNullable(copy.stored()))
+            .flatMap(stored -> stored.lineage().gaps().stream())
+            .mapToLong(Lineage.Gap::rebuiltVersion)
+            .max()
+            .orElse(0);
+    return queryNodes(
+        announcement == null || announcement.version() < rebuiltVersion
+            ? List.of()
+            : List.of(announcement.address()));
+  }
+
   /** Returns the addresses of the nodes that {@code response} names. */
   private List<String> recordResponse(String address, Message response) {
     if (!(response instanceof NodeMetadata metadata)) {
@@ -143,21 +170,25 @@ public final class MetadataRebuild {
         : stored.state().nodes().values().stream().map(NodeInfo::address).toList();
   }
 
-  private CompletableFuture<MetadataStore.VersionedValue> readStore() {
+  private CompletableFuture<MetadataStore.VersionedValue> readKey(String key) {
     CompletableFuture<MetadataStore.VersionedValue> result = new CompletableFuture<>();
-    attemptRead(result, MetadataStore.createBackoff(), loop.getNanoTime() + READ_TIMEOUT.toNanos());
+    attemptRead(
+        key, result, MetadataStore.createBackoff(), loop.getNanoTime() + READ_TIMEOUT.toNanos());
     return result;
   }
 
   private void attemptRead(
-      CompletableFuture<MetadataStore.VersionedValue> result, Backoff backoff, long deadlineNanos) {
+      String key,
+      CompletableFuture<MetadataStore.VersionedValue> result,
+      Backoff backoff,
+      long deadlineNanos) {
     metadataStore.read(
-        StoredClusterState.KEY,
+        key,
         value -> {
           if (value != null) {
             result.complete(value);
           } else if (loop.getNanoTime() - deadlineNanos < 0) {
-            backoff.scheduleRetry(loop, () -> attemptRead(result, backoff, deadlineNanos));
+            backoff.scheduleRetry(loop, () -> attemptRead(key, result, backoff, deadlineNanos));
           } else {
             result.completeExceptionally(
                 new ClusterOperationException(

@@ -66,6 +66,7 @@ public final class NodeStartup {
   private final String nodeId;
   private final @Nullable StoredClusterState diskState;
   private final AutomaticRebuilder rebuilder;
+  private final CopyAnnouncer announcer;
   private @Nullable MetadataRefusal refusal;
   private @Nullable MarkRecorder markRecorder;
   private @Nullable BatchingClusterStateStore stateStore;
@@ -94,6 +95,7 @@ public final class NodeStartup {
     this.onStarted = onStarted;
     nodeId = store.getNodeId();
     diskState = StoredClusterState.decodeCopy(store.getNodeMetadata());
+    announcer = new CopyAnnouncer(metadataStore, advertisedAddress);
     rebuilder = new AutomaticRebuilder(loop, network, metadataStore, nodeId, this::fail);
   }
 
@@ -159,17 +161,19 @@ public final class NodeStartup {
         (session, requestId, _) -> session.respond(requestId, createNodeMetadata()));
     var poller = new PeerStatePoller(nodeId, Objects.requireNonNull(stateStore), peers);
     loop.schedulePeriodically(PeerStatePoller.INTERVAL, poller::pollNextPeer);
-    loop.schedulePeriodically(PeerStatePoller.INTERVAL, this::rebuildIfRefused);
+    loop.schedulePeriodically(PeerStatePoller.INTERVAL, this::handleRefusal);
     new StateConfirmer(loop, nodeId, stateStore, peers).start(dispatcher);
   }
 
-  private void rebuildIfRefused() {
-    if (!isStopped
-        && stateStore != null
-        && stateStore
-            .findRefusal()
-            .filter(found -> !found.equals(MetadataRefusal.ABSENT))
-            .isPresent()) {
+  private void handleRefusal() {
+    MetadataRefusal currentRefusal = Objects.requireNonNull(stateStore).findRefusal().orElse(null);
+    if (isStopped || currentRefusal == null) {
+      return;
+    }
+    if (currentRefusal.holdsLostState()) {
+      announcer.announceCopy(stateStore.getState().version());
+    }
+    if (!currentRefusal.equals(MetadataRefusal.ABSENT)) {
       rebuilder.requestRebuild(stateStore.getState());
     }
   }
@@ -358,6 +362,9 @@ public final class NodeStartup {
       LOGGER.error("Node {} waits before it serves. {}", nodeId, newRefusal.formatMessage());
     }
     refusal = newRefusal;
+    if (diskState != null && newRefusal.holdsLostState()) {
+      announcer.announceCopy(diskState.state().version());
+    }
     backoff.scheduleRetry(loop, this::readMetadata);
   }
 

@@ -15,6 +15,7 @@ import java.util.SortedMap;
  * @param storeVersion the version of the metadata store's state; empty if it holds none
  * @param latestVersion the greatest version of any copy
  * @param failureByNodeId why each unreachable node did not supply a copy
+ * @param unknownAddresses the queried addresses that did not answer, and that no copy names
  * @param state the content of the metadata store after the rebuild
  * @param gaps the gaps of the lineage of {@code state}
  */
@@ -26,5 +27,6 @@ public record RebuildPlan(
     long latestVersion,
     List<String> reachedNodeIds,
     SortedMap<String, String> failureByNodeId,
+    List<String> unknownAddresses,
     ClusterState state,
     List<Lineage.Gap> gaps) {}

@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Derives a {@link RebuildPlan} from the nodes' copies of the cluster state, without I/O. */
@@ -31,6 +32,11 @@ final class RebuildPlanner {
     /** Chooses between two answers for one node id, from two addresses or from a clone. */
     NodeCopy selectLater(NodeCopy other) {
       return other.getVersion() > getVersion() ? other : this;
+    }
+
+    boolean isIncludedIn(StoredClusterState storeState, String nodeId) {
+      return (stored == null || storeState.includesState(stored))
+          && storeState.includesIncarnation(nodeId, incarnation, stored);
     }
 
     private long getVersion() {
@@ -68,6 +74,12 @@ final class RebuildPlanner {
         HistoryMerger.mergeStates(heads.stream().map(StoredClusterState::state).toList());
     // The store may also look current only because the nodes with a later state are unreachable.
     requireProof(latest, acceptsUnreachable);
+    SortedMap<String, String> failureByUnknownAddress = selectUnknownFailures();
+    if (!acceptsUnreachable && !failureByUnknownAddress.isEmpty()) {
+      throw new ClusterOperationException(
+          "These addresses did not answer, and may belong to nodes that were added after the latest state found; nothing was changed: %s. Start those nodes, or correct the endpoints. If they are destroyed, pass --accept-unreachable."
+              .formatted(failureByUnknownAddress));
+    }
     // An incarnation is a version that its node has used, even if no copy holds it any longer.
     long maxVersion =
         copyByNodeId.values().stream()
@@ -82,6 +94,7 @@ final class RebuildPlanner {
         latest.version(),
         latest.nodes().keySet().stream().filter(this::isReached).toList(),
         describeFailures(latest, List.copyOf(latest.nodes().keySet())),
+        List.copyOf(failureByUnknownAddress.keySet()),
         isNeeded ? rebuilt : latest,
         listGaps(maxVersion, rebuilt.version()));
   }
@@ -98,12 +111,19 @@ final class RebuildPlanner {
   }
 
   private boolean isAcceptedByAllNodes(StoredClusterState stored) {
-    return heads.stream().allMatch(stored::isAcceptableAfter)
+    return stored.rollback() == StoredClusterState.Rollback.NONE
         && copyByNodeId.entrySet().stream()
-            .allMatch(
-                entry ->
-                    stored.includesIncarnation(
-                        entry.getKey(), entry.getValue().incarnation, entry.getValue().stored));
+            .allMatch(entry -> entry.getValue().isIncludedIn(stored, entry.getKey()));
+  }
+
+  private SortedMap<String, String> selectUnknownFailures() {
+    SortedMap<String, String> failures = new TreeMap<>(failureByAddress);
+    Stream.concat(
+            heads.stream(),
+            copyByNodeId.values().stream().flatMap(copy -> Stream.ofNullable(copy.stored)))
+        .flatMap(stored -> stored.state().nodes().values().stream())
+        .forEach(node -> failures.remove(node.address()));
+    return failures;
   }
 
   private void addHead(@Nullable StoredClusterState stored) {
@@ -186,7 +206,11 @@ final class RebuildPlanner {
    * process that has run throughout is certain not to have forgotten that.
    */
   private boolean isProven(Membership membership) {
-    Membership sources = membership;
+    // A new partition's first joins need no source, so any zone may have completed one.
+    Membership sources =
+        Integer.bitCount(membership.commitZoneMask()) < membership.getQuorumSize()
+            ? new Membership(membership.generation(), membership.members(), List.of())
+            : membership;
     for (int zoneIndex = 0; zoneIndex < membership.members().size(); zoneIndex++) {
       String nodeId = membership.members().get(zoneIndex).nodeId();
       if (hasStatus(nodeId, Status.EMPTY)) {

@@ -309,6 +309,7 @@ public final class BatchingClusterStateStore implements ClusterStateStore {
       setRefusal(
           new MetadataRefusal(
               "The metadata store holds another cluster: clusterId=" + stored.state().clusterId(),
+              false,
               false));
       return false;
     }

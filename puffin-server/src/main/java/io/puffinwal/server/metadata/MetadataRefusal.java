@@ -7,8 +7,9 @@ import org.jspecify.annotations.Nullable;
  * Why a node does not use what the metadata store holds.
  *
  * @param isForked true if two histories exist, in which one generation may name different members
+ * @param holdsLostState true if this node holds a state that the store has lost
  */
-public record MetadataRefusal(String cause, boolean isForked) {
+public record MetadataRefusal(String cause, boolean isForked, boolean holdsLostState) {
   /** The command that ends a refusal. */
   public static final String REBUILD_COMMAND = "puffin cluster rebuild-metadata";
 
@@ -17,6 +18,11 @@ public record MetadataRefusal(String cause, boolean isForked) {
       new MetadataRefusal(
           "The metadata store holds no cluster: ZooKeeper has lost its data, or zookeeper.connectString is wrong",
           false);
+
+  /** Creates a refusal that follows from this node's own state. */
+  MetadataRefusal(String cause, boolean isForked) {
+    this(cause, isForked, true);
+  }
 
   /**
    * Returns null if a node that has accepted {@code known} may use {@code stored}. Otherwise it
@@ -39,7 +45,8 @@ public record MetadataRefusal(String cause, boolean isForked) {
         : new MetadataRefusal(
             "The metadata store is older than the data directory of another node: storeVersion="
                 + stored.state().version(),
-            stored.rollback() == Rollback.FORKED);
+            stored.rollback() == Rollback.FORKED,
+            false);
   }
 
   /**

@@ -6,6 +6,7 @@ import io.puffinwal.server.metadata.ClusterOperationException;
 import io.puffinwal.simulation.runtime.Host;
 import io.puffinwal.simulation.runtime.SimulatedProcess;
 import io.puffinwal.simulation.runtime.Violation.Invariant;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -77,8 +78,9 @@ final class MetadataOperator {
     RebuildPlan plan = rebuild.getPlan();
     boolean hasReachedAllSurvivors =
         plan.failureByNodeId().keySet().stream()
-            .map(cluster::getNode)
-            .allMatch(MetadataOperator::holdsNoState);
+                .map(cluster::getNode)
+                .allMatch(MetadataOperator::holdsNoState)
+            && Collections.disjoint(plan.unknownAddresses(), addresses.get());
     if (!hasReachedAllSurvivors && (acceptsUnreachable || !plan.isNeeded())) {
       return CompletableFuture.allOf();
     }

@@ -59,7 +59,7 @@ public final class SimulatedCluster {
     metadata = new SimulatedMetadataService(scheduler);
     oracle = new Oracle(scheduler, settings.zoneCount());
     metadataHistory = new MetadataHistory(oracle);
-    metadataOperator = new MetadataOperator(this, () -> List.copyOf(addresses));
+    metadataOperator = new MetadataOperator(this, this::listMachineAddresses);
     nodeCountByZone = new int[settings.zoneCount()];
     if (overrides.isChecked()) {
       network.addObserver(oracle.createMessageChecker());
@@ -305,6 +305,10 @@ public final class SimulatedCluster {
     String nodeId = getZoneName(zoneIndex) + nodeCountByZone[zoneIndex]++;
     nodes.add(new SimulatedNode(this, nodeId, new Host(nodeId, zoneIndex, true), createAddress()));
     return nodes.getLast();
+  }
+
+  private List<String> listMachineAddresses() {
+    return nodes.stream().filter(node -> !node.isRetired()).map(SimulatedNode::getAddress).toList();
   }
 
   private String createAddress() {

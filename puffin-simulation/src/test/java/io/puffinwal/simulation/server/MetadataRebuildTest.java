@@ -13,6 +13,7 @@ import io.puffinwal.server.lifecycle.MetadataRebuild;
 import io.puffinwal.server.lifecycle.RebuildPlan;
 import io.puffinwal.server.metadata.ClusterOperationException;
 import io.puffinwal.server.metadata.MetadataStore;
+import io.puffinwal.server.metadata.StoredClusterState;
 import io.puffinwal.server.replica.NodeMetrics;
 import io.puffinwal.simulation.runtime.Host;
 import io.puffinwal.simulation.runtime.SimulatedProcess;
@@ -42,6 +43,7 @@ class MetadataRebuildTest {
   private final List<String> stoppedNodeIds = new ArrayList<>();
   private ScriptedCluster cluster;
   private List<String> nodeIds;
+  private List<String> operatorEndpoints;
 
   @Test
   void keepsMovedLogsWhenBackupIsRestored() {
@@ -190,7 +192,7 @@ class MetadataRebuildTest {
 
     assertThatThrownBy(() -> rebuildMetadata(false))
         .hasMessageContainingAll("cannot prove", "b0", "--accept-unreachable");
-    assertThat(cluster.metadata.copyValues()).isEmpty();
+    assertThat(cluster.metadata.copyValues()).doesNotContainKey(StoredClusterState.KEY);
     startNodes(nodeIds);
     rebuildMetadata(false);
     assertAllRecordsSurvive();
@@ -303,6 +305,41 @@ class MetadataRebuildTest {
     assertAllRecordsSurvive();
   }
 
+  @Test
+  void findsWaitingNodeThatNoOtherCopyNames() {
+    rollBackAllButAddedNode();
+    cluster.machines.replaceMetadata(Map.of());
+    startNodes(nodeIds);
+
+    assertThat(rebuildMetadata(false).reachedNodeIds()).contains("b1");
+    assertAllRecordsSurvive();
+  }
+
+  @Test
+  void automaticRebuildFindsNodeThatNoOtherCopyNames() {
+    var backup = rollBackAllButAddedNode();
+    cluster.machines.replaceMetadata(backup);
+    startNodes(List.of("b1"));
+    killNodes(List.of("b1"));
+    startNodes(FIRST_NODES);
+    FIRST_NODES.forEach(this::assertWaitsForRebuild);
+
+    startNodes(nodeIds);
+
+    assertAllRecordsSurvive();
+  }
+
+  @Test
+  void refusesRebuildWhileEndpointThatNoCopyNamesIsDown() {
+    rollBackAllButAddedNode();
+    cluster.machines.replaceMetadata(Map.of());
+    startNodes(FIRST_NODES);
+    operatorEndpoints.add(cluster.getNode("b1").getAddress());
+
+    assertThatThrownBy(() -> rebuildMetadata(false))
+        .hasMessageContainingAll("did not answer", operatorEndpoints.getLast());
+  }
+
   @ParameterizedTest
   @MethodSource("generateSeeds")
   void keepsRecordsThroughRandomRestores(long seed) {
@@ -345,8 +382,39 @@ class MetadataRebuildTest {
           stoppedNodeIds.add(nodeId);
         });
     nodeIds = List.copyOf(cluster.getState().nodes().keySet());
+    operatorEndpoints = new ArrayList<>(cluster.listEndpoints());
     appendToAllLogs();
     cluster.runFor(SETTLING_DURATION);
+  }
+
+  /**
+   * Leaves b1 as the only holder of a record and of its own registration. Returns an earlier
+   * backup.
+   */
+  private Map<String, MetadataStore.VersionedValue> rollBackAllButAddedNode() {
+    startCluster(1, 1);
+    killNodes(List.of("c0"));
+    cluster.runFor(SETTLING_DURATION);
+    killNodes(List.of("b0"));
+    MemoryDisk.Snapshot diskSnapshot = cluster.getNode("a0").getDisk().createSnapshot();
+    var backup = cluster.metadata.copyValues();
+    var addedNode = cluster.machines.addNode(1);
+    cluster.runFor(SETTLING_DURATION);
+    for (int partition = 0; partition < ScriptedCluster.PARTITION_COUNT; partition++) {
+      cluster.machines.moveVoter(partition, addedNode);
+    }
+    nodeIds = List.of("a0", "b0", "b1", "c0");
+    cluster.waitUntil(
+        () ->
+            cluster.getState().partitions().stream()
+                .map(membership -> membership.members().get(1))
+                .allMatch(member -> member.nodeId().equals("b1")),
+        TIMEOUT);
+    appendToAllLogs();
+    cluster.runFor(SETTLING_DURATION);
+    killNodes(nodeIds);
+    cluster.getNode("a0").getDisk().restoreSnapshot(diskSnapshot);
+    return backup;
   }
 
   private void killNodes(List<String> killedIds) {
@@ -392,7 +460,7 @@ class MetadataRebuildTest {
                 loop,
                 cluster.createNetwork(loop),
                 cluster.metadata.createClient(loop),
-                cluster.listEndpoints(),
+                operatorEndpoints,
                 acceptsUnreachable));
     waitForResult(rebuild.apply());
     return rebuild.getPlan();
