@@ -13,7 +13,7 @@ lost its data, no command could bring the intact records back.
 2. It accepts only states that descend from its own, and flags any other in ZooKeeper, so that stale nodes refuse it too.
 3. A source answers a join only once its own durable state includes the write in which the joiner saw the generation.
 4. A node that cannot use ZooKeeper fetches states from its peers. Otherwise point 3 would make it useless as a source.
-5. `cluster rebuild-metadata` writes a state that supersedes all copies.
+5. A rebuild writes a state that supersedes all copies. The nodes run it if that needs no decision; otherwise `cluster rebuild-metadata` does.
 6. Votes are counted only by a state that nodes in a majority of zones hold on disk. See "Confirmed states".
 
 ## Proving descent
@@ -86,12 +86,75 @@ the fork's first write, and flags it. It is also no source for the fork. A join 
 acknowledgements without this wait, because those sources are a quorum that holds its state (point 3).
 Administrative commands still read the unconfirmed state, so that they work with one zone.
 
+## Versions that repeat
+
+A restore makes every counter repeat. Lineage protected the nodes' states, but four other places still took a number as an identity.
+
+**Key versions.** A key version was trusted for 2 s after a read, on the argument that an overwrite is just one more rollback. In seed 5011809 a
+starting node read version 1, the store was erased and rebuilt within 0.3 s, and its write replaced the rebuilt state. A rollback that the
+system causes itself can coincide with a disk fault, which the fault model excludes. A compare-and-set now requires the value as well.
+
+| Option for ZooKeeper, whose transactions cannot test data | Assessment |
+|---|---|
+| Read, compare, then write by version | A pause between the two reopens the window |
+| Check a znode that is unique to one initialization or rebuild | A backup has the same znode |
+| Check an ephemeral znode of the session | A backup contains the session and its znodes |
+| **Replace a znode that is named by the value's digest** (chosen) | Exact, with two more operations in the same round trip. A value without a digest, from 0.1.0 or a backup tool, takes three more round trips once |
+
+This also removed the 2 s constant, and the read that preceded many writes in large clusters.
+
+**Incarnations.** A partial restore or a torn write can leave a disk whose copy of the state is older than its last start (seeds 5034901 and
+5064521). The store then included the copy, and the node claimed an incarnation below its disk's. The start and the rebuild now share one test.
+
+**Clients' deltas.** With several nodes per zone, disjoint nodes can confirm two states of one version. A client applied one history's delta to
+the other's state, and threw or held a state that never existed. A delta now carries the CRC32C of its result, and the client fetches the whole
+state on a mismatch. That costs a client one encoding per delta. Sending the base's writer id would not, but needs the lineage in every client's state.
+
+**Two rebuilds.** A rebuilt state included every lower version. If only a stopped node held rebuild R1, and the clock of R2's machine was behind, R1
+"included" all of R2's history: on that node's return a third rebuild took R1's memberships and dropped R2's joins. The lineage now lists the versions that
+each rebuild skipped. A state in such a gap is a fork, so the merge keeps the later joins whatever the clocks were. The time term remains for clients that saw R1.
+
+## Automatic rebuild
+
+Restoring one zone with its ZooKeeper server is a fault of a minority, yet the cluster waited for the command. Writing back a strictly later state would not
+have helped: the two stale zones write their restarts first, so the history has forked when the third resumes. The nodes therefore run the same rebuild.
+Without `--accept-unreachable`, an operator contributes three things, and each became a condition:
+
+| The operator knows | Condition |
+|---|---|
+| That this ensemble is the only one in use | Every registered node answers and refuses its own store, and only the first id writes. A node that is pointed at a stale copy of the ensemble never obtains that |
+| That an empty ensemble is meant for this cluster | The store must hold this cluster's id. An empty ensemble needs `--bootstrap`, so an operator is present anyway |
+| That records may have been lost, and must be reconciled | All histories have the same last join, which the lineage records. Then every voter of either history was a voter at the fork, any two quorums intersect, and the run equals one in a ZooKeeper outage |
+
+Comparing member ids instead of the last join's write would be wrong: two histories can readmit one node at the same generation. A join in
+only one history is not accepted either; the second run in "Confirmed states" loses records that way once both histories are confirmed.
+
+## Nodes that no copy names
+
+In seed 6004049, b1 was added and joined while b0 and c0 were down, a0 was rolled back, and the store was lost. The rebuild asked b1, which was
+restarting, and ignored that failure because no reached copy named b1. Its proof also held vacuously, because c0's state was so early that its commit set had no quorum.
+
+- Such a commit set now counts as all zones.
+- An endpoint that does not answer and that no copy names blocks the rebuild.
+- A node whose state the store has lost records its version and address there, and the rebuild adds the greatest to its endpoints. Announcing to
+  peers would have failed once the announcer or the peer restarts.
+- The automatic rebuild also requires that a reached node explains the store's flag.
+
+A node that has not run since the loss, and that nobody names, can come only from the operator's list.
+
+## Limits of the simulated faults
+
+Both constraints on metadata restores in docs/simulation.md stay. The first describes a state that is indistinguishable from a correct one. Without the second,
+19 of 2,000 seeds with frequent metadata faults failed. In 17 the store was lost at version 3 or below; in the one that was traced no node had stored any state. One was
+a chain of two rebuilds whose third had a lower version, which the oracle forbids. One was an error in the new check of node exits. That check used to accept any
+exit after a restore, and now requires a fork or a rebuild that ended the incarnation.
+
 ## Wrong guesses
 
 | Guess | What showed it | Now |
 |---|---|---|
 | A source only has to reach the joiner's generation | `forkCannotJoinFromSourcesOfAnotherHistory`: H removed c1 and F restarted c1 at the same generation, and c1 joined | `JoinRead` names a write of the joiner's lineage |
-| A compare-and-set cannot cross histories | The simulator: key versions repeat after a restore, and a paused node overwrote a rebuilt state | A key version is used for 2 s after a read. An overwrite is one more rollback, so safety does not depend on that time |
+| A compare-and-set cannot cross histories | The simulator: key versions repeat after a restore, and a paused node overwrote a rebuilt state | It compares the value too; see "Versions that repeat" |
 | A node without a copy is like an unreachable one | About 1% of the seeds with lost metadata never finished: both copies of one node were damaged | It counts as an empty disk |
 | A store that all reached nodes accept needs no proof | Three of three real runs with a rolled-back zone: the command reported nothing to do while the one node with version 70, against ZooKeeper's 23, was down | Both answers need the same proof |
 | A read of the store bounds the tombstone generation of a deletion | One of 20,000 seeds: a lagging node accepted a restored store, stamped a tombstone with generation 6 instead of 9, learned 9 from a peer and forgot the tombstone | Only a generation that a later read of the store confirms expires a tombstone |

@@ -175,13 +175,16 @@ drains first, so it is refused only after an undrain.
 A check of that fix through the CLI found that a running `node drain` or `node decommission` waited without a limit after an undrain. Both now fail
 with "no longer draining". A stale state cannot cause that error, because the admin client never returns a state older than the drain's response.
 
-## Open failures of seeds 5000000-5099999
+## Seeds 5000000-5099999 and later batches
 
-On 375abb32, six of these 100,000 seeds fail. None is fixed. `bin/simulate --trace SEED` reproduces each on that commit.
+Six of these 100,000 seeds failed on 375abb32. Seeds from 6000000 ran on 9eff5cce, after those fixes. A seed reproduces only on its commit.
 
-| Seeds | Invariant | Diagnosis | Candidate fix, untested |
-|---|---|---|---|
-| 5020793 | `STORE_RECOVERY` | A batch from a failed write, which the oracle expected to stay absent after one restart, was present after the next. The cause is unknown | |
-| 5011809 | `MEMBERSHIP` | A node that started for the first time wrote version 2 over a rebuilt state, apparently because the key's version had repeated. That state's commit set is empty, so the node joined without a source | Make each compare-and-set also check a znode that is unique to one initialization or rebuild |
-| 5051335; 5083244 has the same message | `PROGRESS` | One voter alone knew a closed segment's final commit position, and forgot it when it rejoined. The seal prevents a relay, so the third zone never copies the last record | Let `OrphanCollector` apply a closed segment's commit position from the metadata entry |
-| 5034901; 5064521 has the same message | `NO_UNEXPECTED_ERROR` | After a metadata restore and a disk rollback, a start claimed an incarnation below the disk's, and the node crashed | Compare the disk's incarnation with the state's even if the disk has a copy of the state. The rebuild must then see the same evidence |
+| Seeds | Invariant | Cause | Fix | Test |
+|---|---|---|---|---|
+| 5011809 | `MEMBERSHIP` | A key version repeated, so a starting node's write replaced a rebuilt state. That state's commit set was empty, and the node joined without a source | [A compare-and-set compares the value](metadata-rollback.md#versions-that-repeat) | `NodeStartupTest`, `ZooKeeperMetadataStoreTest` |
+| 5034901, 5064521 | `NO_UNEXPECTED_ERROR` | A disk's copy of the state was older than its last start. After a metadata restore the node claimed a lower incarnation, and crashed | [The incarnation proves the restore](metadata-rollback.md#versions-that-repeat) | `NodeStartupTest`, `MetadataRebuildTest` |
+| 5051335, 5083244 | `PROGRESS` | One replica alone knew a closed segment's final commit position, and lost it. The third zone never copied the last record | [The metadata entry restores it](lost-commit-positions.md) | `RepairScenarioTest` |
+| 5020793 | `STORE_RECOVERY` | The oracle was wrong. A start that failed before its first write had decided nothing about the journal's end | [Unrecovered writes stay possible until a start is durable](storage-faults.md) | `InterruptedStartScenarioTest` |
+| 6004049 | `MEMBERSHIP` | A rebuild ignored the only node with the latest membership, because no other copy named it | [Unknown nodes block it, and announce themselves](metadata-rollback.md#nodes-that-no-copy-names) | `MetadataRebuildTest` |
+| 6035943 | `MEMBERSHIP` | The oracle was wrong. It checked a machine of a lost history, whose incarnation was greater than the joiner's | It prefers the incarnation that the stored state names | |
+| 11286, on a development build | `NO_UNEXPECTED_ERROR` | A client applied a delta to a state of another history with the same version | [A delta carries its result's checksum](metadata-rollback.md#versions-that-repeat) | `ChangeAgesTest` |

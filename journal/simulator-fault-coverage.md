@@ -99,7 +99,7 @@ a rollback among independent partitions.
 | 1 of 40,000 seeds | **A lost committed record.** It was on B and C. C was rolled back, and B had a transient read error. C's join took B's `NOT_STORED` for damage, concluded that B was the faulty zone, and dropped the tail | An unreadable record no longer counts as damaged. `ROLLED_BACK_ZONE` now fails the holders' reads in 30% of its runs, which found the bug in 2 of 1,000 seeds |
 | 3 of about 20,000 | The cost of that fix: a bad sector under the only copy of a tail that is not known to be committed blocks joins | No node can tell it from the case above. The operator replaces the disk, and so does the simulated one |
 | 1 of 1,000 | A node with both copies of its cluster state damaged blocked the rebuild | It counts as empty |
-| 1 of 6,000 | A node's compare-and-set with a key version from before a restore overwrote the rebuilt state | A key version now expires after 2 s. The simulator still restores instantly, and the oracle treats an overwrite as a further restore |
+| 1 of 6,000 | A node's compare-and-set with a key version from before a restore overwrote the rebuilt state | A key version expired after 2 s, which [did not suffice](metadata-rollback.md#versions-that-repeat) |
 | 1 of about 20,000 | Tombstones expired faster than one repair scan, and three nodes recreated an orphaned segment on each other forever | A tombstone stays until a scan has queued it for the peers |
 
 ## Wrong guesses in the oracle
