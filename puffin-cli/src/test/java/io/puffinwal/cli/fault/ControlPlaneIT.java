@@ -35,8 +35,7 @@ class ControlPlaneIT extends SteadyLoadFixture {
   void servesAppendsReadsAndTakeoversDuringZooKeeperOutage() throws Exception {
     startLoad(2);
 
-    cluster.killZooKeepers();
-    Thread.sleep(OUTAGE_DURATION);
+    startOutageWithAllVoters();
     load.waitForProgress();
     cluster.killNodes(cluster.getZoneNodes(1));
     takeOverIdleLog(createClient(OPERATION_TIMEOUT));
@@ -45,6 +44,22 @@ class ControlPlaneIT extends SteadyLoadFixture {
     cluster.startZooKeepers();
     cluster.startNodes(cluster.getZoneNodes(1));
     cluster.waitUntilHealthy();
+  }
+
+  /**
+   * A node that stalls just before the outage loses its votes until ZooKeeper returns, so killing another zone would exceed the fault model.
+   */
+  private void startOutageWithAllVoters() throws Exception {
+    ClusterAdmin admin = connectAdmin();
+    while (true) {
+      cluster.killZooKeepers();
+      Thread.sleep(OUTAGE_DURATION);
+      if (admin.checkHealth().state().partitions().stream().allMatch(membership -> membership.countVoters() == cluster.getZoneCount())) {
+        return;
+      }
+      cluster.startZooKeepers();
+      cluster.waitUntilHealthy();
+    }
   }
 
   private static String getControllerId(ClusterAdmin admin) {

@@ -1,5 +1,6 @@
 package io.puffinwal.cli.fault;
 
+import java.io.IOException;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.puffinwal.cli.local.LocalNode;
@@ -30,7 +31,8 @@ class WriterFaultIT extends ClusterFixture {
   /** The length of the fault. */
   private static final Duration WRITER_PAUSE_DURATION = Duration.ofSeconds(20);
 
-  private static final String LOG = "payments";
+  private static final Duration DELIVERY_TIMEOUT = Duration.ofSeconds(15);
+private static final String LOG = "payments";
 
   @Test
   void readsLastAcknowledgedRecordAfterWriterAndZoneAreKilled() throws Exception {
@@ -52,35 +54,20 @@ class WriterFaultIT extends ClusterFixture {
   void reportsTrueOutcomesWhenPausedWriterWakesAfterTakeover() throws Exception {
     startCluster(1);
     int writerZone = cluster.getClientZone();
-    ScriptedWriter writer = startWriterProcess(LOG);
-    writer.commitAppends(100);
-
-    LogDescription.Segment segment = client.describeLog(LOG).join().segments().getFirst();
-    QuorumLogId segmentId =
-        new QuorumLogId(LogName.of(LOG), segment.partition(), segment.epoch(), segment.ordinal());
-
-    // Without responses, the writer can neither connect to a node nor fill a gap there.
-    for (int zone = 0; zone < 3; zone++) {
-      waitUntilStored(zone, segmentId, 100);
+    ScriptedWriter writer;
+    String log;
+    for (int attempt = 0; ; attempt++) {
+      log = LOG + "-" + attempt;
+      writer = startWriterProcess(log);
+      if (tryCreateUnevenTail(writer, log)) {
+        break;
+      }
+      writer.close();
+      FaultCluster.setBlocked(cluster.getZoneLinks(writerZone), false);
     }
-
-    // Of 64 appends, 24 reach every zone, 20 reach zone 0 only, and 20 reach none.
-    for (int zone = 0; zone < 3; zone++) {
-      cluster.getProxy().getLink(zone, writerZone).setBlocked(true);
-    }
-    writer.sendAppends(24);
-    assertThat(Polling.waitUntil(() -> getEndSequence() == 124, OPERATION_TIMEOUT))
-        .as("endSequence=124")
-        .isTrue();
-    cluster.getProxy().getLink(writerZone, 1).setBlocked(true);
-    cluster.getProxy().getLink(writerZone, 2).setBlocked(true);
-    writer.sendAppends(20);
-    waitUntilStored(0, segmentId, 144);
-    cluster.getProxy().getLink(writerZone, 0).setBlocked(true);
-    writer.sendAppends(20);
     Signals.pauseProcess(writer.getPid());
 
-    LogWriter successor = client.openWriter(LOG).join();
+    LogWriter successor = client.openWriter(log).join();
     long settledEnd = successor.getSettledEndSequence();
     appendRecords(successor, settledEnd, settledEnd + 10).getLast().join();
     Thread.sleep(WRITER_PAUSE_DURATION);
@@ -94,14 +81,41 @@ class WriterFaultIT extends ClusterFixture {
                 .mapToObj(n -> n + (n < settledEnd ? " committed" : " AppendRejectedException"))
                 .toList());
     for (long sequence = 100; sequence < 164; sequence++) {
-      assertThat(client.resolveAppend(LOG, writer.getEpoch(), sequence).join())
+      assertThat(client.resolveAppend(log, writer.getEpoch(), sequence).join())
           .isEqualTo(sequence < settledEnd ? AppendOutcome.COMMITTED : AppendOutcome.ABSENT);
     }
     List<LogRecord> expectedRecords =
-        new ArrayList<>(createRecords(LOG, writer.getEpoch(), 0, settledEnd));
-    expectedRecords.addAll(createRecords(LOG, successor.getEpoch(), settledEnd, settledEnd + 10));
-    assertThat(client.openWriter(LOG).join().getSettledEndSequence()).isEqualTo(settledEnd + 10);
-    assertThat(readAllRecords(client, LOG)).isEqualTo(expectedRecords);
+        new ArrayList<>(createRecords(log, writer.getEpoch(), 0, settledEnd));
+    expectedRecords.addAll(createRecords(log, successor.getEpoch(), settledEnd, settledEnd + 10));
+    assertThat(client.openWriter(log).join().getSettledEndSequence()).isEqualTo(settledEnd + 10);
+    assertThat(readAllRecords(client, log)).isEqualTo(expectedRecords);
+  }
+
+  /**
+   * Commits 100 records. Of 64 unacknowledged ones, 24 then reach every zone, 20 reach zone 0 only, and 20 reach none. Returns false if the writer has changed its segment or closed its silent connections meanwhile.
+   */
+  private boolean tryCreateUnevenTail(ScriptedWriter writer, String log) throws IOException {
+    int writerZone = cluster.getClientZone();
+    writer.commitAppends(100);
+    LogDescription.Segment segment = client.describeLog(log).join().segments().getFirst();
+    QuorumLogId segmentId =
+        new QuorumLogId(LogName.of(log), segment.partition(), segment.epoch(), segment.ordinal());
+    for (int zone = 0; zone < 3; zone++) {
+      cluster.getProxy().getLink(zone, writerZone).setBlocked(true);
+    }
+    writer.sendAppends(24);
+    if (!Polling.waitUntil(() -> getEndSequence(log) == 124, DELIVERY_TIMEOUT)) {
+      return false;
+    }
+    cluster.getProxy().getLink(writerZone, 1).setBlocked(true);
+    cluster.getProxy().getLink(writerZone, 2).setBlocked(true);
+    writer.sendAppends(20);
+    if (!Polling.waitUntil(() -> getStoredEnd(0, segmentId) == 144, DELIVERY_TIMEOUT)) {
+      return false;
+    }
+    cluster.getProxy().getLink(writerZone, 0).setBlocked(true);
+    writer.sendAppends(20);
+    return true;
   }
 
   /** Leaves records 100 to 119 in zone 2 only, with no commit position. Returns their epoch. */
@@ -119,13 +133,6 @@ class WriterFaultIT extends ClusterFixture {
     FaultCluster.setBlocked(cluster.getZoneLinks(0), false);
     FaultCluster.setBlocked(cluster.getLinksBetween(1, 2), false);
     return writer.getEpoch();
-  }
-
-  private void waitUntilStored(int zoneIndex, QuorumLogId segmentId, long expectedEnd) {
-    Polling.waitUntil(() -> getStoredEnd(zoneIndex, segmentId) == expectedEnd, OPERATION_TIMEOUT);
-    assertThat(getStoredEnd(zoneIndex, segmentId))
-        .as("stored end in zone=%d", zoneIndex)
-        .isEqualTo(expectedEnd);
   }
 
   /** Asks one node directly, because a tail query would relay its records to the other zones. */
@@ -152,7 +159,6 @@ class WriterFaultIT extends ClusterFixture {
     }
   }
 
-  private long getEndSequence() {
-    return client.openReader(LOG).getRange().join().endSequenceExclusive();
+  private long getEndSequence(String log) { return client.openReader(log).getRange().join().endSequenceExclusive();
   }
 }
