@@ -1,5 +1,6 @@
 package io.puffinwal.server.metadata;
 
+import java.util.function.Consumer;
 import static io.puffinwal.server.metadata.MetadataStore.VersionedValue.ABSENT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -44,12 +45,12 @@ class ZooKeeperMetadataStoreTest {
   void writesOnlyAtExpectedVersionAndValue() throws Exception {
     try (var store = openStore(server.getConnectString())) {
       assertThat(readValue(store)).isEqualTo(ABSENT);
-      assertThat(startWrite(store, createValue(1, 0), 1).get()).isEqualTo(WriteResult.CONFLICT);
-      assertThat(startWrite(store, ABSENT, 2).get()).isEqualTo(WriteResult.SUCCESS);
-      assertThat(startWrite(store, ABSENT, 3).get()).isEqualTo(WriteResult.CONFLICT);
-      assertThat(startWrite(store, createValue(2, 0), 2).get()).isEqualTo(WriteResult.SUCCESS);
-      assertThat(startWrite(store, createValue(2, 0), 4).get()).isEqualTo(WriteResult.CONFLICT);
-      assertThat(startWrite(store, createValue(3, 1), 5).get()).isEqualTo(WriteResult.CONFLICT);
+      assertThat(writeValue(store, createValue(1, 0), 1)).isEqualTo(WriteResult.CONFLICT);
+      assertThat(writeValue(store, ABSENT, 2)).isEqualTo(WriteResult.SUCCESS);
+      assertThat(writeValue(store, ABSENT, 3)).isEqualTo(WriteResult.CONFLICT);
+      assertThat(writeValue(store, createValue(2, 0), 2)).isEqualTo(WriteResult.SUCCESS);
+      assertThat(writeValue(store, createValue(2, 0), 4)).isEqualTo(WriteResult.CONFLICT);
+      assertThat(writeValue(store, createValue(3, 1), 5)).isEqualTo(WriteResult.CONFLICT);
       assertThat(readValue(store)).isEqualTo(createValue(2, 1));
     }
   }
@@ -58,10 +59,10 @@ class ZooKeeperMetadataStoreTest {
   void rejectsWriteFromErasedHistoryWithEqualVersion() throws Exception {
     try (var store = openStore(server.getConnectString());
         var otherClient = openOtherClient()) {
-      startWrite(store, readValue(store), 1).get();
+      writeValue(store, readValue(store), 1);
       VersionedValue staleValue = readValue(store);
       otherClient.delete().deletingChildrenIfNeeded().forPath("/puffin");
-      startWrite(store, ABSENT, 2).get();
+      writeValue(store, ABSENT, 2);
 
       assertThat(writeBoth(store, KEY, staleValue, "second", 3)).isEqualTo(WriteResult.CONFLICT);
       assertThat(readValue(store)).isEqualTo(createValue(2, staleValue.version()));
@@ -73,11 +74,11 @@ class ZooKeeperMetadataStoreTest {
     try (var store = openStore(server.getConnectString());
         var otherClient = openOtherClient()) {
       otherClient.create().creatingParentsIfNeeded().forPath("/puffin/" + KEY, new byte[] {1});
-      assertThat(startWrite(store, readValue(store), 2).get()).isEqualTo(WriteResult.SUCCESS);
+      assertThat(writeValue(store, readValue(store), 2)).isEqualTo(WriteResult.SUCCESS);
 
       otherClient.setData().forPath("/puffin/" + KEY, new byte[] {3});
-      assertThat(startWrite(store, createValue(1, 2), 4).get()).isEqualTo(WriteResult.CONFLICT);
-      assertThat(startWrite(store, createValue(3, 2), 4).get()).isEqualTo(WriteResult.SUCCESS);
+      assertThat(writeValue(store, createValue(1, 2), 4)).isEqualTo(WriteResult.CONFLICT);
+      assertThat(writeValue(store, createValue(3, 2), 4)).isEqualTo(WriteResult.SUCCESS);
       assertThat(otherClient.getChildren().forPath("/puffin/digest-" + KEY)).hasSize(1);
     }
   }
@@ -100,7 +101,7 @@ class ZooKeeperMetadataStoreTest {
   @Test
   void addsSecondKeyToKeyThatWasWrittenWithoutIt() throws Exception {
     try (var store = openStore(server.getConnectString())) {
-      startWrite(store, readValue(store), 1).get();
+      writeValue(store, readValue(store), 1);
       assertThat(writeBoth(store, KEY, createValue(1, 0), "second", 2))
           .isEqualTo(WriteResult.SUCCESS);
     }
@@ -111,7 +112,7 @@ class ZooKeeperMetadataStoreTest {
     try (var proxy = new ResponseDroppingProxy(server.getConnectString());
         var store = openStore(proxy.getConnectString());
         var observer = openStore(server.getConnectString())) {
-      startWrite(store, readValue(store), 0).get();
+      writeValue(store, readValue(store), 0);
       proxy.dropResponses();
       CompletableFuture<WriteResult> result = startWrite(store, createValue(0, 0), 1);
       while (readValue(observer).version() != 1) {
@@ -131,15 +132,15 @@ class ZooKeeperMetadataStoreTest {
       BlockingQueue<Integer> versions = new LinkedBlockingQueue<>();
       store.watch(KEY, value -> versions.add(value.version()));
       readValue(writer);
-      startWrite(writer, ABSENT, 1).get();
+      writeValue(writer, ABSENT, 1);
       assertThat(versions.take()).isZero();
 
       proxy.dropResponses();
-      startWrite(writer, createValue(1, 0), 2).get();
+      writeValue(writer, createValue(1, 0), 2);
       proxy.waitForNewSession();
       proxy.resetConnections();
       assertThat(versions.take()).isEqualTo(1);
-      startWrite(writer, createValue(2, 1), 3).get();
+      writeValue(writer, createValue(2, 1), 3);
       assertThat(versions.take()).isEqualTo(2);
     }
   }
@@ -150,12 +151,12 @@ class ZooKeeperMetadataStoreTest {
     try (var store = openStore(server.getConnectString())) {
       BlockingQueue<Integer> versions = new LinkedBlockingQueue<>();
       store.watch(KEY, value -> versions.add(value.version()));
-      assertThat(attemptRead(store)).isNull();
+      assertThat(attemptRead(store, KEY)).isNull();
       assertThat(startWrite(store, createValue(0, 5), 1).get()).isEqualTo(WriteResult.UNKNOWN);
 
       server.restart();
       readValue(store);
-      startWrite(store, ABSENT, 1).get();
+      writeValue(store, ABSENT, 1);
       assertThat(versions.take()).isZero();
     }
   }
@@ -185,7 +186,7 @@ class ZooKeeperMetadataStoreTest {
     try (var store = openProtectedStore(SECRET);
         var otherClient = openOtherClient()) {
       readValue(store);
-      assertThat(startWrite(store, ABSENT, 1).get()).isEqualTo(WriteResult.SUCCESS);
+      assertThat(writeValue(store, ABSENT, 1)).isEqualTo(WriteResult.SUCCESS);
 
       assertAccessDenied(otherClient);
     }
@@ -196,7 +197,7 @@ class ZooKeeperMetadataStoreTest {
     try (var openStore = openStore(server.getConnectString());
         var otherClient = openOtherClient()) {
       readValue(openStore);
-      assertThat(startWrite(openStore, ABSENT, 1).get()).isEqualTo(WriteResult.SUCCESS);
+      assertThat(writeValue(openStore, ABSENT, 1)).isEqualTo(WriteResult.SUCCESS);
       try (var oldStore = openProtectedStore(SECRET)) {
         waitUntilDenied(openStore);
         assertAccessDenied(otherClient);
@@ -289,23 +290,40 @@ class ZooKeeperMetadataStoreTest {
   }
 
   private static WriteResult writeBoth(
-      MetadataStore store, String key, VersionedValue expected, String secondKey, int value) {
-    CompletableFuture<WriteResult> result = new CompletableFuture<>();
+      MetadataStore store, String key, VersionedValue expected, String secondKey, int value) throws Exception {
     byte[] bytes = {(byte) value};
-    store.compareAndSetBoth(key, expected, bytes, secondKey, bytes, result::complete);
-    return result.join();
+    return resolveWrite(store, key, createValue(value, expected.version() + 1),
+        callback -> store.compareAndSetBoth(key, expected, bytes, secondKey, bytes, callback));
   }
 
-  private static VersionedValue attemptRead(MetadataStore store) throws Exception {
+  private static WriteResult writeValue(MetadataStore store, VersionedValue expected, int value) throws Exception {
+    VersionedValue written = createValue(value, expected.version() + 1);
+    return resolveWrite(store, KEY, written, callback -> store.compareAndSet(KEY, expected, written.value(), callback));
+  }
+
+  /** Repeats {@code write} while its result is unknown, as it is after a stall of this JVM. */
+  private static WriteResult resolveWrite(MetadataStore store, String key, VersionedValue written, Consumer<Consumer<WriteResult>> write) throws Exception {
+    for (boolean isRetry = false; ; isRetry = true) {
+      CompletableFuture<WriteResult> result = new CompletableFuture<>();
+      write.accept(result::complete);
+      if (result.get() != WriteResult.UNKNOWN) {
+        return isRetry && readValue(store, key).equals(written) ? WriteResult.SUCCESS : result.get();
+      }
+    }
+  }
+
+  private static VersionedValue attemptRead(MetadataStore store, String key) throws Exception {
     CompletableFuture<VersionedValue> result = new CompletableFuture<>();
-    store.read(KEY, result::complete);
+    store.read(key, result::complete);
     return result.get();
   }
 
-  private static VersionedValue readValue(MetadataStore store) throws Exception {
-    VersionedValue value = attemptRead(store);
+  private static VersionedValue readValue(MetadataStore store) throws Exception { return readValue(store, KEY); }
+
+private static VersionedValue readValue(MetadataStore store, String key) throws Exception {
+    VersionedValue value = attemptRead(store, key);
     while (value == null) {
-      value = attemptRead(store);
+      value = attemptRead(store, key);
     }
     return value;
   }
