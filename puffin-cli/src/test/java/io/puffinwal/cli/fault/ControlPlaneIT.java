@@ -47,14 +47,16 @@ class ControlPlaneIT extends SteadyLoadFixture {
   }
 
   /**
-   * A node that stalls just before the outage loses its votes until ZooKeeper returns, so killing another zone would exceed the fault model.
+   * A node that stalls just before the outage loses its votes until ZooKeeper returns, so killing
+   * another zone would exceed the fault model.
    */
   private void startOutageWithAllVoters() throws Exception {
     ClusterAdmin admin = connectAdmin();
     while (true) {
       cluster.killZooKeepers();
       Thread.sleep(OUTAGE_DURATION);
-      if (admin.checkHealth().state().partitions().stream().allMatch(membership -> membership.countVoters() == cluster.getZoneCount())) {
+      if (admin.checkHealth().state().partitions().stream()
+          .allMatch(membership -> membership.countVoters() == cluster.getZoneCount())) {
         return;
       }
       cluster.startZooKeepers();

@@ -1,6 +1,5 @@
 package io.puffinwal.cli.fault;
 
-import java.io.IOException;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.puffinwal.cli.local.LocalNode;
@@ -20,6 +19,7 @@ import io.puffinwal.protocol.message.TrafficClass;
 import io.puffinwal.runtime.rpc.ChannelListener;
 import io.puffinwal.runtime.rpc.NodeChannel;
 import io.puffinwal.runtime.transport.NettyRuntime;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -32,7 +32,7 @@ class WriterFaultIT extends ClusterFixture {
   private static final Duration WRITER_PAUSE_DURATION = Duration.ofSeconds(20);
 
   private static final Duration DELIVERY_TIMEOUT = Duration.ofSeconds(15);
-private static final String LOG = "payments";
+  private static final String LOG = "payments";
 
   @Test
   void readsLastAcknowledgedRecordAfterWriterAndZoneAreKilled() throws Exception {
@@ -92,7 +92,9 @@ private static final String LOG = "payments";
   }
 
   /**
-   * Commits 100 records. Of 64 unacknowledged ones, 24 then reach every zone, 20 reach zone 0 only, and 20 reach none. Returns false if the writer has changed its segment or closed its silent connections meanwhile.
+   * Commits 100 records. Of 64 unacknowledged ones, 24 then reach every zone, 20 reach zone 0 only,
+   * and 20 reach none. Returns false if the writer has changed its segment or closed its silent
+   * connections meanwhile.
    */
   private boolean tryCreateUnevenTail(ScriptedWriter writer, String log) throws IOException {
     int writerZone = cluster.getClientZone();
@@ -159,6 +161,7 @@ private static final String LOG = "payments";
     }
   }
 
-  private long getEndSequence(String log) { return client.openReader(log).getRange().join().endSequenceExclusive();
+  private long getEndSequence(String log) {
+    return client.openReader(log).getRange().join().endSequenceExclusive();
   }
 }

@@ -229,6 +229,8 @@ public final class NettyRuntime implements EventLoop, Network, AutoCloseable {
             .group(loop.getNettyLoop())
             .channel(HAS_EPOLL ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
             .option(ChannelOption.SO_REUSEADDR, true)
+            .childOption(ChannelOption.TCP_NODELAY, true)
+            .childOption(ChannelOption.SO_KEEPALIVE, true)
             .childHandler(createInitializer(channel -> acceptChannel(channel, limiter, acceptor)))
             .bind(Addresses.resolve(address))
             .awaitUninterruptibly();
@@ -326,6 +328,8 @@ public final class NettyRuntime implements EventLoop, Network, AutoCloseable {
             .group(loop.getNettyLoop())
             .channel(HAS_EPOLL ? EpollSocketChannel.class : NioSocketChannel.class)
             .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, (int) CONNECT_TIMEOUT.toMillis())
+            .option(ChannelOption.TCP_NODELAY, true)
+            .option(ChannelOption.SO_KEEPALIVE, true)
             .handler(createInitializer(channel -> {}));
     HedgedConnect.start(
         loop,
@@ -371,13 +375,12 @@ public final class NettyRuntime implements EventLoop, Network, AutoCloseable {
     limiter.addSocket(channel, () -> !connection.isUsable());
   }
 
+  /** Sets no socket option, because the TLS handshake's first write may have closed the socket. */
   private void configureChannel(Channel channel, NettyConnection connection) {
     channel
         .config()
         .setAllocator(ALLOCATOR)
         .setRecvByteBufAllocator(new ReadSizer(connection, flushScheduler));
-    channel.config().setOption(ChannelOption.TCP_NODELAY, true);
-    channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
     channel.pipeline().addLast(connection);
   }
 

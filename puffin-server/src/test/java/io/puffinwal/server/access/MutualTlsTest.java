@@ -15,6 +15,9 @@ import io.puffinwal.runtime.transport.NettyRuntime;
 import io.puffinwal.runtime.transport.TlsMaterial;
 import io.puffinwal.runtime.transport.TlsSettings;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
 import java.net.SocketException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -23,6 +26,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import javax.net.ssl.SSLContext;
@@ -99,6 +103,36 @@ class MutualTlsTest {
     assertThat(isAdmitted(expiringContext, address)).isFalse();
     assertThat(sendRequestFrom(expiringClient, address)).contains("certificate has expired");
     assertThat(sendRequestFrom(client, expiringAddress)).contains("certificate is not accepted");
+  }
+
+  /** The connects start together, so most are reset before the client writes its first byte. */
+  @Test
+  void reportsResetBeforeTheHandshakeAsClosedConnection() throws Exception {
+    int connectionCount = 100;
+    CountDownLatch closeLatch = new CountDownLatch(connectionCount);
+    ConnectionListener listener =
+        new ConnectionListener() {
+          @Override
+          public void handleMessage(long requestId, Message message) {}
+
+          @Override
+          public void handleClose(String cause) {
+            closeLatch.countDown();
+          }
+        };
+    NettyRuntime client = startRuntime(clientTls);
+    try (var server = new ServerSocket(0, 1024, InetAddress.getLoopbackAddress())) {
+      Thread.ofPlatform().daemon().start(() -> resetConnections(server));
+      client.execute(
+          () -> {
+            for (int count = 0; count < connectionCount; count++) {
+              client.connect("127.0.0.1:" + server.getLocalPort(), TrafficClass.CONTROL, listener);
+            }
+          });
+
+      waitUntil(() -> closeLatch.getCount() == 0 || !fatalErrors.isEmpty());
+    }
+    assertThat(fatalErrors).isEmpty();
   }
 
   @Test
@@ -266,6 +300,16 @@ class MutualTlsTest {
       // A refusal arrives as an alert, a reset or the end of the stream.
     }
     return acceptedCount.get() > previousCount;
+  }
+
+  private static void resetConnections(ServerSocket server) {
+    while (!server.isClosed()) {
+      try (Socket socket = server.accept()) {
+        socket.setSoLinger(true, 0);
+      } catch (IOException expected) {
+        // The test has closed the server socket.
+      }
+    }
   }
 
   private static void waitUntil(BooleanSupplier condition) throws InterruptedException {

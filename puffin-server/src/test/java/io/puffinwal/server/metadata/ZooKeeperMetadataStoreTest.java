@@ -1,6 +1,5 @@
 package io.puffinwal.server.metadata;
 
-import java.util.function.Consumer;
 import static io.puffinwal.server.metadata.MetadataStore.VersionedValue.ABSENT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -18,6 +17,7 @@ import java.util.UUID;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.Consumer;
 import org.apache.curator.framework.CuratorFramework;
 import org.apache.curator.framework.CuratorFrameworkFactory;
 import org.apache.curator.retry.RetryForever;
@@ -290,24 +290,40 @@ class ZooKeeperMetadataStoreTest {
   }
 
   private static WriteResult writeBoth(
-      MetadataStore store, String key, VersionedValue expected, String secondKey, int value) throws Exception {
+      MetadataStore store, String key, VersionedValue expected, String secondKey, int value)
+      throws Exception {
     byte[] bytes = {(byte) value};
-    return resolveWrite(store, key, createValue(value, expected.version() + 1),
+    return resolveWrite(
+        store,
+        key,
+        createValue(value, expected.version() + 1),
         callback -> store.compareAndSetBoth(key, expected, bytes, secondKey, bytes, callback));
   }
 
-  private static WriteResult writeValue(MetadataStore store, VersionedValue expected, int value) throws Exception {
+  private static WriteResult writeValue(MetadataStore store, VersionedValue expected, int value)
+      throws Exception {
     VersionedValue written = createValue(value, expected.version() + 1);
-    return resolveWrite(store, KEY, written, callback -> store.compareAndSet(KEY, expected, written.value(), callback));
+    return resolveWrite(
+        store,
+        KEY,
+        written,
+        callback -> store.compareAndSet(KEY, expected, written.value(), callback));
   }
 
   /** Repeats {@code write} while its result is unknown, as it is after a stall of this JVM. */
-  private static WriteResult resolveWrite(MetadataStore store, String key, VersionedValue written, Consumer<Consumer<WriteResult>> write) throws Exception {
+  private static WriteResult resolveWrite(
+      MetadataStore store,
+      String key,
+      VersionedValue written,
+      Consumer<Consumer<WriteResult>> write)
+      throws Exception {
     for (boolean isRetry = false; ; isRetry = true) {
       CompletableFuture<WriteResult> result = new CompletableFuture<>();
       write.accept(result::complete);
       if (result.get() != WriteResult.UNKNOWN) {
-        return isRetry && readValue(store, key).equals(written) ? WriteResult.SUCCESS : result.get();
+        return isRetry && readValue(store, key).equals(written)
+            ? WriteResult.SUCCESS
+            : result.get();
       }
     }
   }
@@ -318,9 +334,11 @@ class ZooKeeperMetadataStoreTest {
     return result.get();
   }
 
-  private static VersionedValue readValue(MetadataStore store) throws Exception { return readValue(store, KEY); }
+  private static VersionedValue readValue(MetadataStore store) throws Exception {
+    return readValue(store, KEY);
+  }
 
-private static VersionedValue readValue(MetadataStore store, String key) throws Exception {
+  private static VersionedValue readValue(MetadataStore store, String key) throws Exception {
     VersionedValue value = attemptRead(store, key);
     while (value == null) {
       value = attemptRead(store, key);
