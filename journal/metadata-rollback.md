@@ -49,7 +49,7 @@ for each partition, the membership with the greatest member id, and keeps the ot
 Once two exist, a generation may name two memberships, and R17 compares generations as numbers. Nodes that learn of a fork
 therefore exit, and the rebuild makes everyone rejoin.
 
-**The rebuild.** It needs a majority of each partition's members, which must also be sufficient sources by R21, with
+**The rebuild.** It needs a majority of each partition's members, which must also be sufficient sources by R21, with all zones as the commit set and
 running processes as the continuous ones. A zone restored from a snapshot plus a stale zone is thus refused. Unreachable
 nodes may have used a later state, so their zones are marked restarted and return to the commit set. Version, generations and
 tombstone generation rise by 2^20 plus the Unix time in milliseconds, above anything that a client has seen. With a fixed gap, a second rebuild
@@ -134,7 +134,8 @@ only one history is not accepted either; the second run in "Confirmed states" lo
 In seed 6004049, b1 was added and joined while b0 and c0 were down, a0 was rolled back, and the store was lost. The rebuild asked b1, which was
 restarting, and ignored that failure because no reached copy named b1. Its proof also held vacuously, because c0's state was so early that its commit set had no quorum.
 
-- Such a commit set now counts as all zones.
+- The proof now covers every majority of zones, not only those of the commit set. Seed 6090625 passed the vacuous proof with one empty and one stale
+  node. A commit set of those two zones would have passed too, although the third can have rejoined from the node that is now empty.
 - An endpoint that does not answer and that no copy names blocks the rebuild.
 - A node whose state the store has lost records its version and address there, and the rebuild adds the greatest to its endpoints. Announcing to
   peers would have failed once the announcer or the peer restarts.

@@ -186,5 +186,6 @@ Six of these 100,000 seeds failed on 375abb32. Seeds from 6000000 ran on 9eff5cc
 | 5051335, 5083244 | `PROGRESS` | One replica alone knew a closed segment's final commit position, and lost it. The third zone never copied the last record | [The metadata entry restores it](lost-commit-positions.md) | `RepairScenarioTest` |
 | 5020793 | `STORE_RECOVERY` | The oracle was wrong. A start that failed before its first write had decided nothing about the journal's end | [Unrecovered writes stay possible until a start is durable](storage-faults.md) | `InterruptedStartScenarioTest` |
 | 6004049 | `MEMBERSHIP` | A rebuild ignored the only node with the latest membership, because no other copy named it | [Unknown nodes block it, and announce themselves](metadata-rollback.md#nodes-that-no-copy-names) | `MetadataRebuildTest` |
+| 6090625 | `MEMBERSHIP` | A rebuild from one empty and one stale node went below two earlier rebuilds, which only the unreachable third node held | [The proof covers every majority of zones](metadata-rollback.md#nodes-that-no-copy-names) | `MetadataRebuildTest` |
 | 6035943 | `MEMBERSHIP` | The oracle was wrong. It checked a machine of a lost history, whose incarnation was greater than the joiner's | It prefers the incarnation that the stored state names | |
 | 11286, on a development build | `NO_UNEXPECTED_ERROR` | A client applied a delta to a state of another history with the same version | [A delta carries its result's checksum](metadata-rollback.md#versions-that-repeat) | `ChangeAgesTest` |

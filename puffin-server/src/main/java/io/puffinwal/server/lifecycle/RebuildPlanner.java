@@ -202,15 +202,12 @@ final class RebuildPlanner {
   }
 
   /**
-   * A later join has left its generation on the disks of its sources. As in a join (R21), only a
-   * process that has run throughout is certain not to have forgotten that.
+   * A later state that has counted votes is on the disks of some majority of zones, which may
+   * include a zone outside the known commit set. As in a join (R21), only a process that has run
+   * throughout is certain not to have forgotten it.
    */
   private boolean isProven(Membership membership) {
-    // A new partition's first joins need no source, so any zone may have completed one.
-    Membership sources =
-        Integer.bitCount(membership.commitZoneMask()) < membership.getQuorumSize()
-            ? new Membership(membership.generation(), membership.members(), List.of())
-            : membership;
+    var sources = new Membership(membership.generation(), membership.members(), List.of());
     for (int zoneIndex = 0; zoneIndex < membership.members().size(); zoneIndex++) {
       String nodeId = membership.members().get(zoneIndex).nodeId();
       if (hasStatus(nodeId, Status.EMPTY)) {

@@ -199,6 +199,25 @@ class MetadataRebuildTest {
   }
 
   @Test
+  void refusesRebuildFromEmptyZoneAndStaleZoneThatHadExcludedTheThird() {
+    startCluster(1, 1);
+    killNodes(List.of("a0"));
+    cluster.runFor(SETTLING_DURATION);
+    killNodes(List.of("c0"));
+    startNodes(List.of("a0"));
+    appendToAllLogs();
+    killNodes(nodeIds);
+    cluster.getNode("b0").wipeDisk();
+    cluster.machines.replaceMetadata(Map.of());
+    startNodes(List.of("b0", "c0"));
+
+    assertThatThrownBy(() -> rebuildMetadata(false)).hasMessageContainingAll("cannot prove", "a0");
+    startNodes(nodeIds);
+    rebuildMetadata(false);
+    assertAllRecordsSurvive();
+  }
+
+  @Test
   void reportsRestoredStoreAsCurrentOnlyWithProof() {
     startCluster(1, 1);
     killNodes(List.of("c0"));
