@@ -49,3 +49,7 @@ check now requires every stream to catch up without a takeover. With the default
 
 One of those seeds found an older stall, which the exemption had hidden. A tail that had proved the last entry discarded every later query result that could not prove
 it again. It thus never renewed its tombstone generation, and nodes refused its subscriptions. It now takes the generation from any result with the same open segment.
+
+Three of the next 100,000 seeds (6148928, 6162886, 6186423 on f92846af) found a second one. A truncation had committed and its records were discarded, but no voter
+could still prove the entry, so a tail behind it retried forever instead of failing. Only a committed truncation discards records. A query in that position now asks the
+segment's quorum, and takes a trim index, a tombstone or the absence of the committed position as a proven lower bound of the truncation point.

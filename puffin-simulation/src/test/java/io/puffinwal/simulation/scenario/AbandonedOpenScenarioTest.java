@@ -2,14 +2,20 @@ package io.puffinwal.simulation.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.puffinwal.client.TruncatedException;
+import io.puffinwal.protocol.Position;
+import io.puffinwal.protocol.message.AppendResponse;
 import io.puffinwal.protocol.message.MessageType;
+import io.puffinwal.protocol.message.Relay;
 import io.puffinwal.simulation.cluster.SimulatedNode;
 import io.puffinwal.simulation.oracle.AppendHistory;
 import io.puffinwal.simulation.oracle.RarePath;
+import io.puffinwal.simulation.runtime.Delivery;
 import io.puffinwal.simulation.workload.Operation;
 import io.puffinwal.simulation.workload.RecordStream;
 import io.puffinwal.simulation.workload.SimulatedClient;
 import io.puffinwal.simulation.workload.SimulatedWriter;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.RepeatedTest;
 
@@ -102,6 +108,76 @@ class AbandonedOpenScenarioTest extends Scenario {
   }
 
   @RepeatedTest(SEED_COUNT)
+  void openerSendsNoMarkerAtAnEpochInWhichANodeHasWrittenOne() {
+    long abandonedEpoch = 1L << 62;
+    AppendHistory append = storeRecordInZoneAOnly();
+    Runnable allowMarkers =
+        dropMessages(
+            delivery ->
+                delivery.message() instanceof Relay relay
+                    && relay.append().epoch() > abandonedEpoch);
+    abandonOpen(abandonedEpoch);
+    waitUntil(
+        () -> findReplica(getVoter(ZONE_A), append).getState().position().epoch() > abandonedEpoch);
+    runMillis(50);
+    SimulatedClient successor = startClient();
+    disconnect(successor, ZONE_A);
+
+    assertThat(waitForValue(successor.openWriter(log, 0)).getSettledEndSequence()).isEqualTo(2);
+
+    allowMarkers.run();
+    waitUntil(() -> cluster.listNodes().stream().noneMatch(node -> storesRecord(node, append)));
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void voterWithAShorterTailThanItsQuorumWritesNoMarker() {
+    dropMessages(matchSender(writer.getClient()).and(matchType(MessageType.COMMIT)));
+    HeldMessages acknowledgements =
+        holdMessages(matchReceiver(writer.getClient()).and(matchType(MessageType.APPEND_RESPONSE)));
+    sendRecords(writer, 1);
+    runMillis(10);
+    disconnect(writer.getClient(), ZONE_C);
+    AppendHistory last = sendRecords(writer, 1).getFirst();
+    runMillis(10);
+    acknowledgements.release();
+    waitUntil(last::isAcknowledged);
+    killClient(writer.getClient());
+    // Only zone C recovers, and only zone A answers it.
+    Predicate<Delivery> isFromZoneC =
+        delivery -> delivery.sender() == getVoter(ZONE_C).getProcess();
+    dropMessages(
+        matchType(MessageType.SEAL)
+            .or(matchType(MessageType.RELAY))
+            .and(matchSender(opener).or(isFromZoneC.and(matchReceiverZones(ZONE_A))).negate()));
+    // As after a restart, zone A reports no acknowledgement, which would prove zone C's tail
+    // committed.
+    dropMessages(
+        delivery -> {
+          if (delivery.message() instanceof AppendResponse response
+              && response.acknowledged().end() > 0) {
+            delivery
+                .receiver()
+                .execute(
+                    delivery.captureReplay(
+                        new AppendResponse(
+                            response.result(),
+                            response.memberId(),
+                            response.generation(),
+                            response.promisedEpoch(),
+                            Position.ZERO,
+                            false)));
+            return true;
+          }
+          return false;
+        });
+    abandonOpen(0);
+
+    waitUntil(() -> countPath(RarePath.SEGMENT_SEALED_BY_NODE) >= 2);
+
+    assertThat(findReplica(getVoter(ZONE_C), last).getState().position().epoch()).isEqualTo(1);
+  }
+
+  @RepeatedTest(SEED_COUNT)
   void sealOfAMinorityStartsNoRecovery() {
     dropMessages(
         matchSegmentRequests(MessageType.SEAL)
@@ -145,6 +221,37 @@ class AbandonedOpenScenarioTest extends Scenario {
     reconnectReader.run();
 
     waitUntil(() -> tail.getNextSequence() == 3);
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void tailLearnsAnUnprovableTruncationFromATrimmedSegment() {
+    assertThat(tailAfterUnprovableTruncation(writer, 1).getStartSequence()).isEqualTo(1);
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void tailLearnsAnUnprovableTruncationFromASegmentWhoseTombstoneHasExpired() {
+    SimulatedWriter successor = openWriter();
+    commitRecords(successor, 1);
+
+    assertThat(tailAfterUnprovableTruncation(successor, 2).getStartSequence()).isEqualTo(2);
+  }
+
+  /** No voter learns the entry's commit, and a restart discards the acknowledgements. */
+  private TruncatedException tailAfterUnprovableTruncation(SimulatedWriter owner, long sequence) {
+    dropMessages(matchType(MessageType.COMMIT).and(delivery -> !delivery.isSegmentRequest()));
+    waitForValue(owner.truncateLog(sequence));
+    dropMessages(matchSender(opener).and(matchSegmentRequests(MessageType.SEAL)));
+    opener.openWriter(log, 3);
+    runMillis(200);
+    killClient(opener);
+    cluster.listNodes().forEach(SimulatedNode::losePower);
+    cluster.listNodes().forEach(SimulatedNode::start);
+    resumeRepair.run();
+    long tombstoneGeneration = cluster.getState().tombstoneGeneration();
+    waitUntil(() -> cluster.getState().tombstoneGeneration() >= tombstoneGeneration + 4);
+    RecordStream tail = startClient().tailRecords(log, 0);
+    waitUntil(tail::isDone);
+    return (TruncatedException) tail.getFailure();
   }
 
   private AppendHistory storeRecordInZoneAOnly() {

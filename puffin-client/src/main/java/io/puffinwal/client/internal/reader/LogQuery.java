@@ -3,11 +3,14 @@ package io.puffinwal.client.internal.reader;
 import io.puffinwal.client.internal.cluster.ClusterView;
 import io.puffinwal.client.internal.cluster.Scope;
 import io.puffinwal.client.internal.quorum.EntryDecoder;
+import io.puffinwal.client.internal.quorum.StatusCall;
 import io.puffinwal.client.internal.quorum.TailQuery;
 import io.puffinwal.protocol.LogName;
+import io.puffinwal.protocol.ReplicaState;
 import io.puffinwal.protocol.message.GetStatus;
 import io.puffinwal.protocol.metadatalog.MetadataEntry;
 import io.puffinwal.protocol.metadatalog.Segment;
+import java.util.List;
 import java.util.function.Consumer;
 
 /**
@@ -101,13 +104,53 @@ public final class LogQuery {
             entry.getKnownEndSequence(),
             entry.isDeleted(),
             tombstoneGeneration);
-    Segment segment = entry.findOpenSegment();
+    boolean mayBeTruncated =
+        goal.readSequence >= view.startSequence() && goal.readSequence < entry.truncationPoint();
+    Segment segment = mayBeTruncated ? entry.findSegment(goal.readSequence) : null;
+    if (segment == null) {
+      queryEnd(view);
+    } else {
+      queryDiscardedRecords(view, segment);
+    }
+    return true;
+  }
+
+  /**
+   * Only a committed truncation discards records, so their absence proves one whose entry is
+   * unprovable. A quorum lacks a committed position only if the segment was deleted and its
+   * tombstones have expired.
+   */
+  private void queryDiscardedRecords(LogView view, Segment segment) {
+    long committedCount = segment.getCommit(view.entry().truncationPoint()).end();
+    new StatusCall(
+            cluster,
+            scope,
+            new GetStatus(segment.getId(name), Long.MAX_VALUE),
+            votes -> {
+              List<ReplicaState> states =
+                  votes.stream().map(vote -> vote.response().state()).toList();
+              boolean isDeleted =
+                  states.stream().anyMatch(ReplicaState::isDeleted)
+                      || states.stream().allMatch(state -> state.position().end() < committedCount);
+              long discardedCount =
+                  isDeleted
+                      ? committedCount
+                      : states.stream().mapToLong(ReplicaState::trimIndex).max().orElseThrow();
+              queryEnd(
+                  discardedCount == 0
+                      ? view
+                      : view.withStart(segment.startSequence() + discardedCount));
+            })
+        .start();
+  }
+
+  private void queryEnd(LogView view) {
+    Segment segment = view.entry().findOpenSegment();
     if (segment == null || view.endSequence() >= goal.sufficientEnd) {
       onView.accept(view);
     } else {
       querySegment(view, segment);
     }
-    return true;
   }
 
   private void querySegment(LogView view, Segment segment) {
