@@ -88,7 +88,7 @@ Administrative commands still read the unconfirmed state, so that they work with
 
 ## Versions that repeat
 
-A restore makes every counter repeat. Lineage protected the nodes' states, but four other places still took a number as an identity.
+A restore makes every counter repeat. Lineage protected the nodes' states, but five other places still took a number as an identity.
 
 **Key versions.** A key version was trusted for 2 s after a read, on the argument that an overwrite is just one more rollback. In seed 5011809 a
 starting node read version 1, the store was erased and rebuilt within 0.3 s, and its write replaced the rebuilt state. A rollback that the
@@ -105,6 +105,11 @@ This also removed the 2 s constant, and the read that preceded many writes in la
 
 **Incarnations.** A partial restore or a torn write can leave a disk whose copy of the state is older than its last start (seeds 5034901 and
 5064521). The store then included the copy, and the node claimed an incarnation below its disk's. The start and the rebuild now share one test.
+
+**Starts.** A start's writer id was a hash of its content. When a zone and the store were rolled back to just before a start, the next start wrote the same
+state again, and the lost history descended from it. The new process then accepted that history from a peer. In nine of 100,000 seeds it found a later
+incarnation there and exited, which the old exemption for exits had hidden. Had it found only its predecessor's joins, it would have voted with a stale disk;
+the simulator does not combine an undone join with a disk rollback. A start now has a random writer id.
 
 **Clients' deltas.** With several nodes per zone, disjoint nodes can confirm two states of one version. A client applied one history's delta to
 the other's state, and threw or held a state that never existed. A delta now carries the CRC32C of its result, and the client fetches the whole

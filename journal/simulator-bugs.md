@@ -188,4 +188,7 @@ Six of these 100,000 seeds failed on 375abb32. Seeds from 6000000 ran on 9eff5cc
 | 6004049 | `MEMBERSHIP` | A rebuild ignored the only node with the latest membership, because no other copy named it | [Unknown nodes block it, and announce themselves](metadata-rollback.md#nodes-that-no-copy-names) | `MetadataRebuildTest` |
 | 6090625 | `MEMBERSHIP` | A rebuild from one empty and one stale node went below two earlier rebuilds, which only the unreachable third node held | [The proof covers every majority of zones](metadata-rollback.md#nodes-that-no-copy-names) | `MetadataRebuildTest` |
 | 6035943 | `MEMBERSHIP` | The oracle was wrong. It checked a machine of a lost history, whose incarnation was greater than the joiner's | It prefers the incarnation that the stored state names | |
+| 6103960 and eight more, on f92846af | `NO_UNEXPECTED_ERROR` | After a rollback, a start repeated a lost start's write exactly, and the process adopted the lost history | [A start has a random writer id](metadata-rollback.md#versions-that-repeat) | `NodeStartupTest` |
+| 6114088 and five more, on f92846af | `NO_UNEXPECTED_ERROR` | The new check of node exits was wrong. The node was removed in a history that the store had lost | It accepts a removal in any history | |
+| 6171190, on f92846af | `NO_UNEXPECTED_ERROR` | A restored backup carried the flag of a fork that a rebuild had superseded, and a node exited needlessly | The node only refuses such a backup | `BatchingClusterStateStoreTest` |
 | 11286, on a development build | `NO_UNEXPECTED_ERROR` | A client applied a delta to a state of another history with the same version | [A delta carries its result's checksum](metadata-rollback.md#versions-that-repeat) | `ChangeAgesTest` |

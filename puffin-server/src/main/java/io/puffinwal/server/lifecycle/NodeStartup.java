@@ -277,7 +277,10 @@ public final class NodeStartup {
         store.hasLostState()
             || store.getDurableMark().compareTo(recordedMark) < 0
             || (isDiskEmpty() && hasJoinedPartition(stored.state()));
-    StoredClusterState successor = stored.createSuccessor(restartNode(stored.state(), isLost));
+    // A start that a restore has undone can have the same content. With the same writer id, this
+    // process would accept that history, and vote as members that it has not joined.
+    StoredClusterState successor =
+        stored.createSuccessor(restartNode(stored.state(), isLost), loop.getRandom().nextLong());
     RecordedMark claim = new RecordedMark(successor.state().version(), recordedMark);
     Runnable onClaimed =
         () -> {

@@ -37,8 +37,13 @@ public record MetadataRefusal(String cause, boolean isForked, boolean holdsLostS
       StoredClusterState stored,
       @Nullable StoredClusterState known) {
     if (known != null && !stored.includesState(known)) {
-      return flagRollback(
-          metadataStore, value, stored, known.state().version(), !known.includesState(stored));
+      boolean isAncestor = known.includesState(stored);
+      MetadataRefusal refusal =
+          flagRollback(metadataStore, value, stored, known.state().version(), !isAncestor);
+      // A backup can carry the flag of a fork that a rebuild has since superseded.
+      return isAncestor && stored.state().version() <= known.lineage().horizonVersion()
+          ? new MetadataRefusal(refusal.cause, false)
+          : refusal;
     }
     return stored.rollback() == Rollback.NONE
         ? null

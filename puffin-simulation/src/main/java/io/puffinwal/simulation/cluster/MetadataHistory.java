@@ -54,12 +54,11 @@ final class MetadataHistory {
                     .anyMatch(other -> !head.includesState(other) && !other.includesState(head)));
   }
 
-  /**
-   * Returns true if a rebuild has ended {@code incarnation}, or a restore the node's registration.
-   */
+  /** Returns true if a rebuild has ended {@code incarnation}, or a history lacks the node since. */
   boolean isRevoked(String nodeId, long incarnation) {
-    return (incarnation == 0
-            && heads.stream().anyMatch(head -> !head.state().nodes().containsKey(nodeId)))
+    return heads.stream()
+            .map(StoredClusterState::state)
+            .anyMatch(state -> state.version() >= incarnation && !state.nodes().containsKey(nodeId))
         || rebuiltStates.stream()
             .filter(state -> state.version() > incarnation)
             .map(state -> state.nodes().get(nodeId))

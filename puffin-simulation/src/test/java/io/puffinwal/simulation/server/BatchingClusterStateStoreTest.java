@@ -7,6 +7,7 @@ import io.puffinwal.server.metadata.BatchingClusterStateStore;
 import io.puffinwal.server.metadata.ClusterStateStore;
 import io.puffinwal.server.metadata.MetadataRefusal;
 import io.puffinwal.server.metadata.NodeSupersededException;
+import io.puffinwal.server.metadata.StoredClusterState;
 import io.puffinwal.simulation.runtime.SimulatedProcess;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -160,6 +161,30 @@ class BatchingClusterStateStoreTest extends MetadataFixture {
 
     assertThat(getState().controllerNodeId()).isEqualTo("b0");
     assertThat(completedCount).isZero();
+  }
+
+  @Test
+  void keepsRunningOnBackupWhoseForkARebuildHasSuperseded() {
+    MetadataRefusal.flagRollback(
+        metadata.createClient(createProcess()),
+        metadata.getValue(StoredClusterState.KEY),
+        getStoredState(),
+        1,
+        true);
+    loop.pause();
+    runUntilIdle();
+    var backup = metadata.copyValues();
+    metadata.putState(
+        StoredClusterState.createRebuilt(
+            getState().withVersion(1000), List.of(), 1, getStoredState().keyVersion()));
+    loop.resume();
+    runUntilIdle();
+
+    metadata.restoreValues(backup);
+    runUntilIdle();
+
+    assertThat(store.findRefusal()).isPresent();
+    assertThat(fatalErrors).isEmpty();
   }
 
   @Test

@@ -322,6 +322,20 @@ class NodeStartupTest extends MetadataFixture {
   }
 
   @Test
+  void forksHistoryWhenSecondStartRepeatsTheIncarnationOfALostOne() {
+    first.loop.kill();
+    var backup = metadata.copyValues();
+    startProcess(cloneFirstDisk()).loop.kill();
+    StoredClusterState lostState = getStoredState();
+    metadata.restoreValues(backup);
+
+    startProcess(cloneFirstDisk());
+
+    assertThat(getState()).isEqualTo(lostState.state());
+    assertThat(lostState.includesState(getStoredState())).isFalse();
+  }
+
+  @Test
   void migratesClusterStateOnlyAfterOlderNodesHaveStopped() {
     first.loop.kill();
     byte[] format1Value = encodeInFormat1(getState());
