@@ -320,7 +320,10 @@ class ControllerTest {
 
   @Test
   void replacesStalledControllerOfThreeHundredNodes() {
-    cluster = ScriptedCluster.startWithBusyDisks(1, 100, 1024);
+    // With slow disks during their start, the nodes encode and publish far fewer cluster states.
+    cluster =
+        ScriptedCluster.startWithBusyDisks(
+            1, 100, 1024, node -> node.setDiskLatency(Duration.ofMillis(40)));
     String controllerId = cluster.getControllerId();
     cluster.getNode(controllerId).getProcess().pause();
     waitUntilReplaced(controllerId);

@@ -29,6 +29,7 @@ import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
@@ -66,19 +67,31 @@ final class ScriptedCluster {
                 isChecked,
                 (nodeId, cause) -> fatalErrorHandler.accept(nodeId, cause)));
     metadata = machines.getMetadata();
+  }
+
+  private ScriptedCluster waitUntilStarted() {
     waitUntilReady();
     waitUntil(
         () ->
             listNodes().stream().allMatch(node -> node.getServedVersion() == getState().version()),
         Duration.ofSeconds(5));
+    return this;
   }
 
   /** Returns a cluster with an active controller, whose disks all sync continuously, in 1 ms. */
   static ScriptedCluster startWithBusyDisks(long seed, int nodesPerZone, int partitionCount) {
+    return startWithBusyDisks(seed, nodesPerZone, partitionCount, _ -> {});
+  }
+
+  /** Also passes each node to {@code beforeStart}, before any simulated time has passed. */
+  static ScriptedCluster startWithBusyDisks(
+      long seed, int nodesPerZone, int partitionCount, Consumer<SimulatedNode> beforeStart) {
     ClusterSettings settings =
         ClusterSettings.createDefault(nodesPerZone).withPartitionCount(partitionCount);
     var cluster =
         new ScriptedCluster(seed, settings, AccessPolicy.ALLOW_ALL, NodeMetrics.NONE, true);
+    cluster.listNodes().forEach(beforeStart);
+    cluster.waitUntilStarted();
     for (SimulatedNode node : cluster.listNodes()) {
       cluster.setSyncLatency(node.getId(), Duration.ofMillis(1));
       cluster.runPeriodically(node.getId(), node.getStore()::probeDisk);
@@ -102,7 +115,7 @@ final class ScriptedCluster {
         ClusterSettings.createDefault(nodesPerZone)
             .withPartitionCount(PARTITION_COUNT)
             .withStore(StoreSettings.createDefault(64 << 20));
-    return new ScriptedCluster(seed, settings, accessPolicy, metrics, false);
+    return new ScriptedCluster(seed, settings, accessPolicy, metrics, false).waitUntilStarted();
   }
 
   static Stream<Member> streamMembers(ClusterState state) {
