@@ -35,7 +35,7 @@ class ControlPlaneIT extends SteadyLoadFixture {
   void servesAppendsReadsAndTakeoversDuringZooKeeperOutage() throws Exception {
     startLoad(2);
 
-    startOutageWithAllVoters();
+    startOutageWithQuorumOutsideZone1();
     load.waitForProgress();
     cluster.killNodes(cluster.getZoneNodes(1));
     takeOverIdleLog(createClient(OPERATION_TIMEOUT));
@@ -50,13 +50,13 @@ class ControlPlaneIT extends SteadyLoadFixture {
    * A node that stalls just before the outage loses its votes until ZooKeeper returns, so killing
    * another zone would exceed the fault model.
    */
-  private void startOutageWithAllVoters() throws Exception {
+  private void startOutageWithQuorumOutsideZone1() throws Exception {
     ClusterAdmin admin = connectAdmin();
     while (true) {
       cluster.killZooKeepers();
       Thread.sleep(OUTAGE_DURATION);
       if (admin.checkHealth().state().partitions().stream()
-          .allMatch(membership -> membership.countVoters() == cluster.getZoneCount())) {
+          .allMatch(membership -> membership.members().get(0).isVoter() && membership.members().get(2).isVoter())) {
         return;
       }
       cluster.startZooKeepers();
