@@ -10,3 +10,46 @@ node trusts any more, and its `tls_reload_failing` gauge could never be read.
 
 A probe at that line showed server 1 behind in 2 of 95 runs; the first 15 had suggested that the guess was wrong. The test now waits for server 1's
 own log line, and all 95 runs passed with that wait. No assertion or limit changed.
+
+## A search for the other races
+
+Every test with real threads, sockets or processes was read for waits that do not imply the next step. Plain repetition finds little: all real-process
+tests passed on two shared cores before any of these fixes. Two temporary perturbations found more:
+
+- **Stalls:** each event loop sleeps for a log-uniform time of up to 0.05 to 2 s, about a fifth of the time.
+- **Pauses:** SIGSTOP of a random test JVM or cluster process for up to 1.5 to 6 s.
+
+### Reproduced
+
+| Race | Evidence | Fix |
+|---|---|---|
+| **Product:** with TLS, a reset between a connect and its handshake stopped the connecting node or client. The handshake's first write closed the socket, and setting `TCP_NODELAY` then threw on the loop | `NodeServerLifecycleTest` hung once under pauses and once under stalls; reading had missed it. The new `MutualTlsTest` case failed on the old code | The bootstraps set the socket options |
+| **Product:** a kill through a pid file returned when the command line vanished, which precedes the release of ports and locks | `BackgroundProcessTest` failed on the old code | Wait until the last thread has exited |
+| An open needs two stub nodes, so the third applied the test's next rules to the open's requests | `AppendPathTest` failed with one node delayed by 300 ms | Metadata requests keep the rules of their epoch's first request |
+| The paused writer of `WriterFaultIT` rolled its segment, and the test watched the old one. Its setup also had to end before the writer closed its silent connections, after 5 s | Failed under stalls. The first guess, a deferred third copy, was wrong: an export showed all 144 records in every zone | The setup repeats on a new log until it has the intended tail |
+| `FileFaultIT` corrupted a record in the oldest journal file, which compaction may already have moved | Failed under pauses, after the fix for a lagging node below. The kept directory had archive files instead | The test damages every file that contains the record |
+| `ZooKeeperMetadataStoreTest` assumed that no write has an unknown result | Hung after a pause of 2.2 s | Writes are resolved by reading; the server omits fsync |
+
+### Found by reading, not reproduced
+
+| Race | Fix |
+|---|---|
+| A port reservation ended with `local start`, so a parallel test could take the ports of a stopped cluster, or the six that a growing one needs | The test holds the reservation and passes `--base-port` |
+| Ports came from binding port 0 and closing it, which can also return one port twice | A reservation, or fixed ports in a random loopback subnet |
+| `cluster status`, `cluster health` and the rebuild preview were asserted once, right after a start or a kill | `CommandRunner.waitForOutput` |
+| A stall of 700 ms removes a node's votes: after a rebalance, or just before the ZooKeeper outage, which then exceeds the fault model | These steps repeat only if that has happened |
+| `Process.onExit` of an exited process waits for whatever has reused its pid | `Signals.killProcess` |
+| Deleting a running node's files failed if the node renamed one | `deleteIfExists` |
+| `FileFaultIT` expected a record in the oldest file of a node that may have lagged | Wait for health after that record |
+| `ResourceLimitsIT` read an asynchronous log once, and wrote to connections that the node may evict | Wait for the lines; one write per connection |
+| Two generator tests assumed that their thread ran within 1 s, and a probe test that 20 MiB took under 5 s | Repeat a run that did not reach the fault; a longer timeout for a slow probe |
+
+All jqwik properties and fault schedules have fixed seeds. `TimeoutLocationExtension` puts the blocked source lines into the message of a timeout.
+
+### What still depends on speed
+
+- Ten-second limits: the default operation timeout (scripted writer, recorders and final read, ledger, warm-up, `bin/test-release`), two `--timeout`
+  values in `OperationsIT`, and the expiring certificate of `MutualTlsTest`.
+- A rebalance does not finish while nodes keep stalling for more than 700 ms. That failed `OperationsIT` under stalls of 1.5 s, and is intended.
+- `FaultRunIT` expects a throwing callback, which one append in 5,000 has.
+- The stable periods of `FaultRunIT` (3 s and 5 s) are shorter than its operation timeout, so its check for timeouts within them cannot fail.

@@ -6,6 +6,11 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.puffinwal.cli.fault.DataDirectories;
 import io.puffinwal.cli.local.LocalNode;
 import io.puffinwal.console.ExitCodes;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 
 /** The procedures of docs/operations.md, each on its own cluster. */
@@ -71,15 +76,25 @@ class OperationsIT extends CommandClusterFixture {
   void keepsRecordsWhenEveryOriginalNodeIsDecommissioned() throws Exception {
     startClusterWithRecords("--partitions 64");
     runner.startCluster("--nodes-per-zone 2");
-    runner.runSuccessfully("cluster rebalance --wait 2m");
-    assertThat(
-            runner
-                .waitForOutput("cluster status -o json", "\"healthy\":true")
-                .assertExitCode(0)
-                .parseJson()
-                .get("nodes"))
-        .hasSize(6)
-        .allSatisfy(node -> assertThat(node.get("voterCount").asInt()).isBetween(24, 40));
+    List<Integer> voterCounts;
+    long conditionChangeCount;
+    Predicate<Integer> isBalanced = count -> count >= 24 && count <= 40;
+    // A node that stalls loses its partitions again. Nothing else excuses an imbalance.
+    do {
+      conditionChangeCount = countConditionChanges();
+      runner.runSuccessfully("cluster rebalance --wait 2m");
+      voterCounts =
+          runner
+              .waitForOutput("cluster status -o json", "\"healthy\":true")
+              .assertExitCode(0)
+              .parseJson()
+              .get("nodes")
+              .valueStream()
+              .map(node -> node.get("voterCount").asInt())
+              .toList();
+    } while (!voterCounts.stream().allMatch(isBalanced)
+        && countConditionChanges() > conditionChangeCount);
+    assertThat(voterCounts).hasSize(6).allMatch(isBalanced);
 
     for (LocalNode node : openCluster().getNodes().subList(0, 3)) {
       runner.runSuccessfully("node decommission --yes --wait 2m " + node.id());
@@ -144,6 +159,15 @@ class OperationsIT extends CommandClusterFixture {
     assertThat(runner.runSuccessfully("log read orders").stdout()).isEqualTo(RECORDS);
     assertThat(readWithIdentity("cluster/tls/guest.pem")).contains("guest");
     assertThat(readWithIdentity("foreign/operator.pem")).contains("TLS");
+  }
+
+  private long countConditionChanges() throws IOException {
+    Pattern pattern = Pattern.compile("Node \\w+ is (DOWN|SLOW)");
+    long count = 0;
+    for (LocalNode node : openCluster().getNodes()) {
+      count += pattern.matcher(Files.readString(node.process().getLogFile())).results().count();
+    }
+    return count;
   }
 
   private String readWithIdentity(String file) throws Exception {

@@ -56,7 +56,9 @@ class ControlPlaneIT extends SteadyLoadFixture {
       cluster.killZooKeepers();
       Thread.sleep(OUTAGE_DURATION);
       if (admin.checkHealth().state().partitions().stream()
-          .allMatch(membership -> membership.members().get(0).isVoter() && membership.members().get(2).isVoter())) {
+          .allMatch(
+              membership ->
+                  membership.members().get(0).isVoter() && membership.members().get(2).isVoter())) {
         return;
       }
       cluster.startZooKeepers();

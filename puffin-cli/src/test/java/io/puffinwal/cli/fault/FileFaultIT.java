@@ -85,13 +85,8 @@ class FileFaultIT extends ClusterFixture {
     for (LocalNode node : cluster.getNodes()) {
       cluster.waitUntilHealthy();
       cluster.killNodes(List.of(node));
-      if (isDeleted) {
-        Files.delete(listJournalFiles(node).getFirst());
-      } else {
-        corruptPayload(
-            listJournalFiles(node).getFirst(),
-            createRecords(LOG, writer.getEpoch(), 5, 6).getFirst().payload());
-      }
+      damagePayload(
+          node, createRecords(LOG, writer.getEpoch(), 5, 6).getFirst().payload(), isDeleted);
       cluster.startNodes(List.of(node));
     }
     cluster.waitUntilHealthy();
@@ -118,14 +113,28 @@ class FileFaultIT extends ClusterFixture {
     assertLogEquals(client, LOG, writer.getEpoch(), 100);
   }
 
-  private static void corruptPayload(Path path, byte[] payload) throws IOException {
-    int offset =
-        Files.readString(path, StandardCharsets.ISO_8859_1)
-            .indexOf(new String(payload, StandardCharsets.ISO_8859_1));
-    try (var file = new RandomAccessFile(path.toFile(), "rwd")) {
-      file.seek(offset);
-      file.write(payload[0] ^ 1);
+  /** Searches all files, because compaction may have copied or moved {@code payload}. */
+  private static void damagePayload(LocalNode node, byte[] payload, boolean deletesFile)
+      throws IOException {
+    int copyCount = 0;
+    for (Path path : DataDirectories.listFiles(node.dataDirectory(), "")) {
+      int offset =
+          Files.readString(path, StandardCharsets.ISO_8859_1)
+              .indexOf(new String(payload, StandardCharsets.ISO_8859_1));
+      if (offset < 0) {
+        continue;
+      }
+      copyCount++;
+      if (deletesFile) {
+        Files.delete(path);
+      } else {
+        try (var file = new RandomAccessFile(path.toFile(), "rwd")) {
+          file.seek(offset);
+          file.write(payload[0] ^ 1);
+        }
+      }
     }
+    assertThat(copyCount).as("copies of the payload on node=%s", node.id()).isPositive();
   }
 
   private boolean isHealthy() {
