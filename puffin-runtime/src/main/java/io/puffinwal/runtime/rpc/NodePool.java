@@ -6,6 +6,7 @@ import io.puffinwal.protocol.message.Message;
 import io.puffinwal.protocol.message.TrafficClass;
 import io.puffinwal.runtime.EventLoop;
 import io.puffinwal.runtime.Network;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -13,6 +14,9 @@ import java.util.Map;
 
 /** The {@link NodeChannel}s to all registered nodes, created on demand. Not thread-safe. */
 public final class NodePool {
+  /** The timeout of a node's request for a peer's protocol state. */
+  public static final Duration PEER_REQUEST_TIMEOUT = Duration.ofSeconds(3);
+
   private record ChannelKey(TrafficClass trafficClass, int channelIndex) {}
 
   private final EventLoop loop;

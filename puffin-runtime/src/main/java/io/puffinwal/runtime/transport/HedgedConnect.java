@@ -22,7 +22,8 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Closing an unused socket has no result of interest.
 final class HedgedConnect {
-  private static final Duration HEDGE_INTERVAL = Duration.ofMillis(200);
+  /** How long a connect waits for one lookup or attempt before it tries an alternative. */
+  static final Duration HEDGE_INTERVAL = Duration.ofMillis(200);
 
   /** An address that has not failed, with its first attempt and at most one hedge. */
   private record Candidate(InetAddress address, List<ChannelFuture> attempts) {}

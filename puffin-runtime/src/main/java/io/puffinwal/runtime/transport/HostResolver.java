@@ -3,7 +3,6 @@ package io.puffinwal.runtime.transport;
 import io.puffinwal.runtime.EventLoop;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -19,7 +18,6 @@ import java.util.function.Consumer;
  * the handshake verifies which node was reached. Used only on the loop.
  */
 final class HostResolver {
-  private static final Duration STALE_ADDRESS_DELAY = Duration.ofMillis(200);
 
   /** A blocking lookup, such as {@link InetAddress#getAllByName}. */
   interface Lookup {
@@ -53,7 +51,7 @@ final class HostResolver {
     state.callbacks.add(callback);
     if (!state.addresses.isEmpty()) {
       var callbacks = state.callbacks;
-      loop.schedule(STALE_ADDRESS_DELAY.toNanos(), () -> runCallbacks(state, callbacks));
+      loop.schedule(HedgedConnect.HEDGE_INTERVAL.toNanos(), () -> runCallbacks(state, callbacks));
     }
     if (!state.isLookupPending) {
       state.isLookupPending = true;

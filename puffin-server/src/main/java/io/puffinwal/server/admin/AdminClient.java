@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  * makes one attempt and calls exactly one of its callbacks. Used only on its event loop.
  */
 public final class AdminClient {
-  private static final Duration STATE_TIMEOUT = Duration.ofSeconds(2);
+  static final Duration STATE_TIMEOUT = Duration.ofSeconds(2);
   private static final Duration CHANGE_TIMEOUT = Duration.ofSeconds(8);
   private static final ChannelListener IGNORING_LISTENER = new ChannelListener() {};
 

@@ -13,7 +13,6 @@ import io.puffinwal.protocol.message.TrafficClass;
 import io.puffinwal.runtime.rpc.NodePool;
 import io.puffinwal.server.placement.Placement;
 import io.puffinwal.server.report.NodeReporter;
-import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -44,7 +43,6 @@ public record ClusterPoll(
     Map<String, NodeReport> reports,
     Map<String, String> failures,
     Map<String, NodeCheck> checks) {
-  private static final Duration REPORT_TIMEOUT = Duration.ofSeconds(2);
 
   /** Asks every node of {@code state} through {@code pool}, on the pool's event loop. */
   static void collect(ClusterState state, NodePool pool, Consumer<ClusterPoll> callback) {
@@ -181,7 +179,7 @@ public record ClusterPoll(
       pool.getChannel(nodeId, TrafficClass.CONTROL)
           .request(
               request,
-              REPORT_TIMEOUT,
+              AdminClient.STATE_TIMEOUT,
               response -> {
                 if (responseType.isInstance(response)) {
                   results.put(nodeId, responseType.cast(response));

@@ -17,12 +17,12 @@ import io.puffinwal.protocol.message.ReplicaPage;
 import io.puffinwal.protocol.message.Result;
 import io.puffinwal.protocol.message.TrafficClass;
 import io.puffinwal.runtime.rpc.NodeChannel;
+import io.puffinwal.runtime.rpc.NodePool;
 import io.puffinwal.server.metadata.Lineage;
 import io.puffinwal.server.replica.NodeContext;
 import io.puffinwal.server.replica.Partition;
 import io.puffinwal.server.replica.ReplicaRules;
 import io.puffinwal.server.replica.ReplicaTable;
-import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -42,8 +42,6 @@ final class JoinSource {
     /** It cannot supply its own tail, or is no longer needed. */
     DISCARDED
   }
-
-  private static final Duration TIMEOUT = Duration.ofSeconds(3);
 
   private final NodeContext context;
   private final SourceAvailability availability;
@@ -209,7 +207,7 @@ final class JoinSource {
     getChannel()
         .request(
             read,
-            TIMEOUT,
+            NodePool.PEER_REQUEST_TIMEOUT,
             response ->
                 callback.accept(
                     response instanceof Records records && records.records().isIntact(read.id())
@@ -229,7 +227,7 @@ final class JoinSource {
                 member.memberId(),
                 member.state(),
                 after),
-            TIMEOUT,
+            NodePool.PEER_REQUEST_TIMEOUT,
             this::handlePage);
   }
 

@@ -29,7 +29,6 @@ import java.util.TreeMap;
  * and answers their requests. Not thread-safe.
  */
 final class StateConfirmer {
-  private static final Duration TIMEOUT = Duration.ofSeconds(3);
   private static final Duration RETRY_DELAY = Duration.ofMillis(100);
 
   /** With two, one stalled node delays nothing even while another zone is down. */
@@ -70,7 +69,9 @@ final class StateConfirmer {
         && nowNanos - deferredRequests.getFirst().deadlineNanos > 0) {
       deferredRequests.removeFirst();
     }
-    var deferred = new DeferredRequest(session, requestId, request, nowNanos + TIMEOUT.toNanos());
+    var deferred =
+        new DeferredRequest(
+            session, requestId, request, nowNanos + NodePool.PEER_REQUEST_TIMEOUT.toNanos());
     if (!tryRespond(deferred)) {
       deferredRequests.add(deferred);
     }
@@ -136,7 +137,7 @@ final class StateConfirmer {
           .getChannel(peerId, TrafficClass.CONTROL)
           .request(
               new ConfirmState(write.version(), write.writerId()),
-              TIMEOUT,
+              NodePool.PEER_REQUEST_TIMEOUT,
               response -> {
                 pendingNodeIds.remove(peerId);
                 if (response instanceof StateNotice

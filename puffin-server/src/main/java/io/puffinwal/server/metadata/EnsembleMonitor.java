@@ -41,7 +41,6 @@ public final class EnsembleMonitor implements AutoCloseable {
   /** Limits the polls of all nodes together to about 20 per second and server. */
   private static final long INTERVAL_PER_CONNECTION_MILLIS = 50;
 
-  private static final int TIMEOUT_MILLIS = 3000;
   private static final int MAX_RESPONSE_BYTES = 1 << 20;
   private static final Pattern SERVING_STATE =
       Pattern.compile("(?:zk_server_state|Mode:)\\s(?:leader|follower|observer|standalone)");
@@ -152,8 +151,10 @@ public final class EnsembleMonitor implements AutoCloseable {
   private ServerStatus sendCommand(String server, InetAddress address, String command) {
     InetSocketAddress name = Addresses.parse(server);
     try (Socket tcpSocket = new Socket(Proxy.NO_PROXY)) {
-      tcpSocket.connect(new InetSocketAddress(address, name.getPort()), TIMEOUT_MILLIS);
-      tcpSocket.setSoTimeout(TIMEOUT_MILLIS);
+      tcpSocket.connect(
+          new InetSocketAddress(address, name.getPort()),
+          ZooKeeperMetadataStore.OPERATION_TIMEOUT_MILLIS);
+      tcpSocket.setSoTimeout(ZooKeeperMetadataStore.OPERATION_TIMEOUT_MILLIS);
       Socket socket = tcpSocket;
       CertificateValidity certificate = null;
       if (sslContext != null) {

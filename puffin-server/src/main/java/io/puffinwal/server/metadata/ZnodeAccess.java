@@ -28,7 +28,7 @@ final class ZnodeAccess {
   private static final String SCHEME = "digest";
   private static final String USER_PREFIX = "puffin:";
   private static final int MIN_SECRET_LENGTH = 16;
-  private static final int ANY_VERSION = -1;
+  static final int ANY_VERSION = -1;
 
   private final List<String> credentials;
   private final List<ACL> acl;

@@ -1,6 +1,6 @@
 package io.puffinwal.server.metadata;
 
-import static io.puffinwal.server.metadata.ZooKeeperMetadataStore.ANY_VERSION;
+import static io.puffinwal.server.metadata.ZnodeAccess.ANY_VERSION;
 import static io.puffinwal.server.metadata.ZooKeeperMetadataStore.EMPTY_VALUE;
 import static io.puffinwal.server.metadata.ZooKeeperMetadataStore.ROOT_PATH;
 import static io.puffinwal.server.metadata.ZooKeeperMetadataStore.getPath;

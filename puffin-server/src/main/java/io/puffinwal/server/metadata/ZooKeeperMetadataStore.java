@@ -40,12 +40,11 @@ public final class ZooKeeperMetadataStore implements MetadataStore, AutoCloseabl
   private static final Logger LOGGER = LoggerFactory.getLogger(ZooKeeperMetadataStore.class);
   static final String ROOT_PATH = "/puffin";
   static final byte[] EMPTY_VALUE = new byte[0];
-  static final int ANY_VERSION = -1;
 
   /** The client abandons a silent server after two thirds of this. */
   private static final int SESSION_TIMEOUT_MILLIS = 3000;
 
-  private static final int OPERATION_TIMEOUT_MILLIS = 3000;
+  static final int OPERATION_TIMEOUT_MILLIS = 3000;
   private static final int WATCH_RETRY_MILLIS = 200;
   private static final Set<String> OWN_TOP_LEVEL_ZNODES = Set.of("puffin", "zookeeper");
 
@@ -175,7 +174,7 @@ public final class ZooKeeperMetadataStore implements MetadataStore, AutoCloseabl
           zooKeeper.setData(
               ROOT_PATH,
               EMPTY_VALUE,
-              ANY_VERSION,
+              ZnodeAccess.ANY_VERSION,
               (code, path, context, stat) -> barrier.complete(Code.get(code)),
               null);
           zooKeeper.getData(

@@ -10,10 +10,10 @@ import io.puffinwal.protocol.message.Result;
 import io.puffinwal.protocol.message.StatusResponse;
 import io.puffinwal.protocol.message.TrafficClass;
 import io.puffinwal.protocol.metadatalog.MetadataEntry;
+import io.puffinwal.runtime.rpc.NodePool;
 import io.puffinwal.server.replica.NodeContext;
 import io.puffinwal.server.replica.Partition;
 import io.puffinwal.server.replica.ReplicaTable;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -31,7 +31,6 @@ import org.slf4j.LoggerFactory;
  */
 final class ConflictReporter implements ReplicaTable.ConflictListener {
   private static final Logger LOGGER = LoggerFactory.getLogger(ConflictReporter.class);
-  private static final Duration TIMEOUT = Duration.ofSeconds(3);
 
   private final NodeContext context;
   private final Set<QuorumLogId> checkedSegmentIds = new HashSet<>();
@@ -97,7 +96,7 @@ final class ConflictReporter implements ReplicaTable.ConflictListener {
       for (int zoneIndex = 0; zoneIndex < membership.members().size(); zoneIndex++) {
         requestStatus(zoneIndex);
       }
-      context.loop().schedule(TIMEOUT.toNanos(), this::retryIfUnfinished);
+      context.loop().schedule(NodePool.PEER_REQUEST_TIMEOUT.toNanos(), this::retryIfUnfinished);
     }
 
     private void requestStatus(int zoneIndex) {
@@ -106,7 +105,7 @@ final class ConflictReporter implements ReplicaTable.ConflictListener {
           .getChannel(membership.members().get(zoneIndex).nodeId(), TrafficClass.CONTROL)
           .request(
               new GetStatus(metadataLogId, 0),
-              TIMEOUT,
+              NodePool.PEER_REQUEST_TIMEOUT,
               message -> handleResponse(zoneIndex, message));
     }
 

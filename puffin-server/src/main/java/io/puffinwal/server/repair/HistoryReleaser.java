@@ -8,6 +8,7 @@ import io.puffinwal.protocol.message.CheckRangesResponse;
 import io.puffinwal.protocol.message.Result;
 import io.puffinwal.protocol.message.TrafficClass;
 import io.puffinwal.runtime.SchedulingGroup;
+import io.puffinwal.runtime.rpc.NodePool;
 import io.puffinwal.server.replica.DeletedLogTable;
 import io.puffinwal.server.replica.NodeContext;
 import io.puffinwal.server.replica.Partition;
@@ -30,7 +31,6 @@ import java.util.TreeMap;
  * faulty writer announced them without sending them, no node ever will.
  */
 final class HistoryReleaser {
-  private static final Duration TIMEOUT = Duration.ofSeconds(3);
 
   /**
    * Confirmed partitions wait this long for others, because each new state goes to every client.
@@ -97,7 +97,7 @@ final class HistoryReleaser {
         .getChannel(voter.nodeId(), TrafficClass.BULK)
         .request(
             new CheckRanges(partition.getIndex(), cursor.takePage()),
-            TIMEOUT,
+            NodePool.PEER_REQUEST_TIMEOUT,
             message -> {
               if (!(message instanceof CheckRangesResponse response
                   && response.result() == Result.OK

@@ -12,12 +12,12 @@ import io.puffinwal.protocol.message.TrafficClass;
 import io.puffinwal.protocol.metadatalog.MetadataEntry;
 import io.puffinwal.protocol.metadatalog.MetadataEntryCodec;
 import io.puffinwal.protocol.metadatalog.Segment;
+import io.puffinwal.runtime.rpc.NodePool;
 import io.puffinwal.server.replica.NodeContext;
 import io.puffinwal.server.replica.Partition;
 import io.puffinwal.server.replica.Replica;
 import io.puffinwal.server.replica.ReplicaRules;
 import io.puffinwal.server.replica.ReplicaTable;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -40,7 +40,6 @@ import org.jspecify.annotations.Nullable;
 final class OrphanCollector {
   private static final int MAX_LOGS_PER_CALL = 64;
   private static final int MAX_VISITS_PER_CALL = 1024;
-  private static final Duration TIMEOUT = Duration.ofSeconds(3);
 
   private final NodeContext context;
   private int partitionIndex;
@@ -99,7 +98,7 @@ final class OrphanCollector {
         .getChannel(nodeId, TrafficClass.BULK)
         .request(
             new GetStatus(metadataLogId, 0),
-            TIMEOUT,
+            NodePool.PEER_REQUEST_TIMEOUT,
             message -> {
               if (message instanceof StatusResponse response) {
                 applyMetadataLog(response.state(), segments);

@@ -12,10 +12,10 @@ import io.puffinwal.runtime.AsyncSemaphore;
 import io.puffinwal.runtime.RequestScope;
 import io.puffinwal.runtime.SchedulingGroup;
 import io.puffinwal.runtime.rpc.NodeChannel;
+import io.puffinwal.runtime.rpc.NodePool;
 import io.puffinwal.server.replica.NodeContext;
 import io.puffinwal.server.replica.Partition;
 import java.nio.ByteBuffer;
-import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -31,7 +31,6 @@ import java.util.function.LongSupplier;
  * states of the buckets that keep differing. A slow peer delays no other. Not thread-safe.
  */
 final class PeerSynchronizer {
-  private static final Duration TIMEOUT = Duration.ofSeconds(3);
   private static final int MAX_PAGE_BUCKET_COUNT = 4096;
   private static final int MAX_PAGE_REPLICA_COUNT = 128;
 
@@ -124,7 +123,7 @@ final class PeerSynchronizer {
         getChannel()
             .request(
                 new CompareDigests(sections),
-                TIMEOUT,
+                NodePool.PEER_REQUEST_TIMEOUT,
                 response -> handleResponse(senders, sections, response));
       }
     }
@@ -194,7 +193,7 @@ final class PeerSynchronizer {
       getChannel()
           .request(
               new Synchronize(partition, context.table().getTombstoneGeneration(), page),
-              TIMEOUT,
+              NodePool.PEER_REQUEST_TIMEOUT,
               this::handleResponse);
     }
 

@@ -13,7 +13,8 @@ import java.util.Set;
 
 /** Enforces {@link SessionLimits} across all connections, and selects the one to disconnect. */
 public final class SessionBudget {
-  private static final Duration POLL_INTERVAL = Duration.ofMillis(1);
+  /** The interval at which paused connections and charged buffers are checked. */
+  static final Duration POLL_INTERVAL = Duration.ofMillis(1);
 
   /** Longer than one TCP retransmission. Applies only while reads wait for buffer memory. */
   private static final Duration STALL_TIMEOUT = Duration.ofMillis(500);

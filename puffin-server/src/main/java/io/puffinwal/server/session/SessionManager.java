@@ -35,7 +35,6 @@ import org.slf4j.LoggerFactory;
 /** Accepts connections, verifies their handshake, applies backpressure and announces new states. */
 public final class SessionManager {
   private static final Logger LOGGER = LoggerFactory.getLogger(SessionManager.class);
-  private static final Duration RESUME_CHECK_DELAY = Duration.ofMillis(1);
   private static final Duration HANDSHAKE_TIMEOUT = Duration.ofSeconds(30);
 
   private final EventLoop loop;
@@ -109,7 +108,7 @@ public final class SessionManager {
   private void pause(ServerSession session) {
     session.setPaused(true);
     if (pausedSessions.isEmpty()) {
-      loop.schedule(RESUME_CHECK_DELAY.toNanos(), this::resumeSessions);
+      loop.schedule(SessionBudget.POLL_INTERVAL.toNanos(), this::resumeSessions);
     }
     pausedSessions.add(session);
   }
@@ -125,7 +124,7 @@ public final class SessionManager {
       }
     }
     if (!pausedSessions.isEmpty()) {
-      loop.schedule(RESUME_CHECK_DELAY.toNanos(), this::resumeSessions);
+      loop.schedule(SessionBudget.POLL_INTERVAL.toNanos(), this::resumeSessions);
     }
   }
 
