@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.puffinwal.storage.StoreSettings;
 import io.puffinwal.storage.StoredLog;
+import io.puffinwal.storage.journal.Manifest;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -25,12 +27,7 @@ class CheckpointScheduleTest {
 
   @Test
   void letsOtherTasksRunDuringACheckpoint() {
-    StoreFixture fixture = new StoreFixture(1, SETTINGS, 10);
-    for (int logNumber = 0; logNumber < 12_800; logNumber++) {
-      fixture.appendRecords(fixture.store.createLog(TestRecords.createSegmentId(logNumber)), 1);
-    }
-    fixture.waitUntilDurable();
-    fixture.openStore();
+    StoreFixture fixture = openManyLogs();
     StoredLog log = fixture.getOrCreateLog(0);
     fixture.beginIncarnation();
     long initialOffset = fixture.store.getWriteOffset();
@@ -51,6 +48,63 @@ class CheckpointScheduleTest {
     long totalBytes = fixture.store.getWriteOffset() - initialOffset;
     assertThat(totalBytes).isGreaterThan(12_800 * 20);
     assertThat(addedBytes).allMatch(bytes -> bytes < totalBytes / 20);
+  }
+
+  @Test
+  void finishesACheckpointWhileAppendsSaturateTheLoop() {
+    StoreFixture fixture = openManyLogs();
+    StoredLog log = fixture.getOrCreateLog(0);
+    fixture.beginIncarnation();
+    long startOffset = fixture.store.getDurableOffset();
+
+    // An append is always queued, until they total half of the limit.
+    int[] remainingCount = {(int) (SETTINGS.checkpointBytes() / 2 / 2048)};
+    fixture.loop.execute(
+        new Runnable() {
+          @Override
+          public void run() {
+            fixture.appendRecords(log, 150);
+            if (--remainingCount[0] > 0) {
+              fixture.loop.execute(this);
+            }
+          }
+        });
+    fixture.loop.runUntil(() -> remainingCount[0] == 0);
+    long saturatedOffset = fixture.store.getWriteOffset();
+    fixture.loop.runFor(Duration.ofMillis(50));
+
+    Manifest.Checkpoint checkpoint = readCheckpoint(fixture);
+    assertThat(checkpoint.startOffset()).isGreaterThanOrEqualTo(startOffset);
+    assertThat(checkpoint.endOffset()).isLessThan(saturatedOffset + 1024);
+  }
+
+  @Test
+  void boundsTheReplayWhileTheJournalGrowsFast() {
+    StoreFixture fixture = openManyLogs();
+    StoredLog log = fixture.getOrCreateLog(0);
+    fixture.beginIncarnation();
+
+    while (fixture.store.getWriteOffset() < 4 * SETTINGS.checkpointBytes()) {
+      fixture.appendRecords(log, 10_000);
+      fixture.loop.runFor(Duration.ofMillis(1));
+
+      assertThat(fixture.store.getWriteOffset() - readCheckpoint(fixture).startOffset())
+          .isLessThan(SETTINGS.checkpointBytes() * 5 / 4);
+    }
+  }
+
+  private static StoreFixture openManyLogs() {
+    StoreFixture fixture = new StoreFixture(1, SETTINGS, 10);
+    for (int logNumber = 0; logNumber < 12_800; logNumber++) {
+      fixture.appendRecords(fixture.store.createLog(TestRecords.createSegmentId(logNumber)), 1);
+    }
+    fixture.waitUntilDurable();
+    fixture.openStore();
+    return fixture;
+  }
+
+  private static Manifest.Checkpoint readCheckpoint(StoreFixture fixture) {
+    return Manifest.decode(fixture.disk.getContent("manifest-b")).checkpoint();
   }
 
   /** Returns the write offset at which a checkpoint that the writes caused reaches the manifest. */

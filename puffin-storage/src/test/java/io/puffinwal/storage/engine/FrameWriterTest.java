@@ -122,7 +122,7 @@ class FrameWriterTest {
     assertThat(fixture.store.getStatistics().liveBytes()).isZero();
   }
 
-  private static int appendFrame(StoreFixture fixture, StoredLog[] logs) {
+  static int appendFrame(StoreFixture fixture, StoredLog[] logs) {
     LiveLogs liveLogs = fixture.store.getLiveLogs();
     long[] handles = Arrays.stream(logs).mapToLong(liveLogs::getHandle).toArray();
     return liveLogs.appendEntries(
