@@ -134,6 +134,10 @@ Without `--accept-unreachable`, an operator contributes three things, and each b
 Comparing member ids instead of the last join's write would be wrong: two histories can readmit one node at the same generation. A join in
 only one history is not accepted either; the second run in "Confirmed states" loses records that way once both histories are confirmed.
 
+The first version read the store only after the nodes had answered. In one of 5,000 seeds with frequent metadata faults, one answer was slow; meanwhile the operator rebuilt the store
+and the same backup was restored again, and the stale plan was applied. The store must now hold one flagged value from before the queries until the write,
+and each flag has a random id. The command keeps that window, because its preview writes nothing; the result is a fork that the nodes detect.
+
 ## Nodes that no copy names
 
 In seed 6004049, b1 was added and joined while b0 and c0 were down, a0 was rolled back, and the store was lost. The rebuild asked b1, which was

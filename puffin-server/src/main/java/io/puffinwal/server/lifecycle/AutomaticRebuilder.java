@@ -7,6 +7,7 @@ import io.puffinwal.runtime.EventLoop;
 import io.puffinwal.runtime.Network;
 import io.puffinwal.server.metadata.ClusterOperationException;
 import io.puffinwal.server.metadata.MetadataStore;
+import io.puffinwal.server.metadata.StoredClusterState;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -50,19 +51,36 @@ final class AutomaticRebuilder {
   }
 
   /** Called repeatedly while this node refuses the store. {@code knownState} names its peers. */
-  @SuppressWarnings("FutureReturnValueIgnored") // finishAttempt handles every failure.
   void requestRebuild(ClusterState knownState) {
     if (isAttempting || !isFirstNode(knownState)) {
       return;
     }
     isAttempting = true;
+    metadataStore.read(
+        StoredClusterState.KEY,
+        value -> {
+          if (value != null
+              && value.version() != MetadataStore.ABSENT_VERSION
+              && StoredClusterState.decode(value).rollback() != StoredClusterState.Rollback.NONE) {
+            queryNodes(knownState, value);
+          } else {
+            finishAttempt(null);
+          }
+        });
+  }
+
+  /**
+   * No state can be created while the store holds {@code flaggedValue}, so the answers stay valid.
+   */
+  @SuppressWarnings("FutureReturnValueIgnored") // finishAttempt handles every failure.
+  private void queryNodes(ClusterState knownState, MetadataStore.VersionedValue flaggedValue) {
     MetadataRebuild.prepare(
             loop,
             network,
             metadataStore,
             knownState.nodes().values().stream().map(NodeInfo::address).toList(),
             false)
-        .thenCompose(this::applyIfSafe)
+        .thenCompose(rebuild -> applyIfSafe(rebuild, flaggedValue))
         .whenComplete((_, failure) -> finishAttempt(failure));
   }
 
@@ -70,9 +88,10 @@ final class AutomaticRebuilder {
     return state.nodes().headMap(nodeId).isEmpty();
   }
 
-  private CompletableFuture<?> applyIfSafe(MetadataRebuild rebuild) {
+  private CompletableFuture<?> applyIfSafe(
+      MetadataRebuild rebuild, MetadataStore.VersionedValue flaggedValue) {
     RebuildPlan plan = rebuild.getPlan();
-    if (!plan.isNeeded() || plan.storeVersion().isEmpty() || !isFirstNode(plan.state())) {
+    if (!rebuild.getStoreValue().equals(flaggedValue) || !isFirstNode(plan.state())) {
       return CompletableFuture.allOf();
     }
     if (plan.hasDivergentJoin()) {

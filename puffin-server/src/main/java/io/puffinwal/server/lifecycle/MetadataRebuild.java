@@ -87,6 +87,11 @@ public final class MetadataRebuild {
         .allMatch(entry -> entry.getValue().isIncludedIn(stored, entry.getKey()));
   }
 
+  /** Returns the value that {@link #apply} replaces. */
+  MetadataStore.VersionedValue getStoreValue() {
+    return storeValue;
+  }
+
   /** Writes the planned state, if it is needed and the metadata store has not changed since. */
   public CompletableFuture<@Nullable Void> apply() {
     CompletableFuture<@Nullable Void> completion = new CompletableFuture<>();

@@ -336,8 +336,10 @@ public final class NodeStartup {
     boolean includesCopy = diskState == null || stored.includesState(diskState);
     MetadataRefusal newRefusal =
         includesCopy && !stored.includesIncarnation(nodeId, diskIncarnation, diskState)
-            ? MetadataRefusal.flagRollback(metadataStore, value, stored, diskIncarnation, false)
-            : MetadataRefusal.verifyState(metadataStore, value, stored, diskState);
+            ? MetadataRefusal.flagRollback(
+                loop.getRandom(), metadataStore, value, stored, diskIncarnation, false)
+            : MetadataRefusal.verifyState(
+                loop.getRandom(), metadataStore, value, stored, diskState);
     if (newRefusal != null) {
       waitForRebuild(newRefusal);
       rebuilder.requestRebuild(diskState == null ? state : diskState.state());

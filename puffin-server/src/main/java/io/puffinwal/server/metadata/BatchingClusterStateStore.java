@@ -313,7 +313,12 @@ public final class BatchingClusterStateStore implements ClusterStateStore {
               false));
       return false;
     }
-    setRefusal(MetadataRefusal.verifyState(metadataStore, value, stored, known));
+    // A rebuild that arrived during the read may have merged a fork of `known` and `stored`.
+    if (getLatest().lineage().horizonVersion() >= known.state().version()
+        && !known.includesState(getLatest())) {
+      return false;
+    }
+    setRefusal(MetadataRefusal.verifyState(loop.getRandom(), metadataStore, value, stored, known));
     if (refusal != null) {
       return false;
     }

@@ -1,6 +1,7 @@
 package io.puffinwal.server.metadata;
 
 import io.puffinwal.server.metadata.StoredClusterState.Rollback;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +33,7 @@ public record MetadataRefusal(String cause, boolean isForked, boolean holdsLostS
    * @param stored the decoded {@code value}
    */
   public static @Nullable MetadataRefusal verifyState(
+      RandomGenerator random,
       MetadataStore metadataStore,
       MetadataStore.VersionedValue value,
       StoredClusterState stored,
@@ -39,7 +41,7 @@ public record MetadataRefusal(String cause, boolean isForked, boolean holdsLostS
     if (known != null && !stored.includesState(known)) {
       boolean isAncestor = known.includesState(stored);
       MetadataRefusal refusal =
-          flagRollback(metadataStore, value, stored, known.state().version(), !isAncestor);
+          flagRollback(random, metadataStore, value, stored, known.state().version(), !isAncestor);
       // A backup can carry the flag of a fork that a rebuild has since superseded.
       return isAncestor && stored.state().version() <= known.lineage().horizonVersion()
           ? new MetadataRefusal(refusal.cause, false)
@@ -59,6 +61,7 @@ public record MetadataRefusal(String cause, boolean isForked, boolean holdsLostS
    * and returns the refusal. Callers verify the store periodically, which repeats a failed attempt.
    */
   public static MetadataRefusal flagRollback(
+      RandomGenerator random,
       MetadataStore metadataStore,
       MetadataStore.VersionedValue value,
       StoredClusterState stored,
@@ -67,7 +70,7 @@ public record MetadataRefusal(String cause, boolean isForked, boolean holdsLostS
     Rollback rollback =
         isForked || stored.rollback() == Rollback.FORKED ? Rollback.FORKED : Rollback.OUTDATED;
     if (rollback != stored.rollback()) {
-      stored.flagRollback(rollback).write(metadataStore, value, _ -> {});
+      stored.writeFlag(metadataStore, value, rollback, random.nextLong());
     }
     return new MetadataRefusal(
         "The metadata store is older than this node's data directory%s: storeVersion=%d nodeVersion=%d"

@@ -14,8 +14,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * A cluster state as the {@link MetadataStore} and the nodes' disks hold it. Immutable.
  *
- * <p>Layout: {@code state [ages [lineage rollback]]}. Without ages, everything counts as just
- * changed.
+ * <p>Layout: {@code state [ages [lineage rollback [flagId]]]}. Without ages, everything counts as
+ * just changed.
  *
  * @param keyVersion the version of {@link #KEY}; {@link MetadataStore#ABSENT_VERSION} for a node's
  *     copy
@@ -47,12 +47,10 @@ public record StoredClusterState(
           ClusterState state = ClusterStateCodec.decode(in);
           ChangeAges ages = in.isReadable() ? ChangeAges.decode(state, in) : new ChangeAges(state);
           boolean hasLineage = in.isReadable();
-          return new StoredClusterState(
-              state,
-              ages,
-              hasLineage ? Lineage.decode(in) : Lineage.EMPTY,
-              hasLineage ? Wire.readEnum(in, Rollback.values()) : Rollback.NONE,
-              value.version());
+          Lineage lineage = hasLineage ? Lineage.decode(in) : Lineage.EMPTY;
+          Rollback rollback = hasLineage ? Wire.readEnum(in, Rollback.values()) : Rollback.NONE;
+          in.skipBytes(rollback == Rollback.NONE ? 0 : Long.BYTES);
+          return new StoredClusterState(state, ages, lineage, rollback, value.version());
         });
   }
 
@@ -121,9 +119,23 @@ public record StoredClusterState(
     return false;
   }
 
-  /** Returns the next value of the key: the same state, flagged with {@code newRollback}. */
-  StoredClusterState flagRollback(Rollback newRollback) {
-    return new StoredClusterState(state, ages, lineage, newRollback, keyVersion + 1);
+  /**
+   * Makes one attempt to flag this state, which is stored as {@code expected}. The random {@code
+   * flagId} lets a compare-and-set distinguish two restores of one backup.
+   */
+  void writeFlag(
+      MetadataStore metadataStore,
+      MetadataStore.VersionedValue expected,
+      Rollback newRollback,
+      long flagId) {
+    var flagged = new StoredClusterState(state, ages, lineage, newRollback, keyVersion + 1);
+    metadataStore.compareAndSetBoth(
+        KEY,
+        expected,
+        Wire.encode(out -> out.writeBytes(flagged.encodeValue()).writeLong(flagId)),
+        StoredStateDelta.KEY,
+        StoredStateDelta.encodeValue(flagged),
+        _ -> {});
   }
 
   /**

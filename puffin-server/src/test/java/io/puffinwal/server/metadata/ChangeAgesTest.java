@@ -140,7 +140,12 @@ class ChangeAgesTest {
 
     assertThat(
             List.of(
-                next.flagRollback(StoredClusterState.Rollback.OUTDATED),
+                new StoredClusterState(
+                    next.state(),
+                    next.ages(),
+                    next.lineage(),
+                    StoredClusterState.Rollback.OUTDATED,
+                    next.keyVersion() + 1),
                 StoredClusterState.createRebuilt(next.state(), List.of(), 1, stored.keyVersion()),
                 stored.createSuccessor(
                     ClusterStates.createRegistration("a9").addTo(stored.state()), 1)))

@@ -166,6 +166,7 @@ class BatchingClusterStateStoreTest extends MetadataFixture {
   @Test
   void keepsRunningOnBackupWhoseForkARebuildHasSuperseded() {
     MetadataRefusal.flagRollback(
+        loop.getRandom(),
         metadata.createClient(createProcess()),
         metadata.getValue(StoredClusterState.KEY),
         getStoredState(),
@@ -185,6 +186,22 @@ class BatchingClusterStateStoreTest extends MetadataFixture {
 
     assertThat(store.findRefusal()).isPresent();
     assertThat(fatalErrors).isEmpty();
+  }
+
+  @Test
+  void flagsEachRestoreOfOneBackupWithAnotherValue() {
+    var backup = metadata.copyValues();
+    changeState(state -> state.withController("a0"));
+    runUntilIdle();
+    metadata.restoreValues(backup);
+    runUntilIdle();
+    var firstValue = metadata.getValue(StoredClusterState.KEY);
+
+    metadata.restoreValues(backup);
+    runUntilIdle();
+
+    assertThat(getStoredState().rollback()).isEqualTo(StoredClusterState.Rollback.OUTDATED);
+    assertThat(metadata.getValue(StoredClusterState.KEY)).isNotEqualTo(firstValue);
   }
 
   @Test

@@ -278,6 +278,31 @@ class MetadataRebuildTest {
   }
 
   @Test
+  void nodesDoNotRebuildFromAnswersThatPrecedeTheLastRestore() {
+    startCluster(1, 1);
+    var backup = cluster.metadata.copyValues();
+    cluster.restartNode("b0");
+    cluster.runFor(SETTLING_DURATION);
+    SimulatedProcess rebuilder = cluster.getNode("a0").getProcess();
+    SimulatedProcess lastResponder = cluster.getNode("c0").getProcess();
+    rebuilder.pause();
+    cluster.machines.replaceMetadata(backup);
+    cluster.runFor(SETTLING_DURATION);
+    lastResponder.pause();
+    cluster.metadata.addOutage(lastResponder.getHost()::equals);
+    rebuilder.resume();
+    cluster.runFor(Duration.ofSeconds(1));
+
+    cluster.machines.replaceMetadata(backup);
+    killNodes(List.of("b0"));
+    cluster.runFor(Duration.ofSeconds(1));
+    lastResponder.resume();
+    cluster.runFor(SETTLING_DURATION);
+
+    assertThat(rebuildMetadata(false).isNeeded()).isTrue();
+  }
+
+  @Test
   void rebuildExceedsEarlierRebuildAlthoughItsClockIsBehind() {
     startCluster(1, 1);
     cluster.machines.replaceMetadata(Map.of());
