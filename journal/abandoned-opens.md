@@ -48,7 +48,8 @@ check now requires every stream to catch up without a takeover. With the default
 2,500 such seeds violated no safety invariant.
 
 One of those seeds found an older stall, which the exemption had hidden. A tail that had proved the last entry discarded every later query result that could not prove
-it again. It thus never renewed its tombstone generation, and nodes refused its subscriptions. It now takes the generation from any result with the same open segment.
+it again. It thus never renewed its tombstone generation, and nodes refused its subscriptions. It now takes the generation from any result with the same open segment, and
+also the entry from one with a later segment. The first fix lacked that second case, which seed 6244498 found.
 
 Three of the next 100,000 seeds (6148928, 6162886, 6186423 on f92846af) found a second one. A truncation had committed and its records were discarded, but no voter
 could still prove the entry, so a tail behind it retried forever instead of failing. Only a committed truncation discards records. A query in that position now asks the

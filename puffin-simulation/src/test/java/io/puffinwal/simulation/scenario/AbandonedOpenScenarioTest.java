@@ -16,6 +16,7 @@ import io.puffinwal.simulation.workload.RecordStream;
 import io.puffinwal.simulation.workload.SimulatedClient;
 import io.puffinwal.simulation.workload.SimulatedWriter;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.RepeatedTest;
 
@@ -198,20 +199,30 @@ class AbandonedOpenScenarioTest extends Scenario {
     allowRelays.run();
   }
 
-  /** The reader has proved the last entry from acknowledgements, which a restart then discards. */
   @RepeatedTest(SEED_COUNT)
   void tailRenewsItsTombstoneGenerationFromAnEntryThatIsNoLongerProvable() {
+    tailAfterLossOfProof(successor -> successor);
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void tailAdoptsALaterEntryThatProvesLessThanItsOwn() {
+    tailAfterLossOfProof(_ -> openWriter());
+  }
+
+  /** The reader has proved an entry from acknowledgements, which a restart then discards. */
+  private void tailAfterLossOfProof(UnaryOperator<SimulatedWriter> selectOwner) {
     dropMessages(matchType(MessageType.COMMIT).and(delivery -> !delivery.isSegmentRequest()));
     SimulatedWriter successor = openWriter();
     SimulatedClient reader = startClient();
     RecordStream tail = reader.tailRecords(log, 0);
     waitUntil(() -> tail.getNextSequence() == 2);
+    Runnable reconnectReader = disconnect(reader, ZONE_A, ZONE_B, ZONE_C);
+    SimulatedWriter owner = selectOwner.apply(successor);
     dropMessages(matchSender(opener).and(matchSegmentRequests(MessageType.SEAL)));
-    opener.openWriter(log, 3);
+    opener.openWriter(log, owner.getEpoch() + 1);
     runMillis(200);
     killClient(opener);
-    Runnable reconnectReader = disconnect(reader, ZONE_A, ZONE_B, ZONE_C);
-    commitRecords(successor, 1);
+    commitRecords(owner, 1);
     cluster.listNodes().forEach(SimulatedNode::losePower);
     cluster.listNodes().forEach(SimulatedNode::start);
     long tombstoneGeneration = cluster.getState().tombstoneGeneration();

@@ -8,7 +8,8 @@ import io.puffinwal.protocol.LogName;
 import io.puffinwal.protocol.Position;
 import io.puffinwal.protocol.cluster.TombstoneGenerations;
 import io.puffinwal.protocol.metadatalog.MetadataEntry;
-import java.util.Objects;
+import io.puffinwal.protocol.metadatalog.Segment;
+import java.util.Comparator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +30,10 @@ public record LogView(
     long endSequence,
     boolean isEndExact,
     long confirmedTombstoneGeneration) {
+
+  private static final Comparator<MetadataEntry> OPEN_SEGMENT_ORDER =
+      Comparator.comparingLong(MetadataEntry::epoch)
+          .thenComparingLong(LogView::getOpenSegmentNumber);
 
   LogRange getRange() {
     return new LogRange(entry.epoch(), startSequence, endSequence);
@@ -67,22 +72,28 @@ public record LogView(
   }
 
   /**
-   * Adopts the end and the tombstone generation of a query result that has the same open segment.
-   * The result may prove less of the metadata log, because an unfinished open can make that proof
-   * unrepeatable.
+   * Merges a query result that proves less of the metadata log, because an unfinished open can make
+   * a proof unrepeatable. The result is ignored only if its open segment precedes this view's.
    */
   LogView withConfirmation(LogView result) {
-    if (!Objects.equals(entry.findOpenSegment(), result.entry.findOpenSegment())) {
+    int order = OPEN_SEGMENT_ORDER.compare(result.entry, entry);
+    if (order < 0) {
       return this;
     }
     return new LogView(
-        entry,
+        order == 0 ? entry : result.entry,
         metadataLogCommit,
         isDeleted,
-        startSequence,
+        Math.max(startSequence, result.startSequence),
         Math.max(endSequence, result.endSequence),
         false,
         Math.max(confirmedTombstoneGeneration, result.confirmedTombstoneGeneration));
+  }
+
+  /** A deletion follows every segment of its epoch. */
+  private static long getOpenSegmentNumber(MetadataEntry entry) {
+    Segment segment = entry.findOpenSegment();
+    return segment == null ? Long.MAX_VALUE : segment.ordinal();
   }
 
   /**
