@@ -30,3 +30,10 @@ only. Node a keeps its readable records and its other partitions, so no disk has
 Read errors count only where no unreachable node blocks the partition. Otherwise a disk with one bad sector could no longer be trusted instead of a destroyed one.
 
 The simulated operator now parses the command from health's output, so a wait that health does not explain fails `PROGRESS`. 8,000 seeds of the selection above pass.
+
+## A damaged tail and a slow source
+
+In seed 6223700 an uncommitted record reached two of five zones, and both copies were damaged. A substitute started its merge as soon as the sources were
+sufficient, but dropping the tail also needed the slowest one. The attempt discarded the donors and failed, and each retry saw the same order of responses.
+Donors that report damage now count as lost for the rest of the attempt, which waits until its sources are sufficient on that assumption. The condition for a
+finished merge is unchanged.

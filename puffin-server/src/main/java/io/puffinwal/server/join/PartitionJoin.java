@@ -389,20 +389,22 @@ final class PartitionJoin {
      * nothing about the donor's disk, so the join must do without the donor or read it again.
      */
     private void handleUnavailableTail(QuorumLogId id, List<JoinSource> donors) {
-      Membership withoutDonors = sourceMembership;
+      boolean isDamaged =
+          !donors.isEmpty() && donors.stream().allMatch(donor -> donor.hasDamagedTail(id));
       for (JoinSource donor : donors) {
-        withoutDonors = withoutDonors.markLost(donor.getZoneIndex());
+        if (isDamaged) {
+          sourceMembership = sourceMembership.markLost(donor.getZoneIndex());
+          donor.dropTail(id);
+        } else {
+          donor.discard();
+        }
       }
-      if (!donors.isEmpty()
-          && donors.stream().allMatch(donor -> donor.hasDamagedTail(id))
-          && isSufficient(withoutDonors, completeSources)) {
-        sourceMembership = withoutDonors;
-        donors.forEach(donor -> donor.dropTail(id));
+      if (isDamaged && isSufficient(sourceMembership, completeSources)) {
         fetchCount--;
         mergeLog(id, NO_RECORDS);
         scheduleMerges();
       } else {
-        donors.forEach(JoinSource::discard);
+        // Sources that answer after this merge has started may make the next one sufficient.
         merge = null;
         evaluateSources();
       }

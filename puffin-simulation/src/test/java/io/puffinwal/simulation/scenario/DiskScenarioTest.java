@@ -72,6 +72,40 @@ class DiskScenarioTest extends Scenario {
   }
 
   @RepeatedTest(SEED_COUNT)
+  void joinWaitsForTheSlowSourceThatLetsItDropADamagedTail() {
+    ClusterSettings settings = createSettings(2).withZoneCount(5);
+    startCluster(settings.withStore(settings.store().withCacheBytes(0)));
+    SimulatedWriter writer = openWriter();
+    suspendRepair();
+    disconnect(writer.getClient(), ZONE_C, 3, 4);
+    AppendHistory append = sendRecords(writer, 1).getFirst();
+    evictJournalBuffers();
+    killClient(writer.getClient());
+    damageRecord(getVoter(ZONE_A), append);
+    damageRecord(getVoter(ZONE_B), append);
+    SimulatedNode slowSource = getVoter(ZONE_C);
+    SimulatedNode substitute = getSpare(ZONE_C);
+    HeldMessages pages =
+        holdMessages(
+            matchType(MessageType.REPLICA_PAGE)
+                .and(delivery -> delivery.sender().getHost().equals(slowSource.getHost())));
+
+    slowSource.crash();
+    slowSource.start();
+    waitUntil(() -> !getMember(ZONE_C).isContinuous());
+    cluster.moveVoter(0, substitute);
+    waitUntil(() -> pages.getCount() > 0);
+    runMillis(500);
+    // A second attempt would succeed only because the source is no longer slow.
+    Runnable allowJoinReads = dropMessages(matchType(MessageType.JOIN_READ));
+    pages.release();
+
+    waitUntil(() -> getMember(ZONE_C).isVoter());
+    assertThat(storesRecord(substitute, append)).isFalse();
+    allowJoinReads.run();
+  }
+
+  @RepeatedTest(SEED_COUNT)
   void joinReadsAnUnreadableTailRecordFromASourceWithAShorterTail() {
     SimulatedWriter writer = startWithoutCache(5);
     disconnect(writer.getClient(), ZONE_B, 3, 4);
