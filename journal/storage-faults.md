@@ -63,6 +63,11 @@ released in any order and a partly trimmed index node may span released ones. So
 spans an absent file. Other content under the same name is found by a checksum of each file's last block in the checkpoint.
 A mismatch verifies the file's records and does not discard the file, because one flipped bit must not cost 32 MiB.
 
+Seed 6300067 found files without such a fingerprint. A checkpoint listed them while the batch before it was still being written, so that batch's
+files were neither listed nor replayed. One had been replaced by an older copy, and health passed with a copy of some records missing. A checkpoint now
+waits for the journal first. The test for it has a second case: a last block of zeros also matches a file that was never written, so the last nonzero
+block is used. On a real file system the inode check below finds both, unless the volume itself loses the writes.
+
 First `DataDirectory.open` in a new JVM, single runs on a busy shared 32-core VM with ext4:
 
 | Directory | Before | After |

@@ -72,10 +72,13 @@ final class Checkpointer {
 
   void writeSnapshots() {
     context.visitLogs(
-        logs,
-        new LogPrefetcher()::prefetchLogs,
-        this::writeSnapshot,
-        () -> context.streams().archive().runAfterFlushes(this::writeFingerprints));
+        logs, new LogPrefetcher()::prefetchLogs, this::writeSnapshot, this::waitForPendingWrites);
+  }
+
+  /** Fingerprints cover only durable bytes, and a start replays nothing below the checkpoint. */
+  private void waitForPendingWrites() {
+    DataStream archive = context.streams().archive();
+    context.journal().runWhenDurable(() -> archive.runAfterFlushes(this::writeFingerprints));
   }
 
   private void writeSnapshot(IndexedLog log) {

@@ -29,6 +29,7 @@ public final class DataStream {
   private final FailureLatch latch;
   private final PageBuffer buffer;
   private final ByteBuf zeros;
+  private final int zeroBlockCrc;
   private final int fileBytes;
   private final ArrayDeque<Flush> flushes = new ArrayDeque<>();
 
@@ -55,6 +56,7 @@ public final class DataStream {
     fileBytes = files.getFileBytes();
     buffer = new PageBuffer(pages, cacheBytes, endOffset);
     zeros = Unpooled.wrappedBuffer(new byte[disk.getBlockBytes()]);
+    zeroBlockCrc = Fingerprint.computeZeroBlockCrc(disk.getBlockBytes());
     nextFileNumber = endOffset / fileBytes;
     releasedBytes =
         (nextFileNumber - files.getFileNumbers().headSet(nextFileNumber).size()) * fileBytes;
@@ -212,12 +214,22 @@ public final class DataStream {
             () -> {
               isWriting = false;
               writtenBytes += end - start;
-              long blockOffset = end - disk.getBlockBytes();
-              files.setFingerprint(
-                  new Fingerprint(getId(), blockOffset, computeCrc32c(blockOffset, end)));
+              recordFingerprint(start, end);
               buffer.setDurableOffset(end);
               continueWriting();
             }));
+  }
+
+  /** Prefers a block that is not zero, because zeros also match a file that was never written. */
+  private void recordFingerprint(long startOffset, long endOffset) {
+    int blockBytes = disk.getBlockBytes();
+    for (long offset = endOffset - blockBytes; offset >= startOffset; offset -= blockBytes) {
+      int crc = computeCrc32c(offset, offset + blockBytes);
+      if (crc != zeroBlockCrc || offset % fileBytes == 0) {
+        files.setFingerprint(new Fingerprint(getId(), offset, crc));
+        return;
+      }
+    }
   }
 
   /**

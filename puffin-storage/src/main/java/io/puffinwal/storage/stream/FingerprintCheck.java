@@ -51,9 +51,11 @@ public final class FingerprintCheck {
     blockOffsets.stream()
         .gather(Gatherers.windowFixed(REQUEST_BLOCK_COUNT))
         .forEachOrdered(offsets -> actual.addAll(readFingerprints(disk, files, offsets)));
-    // An unreadable file keeps its recorded fingerprint.
-    expected.forEach(files::setFingerprint);
+    // A file whose last block is unreadable or zero keeps its recorded fingerprint.
+    int zeroBlockCrc = Fingerprint.computeZeroBlockCrc(disk.getBlockBytes());
     actual.forEach(files::setFingerprint);
+    expected.forEach(files::setFingerprint);
+    actual.stream().filter(entry -> entry.crc() != zeroBlockCrc).forEach(files::setFingerprint);
     return LongOpenHashSet.toSet(
         expected.stream()
             .filter(entry -> !actual.contains(entry))

@@ -3,16 +3,19 @@ package io.puffinwal.storage.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.puffinwal.protocol.RecordBatch;
 import io.puffinwal.storage.DiskMark;
 import io.puffinwal.storage.StoredLog;
 import io.puffinwal.storage.disk.MemoryDisk;
 import io.puffinwal.storage.stream.StreamId;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.Collections;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Files that change while the store is closed. */
 class MissingFileTest {
@@ -85,6 +88,33 @@ class MissingFileTest {
     assertThat(fixture.countReadableRecords(fixture.getOrCreateLog(0))).isEqualTo(1500);
     assertThat(fixture.disk.listFiles())
         .contains("manifest-a", "manifest-b", "metadata-a", "metadata-b");
+  }
+
+  /** A zero payload makes a file's last block equal to that of the copy. */
+  @ParameterizedTest
+  @ValueSource(bytes = {0, 1})
+  void findsAnOlderCopyOfAFileThatWasBeingWrittenWhenACheckpointStarted(byte payloadByte) {
+    StoreFixture node = new StoreFixture(1, StoreFixture.SMALL_SETTINGS, 400);
+    String fileName = "journal-000000000001";
+    byte[] olderCopy = node.disk.getContent(fileName).clone();
+    byte[] payload = new byte[5000];
+    Arrays.fill(payload, payloadByte);
+    StoredLog log = node.getOrCreateLog(0);
+    // The completion of this batch starts the next, large one, and then a checkpoint.
+    node.appendRecords(node.getOrCreateLog(1), 1);
+    node.loop.runFor(Duration.ZERO);
+    node.store.write(
+        log,
+        TestRecords.createState(0, 30),
+        RecordBatch.create(log.getId(), 0, Collections.nCopies(30, payload)));
+    node.loop.runFor(Duration.ofSeconds(1));
+    node.disk.losePower();
+    node.disk.replaceFile(fileName, olderCopy);
+
+    node.openStore();
+
+    assertThat(node.store.hasLostState()).isFalse();
+    assertThat(node.getOrCreateLog(0).findMissingIndex(2)).isEqualTo(2);
   }
 
   @Test
