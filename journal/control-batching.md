@@ -17,7 +17,7 @@ The former pacer grouped them over 10 ms, but let four per window pass and woke 
 | **Defer overlapping calls until the next tick, or until 64 wait** (chosen) | No wakeup per call. A truncation takes up to 50 ms longer, but only while others overlap |
 
 Several callers that each wait for their result also overlap, and gain nothing from waiting. Their calls stop when they are deferred, so
-batching ends after 20 ms without a call, and is then suspended for 400 ms. `TruncationBatcherTest` covers the three kinds of callers.
+batching ends at a tick that follows 25 ms without a call, and is then suspended for 16 ticks. `TruncationBatcherTest` covers the three kinds of callers.
 
 The node also decoded both the old and the new entry to look for a contradiction (R22), a quarter of its time for an entry. Entries with equal
 bytes from the segment list on cannot contradict each other at different positions, so it now compares bytes first.

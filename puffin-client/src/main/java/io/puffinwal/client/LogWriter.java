@@ -100,8 +100,8 @@ public interface LogWriter extends AutoCloseable {
 
   /**
    * Discards the records below {@code startSequenceInclusive}. A value at or below the current
-   * truncation point changes nothing. While a client truncates several hundred times a second, each
-   * truncation waits up to 10 ms to share socket writes.
+   * truncation point changes nothing. While a client's truncations overlap, each waits up to 50 ms
+   * for others that share its messages.
    *
    * @return a future that completes when the truncation is committed. After a {@link
    *     FencedException}, {@link ClosedException} or {@link UnavailableException} it may or may not

@@ -14,6 +14,7 @@ import io.puffinwal.protocol.message.GetStatus;
 import io.puffinwal.protocol.message.Message;
 import io.puffinwal.protocol.message.Result;
 import io.puffinwal.protocol.message.StatusResponse;
+import io.puffinwal.runtime.Backoff;
 import io.puffinwal.runtime.rpc.NodeChannel;
 import java.util.Collections;
 import java.util.Comparator;
@@ -26,8 +27,6 @@ import java.util.Map;
  * what is known until the listener is satisfied. Not thread-safe.
  */
 public final class TailQuery extends QuorumCall<StatusResponse> {
-  private static final long FIRST_POLL_DELAY_NANOS = 1_000_000;
-  private static final int MAX_POLL_DELAY_DOUBLINGS = 7;
 
   /** Polls that an opener gets to commit its marker before the tail counts as blocked. */
   private static final int BLOCKED_POLL_COUNT = 5;
@@ -58,6 +57,7 @@ public final class TailQuery extends QuorumCall<StatusResponse> {
   private final GetStatus request;
   private final Listener listener;
   private final CommitTracker tracker;
+  private final Backoff backoff = QuorumBackoff.createBackoff();
 
   /** Later responses would let a busy writer postpone the answer forever. */
   private final Map<Integer, Vote<StatusResponse>> firstVoteByZone = new HashMap<>();
@@ -159,17 +159,15 @@ public final class TailQuery extends QuorumCall<StatusResponse> {
       return;
     }
     isPollScheduled = true;
-    cluster
-        .getLoop()
-        .schedule(
-            FIRST_POLL_DELAY_NANOS << Math.min(pollCount, MAX_POLL_DELAY_DOUBLINGS),
-            () -> {
-              isPollScheduled = false;
-              NodeChannel holder = route.getChannel(holderZoneIndex);
-              if (pollCount++ > 0 && holder != null && isActive()) {
-                holder.send(0, new CompleteTail(request.id()));
-              }
-              repeatRequests(-1);
-            });
+    backoff.scheduleRetry(
+        cluster.getLoop(),
+        () -> {
+          isPollScheduled = false;
+          NodeChannel holder = route.getChannel(holderZoneIndex);
+          if (pollCount++ > 0 && holder != null && isActive()) {
+            holder.send(0, new CompleteTail(request.id()));
+          }
+          repeatRequests(-1);
+        });
   }
 }

@@ -3,6 +3,7 @@ package io.puffinwal.client.internal.reader;
 import io.puffinwal.client.internal.cluster.ClusterView;
 import io.puffinwal.client.internal.cluster.Scope;
 import io.puffinwal.client.internal.quorum.EntryDecoder;
+import io.puffinwal.client.internal.quorum.QuorumBackoff;
 import io.puffinwal.client.internal.quorum.StatusCall;
 import io.puffinwal.client.internal.quorum.TailQuery;
 import io.puffinwal.protocol.LogName;
@@ -10,6 +11,7 @@ import io.puffinwal.protocol.ReplicaState;
 import io.puffinwal.protocol.message.GetStatus;
 import io.puffinwal.protocol.metadatalog.MetadataEntry;
 import io.puffinwal.protocol.metadatalog.Segment;
+import io.puffinwal.runtime.Backoff;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -19,7 +21,6 @@ import java.util.function.Consumer;
  * thread-safe.
  */
 public final class LogQuery {
-  private static final long RETRY_DELAY_NANOS = 5_000_000;
 
   /**
    * What the caller needs.
@@ -56,6 +57,7 @@ public final class LogQuery {
   private final LogName name;
   private final Goal goal;
   private final Consumer<LogView> onView;
+  private final Backoff backoff = QuorumBackoff.createBackoff();
 
   public LogQuery(
       ClusterView cluster, Scope scope, LogName name, Goal goal, Consumer<LogView> onView) {
@@ -80,7 +82,7 @@ public final class LogQuery {
 
   /** Starts the query again after a short delay, because its last result was already outdated. */
   public void restart() {
-    cluster.getLoop().schedule(RETRY_DELAY_NANOS, this::start);
+    backoff.scheduleRetry(cluster.getLoop(), this::start);
   }
 
   private boolean handleMetadataLogTail(TailQuery.Tail tail, long tombstoneGeneration) {

@@ -6,6 +6,7 @@ import io.puffinwal.client.internal.cluster.ClusterView;
 import io.puffinwal.client.internal.cluster.Scope;
 import io.puffinwal.client.internal.quorum.AppendCall;
 import io.puffinwal.client.internal.quorum.EntryDecoder;
+import io.puffinwal.client.internal.quorum.QuorumBackoff;
 import io.puffinwal.client.internal.quorum.QuorumCall;
 import io.puffinwal.client.internal.quorum.SegmentRecovery;
 import io.puffinwal.client.internal.quorum.StatusCall;
@@ -24,7 +25,6 @@ import io.puffinwal.protocol.message.StatusResponse;
 import io.puffinwal.protocol.metadatalog.MetadataEntry;
 import io.puffinwal.protocol.metadatalog.Segment;
 import io.puffinwal.runtime.Backoff;
-import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -44,7 +44,7 @@ final class LogOpener {
   private final long requestedEpoch;
   private final long ownerId;
   private final Consumer<OpenedLog> onOpened;
-  private final Backoff backoff = new Backoff(Duration.ofMillis(4), Duration.ofMillis(256));
+  private final Backoff backoff = QuorumBackoff.createBackoff();
   private int attemptCount;
 
   LogOpener(

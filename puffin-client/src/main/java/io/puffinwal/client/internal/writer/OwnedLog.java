@@ -14,12 +14,14 @@ import io.puffinwal.client.internal.cluster.Counters;
 import io.puffinwal.client.internal.cluster.LoopGate;
 import io.puffinwal.client.internal.cluster.Route;
 import io.puffinwal.client.internal.cluster.Scope;
+import io.puffinwal.client.internal.quorum.QuorumBackoff;
 import io.puffinwal.client.internal.quorum.TombstoneGenerationLease;
 import io.puffinwal.client.internal.reader.LogQuery;
 import io.puffinwal.protocol.LogName;
 import io.puffinwal.protocol.QuorumLogId;
 import io.puffinwal.protocol.metadatalog.EpochHistory;
 import io.puffinwal.protocol.metadatalog.Segment;
+import io.puffinwal.runtime.Backoff;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -39,8 +41,6 @@ import org.slf4j.LoggerFactory;
  */
 final class OwnedLog implements LoopGate.PendingCall {
   private static final Logger LOG = LoggerFactory.getLogger(OwnedLog.class);
-  private static final long FIRST_RESOLVE_DELAY_NANOS = 2_000_000;
-  private static final long MAX_RESOLVE_DELAY_NANOS = 200_000_000;
 
   /** Optional rolls must not grow the entry of a log that is never truncated without bound. */
   private static final int MAX_SEGMENTS_FOR_MOVE = 1024;
@@ -243,14 +243,14 @@ final class OwnedLog implements LoopGate.PendingCall {
       Scope operation =
           startOperation(
               "Resolving appends", failure -> finishTermination(/* areSentAbsent= */ false));
-      resolveAppends(operation, FIRST_RESOLVE_DELAY_NANOS);
+      resolveAppends(operation, QuorumBackoff.createBackoff());
     } else {
       finishTermination(/* areSentAbsent= */ false);
     }
   }
 
   /** R13. */
-  private void resolveAppends(Scope operation, long delayNanos) {
+  private void resolveAppends(Scope operation, Backoff backoff) {
     context
         .reads()
         .queryLog(
@@ -265,10 +265,7 @@ final class OwnedLog implements LoopGate.PendingCall {
                 queue.commitAppends(range.endSequence());
                 finishTermination(/* areSentAbsent= */ true);
               } else {
-                long nextDelayNanos = Math.min(MAX_RESOLVE_DELAY_NANOS, 2 * delayNanos);
-                cluster
-                    .getLoop()
-                    .schedule(delayNanos, () -> resolveAppends(operation, nextDelayNanos));
+                backoff.scheduleRetry(cluster.getLoop(), () -> resolveAppends(operation, backoff));
               }
             });
   }

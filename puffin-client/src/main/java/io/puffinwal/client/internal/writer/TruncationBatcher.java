@@ -1,10 +1,10 @@
 package io.puffinwal.client.internal.writer;
 
 import io.puffinwal.client.internal.cluster.LoopGate;
+import io.puffinwal.client.internal.cluster.Watcher;
 import io.puffinwal.runtime.EventLoop;
-import java.time.Duration;
+import io.puffinwal.runtime.rpc.NodeChannel;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 
@@ -13,23 +13,23 @@ import java.util.function.Consumer;
  * loop, socket writes and the nodes' fsyncs. A batch starts when it is full or at the next tick.
  * See journal/control-batching.md.
  */
-final class TruncationBatcher {
+final class TruncationBatcher implements Watcher {
   /** Bounds the time for which one batch keeps an event loop from appending. */
   static final int MAX_BATCH_COUNT = 64;
 
-  /** Batching ends after an interval without a call. */
-  static final Duration IDLE_INTERVAL = Duration.ofMillis(20);
-
-  /** If it ends at once, the callers wait for their results, and it is suspended for this long. */
-  static final Duration SUSPENSION = Duration.ofMillis(400);
+  /**
+   * Callers that wait for their results gain nothing from a batch, and lose one tick in this many.
+   */
+  private static final int SUSPENSION_TICKS = 16;
 
   private final EventLoop loop;
   private final LoopGate gate;
   private final AtomicInteger pendingCount = new AtomicInteger();
   private final AtomicInteger deferredCount = new AtomicInteger();
-  private final AtomicBoolean hasNewCall = new AtomicBoolean();
+  private volatile long lastCallNanos;
   private volatile boolean isBatching;
-  private boolean isSuspended;
+  private long batchStartNanos;
+  private int remainingSuspensionTicks;
 
   TruncationBatcher(EventLoop loop, LoopGate gate) {
     this.loop = loop;
@@ -39,7 +39,7 @@ final class TruncationBatcher {
   /** Returns a future that {@code truncation} completes from the event loop. Thread-safe. */
   CompletableFuture<Void> submit(Consumer<CompletableFuture<Void>> truncation) {
     CompletableFuture<Void> result = gate.submitDeferred(future -> startCall(truncation, future));
-    hasNewCall.set(true);
+    lastCallNanos = loop.getNanoTime();
     if (!isBatching || deferredCount.incrementAndGet() >= MAX_BATCH_COUNT) {
       gate.scheduleBatch();
     }
@@ -49,29 +49,28 @@ final class TruncationBatcher {
   private void startCall(
       Consumer<CompletableFuture<Void>> truncation, CompletableFuture<Void> future) {
     deferredCount.set(0);
-    if (pendingCount.getAndIncrement() > 0 && !isBatching && !isSuspended) {
+    if (pendingCount.getAndIncrement() > 0 && !isBatching && remainingSuspensionTicks == 0) {
       isBatching = true;
-      scheduleIdleCheck(0);
+      batchStartNanos = loop.getNanoTime();
     }
     var unused = future.handle((value, failure) -> pendingCount.decrementAndGet());
     truncation.accept(future);
   }
 
-  private void scheduleIdleCheck(long busyIntervalCount) {
-    loop.schedule(
-        IDLE_INTERVAL.toNanos(),
-        () -> {
-          if (hasNewCall.getAndSet(false)) {
-            scheduleIdleCheck(busyIntervalCount + 1);
-            return;
-          }
-          isBatching = false;
-          gate.scheduleBatch();
-          // Waiting callers submit once after the first results, and once more after a tick.
-          if (busyIntervalCount <= 2) {
-            isSuspended = true;
-            loop.schedule(SUSPENSION.toNanos(), () -> isSuspended = false);
-          }
-        });
+  /**
+   * Ends batching if no call came in the second half of a wait, because the batch had stopped
+   * growing.
+   */
+  @Override
+  public void handleTick() {
+    long nowNanos = loop.getNanoTime();
+    remainingSuspensionTicks = Math.max(0, remainingSuspensionTicks - 1);
+    if (isBatching && nowNanos - lastCallNanos > NodeChannel.TICK.toNanos() / 2) {
+      isBatching = false;
+      // Independent callers pause now and then too, but waiting ones stop within the first two
+      // ticks.
+      remainingSuspensionTicks =
+          nowNanos - batchStartNanos <= 2 * NodeChannel.TICK.toNanos() ? SUSPENSION_TICKS : 0;
+    }
   }
 }

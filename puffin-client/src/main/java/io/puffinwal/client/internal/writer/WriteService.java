@@ -84,6 +84,7 @@ public final class WriteService implements Watcher {
                 cluster.getLoop(), new AsyncSemaphore(cluster.getLoop(), TAIL_COPY_PERMIT_COUNT)),
             placement);
     cluster.addWatcher(this);
+    cluster.addWatcher(context.truncationBatcher());
   }
 
   /** R9. An {@code epoch} of 0 means one above the log's current epoch. */

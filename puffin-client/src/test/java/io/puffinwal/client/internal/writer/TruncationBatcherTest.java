@@ -24,6 +24,7 @@ class TruncationBatcherTest {
 
   @BeforeEach
   void startTicks() {
+    loop.schedulePeriodically(NodeChannel.TICK, batcher::handleTick);
     loop.schedulePeriodically(NodeChannel.TICK, gate::handleTick);
   }
 
