@@ -68,6 +68,7 @@ public final class ThreadedClient extends ClientCore {
         runtime.execute(ApplicationCalls::markIoThread);
         threads.add(CompletableFuture.supplyAsync(Thread::currentThread, runtime).join());
       }
+      watchThreads(runtimes, threads);
       started.complete(new ThreadedClient(runtimes, threads, initialCount, settings));
     } catch (RuntimeException | Error e) {
       started.completeExceptionally(e);
@@ -122,6 +123,19 @@ public final class ThreadedClient extends ClientCore {
         // Linking a lambda wraps an OutOfMemoryError in an InternalError.
         HeapBackoff.delayRetry();
       }
+    }
+  }
+
+  /** The thread of a writer and that of a reader watch each other. */
+  private static void watchThreads(List<NettyRuntime> runtimes, List<Thread> threads) {
+    for (int index = 0; index < threads.size(); index++) {
+      Thread thread = threads.get(index);
+      BlockedThreadDetector detector =
+          new BlockedThreadDetector(
+              thread,
+              report -> ApplicationCalls.logThrowable("I/O thread is blocked: thread={}", thread.getName(), report));
+      NettyRuntime watcher = runtimes.get((index + threads.size() / 2) % threads.size());
+      watcher.execute(() -> watcher.schedulePeriodically(CLOSE_TIMEOUT.dividedBy(4), detector::checkThread));
     }
   }
 
