@@ -39,7 +39,7 @@ public final class NodeChannel {
   /** The interval at which the owner calls {@link #advanceTick}. */
   public static final Duration TICK = Duration.ofMillis(50);
 
-  /** Sending is refused while more than this is queued, which bounds memory per connection. */
+  /** The greatest value of {@link #getQueueLimitBytes}. */
   public static final int MAX_QUEUED_BYTES = 8 << 20;
 
   private static final int BUSY_PING_TICKS = 2;
@@ -64,6 +64,7 @@ public final class NodeChannel {
   private Map<Long, PendingRequest> pendingRequests = new LinkedHashMap<>();
   private @Nullable Session session;
   private @Nullable Failure lastFailure;
+  private long queueLimitBytes = MAX_QUEUED_BYTES;
   private long nextRequestId = 2;
   private long tick;
   private long lastSendTick;
@@ -108,6 +109,16 @@ public final class NodeChannel {
   /** Returns the cause of the last disconnect, or null if a handshake has succeeded since. */
   public @Nullable Failure getLastFailure() {
     return lastFailure;
+  }
+
+  /** Sending is refused while more than this is queued. */
+  public long getQueueLimitBytes() {
+    return queueLimitBytes;
+  }
+
+  /** Keeps a minimum, so that stalled connections do not stop a working one. */
+  void limitQueue(long freeBytes) {
+    queueLimitBytes = Math.max(MAX_QUEUED_BYTES / 32, Math.min(MAX_QUEUED_BYTES, freeBytes));
   }
 
   public long getQueuedBytes() {
@@ -232,7 +243,7 @@ public final class NodeChannel {
   private @Nullable Connection prepareToSend(boolean expectsResponse) {
     lastSendTick = tick;
     connect();
-    if (session == null || session.connection.getQueuedBytes() > MAX_QUEUED_BYTES) {
+    if (session == null || session.connection.getQueuedBytes() > queueLimitBytes) {
       return null;
     }
     session.isAwaitingResponse |= expectsResponse;

@@ -14,6 +14,9 @@ import java.util.Map;
 
 /** The {@link NodeChannel}s to all registered nodes, created on demand. Not thread-safe. */
 public final class NodePool {
+  /** The memory that the send queues of all channels share, unless it is raised. */
+  public static final long MIN_QUEUE_BUDGET_BYTES = 2L * NodeChannel.MAX_QUEUED_BYTES;
+
   /** The timeout of a node's request for a peer's protocol state. */
   public static final Duration PEER_REQUEST_TIMEOUT = Duration.ofSeconds(3);
 
@@ -26,6 +29,7 @@ public final class NodePool {
   private final EventLoop.Timer ticker;
   private final Map<String, Map<ChannelKey, NodeChannel>> channelsByNodeId = new LinkedHashMap<>();
   private ClusterState state;
+  private long queueBudgetBytes = MIN_QUEUE_BUDGET_BYTES;
   private boolean isClosed;
 
   public NodePool(EventLoop loop, Network network, ClusterState state, ChannelListener listener) {
@@ -40,9 +44,23 @@ public final class NodePool {
             listener.handleStreamMessage(channel, streamId, message);
           }
         };
-    ticker =
-        loop.schedulePeriodically(
-            NodeChannel.TICK, () -> listChannels().forEach(NodeChannel::advanceTick));
+    ticker = loop.schedulePeriodically(NodeChannel.TICK, this::advanceTick);
+  }
+
+  /** Raises the memory that all send queues share. Ignores a lower {@code byteCount}. */
+  public void raiseQueueBudget(long byteCount) {
+    queueBudgetBytes = Math.max(queueBudgetBytes, byteCount);
+  }
+
+  /** Limits each send queue to the budget's free memory. */
+  private void advanceTick() {
+    List<NodeChannel> channels = listChannels();
+    long freeBytes =
+        queueBudgetBytes - channels.stream().mapToLong(NodeChannel::getQueuedBytes).sum();
+    for (NodeChannel channel : channels) {
+      channel.limitQueue(freeBytes);
+      channel.advanceTick();
+    }
   }
 
   /**

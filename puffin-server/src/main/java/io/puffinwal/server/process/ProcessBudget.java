@@ -4,6 +4,7 @@ import static io.puffinwal.protocol.text.Units.formatByteSize;
 
 import io.puffinwal.protocol.Limits;
 import io.puffinwal.protocol.message.TrafficClass;
+import io.puffinwal.runtime.rpc.NodePool;
 import io.puffinwal.server.config.ConfigException;
 import io.puffinwal.server.session.SessionLimits;
 import io.puffinwal.storage.StoreSettings;
@@ -59,7 +60,7 @@ record ProcessBudget(long cacheBytes, int maxSocketCount, SessionLimits sessions
     long bufferBytes =
         Math.clamp(Math.min(offHeapBytes / 8, heapBytes / 4), MIN_BUFFER_BYTES, MAX_BUFFER_BYTES);
     // The second bufferBytes covers BYTES_PER_SOCKET and the allocator's fragmentation.
-    long reservedBytes = STORAGE_BUFFER_BYTES + 2 * bufferBytes;
+    long reservedBytes = STORAGE_BUFFER_BYTES + NodePool.MIN_QUEUE_BUDGET_BYTES + 2 * bufferBytes;
     long cacheBytes =
         configuredCacheBytes.orElse(
             Math.max(

@@ -4,6 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.puffinwal.protocol.LogName;
 import io.puffinwal.protocol.QuorumLogId;
+import io.puffinwal.protocol.cluster.ClusterState;
+import io.puffinwal.protocol.cluster.Membership;
+import io.puffinwal.protocol.cluster.NodeInfo;
 import io.puffinwal.protocol.message.Cancel;
 import io.puffinwal.protocol.message.Failure;
 import io.puffinwal.protocol.message.Frames;
@@ -17,12 +20,15 @@ import io.puffinwal.runtime.Connection;
 import io.puffinwal.runtime.ConnectionListener;
 import io.puffinwal.runtime.rpc.ChannelListener;
 import io.puffinwal.runtime.rpc.NodeChannel;
+import io.puffinwal.runtime.rpc.NodePool;
 import io.puffinwal.server.fixture.StubConnection;
 import io.puffinwal.testing.ManualLoop;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.UUID;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -110,6 +116,35 @@ final class ChannelLivenessTest {
     assertThat(connections.get(0).cancelledIds).containsExactly(2L);
   }
 
+  @Test
+  void stalledConnectionsShareOneBudgetAndLeaveSpaceForAnother() {
+    NodeInfo node =
+        new NodeInfo("a1", "a", "a1:1", 1, NodeInfo.Mode.ACTIVE, NodeInfo.Condition.HEALTHY);
+    ClusterState state =
+        new ClusterState(
+            CLUSTER_ID,
+            1,
+            0,
+            "",
+            List.of("a"),
+            new TreeMap<>(Map.of("a1", node)),
+            List.of(Membership.createInitial(List.of("a1"))));
+    NodePool pool = new NodePool(loop, this::connect, state, new ChannelListener() {});
+
+    for (int tick = 0; tick < 80; tick++) {
+      for (int channelIndex = 0; channelIndex < 30; channelIndex++) {
+        pool.getHedgeChannel("a1", channelIndex).send(1, new Ping());
+      }
+      loop.runFor(NodeChannel.TICK);
+    }
+
+    assertThat(pool.listChannels().stream().mapToLong(NodeChannel::getQueuedBytes).sum())
+        .isBetween(
+            NodePool.MIN_QUEUE_BUDGET_BYTES / 2,
+            NodePool.MIN_QUEUE_BUDGET_BYTES + 30 * SilentConnection.MESSAGE_BYTES);
+    assertThat(pool.getChannel("a1", TrafficClass.CONTROL).send(1, new Ping())).isTrue();
+  }
+
   private void evictConnection() {
     connections.get(0).listener.handleMessage(0, Failure.ofUnavailable("Too many connections"));
     loop.runFor(Duration.ofSeconds(1));
@@ -123,6 +158,8 @@ final class ChannelLivenessTest {
   }
 
   private static final class SilentConnection extends StubConnection {
+    static final long MESSAGE_BYTES = 64 << 10;
+
     final ConnectionListener listener;
     final List<Long> cancelledIds = new ArrayList<>();
     boolean isInBackoff;
@@ -138,6 +175,11 @@ final class ChannelLivenessTest {
       if (message instanceof Cancel) {
         cancelledIds.add(requestId);
       }
+    }
+
+    @Override
+    public long getQueuedBytes() {
+      return sentCount * MESSAGE_BYTES;
     }
 
     @Override

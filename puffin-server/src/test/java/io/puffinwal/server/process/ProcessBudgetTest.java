@@ -15,11 +15,11 @@ class ProcessBudgetTest {
 
   @ParameterizedTest
   @CsvSource({
-    "512, 12, 32",
-    "1024, 168, 64",
-    "4096, 1104, 256",
-    "16384, 4848, 1024",
-    "65536, 21872, 2048"
+    "512, 4, 32",
+    "1024, 160, 64",
+    "4096, 1096, 256",
+    "16384, 4840, 1024",
+    "65536, 21864, 2048"
   })
   void scalesWithMemory(long memoryMib, long expectedCacheMib, long expectedBufferMib) {
     var resources =

@@ -85,7 +85,7 @@ final class StreamSender {
       boolean isDue =
           count < frameCount
               || (cluster.getTick() - entry.tick() >= MAX_DEFERRAL_TICKS && channel.isResponsive());
-      if ((!isDue || channel.getQueuedBytes() > NodeChannel.MAX_QUEUED_BYTES / 2)
+      if ((!isDue || channel.getQueuedBytes() > channel.getQueueLimitBytes() / 2)
           && !budget.isDeferralExhausted()) {
         return;
       }

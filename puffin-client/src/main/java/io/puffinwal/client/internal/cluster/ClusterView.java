@@ -362,6 +362,7 @@ public final class ClusterView implements ChannelListener {
     newerVersionByNodeId.values().removeIf(version -> version <= newState.version());
     NodePool currentPool = pool == null ? new NodePool(loop, network, newState, this) : pool;
     pool = currentPool;
+    currentPool.raiseQueueBudget(settings.maxPendingBytes() / 8);
     currentPool.updateState(newState);
     controlRoutes.values().forEach(route -> route.update(newState, currentPool));
     appendRoutes.values().forEach(route -> route.update(newState, currentPool));

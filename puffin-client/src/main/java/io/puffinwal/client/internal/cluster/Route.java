@@ -14,9 +14,6 @@ import org.jspecify.annotations.Nullable;
  * class. {@link ClusterView} keeps it current, so callers may retain it. Not thread-safe.
  */
 public final class Route {
-  /** Logs wait while a quorum's send queues are longer, so that no append is dropped. */
-  private static final int WRITABLE_BYTES = NodeChannel.MAX_QUEUED_BYTES / 4;
-
   private final int partition;
   private final TrafficClass trafficClass;
   private final @Nullable NodeChannel[] channels;
@@ -86,12 +83,12 @@ public final class Route {
 
   /** Returns a mask of the zones that have a voter whose channel has not failed. */
   public int getConnectedZones() {
-    return selectConnectedZones(Long.MAX_VALUE);
+    return selectConnectedZones(/* requiresSpace= */ false);
   }
 
-  /** Returns a mask of the connected zones whose send queues have space. */
+  /** Returns a mask of the connected zones whose send queues are at most a quarter full. */
   public int getWritableZones() {
-    return selectConnectedZones(WRITABLE_BYTES);
+    return selectConnectedZones(/* requiresSpace= */ true);
   }
 
   /** Returns true if long send queues, and not just missing voters, prevent a quorum. */
@@ -100,13 +97,13 @@ public final class Route {
     return !isQuorum(writableZones) && writableZones != getConnectedZones();
   }
 
-  private int selectConnectedZones(long maxQueuedBytes) {
+  private int selectConnectedZones(boolean requiresSpace) {
     int zoneMask = 0;
     for (int zoneIndex = 0; zoneIndex < channels.length; zoneIndex++) {
       NodeChannel channel = channels[zoneIndex];
       if (channel != null
           && channel.getLastFailure() == null
-          && channel.getQueuedBytes() <= maxQueuedBytes) {
+          && (!requiresSpace || channel.getQueuedBytes() <= channel.getQueueLimitBytes() / 4)) {
         zoneMask |= 1 << zoneIndex;
       }
     }

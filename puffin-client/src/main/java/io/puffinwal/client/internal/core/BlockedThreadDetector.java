@@ -1,5 +1,6 @@
 package io.puffinwal.client.internal.core;
 
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
@@ -24,7 +25,7 @@ final class BlockedThreadDetector {
   /** Reports a wait once, if the previous call saw it too. Runs on another thread. */
   void checkThread() {
     Object blocker = LockSupport.getBlocker(thread);
-    repetitionCount = blocker == lastBlocker ? repetitionCount + 1 : 0;
+    repetitionCount = Objects.equals(blocker, lastBlocker) ? repetitionCount + 1 : 0;
     lastBlocker = blocker;
     if (repetitionCount == 1
         && blocker != null

@@ -133,9 +133,12 @@ public final class ThreadedClient extends ClientCore {
       BlockedThreadDetector detector =
           new BlockedThreadDetector(
               thread,
-              report -> ApplicationCalls.logThrowable("I/O thread is blocked: thread={}", thread.getName(), report));
+              report ->
+                  ApplicationCalls.logThrowable(
+                      "I/O thread is blocked: thread={}", thread.getName(), report));
       NettyRuntime watcher = runtimes.get((index + threads.size() / 2) % threads.size());
-      watcher.execute(() -> watcher.schedulePeriodically(CLOSE_TIMEOUT.dividedBy(4), detector::checkThread));
+      watcher.execute(
+          () -> watcher.schedulePeriodically(CLOSE_TIMEOUT.dividedBy(4), detector::checkThread));
     }
   }
 

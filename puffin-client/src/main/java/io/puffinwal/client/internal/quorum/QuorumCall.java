@@ -158,7 +158,7 @@ public abstract class QuorumCall<R extends Message> implements Watcher {
     if (isAnswered || member.equals(slot.pendingMember)) {
       return;
     }
-    if (channel.getQueuedBytes() > NodeChannel.MAX_QUEUED_BYTES) {
+    if (channel.getQueuedBytes() > channel.getQueueLimitBytes()) {
       // Backpressure is not a failure: that would release this operation's permit, and the
       // operations that it admits would keep the queue full. The next tick retries.
       scope.recordProblem(member.nodeId() + ": send queue is full");
