@@ -2,6 +2,7 @@ package io.puffinwal.simulation.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.puffinwal.protocol.message.Append;
 import io.puffinwal.protocol.message.AppendFrame;
 import io.puffinwal.protocol.message.Commit;
 import io.puffinwal.protocol.message.FrameAck;
@@ -110,6 +111,9 @@ class SendPolicyScenarioTest extends Scenario {
           if (delivery.message() instanceof AppendFrame frame && frame.getEntryCount() > 0) {
             sentEndByConnection.put(
                 delivery.connection(), frame.getEndIndex(frame.getEntryCount() - 1));
+          } else if (delivery.message() instanceof Append tail && tail.records().count() > 0) {
+            // A voter that has rejoined gets the uncommitted records in this form.
+            sentEndByConnection.put(delivery.connection(), tail.records().getEndIndex());
           } else if (delivery.message() instanceof Commit commit
               && commit.commit().end()
                   > sentEndByConnection.getOrDefault(delivery.connection(), Long.MAX_VALUE)) {
