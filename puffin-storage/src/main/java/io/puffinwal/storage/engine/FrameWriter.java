@@ -30,16 +30,14 @@ final class FrameWriter implements LiveLogs {
   private final LogPrefetcher prefetcher = new LogPrefetcher();
   private long batchOffset;
 
+  /** No chunk of a later batch starts here, because a header precedes it. */
+  private long lastChunkEndOffset;
+
   /** The journal offset that corresponds to offset 0 of the current frame's buffer. */
   private long frameOffset;
 
-  FrameWriter(
-      LiveRowTable rows,
-      LogTable table,
-      DataStream stream,
-      JournalWriter journal,
-      LogUpdater updater) {
-    this.rows = rows;
+  FrameWriter(LogTable table, DataStream stream, JournalWriter journal, LogUpdater updater) {
+    rows = table.liveRows;
     this.table = table;
     this.stream = stream;
     this.journal = journal;
@@ -48,7 +46,7 @@ final class FrameWriter implements LiveLogs {
 
   @Override
   public long getHandle(StoredLog log) {
-    return rows.getHandle((IndexedLog) log);
+    return table.getLiveHandle((IndexedLog) log);
   }
 
   @Override
@@ -179,8 +177,9 @@ final class FrameWriter implements LiveLogs {
         firstIndex - page[base + LiveRow.COMMIT_END],
         firstIndex,
         recordCount,
-        offset - batchOffset,
+        offset == lastChunkEndOffset ? JournalEntries.ADJACENT : offset - batchOffset,
         length);
+    lastChunkEndOffset = offset + length;
     table.adjustLiveBytes((long) recordCount * Extent.computeMeanRecordBytes(length, recordCount));
     LiveRow.addChunk(page, base, recordCount, offset, length);
     if (++page[base + LiveRow.UNCHECKED_COUNT] == LiveRow.MAX_PENDING_COUNT) {

@@ -173,13 +173,6 @@ final class IndexedLog extends ExtentList implements StoredLog {
     return livePage == null ? 0 : LiveRow.prefetchRow(livePage, liveBase);
   }
 
-  /** Equals {@link #getStoredEndIndex}, but does not access the index root. */
-  long peekStoredEndIndex() {
-    return livePage != null && livePage[liveBase + LiveRow.PENDING_COUNT] != 0
-        ? livePage[liveBase + LiveRow.LIVE_END]
-        : getStoredEndIndex();
-  }
-
   @Override
   public long prefetchIndex() {
     return prefetchWords() + id.name().getStableHash();

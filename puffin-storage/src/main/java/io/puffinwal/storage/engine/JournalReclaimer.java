@@ -1,6 +1,5 @@
 package io.puffinwal.storage.engine;
 
-import io.puffinwal.storage.LogPrefetcher;
 import io.puffinwal.storage.stream.DataStream;
 import java.util.List;
 import java.util.function.LongConsumer;
@@ -24,12 +23,11 @@ final class JournalReclaimer {
   private static final int MAX_WATERMARK_COUNT = 24;
 
   /** Recording and sweeping visit every log, so watermarks are this many bytes per log apart. */
-  private static final long MIN_SPACING_BYTES_PER_LOG = 2048;
+  private static final long MIN_SPACING_BYTES_PER_LOG = 512;
 
   private static final long NO_CHECKPOINT = -1;
-  private static final int PREFETCH_SLOT_COUNT = 32;
+  private static final int STEP_SLOT_COUNT = 64;
 
-  private final LogPrefetcher prefetcher = new LogPrefetcher();
   private final StoreContext context;
   private final LogTable table;
   private final List<Watermark> watermarks;
@@ -148,11 +146,10 @@ final class JournalReclaimer {
     context.runSteps(
         () -> {
           int endSlot = Math.min(slot[0], table.getLogCount());
-          List<IndexedLog> logs = prefetchSlotsBelow(endSlot);
-          for (IndexedLog log : logs) {
-            watermark.recordEndIndex(log);
+          slot[0] = Math.max(0, endSlot - STEP_SLOT_COUNT);
+          for (int next = endSlot - 1; next >= slot[0]; next--) {
+            watermark.recordEndIndex(next, table.getEndIndexBound(next));
           }
-          slot[0] = endSlot - logs.size();
           return slot[0] > 0;
         },
         () -> {});
@@ -162,27 +159,21 @@ final class JournalReclaimer {
   private void sweepNextLogs() {
     isSweepRunning = !watermarks.isEmpty();
     if (isSweepRunning) {
-      context.runSteps(this::tryPassNextLog, this::finishSweepSteps);
+      context.runSteps(this::tryPassNextLogs, this::finishSweepSteps);
     }
   }
 
-  private boolean tryPassNextLog() {
+  private boolean tryPassNextLogs() {
     Watermark watermark = watermarks.getFirst();
     remainingSlotCount =
         Math.min(remainingSlotCount, Math.min(watermark.getSlotCount(), table.getLogCount()));
-    if (remainingSlotCount == 0 || watermark.mayHaveEarlierRecords(table, remainingSlotCount - 1)) {
-      return false;
+    int startSlot = Math.max(0, remainingSlotCount - STEP_SLOT_COUNT);
+    for (; remainingSlotCount > startSlot; remainingSlotCount--) {
+      if (watermark.mayHaveEarlierRecords(table, remainingSlotCount - 1)) {
+        return false;
+      }
     }
-    if (--remainingSlotCount % PREFETCH_SLOT_COUNT == 0) {
-      prefetchSlotsBelow(remainingSlotCount);
-    }
-    return true;
-  }
-
-  private List<IndexedLog> prefetchSlotsBelow(int endSlot) {
-    List<IndexedLog> logs = table.getLogs(Math.max(0, endSlot - PREFETCH_SLOT_COUNT), endSlot);
-    prefetcher.prefetchFields(logs);
-    return logs;
+    return startSlot > 0;
   }
 
   private void finishSweepSteps() {

@@ -47,7 +47,6 @@ public final class JournalStore implements LogStore, AutoCloseable {
   private final Streams streams;
   private final JournalWriter journal;
   private final LogUpdater writer;
-  private final LiveRowTable liveRows = new LiveRowTable();
   private final FrameWriter frameWriter;
   private final StoreContext context;
   private final SpacePolicy policy;
@@ -71,7 +70,7 @@ public final class JournalStore implements LogStore, AutoCloseable {
         new JournalWriter(
             loop, streams.journal(), getManifest().salt(), recovery.scan(), this::handleDurable);
     writer = new LogUpdater(table, streams, journal, settings);
-    frameWriter = new FrameWriter(liveRows, table, streams.journal(), journal, writer);
+    frameWriter = new FrameWriter(table, streams.journal(), journal, writer);
     damage = new DamageTracker(table, streams.pool());
     context =
         new StoreContext(
@@ -270,7 +269,6 @@ public final class JournalStore implements LogStore, AutoCloseable {
   @Override
   public void removeLog(StoredLog log) {
     writer.writeRemoval(requireWritable(log));
-    liveRows.releaseRow((IndexedLog) log);
   }
 
   @Override

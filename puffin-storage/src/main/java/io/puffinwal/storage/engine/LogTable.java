@@ -2,8 +2,11 @@ package io.puffinwal.storage.engine;
 
 import io.puffinwal.protocol.QuorumLogId;
 import io.puffinwal.protocol.ReplicaState;
+import io.puffinwal.storage.LiveLogs;
 import io.puffinwal.storage.index.Extent;
 import io.puffinwal.storage.stream.StreamId;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -15,6 +18,15 @@ final class LogTable {
 
   /** In ascending order of offset. They are indexed by slot, so a removal updates them. */
   private final List<Watermark> watermarks = new ArrayList<>();
+
+  final LiveRowTable liveRows = new LiveRowTable();
+
+  // By slot, so that a scan of all logs reads no log's object.
+  private final IntArrayList rowBySlot = new IntArrayList();
+  private final LongArrayList trimIndexBySlot = new LongArrayList();
+
+  /** Omits the appends of the live path since the log's last other change. */
+  private final LongArrayList endIndexBySlot = new LongArrayList();
 
   /** Null during recovery. */
   private @Nullable RetentionEstimator retention;
@@ -47,9 +59,23 @@ final class LogTable {
     return logs.get(slot);
   }
 
-  /** Returns a view of the slots [startSlot, endSlot), valid until a log is added or removed. */
-  List<IndexedLog> getLogs(int startSlot, int endSlot) {
-    return logs.subList(startSlot, endSlot);
+  long getTrimIndex(int slot) {
+    return trimIndexBySlot.getLong(slot);
+  }
+
+  /** Returns an index above all that the log in {@code slot} stores. */
+  long getEndIndexBound(int slot) {
+    int row = rowBySlot.getInt(slot);
+    return Math.max(
+        endIndexBySlot.getLong(slot),
+        liveRows.getPage(row)[LiveRowTable.getBase(row) + LiveRow.LIVE_END]);
+  }
+
+  /** Gives {@code log} a {@link LiveRow} unless it has one. */
+  long getLiveHandle(IndexedLog log) {
+    long handle = liveRows.getHandle(log);
+    rowBySlot.set(log.slot, (int) handle);
+    return handle;
   }
 
   /** Returns the mutable list. */
@@ -79,6 +105,9 @@ final class LogTable {
     IndexedLog log = new IndexedLog(id);
     log.slot = logs.size();
     logs.add(log);
+    rowBySlot.add((int) LiveLogs.NO_HANDLE);
+    trimIndexBySlot.add(0);
+    endIndexBySlot.add(0);
     if (retention != null) {
       retention.addLog(log);
     }
@@ -94,7 +123,14 @@ final class LogTable {
     if (last.slot != log.slot) {
       last.slot = log.slot;
       logs.set(last.slot, last);
+      rowBySlot.set(last.slot, rowBySlot.topInt());
+      trimIndexBySlot.set(last.slot, trimIndexBySlot.topLong());
+      endIndexBySlot.set(last.slot, endIndexBySlot.topLong());
     }
+    rowBySlot.size(logs.size());
+    trimIndexBySlot.size(logs.size());
+    endIndexBySlot.size(logs.size());
+    liveRows.releaseRow(log);
     log.slot = IndexedLog.REMOVED;
   }
 
@@ -108,6 +144,8 @@ final class LogTable {
       trimRecords(log, state.trimIndex());
     }
     discardRecords(log, state.isDeleted() ? 0 : state.position().end(), Long.MAX_VALUE);
+    trimIndexBySlot.set(log.slot, state.trimIndex());
+    endIndexBySlot.set(log.slot, log.getStoredEndIndex());
   }
 
   private void trimRecords(IndexedLog log, long trimIndex) {
@@ -124,6 +162,7 @@ final class LogTable {
     liveBytes += extent.getRecordBytes();
     log.unfoldedCount++;
     liveBytes -= log.putExtent(extent);
+    endIndexBySlot.set(log.slot, log.getStoredEndIndex());
     log.clearUnreadable(extent.firstIndex(), extent.endIndex());
   }
 

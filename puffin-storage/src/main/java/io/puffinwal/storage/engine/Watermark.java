@@ -29,11 +29,10 @@ final class Watermark {
     return endIndexes.length;
   }
 
-  /** Records the current end index of {@code log}. A later call only gives a weaker bound. */
-  void recordEndIndex(IndexedLog log) {
-    long endIndex = log.peekStoredEndIndex();
+  /** Records the current end index of a log. A later call only gives a weaker bound. */
+  void recordEndIndex(int slot, long endIndex) {
     float rounded = (float) endIndex;
-    endIndexes[log.slot] = (long) rounded < endIndex ? Math.nextUp(rounded) : rounded;
+    endIndexes[slot] = (long) rounded < endIndex ? Math.nextUp(rounded) : rounded;
   }
 
   /** Follows {@link LogTable#removeLog}, which moves the log in the last slot to the freed one. */
@@ -51,7 +50,7 @@ final class Watermark {
    */
   boolean mayHaveEarlierRecords(LogTable table, int slot) {
     long endIndex = (long) endIndexes[slot];
-    if (endIndex == 0) {
+    if (endIndex <= table.getTrimIndex(slot)) {
       return false;
     }
     IndexedLog log = table.getLog(slot);

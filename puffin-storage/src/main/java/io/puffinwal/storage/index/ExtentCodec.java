@@ -16,7 +16,10 @@ import java.util.List;
  * node    = extents checksum:u32
  * extents = count extent*
  * extent  = (level:6 hasDetail:1 isArchive:1) indexGap recordCount offsetDelta length [detail mean]
+ *         | 1:1 (recordCount - 1):3 length:14 offsetDelta:30
  * </pre>
+ *
+ * <p>The second form is a whole journal chunk without an index gap. Its delta is not zigzag.
  */
 public final class ExtentCodec {
   private static final int IS_ARCHIVE = 1;
@@ -32,30 +35,38 @@ public final class ExtentCodec {
     long previousEndIndex = 0;
     long previousOffset = 0;
     for (int position = from; position < to; position++) {
-      Extent extent = list.getExtent(position);
-      long excessBytes = extent.getRecordBytes() - extent.length();
+      long indexGap = list.getFirstIndex(position) - previousEndIndex;
+      long recordCount = list.getEndIndex(position) - list.getFirstIndex(position);
+      long delta = list.getOffset(position) - previousOffset;
+      long length = list.getLength(position);
+      long excessBytes = list.getRecordBytes(position) - length;
       boolean isWholeChunk =
-          !extent.isNode()
-              && extent.detail() == 0
-              && excessBytes >= 0
-              && excessBytes < extent.getRecordCount();
-      out.writeByte(
-          extent.level() << 2
-              | (isWholeChunk ? 0 : HAS_DETAIL)
-              | (ExtentList.getArchiveBit(extent) * IS_ARCHIVE));
-      long delta = extent.offset() - previousOffset;
-      Wire.writeVarLongs(
-          out,
-          extent.firstIndex() - previousEndIndex,
-          extent.getRecordCount(),
-          (delta << 1) ^ (delta >> 63),
-          extent.length());
-      if (!isWholeChunk) {
-        Wire.writeVarLong(out, extent.detail());
-        Wire.writeVarLong(out, extent.meanRecordBytes());
+          (list.getLevel(position) | list.getDetail(position)) == 0
+              && Long.compareUnsigned(excessBytes, recordCount) < 0;
+      if (isWholeChunk
+          && (indexGap | (recordCount - 1) >>> 3 | length >>> 14 | delta >>> 30) == 0
+          && list.getStream(position) == StreamId.JOURNAL) {
+        long bits = 1L << 47 | (recordCount - 1) << 44 | length << 30 | delta;
+        out.writeLong(bits << Short.SIZE).writerIndex(out.writerIndex() - Short.BYTES);
+      } else {
+        encodeExtent(list.getExtent(position), isWholeChunk, indexGap, delta, out);
       }
-      previousEndIndex = extent.endIndex();
-      previousOffset = extent.offset();
+      previousEndIndex = list.getEndIndex(position);
+      previousOffset += delta;
+    }
+  }
+
+  private static void encodeExtent(
+      Extent extent, boolean isWholeChunk, long indexGap, long delta, ByteBuf out) {
+    out.writeByte(
+        extent.level() << 2
+            | (isWholeChunk ? 0 : HAS_DETAIL)
+            | (ExtentList.getArchiveBit(extent) * IS_ARCHIVE));
+    Wire.writeVarLongs(
+        out, indexGap, extent.getRecordCount(), (delta << 1) ^ (delta >> 63), extent.length());
+    if (!isWholeChunk) {
+      Wire.writeVarLong(out, extent.detail());
+      Wire.writeVarLong(out, extent.meanRecordBytes());
     }
   }
 
@@ -67,6 +78,17 @@ public final class ExtentCodec {
     long offset = 0;
     for (int position = 0; position < count; position++) {
       int flags = in.readUnsignedByte();
+      if (flags > Byte.MAX_VALUE) {
+        long bits = (long) flags << 40 | (long) in.readUnsignedByte() << 32 | in.readUnsignedInt();
+        offset += bits & 0x3fff_ffff;
+        int chunkLength = (int) (bits >>> 30) & 0x3fff;
+        Extent chunk =
+            Extent.ofChunk(
+                endIndex, ((flags >>> 4) & 7) + 1, StreamId.JOURNAL, offset, chunkLength);
+        extents.add(validateExtent(chunk));
+        endIndex = chunk.endIndex();
+        continue;
+      }
       int level = flags >>> 2;
       long firstIndex = endIndex + Wire.readVarLong(in);
       int recordCount = Wire.readVarInt(in);

@@ -61,18 +61,15 @@ public class ExtentList {
   }
 
   public final Extent getExtent(int position) {
-    int base = position * STRIDE;
-    long address = words[base + 1];
-    long shape = words[base + 2];
     return new Extent(
-        words[base],
-        words[base] + (shape >>> 32),
-        STREAM_BY_BIT[(int) address & 1],
-        address >>> 1,
-        (int) (shape >>> 8) & Extent.MAX_LENGTH,
-        (int) shape & 0xff,
-        words[base + 3] >>> 24,
-        (int) words[base + 3] & Extent.MAX_LENGTH);
+        getFirstIndex(position),
+        getEndIndex(position),
+        getStream(position),
+        getOffset(position),
+        getLength(position),
+        getLevel(position),
+        getDetail(position),
+        (int) words[position * STRIDE + 3] & Extent.MAX_LENGTH);
   }
 
   /** Returns the position of the first extent that ends after {@code index}, or the count. */
@@ -200,7 +197,38 @@ public class ExtentList {
     return size;
   }
 
-  private long getEndIndex(int position) {
+  // These read one field without creating an Extent.
+
+  final long getFirstIndex(int position) {
+    return words[position * STRIDE];
+  }
+
+  final long getOffset(int position) {
+    return words[position * STRIDE + 1] >>> 1;
+  }
+
+  final StreamId getStream(int position) {
+    return STREAM_BY_BIT[(int) words[position * STRIDE + 1] & 1];
+  }
+
+  final int getLevel(int position) {
+    return (int) words[position * STRIDE + 2] & 0xff;
+  }
+
+  final int getLength(int position) {
+    return (int) (words[position * STRIDE + 2] >>> 8) & Extent.MAX_LENGTH;
+  }
+
+  final long getDetail(int position) {
+    return words[position * STRIDE + 3] >>> 24;
+  }
+
+  final long getRecordBytes(int position) {
+    int base = position * STRIDE;
+    return (words[base + 2] >>> 32) * (words[base + 3] & Extent.MAX_LENGTH);
+  }
+
+  final long getEndIndex(int position) {
     return words[position * STRIDE] + (words[position * STRIDE + 2] >>> 32);
   }
 

@@ -44,20 +44,19 @@ public final class NodeWriter {
       long runEndIndex = -1;
 
       for (int position = 0; position < list.getAddedExtentCount(); position++) {
-        Extent extent = list.getExtent(position);
-        maxLevel = Math.max(maxLevel, extent.level());
-        if (extent.level() > level || extent.stream() != streamId) {
+        maxLevel = Math.max(maxLevel, list.getLevel(position));
+        if (list.getLevel(position) > level || list.getStream(position) != streamId) {
           runEndIndex = -1;
           continue;
         }
-        if (extent.firstIndex() != runEndIndex
-            || extent.endIndex() - runFirstIndex > Integer.MAX_VALUE) {
+        if (list.getFirstIndex(position) != runEndIndex
+            || list.getEndIndex(position) - runFirstIndex > Integer.MAX_VALUE) {
           runStart = position;
           levelCount = 0;
-          runFirstIndex = extent.firstIndex();
+          runFirstIndex = list.getFirstIndex(position);
         }
-        runEndIndex = extent.endIndex();
-        levelCount += extent.level() == level ? 1 : 0;
+        runEndIndex = list.getEndIndex(position);
+        levelCount += list.getLevel(position) == level ? 1 : 0;
         if (levelCount == fanout || position + 1 - runStart == MAX_CHILD_COUNT) {
           addedBytes += writeNode(id, list, runStart, position + 1, level + 1);
           maxLevel = Math.max(maxLevel, level + 1);
@@ -73,26 +72,29 @@ public final class NodeWriter {
     long lowOffset = Long.MAX_VALUE;
     long recordBytes = 0;
     for (int position = from; position < to; position++) {
-      Extent child = list.getExtent(position);
-      lowOffset = Math.min(lowOffset, child.getLowOffset());
-      recordBytes += child.getRecordBytes();
+      long childOffset =
+          list.getLevel(position) == 0
+              ? list.getOffset(position)
+              : list.getExtent(position).getLowOffset();
+      lowOffset = Math.min(lowOffset, childOffset);
+      recordBytes += list.getRecordBytes(position);
     }
-    Extent first = list.getExtent(from);
-    long endIndex = list.getExtent(to - 1).endIndex();
+    long firstIndex = list.getFirstIndex(from);
+    long endIndex = list.getEndIndex(to - 1);
     DataStream stream = openStream.get();
     long offset = stream.getEndOffset();
     ExtentCodec.encodeNode(id, offset, list, from, to, encodedNode.clear());
     stream.appendBytes(encodedNode, 0, encodedNode.writerIndex());
     Extent node =
         new Extent(
-            first.firstIndex(),
+            firstIndex,
             endIndex,
-            first.stream(),
+            streamId,
             offset,
             encodedNode.writerIndex(),
             level,
             Math.max(0, (offset >>> Extent.UNIT_SHIFT) - (lowOffset >>> Extent.UNIT_SHIFT)),
-            (int) Math.ceilDiv(recordBytes, endIndex - first.firstIndex()));
+            (int) Math.ceilDiv(recordBytes, endIndex - firstIndex));
     list.replaceExtents(from, to, node);
     return node.getRecordBytes() - recordBytes;
   }

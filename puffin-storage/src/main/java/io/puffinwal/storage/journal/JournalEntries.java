@@ -23,9 +23,14 @@ import java.util.List;
  * 5 start    = count (startOffset endOffset)*                 (gaps that have been reported)
  * 6 complete = checkpoint count (isArchive:u8 blockOffset crc:u32)*   (with file fingerprints)
  * 7 append   = logNumber uncommittedCount chunk               (a live append; implies the state)
+ * 64 + uncommittedCount = logNumber firstIndex (8 * length + recordCount - 1)
+ *                                           (an append whose chunk follows the previous append's)
  * </pre>
  */
 public final class JournalEntries {
+  /** In place of an offset: the chunk starts where that of the batch's previous append ends. */
+  public static final long ADJACENT = 0;
+
   private static final int SNAPSHOT = 1;
   private static final int STATE = 2;
   private static final int CHUNK = 3;
@@ -33,6 +38,7 @@ public final class JournalEntries {
   private static final int START = 5;
   private static final int CHECKPOINT = 6;
   private static final int APPEND = 7;
+  private static final int ADJACENT_APPEND = 64;
 
   /** A range of the journal whose entries are damaged or missing. */
   public record Gap(long startOffset, long endOffset) {}
@@ -89,6 +95,15 @@ public final class JournalEntries {
       int recordCount,
       long offsetInBatch,
       int length) {
+    if (offsetInBatch == ADJACENT && uncommittedCount < ADJACENT_APPEND && recordCount <= 8) {
+      Wire.writeVarLongs(
+          out,
+          ADJACENT_APPEND + uncommittedCount,
+          logNumber,
+          firstIndex,
+          8L * length + recordCount - 1);
+      return;
+    }
     Wire.writeVarLong(out, APPEND);
     Wire.writeVarLong(out, logNumber);
     Wire.writeVarLong(out, uncommittedCount);
@@ -124,15 +139,40 @@ public final class JournalEntries {
     Wire.decode(
         entries,
         in -> {
+          long appendEndOffset = -1;
           while (in.isReadable()) {
-            decodeEntry(in, batchOffset, handler);
+            int type = in.readUnsignedByte();
+            if (type == APPEND || type >= ADJACENT_APPEND) {
+              appendEndOffset = decodeAppend(in, type, batchOffset, appendEndOffset, handler);
+            } else {
+              decodeEntry(in, type, batchOffset, handler);
+            }
           }
           return handler;
         });
   }
 
-  private static void decodeEntry(ByteBuf in, long batchOffset, Handler handler) {
-    int type = in.readUnsignedByte();
+  /** Returns the end offset of the append's chunk. */
+  private static long decodeAppend(
+      ByteBuf in, int type, long batchOffset, long adjacentOffset, Handler handler) {
+    long logNumber = Wire.readVarLong(in);
+    long uncommittedCount = type == APPEND ? Wire.readVarLong(in) : type - ADJACENT_APPEND;
+    Extent chunk =
+        type == APPEND
+            ? decodeChunk(in, batchOffset, adjacentOffset)
+            : decodeAdjacentChunk(in, adjacentOffset);
+    handler.handleAppend(logNumber, chunk.firstIndex() - uncommittedCount, chunk);
+    return chunk.getEndOffset();
+  }
+
+  private static Extent decodeAdjacentChunk(ByteBuf in, long offset) {
+    long firstIndex = Wire.readVarLong(in);
+    int shape = Wire.readVarInt(in);
+    return ExtentCodec.validateExtent(
+        Extent.ofChunk(firstIndex, shape % 8 + 1, StreamId.JOURNAL, offset, shape / 8));
+  }
+
+  private static void decodeEntry(ByteBuf in, int type, long batchOffset, Handler handler) {
     switch (type) {
       case SNAPSHOT ->
           handler.handleSnapshot(
@@ -141,13 +181,7 @@ public final class JournalEntries {
               ReplicaState.decode(in),
               ExtentCodec.decodeExtents(in));
       case STATE -> handler.handleState(Wire.readVarLong(in), ReplicaState.decode(in));
-      case CHUNK -> handler.handleChunk(decodeChunk(in, batchOffset));
-      case APPEND -> {
-        long logNumber = Wire.readVarLong(in);
-        long uncommittedCount = Wire.readVarLong(in);
-        Extent chunk = decodeChunk(in, batchOffset);
-        handler.handleAppend(logNumber, chunk.firstIndex() - uncommittedCount, chunk);
-      }
+      case CHUNK -> handler.handleChunk(decodeChunk(in, batchOffset, -1));
       case REMOVAL -> handler.handleRemoval(Wire.readVarLong(in));
       case START ->
           handler.handleStart(
@@ -159,13 +193,14 @@ public final class JournalEntries {
     }
   }
 
-  private static Extent decodeChunk(ByteBuf in, long batchOffset) {
+  private static Extent decodeChunk(ByteBuf in, long batchOffset, long adjacentOffset) {
     long firstIndex = Wire.readVarLong(in);
     int recordCount = Wire.readVarInt(in);
     if (recordCount == 0) {
       throw new MalformedDataException("Chunk has no records: firstIndex=" + firstIndex);
     }
-    long offset = batchOffset + Wire.readVarInt(in);
+    int offsetInBatch = Wire.readVarInt(in);
+    long offset = offsetInBatch == ADJACENT ? adjacentOffset : batchOffset + offsetInBatch;
     return ExtentCodec.validateExtent(
         Extent.ofChunk(firstIndex, recordCount, StreamId.JOURNAL, offset, Wire.readVarInt(in)));
   }
