@@ -2,7 +2,6 @@ package io.puffinwal.protocol;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.Unpooled;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -39,7 +38,7 @@ public final class Wire {
 
   /** Returns the bytes that {@code encoder} writes. */
   public static byte[] encode(Consumer<ByteBuf> encoder) {
-    ByteBuf out = Unpooled.buffer();
+    ByteBuf out = new VarIntBuffer();
     encoder.accept(out);
     return ByteBufUtil.getBytes(out);
   }

@@ -1,6 +1,8 @@
 package io.puffinwal.runtime.rpc;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.util.collection.LongObjectHashMap;
+import io.netty.util.collection.LongObjectMap;
 import io.puffinwal.protocol.message.Cancel;
 import io.puffinwal.protocol.message.Failure;
 import io.puffinwal.protocol.message.Frames;
@@ -19,10 +21,8 @@ import io.puffinwal.runtime.Network;
 import io.puffinwal.runtime.RequestScope;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collection;
-import java.util.LinkedHashMap;
+import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.UUID;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -61,7 +61,11 @@ public final class NodeChannel {
   private final Hello hello;
   private final ChannelListener listener;
   private final Backoff reconnectBackoff = new Backoff(TICK, TICK.multipliedBy(5));
-  private Map<Long, PendingRequest> pendingRequests = new LinkedHashMap<>();
+  private LongObjectMap<PendingRequest> pendingRequests = new LongObjectHashMap<>();
+
+  /** No pending request expires before this tick. */
+  private long minDeadlineTick;
+
   private @Nullable Session session;
   private @Nullable Failure lastFailure;
   private long queueLimitBytes = MAX_QUEUED_BYTES;
@@ -134,6 +138,7 @@ public final class NodeChannel {
     nextRequestId += 2;
     if (send(requestId, message)) {
       long deadlineTick = tick + 1 + timeout.toNanos() / TICK.toNanos();
+      minDeadlineTick = Math.min(minDeadlineTick, deadlineTick);
       pendingRequests.put(
           requestId,
           new PendingRequest(requestId, message instanceof Read, deadlineTick, callback));
@@ -216,13 +221,20 @@ public final class NodeChannel {
     } else if (lastFailure != null) {
       connect();
     }
-    if (pendingRequests.isEmpty()) {
+    if (pendingRequests.isEmpty() || tick < minDeadlineTick) {
       return;
     }
     List<PendingRequest> expired = new ArrayList<>();
-    pendingRequests
-        .values()
-        .removeIf(request -> request.deadlineTick <= tick && expired.add(request));
+    minDeadlineTick = Long.MAX_VALUE;
+    for (PendingRequest request : pendingRequests.values()) {
+      if (request.deadlineTick <= tick) {
+        expired.add(request);
+      } else {
+        minDeadlineTick = Math.min(minDeadlineTick, request.deadlineTick);
+      }
+    }
+    expired.sort(Comparator.comparingLong(PendingRequest::requestId));
+    expired.forEach(request -> pendingRequests.remove(request.requestId));
     if (!expired.isEmpty()) {
       Failure failure = createFailure("request timed out");
       for (PendingRequest request : expired) {
@@ -259,8 +271,9 @@ public final class NodeChannel {
     session = null;
     reconnectTick =
         tick + 1 + reconnectBackoff.computeNextDelayNanos(loop.getRandom()) / TICK.toNanos();
-    Collection<PendingRequest> failed = pendingRequests.values();
-    pendingRequests = new LinkedHashMap<>();
+    List<PendingRequest> failed = new ArrayList<>(pendingRequests.values());
+    pendingRequests = new LongObjectHashMap<>();
+    failed.sort(Comparator.comparingLong(PendingRequest::requestId));
     failed.forEach(request -> request.callback.accept(cause));
     listener.handleDisconnect(this, cause);
   }

@@ -3,6 +3,8 @@ package io.puffinwal.client.internal.cluster;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.util.collection.IntObjectHashMap;
+import io.netty.util.collection.IntObjectMap;
 import io.puffinwal.client.PuffinException;
 import io.puffinwal.client.RequestRefusedException;
 import io.puffinwal.protocol.QuorumLogId;
@@ -64,10 +66,11 @@ public final class ClusterView implements ChannelListener {
   private final OperationTable operations;
   private final Counters counters = new Counters();
   private final StreamTable streams = new StreamTable();
+  private final CallList calls = new CallList();
   private final Set<Watcher> watchers = new LinkedHashSet<>();
-  private final Map<Integer, Route> controlRoutes = new LinkedHashMap<>();
-  private final Map<Integer, Route> appendRoutes = new LinkedHashMap<>();
-  private final Map<Integer, Route> bulkAppendRoutes = new LinkedHashMap<>();
+  private final IntObjectMap<Route> controlRoutes = new IntObjectHashMap<>();
+  private final IntObjectMap<Route> appendRoutes = new IntObjectHashMap<>();
+  private final IntObjectMap<Route> bulkAppendRoutes = new IntObjectHashMap<>();
   private final Map<String, Long> newerVersionByNodeId = new LinkedHashMap<>();
   private final Set<String> disconnectedChannelKeys = new HashSet<>();
   private final List<WaitingTask> waitingTasks = new ArrayList<>();
@@ -99,6 +102,7 @@ public final class ClusterView implements ChannelListener {
     this.settings = settings;
     operations =
         new OperationTable(loop, settings.operationTimeout(), this::listUnresponsiveNodeIds);
+    watchers.add(calls);
   }
 
   /**
@@ -135,6 +139,10 @@ public final class ClusterView implements ChannelListener {
 
   public Counters getCounters() {
     return counters;
+  }
+
+  public CallList getCalls() {
+    return calls;
   }
 
   public StreamTable getStreams() {
@@ -267,9 +275,13 @@ public final class ClusterView implements ChannelListener {
     disconnectedChannelKeys.add(channel.getNodeId() + "/" + channel.getTrafficClass());
   }
 
-  private Route getRoute(Map<Integer, Route> routes, int partition, TrafficClass trafficClass) {
-    return routes.computeIfAbsent(
-        partition, key -> new Route(partition, trafficClass, getState(), requireNonNull(pool)));
+  private Route getRoute(IntObjectMap<Route> routes, int partition, TrafficClass trafficClass) {
+    Route route = routes.get(partition);
+    if (route == null) {
+      route = new Route(partition, trafficClass, getState(), requireNonNull(pool));
+      routes.put(partition, route);
+    }
+    return route;
   }
 
   private List<String> listUnresponsiveNodeIds() {

@@ -1,10 +1,10 @@
 package io.puffinwal.client.internal.quorum;
 
 import io.puffinwal.client.RequestRefusedException;
+import io.puffinwal.client.internal.cluster.CallList;
 import io.puffinwal.client.internal.cluster.ClusterView;
 import io.puffinwal.client.internal.cluster.Route;
 import io.puffinwal.client.internal.cluster.Scope;
-import io.puffinwal.client.internal.cluster.Watcher;
 import io.puffinwal.protocol.cluster.Member;
 import io.puffinwal.protocol.message.Failure;
 import io.puffinwal.protocol.message.Message;
@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param <R> the expected response
  */
-public abstract class QuorumCall<R extends Message> implements Watcher {
+public abstract class QuorumCall<R extends Message> extends CallList.Call {
   private static final Duration INITIAL_TIMEOUT = Duration.ofMillis(400);
   private static final int MAX_TIMEOUT_DOUBLINGS = 4;
 
@@ -32,7 +32,10 @@ public abstract class QuorumCall<R extends Message> implements Watcher {
   /** The request to one zone. */
   private final class Slot {
     @Nullable Vote<R> vote;
-    @Nullable Member pendingMember;
+
+    /** The member that a request is in flight to, or -1. */
+    long pendingMemberId = -1;
+
     boolean isOutdated;
     int failureCount;
   }
@@ -77,7 +80,7 @@ public abstract class QuorumCall<R extends Message> implements Watcher {
 
   /** Sends the requests. While a quorum is responsive, the others get theirs at the next tick. */
   public final void start() {
-    cluster.addWatcher(this);
+    cluster.getCalls().addCall(this);
     int responsiveZones = route.getResponsiveZones();
     if (route.isQuorum(responsiveZones)) {
       sendRequests(responsiveZones);
@@ -90,7 +93,7 @@ public abstract class QuorumCall<R extends Message> implements Watcher {
   /** Stops the call. */
   public final void finish() {
     isFinished = true;
-    cluster.removeWatcher(this);
+    cluster.getCalls().removeCall(this);
   }
 
   /** Asks the zones in {@code zoneMask} again. Their earlier votes remain until they answer. */
@@ -110,7 +113,8 @@ public abstract class QuorumCall<R extends Message> implements Watcher {
 
   protected final boolean isQuorum(List<Vote<R>> votes, Predicate<Vote<R>> condition) {
     int zoneMask = 0;
-    for (Vote<R> vote : votes) {
+    for (int index = 0; index < votes.size(); index++) {
+      Vote<R> vote = votes.get(index);
       zoneMask |= condition.test(vote) ? 1 << vote.zoneIndex() : 0;
     }
     return route.isQuorum(zoneMask);
@@ -155,7 +159,7 @@ public abstract class QuorumCall<R extends Message> implements Watcher {
     Member member = route.getMembership().members().get(zoneIndex);
     boolean isAnswered =
         slot.vote != null && slot.vote.memberId() >= member.memberId() && !slot.isOutdated;
-    if (isAnswered || member.equals(slot.pendingMember)) {
+    if (isAnswered || member.memberId() == slot.pendingMemberId) {
       return;
     }
     if (channel.getQueuedBytes() > channel.getQueueLimitBytes()) {
@@ -164,11 +168,14 @@ public abstract class QuorumCall<R extends Message> implements Watcher {
       scope.recordProblem(member.nodeId() + ": send queue is full");
       return;
     }
-    slot.pendingMember = member;
+    slot.pendingMemberId = member.memberId();
     slot.isOutdated = false;
     channel.request(
         createRequest(zoneIndex),
-        INITIAL_TIMEOUT.multipliedBy(1L << Math.min(slot.failureCount, MAX_TIMEOUT_DOUBLINGS)),
+        slot.failureCount == 0
+            ? INITIAL_TIMEOUT
+            : INITIAL_TIMEOUT.multipliedBy(
+                1L << Math.min(slot.failureCount, MAX_TIMEOUT_DOUBLINGS)),
         response -> handleResponse(zoneIndex, member, response));
   }
 
@@ -177,8 +184,8 @@ public abstract class QuorumCall<R extends Message> implements Watcher {
       return;
     }
     Slot slot = slots.get(zoneIndex);
-    if (member.equals(slot.pendingMember)) {
-      slot.pendingMember = null;
+    if (member.memberId() == slot.pendingMemberId) {
+      slot.pendingMemberId = -1;
     }
     refusingZones &= ~(1 << zoneIndex);
     if (response instanceof Failure failure) {

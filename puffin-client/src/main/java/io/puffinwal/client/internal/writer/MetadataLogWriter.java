@@ -83,16 +83,17 @@ final class MetadataLogWriter {
   void updateEntry(UnaryOperator<MetadataEntry> change, Runnable onCommit) {
     latestEntry = change.apply(latestEntry);
     if (waitingCallbacks.isEmpty()) {
-      waitingCallbacks = new ArrayList<>();
+      waitingCallbacks = new ArrayList<>(1);
     }
     waitingCallbacks.add(onCommit);
     sendEntry();
   }
 
-  /** R14: trims and deletes what the committed entry allows and is not done or in progress. */
-  void cleanSegments() {
-    cleaner.deleteSegments(committedEntry);
-    cleaner.trimSegment(committedEntry);
+  /** R14: finishes the trims and deletions that an earlier owner or a failure has left undone. */
+  void resumeCleanup() {
+    if (cleaner.isPassDue()) {
+      cleaner.cleanSegments(committedEntry);
+    }
   }
 
   /** Sends the waiting changes, if any, unless an entry is in flight. */
@@ -119,7 +120,7 @@ final class MetadataLogWriter {
           committedEntry = entry;
           commit = position;
           lease.confirm(tombstoneGeneration);
-          cleanSegments();
+          cleaner.cleanSegments(committedEntry);
           callbacks.forEach(Runnable::run);
           isInFlight = false;
           sendEntry();

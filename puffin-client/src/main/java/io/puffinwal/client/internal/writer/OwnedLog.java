@@ -66,6 +66,9 @@ final class OwnedLog implements LoopGate.PendingCall {
   private boolean isRolling;
   private boolean isDeleting;
 
+  /** Cleared by {@link WriteService} when it has stopped counting this writer. */
+  boolean isCounted = true;
+
   OwnedLog(WriterContext context, OpenedLog log, Consumer<OwnedLog> onTerminated) {
     this.onTerminated = onTerminated;
     this.context = context;
@@ -102,11 +105,13 @@ final class OwnedLog implements LoopGate.PendingCall {
     return termination;
   }
 
-  /** Renews the tombstone generation before it expires, and retries the cleanup of segments. */
-  void runMaintenance() {
+  /** Renews a lease below {@code minTombstoneGeneration}, and retries the cleanup of segments. */
+  void runMaintenance(long minTombstoneGeneration) {
     if (!scope.isEnded()) {
-      lease.renew();
-      metadataLog.cleanSegments();
+      if (lease.getConfirmedTombstoneGeneration() < minTombstoneGeneration) {
+        lease.renew();
+      }
+      metadataLog.resumeCleanup();
     }
   }
 

@@ -1,6 +1,7 @@
 package io.puffinwal.client.internal.writer;
 
 import io.puffinwal.client.internal.cluster.ClusterView;
+import io.puffinwal.client.internal.cluster.Route;
 import io.puffinwal.client.internal.cluster.Scope;
 import io.puffinwal.client.internal.quorum.StatusCall;
 import io.puffinwal.protocol.LogName;
@@ -24,10 +25,11 @@ final class SegmentCleaner {
   private final LogName name;
 
   /** True if a quorum holds the tombstone, false while the deletion is running. */
-  private final Map<Segment, Boolean> isDeletedBySegment = new HashMap<>(0);
+  private Map<Segment, Boolean> isDeletedBySegment = Map.of();
 
   private int runningDeletionCount;
   private long trimmedSequence;
+  private boolean isPassDue = true;
 
   SegmentCleaner(ClusterView cluster, LogName name) {
     this.cluster = cluster;
@@ -48,14 +50,28 @@ final class SegmentCleaner {
     for (Segment segment : committedEntry.segments()) {
       if (runningDeletionCount < MAX_RUNNING_DELETIONS
           && segment.isObsolete(committedEntry.truncationPoint())
-          && isDeletedBySegment.putIfAbsent(segment, false) == null) {
+          && !isDeletedBySegment.containsKey(segment)) {
+        isDeletedBySegment = isDeletedBySegment.isEmpty() ? new HashMap<>(2) : isDeletedBySegment;
+        isDeletedBySegment.put(segment, false);
         deleteSegment(segment, committedEntry);
       }
     }
   }
 
+  /** Trims and deletes what {@code committedEntry} allows and is not done or in progress. */
+  void cleanSegments(MetadataEntry committedEntry) {
+    isPassDue = false;
+    deleteSegments(committedEntry);
+    trimSegment(committedEntry);
+  }
+
+  /** Returns true before the first {@link #cleanSegments}, and if that has left work undone. */
+  boolean isPassDue() {
+    return isPassDue;
+  }
+
   /** Trims the segment that contains the truncation point. */
-  void trimSegment(MetadataEntry committedEntry) {
+  private void trimSegment(MetadataEntry committedEntry) {
     long sequence = committedEntry.truncationPoint();
     if (sequence <= trimmedSequence) {
       return;
@@ -63,11 +79,35 @@ final class SegmentCleaner {
     trimmedSequence = sequence;
     Segment segment = committedEntry.findSegment(sequence);
     if (segment != null && sequence > segment.startSequence()) {
-      Scope scope =
-          cluster.getOperations().startOperation("Trim", name, failure -> trimmedSequence = 0);
-      Trim trim =
+      sendTrim(
           new Trim(
-              segment.getId(name), segment.getCommit(sequence), sequence - segment.startSequence());
+              segment.getId(name),
+              segment.getCommit(sequence),
+              sequence - segment.startSequence()));
+    }
+  }
+
+  /**
+   * Voters copy each other's trim indexes (R19), so a trim needs no response while all of them are
+   * responsive. If every copy is lost nevertheless, the next truncation or the nodes' scan of the
+   * entries applies it.
+   */
+  private void sendTrim(Trim trim) {
+    Route route = cluster.getControlRoute(trim.id().partition());
+    if (Integer.bitCount(route.getResponsiveZones() & route.getWritableZones())
+        == route.getZoneCount()) {
+      route.broadcast(trim);
+    } else {
+      Scope scope =
+          cluster
+              .getOperations()
+              .startOperation(
+                  "Trim",
+                  name,
+                  failure -> {
+                    trimmedSequence = 0;
+                    isPassDue = true;
+                  });
       new StatusCall(cluster, scope, trim, votes -> scope.end()).start();
     }
   }
@@ -76,7 +116,13 @@ final class SegmentCleaner {
     Scope scope =
         cluster
             .getOperations()
-            .startOperation("Delete", name, failure -> isDeletedBySegment.remove(segment));
+            .startOperation(
+                "Delete",
+                name,
+                failure -> {
+                  isDeletedBySegment.remove(segment);
+                  isPassDue = true;
+                });
     runningDeletionCount++;
     scope.addEndListener(() -> runningDeletionCount--);
     new StatusCall(
@@ -88,6 +134,7 @@ final class SegmentCleaner {
               isDeletedBySegment.put(segment, true);
               scope.end();
               if (wasLimited) {
+                isPassDue = true;
                 deleteSegments(committedEntry);
               }
             })

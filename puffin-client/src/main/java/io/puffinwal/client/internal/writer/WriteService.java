@@ -17,9 +17,7 @@ import io.puffinwal.client.internal.reader.ReadService;
 import io.puffinwal.protocol.LogName;
 import io.puffinwal.runtime.AsyncSemaphore;
 import java.util.ArrayDeque;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
@@ -38,7 +36,7 @@ public final class WriteService implements Watcher {
    * Each writer's maintenance runs about this often, which spreads the renewals of a tombstone
    * generation.
    */
-  private static final int MAINTENANCE_PERIOD_TICKS = 100;
+  private static final int MAINTENANCE_PERIOD_TICKS = 200;
 
   /** Limits the rolls to 2,000 per second, because each one costs as much as many appends. */
   private static final int MAX_MOVES_PER_BATCH = 10;
@@ -52,12 +50,15 @@ public final class WriteService implements Watcher {
   private final OperationQueue opens;
   private final WriterContext context;
 
-  /** In the order of their next maintenance. */
-  private final Set<OwnedLog> logs = new LinkedHashSet<>();
+  /** In the order of their next maintenance, at which the terminated ones are dropped. */
+  private final ArrayDeque<OwnedLog> logs = new ArrayDeque<>();
 
   private final ArrayDeque<OwnedLog> logsToMove = new ArrayDeque<>();
 
   private int maintenanceCredit;
+  private int terminatedCount;
+  private long tombstoneGeneration;
+  private long renewalStartTick;
 
   public WriteService(ClusterView cluster, LoopGate gate, ReadService reads) {
     this.cluster = cluster;
@@ -131,23 +132,48 @@ public final class WriteService implements Watcher {
 
   @Override
   public void handleTick() {
+    if (terminatedCount > logs.size() / 2) {
+      logs.removeIf(log -> !log.isCounted);
+      terminatedCount = 0;
+    }
+    if (logs.isEmpty()) {
+      return;
+    }
+    long minTombstoneGeneration = updateMinTombstoneGeneration();
     maintenanceCredit += logs.size();
     for (;
         maintenanceCredit >= MAINTENANCE_PERIOD_TICKS;
         maintenanceCredit -= MAINTENANCE_PERIOD_TICKS) {
-      OwnedLog log = logs.iterator().next();
-      logs.remove(log);
-      logs.add(log);
-      log.runMaintenance();
+      OwnedLog log = logs.removeFirst();
+      if (!log.isCounted) {
+        terminatedCount--;
+        continue;
+      }
+      logs.addLast(log);
+      log.runMaintenance(minTombstoneGeneration);
       if (logsToMove.isEmpty()) {
         log.moveIfMisplaced();
       }
     }
   }
 
+  /**
+   * Returns the generation below which leases are renewed. A lease outlasts the next generation and
+   * every truncation renews it for free, so the explicit renewals start one period late.
+   */
+  private long updateMinTombstoneGeneration() {
+    if (tombstoneGeneration != cluster.getState().tombstoneGeneration()) {
+      tombstoneGeneration = cluster.getState().tombstoneGeneration();
+      renewalStartTick = cluster.getTick() + MAINTENANCE_PERIOD_TICKS;
+    }
+    return cluster.getTick() < renewalStartTick ? tombstoneGeneration - 1 : tombstoneGeneration;
+  }
+
   private void removeLog(OwnedLog log) {
-    if (logs.remove(log)) {
+    if (log.isCounted) {
+      log.isCounted = false;
       cluster.getCounters().add(Counters.Name.ACTIVE_WRITERS, -1);
+      terminatedCount++;
     }
   }
 
