@@ -4,53 +4,69 @@ import io.puffinwal.protocol.message.Read;
 import java.time.Duration;
 
 /**
- * Delay-based congestion control for a client's page reads. Pages share links and nodes with its
- * appends, and no scheduler reaches the queues in the network. The window of bytes in flight
- * therefore grows only while commits are not delayed (journal/hedging.md). Thread-safe.
+ * Congestion control for a client's page reads. Pages share links with its appends, and no
+ * scheduler reaches the queues in the network. Pages beyond the bandwidth-delay product form a
+ * standing queue, which delays every commit, whereas jitter and pauses delay only some. The window
+ * therefore follows the least commit latency of each interval (journal/read-window.md).
+ * Thread-safe.
  */
 public final class ReadWindow {
   static final int MIN_BYTES = 256 << 10;
 
-  /** The tolerated excess of the smoothed commit latency over its minimum. */
+  /** The tolerated standing queue. */
   private static final long TARGET_DELAY_NANOS = Duration.ofMillis(3).toNanos();
 
-  /** Commits and pages of this age say nothing about the current load. */
-  private static final long IDLE_NANOS = Duration.ofSeconds(1).toNanos();
+  private static final long INTERVAL_NANOS = Duration.ofMillis(20).toNanos();
 
-  private long windowBytes = MIN_BYTES;
+  private int windowBytes = MIN_BYTES;
+
+  /** The usual least latency of an interval in which pages form no queue. */
   private long baseLatencyNanos;
-  private long smoothedLatencyNanos;
-  private long commitExpiryNanos = Long.MIN_VALUE;
-  private long pageExpiryNanos = Long.MIN_VALUE;
+
+  private long intervalEndNanos = Long.MIN_VALUE;
+  private long intervalLatencyNanos;
+  private long intervalPageBytes;
 
   /** Records the time from sending a frame to its commit. */
   public synchronized void recordCommit(long latencyNanos, long nowNanos) {
-    if (nowNanos > commitExpiryNanos) {
+    if (!hasRecentCommit(nowNanos)) {
       baseLatencyNanos = latencyNanos;
-      smoothedLatencyNanos = latencyNanos;
+      windowBytes = MIN_BYTES;
+    } else if (nowNanos >= intervalEndNanos) {
+      adjustWindow();
     } else {
-      // The minimum rises by 1 ms a second, so it follows a lasting change of the path.
-      long elapsedNanos = nowNanos + IDLE_NANOS - commitExpiryNanos;
-      baseLatencyNanos = Math.min(latencyNanos, baseLatencyNanos + elapsedNanos / 1000);
-      smoothedLatencyNanos += (latencyNanos - smoothedLatencyNanos) / 8;
+      intervalLatencyNanos = Math.min(intervalLatencyNanos, latencyNanos);
+      return;
     }
-    commitExpiryNanos = nowNanos + IDLE_NANOS;
+    intervalEndNanos = nowNanos + INTERVAL_NANOS;
+    intervalLatencyNanos = latencyNanos;
+    intervalPageBytes = 0;
   }
 
-  /** In each round trip, halves the window or adds an eighth. */
-  public synchronized void recordPage(int sizeBytes, long nowNanos) {
-    boolean isDelayed = smoothedLatencyNanos - baseLatencyNanos > TARGET_DELAY_NANOS;
-    long newBytes = getRecentBytes(nowNanos) + (isDelayed ? -sizeBytes / 2 : sizeBytes / 8);
-    windowBytes = Math.max(MIN_BYTES, Math.min(Read.WINDOW_BYTES, newBytes));
-    pageExpiryNanos = nowNanos + IDLE_NANOS;
+  public synchronized void recordPage(int sizeBytes) {
+    intervalPageBytes += sizeBytes;
   }
 
   /** Returns the greatest window if the client does not append. */
   public synchronized int getWindowBytes(long nowNanos) {
-    return nowNanos > commitExpiryNanos ? Read.WINDOW_BYTES : (int) getRecentBytes(nowNanos);
+    return hasRecentCommit(nowNanos) ? windowBytes : Read.WINDOW_BYTES;
   }
 
-  private long getRecentBytes(long nowNanos) {
-    return nowNanos > pageExpiryNanos ? MIN_BYTES : windowBytes;
+  private boolean hasRecentCommit(long nowNanos) {
+    return nowNanos < intervalEndNanos + 50 * INTERVAL_NANOS;
+  }
+
+  /** An unused window shrinks, because nothing shows that the path could carry it. */
+  private void adjustWindow() {
+    long delayNanos = intervalLatencyNanos - baseLatencyNanos;
+    // A delay that persists at the least window has another cause.
+    if (delayNanos < 0 || windowBytes == MIN_BYTES) {
+      baseLatencyNanos += delayNanos / 8;
+    }
+    boolean canGrow = delayNanos <= TARGET_DELAY_NANOS && intervalPageBytes >= windowBytes / 4;
+    windowBytes =
+        canGrow
+            ? Math.min(Read.WINDOW_BYTES, windowBytes + windowBytes / 4)
+            : Math.max(MIN_BYTES, windowBytes - windowBytes / 4);
   }
 }

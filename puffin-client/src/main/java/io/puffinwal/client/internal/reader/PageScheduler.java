@@ -57,7 +57,7 @@ final class PageScheduler {
   void recordDelivery(String nodeId, RecordBatch records) {
     deliveryTickByNodeId.put(nodeId, cluster.getTick());
     meanRecordBytes += (records.getSizeBytes() / records.count() - meanRecordBytes) / 8;
-    cluster.getReadWindow().recordPage(records.getSizeBytes(), cluster.getLoop().getNanoTime());
+    cluster.getReadWindow().recordPage(records.getSizeBytes());
     applyWindow();
   }
 

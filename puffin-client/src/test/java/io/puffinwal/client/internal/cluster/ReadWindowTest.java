@@ -4,34 +4,64 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.puffinwal.protocol.message.Read;
 import java.time.Duration;
+import java.util.Arrays;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 final class ReadWindowTest {
+  private static final int PHASE_MILLIS = 10_000;
+
   private final ReadWindow window = new ReadWindow();
-  private long nowNanos;
 
   @Test
   void limitsOnlyAClientThatAppends() {
-    assertThat(window.getWindowBytes(nowNanos)).isEqualTo(Read.WINDOW_BYTES);
-    window.recordCommit(1_000_000, nowNanos);
-    assertThat(window.getWindowBytes(nowNanos)).isEqualTo(ReadWindow.MIN_BYTES);
+    assertThat(window.getWindowBytes(0)).isEqualTo(Read.WINDOW_BYTES);
+
+    window.recordCommit(1_000_000, 0);
+    assertThat(window.getWindowBytes(0)).isEqualTo(ReadWindow.MIN_BYTES);
+
     assertThat(window.getWindowBytes(Duration.ofSeconds(2).toNanos())).isEqualTo(Read.WINDOW_BYTES);
   }
 
-  @Test
-  void shrinksWhileCommitsAreDelayedButNotAfterALastingChange() {
-    assertThat(runRoundTrips(40, 2)).isEqualTo(Read.WINDOW_BYTES);
-    assertThat(runRoundTrips(10, 20)).isEqualTo(ReadWindow.MIN_BYTES);
-    assertThat(runRoundTrips(1000, 20)).isEqualTo(Read.WINDOW_BYTES);
-  }
-
-  private int runRoundTrips(int roundTripCount, int latencyMillis) {
-    long latencyNanos = Duration.ofMillis(latencyMillis).toNanos();
-    for (int count = 0; count < roundTripCount; count++) {
-      nowNanos += latencyNanos;
-      window.recordCommit(latencyNanos, nowNanos);
-      window.recordPage(window.getWindowBytes(nowNanos), nowNanos);
+  /**
+   * A fluid model of one link, with a commit per millisecond. A replay starts in the second phase,
+   * in which commits also take {@code addedMillis} longer, as they do without a spare zone.
+   */
+  @ParameterizedTest
+  @CsvSource({
+    "125, 2, 1, 0",
+    "125, 2, 1, 5",
+    "125, 5, 10, 0",
+    "125, 15, 10, 5",
+    "1000, 2, 1, 0",
+    "1000, 2, 10, 5"
+  })
+  void usesTheSpareBandwidthWithAShortQueue(
+      int megabytesPerSecond, int roundTripMillis, int jitterMillis, int addedMillis) {
+    Random random = new Random(1);
+    double bytesPerMilli = megabytesPerSecond * 1000.0;
+    double[] queueMillis = new double[2 * PHASE_MILLIS];
+    double deliveredBytes = 0;
+    for (int millis = roundTripMillis; millis < queueMillis.length; millis++) {
+      long nowNanos = millis * 1_000_000L;
+      double latencyMillis = roundTripMillis + jitterMillis * random.nextDouble();
+      if (millis >= PHASE_MILLIS) {
+        double transferMillis = window.getWindowBytes(nowNanos) / bytesPerMilli;
+        double pathMillis = roundTripMillis + jitterMillis / 2.0;
+        int sizeBytes = (int) (bytesPerMilli * Math.min(1, transferMillis / pathMillis));
+        queueMillis[millis] = Math.max(0, transferMillis - pathMillis);
+        window.recordPage(sizeBytes);
+        deliveredBytes += sizeBytes;
+        latencyMillis += addedMillis + queueMillis[millis - roundTripMillis];
+      }
+      window.recordCommit((long) (latencyMillis * 1e6), nowNanos);
     }
-    return window.getWindowBytes(nowNanos);
+
+    Arrays.sort(queueMillis);
+    assertThat(deliveredBytes / (bytesPerMilli * PHASE_MILLIS)).isGreaterThan(0.7);
+    assertThat(queueMillis[queueMillis.length - PHASE_MILLIS / 100])
+        .isLessThan(8.0 + roundTripMillis);
   }
 }
