@@ -10,7 +10,8 @@ final class RetentionEstimator {
   /** The longest lifetime of a short-lived record. */
   static final long MAX_LIFETIME_NANOS = 30_000_000_000L;
 
-  private static final long MAX_BALANCE_BYTES = 64 << 20;
+  /** The trimmed bytes that the mean lifetime covers. */
+  private static final long MAX_SAMPLE_BYTES = 64 << 20;
 
   /** What a log's last trim showed. */
   enum Retention {
@@ -23,9 +24,10 @@ final class RetentionEstimator {
 
   private final LongSupplier clock;
 
-  /** The recently trimmed bytes that were short-lived, less those that were not. */
-  private long balanceBytes;
+  /** Of the oldest records of the recent trims, weighted by the trimmed bytes. */
+  private double meanLifetimeNanos;
 
+  private long sampleBytes;
   private long lastTrimNanos;
 
   RetentionEstimator(LongSupplier clock) {
@@ -52,17 +54,20 @@ final class RetentionEstimator {
     double lifetimeNanos = intervalCount * (lastTrimNanos - log.lastTrimNanos);
     log.lastTrimNanos = lastTrimNanos;
     log.retention = lifetimeNanos < MAX_LIFETIME_NANOS ? Retention.SHORT : Retention.LONG;
-    balanceBytes += log.retention == Retention.SHORT ? trimmedBytes : -trimmedBytes;
-    balanceBytes = Math.clamp(balanceBytes, -MAX_BALANCE_BYTES, MAX_BALANCE_BYTES);
+    sampleBytes = Math.min(sampleBytes, MAX_SAMPLE_BYTES) + trimmedBytes;
+    meanLifetimeNanos += (lifetimeNanos - meanLifetimeNanos) * trimmedBytes / Math.max(1, sampleBytes);
   }
 
-  /** A new log is assumed to resemble those that have just been trimmed. */
+  /**
+   * A new log is assumed to resemble those that have just been trimmed, until it is twice as old as
+   * their records were.
+   */
   boolean isShortLived(IndexedLog log, long nowNanos) {
     if (nowNanos - log.lastTrimNanos >= MAX_LIFETIME_NANOS) {
       return false;
     }
     return log.retention == Retention.UNKNOWN
-        ? balanceBytes > 0 && nowNanos - lastTrimNanos < MAX_LIFETIME_NANOS / 10
+        ? meanLifetimeNanos < MAX_LIFETIME_NANOS && nowNanos - log.lastTrimNanos < 2 * meanLifetimeNanos && nowNanos - lastTrimNanos < MAX_LIFETIME_NANOS / 10
         : log.retention == Retention.SHORT;
   }
 }

@@ -10,8 +10,8 @@ import java.util.List;
  * The logs whose journal records are due for sorting. Filled on the event loop, one log at a time.
  */
 final class SortCandidates {
-  /** From this size on, a record's disk request costs little more than its bytes. */
-  private static final int MIN_LARGE_RECORD_BYTES = 32 << 10;
+  /** From this size on, a chunk's disk request costs little more than its bytes. */
+  private static final int MIN_LARGE_CHUNK_BYTES = 32 << 10;
 
   private static final int MIN_CONTIGUOUS_BYTES = 512 << 10;
 
@@ -85,17 +85,17 @@ final class SortCandidates {
     return false;
   }
 
-  /** Returns false if the journal records of {@code log} are large or mostly contiguous already. */
+  /** Returns false if the journal records of {@code log} are mostly contiguous already, or in large chunks, as repair writes them. */
   private static boolean isScattered(IndexedLog log) {
     long recordBytes = 0;
-    long recordCount = 0;
+    long chunkCount = 0;
     long lowOffset = Long.MAX_VALUE;
     long endOffset = 0;
     for (int position = 0; position < log.getExtentCount(); position++) {
       Extent extent = log.getExtent(position);
       if (extent.stream() == StreamId.JOURNAL) {
         recordBytes += extent.getRecordBytes();
-        recordCount += extent.getRecordCount();
+        chunkCount += extent.estimateChunkCount();
         lowOffset = Math.min(lowOffset, extent.getLowOffset());
         endOffset = Math.max(endOffset, extent.getEndOffset());
       }
@@ -103,6 +103,6 @@ final class SortCandidates {
     // A few contiguous records would keep a whole file.
     boolean isContiguous =
         recordBytes >= Math.max((endOffset - lowOffset) / 2, MIN_CONTIGUOUS_BYTES);
-    return !isContiguous && recordBytes < recordCount * MIN_LARGE_RECORD_BYTES;
+    return !isContiguous && recordBytes < chunkCount * MIN_LARGE_CHUNK_BYTES;
   }
 }
