@@ -5,8 +5,8 @@ import java.util.Iterator;
 import java.util.List;
 
 /**
- * Runs consecutive {@link IndexWalk}s over some logs, one task at a time. The event loop only
- * copies index roots and applies the outcomes.
+ * Runs {@link IndexWalk}s over some logs. The event loop only copies index roots and applies the
+ * outcomes. Invariant: a log is in at most one walk at a time.
  */
 abstract class IndexSweep {
   private record Remainder(IndexedLog log, long startIndex) {}
@@ -15,6 +15,7 @@ abstract class IndexSweep {
   private final Iterator<IndexedLog> logs;
   private final ArrayDeque<Remainder> remainders = new ArrayDeque<>();
   private Runnable onComplete = () -> {};
+  private int activeWalkCount;
 
   IndexSweep(StoreContext context, List<IndexedLog> logs) {
     this.context = context;
@@ -35,7 +36,7 @@ abstract class IndexSweep {
   }
 
   /** Must run {@code applyOutcomes}, at once or later. */
-  void handleTaskEnd(Runnable applyOutcomes) {
+  void handleTaskEnd(IndexWalk walk, Runnable applyOutcomes) {
     applyOutcomes.run();
   }
 
@@ -44,9 +45,16 @@ abstract class IndexSweep {
     return false;
   }
 
+  /** Returns the number of walks that may run concurrently. */
+  int getParallelism() {
+    return 1;
+  }
+
   final void startSweep(Runnable onSweepComplete) {
     onComplete = onSweepComplete;
-    startWalk();
+    for (activeWalkCount = 0; activeWalkCount < getParallelism(); activeWalkCount++) {
+ startWalk();
+}
   }
 
   private void startWalk() {
@@ -68,7 +76,9 @@ abstract class IndexSweep {
 
   private void submitWalk(IndexWalk walk) {
     if (walk.getSnapshots().isEmpty()) {
-      onComplete.run();
+      if (--activeWalkCount == 0) {
+onComplete.run();
+}
       return;
     }
     context
@@ -80,7 +90,7 @@ abstract class IndexSweep {
               return walk.getSnapshots().reversed();
             },
             snapshots ->
-                handleTaskEnd(
+                handleTaskEnd(walk,
                     () -> context.visitInSteps(snapshots, this::finishSnapshot, this::startWalk)));
   }
 

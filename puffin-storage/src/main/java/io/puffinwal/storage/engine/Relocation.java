@@ -5,7 +5,13 @@ import io.puffinwal.storage.index.Extent;
 import io.puffinwal.storage.index.StreamRanges;
 import io.puffinwal.storage.stream.DataStream;
 import java.util.ArrayList;
+import io.puffinwal.runtime.AsyncSemaphore;
+import io.puffinwal.runtime.RequestScope;
+import io.puffinwal.runtime.SchedulingGroup;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -16,7 +22,12 @@ import java.util.function.Supplier;
  * stays where it is. The next checkpoint makes the moves durable. One relocation runs at a time.
  */
 final class Relocation extends IndexSweep {
+  /** Tasks that load records concurrently. */
+  static final int PARALLELISM = 3;
+
   private static final long MAX_TASK_BYTES = 3 << 20;
+
+  private record LoadedWalk(LoadedExtents extents, long recordBytes) {}
 
   private final ExtentReader reader;
   private final Supplier<StreamRanges> ranges;
@@ -24,7 +35,11 @@ final class Relocation extends IndexSweep {
   private final IndexWalk.Purpose purpose;
   private final DataStream archive;
   private final List<Extent> unreadableExtents = new ArrayList<>();
-  private long availableBytes;
+  private final Map<IndexWalk, LoadedWalk> loadedWalks = new ConcurrentHashMap<>();
+
+  /** Held from the start of a task that appends to the archive until its flush. */
+  private final AsyncSemaphore.Requester archiveLock;
+
   private boolean isOutOfSpace;
 
   /** Prepares a relocation that empties {@code ranges}. */
@@ -56,6 +71,7 @@ final class Relocation extends IndexSweep {
     this.ranges = ranges;
     this.maxUsedBytes = maxUsedBytes;
     archive = context.streams().archive();
+    archiveLock = new AsyncSemaphore(context.loop(), 1).createRequester();
   }
 
   /** What remains in the ranges: the unreadable extents, and anything if it ended early. */
@@ -66,8 +82,12 @@ final class Relocation extends IndexSweep {
   }
 
   @Override
+  int getParallelism() {
+ return PARALLELISM;
+}
+
+  @Override
   IndexWalk createWalk() {
-    availableBytes = Math.max(0, maxUsedBytes.getAsLong() - context.streams().getUsedBytes());
     return new IndexWalk(
         ranges.get(), Math.min(MAX_TASK_BYTES, context.settings().capacityBytes() / 32), purpose);
   }
@@ -86,10 +106,6 @@ final class Relocation extends IndexSweep {
       extents.add(chunk.extent);
       recordBytes += chunk.extent.getRecordBytes();
     }
-    if (recordBytes > availableBytes) {
-      isOutOfSpace = true;
-      return;
-    }
     LoadedExtents loaded = reader.loadExtents(extents);
     int offset = 0;
     for (Entry chunk : chunks) {
@@ -99,9 +115,7 @@ final class Relocation extends IndexSweep {
       }
       offset += chunk.extent.length();
     }
-    walk.getSnapshots()
-        .forEach(new ArchiveWriter(archive, context.settings(), loaded.content())::rewriteLog);
-    reader.releaseContent(loaded.content());
+    loadedWalks.put(walk, new LoadedWalk(loaded, recordBytes));
   }
 
   @Override
@@ -128,12 +142,39 @@ final class Relocation extends IndexSweep {
     return true;
   }
 
-  /** A checkpoint waits only for flushes, so the flush must precede any reference from a root. */
   @Override
-  void handleTaskEnd(Runnable applyOutcomes) {
-    // The next task runs while the disk writes this one's output.
-    archive.runAfterFlushes(() -> context.executeStep(applyOutcomes));
-    archive.flush(() -> {});
+  void handleTaskEnd(IndexWalk walk, Runnable applyOutcomes) {
+    archiveLock.acquirePermit(
+        SchedulingGroup.MAINTENANCE,
+        1,
+        new RequestScope(),
+        lock -> appendRecords(walk, lock, applyOutcomes));
+  }
+
+  /** A checkpoint waits only for flushes, so the flush must precede any reference from a root. */
+  private void appendRecords(IndexWalk walk, AsyncSemaphore.Permit lock, Runnable applyOutcomes) {
+    if (context.latch().isStopped()) {
+      return;
+    }
+    LoadedWalk loaded = Objects.requireNonNull(loadedWalks.remove(walk));
+    byte[] content = loaded.extents().content();
+    long availableBytes = Math.max(0, maxUsedBytes.getAsLong() - context.streams().getUsedBytes());
+    isOutOfSpace |= loaded.recordBytes() > availableBytes;
+    List<IndexSnapshot> snapshots = isOutOfSpace ? List.of() : walk.getSnapshots();
+    context
+        .tasks()
+        .runTask(
+            () -> {
+              snapshots.forEach(new ArchiveWriter(archive, context.settings(), content)::rewriteLog);
+              return content;
+            },
+            _ -> {
+              reader.releaseContent(content);
+              // The next task runs while the disk writes this one's output.
+              archive.runAfterFlushes(() -> context.executeStep(applyOutcomes));
+              archive.flush(() -> {});
+              lock.release();
+            });
   }
 
   @Override

@@ -16,7 +16,6 @@ import java.util.function.LongSupplier;
  * buffer at a time, and relocates each buffer's records from memory.
  */
 final class SequentialRelocation {
-  private static final int LOAD_BYTES = 4 << 20;
   private static final long MAX_BORROWED_BYTES = 4L << 30;
 
   /** Up to this distance between chunks, reading all bytes is faster than a request per chunk. */
@@ -79,30 +78,6 @@ final class SequentialRelocation {
         };
     Relocation relocation =
         new Relocation(context, context.reader().withReadAhead(buffer), logs, part, maxUsedBytes);
-    fillBuffer(buffer, loadEndOffset, () -> relocation.startRelocation(finishPart));
-  }
-
-  /** The buffer ends before the first request that fails. */
-  private void fillBuffer(PageBuffer buffer, long endOffset, Runnable onFilled) {
-    int length = (int) Math.min(LOAD_BYTES, endOffset - buffer.getEndOffset());
-    if (length == 0) {
-      onFilled.run();
-      return;
-    }
-    context
-        .tasks()
-        .runTask(
-            () -> tryLoadBytes(buffer, length),
-            isLoaded -> fillBuffer(buffer, isLoaded ? endOffset : buffer.getEndOffset(), onFilled));
-  }
-
-  private boolean tryLoadBytes(PageBuffer buffer, int length) {
-    Extent range = Extent.ofChunk(0, 1, StreamId.JOURNAL, buffer.getEndOffset(), length);
-    LoadedExtents loaded = context.reader().loadExtents(List.of(range));
-    if (loaded.failures().isEmpty()) {
-      buffer.appendBytes(Unpooled.wrappedBuffer(loaded.content()), 0, length);
-    }
-    context.reader().releaseContent(loaded.content());
-    return loaded.failures().isEmpty();
+    new JournalLoader(context, buffer, loadEndOffset, () -> relocation.startRelocation(finishPart)).advanceLoad();
   }
 }
