@@ -159,10 +159,12 @@ public record RecordBatch(long firstIndex, int count, ByteBuf data) {
   /** Returns a copy of each payload. */
   public List<byte[]> copyPayloads() {
     List<byte[]> payloads = new ArrayList<>(count);
-    int offset = data.readerIndex();
-    for (int index = 0; index < count; index++) {
-      payloads.add(ByteBufUtil.getBytes(data, offset + RECORD_HEADER_BYTES, data.getInt(offset)));
-      offset = findOffsetAfter(offset, 1);
+    ByteBuffer view = data.nioBuffer();
+    for (int index = 0, offset = view.position(); index < count; index++) {
+      byte[] payload = new byte[view.getInt(offset)];
+      view.get(offset + RECORD_HEADER_BYTES, payload);
+      payloads.add(payload);
+      offset += RECORD_HEADER_BYTES + payload.length;
     }
     return payloads;
   }

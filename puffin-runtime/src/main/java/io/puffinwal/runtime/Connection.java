@@ -10,7 +10,10 @@ import org.jspecify.annotations.Nullable;
  * Messages sent after closing are discarded. Safety never depends on delivery or order.
  */
 public interface Connection {
-  /** Queues {@code message}, whatever the queue's size; senders check {@link #getQueuedBytes}. */
+  /**
+   * Queues {@code message}, whatever the queue's size; senders check {@link #getQueuedBytes}. The
+   * buffer of a {@code Records} message may be retained, and must not be modified afterwards.
+   */
   void send(long requestId, Message message);
 
   /** Queues a copy of the readable bytes of {@code frames}, which are whole encoded frames. */

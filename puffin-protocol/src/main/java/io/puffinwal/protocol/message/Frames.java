@@ -1,8 +1,10 @@
 package io.puffinwal.protocol.message;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.puffinwal.protocol.Limits;
 import io.puffinwal.protocol.MalformedDataException;
+import io.puffinwal.protocol.RecordBatch;
 import io.puffinwal.protocol.Wire;
 import java.util.zip.CRC32C;
 
@@ -35,6 +37,21 @@ public final class Frames {
     startFrame(out, requestId, message.getType());
     message.encode(out);
     finishFrame(out, headerOffset);
+  }
+
+  /** Writes the frame of {@code message} except for the data of its records, which must follow. */
+  public static void writeFramePrefix(ByteBuf out, long requestId, Records message) {
+    int bodyOffset = out.writerIndex() + HEADER_BYTES;
+    RecordBatch records = message.records();
+    RecordBatch prefix =
+        new RecordBatch(records.firstIndex(), records.count(), Unpooled.EMPTY_BUFFER);
+    writeFrame(out, requestId, new Records(message.result(), prefix));
+    int prefixLength = out.writerIndex() - bodyOffset;
+    CRC32C crc = new CRC32C();
+    crc.update(out.nioBuffer(bodyOffset, prefixLength));
+    crc.update(records.data().nioBuffer());
+    out.setInt(bodyOffset - HEADER_BYTES, prefixLength + records.getSizeBytes());
+    out.setInt(bodyOffset - Integer.BYTES, (int) crc.getValue());
   }
 
   static void startFrame(ByteBuf out, long requestId, MessageType type) {

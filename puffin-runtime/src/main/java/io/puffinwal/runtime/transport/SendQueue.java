@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.puffinwal.protocol.message.Frames;
 import io.puffinwal.protocol.message.Message;
+import io.puffinwal.protocol.message.Records;
 import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 
@@ -35,8 +36,21 @@ final class SendQueue {
   void addMessage(long requestId, Message message) {
     ByteBuf chunk = reserveSpace(EXPECTED_FRAME_BYTES);
     int startOffset = chunk.writerIndex();
-    Frames.writeFrame(chunk, requestId, message);
+    if (message instanceof Records page && isWorthRetaining(page.records().data())) {
+      Frames.writeFramePrefix(chunk, requestId, page);
+      addChunk(page.records().data().retainedSlice());
+    } else {
+      Frames.writeFrame(chunk, requestId, message);
+    }
     sizeBytes += chunk.writerIndex() - startOffset;
+  }
+
+  /**
+   * Copies of large pages would make the pool allocate and free memory continually. But a stalled
+   * receiver must not retain much more memory than its queued bytes.
+   */
+  private static boolean isWorthRetaining(ByteBuf data) {
+    return data.readableBytes() >= Math.max(MAX_CHUNK_BYTES / 8, data.capacity() / 2);
   }
 
   void addFrames(ByteBuf frames) {

@@ -12,12 +12,12 @@ import java.util.concurrent.Executor;
  */
 final class RepairWriter {
   /** The window is the number of copied bytes that may be written but not durable. */
-  static final int MIN_WINDOW_BYTES = 256 << 10;
+  static final int MIN_WINDOW_BYTES = 512 << 10;
 
-  private static final int MAX_WINDOW_BYTES = 2 << 20;
+  private static final int MAX_WINDOW_BYTES = 4 << 20;
 
   /** The window grows while copies are durable within this time, and shrinks otherwise. */
-  private static final long TARGET_DELAY_NANOS = 3_000_000;
+  private static final long TARGET_DELAY_NANOS = 5_000_000;
 
   private record Write(int sizeBytes, Runnable action) {}
 
@@ -73,7 +73,7 @@ final class RepairWriter {
       Write write = writes.remove();
       // A write may make up for a late timer, but not for an idle period.
       nextWriteNanos +=
-          Math.max(0, -getRateDelayNanos() - TARGET_DELAY_NANOS / 2)
+          Math.max(0, -getRateDelayNanos() - TARGET_DELAY_NANOS / 4)
               + write.sizeBytes * 1_000_000_000L / bytesPerSecond;
       pendingBytes += write.sizeBytes;
       write.action.run();

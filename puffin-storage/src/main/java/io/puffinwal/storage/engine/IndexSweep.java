@@ -53,8 +53,8 @@ abstract class IndexSweep {
   final void startSweep(Runnable onSweepComplete) {
     onComplete = onSweepComplete;
     for (activeWalkCount = 0; activeWalkCount < getParallelism(); activeWalkCount++) {
- startWalk();
-}
+      startWalk();
+    }
   }
 
   private void startWalk() {
@@ -77,8 +77,8 @@ abstract class IndexSweep {
   private void submitWalk(IndexWalk walk) {
     if (walk.getSnapshots().isEmpty()) {
       if (--activeWalkCount == 0) {
-onComplete.run();
-}
+        onComplete.run();
+      }
       return;
     }
     context
@@ -90,7 +90,8 @@ onComplete.run();
               return walk.getSnapshots().reversed();
             },
             snapshots ->
-                handleTaskEnd(walk,
+                handleTaskEnd(
+                    walk,
                     () -> context.visitInSteps(snapshots, this::finishSnapshot, this::startWalk)));
   }
 

@@ -40,7 +40,8 @@ final class JournalLoader {
     }
     long limitOffset = appendedOffset + (1L + Relocation.PARALLELISM) * PART_BYTES;
     while (requestedOffset < Math.min(endOffset, limitOffset)) {
-      Extent part = Extent.ofChunk(0, 1, StreamId.JOURNAL, requestedOffset, getPartBytes(requestedOffset));
+      Extent part =
+          Extent.ofChunk(0, 1, StreamId.JOURNAL, requestedOffset, getPartBytes(requestedOffset));
       requestedOffset = part.getEndOffset();
       context
           .tasks()

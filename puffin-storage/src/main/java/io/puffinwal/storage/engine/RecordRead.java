@@ -38,7 +38,11 @@ final class RecordRead implements ChunkVerifier.Visitor {
 
   private List<Extent> loads = List.of();
   private ByteBuf data = Unpooled.EMPTY_BUFFER;
-  private byte[] content = new byte[0];
+
+  // The verified records of the current chunk, which are adjacent and are copied together.
+  private int verifiedEndOffset;
+  private int verifiedBytes;
+
   private long nextIndex;
   private long remainingBytes;
   private int diskRequestCount;
@@ -181,12 +185,15 @@ final class RecordRead implements ChunkVerifier.Visitor {
   }
 
   private void collectRecords(LoadedExtents loaded, int startOffset) {
-    content = loaded.content();
-    ByteBuf view = Unpooled.wrappedBuffer(content);
+    ByteBuf view = Unpooled.wrappedBuffer(loaded.content());
     int offset = startOffset;
     for (Extent chunk : loads) {
       if (!findings.addIfUnreadable(chunk, loaded, offset) && !isLimitReached) {
         ChunkVerifier.verifyChunk(log.getId(), chunk, view, offset, this);
+      }
+      if (verifiedBytes > 0) {
+        data.writeBytes(loaded.content(), verifiedEndOffset - verifiedBytes, verifiedBytes);
+        verifiedBytes = 0;
       }
       offset += chunk.length();
     }
@@ -209,7 +216,8 @@ final class RecordRead implements ChunkVerifier.Visitor {
       isLimitReached = true;
       return false;
     }
-    data.writeBytes(content, offset, recordBytes);
+    verifiedEndOffset = offset + recordBytes;
+    verifiedBytes += recordBytes;
     remainingBytes -= recordBytes;
     nextIndex++;
     return true;

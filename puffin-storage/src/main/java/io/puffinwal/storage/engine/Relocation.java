@@ -1,13 +1,13 @@
 package io.puffinwal.storage.engine;
 
+import io.puffinwal.runtime.AsyncSemaphore;
+import io.puffinwal.runtime.RequestScope;
+import io.puffinwal.runtime.SchedulingGroup;
 import io.puffinwal.storage.engine.IndexSnapshot.Entry;
 import io.puffinwal.storage.index.Extent;
 import io.puffinwal.storage.index.StreamRanges;
 import io.puffinwal.storage.stream.DataStream;
 import java.util.ArrayList;
-import io.puffinwal.runtime.AsyncSemaphore;
-import io.puffinwal.runtime.RequestScope;
-import io.puffinwal.runtime.SchedulingGroup;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -83,8 +83,8 @@ final class Relocation extends IndexSweep {
 
   @Override
   int getParallelism() {
- return PARALLELISM;
-}
+    return PARALLELISM;
+  }
 
   @Override
   IndexWalk createWalk() {
@@ -165,7 +165,8 @@ final class Relocation extends IndexSweep {
         .tasks()
         .runTask(
             () -> {
-              snapshots.forEach(new ArchiveWriter(archive, context.settings(), content)::rewriteLog);
+              snapshots.forEach(
+                  new ArchiveWriter(archive, context.settings(), content)::rewriteLog);
               return content;
             },
             _ -> {

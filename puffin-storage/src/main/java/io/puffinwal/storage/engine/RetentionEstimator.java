@@ -55,7 +55,8 @@ final class RetentionEstimator {
     log.lastTrimNanos = lastTrimNanos;
     log.retention = lifetimeNanos < MAX_LIFETIME_NANOS ? Retention.SHORT : Retention.LONG;
     sampleBytes = Math.min(sampleBytes, MAX_SAMPLE_BYTES) + trimmedBytes;
-    meanLifetimeNanos += (lifetimeNanos - meanLifetimeNanos) * trimmedBytes / Math.max(1, sampleBytes);
+    meanLifetimeNanos +=
+        (lifetimeNanos - meanLifetimeNanos) * trimmedBytes / Math.max(1, sampleBytes);
   }
 
   /**
@@ -67,7 +68,9 @@ final class RetentionEstimator {
       return false;
     }
     return log.retention == Retention.UNKNOWN
-        ? meanLifetimeNanos < MAX_LIFETIME_NANOS && nowNanos - log.lastTrimNanos < 2 * meanLifetimeNanos && nowNanos - lastTrimNanos < MAX_LIFETIME_NANOS / 10
+        ? meanLifetimeNanos < MAX_LIFETIME_NANOS
+            && nowNanos - log.lastTrimNanos < 2 * meanLifetimeNanos
+            && nowNanos - lastTrimNanos < MAX_LIFETIME_NANOS / 10
         : log.retention == Retention.SHORT;
   }
 }

@@ -1,6 +1,5 @@
 package io.puffinwal.storage.engine;
 
-import io.netty.buffer.Unpooled;
 import io.puffinwal.storage.StoreSettings;
 import io.puffinwal.storage.index.Extent;
 import io.puffinwal.storage.index.StreamRanges;
@@ -78,6 +77,7 @@ final class SequentialRelocation {
         };
     Relocation relocation =
         new Relocation(context, context.reader().withReadAhead(buffer), logs, part, maxUsedBytes);
-    new JournalLoader(context, buffer, loadEndOffset, () -> relocation.startRelocation(finishPart)).advanceLoad();
+    new JournalLoader(context, buffer, loadEndOffset, () -> relocation.startRelocation(finishPart))
+        .advanceLoad();
   }
 }

@@ -85,7 +85,10 @@ final class SortCandidates {
     return false;
   }
 
-  /** Returns false if the journal records of {@code log} are mostly contiguous already, or in large chunks, as repair writes them. */
+  /**
+   * Returns false if the journal records of {@code log} are mostly contiguous already, or in large
+   * chunks, as repair writes them.
+   */
   private static boolean isScattered(IndexedLog log) {
     long recordBytes = 0;
     long chunkCount = 0;
