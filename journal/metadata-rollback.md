@@ -138,6 +138,16 @@ The first version read the store only after the nodes had answered. In one of 5,
 and the same backup was restored again, and the stale plan was applied. The store must now hold one flagged value from before the queries until the write,
 and each flag has a random id. The command keeps that window, because its preview writes nothing; the result is a fork that the nodes detect.
 
+### On real processes
+
+`verify faults --seed 83102 --duration 450s --stable-duration 25s --node-capacity 384MiB --rate 15000 --logs 128` passed on a37f5a56, with 58 faults. It again killed the
+cluster right after erasing ZooKeeper, which had failed before that fault waited for a quorum.
+
+`verify faults --seed 85001 --duration 200s --stable-duration 15s --node-capacity 256MiB --rate 9000 --logs 64 --tls --nodes-per-zone 1 --faults ROLL_BACK_ZONE` ran on 024bc135, with
+the fault's `rebuild-metadata` step removed. The nodes rebuilt the store in all four rounds, and the first three were healthy after 18-20 s. **The run failed in the fourth**, so its history was not
+checked: the paused ZooKeeper server had just entered an election, and did not rejoin within 3 minutes of resuming. Health reported only `ZOOKEEPER_UNAVAILABLE`. All three servers logged
+"Socket is closed" on their election ports as it resumed, and then nothing. The cause is unknown; no thread dump was taken.
+
 ## Nodes that no copy names
 
 In seed 6004049, b1 was added and joined while b0 and c0 were down, a0 was rolled back, and the store was lost. The rebuild asked b1, which was
