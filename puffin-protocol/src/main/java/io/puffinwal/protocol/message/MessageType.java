@@ -28,6 +28,7 @@ public enum MessageType {
   STATUS_RESPONSE(17, Right.NONE, StatusResponse::decode),
   COMPLETE_TAIL(18, Right.READ, CompleteTail::decode),
 
+  FETCH_TAIL(19, Right.WRITE, FetchTail::decode),
   READ(20, Right.READ, Read::decode),
   RECORDS(21, Right.NONE, Records::decode),
   SUBSCRIBE(22, Right.READ, Subscribe::decode),

@@ -14,7 +14,8 @@ import java.time.Duration;
  * node therefore returns what it stores, and the sender must know the range to be committed or be
  * recovering it.
  *
- * @param isTailing whether a tail is catching up, which a node serves before replays
+ * @param isTailing whether a tail is catching up or a peer needs an uncommitted tail, which a node
+ *     serves before replays
  */
 public record Read(
     QuorumLogId id,

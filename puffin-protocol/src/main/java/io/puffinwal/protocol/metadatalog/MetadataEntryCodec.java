@@ -223,13 +223,11 @@ public final class MetadataEntryCodec {
     check(
         entry.epochStartSequence() <= entry.getKnownEndSequence(),
         "the epoch starts after the log's end");
-    check(
-        entry.history().ranges().stream()
-            .allMatch(
-                range ->
-                    range.epoch() < entry.epoch()
-                        && range.endSequence() <= entry.epochStartSequence()),
-        "a range does not precede the entry's epoch");
+    for (EpochHistory.Range range : entry.history().ranges()) {
+      check(
+          range.epoch() < entry.epoch() && range.endSequence() <= entry.epochStartSequence(),
+          "a range does not precede the entry's epoch");
+    }
     long coveredEnd = entry.truncationPoint();
     for (int index = 0; index < segments.size(); index++) {
       Segment segment = segments.get(index);

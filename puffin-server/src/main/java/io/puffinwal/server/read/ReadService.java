@@ -76,7 +76,7 @@ public final class ReadService {
       return SchedulingGroup.RECOVERY;
     }
     if (session.isPeer()) {
-      return SchedulingGroup.MAINTENANCE;
+      return read.isTailing() ? SchedulingGroup.RECOVERY : SchedulingGroup.MAINTENANCE;
     }
     return read.isTailing() ? SchedulingGroup.TAIL : SchedulingGroup.BULK;
   }

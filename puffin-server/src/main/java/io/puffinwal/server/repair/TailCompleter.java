@@ -1,8 +1,6 @@
 package io.puffinwal.server.repair;
 
-import io.puffinwal.protocol.Limits;
 import io.puffinwal.protocol.Position;
-import io.puffinwal.protocol.RangeCollector;
 import io.puffinwal.protocol.RecordBatch;
 import io.puffinwal.protocol.ReplicaState;
 import io.puffinwal.protocol.cluster.ClusterState;
@@ -15,9 +13,9 @@ import io.puffinwal.protocol.message.Relay;
 import io.puffinwal.protocol.message.Result;
 import io.puffinwal.protocol.message.TrafficClass;
 import io.puffinwal.runtime.Backoff;
-import io.puffinwal.runtime.RequestScope;
 import io.puffinwal.runtime.SchedulingGroup;
 import io.puffinwal.runtime.rpc.NodeChannel;
+import io.puffinwal.runtime.rpc.NodePool;
 import io.puffinwal.server.replica.NodeContext;
 import io.puffinwal.server.replica.Partition;
 import io.puffinwal.server.replica.PartitionDigests;
@@ -41,7 +39,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class TailCompleter {
   private static final int MAX_RUNNING_COUNT = 64;
-  private static final Duration TIMEOUT = Duration.ofSeconds(1);
 
   /** Scans until a bucket's tails are recorded, and again until the unchanged ones are relayed. */
   private static final int STALL_SCAN_COUNT = 3;
@@ -210,38 +207,18 @@ final class TailCompleter {
           replica.getAcknowledged());
     }
 
-    /** Waits until this node's own acknowledgement is durable (R1), then reads the tail. */
+    /** Waits until this node's own acknowledgement is durable (R1), then relays the tail. */
     void start() {
-      context.durability().runWhenDurable(() -> context.loop().execute(this::readTail));
+      context.durability().runWhenDurable(() -> context.loop().execute(this::selectTail));
     }
 
-    private void readTail() {
-      if (replica.isRemoved()) {
+    private void selectTail() {
+      if (replica.isRemoved() || replica.hasMissingRecord(state.commit().end(), Long.MAX_VALUE)) {
         finish();
       } else if (replica.getId().isMetadataLog()) {
         relayTail(state.getEntryBatch());
       } else {
-        RangeCollector.collectRange(
-            (start, end, callback) ->
-                context
-                    .store()
-                    .readRecords(
-                        replica.getLog(),
-                        start,
-                        end,
-                        Limits.MAX_TAIL_BYTES,
-                        SchedulingGroup.RECOVERY,
-                        new RequestScope(),
-                        callback),
-            state.commit().end(),
-            state.position().end(),
-            outcome -> {
-              if (outcome instanceof RangeCollector.Complete complete) {
-                relayTail(complete.records());
-              } else {
-                finish();
-              }
-            });
+        relayTail(RecordBatch.createEmpty(state.position().end()));
       }
     }
 
@@ -267,8 +244,8 @@ final class TailCompleter {
           new Append(replica.getId(), state.position().epoch(), state.commit(), 0, tail);
       outstandingCount++;
       channel.request(
-          new Relay(table.getTombstoneGeneration(), append),
-          TIMEOUT,
+          new Relay(table.getNodeId(), table.getTombstoneGeneration(), append),
+          NodePool.PEER_REQUEST_TIMEOUT,
           response -> handleResponse(zoneIndex, response));
     }
 

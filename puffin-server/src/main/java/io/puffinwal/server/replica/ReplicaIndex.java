@@ -2,7 +2,6 @@ package io.puffinwal.server.replica;
 
 import io.puffinwal.protocol.LogName;
 import io.puffinwal.protocol.QuorumLogId;
-import java.util.Arrays;
 import java.util.HashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -64,9 +63,10 @@ final class ReplicaIndex {
 
   private final @Nullable Replica[][] tables = new Replica[TABLE_COUNT][2];
   private final int[] entryCounts = new int[TABLE_COUNT];
+  private int size;
 
   int getSize() {
-    return Arrays.stream(entryCounts).sum();
+    return size;
   }
 
   @Nullable Replica find(QuorumLogId id) {
@@ -100,6 +100,7 @@ final class ReplicaIndex {
 
   /** Adds a replica whose id is not in the index. */
   void add(Replica replica) {
+    size++;
     int tableIndex = getTableIndex(asEntry(replica).hash);
     if (++entryCounts[tableIndex] > tables[tableIndex].length / 2) {
       tables[tableIndex] = grow(tables[tableIndex]);
@@ -109,6 +110,7 @@ final class ReplicaIndex {
 
   /** Removes a replica that is in the index. */
   void remove(Replica replica) {
+    size--;
     int hash = asEntry(replica).hash;
     @Nullable Replica[] table = tables[getTableIndex(hash)];
     entryCounts[getTableIndex(hash)]--;

@@ -10,6 +10,7 @@ import io.puffinwal.protocol.message.AppendResponse;
 import io.puffinwal.protocol.message.Commit;
 import io.puffinwal.protocol.message.Delete;
 import io.puffinwal.protocol.message.Failure;
+import io.puffinwal.protocol.message.FetchTail;
 import io.puffinwal.protocol.message.GetStatus;
 import io.puffinwal.protocol.message.MessageType;
 import io.puffinwal.protocol.message.QuorumLogRequest;
@@ -18,11 +19,13 @@ import io.puffinwal.protocol.message.Result;
 import io.puffinwal.protocol.message.Seal;
 import io.puffinwal.protocol.message.StatusResponse;
 import io.puffinwal.protocol.message.Trim;
+import io.puffinwal.runtime.RequestScope;
 import io.puffinwal.server.session.Dispatcher;
 import io.puffinwal.server.session.InvalidRequestException;
 import io.puffinwal.server.session.Session;
 import io.puffinwal.storage.LogStore;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Executes the quorum log requests of writers, openers and readers on this node's voters. */
@@ -35,12 +38,14 @@ public final class ReplicaService {
   private final NodeMetrics metrics;
   private final int partitionCount;
   private final FrameService frames;
+  private final TailFetcher tailFetcher;
 
   public ReplicaService(NodeContext context) {
     table = context.table();
     store = context.store();
     durability = context.durability();
     metrics = context.metrics();
+    tailFetcher = new TailFetcher(context);
     partitionCount = table.getPartitions().size();
     frames = new FrameService(context, this::executeEntry);
   }
@@ -52,6 +57,7 @@ public final class ReplicaService {
 
     dispatcher.register(MessageType.COMMIT, Commit.class, this::handleCommit);
     dispatcher.register(MessageType.RELAY, Relay.class, this::handleRelay);
+    dispatcher.register(MessageType.FETCH_TAIL, FetchTail.class, this::handleFetchTail);
     dispatcher.register(MessageType.SEAL, Seal.class, this::handleSeal);
     dispatcher.register(MessageType.TRIM, Trim.class, this::handleTrim);
     dispatcher.register(MessageType.DELETE, Delete.class, this::handleDelete);
@@ -92,11 +98,61 @@ public final class ReplicaService {
     // The sender may conclude a commit from the response, so it must refuse whatever this node
     // does.
     table.raiseTombstoneGeneration(relay.tombstoneGeneration());
-    Result admission =
-        relay.tombstoneGeneration() < table.getTombstoneGeneration()
-            ? Result.EXPIRED_ERA
-            : table.checkAdmission(relay.append().id(), relay.tombstoneGeneration());
-    respondToAppend(session, requestId, relay.append(), admission, store.isVolumeExhausted());
+    appendTail(
+        session,
+        requestId,
+        relay.append(),
+        relay.nodeId(),
+        () ->
+            relay.tombstoneGeneration() < table.getTombstoneGeneration()
+                ? Result.EXPIRED_ERA
+                : table.checkAdmission(relay.append().id(), relay.tombstoneGeneration()));
+  }
+
+  private void handleFetchTail(Session session, long requestId, FetchTail request) {
+    RequestValidator.validateSegment(request);
+    Append marker = request.marker();
+    appendTail(
+        session,
+        requestId,
+        marker,
+        request.holderNodeId(),
+        () -> table.checkAdmission(marker.id(), marker.confirmedTombstoneGeneration()));
+  }
+
+  /**
+   * Executes {@code append}, and if it is empty and leaves a gap, again with the records of that
+   * gap.
+   */
+  private void appendTail(
+      Session session,
+      long requestId,
+      Append append,
+      String holderNodeId,
+      Supplier<Result> admission) {
+    Result result = admission.get();
+    AppendResponse response =
+        executeAppend(
+            result == Result.OK ? table.findReplica(append.id()) : null,
+            append,
+            result,
+            store.isVolumeExhausted());
+    if (response.result() != Result.GAP || append.records().count() > 0) {
+      durability.respondWhenDurable(table.findReplica(append.id()), session, requestId, response);
+      return;
+    }
+    RequestScope scope = session.openRequest(requestId);
+    if (scope != null) {
+      tailFetcher.fetchTail(
+          append,
+          holderNodeId,
+          scope,
+          fetched -> {
+            scope.close();
+            respondToAppend(
+                session, requestId, fetched, admission.get(), store.isVolumeExhausted());
+          });
+    }
   }
 
   private void respondToAppend(

@@ -96,7 +96,7 @@ class RunningNodeTest {
     QuorumLogId otherLog = QuorumLogId.ofMetadataLog(LogName.of("payroll/7"), 8);
 
     assertDenied("ledger", new GetStatus(otherLog, 0), "lacks the right READ for log=payroll/7");
-    assertDenied("ledger", new Relay(0, APPEND), "lacks the right PEER");
+    assertDenied("ledger", new Relay("a1", 0, APPEND), "lacks the right PEER");
     assertDenied("ledger", new StartRebalance(), "lacks the right ADMIN");
   }
 

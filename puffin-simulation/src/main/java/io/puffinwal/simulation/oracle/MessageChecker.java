@@ -13,6 +13,7 @@ import io.puffinwal.protocol.message.ClusterStateResponse;
 import io.puffinwal.protocol.message.Commit;
 import io.puffinwal.protocol.message.CompleteTail;
 import io.puffinwal.protocol.message.Failure;
+import io.puffinwal.protocol.message.FetchTail;
 import io.puffinwal.protocol.message.FrameAck;
 import io.puffinwal.protocol.message.GetClusterDelta;
 import io.puffinwal.protocol.message.GetClusterState;
@@ -111,7 +112,10 @@ final class MessageChecker implements SimulatedNetwork.Observer {
       if (delivery.requestId() != 0) {
         getRequests(delivery.connection()).idByRequestId.put(delivery.requestId(), request.id());
       }
-      observeRequest(delivery, delivery.requestId(), request);
+      observeRequest(
+          delivery,
+          delivery.requestId(),
+          request instanceof FetchTail fetch ? fetch.marker() : request);
     } else if (message instanceof BindSlots request) {
       frames.observeBindings(delivery, request);
     } else if (message instanceof AppendFrame frame) {

@@ -2,6 +2,7 @@ package io.puffinwal.simulation.runtime;
 
 import io.puffinwal.protocol.Wire;
 import io.puffinwal.protocol.message.AppendFrame;
+import io.puffinwal.protocol.message.FetchTail;
 import io.puffinwal.protocol.message.FrameAck;
 import io.puffinwal.protocol.message.Frames;
 import io.puffinwal.protocol.message.Message;
@@ -22,13 +23,14 @@ public record Delivery(
     Message message,
     int frameBytes) {
 
-  /** Returns the message's type or, for a frame, the type that its entries abbreviate. */
+  /** Returns the message's type or, for an abbreviation of appends, their type. */
   public MessageType getProtocolType() {
     return switch (message) {
       case AppendFrame frame ->
           frame.getRecordOffset(frame.getEntryCount()) > frame.getRecordOffset(0)
               ? MessageType.APPEND
               : MessageType.COMMIT;
+      case FetchTail _ -> MessageType.APPEND;
       case FrameAck _ -> MessageType.APPEND_RESPONSE;
       default -> message.getType();
     };

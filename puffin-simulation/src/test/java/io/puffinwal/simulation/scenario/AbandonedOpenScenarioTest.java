@@ -82,7 +82,7 @@ class AbandonedOpenScenarioTest extends Scenario {
             .and(delivery -> delivery.sender() == getVoter(ZONE_A).getProcess()));
     Runnable allowAcknowledgements =
         dropMessages(matchType(MessageType.RELAY).and(matchReceiverZones(ZONE_A, ZONE_B)));
-    HeldMessages reads = holdMessages(matchSender(opener).and(matchType(MessageType.READ)));
+    HeldMessages reads = holdMessages(matchReceiverZones(ZONE_A).and(matchType(MessageType.READ)));
     Operation<SimulatedWriter> open = opener.openWriter(log, 2);
     waitUntil(() -> reads.getCount() > 0);
 

@@ -8,6 +8,8 @@ import io.puffinwal.client.LogNotFoundException;
 import io.puffinwal.client.LogRange;
 import io.puffinwal.client.OutcomeExpiredException;
 import io.puffinwal.protocol.Position;
+import io.puffinwal.protocol.RecordBatch;
+import io.puffinwal.protocol.message.Append;
 import io.puffinwal.protocol.message.CompleteTail;
 import io.puffinwal.protocol.message.MessageType;
 import io.puffinwal.protocol.message.Relay;
@@ -252,7 +254,10 @@ class DeletionScenarioTest extends Scenario {
                 return false;
               }
               if (matchReceiverZones(ZONE_A).test(delivery)) {
-                replays.add(delivery.captureReplay(new Relay(tombstoneGeneration, relay.append())));
+                replays.add(
+                    delivery.captureReplay(
+                        new Relay(
+                            relay.nodeId(), tombstoneGeneration, addRecords(relay.append()))));
                 replays.add(delivery.captureReplay(new CompleteTail(relay.append().id())));
               }
               return true;
@@ -261,6 +266,18 @@ class DeletionScenarioTest extends Scenario {
     runMillis(10);
     stopDropping.run();
     return replays;
+  }
+
+  /**
+   * Returns {@code relayed} as its receiver executes it after a fetch whose response was delayed.
+   */
+  private Append addRecords(Append relayed) {
+    List<byte[]> payloads =
+        log.listAcceptedAppends().stream().map(AppendHistory::getPayload).toList();
+    RecordBatch tail =
+        RecordBatch.create(relayed.id(), 0, payloads)
+            .slice(relayed.commit().end(), relayed.records().getEndIndex());
+    return new Append(relayed.id(), relayed.epoch(), relayed.commit(), 0, tail);
   }
 
   private static Position findCommit(SimulatedNode node, AppendHistory append) {

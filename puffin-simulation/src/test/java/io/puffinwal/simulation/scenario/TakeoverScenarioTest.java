@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.puffinwal.protocol.message.MessageType;
 import io.puffinwal.protocol.message.Seal;
+import io.puffinwal.simulation.oracle.AppendHistory;
 import io.puffinwal.simulation.runtime.Delivery;
 import io.puffinwal.simulation.workload.Operation;
 import io.puffinwal.simulation.workload.SimulatedClient;
@@ -114,6 +115,42 @@ class TakeoverScenarioTest extends Scenario {
 
     // The dropped fetches time out only after 5 s.
     assertThat(measureDuration(() -> waitForValue(open))).isLessThan(Duration.ofMillis(450));
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void tailOfOneVoterIsCopiedWithoutPassingThroughTheOpener() {
+    AppendHistory last = storeTailInZoneAOnly();
+    disconnect(successor, ZONE_C);
+    HeldMessages records =
+        recordMessages(matchReceiver(successor).and(matchType(MessageType.RECORDS)));
+
+    assertThat(waitForValue(successor.openWriter(log, 0)).getSettledEndSequence()).isEqualTo(8);
+
+    assertThat(storesRecord(getVoter(ZONE_B), last)).isTrue();
+    assertThat(records.getCount()).isZero();
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void openChoosesAShorterTailWhenItsDonorStopsAfterTheMarker() {
+    storeTailInZoneAOnly();
+    HeldMessages seals =
+        holdMessages(matchSegmentRequests(MessageType.SEAL).and(matchReceiverZones(ZONE_C)));
+    HeldMessages reads = holdMessages(matchType(MessageType.READ));
+    Operation<SimulatedWriter> open = successor.openWriter(log, 2);
+    waitUntil(() -> reads.getCount() > 0);
+
+    seals.release();
+
+    assertThat(waitForValue(open).getSettledEndSequence()).isEqualTo(3);
+  }
+
+  private AppendHistory storeTailInZoneAOnly() {
+    suspendRepair();
+    disconnect(oldWriter.getClient(), ZONE_B, ZONE_C);
+    AppendHistory last = sendRecords(oldWriter, 5).getLast();
+    runMillis(10);
+    killClient(oldWriter.getClient());
+    return last;
   }
 
   private static boolean isSecondMetadataSeal(Delivery delivery) {

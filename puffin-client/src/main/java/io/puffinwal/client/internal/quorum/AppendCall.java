@@ -6,35 +6,28 @@ import io.puffinwal.client.internal.cluster.Scope;
 import io.puffinwal.protocol.Position;
 import io.puffinwal.protocol.QuorumLogId;
 import io.puffinwal.protocol.RecoveryEpochs;
-import io.puffinwal.protocol.message.Append;
 import io.puffinwal.protocol.message.AppendResponse;
 import io.puffinwal.protocol.message.Commit;
-import io.puffinwal.protocol.message.Message;
 import io.puffinwal.protocol.message.Result;
 import java.util.List;
-import java.util.function.IntFunction;
 
 /**
  * R4 and R5: commits one position, a metadata entry or a segment's epoch marker, and announces the
  * commit. Fails the scope with {@link FencedException} at the first rejection (R12).
  */
-public class AppendCall extends QuorumCall<AppendResponse> {
+public abstract class AppendCall extends QuorumCall<AppendResponse> {
   private final QuorumLogId id;
   private final Position position;
-  private final IntFunction<Append> requestByZone;
+
   private final Runnable onCommit;
 
-  public AppendCall(
-      ClusterView cluster,
-      Scope scope,
-      QuorumLogId id,
-      Position position,
-      IntFunction<Append> requestByZone,
-      Runnable onCommit) {
+  protected AppendCall(
+      ClusterView cluster, Scope scope, QuorumLogId id, Position position, Runnable onCommit) {
+
     super(cluster, scope, id.partition(), AppendResponse.class);
     this.id = id;
     this.position = position;
-    this.requestByZone = requestByZone;
+
     this.onCommit = onCommit;
   }
 
@@ -55,11 +48,6 @@ public class AppendCall extends QuorumCall<AppendResponse> {
 
   /** Called while the position is uncommitted and the zones in {@code zoneMask} lack records. */
   protected void handleGaps(int zoneMask) {}
-
-  @Override
-  protected final Message createRequest(int zoneIndex) {
-    return requestByZone.apply(zoneIndex);
-  }
 
   @Override
   protected final void evaluateVotes(List<Vote<AppendResponse>> votes) {

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param <R> the expected response
  */
 public abstract class QuorumCall<R extends Message> extends CallList.Call {
-  private static final Duration INITIAL_TIMEOUT = Duration.ofMillis(400);
+  static final Duration INITIAL_TIMEOUT = Duration.ofMillis(400);
   private static final int MAX_TIMEOUT_DOUBLINGS = 4;
 
   /** A voter that answers pings but fails this many requests has a fault, such as a hung disk. */
@@ -49,6 +49,7 @@ public abstract class QuorumCall<R extends Message> extends CallList.Call {
   private int refusingZones;
   private int failingZones;
   private boolean isFinished;
+  private Duration timeout = INITIAL_TIMEOUT;
 
   protected QuorumCall(ClusterView cluster, Scope scope, int partition, Class<R> responseClass) {
     this.cluster = cluster;
@@ -73,12 +74,15 @@ public abstract class QuorumCall<R extends Message> extends CallList.Call {
    */
   protected void handleExpiredTombstoneGeneration() {}
 
+  /** Called at each tick while the call is active, before it repeats requests. */
+  protected void handleDelay() {}
+
   /** Returns false if {@code response} is damaged and must be requested again. */
   protected boolean isIntact(R response) {
     return true;
   }
 
-  /** Sends the requests. While a quorum is responsive, the others get theirs at the next tick. */
+  /** Sends the requests. While a quorum is responsive, the others get theirs once they are too. */
   public final void start() {
     cluster.getCalls().addCall(this);
     int responsiveZones = route.getResponsiveZones();
@@ -88,6 +92,11 @@ public abstract class QuorumCall<R extends Message> extends CallList.Call {
       scope.reportBlocked();
       sendRequests(-1);
     }
+  }
+
+  /** Replaces the timeout of the first request to each voter. */
+  protected final void setTimeout(Duration newTimeout) {
+    timeout = newTimeout;
   }
 
   /** Stops the call. */
@@ -136,13 +145,23 @@ public abstract class QuorumCall<R extends Message> extends CallList.Call {
                 .formatted(route.getPartition(), voterCount, route.getQuorumSize()));
       }
     }
-    sendRequests(-1);
+    handleDelay();
+    sendRequests(selectZones());
   }
 
   @Override
   public final void handleStateChange() {
     evaluateCurrentVotes();
-    sendRequests(-1);
+    sendRequests(selectZones());
+  }
+
+  /**
+   * A channel probes a silent node by itself, so that node gets no request while a quorum is
+   * responsive.
+   */
+  private int selectZones() {
+    int responsiveZones = route.getResponsiveZones();
+    return route.isQuorum(responsiveZones) ? responsiveZones : -1;
   }
 
   private void sendRequests(int zoneMask) {
@@ -173,9 +192,8 @@ public abstract class QuorumCall<R extends Message> extends CallList.Call {
     channel.request(
         createRequest(zoneIndex),
         slot.failureCount == 0
-            ? INITIAL_TIMEOUT
-            : INITIAL_TIMEOUT.multipliedBy(
-                1L << Math.min(slot.failureCount, MAX_TIMEOUT_DOUBLINGS)),
+            ? timeout
+            : timeout.multipliedBy(1L << Math.min(slot.failureCount, MAX_TIMEOUT_DOUBLINGS)),
         response -> handleResponse(zoneIndex, member, response));
   }
 

@@ -130,7 +130,8 @@ final class LogOpener {
       }
       if (promise <= epoch && isQuorum(votes, vote -> vote.result() == Result.OK)) {
         isSealed = true;
-        recoverLog(votes.stream().filter(vote -> vote.result() == Result.OK).toList());
+        votes.removeIf(vote -> vote.result() != Result.OK);
+        recoverLog(votes);
       } else if (!canRetryAbove(promise)) {
         if (votes.stream().anyMatch(vote -> vote.result() != Result.OK)) {
           scope.fail(new FencedException(metadataLogId.name().toString(), epoch, promise));
@@ -190,7 +191,7 @@ final class LogOpener {
       var lease =
           new TombstoneGenerationLease(
               cluster, scope, metadataLogId, epoch, seal.confirmedTombstoneGeneration(), () -> {});
-      recovery = new SegmentRecovery(cluster, scope, seal, lease, context.tailCopies());
+      recovery = new SegmentRecovery(cluster, scope, seal, lease);
       recovery.start();
       return recovery;
     }

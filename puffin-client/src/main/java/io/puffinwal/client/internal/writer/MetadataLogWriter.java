@@ -10,6 +10,7 @@ import io.puffinwal.protocol.Position;
 import io.puffinwal.protocol.QuorumLogId;
 import io.puffinwal.protocol.RecordBatch;
 import io.puffinwal.protocol.message.Append;
+import io.puffinwal.protocol.message.Message;
 import io.puffinwal.protocol.metadatalog.MetadataEntry;
 import io.puffinwal.protocol.metadatalog.MetadataEntryCodec;
 import java.util.ArrayList;
@@ -72,7 +73,12 @@ final class MetadataLogWriter {
     }
     RecordBatch record = RecordBatch.create(metadataLogId, position.end() - 1, List.of(payload));
     Append append = new Append(metadataLogId, position.epoch(), commit, 0, record);
-    new AppendCall(cluster, scope, metadataLogId, position, zoneIndex -> append, onCommit).start();
+    new AppendCall(cluster, scope, metadataLogId, position, onCommit) {
+      @Override
+      protected Message createRequest(int zoneIndex) {
+        return append;
+      }
+    }.start();
   }
 
   MetadataEntry getCommittedEntry() {

@@ -29,9 +29,6 @@ public final class WriteService implements Watcher {
   /** Half of these opens run at once. At 30 ms per open, that is 34,000 per second. */
   private static final int OPEN_PERMIT_COUNT = 2048;
 
-  /** Half of these opens copy a tail at once: 8 MiB for full windows of 1 KiB records. */
-  private static final int TAIL_COPY_PERMIT_COUNT = 256;
-
   /**
    * Each writer's maintenance runs about this often, which spreads the renewals of a tombstone
    * generation.
@@ -81,8 +78,6 @@ public final class WriteService implements Watcher {
             reads,
             scheduler,
             new TruncationBatcher(cluster.getLoop(), gate),
-            new OperationQueue(
-                cluster.getLoop(), new AsyncSemaphore(cluster.getLoop(), TAIL_COPY_PERMIT_COUNT)),
             placement);
     cluster.addWatcher(this);
     cluster.addWatcher(context.truncationBatcher());
