@@ -187,10 +187,7 @@ public final class AppendScheduler implements Watcher, SegmentAppender.Scheduler
     int zoneIndex = stream == null ? -1 : stream.findZoneIndex(channel);
     if (stream != null && zoneIndex >= 0) {
       stream.handleAck(zoneIndex, ack);
-      if (stream.getSender().isWatermarkAwaited()) {
-        flushedStreams.add(stream);
-        trigger.requestFlush();
-      }
+      stream.getSender().sendWatermark(/* isForAllVoters= */ false);
       resumeBacklogs();
     }
   }

@@ -1,5 +1,13 @@
 package io.puffinwal.client.internal.append;
 
+import io.puffinwal.protocol.message.Failure;
+import io.puffinwal.protocol.message.Commit;
+import io.puffinwal.protocol.Position;
+import io.puffinwal.protocol.QuorumLogId;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.function.IntPredicate;
+import static java.util.Objects.requireNonNull;
 import io.puffinwal.client.internal.cluster.ClusterView;
 import io.puffinwal.client.internal.cluster.Route;
 import io.puffinwal.client.internal.placement.LagMonitor;
@@ -15,12 +23,12 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * R5 and R17 for whole frames: the frames in flight on one route. A frame commits when it is the
- * oldest and a quorum has acknowledged it without a refusal. Anything else <em>detaches</em> all
- * frames: their records move to their logs' queues, where each log commits or retransmits its own.
- * A stalled log therefore holds no frame and delays no other log. Not thread-safe.
+ * oldest and a quorum has acknowledged it. The records of a log that is refused or closed are
+ * <em>detached</em>: they move to its queue, where it commits or retransmits them by itself, so it
+ * delays no other log. Only a lost frame detaches all logs. Not thread-safe.
  */
 final class AppendStream {
-  /** Frames are detached when this many ticks in a row have seen no commit. */
+  /** A stream has stalled when this many ticks in a row have seen no commit. */
   private static final int STALL_TICKS = 3;
 
   private final AppendContext context;
@@ -107,6 +115,7 @@ final class AppendStream {
     if (ack.hasSubscribers()) {
       voter.subscribedEnd = voter.answeredEnd;
     }
+    IntSet refusedSlots = ack.refusals().isEmpty() ? IntSet.of() : detachRefusedLogs(zoneIndex, ack);
     if (ack.memberId() >= voter.memberId) {
       if (ack.memberId() != voter.memberId || ack.generation() > voter.generation) {
         setVoterIdentity(zoneIndex, ack.memberId(), ack.generation());
@@ -115,33 +124,31 @@ final class AppendStream {
       commitFrames(zoneIndex, ack);
     }
     if (!ack.refusals().isEmpty()
-        || !detachedFrames.isEmpty()
+        || detachedFrames.hasFramesFrom(Math.min(previousEnd, ack.endSequence() - 1))
         || isFirstFrameBelow(ack.startSequence())) {
-      handleIrregularAck(zoneIndex, ack, previousEnd);
+      handleIrregularAck(zoneIndex, ack, previousEnd, refusedSlots);
     }
   }
 
-  /** Sends the unsent frames, and moves all uncommitted records to their logs' queues. */
-  void detachFrames() {
-    sendFrames();
-    sender.sendBacklogs(route.getConnectedZones());
+  /** Moves the records in flight whose slots match {@code isDetachedSlot} to their logs' queues. */
+  void detachLogs(IntPredicate isDetachedSlot) {
     if (firstFrame == null) {
       return;
     }
     long startSequence = firstFrame.sequence;
-    sender.restartWatermark();
-    for (Frame frame = firstFrame; frame != null; frame = firstFrame) {
-      frame.detachRecords(/* keepsPayloads= */ true);
-      detachedFrames.addFrame(frame, voters, cluster.getTick());
-      context.trigger().recordSettled(frame.getRecordCount());
-      removeFirstFrame(frame);
+    boolean hasQuorum = false;
+    for (Frame frame = firstFrame; frame != null; frame = frame.next) {
+      detachedFrames.detachRecords(frame, isDetachedSlot, voters, cluster.getTick());
+      hasQuorum |= hasQuorum(frame);
     }
-    // A task, because the caller may be one of the segments.
-    cluster.getLoop().execute(() -> detachedFrames.advanceCommits(startSequence, Long.MAX_VALUE));
+    if (hasQuorum) {
+      // A task, because the caller may be one of the segments.
+      cluster.getLoop().execute(() -> detachedFrames.advanceCommits(startSequence, Long.MAX_VALUE));
+    }
   }
 
   /**
-   * Like {@link #detachFrames} for a client that has stopped: uses no connection and copies no
+   * Detaches all records for a client that has stopped: uses no connection and copies no
    * payload. If it throws, a further call continues.
    */
   void discardFrames() {
@@ -151,7 +158,11 @@ final class AppendStream {
     }
     takeFrames();
     for (Frame frame = firstFrame; frame != null; frame = firstFrame) {
-      frame.detachRecords(/* keepsPayloads= */ false);
+      for (int index = 0; index < frame.getRecordCount(); index++) {
+        if (frame.isPending(index)) {
+          frame.detachRecord(index, /* keepsPayload= */ false);
+        }
+      }
       removeFirstFrame(frame);
     }
   }
@@ -160,7 +171,7 @@ final class AppendStream {
   boolean handleTick(LagMonitor lagMonitor) {
     boolean isIdle = builder.trimMemory() && firstFrame == null;
     if (firstFrame != null && ++stalledTicks >= STALL_TICKS) {
-      detachFrames();
+      handleStall(firstFrame);
     }
     policy.handleTick(firstFrame, isIdle);
     policy.sendDueFrames(firstFrame, 0);
@@ -203,16 +214,16 @@ final class AppendStream {
     return changedZones;
   }
 
-  /** Prepares for voters in {@code zoneMask} that may have received nothing so far. */
+  /** Resends the frames in flight to the voters in {@code zoneMask}, which may have none. */
   void resetVoters(int zoneMask) {
     for (int zones = zoneMask; zones != 0; zones &= zones - 1) {
       VoterProgress voter = voters.get(Integer.numberOfTrailingZeros(zones));
       voter.boundSlots.clear();
       voter.deferredFrames.clearEntries();
-      voter.channelIndex = 0;
-    }
-    if ((zoneMask & route.getConnectedZones()) != 0) {
-      detachFrames();
+      if (firstFrame != null) {
+        voter.answeredEnd = Math.min(voter.answeredEnd, firstFrame.sequence);
+      }
+      sender.switchChannel(Integer.numberOfTrailingZeros(zones), 0, firstFrame);
     }
   }
 
@@ -233,6 +244,64 @@ final class AppendStream {
     }
   }
 
+  /** Moves all records in flight to their logs' queues. */
+  private void detachFrames() {
+    sender.sendBacklogs(route.getConnectedZones());
+    sender.restartWatermark(requireNonNull(lastFrame).sequence + 1);
+    detachLogs(slot -> true);
+    for (Frame frame = firstFrame; frame != null; frame = firstFrame) {
+      context.trigger().recordSettled(frame.getRecordCount());
+      removeFirstFrame(frame);
+    }
+  }
+
+  /** Returns the refused slots. */
+  private IntSet detachRefusedLogs(int zoneIndex, FrameAck ack) {
+    IntSet refusedSlots = new IntOpenHashSet();
+    ack.refusals().forEach(refusal -> refusedSlots.add(refusal.slot()));
+    for (Frame frame = firstFrame; frame != null; frame = frame.next) {
+      if (frame.sequence == ack.endSequence() - 1) {
+        frame.refusingZones |= 1 << zoneIndex;
+        detachLogs(refusedSlots::contains);
+      }
+    }
+    return refusedSlots;
+  }
+
+  /**
+   * Slow voters need nothing, so frames stay in flight. Repeating the last one reveals a lost frame
+   * or acknowledgement. The logs take over after a loss, a permanent failure or two probes, and when other
+   * streams need the memory.
+   */
+  private void handleStall(Frame oldestFrame) {
+    int missingZones = ~(oldestFrame.acknowledgedZones & votingZones);
+    boolean canWait = stalledTicks < 2 * Retransmitter.MAX_PROBE_TICKS && !context.sendBudget().areFramesExhausted(frameMemoryBytes);
+    for (int zoneIndex = 0; zoneIndex < voters.size(); zoneIndex++) {
+      NodeChannel channel = route.getChannel(zoneIndex);
+      Failure failure = channel == null ? null : channel.getLastFailure();
+      canWait &= failure == null || !ClusterView.isPermanent(failure);
+      canWait &= (missingZones >> zoneIndex & 1) == 0 || voters.get(zoneIndex).answeredEnd <= oldestFrame.sequence;
+    }
+    if (!canWait) {
+      detachFrames();
+    } else if (stalledTicks % Retransmitter.MAX_PROBE_TICKS == STALL_TICKS) {
+      sender.repeatFrame(missingZones, requireNonNull(lastFrame));
+    }
+    cluster.suspectStaleState();
+  }
+
+  /** Announces the commit of a frame's pending records; a watermark would include refused ones. */
+  private void announceRecords(Frame frame) {
+    sender.restartWatermark(frame.sequence + 1);
+    IntSet announcedSlots = new IntOpenHashSet();
+    for (int index = frame.getRecordCount() - 1; index >= 0; index--) {
+      if (frame.isPending(index) && announcedSlots.add(frame.getSlot(index))) {
+        QuorumLogId id = requireNonNull(slots.findHandler(frame.getSlot(index))).createBinding().id();
+        sender.sendCommit(new Commit(id, new Position(id.epoch(), frame.getEndIndex(index))));
+      }
+    }
+  }
+
   private void setVoterIdentity(int zoneIndex, long memberId, long generation) {
     VoterProgress voter = voters.get(zoneIndex);
     int zoneBit = 1 << zoneIndex;
@@ -249,9 +318,8 @@ final class AppendStream {
 
   private void markFrames(int zoneIndex, FrameAck ack) {
     long nowNanos = cluster.getLoop().getNanoTime();
-    long endSequence = ack.endSequence() - Math.min(1, ack.refusals().size());
     for (Frame frame = firstFrame;
-        frame != null && frame.sequence < endSequence;
+        frame != null && frame.sequence < ack.endSequence();
         frame = frame.next) {
       frame.firstAckNanos = frame.acknowledgedZones == 0 ? nowNanos : frame.firstAckNanos;
       frame.acknowledgedZones |= frame.sequence >= ack.startSequence() ? 1 << zoneIndex : 0;
@@ -261,7 +329,11 @@ final class AppendStream {
   private void commitFrames(int zoneIndex, @Nullable FrameAck ack) {
     long receivedNanos = cluster.getLoop().getNanoTime();
     for (Frame frame = firstFrame; frame != null && hasQuorum(frame); frame = firstFrame) {
-      sender.advanceWatermark();
+      if (route.isQuorum(frame.acknowledgedZones & votingZones & ~frame.refusingZones)) {
+        sender.advanceWatermark();
+      } else {
+        announceRecords(frame);
+      }
       context.trigger().recordRoundTrip(receivedNanos - frame.sentNanos);
       policy.recordCommitLatency(receivedNanos - frame.sentNanos);
       if (route.getTrafficClass() == TrafficClass.APPEND) {
@@ -290,10 +362,9 @@ final class AppendStream {
   }
 
   /** Handles a refusal, a missing frame or a detached frame. */
-  private void handleIrregularAck(int zoneIndex, FrameAck ack, long previousEnd) {
+  private void handleIrregularAck(int zoneIndex, FrameAck ack, long previousEnd, IntSet refusedSlots) {
     for (Frame frame = firstFrame; frame != null; frame = frame.next) {
-      if (hasQuorum(frame)
-          || (frame.sequence == ack.endSequence() - 1 && !ack.refusals().isEmpty())) {
+      if (hasQuorum(frame)) {
         detachFrames();
         break;
       }
@@ -301,7 +372,7 @@ final class AppendStream {
     long startSequence =
         Math.max(ack.startSequence(), Math.min(previousEnd, ack.endSequence() - 1));
     if (startSequence < ack.endSequence()) {
-      detachedFrames.handleAck(zoneIndex, startSequence, ack);
+      detachedFrames.handleAck(zoneIndex, startSequence, ack, refusedSlots);
     }
     for (FrameAck.Refusal refusal : ack.refusals()) {
       if (refusal.response().result() == Result.GAP) {

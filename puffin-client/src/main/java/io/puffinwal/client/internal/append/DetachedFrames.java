@@ -1,5 +1,10 @@
 package io.puffinwal.client.internal.append;
 
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.function.IntPredicate;
 import static java.util.Objects.requireNonNull;
 
 import io.puffinwal.protocol.message.FrameAck;
@@ -9,14 +14,13 @@ import java.util.List;
 import java.util.TreeMap;
 
 /**
- * Translates the acknowledgements of a stream's detached frames into those of single segments. It
+ * Translates the acknowledgements of frames with detached records into those of single segments. It
  * may forget a frame at any time, because a segment that stalls probes its voters. Not thread-safe.
  */
 final class DetachedFrames {
   private static final int RETENTION_TICKS = 40;
 
-  @SuppressWarnings("ArrayRecordComponent") // Never compared.
-  private record Entries(long tick, int[] slots, long[] endIndexes) {}
+  private record Entries(long tick, IntList slots, LongList endIndexes) {}
 
   private final SlotTable slots;
   private final TreeMap<Long, Entries> entriesBySequence = new TreeMap<>();
@@ -25,27 +29,38 @@ final class DetachedFrames {
     this.slots = slots;
   }
 
-  /** Passes the frame's acknowledgements so far to its segments, and commits nothing. */
-  void addFrame(Frame frame, List<VoterProgress> voters, long tick) {
-    int count = frame.getRecordCount();
-    Entries entries = new Entries(tick, new int[count], new long[count]);
-    for (int index = 0; index < count; index++) {
-      entries.slots[index] = frame.getSlot(index);
-      entries.endIndexes[index] = frame.getEndIndex(index);
-      requireNonNull(slots.findHandler(frame.getSlot(index))).handleDetachedRecords();
+  /**
+   * Detaches the frame's records whose slots match {@code isDetachedSlot}, and passes their
+   * acknowledgements so far to their segments. Commits nothing.
+   */
+  void detachRecords(Frame frame, IntPredicate isDetachedSlot, List<VoterProgress> voters, long tick) {
+    Entries entries = new Entries(tick, new IntArrayList(), new LongArrayList());
+    for (int index = 0; index < frame.getRecordCount(); index++) {
+      int slot = frame.getSlot(index);
+      if (isDetachedSlot.test(slot) && frame.isPending(index)) {
+        frame.detachRecord(index, /* keepsPayload= */ true);
+        entries.slots.add(slot);
+        entries.endIndexes.add(frame.getEndIndex(index));
+        requireNonNull(slots.findHandler(slot)).handleDetachedRecords();
+      }
     }
-    entriesBySequence.put(frame.sequence, entries);
+    if (entries.slots.isEmpty()) {
+      return;
+    }
     for (int zones = frame.acknowledgedZones; zones != 0; zones &= zones - 1) {
       int zoneIndex = Integer.numberOfTrailingZeros(zones);
       VoterProgress voter = voters.get(zoneIndex);
       recordAcknowledgements(entries, IntSet.of(), zoneIndex, voter.memberId, voter.generation);
     }
+    Entries earlier = entriesBySequence.put(frame.sequence, entries);
+    if (earlier != null) {
+      entries.slots.addAll(earlier.slots);
+      entries.endIndexes.addAll(earlier.endIndexes);
+    }
   }
 
   /** Applies {@code ack} to its frames from {@code startSequence} on. */
-  void handleAck(int zoneIndex, long startSequence, FrameAck ack) {
-    IntSet refusedSlots = new IntOpenHashSet();
-    ack.refusals().forEach(refusal -> refusedSlots.add(refusal.slot()));
+  void handleAck(int zoneIndex, long startSequence, FrameAck ack, IntSet refusedSlots) {
     entriesBySequence
         .subMap(startSequence, ack.endSequence())
         .forEach(
@@ -72,6 +87,10 @@ final class DetachedFrames {
     }
   }
 
+  boolean hasFramesFrom(long sequence) {
+    return !isEmpty() && entriesBySequence.lastKey() >= sequence;
+  }
+
   boolean isEmpty() {
     return entriesBySequence.isEmpty();
   }
@@ -84,10 +103,10 @@ final class DetachedFrames {
 
   private void recordAcknowledgements(
       Entries entries, IntSet refusedSlots, int zoneIndex, long memberId, long generation) {
-    for (int index = 0; index < entries.slots.length; index++) {
-      SlotTable.Handler handler = slots.findHandler(entries.slots[index]);
-      if (handler != null && !refusedSlots.contains(entries.slots[index])) {
-        handler.recordAcknowledgement(zoneIndex, memberId, generation, entries.endIndexes[index]);
+    for (int index = 0; index < entries.slots.size(); index++) {
+      SlotTable.Handler handler = slots.findHandler(entries.slots.getInt(index));
+      if (handler != null && !refusedSlots.contains(entries.slots.getInt(index))) {
+        handler.recordAcknowledgement(zoneIndex, memberId, generation, entries.endIndexes.getLong(index));
       }
     }
   }

@@ -14,8 +14,8 @@ import org.jspecify.annotations.Nullable;
  * One {@link AppendFrame} and the callbacks of its records. A {@link FrameBuilder} fills it under
  * its lock; afterwards it belongs to the event loop, which reuses it with another buffer.
  *
- * <p>Invariant: the records below {@code settledCount} have had their outcome or are in their logs'
- * queues, and no other record is. This holds at every allocation.
+ * <p>Invariant: a record is detached, or below {@code settledCount} and committed, or has had no
+ * outcome and is in no queue. This holds at every allocation.
  */
 final class Frame {
   /** The log that adds its next record. */
@@ -41,7 +41,13 @@ final class Frame {
 
   @Nullable Frame next;
   long sequence;
+
+  /** The zones that have every record that is not detached. */
   int acknowledgedZones;
+
+  /** The zones that have refused a record, which is then detached. */
+  int refusingZones;
+
   long acceptedNanos;
   long sentNanos;
   long firstAckNanos;
@@ -52,6 +58,8 @@ final class Frame {
   private final long[] sequences;
   private final long[] indexes;
   private final int[] slots;
+
+  /** Negative for a detached record. */
   private final int[] uncommittedCounts;
 
   /** The start of each record, and the end of the last. */
@@ -88,6 +96,7 @@ final class Frame {
     recordCount = 0;
     settledCount = 0;
     acknowledgedZones = 0;
+    refusingZones = 0;
     buffer.release();
   }
 
@@ -170,33 +179,42 @@ final class Frame {
     return buffer;
   }
 
-  /** Reports every record as committed. */
+  /** Reports every pending record as committed. */
   void commitRecords() {
     while (settledCount < recordCount) {
       commitUnobservedRecords(findObservedRecord());
       if (settledCount < recordCount) {
         int index = settledCount++;
-        queues[index].commitObservedRecord(
+        if (!isDetached(index)) {
+          queues[index].commitObservedRecord(
             sequences[index], getPayloadBytes(index), callbacks[index]);
+        }
       }
     }
   }
 
-  /** Moves the records to their logs' queues. If it throws, a further call continues. */
-  void detachRecords(boolean keepsPayloads) {
-    for (; settledCount < recordCount; settledCount++) {
-      int index = settledCount;
-      byte[] payload = keepsPayloads ? new byte[getPayloadBytes(index)] : NO_PAYLOAD;
-      view.get(offsets[index] + RecordBatch.RECORD_HEADER_BYTES, payload);
-      queues[index].addDetached(
-          new PendingAppend(sequences[index], getPayloadBytes(index), payload, callbacks[index]));
-    }
+  boolean isDetached(int recordIndex) {
+    return uncommittedCounts[recordIndex] < 0;
+  }
+
+  /** Returns true if the record has neither had its outcome nor been detached. */
+  boolean isPending(int recordIndex) {
+    return recordIndex >= settledCount && !isDetached(recordIndex);
+  }
+
+  /** Moves a pending record to its log's queue. The encoded frame keeps it. */
+  void detachRecord(int index, boolean keepsPayload) {
+    byte[] payload = keepsPayload ? new byte[getPayloadBytes(index)] : NO_PAYLOAD;
+    view.get(offsets[index] + RecordBatch.RECORD_HEADER_BYTES, payload);
+    queues[index].addDetached(
+        new PendingAppend(sequences[index], getPayloadBytes(index), payload, callbacks[index]));
+    uncommittedCounts[index] = -1;
   }
 
   /** This short loop also lets the CPU overlap the cache misses of the logs. */
   private int findObservedRecord() {
     int index = settledCount;
-    while (index < recordCount && !queues[index].isObserved()) {
+    while (index < recordCount && !queues[index].isObserved() && !isDetached(index)) {
       index++;
     }
     return index;

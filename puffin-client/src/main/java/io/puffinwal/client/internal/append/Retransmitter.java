@@ -32,11 +32,12 @@ import java.util.List;
  */
 final class Retransmitter implements StreamTable.Handler {
   private static final int FIRST_PROBE_TICKS = 2;
-  private static final int MAX_PROBE_TICKS = 20;
+  static final int MAX_PROBE_TICKS = 20;
 
   private final ClusterView cluster;
   private final OpenSegment segment;
   private final AppendStream stream;
+  private final int slot;
   private final Route route;
   private final CommitQueue commits;
   private final Runnable requestSend;
@@ -58,10 +59,11 @@ final class Retransmitter implements StreamTable.Handler {
 
   /** {@code requestSend} makes the owner call {@link #sendRetransmissions} when it may send. */
   Retransmitter(
-      ClusterView cluster, OpenSegment segment, AppendStream stream, Runnable requestSend) {
+      ClusterView cluster, OpenSegment segment, AppendStream stream, int slot, Runnable requestSend) {
     this.cluster = cluster;
     this.segment = segment;
     this.stream = stream;
+    this.slot = slot;
     this.requestSend = requestSend;
     route = stream.getRoute();
     commits = segment.queue().getCommits();
@@ -98,6 +100,8 @@ final class Retransmitter implements StreamTable.Handler {
 
   /** Probes the voters if the commit position has stalled. */
   void handleTick() {
+    // Detaching adds acknowledgements, which may complete a quorum with an earlier response.
+    advanceCommit();
     if (committedEndAtTick != commits.getCommittedEnd()) {
       committedEndAtTick = commits.getCommittedEnd();
       stalledTicks = 0;
@@ -242,9 +246,8 @@ final class Retransmitter implements StreamTable.Handler {
     if (zoneMask == 0 || !segment.queue().hasRecordsInFlight()) {
       return;
     }
-    // Detaching costs every log of the stream a copy and a commit message to each voter.
     if (segment.queue().hasRecordsInFrames()) {
-      stream.detachFrames();
+      stream.detachLogs(candidate -> candidate == slot);
     }
     zoneMask &= findUnacknowledgedZones();
     if (zoneMask != 0) {

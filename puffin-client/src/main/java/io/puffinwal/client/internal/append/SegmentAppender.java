@@ -72,7 +72,8 @@ public final class SegmentAppender implements SlotTable.Handler {
     if (!isClosed) {
       queue.pauseSending();
       if (queue.hasRecordsInFlight()) {
-        stream.detachFrames();
+        stream.sendFrames();
+        stream.detachLogs(candidate -> candidate == slot);
       }
       isClosed = true;
       leaveStream();
@@ -216,7 +217,7 @@ public final class SegmentAppender implements SlotTable.Handler {
 
   private Retransmitter startRetransmitter() {
     if (retransmitter == null) {
-      retransmitter = new Retransmitter(cluster, segment, stream, this::requestSend);
+      retransmitter = new Retransmitter(cluster, segment, stream, slot, this::requestSend);
       scheduler.watchRetransmitter(retransmitter, this::stopRetransmitter);
     }
     return retransmitter;

@@ -117,7 +117,7 @@ final class StreamSender {
       int zoneIndex = Integer.numberOfTrailingZeros(zones);
       DeferredFrames deferredFrames = voters.get(zoneIndex).deferredFrames;
       if (deferredFrames.isEmpty()) {
-        requireNonNull(route.getChannel(zoneIndex)).sendNotice(encoded);
+        requireNonNull(findChannel(zoneIndex)).sendNotice(encoded);
       } else {
         deferredFrames.addEntry(
             new DeferredFrames.Entry(List.of(), encoded, -1, 0, cluster.getTick(), null));
@@ -168,22 +168,26 @@ final class StreamSender {
     committedEnd++;
   }
 
-  /** Excludes all frames in flight from the watermark; their logs announce their own commits. */
-  void restartWatermark() {
+  /** Excludes the uncommitted frames below {@code startSequence}, whose logs announce their own commits. */
+  void restartWatermark(long startSequence) {
     sendWatermark(/* isForAllVoters= */ true);
-    committedStart = nextSequence;
-    committedEnd = nextSequence;
-    voters.forEach(voter -> voter.announcedEnd = nextSequence);
+    committedStart = startSequence;
+    committedEnd = startSequence;
+    voters.forEach(voter -> voter.announcedEnd = startSequence);
+  }
+
+  /** Sends {@code frame} again to those voters in {@code zoneMask} that have no backlog. */
+  void repeatFrame(int zoneMask, Frame frame) {
+    for (int zones = zoneMask & findCurrentZones(); zones != 0; zones &= zones - 1) {
+      int zoneIndex = Integer.numberOfTrailingZeros(zones);
+      deferFrame(zoneIndex, frame, committedStart, () -> {});
+      sendDeferredFrames(zoneIndex, 1);
+    }
   }
 
   /** Treats every voter as having a subscriber for the committed frames. */
   void expediteWatermark() {
     voters.forEach(voter -> voter.subscribedEnd = Math.max(voter.subscribedEnd, committedEnd));
-  }
-
-  /** Returns true if a reader may be waiting for a watermark that has not been sent. */
-  boolean isWatermarkAwaited() {
-    return findUnannouncedZones(/* isForAllVoters= */ false) != 0;
   }
 
   /** R5: sends the watermark by itself to the voters that lack it, or only where it is awaited. */
@@ -290,9 +294,11 @@ final class StreamSender {
     List<BindSlots.Binding> bindings = new ArrayList<>();
     for (int index = 0; index < frame.getRecordCount(); index++) {
       int slot = frame.getSlot(index);
-      if (!boundSlots.get(slot)) {
+      // A repeated frame may have records of a segment that has closed.
+      SlotTable.Handler handler = boundSlots.get(slot) ? null : slots.findHandler(slot);
+      if (handler != null) {
         boundSlots.set(slot);
-        bindings.add(requireNonNull(slots.findHandler(slot)).createBinding());
+        bindings.add(handler.createBinding());
       }
     }
     return bindings;
