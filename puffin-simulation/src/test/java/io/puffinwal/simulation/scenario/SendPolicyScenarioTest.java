@@ -101,7 +101,7 @@ class SendPolicyScenarioTest extends Scenario {
     assertThat(refusals).isEmpty();
   }
 
-  /** The delay detaches the frames in flight, so each log announces its own commit position. */
+  /** The lost frames detach those in flight, so each log announces its own commit position. */
   @RepeatedTest(SEED_COUNT)
   void commitOfDetachedRecordsDoesNotOvertakeDeferredFrames() {
     List<Long> overtakenEnds = new ArrayList<>();
@@ -121,8 +121,12 @@ class SendPolicyScenarioTest extends Scenario {
           }
           return false;
         });
+    HeldMessages commits = recordMessages(delivery -> delivery.message() instanceof Commit);
     getVoter(ZONE_C).getProcess().pause();
     appendForMillis(400);
+    Runnable stopDropping = dropMessages(matchSender(client).and(matchReceiverZones(ZONE_B)).and(delivery -> delivery.message() instanceof AppendFrame));
+    appendForMillis(6);
+    stopDropping.run();
     getVoter(ZONE_B).getProcess().pause();
     appendForMillis(220);
     getVoter(ZONE_B).getProcess().resume();
@@ -130,6 +134,7 @@ class SendPolicyScenarioTest extends Scenario {
     getVoter(ZONE_C).getProcess().resume();
     appendForMillis(500);
 
+    assertThat(commits.getCount()).isPositive();
     assertThat(overtakenEnds).isEmpty();
   }
 
@@ -184,6 +189,38 @@ class SendPolicyScenarioTest extends Scenario {
 
     assertThat(refusals).isEmpty();
     assertThat(countPath(RarePath.REPLICA_SKIPPED)).isEqualTo(skipCount);
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void stalledQuorumCausesNoMessagePerLog() {
+    HeldMessages perLogMessages = recordMessages(matchSender(client).and(delivery -> delivery.message() instanceof Append || delivery.message() instanceof Commit));
+    getVoter(ZONE_B).getProcess().pause();
+    getVoter(ZONE_C).getProcess().pause();
+    sendRecords(writer, 10);
+    runMillis(300);
+    getVoter(ZONE_B).getProcess().resume();
+    getVoter(ZONE_C).getProcess().resume();
+    commitRecords(writer, 1);
+
+    assertThat(perLogMessages.getCount()).isZero();
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void frameWithAFencedLogCommitsOnlyItsOtherLogs() {
+    SimulatedWriter other = waitForValue(client.openWriter(cluster.getOracle().getLog("other"), 0));
+    commitRecords(other, 1);
+    suspendRepair();
+    SimulatedClient successor = startClient();
+    disconnect(successor, ZONE_A);
+    waitForValue(successor.openWriter(log, 0));
+
+    AppendHistory fenced = sendRecords(writer, 1).getFirst();
+    AppendHistory committed = commitRecords(other, 1).getFirst();
+    runMillis(200);
+
+    assertThat(fenced.isAcknowledged()).isFalse();
+    assertThat(findReplica(getVoter(ZONE_A), fenced).getState().commit().end()).isLessThanOrEqualTo(fenced.getIndex());
+    assertThat(findReplica(getVoter(ZONE_A), committed).getState().commit().end()).isEqualTo(committed.getIndex() + 1);
   }
 
   private void appendWithFluctuatingDelay(int durationMillis) {

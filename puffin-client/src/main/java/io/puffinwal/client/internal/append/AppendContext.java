@@ -12,5 +12,6 @@ record AppendContext(
     ClusterView cluster,
     MemoryBudget budget,
     SendBudget sendBudget,
+    PendingAppendPool backlogPool,
     FlushTrigger trigger,
     Queue<Runnable> backlogListeners) {}

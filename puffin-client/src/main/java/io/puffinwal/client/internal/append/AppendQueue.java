@@ -80,12 +80,13 @@ public final class AppendQueue implements Frame.Source {
 
   /** Implements {@link LogWriter#appendRecord} for valid arguments. Thread-safe. */
   public long appendRecord(byte[] buffer, int offset, int length, AppendCallback callback) {
-    long sequence =
-        length < MAX_LIVE_BYTES
-            ? tryAddToFrame(buffer, offset, length, computeCrc(buffer, offset, length), callback)
-            : -1;
-    if (sequence < 0) {
-      sequence = addToBacklog(Arrays.copyOfRange(buffer, offset, offset + length), callback);
+    int crc = computeCrc(buffer, offset, length);
+    long sequence;
+    synchronized (this) {
+      sequence = tryAddToFrame(buffer, offset, length, crc, callback);
+      if (sequence < 0) {
+        sequence = addToBacklog(buffer, offset, length, crc, callback);
+      }
     }
     FlushTrigger trigger = context.trigger();
     trigger.handleAppend();
@@ -258,11 +259,12 @@ public final class AppendQueue implements Frame.Source {
         commits.observeNextCommit();
         return byteCount;
       }
-      frames.addRecord(this, append, computeCrc(append.payload, 0, append.payloadBytes));
+      frames.addRecord(this, append);
       backlog.removeFirst();
       backlogCount--;
       backlogPayloadBytes -= append.payloadBytes;
       byteCount += encodedBytes;
+      context.backlogPool().releaseEntry(append);
     }
     directFrames = permitsDirect && stopCause == null && !isStorageFull ? frames : null;
     return byteCount;
@@ -275,7 +277,7 @@ public final class AppendQueue implements Frame.Source {
   }
 
   /** Returns the record's sequence, or -1 if it needs {@link #addToBacklog}. */
-  private synchronized long tryAddToFrame(
+  private long tryAddToFrame(
       byte[] buffer, int offset, int length, int crc, AppendCallback callback) {
     FrameBuilder frames = directFrames;
     int memoryBytes = length + MemoryBudget.OVERHEAD_BYTES_PER_APPEND;
@@ -294,26 +296,28 @@ public final class AppendQueue implements Frame.Source {
     return acceptedEnd++;
   }
 
-  private synchronized long addToBacklog(byte[] payload, AppendCallback callback) {
+  private long addToBacklog(byte[] buffer, int offset, int length, int crc, AppendCallback callback) {
     if (stopCause != null) {
       throw new AppendRejectedException(stopCause);
     }
-    PendingAppend append = new PendingAppend(acceptedEnd, payload.length, payload, callback);
-    int memoryBytes = payload.length + MemoryBudget.OVERHEAD_BYTES_PER_APPEND;
+    int memoryBytes = length + MemoryBudget.OVERHEAD_BYTES_PER_APPEND;
     reserveCapacity(memoryBytes);
-    if (backlogCount == 0) {
-      try {
+    try {
+      PendingAppend append = context.backlogPool().acquireEntry(acceptedEnd, length, callback);
+      System.arraycopy(buffer, offset, append.payload, 0, length);
+      append.crc = crc;
+      if (backlogCount == 0) {
         context.backlogListeners().add(() -> listener.run());
-      } catch (VirtualMachineError e) {
-        context.budget().cancelReservation(memoryBytes);
-        throw e;
       }
+      backlog.addLast(append);
+    } catch (VirtualMachineError e) {
+      context.budget().cancelReservation(memoryBytes);
+      throw e;
     }
-    backlog.addLast(append);
     directFrames = null;
     backlogCount++;
-    backlogPayloadBytes += payload.length;
-    acceptedPayloadBytes += payload.length;
+    backlogPayloadBytes += length;
+    acceptedPayloadBytes += length;
     return acceptedEnd++;
   }
 

@@ -56,7 +56,7 @@ public final class AppendScheduler implements Watcher, SegmentAppender.Scheduler
     MemoryBudget budget = new MemoryBudget(cluster.getSettings().maxPendingBytes());
     context =
         new AppendContext(
-            cluster, budget, new SendBudget(budget), trigger, new ConcurrentLinkedQueue<>());
+            cluster, budget, new SendBudget(budget), new PendingAppendPool(budget), trigger, new ConcurrentLinkedQueue<>());
     cluster.addWatcher(this);
     cluster.setFrameAckHandler(this::handleAck);
   }
@@ -120,6 +120,7 @@ public final class AppendScheduler implements Watcher, SegmentAppender.Scheduler
   @Override
   public void handleTick() {
     trigger.handleTick();
+    context.backlogPool().trimMemory();
     runBacklogListeners();
     // A cancelled reservation or a raised limit frees memory without a commit.
     context.budget().notifyWaitingQueues();

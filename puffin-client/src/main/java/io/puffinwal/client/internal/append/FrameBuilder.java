@@ -62,8 +62,8 @@ final class FrameBuilder {
   }
 
   /** Like {@link #tryAddRecord}, but allocates a frame if necessary. */
-  void addRecord(Frame.Source source, PendingAppend append, int crc) {
-    while (!tryAddRecord(source, append.payload, 0, append.payloadBytes, crc, append.callback)) {
+  void addRecord(Frame.Source source, PendingAppend append) {
+    while (!tryAddRecord(source, append.payload, 0, append.payloadBytes, append.crc, append.callback)) {
       int capacityBytes = computeNextCapacity(frameBytes, getOpenFrameCapacity());
       addEmptyFrame(Math.max(capacityBytes, append.payloadBytes + Frame.OVERHEAD_BYTES));
     }

@@ -5,13 +5,18 @@ import org.jspecify.annotations.Nullable;
 
 /** An accepted append whose payload is on the heap: not sent yet, or detached from its frame. */
 final class PendingAppend {
-  final long sequence;
-  final int payloadBytes;
+  static final AppendCallback NO_CALLBACK = (sequence, failure) -> {};
 
-  /** Empty once the client has stopped. */
+  long sequence;
+  int payloadBytes;
+
+  /** The checksum of a payload in the backlog. */
+  int crc;
+
+  /** May exceed {@link #payloadBytes} in the backlog, and is empty once the client has stopped. */
   final byte[] payload;
 
-  final AppendCallback callback;
+  AppendCallback callback;
   @Nullable PendingAppend next;
 
   PendingAppend(long sequence, int payloadBytes, byte[] payload, AppendCallback callback) {
