@@ -1,5 +1,6 @@
 package io.puffinwal.simulation.scenario;
 
+import io.puffinwal.protocol.message.AppendFrame;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.puffinwal.protocol.RecordBatch;
@@ -245,6 +246,8 @@ class CommitSetScenarioTest extends Scenario {
   /** Commits records that the zones never hear of, and kills their writer. */
   private void commitWithoutZones(SimulatedWriter writer, int... zoneIndexes) {
     suspendRepair();
+    // No node learns the commit, so the records remain a tail.
+    dropMessages(matchSender(writer.getClient()).and(delivery -> delivery.message() instanceof AppendFrame frame && frame.getEntryCount() == 0));
     disconnect(writer.getClient(), zoneIndexes);
     commitRecords(writer, RECORD_COUNT);
     killClient(writer.getClient());
