@@ -59,9 +59,20 @@ final class SendQueue {
     sizeBytes += length;
   }
 
-  /** Adds whole frames without a copy, and takes over the caller's reference to them. */
+  /**
+   * Adds whole frames, large ones without a copy, and takes over the caller's reference to them.
+   */
   void addChunk(ByteBuf frames) {
+    if (frames.readableBytes() < 2 * MIN_CHUNK_BYTES && !chunks.isEmpty()) {
+      addFrames(frames);
+      frames.release();
+      return;
+    }
     chunks.add(frames);
+    if (lastChunk != null) {
+      // The rest of that chunk stays unused, and so may that of the next.
+      nextChunkBytes = Math.max(MIN_CHUNK_BYTES, Math.min(nextChunkBytes, lastChunk.writerIndex()));
+    }
     lastChunk = null;
     sizeBytes += frames.readableBytes();
   }

@@ -1,10 +1,10 @@
 package io.puffinwal.simulation.scenario;
 
-import io.puffinwal.protocol.message.AppendFrame;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.puffinwal.protocol.RecordBatch;
 import io.puffinwal.protocol.cluster.Member;
+import io.puffinwal.protocol.message.AppendFrame;
 import io.puffinwal.protocol.message.MessageType;
 import io.puffinwal.simulation.cluster.SimulatedNode;
 import io.puffinwal.simulation.oracle.AppendHistory;
@@ -247,7 +247,11 @@ class CommitSetScenarioTest extends Scenario {
   private void commitWithoutZones(SimulatedWriter writer, int... zoneIndexes) {
     suspendRepair();
     // No node learns the commit, so the records remain a tail.
-    dropMessages(matchSender(writer.getClient()).and(delivery -> delivery.message() instanceof AppendFrame frame && frame.getEntryCount() == 0));
+    dropMessages(
+        matchSender(writer.getClient())
+            .and(
+                delivery ->
+                    delivery.message() instanceof AppendFrame frame && frame.getEntryCount() == 0));
     disconnect(writer.getClient(), zoneIndexes);
     commitRecords(writer, RECORD_COUNT);
     killClient(writer.getClient());

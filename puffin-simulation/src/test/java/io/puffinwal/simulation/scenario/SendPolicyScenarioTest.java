@@ -124,7 +124,11 @@ class SendPolicyScenarioTest extends Scenario {
     HeldMessages commits = recordMessages(delivery -> delivery.message() instanceof Commit);
     getVoter(ZONE_C).getProcess().pause();
     appendForMillis(400);
-    Runnable stopDropping = dropMessages(matchSender(client).and(matchReceiverZones(ZONE_B)).and(delivery -> delivery.message() instanceof AppendFrame));
+    Runnable stopDropping =
+        dropMessages(
+            matchSender(client)
+                .and(matchReceiverZones(ZONE_B))
+                .and(delivery -> delivery.message() instanceof AppendFrame));
     appendForMillis(6);
     stopDropping.run();
     getVoter(ZONE_B).getProcess().pause();
@@ -193,7 +197,13 @@ class SendPolicyScenarioTest extends Scenario {
 
   @RepeatedTest(SEED_COUNT)
   void stalledQuorumCausesNoMessagePerLog() {
-    HeldMessages perLogMessages = recordMessages(matchSender(client).and(delivery -> delivery.message() instanceof Append || delivery.message() instanceof Commit));
+    HeldMessages perLogMessages =
+        recordMessages(
+            matchSender(client)
+                .and(
+                    delivery ->
+                        delivery.message() instanceof Append
+                            || delivery.message() instanceof Commit));
     getVoter(ZONE_B).getProcess().pause();
     getVoter(ZONE_C).getProcess().pause();
     sendRecords(writer, 10);
@@ -219,8 +229,10 @@ class SendPolicyScenarioTest extends Scenario {
     runMillis(200);
 
     assertThat(fenced.isAcknowledged()).isFalse();
-    assertThat(findReplica(getVoter(ZONE_A), fenced).getState().commit().end()).isLessThanOrEqualTo(fenced.getIndex());
-    assertThat(findReplica(getVoter(ZONE_A), committed).getState().commit().end()).isEqualTo(committed.getIndex() + 1);
+    assertThat(findReplica(getVoter(ZONE_A), fenced).getState().commit().end())
+        .isLessThanOrEqualTo(fenced.getIndex());
+    assertThat(findReplica(getVoter(ZONE_A), committed).getState().commit().end())
+        .isEqualTo(committed.getIndex() + 1);
   }
 
   private void appendWithFluctuatingDelay(int durationMillis) {

@@ -12,7 +12,6 @@ import io.puffinwal.protocol.LogName;
 import io.puffinwal.protocol.RecordBatch;
 import io.puffinwal.protocol.message.BindSlots;
 import java.util.ArrayDeque;
-import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.zip.CRC32C;
@@ -296,7 +295,8 @@ public final class AppendQueue implements Frame.Source {
     return acceptedEnd++;
   }
 
-  private long addToBacklog(byte[] buffer, int offset, int length, int crc, AppendCallback callback) {
+  private long addToBacklog(
+      byte[] buffer, int offset, int length, int crc, AppendCallback callback) {
     if (stopCause != null) {
       throw new AppendRejectedException(stopCause);
     }

@@ -56,7 +56,12 @@ public final class AppendScheduler implements Watcher, SegmentAppender.Scheduler
     MemoryBudget budget = new MemoryBudget(cluster.getSettings().maxPendingBytes());
     context =
         new AppendContext(
-            cluster, budget, new SendBudget(budget), new PendingAppendPool(budget), trigger, new ConcurrentLinkedQueue<>());
+            cluster,
+            budget,
+            new SendBudget(budget),
+            new PendingAppendPool(budget),
+            trigger,
+            new ConcurrentLinkedQueue<>());
     cluster.addWatcher(this);
     cluster.setFrameAckHandler(this::handleAck);
   }

@@ -1,24 +1,25 @@
 package io.puffinwal.client.internal.append;
 
-import io.puffinwal.protocol.message.Failure;
-import io.puffinwal.protocol.message.Commit;
-import io.puffinwal.protocol.Position;
-import io.puffinwal.protocol.QuorumLogId;
-import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
-import it.unimi.dsi.fastutil.ints.IntSet;
-import java.util.function.IntPredicate;
 import static java.util.Objects.requireNonNull;
+
 import io.puffinwal.client.internal.cluster.ClusterView;
 import io.puffinwal.client.internal.cluster.Route;
 import io.puffinwal.client.internal.placement.LagMonitor;
+import io.puffinwal.protocol.Position;
+import io.puffinwal.protocol.QuorumLogId;
 import io.puffinwal.protocol.cluster.Member;
 import io.puffinwal.protocol.cluster.Membership;
+import io.puffinwal.protocol.message.Commit;
+import io.puffinwal.protocol.message.Failure;
 import io.puffinwal.protocol.message.FrameAck;
 import io.puffinwal.protocol.message.Result;
 import io.puffinwal.protocol.message.TrafficClass;
 import io.puffinwal.runtime.rpc.NodeChannel;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -115,7 +116,8 @@ final class AppendStream {
     if (ack.hasSubscribers()) {
       voter.subscribedEnd = voter.answeredEnd;
     }
-    IntSet refusedSlots = ack.refusals().isEmpty() ? IntSet.of() : detachRefusedLogs(zoneIndex, ack);
+    IntSet refusedSlots =
+        ack.refusals().isEmpty() ? IntSet.of() : detachRefusedLogs(zoneIndex, ack);
     if (ack.memberId() >= voter.memberId) {
       if (ack.memberId() != voter.memberId || ack.generation() > voter.generation) {
         setVoterIdentity(zoneIndex, ack.memberId(), ack.generation());
@@ -148,8 +150,8 @@ final class AppendStream {
   }
 
   /**
-   * Detaches all records for a client that has stopped: uses no connection and copies no
-   * payload. If it throws, a further call continues.
+   * Detaches all records for a client that has stopped: uses no connection and copies no payload.
+   * If it throws, a further call continues.
    */
   void discardFrames() {
     builder.withdrawFrames();
@@ -270,17 +272,21 @@ final class AppendStream {
 
   /**
    * Slow voters need nothing, so frames stay in flight. Repeating the last one reveals a lost frame
-   * or acknowledgement. The logs take over after a loss, a permanent failure or two probes, and when other
-   * streams need the memory.
+   * or acknowledgement. The logs take over after a loss, a permanent failure or two probes, and
+   * when other streams need the memory.
    */
   private void handleStall(Frame oldestFrame) {
     int missingZones = ~(oldestFrame.acknowledgedZones & votingZones);
-    boolean canWait = stalledTicks < 2 * Retransmitter.MAX_PROBE_TICKS && !context.sendBudget().areFramesExhausted(frameMemoryBytes);
+    boolean canWait =
+        stalledTicks < 2 * Retransmitter.MAX_PROBE_TICKS
+            && !context.sendBudget().areFramesExhausted(frameMemoryBytes);
     for (int zoneIndex = 0; zoneIndex < voters.size(); zoneIndex++) {
       NodeChannel channel = route.getChannel(zoneIndex);
       Failure failure = channel == null ? null : channel.getLastFailure();
       canWait &= failure == null || !ClusterView.isPermanent(failure);
-      canWait &= (missingZones >> zoneIndex & 1) == 0 || voters.get(zoneIndex).answeredEnd <= oldestFrame.sequence;
+      canWait &=
+          (missingZones >> zoneIndex & 1) == 0
+              || voters.get(zoneIndex).answeredEnd <= oldestFrame.sequence;
     }
     if (!canWait) {
       detachFrames();
@@ -296,7 +302,8 @@ final class AppendStream {
     IntSet announcedSlots = new IntOpenHashSet();
     for (int index = frame.getRecordCount() - 1; index >= 0; index--) {
       if (frame.isPending(index) && announcedSlots.add(frame.getSlot(index))) {
-        QuorumLogId id = requireNonNull(slots.findHandler(frame.getSlot(index))).createBinding().id();
+        QuorumLogId id =
+            requireNonNull(slots.findHandler(frame.getSlot(index))).createBinding().id();
         sender.sendCommit(new Commit(id, new Position(id.epoch(), frame.getEndIndex(index))));
       }
     }
@@ -362,7 +369,8 @@ final class AppendStream {
   }
 
   /** Handles a refusal, a missing frame or a detached frame. */
-  private void handleIrregularAck(int zoneIndex, FrameAck ack, long previousEnd, IntSet refusedSlots) {
+  private void handleIrregularAck(
+      int zoneIndex, FrameAck ack, long previousEnd, IntSet refusedSlots) {
     for (Frame frame = firstFrame; frame != null; frame = frame.next) {
       if (hasQuorum(frame)) {
         detachFrames();

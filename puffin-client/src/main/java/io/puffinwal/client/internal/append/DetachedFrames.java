@@ -1,17 +1,16 @@
 package io.puffinwal.client.internal.append;
 
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.longs.LongList;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntList;
-import java.util.function.IntPredicate;
 import static java.util.Objects.requireNonNull;
 
 import io.puffinwal.protocol.message.FrameAck;
-import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntSet;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.List;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
 
 /**
  * Translates the acknowledgements of frames with detached records into those of single segments. It
@@ -33,7 +32,8 @@ final class DetachedFrames {
    * Detaches the frame's records whose slots match {@code isDetachedSlot}, and passes their
    * acknowledgements so far to their segments. Commits nothing.
    */
-  void detachRecords(Frame frame, IntPredicate isDetachedSlot, List<VoterProgress> voters, long tick) {
+  void detachRecords(
+      Frame frame, IntPredicate isDetachedSlot, List<VoterProgress> voters, long tick) {
     Entries entries = new Entries(tick, new IntArrayList(), new LongArrayList());
     for (int index = 0; index < frame.getRecordCount(); index++) {
       int slot = frame.getSlot(index);
@@ -106,7 +106,8 @@ final class DetachedFrames {
     for (int index = 0; index < entries.slots.size(); index++) {
       SlotTable.Handler handler = slots.findHandler(entries.slots.getInt(index));
       if (handler != null && !refusedSlots.contains(entries.slots.getInt(index))) {
-        handler.recordAcknowledgement(zoneIndex, memberId, generation, entries.endIndexes.getLong(index));
+        handler.recordAcknowledgement(
+            zoneIndex, memberId, generation, entries.endIndexes.getLong(index));
       }
     }
   }

@@ -187,7 +187,7 @@ final class Frame {
         int index = settledCount++;
         if (!isDetached(index)) {
           queues[index].commitObservedRecord(
-            sequences[index], getPayloadBytes(index), callbacks[index]);
+              sequences[index], getPayloadBytes(index), callbacks[index]);
         }
       }
     }

@@ -63,7 +63,8 @@ final class FrameBuilder {
 
   /** Like {@link #tryAddRecord}, but allocates a frame if necessary. */
   void addRecord(Frame.Source source, PendingAppend append) {
-    while (!tryAddRecord(source, append.payload, 0, append.payloadBytes, append.crc, append.callback)) {
+    while (!tryAddRecord(
+        source, append.payload, 0, append.payloadBytes, append.crc, append.callback)) {
       int capacityBytes = computeNextCapacity(frameBytes, getOpenFrameCapacity());
       addEmptyFrame(Math.max(capacityBytes, append.payloadBytes + Frame.OVERHEAD_BYTES));
     }

@@ -6,9 +6,9 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reuses the backlog entries of one event loop. Under overload an entry outlives a young collection,
- * so without reuse every collection copies the whole backlog, and its pause sustains the overload.
- * Thread-safe.
+ * Reuses the backlog entries of one event loop. Under overload an entry outlives a young
+ * collection, so without reuse every collection copies the whole backlog, and its pause sustains
+ * the overload. Thread-safe.
  */
 final class PendingAppendPool {
   private final MemoryBudget budget;
@@ -28,7 +28,8 @@ final class PendingAppendPool {
     PendingAppend entry = pollEntry(computeSizeClass(payloadBytes));
     if (entry == null) {
       int stepBytes = 1 << computeStepBits(payloadBytes);
-      return new PendingAppend(sequence, payloadBytes, new byte[(payloadBytes + stepBytes - 1) & -stepBytes], callback);
+      return new PendingAppend(
+          sequence, payloadBytes, new byte[(payloadBytes + stepBytes - 1) & -stepBytes], callback);
     }
     entry.sequence = sequence;
     entry.payloadBytes = payloadBytes;

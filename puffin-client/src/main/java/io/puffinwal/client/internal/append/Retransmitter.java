@@ -59,7 +59,11 @@ final class Retransmitter implements StreamTable.Handler {
 
   /** {@code requestSend} makes the owner call {@link #sendRetransmissions} when it may send. */
   Retransmitter(
-      ClusterView cluster, OpenSegment segment, AppendStream stream, int slot, Runnable requestSend) {
+      ClusterView cluster,
+      OpenSegment segment,
+      AppendStream stream,
+      int slot,
+      Runnable requestSend) {
     this.cluster = cluster;
     this.segment = segment;
     this.stream = stream;

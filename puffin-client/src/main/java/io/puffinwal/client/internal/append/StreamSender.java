@@ -168,7 +168,10 @@ final class StreamSender {
     committedEnd++;
   }
 
-  /** Excludes the uncommitted frames below {@code startSequence}, whose logs announce their own commits. */
+  /**
+   * Excludes the uncommitted frames below {@code startSequence}, whose logs announce their own
+   * commits.
+   */
   void restartWatermark(long startSequence) {
     sendWatermark(/* isForAllVoters= */ true);
     committedStart = startSequence;

@@ -12,12 +12,15 @@ final class PendingAppendPoolTest {
 
   @Test
   void everyEntryHoldsItsPayloadAndWastesAtMostAnEighth() {
-    IntStream.concat(IntStream.range(0, 5000), IntStream.of(LogWriter.MAX_PAYLOAD_BYTES - 1, LogWriter.MAX_PAYLOAD_BYTES))
+    IntStream.concat(
+            IntStream.range(0, 5000),
+            IntStream.of(LogWriter.MAX_PAYLOAD_BYTES - 1, LogWriter.MAX_PAYLOAD_BYTES))
         .forEach(
             payloadBytes -> {
               PendingAppend entry = pool.acquireEntry(7, payloadBytes, NO_CALLBACK);
               assertThat(entry.payloadBytes).isEqualTo(payloadBytes);
-              assertThat(entry.payload.length).isBetween(payloadBytes, payloadBytes + Math.max(7, payloadBytes / 8));
+              assertThat(entry.payload.length)
+                  .isBetween(payloadBytes, payloadBytes + Math.max(7, payloadBytes / 8));
               pool.releaseEntry(entry);
             });
   }
