@@ -5,6 +5,7 @@ import io.puffinwal.client.PuffinClient;
 
 // The client of run-reads.
 //   write LOG_COUNT RECORD_BYTES RECORD_COUNT SKEW    interleaves records; a SKEW of 1 is uniform
+//   resume LOG_COUNT RECORD_BYTES SKEW                fills the nodes, and truncates the largest log
 //   replay|tail LOG_COUNT RECORD_BYTES CLIENT_COUNT   reads all logs at once from zone a
 
 static final int PATTERN_COUNT = 1 << 20;
@@ -17,6 +18,8 @@ void main(String[] args) {
   recordBytes = Integer.parseInt(args[2]);
   if (args[0].equals("write")) {
     writeLogs(logCount, Long.parseLong(args[3]), Double.parseDouble(args[4]));
+  } else if (args[0].equals("resume")) {
+    measureResume(logCount, Double.parseDouble(args[3]));
   } else {
     readLogs(logCount, Integer.parseInt(args[3]), args[0].equals("tail"));
   }
@@ -30,10 +33,52 @@ int getPatternOffset(int logIndex, long sequence) {
   return (int) ((logIndex * 1_000_003L + sequence) * 0x9e3779b97f4a7c15L >>> 44);
 }
 
+List<LogWriter> openWriters(PuffinClient client, int logCount) {
+  var opens = IntStream.range(0, logCount).mapToObj(index -> client.openWriter("old/" + index));
+  return opens.toList().stream().map(CompletableFuture::join).toList();
+}
+
+/** The time runs from the call of the truncation to the commit of a new append to another log. */
+void measureResume(int logCount, double skew) {
+  try (var client = createClient()) {
+    List<LogWriter> writers = openWriters(client, logCount);
+    var largestEnd = new AtomicLong();
+    var random = new SplittableRandom(1);
+    long acceptedNanos = System.nanoTime();
+    while (System.nanoTime() - acceptedNanos < TimeUnit.SECONDS.toNanos(5)) {
+      int index = (int) (logCount * Math.pow(random.nextDouble(), skew));
+      try {
+        var commit = writers.get(index).appendRecord(Arrays.copyOf(patterns, recordBytes));
+        if (index == 0) {
+          commit.thenAccept(largestEnd::set);
+        }
+        acceptedNanos = System.nanoTime();
+      } catch (BackpressureException e) {
+        LockSupport.parkNanos(100_000);
+      }
+    }
+    if (writers.stream().noneMatch(LogWriter::isStorageFull)) {
+      throw new IllegalStateException("Appends stopped although no node is full");
+    }
+    long startNanos = System.nanoTime();
+    writers.getFirst().truncateLog(largestEnd.get()).join();
+    while (true) {
+      try {
+        writers.getLast().appendRecord(new byte[recordBytes]).join();
+        break;
+      } catch (BackpressureException e) {
+        LockSupport.parkNanos(1_000_000);
+      }
+    }
+    double seconds = (System.nanoTime() - startNanos) / 1e9;
+    long megabytes = largestEnd.get() * recordBytes / 1_000_000;
+    IO.println("{\"truncatedMegabytes\": %d, \"seconds\": %s}".formatted(megabytes, seconds));
+  }
+}
+
 void writeLogs(int logCount, long recordCount, double skew) {
   try (var client = createClient()) {
-    var opens = IntStream.range(0, logCount).mapToObj(index -> client.openWriter("old/" + index));
-    List<LogWriter> writers = opens.toList().stream().map(CompletableFuture::join).toList();
+    List<LogWriter> writers = openWriters(client, logCount);
     long[] sequences = new long[logCount];
     var random = new SplittableRandom(1);
     for (long writtenCount = 0; writtenCount < recordCount; ) {
