@@ -17,6 +17,9 @@ public interface LiveLogs {
 
   @Nullable StoredLog findLog(long handle);
 
+  /** Loads the state of {@code handles} into the CPU cache. The result has no meaning. */
+  long prefetchStates(long[] handles);
+
   /** Returns the stable hash of the log's id, or any value if there is no log. */
   long getStableIdHash(long handle);
 

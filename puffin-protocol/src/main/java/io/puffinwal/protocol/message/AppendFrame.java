@@ -1,4 +1,5 @@
 package io.puffinwal.protocol.message;
+import org.jspecify.annotations.Nullable;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -42,10 +43,6 @@ public final class AppendFrame implements Message {
   private static final int CONFIRMED_TOMBSTONE_GENERATION = 40;
   private static final int RECORDS = 48;
 
-  private static final int RECORD_COUNT = 4;
-  private static final int RECORD_BYTES = 8;
-  private static final int UNCOMMITTED_COUNT = 12;
-  private static final int FIRST_INDEX = 16;
 
   /** The request id, which is 0, and the type. */
   private static final int PREFIX_BYTES = 2;
@@ -68,18 +65,25 @@ public final class AppendFrame implements Message {
       long confirmedTombstoneGeneration) {}
 
   private final ByteBuffer fields;
-  private final ByteBuffer checksumView;
+  private final ByteBuf receiveBuffer;
   private final Header header;
   private final int entriesOffset;
+
+  /** A copy of the entries, because the live path reads each field several times. */
+  private final long[] entryWords;
 
   /** The start of each entry's records, and the end of the last. */
   private final int[] recordOffsets;
 
-  private final CRC32C crc = new CRC32C();
+  /** The position of each entry's first record among those of the frame, and their count. */
+  private final int[] recordPositions;
 
-  private AppendFrame(ByteBuffer fields, int recordBytes, int entryCount) {
-    this.fields = fields;
-    checksumView = fields.duplicate();
+  /** By position, the identity hash that makes a record's checksum valid. */
+  private long @Nullable [] identityHashes;
+
+  private AppendFrame(ByteBuf receiveBuffer, int recordBytes, int entryCount) {
+    this.receiveBuffer = receiveBuffer;
+    fields = receiveBuffer.nioBuffer().slice();
     header =
         new Header(
             fields.getInt(PARTITION),
@@ -90,6 +94,11 @@ public final class AppendFrame implements Message {
             fields.getLong(CONFIRMED_TOMBSTONE_GENERATION));
     entriesOffset = RECORDS + recordBytes;
     recordOffsets = new int[entryCount + 1];
+    recordPositions = new int[entryCount + 1];
+    entryWords = new long[entryCount * ENTRY_BYTES / Long.BYTES];
+    for (int index = 0; index < entryWords.length; index++) {
+      entryWords[index] = fields.getLong(entriesOffset + index * Long.BYTES);
+    }
   }
 
   /** Writes an entry. All entries follow all records, in the same order. */
@@ -137,7 +146,7 @@ public final class AppendFrame implements Message {
               .formatted(recordBytes, entryBytes, MAX_ENTRY_COUNT));
     }
     AppendFrame frame =
-        new AppendFrame(in.nioBuffer().slice(), recordBytes, (int) entryBytes / ENTRY_BYTES);
+        new AppendFrame(in, recordBytes, (int) entryBytes / ENTRY_BYTES);
     in.skipBytes(in.readableBytes());
     frame.indexEntries();
     return frame;
@@ -153,19 +162,19 @@ public final class AppendFrame implements Message {
             | header.confirmedTombstoneGeneration();
     long recordOffset = RECORDS;
     for (int index = 0; index < getEntryCount(); index++) {
-      int entryOffset = getEntryOffset(index);
       int recordCount = getRecordCount(index);
-      int recordBytes = fields.getInt(entryOffset + RECORD_BYTES);
+      int recordBytes = (int) (getEntryWord(index, 1) >> 32);
       signs |=
           getSlot(index)
               | recordCount
-              | fields.getInt(entryOffset + UNCOMMITTED_COUNT)
+              | (int) getEntryWord(index, 1)
               | (recordBytes - (long) recordCount * RecordBatch.RECORD_HEADER_BYTES)
               | getFirstIndex(index)
               | getCommitEnd(index)
               | (Limits.MAX_RECORD_COUNT - getFirstIndex(index) - recordCount);
       recordOffsets[index] = (int) recordOffset;
       recordOffset += recordBytes;
+      recordPositions[index + 1] = recordPositions[index] + recordCount;
     }
     recordOffsets[getEntryCount()] = entriesOffset;
     if (signs < 0 || recordOffset != entriesOffset) {
@@ -192,16 +201,21 @@ public final class AppendFrame implements Message {
   }
 
   public int getSlot(int entryIndex) {
-    return fields.getInt(getEntryOffset(entryIndex));
+    return (int) (getEntryWord(entryIndex, 0) >> 32);
   }
 
   /** Returns 0 for a commit position. */
   public int getRecordCount(int entryIndex) {
-    return fields.getInt(getEntryOffset(entryIndex) + RECORD_COUNT);
+    return (int) getEntryWord(entryIndex, 0);
+  }
+
+  /** Returns the number of records in the entries [startEntry, endEntry). */
+  public int countRecords(int startEntry, int endEntry) {
+    return recordPositions[endEntry] - recordPositions[startEntry];
   }
 
   public long getFirstIndex(int entryIndex) {
-    return fields.getLong(getEntryOffset(entryIndex) + FIRST_INDEX);
+    return getEntryWord(entryIndex, 2);
   }
 
   /** Returns the index after the entry's last record. */
@@ -211,7 +225,7 @@ public final class AppendFrame implements Message {
 
   public long getCommitEnd(int entryIndex) {
     return getFirstIndex(entryIndex)
-        - fields.getInt(getEntryOffset(entryIndex) + UNCOMMITTED_COUNT);
+        - (int) getEntryWord(entryIndex, 1);
   }
 
   /** Returns the buffer that holds the records. The caller must not move its position or limit. */
@@ -232,26 +246,62 @@ public final class AppendFrame implements Message {
    * have in the segment whose {@link QuorumLogId#getStableHash} is {@code stableIdHash}.
    */
   public boolean areRecordsIntact(int entryIndex, long stableIdHash) {
+    long[] hashes = computeChecksums();
+    int start = recordPositions[entryIndex];
+    int end = recordPositions[entryIndex + 1];
+    long firstIndex = getFirstIndex(entryIndex);
+    long difference = 0;
+    for (int position = start; position < end; position++) {
+      difference |=
+          hashes[position] ^ RecordBatch.hashIdentity(stableIdHash, firstIndex + position - start);
+    }
+    int recordBytes = recordOffsets[entryIndex + 1] - recordOffsets[entryIndex];
+    // An entry without records must have no bytes.
+    return (difference | (recordBytes & ((end - start - 1) >> 31))) == 0;
+  }
+
+  /**
+   * Reads all records, so that {@link #areRecordsIntact} need not, and extends the validity of this
+   * view until the caller releases the returned buffer. Another thread may then take the frame.
+   */
+  public ByteBuf retainWithChecksums() {
+    computeChecksums();
+    return receiveBuffer.retain();
+  }
+
+  private long[] computeChecksums() {
+    if (identityHashes == null) {
+      long[] hashes = new long[recordPositions[getEntryCount()]];
+      CRC32C crc = new CRC32C();
+      ByteBuffer view = fields.duplicate();
+      for (int entryIndex = 0; entryIndex < getEntryCount(); entryIndex++) {
+        computeEntryChecksums(entryIndex, crc, view, hashes);
+      }
+      identityHashes = hashes;
+    }
+    return identityHashes;
+  }
+
+  /** If the lengths do not add up to the entry's, one hash is outside the range of an int. */
+  private void computeEntryChecksums(int entryIndex, CRC32C crc, ByteBuffer view, long[] hashes) {
     int offset = recordOffsets[entryIndex];
     int endOffset = recordOffsets[entryIndex + 1];
-    long endIndex = getEndIndex(entryIndex);
-    for (long index = getFirstIndex(entryIndex); index != endIndex; index++) {
+    int endPosition = recordPositions[entryIndex + 1];
+    for (int position = recordPositions[entryIndex]; position != endPosition; position++) {
       // The entries follow the records, so this header is within the buffer even at endOffset.
       long recordHeader = fields.getLong(offset);
       int length = (int) (recordHeader >>> 32);
       offset += RecordBatch.RECORD_HEADER_BYTES;
-      if (length < 0 || length > Math.min(endOffset - offset, Limits.MAX_RECORD_BYTES)) {
-        return false;
+      int minLength = position + 1 == endPosition ? Math.max(0, endOffset - offset) : 0;
+      if (length < minLength || length > Math.min(endOffset - offset, Limits.MAX_RECORD_BYTES)) {
+        hashes[position] = Long.MIN_VALUE;
+        return;
       }
       crc.reset();
-      crc.update(checksumView.clear().limit(offset + length).position(offset));
-      if ((int) recordHeader
-          != ((int) crc.getValue() ^ RecordBatch.hashIdentity(stableIdHash, index))) {
-        return false;
-      }
+      crc.update(view.limit(offset + length).position(offset));
+      hashes[position] = (int) recordHeader ^ (int) crc.getValue();
       offset += length;
     }
-    return offset == endOffset;
   }
 
   /** Returns the request that the entry abbreviates if its slot is bound to {@code id}. */
@@ -269,8 +319,8 @@ public final class AppendFrame implements Message {
     return new Append(id, id.epoch(), commit, header.confirmedTombstoneGeneration(), records);
   }
 
-  private int getEntryOffset(int entryIndex) {
-    return entriesOffset + entryIndex * ENTRY_BYTES;
+  private long getEntryWord(int entryIndex, int wordIndex) {
+    return entryWords[entryIndex * (ENTRY_BYTES / Long.BYTES) + wordIndex];
   }
 
   @Override

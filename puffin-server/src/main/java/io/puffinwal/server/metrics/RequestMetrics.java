@@ -65,8 +65,8 @@ public final class RequestMetrics implements NodeMetrics {
   }
 
   @Override
-  public void recordAppend(int recordCount, int sizeBytes) {
-    appendCount++;
+  public void recordAppends(int requestCount, int recordCount, int sizeBytes) {
+    appendCount += requestCount;
     appendedRecordCount += recordCount;
     appendedBytes += sizeBytes;
   }

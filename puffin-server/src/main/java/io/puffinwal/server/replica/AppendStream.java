@@ -1,4 +1,5 @@
 package io.puffinwal.server.replica;
+import java.util.Objects;
 
 import io.puffinwal.server.session.Session;
 import io.puffinwal.storage.LiveLogs;
@@ -10,7 +11,21 @@ import org.jspecify.annotations.Nullable;
 /** What a node knows of one writer's sequence of frames for one partition. Not thread-safe. */
 final class AppendStream {
   /** The principal is part of the key, so a client cannot use the bindings of another. */
-  record Key(long streamId, int partition, @Nullable String principal) {}
+  record Key(long streamId, int partition, @Nullable String principal) {
+    // The generated methods use method handles, which take 20 us per frame until they are compiled.
+    @Override
+    public int hashCode() {
+      return Long.hashCode(streamId) + partition;
+    }
+
+    @Override
+    public boolean equals(Object other) {
+      return other instanceof Key key
+          && streamId == key.streamId
+          && partition == key.partition
+          && Objects.equals(principal, key.principal);
+    }
+  }
 
   final Key key;
   final FrameAcknowledger acknowledger;
@@ -30,6 +45,10 @@ final class AppendStream {
 
   long findHandle(int slot) {
     return slots.getHandle(slot);
+  }
+
+  long prefetchSlots(long[] slotNumbers) {
+    return slots.prefetchSlots(slotNumbers);
   }
 
   boolean hasBindings() {

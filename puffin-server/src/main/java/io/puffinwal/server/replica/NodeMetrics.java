@@ -9,7 +9,12 @@ public interface NodeMetrics {
   NodeMetrics NONE = new NodeMetrics() {};
 
   /** Counts an append request and the new records that it stored. */
-  default void recordAppend(int recordCount, int sizeBytes) {}
+  default void recordAppend(int recordCount, int sizeBytes) {
+    recordAppends(1, recordCount, sizeBytes);
+  }
+
+  /** Like {@link #recordAppend}, for the totals of several requests. */
+  default void recordAppends(int requestCount, int recordCount, int sizeBytes) {}
 
   /** Reports the responses that one group commit released, and the longest wait among them. */
   default void recordGroupCommit(int responseCount, long maxLatencyNanos) {}

@@ -424,11 +424,11 @@ public final class ReplicaTable {
             - Math.min(replica.missingRecordCount, MAX_SUMMED_MISSING_COUNT);
     partition.missingRecordCount += change;
     missingRecordCount += partition.isVoter() ? change : 0;
-    replica.missingRecordCount = count;
-    if (count > 0) {
+    if (replica.missingRecordCount == 0) {
       partition.incompleteReplicas.add(replica);
-    } else {
+    } else if (count == 0) {
       partition.incompleteReplicas.remove(replica);
     }
+    replica.missingRecordCount = count;
   }
 }

@@ -40,26 +40,27 @@ final class ResolvedFrame {
       handles[entry] = frame.getSlot(entry);
       endIndexes[entry] = frame.getEndIndex(entry);
     }
-    // These loops are short and their iterations independent, so their cache misses overlap.
+    loadedSum = stream.prefetchSlots(handles);
     for (int entry = 0; entry < endIndexes.length; entry++) {
       handles[entry] = stream.findHandle((int) handles[entry]);
     }
     // No slot is negative, so every frame also executes the lookup's branch for an unbound slot.
     handles[endIndexes.length] = stream.findHandle((int) sequence | Integer.MIN_VALUE);
+    loadedSum += logs.prefetchStates(handles);
     for (int entry = 0; entry < endIndexes.length; entry++) {
       hasSubscribers |= logs.isObserved(handles[entry]);
       stableIdHashes[entry] = logs.getStableIdHash(handles[entry]);
     }
-    prefetchEntries();
+    prefetchBuckets();
   }
 
-  /** Loads the row and the digest bucket of every entry. */
-  private void prefetchEntries() {
+  /** Loads the digest bucket of every entry. */
+  private void prefetchBuckets() {
     long sum = 0;
     for (int entry = 0; entry < endIndexes.length; entry++) {
-      sum += logs.getStableIdHash(handles[entry]) + digests.prefetchBucket(stableIdHashes[entry]);
+      sum += digests.prefetchBucket(stableIdHashes[entry]);
     }
-    loadedSum = sum;
+    loadedSum += sum;
   }
 
   int getEntryCount() {
@@ -94,9 +95,9 @@ final class ResolvedFrame {
     for (int entry = startEntry; entry < endEntry; entry++) {
       int recordCount = frame.getRecordCount(entry);
       digests.recordProgress(stableIdHashes[entry], recordCount, committedCounts[entry]);
-      metrics.recordAppend(
-          recordCount, frame.getRecordOffset(entry + 1) - frame.getRecordOffset(entry));
     }
+    metrics.recordAppends(
+        endEntry - startEntry, frame.countRecords(startEntry, endEntry), frame.getRecordOffset(endEntry) - frame.getRecordOffset(startEntry));
   }
 
   /**
@@ -105,7 +106,8 @@ final class ResolvedFrame {
    * @param observedHandles receives the observed logs whose commit position has advanced
    */
   void commitEntries(LongList observedHandles) {
-    prefetchEntries();
+    loadedSum = logs.prefetchStates(handles);
+    prefetchBuckets();
     for (int entry = 0; entry < endIndexes.length; entry++) {
       long handle = handles[entry];
       long addedCount = logs.advanceCommit(handle, endIndexes[entry]);

@@ -16,9 +16,33 @@ final class SlotMap {
   private final Int2ObjectOpenHashMap<long[]> pages =
       new Int2ObjectOpenHashMap<>(1, Int2ObjectOpenHashMap.VERY_FAST_LOAD_FACTOR);
 
+  /**
+   * A direct-mapped cache of {@code ~slot, handle} pairs, so that a lookup reads one cache line
+   * instead of four. It has a position for each slot of the pages; its length is a power of two.
+   */
+  private long[] cache = new long[2];
+
   /** Returns {@link LiveLogs#NO_HANDLE} for an unbound slot. */
   long getHandle(int slot) {
-    return pages.getOrDefault(slot >>> PAGE_SHIFT, EMPTY_PAGE)[slot & PAGE_MASK];
+    int index = getCacheIndex(slot);
+    if (cache[index] != ~slot) {
+      cache[index] = ~slot;
+      cache[index + 1] = pages.getOrDefault(slot >>> PAGE_SHIFT, EMPTY_PAGE)[slot & PAGE_MASK];
+    }
+    return cache[index + 1];
+  }
+
+  /** Loads the cache positions of {@code slots} into the CPU cache. The result has no meaning. */
+  long prefetchSlots(long[] slots) {
+    long sum = 0;
+    for (long slot : slots) {
+      sum += cache[getCacheIndex((int) slot)];
+    }
+    return sum;
+  }
+
+  private int getCacheIndex(int slot) {
+    return (2 * slot) & (cache.length - 1);
   }
 
   boolean isEmpty() {
@@ -29,6 +53,11 @@ final class SlotMap {
   void setHandle(int slot, long handle) {
     long[] page = pages.computeIfAbsent(slot >>> PAGE_SHIFT, _ -> EMPTY_PAGE.clone());
     page[slot & PAGE_MASK] = handle;
+    while (cache.length < 2 * (pages.size() << PAGE_SHIFT)) {
+      cache = new long[2 * cache.length];
+    }
+    cache[getCacheIndex(slot)] = ~slot;
+    cache[getCacheIndex(slot) + 1] = handle;
     if (handle == LiveLogs.NO_HANDLE && Arrays.equals(page, EMPTY_PAGE)) {
       pages.remove(slot >>> PAGE_SHIFT);
     }

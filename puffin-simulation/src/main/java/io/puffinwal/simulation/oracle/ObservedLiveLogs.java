@@ -56,6 +56,11 @@ record ObservedLiveLogs(DiskHistory history, LogStore store) implements LiveLogs
   }
 
   @Override
+  public long prefetchStates(long[] handles) {
+    return store.getLiveLogs().prefetchStates(handles);
+  }
+
+  @Override
   public long getStableIdHash(long handle) {
     return store.getLiveLogs().getStableIdHash(handle);
   }

@@ -30,6 +30,11 @@ final class FrameWriter implements LiveLogs {
   private final LogPrefetcher prefetcher = new LogPrefetcher();
   private long batchOffset;
 
+  /** Keeps the compiler from eliminating the loads. */
+  @SuppressWarnings("UnusedVariable")
+  private long loadedSum;
+
+
   /** No chunk of a later batch starts here, because a header precedes it. */
   private long lastChunkEndOffset;
 
@@ -52,6 +57,11 @@ final class FrameWriter implements LiveLogs {
   @Override
   public @Nullable StoredLog findLog(long handle) {
     return rows.findLog(handle);
+  }
+
+  @Override
+  public long prefetchStates(long[] handles) {
+    return rows.prefetchWords(handles, LiveRow.STABLE_ID_HASH, LiveRow.IS_OBSERVED);
   }
 
   @Override
@@ -84,6 +94,7 @@ final class FrameWriter implements LiveLogs {
       return startEntry;
     }
     if (startEntry == 0) {
+      loadedSum = rows.prefetchWords(handles, LiveRow.WORD_COUNT - 9, LiveRow.WORD_COUNT - 1);
       prefetchFoldCandidates(handles, endEntry);
     }
     batchOffset = journal.openBatch();
@@ -150,6 +161,12 @@ final class FrameWriter implements LiveLogs {
     long committedCount = LiveRow.advanceCommit(page, base, frame.getCommitEnd(entry));
     int remainingCount = frame.getRecordCount(entry);
     int offset = frame.getRecordOffset(entry);
+    int entryBytes = frame.getRecordOffset(entry + 1) - offset;
+    if (entryBytes <= LogUpdater.MAX_CHUNK_BYTES) {
+      // Reads no record header, which may be in the cache of another core.
+      addChunk(page, base, remainingCount, frameOffset + offset, entryBytes);
+      return committedCount;
+    }
     do {
       int recordCount = 0;
       int length = 0;

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Allocates {@link LiveRow}s. Row 0 belongs to {@link LiveLogs#NO_HANDLE} and is never open. */
 final class LiveRowTable {
-  private static final int PAGE_SHIFT = 7;
+  private static final int PAGE_SHIFT = 9;
   private static final int PAGE_ROW_COUNT = 1 << PAGE_SHIFT;
 
   private final List<@Nullable IndexedLog> logsByRow = new ArrayList<>();
@@ -26,6 +26,20 @@ final class LiveRowTable {
 
   static int getBase(long handle) {
     return ((int) handle & (PAGE_ROW_COUNT - 1)) * LiveRow.WORD_COUNT;
+  }
+
+  /**
+   * Reads two words of each row. The processor overlaps more cache misses the shorter this loop is.
+   * The result has no meaning.
+   */
+  long prefetchWords(long[] handles, int firstWord, int secondWord) {
+    long sum = 0;
+    for (long handle : handles) {
+      long[] page = getPage(handle);
+      int base = getBase(handle);
+      sum += page[base + firstWord] + page[base + secondWord];
+    }
+    return sum;
   }
 
   @Nullable IndexedLog findLog(long handle) {
