@@ -87,6 +87,10 @@ final class SessionAccount {
     return chargedBytes;
   }
 
+  boolean hasQueuedResponses() {
+    return lastQueuedBytes > 0;
+  }
+
   long getRequestCount() {
     return requestCount;
   }

@@ -1,4 +1,5 @@
 package io.puffinwal.server.session;
+import org.jspecify.annotations.Nullable;
 
 import io.puffinwal.runtime.AsyncSemaphore;
 import io.puffinwal.runtime.EventLoop;
@@ -26,7 +27,8 @@ public final class SessionBudget {
   private final Set<SessionAccount> bufferingAccounts = new LinkedHashSet<>();
   private final Map<String, Integer> connectionCountByClient = new HashMap<>();
   private long requestCount;
-  private boolean isPollScheduled;
+  private EventLoop.@Nullable Timer pollTimer;
+  private boolean isPollingResponses;
 
   public SessionBudget(EventLoop loop, SessionLimits limits) {
     this.loop = loop;
@@ -102,7 +104,7 @@ public final class SessionBudget {
   /** Polls {@code account} until its buffers are empty, and keeps the total within the limit. */
   void handleBufferGrowth(SessionAccount account) {
     bufferingAccounts.add(account);
-    schedulePoll();
+    schedulePoll(account);
     while (bufferMemory.getUsedWeight() > limits.bufferBytes() && !bufferingAccounts.isEmpty()) {
       long nextPollNanos = loop.getNanoTime() + POLL_INTERVAL.toNanos();
       disconnectForMemory(
@@ -119,21 +121,29 @@ public final class SessionBudget {
     return connectionCountByClient.getOrDefault(account.getClientName(), 0);
   }
 
-  private void schedulePoll() {
-    if (!isPollScheduled && !bufferingAccounts.isEmpty()) {
-      isPollScheduled = true;
-      loop.schedule(POLL_INTERVAL.toNanos(), this::pollBuffers);
+  /** No event reports sent responses. An incomplete request is polled only to detect a stall. */
+  private void schedulePoll(SessionAccount account) {
+    if (pollTimer != null) {
+      if (isPollingResponses || !account.hasQueuedResponses()) {
+        return;
+      }
+      pollTimer.cancel();
     }
+    isPollingResponses = account.hasQueuedResponses();
+    long delayNanos = isPollingResponses ? POLL_INTERVAL.toNanos() : STALL_TIMEOUT.toNanos() / 10;
+    pollTimer = loop.schedule(delayNanos, this::pollBuffers);
   }
 
   private void pollBuffers() {
+    // Prevents a second timer while the charges are updated.
+    isPollingResponses = true;
     List.copyOf(bufferingAccounts).forEach(SessionAccount::updateCharge);
     bufferingAccounts.removeIf(account -> account.getChargedBytes() == 0);
     if (bufferMemory.hasWaiters()) {
       disconnectStalledAccounts();
     }
-    isPollScheduled = false;
-    schedulePoll();
+    pollTimer = null;
+    bufferingAccounts.forEach(this::schedulePoll);
   }
 
   private void disconnectStalledAccounts() {
