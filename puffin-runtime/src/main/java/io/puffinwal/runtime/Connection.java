@@ -43,8 +43,9 @@ public interface Connection {
 
   /**
    * Returns a replacement for this accepted connection, with the same listener, whose socket work
-   * runs on another thread. That connection retains the buffer of a {@code Records} message instead
-   * of copying it, so the sender must not modify a buffer that is still referenced.
+   * runs on another thread, or this connection if it cannot move now. A replacement retains the
+   * buffer of a {@code Records} message instead of copying it, so the sender must not modify a
+   * buffer that is still referenced.
    */
   default Connection offloadSocket() {
     return this;

@@ -41,6 +41,13 @@ public interface EventLoop extends Executor {
     execute(() -> onResult.accept(task.get()));
   }
 
+  /**
+   * A hint that requests gain nothing from being read before {@code deadlineNanos}, which is at
+   * most a few milliseconds away. Until then an idle loop may wake up only for tasks. Call it on
+   * the loop.
+   */
+  default void deferSocketReads(long deadlineNanos) {}
+
   /** Returns monotonic time. Only liveness may depend on it. */
   long getNanoTime();
 

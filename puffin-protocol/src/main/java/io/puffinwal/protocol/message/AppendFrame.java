@@ -1,5 +1,4 @@
 package io.puffinwal.protocol.message;
-import org.jspecify.annotations.Nullable;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -10,6 +9,7 @@ import io.puffinwal.protocol.QuorumLogId;
 import io.puffinwal.protocol.RecordBatch;
 import java.nio.ByteBuffer;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Live appends and commit positions for the segments of one stream, which is one writer's sequence
@@ -42,7 +42,6 @@ public final class AppendFrame implements Message {
   private static final int COMMITTED_END = 32;
   private static final int CONFIRMED_TOMBSTONE_GENERATION = 40;
   private static final int RECORDS = 48;
-
 
   /** The request id, which is 0, and the type. */
   private static final int PREFIX_BYTES = 2;
@@ -145,8 +144,7 @@ public final class AppendFrame implements Message {
           "Append frame has invalid sizes: recordBytes=%d entryBytes=%d maxEntryCount=%d"
               .formatted(recordBytes, entryBytes, MAX_ENTRY_COUNT));
     }
-    AppendFrame frame =
-        new AppendFrame(in, recordBytes, (int) entryBytes / ENTRY_BYTES);
+    AppendFrame frame = new AppendFrame(in, recordBytes, (int) entryBytes / ENTRY_BYTES);
     in.skipBytes(in.readableBytes());
     frame.indexEntries();
     return frame;
@@ -224,8 +222,7 @@ public final class AppendFrame implements Message {
   }
 
   public long getCommitEnd(int entryIndex) {
-    return getFirstIndex(entryIndex)
-        - (int) getEntryWord(entryIndex, 1);
+    return getFirstIndex(entryIndex) - (int) getEntryWord(entryIndex, 1);
   }
 
   /** Returns the buffer that holds the records. The caller must not move its position or limit. */

@@ -19,6 +19,8 @@ final class FlushScheduler {
   private final ArrayDeque<NettyConnection> bulkConnections = new ArrayDeque<>();
   private int bulkReadBudgetBytes = BULK_BYTES_PER_ITERATION;
 
+  private boolean hasUnreadBytes;
+
   /** Adds a connection that has queued bytes and can write, and has not been added yet. */
   void addConnection(NettyConnection connection) {
     (connection.isBulk() ? bulkConnections : connections).add(connection);
@@ -33,7 +35,12 @@ final class FlushScheduler {
     bulkReadBudgetBytes -= byteCount;
   }
 
-  /** Ends an iteration. Returns true if a connection has bytes left over that it could write. */
+  /** Reports a read that filled its buffer. */
+  void recordFullRead() {
+    hasUnreadBytes = true;
+  }
+
+  /** Ends an iteration. Returns true if a connection may have bytes left to read or write. */
   boolean flushConnections() {
     bulkReadBudgetBytes = BULK_BYTES_PER_ITERATION;
     for (int count = connections.size(); count > 0; count--) {
@@ -44,6 +51,8 @@ final class FlushScheduler {
       remainingBytes -=
           bulkConnections.remove().flush(BULK_BYTES_PER_ITERATION) + WRITE_OVERHEAD_BYTES;
     }
-    return !connections.isEmpty() || !bulkConnections.isEmpty();
+    boolean mayRead = hasUnreadBytes;
+    hasUnreadBytes = false;
+    return mayRead || !connections.isEmpty() || !bulkConnections.isEmpty();
   }
 }

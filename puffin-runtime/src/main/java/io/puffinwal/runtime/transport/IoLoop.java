@@ -12,6 +12,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jctools.queues.atomic.MpscUnboundedAtomicArrayQueue;
@@ -23,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * slice of the scheduling groups, so a message waits for at most one.
  */
 final class IoLoop implements EventLoop {
-  private static final long TASK_SLICE_NANOS = 500_000;
+  static final long TASK_SLICE_NANOS = 500_000;
 
   private final MpscUnboundedAtomicArrayQueue<Runnable> tasks =
       new MpscUnboundedAtomicArrayQueue<>(4096);
@@ -40,6 +41,8 @@ final class IoLoop implements EventLoop {
   private final FlushScheduler flushScheduler;
   private final Consumer<Throwable> onFatalError;
   private volatile boolean isStopped;
+  private volatile boolean isParked;
+  private long readDeadlineNanos = System.nanoTime();
   private boolean hasFailed;
   private @Nullable Runnable pendingSlice;
 
@@ -91,6 +94,14 @@ final class IoLoop implements EventLoop {
 
   @Override
   public void execute(Runnable task) {
+    executeAsSocketRead(task);
+    if (isParked) {
+      LockSupport.unpark(thread);
+    }
+  }
+
+  /** Like {@link #execute}, but the task may wait as {@link #deferSocketReads} allows. */
+  void executeAsSocketRead(Runnable task) {
     if (isStopped) {
       return;
     }
@@ -103,6 +114,11 @@ final class IoLoop implements EventLoop {
   @Override
   public void executeInGroup(SchedulingGroup group, Runnable task) {
     taskScheduler.submitTask(group, task);
+  }
+
+  @Override
+  public void deferSocketReads(long deadlineNanos) {
+    readDeadlineNanos = deadlineNanos;
   }
 
   @Override
@@ -150,6 +166,14 @@ final class IoLoop implements EventLoop {
     try {
       boolean mayHaveWork = false;
       while (!isStopped) {
+        if (!mayHaveWork && parkUntilReadDeadline()) {
+          // The acknowledgements of a finished write precede the deferred reads.
+          runTasks();
+          if (!isStopped) {
+            flushScheduler.flushConnections();
+          }
+          mayHaveWork = true;
+        }
         // For Netty, a negative timeout polls and 0 blocks indefinitely.
         nettyLoop.run(mayHaveWork ? -1 : 0, TASK_SLICE_NANOS);
         isWakeupRequired.lazySet(false);
@@ -170,6 +194,20 @@ final class IoLoop implements EventLoop {
     } finally {
       closeNettyLoop();
     }
+  }
+
+  /** Returns false if that deadline has passed. A task ends the wait. */
+  private boolean parkUntilReadDeadline() {
+    long remainingNanos = readDeadlineNanos - System.nanoTime();
+    if (remainingNanos <= 0) {
+      return false;
+    }
+    isParked = true;
+    if (tasks.isEmpty()) {
+      LockSupport.parkNanos(remainingNanos);
+    }
+    isParked = false;
+    return true;
   }
 
   private void runTasks() {

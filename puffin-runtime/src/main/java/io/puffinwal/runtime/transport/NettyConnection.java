@@ -47,11 +47,10 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   private @Nullable ConnectionListener listener;
   private @Nullable Channel channel;
   private @Nullable String principal;
-  private @Nullable BulkThread bulkThread;
+  private Function<TrafficClass, @Nullable SocketThread> threadSelector = unused -> null;
   private @Nullable OffloadedConnection replacement;
   private Runnable drainListener = () -> {};
-  private boolean isBulk;
-  private boolean isControl;
+  private TrafficClass trafficClass = TrafficClass.APPEND;
   private int receivedFrameCount;
   private int meanFrameBytes;
   private boolean isEstablished;
@@ -82,8 +81,8 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   }
 
   /** Allows {@link #offloadSocket}. */
-  void setBulkThread(@Nullable BulkThread bulkThread) {
-    this.bulkThread = bulkThread;
+  void setThreadSelector(Function<TrafficClass, @Nullable SocketThread> threadSelector) {
+    this.threadSelector = threadSelector;
   }
 
   /** Runs {@code drainListener} after each completed write. */
@@ -92,12 +91,11 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   }
 
   void setTrafficClass(TrafficClass trafficClass) {
-    isControl = trafficClass == TrafficClass.CONTROL;
-    isBulk = trafficClass == TrafficClass.BULK || trafficClass == TrafficClass.BULK_APPEND;
+    this.trafficClass = trafficClass;
   }
 
   boolean isControl() {
-    return isControl;
+    return trafficClass == TrafficClass.CONTROL;
   }
 
   /** Estimates the bytes of an incomplete frame and of {@code frameCount} further ones. */
@@ -106,7 +104,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   }
 
   boolean isBulk() {
-    return isBulk;
+    return trafficClass == TrafficClass.BULK || trafficClass == TrafficClass.BULK_APPEND;
   }
 
   boolean isUsable() {
@@ -182,12 +180,14 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   @Override
   public Connection offloadSocket() {
     Channel moved = channel;
-    if (bulkThread == null || listener == null || moved == null || getQueuedBytes() > 0) {
+    SocketThread thread = threadSelector.apply(trafficClass);
+    if (thread == null || listener == null || moved == null || getQueuedBytes() > 0) {
       return this;
     }
     OffloadedConnection offloaded =
-        new OffloadedConnection(bulkThread, moved.alloc(), listener, this);
+        new OffloadedConnection(thread, moved.alloc(), listener, trafficClass, this);
     replacement = offloaded;
+    offloaded.setReadEnabled(isReadEnabled);
     // Netty deregisters in a later task. Until then this connection delivers, so the order is kept.
     moved
         .deregister()

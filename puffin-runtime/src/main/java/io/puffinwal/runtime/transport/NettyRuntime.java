@@ -35,6 +35,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
@@ -46,7 +47,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The production {@link EventLoop} and {@link Network}: one daemon thread runs the state machine
  * and its sockets. Name resolution and certificate checks run on helper threads. A runtime that
- * listens has a {@link BulkThread} for the sockets of its bulk connections.
+ * listens has a {@link SocketThread} for the sockets of its bulk connections.
  *
  * <p>{@link #execute}, {@link #listen} and {@link #close} are thread-safe. Tasks submitted after
  * the runtime has stopped are discarded.
@@ -66,7 +67,10 @@ public final class NettyRuntime implements EventLoop, Network, AutoCloseable {
   private final HostResolver resolver;
   private final ChannelGroup serverChannels;
   private final String threadName;
-  private volatile @Nullable BulkThread bulkThread;
+  private final List<SocketThread> receiveThreads = new CopyOnWriteArrayList<>();
+  private volatile @Nullable SocketThread bulkThread;
+  private volatile int receiveThreadCount;
+  private int nextReceiveThreadIndex;
 
   private NettyRuntime(
       String threadName, @Nullable TlsContexts tls, Consumer<Throwable> onFatalError) {
@@ -114,13 +118,18 @@ public final class NettyRuntime implements EventLoop, Network, AutoCloseable {
   }
 
   @Override
+  public void deferSocketReads(long deadlineNanos) {
+    loop.deferSocketReads(deadlineNanos);
+  }
+
+  @Override
   public boolean shouldYield() {
     return loop.shouldYield();
   }
 
   @Override
   public <T> void offloadTask(Supplier<T> task, Consumer<T> onResult) {
-    BulkThread bulk = startBulkThread();
+    SocketThread bulk = startBulkThread();
     bulk.submitTask(
         () -> {
           T result = task.get();
@@ -158,6 +167,14 @@ public final class NettyRuntime implements EventLoop, Network, AutoCloseable {
     return loop.schedule(delayNanos, task);
   }
 
+  /**
+   * Sets the number of threads to which {@link Connection#offloadSocket} moves append connections.
+   * Each starts at its first use. Call it before {@link #listen}.
+   */
+  public void setReceiveThreadCount(int threadCount) {
+    receiveThreadCount = threadCount;
+  }
+
   /** Returns true if the caller runs on the loop. */
   public boolean isLoopThread() {
     return loop.isCurrentThread();
@@ -181,9 +198,10 @@ public final class NettyRuntime implements EventLoop, Network, AutoCloseable {
   @Override
   public Connection connect(
       String address, TrafficClass trafficClass, ConnectionListener listener) {
-    BulkThread bulk = bulkThread;
+    SocketThread bulk = bulkThread;
     if (trafficClass == TrafficClass.BULK && bulk != null) {
-      OffloadedConnection offloaded = new OffloadedConnection(bulk, ALLOCATOR, listener, null);
+      OffloadedConnection offloaded =
+          new OffloadedConnection(bulk, ALLOCATOR, listener, trafficClass, null);
       offloaded.connect(address);
       return offloaded;
     }
@@ -266,25 +284,46 @@ public final class NettyRuntime implements EventLoop, Network, AutoCloseable {
     }
   }
 
-  private synchronized BulkThread startBulkThread() {
-    BulkThread bulk = bulkThread;
+  private synchronized SocketThread startBulkThread() {
+    SocketThread bulk = bulkThread;
     if (bulk == null) {
-      NettyRuntime runtime =
-          new NettyRuntime(
-              threadName + "-bulk", tls, cause -> execute(() -> reportFatalError(cause)));
-      runtime.loop.start();
-      statistics.bulkStatistics = runtime.statistics;
-      bulk = new BulkThread(loop, runtime);
+      bulk = startSocketThread("bulk", SchedulingGroup.BULK);
       bulkThread = bulk;
     }
     return bulk;
   }
 
+  private SocketThread startSocketThread(String name, SchedulingGroup group) {
+    NettyRuntime runtime =
+        new NettyRuntime(
+            threadName + "-" + name, tls, cause -> execute(() -> reportFatalError(cause)));
+    runtime.loop.start();
+    statistics.socketThreadStatistics.add(runtime.statistics);
+    return new SocketThread(loop, runtime, group);
+  }
+
+  /** Assigns append connections to the receive threads in turn. */
+  private @Nullable SocketThread selectSocketThread(TrafficClass trafficClass) {
+    if (!trafficClass.isAppend()) {
+      return bulkThread;
+    }
+    if (receiveThreadCount == 0) {
+      return null;
+    }
+    if (nextReceiveThreadIndex == receiveThreads.size()) {
+      receiveThreads.add(startSocketThread("rx-" + nextReceiveThreadIndex, SchedulingGroup.APPEND));
+    }
+    SocketThread thread = receiveThreads.get(nextReceiveThreadIndex);
+    nextReceiveThreadIndex = (nextReceiveThreadIndex + 1) % receiveThreadCount;
+    return thread;
+  }
+
   private void stopHelperThreads() {
-    BulkThread bulk = bulkThread;
+    SocketThread bulk = bulkThread;
     if (bulk != null) {
       bulk.close();
     }
+    receiveThreads.forEach(SocketThread::close);
     helperExecutor.shutdown();
   }
 
@@ -363,7 +402,7 @@ public final class NettyRuntime implements EventLoop, Network, AutoCloseable {
     channel.pipeline().addLast(new LingeringClose());
     serverChannels.add(channel);
     NettyConnection connection = createConnection(true);
-    connection.setBulkThread(bulkThread);
+    connection.setThreadSelector(this::selectSocketThread);
     if (tls != null) {
       SslHandler handler = tls.getServerContext().newHandler(ALLOCATOR, helperExecutor);
       TlsHandshake.startIncoming(channel, handler, acceptor, connection, statistics);
@@ -377,10 +416,8 @@ public final class NettyRuntime implements EventLoop, Network, AutoCloseable {
 
   /** Sets no socket option, because the TLS handshake's first write may have closed the socket. */
   private void configureChannel(Channel channel, NettyConnection connection) {
-    channel
-        .config()
-        .setAllocator(ALLOCATOR)
-        .setRecvByteBufAllocator(new ReadSizer(connection, flushScheduler));
+    channel.config().setAllocator(ALLOCATOR);
+    ReadSizer.attachToChannel(channel, connection, flushScheduler);
     channel.pipeline().addLast(connection);
   }
 

@@ -6,6 +6,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
 import io.puffinwal.protocol.RecordBatch;
+import io.puffinwal.protocol.message.AppendFrame;
 import io.puffinwal.protocol.message.Frames;
 import io.puffinwal.protocol.message.Message;
 import io.puffinwal.protocol.message.Records;
@@ -16,17 +17,17 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The owner loop's end of a connection whose socket is on the {@link BulkThread}. {@link Records}
+ * The owner loop's end of a connection whose socket is on the {@link SocketThread}. {@link Records}
  * cross the threads by reference, so the owner never touches their bytes. Other messages are small
  * and cross as encoded frames.
  */
 final class OffloadedConnection implements Connection {
-  private final BulkThread thread;
+  private final SocketThread thread;
   private final ByteBufAllocator allocator;
   private final ConnectionListener listener;
   private final String remoteHost;
 
-  /** The bytes on their way to the bulk thread, plus {@link #socketQueuedBytes}. */
+  /** The bytes on their way to the socket thread, plus {@link #socketQueuedBytes}. */
   private final AtomicLong queuedBytes = new AtomicLong();
 
   private volatile @Nullable String principal;
@@ -36,15 +37,16 @@ final class OffloadedConnection implements Connection {
   private boolean isClosed;
   private boolean isCloseReported;
 
-  // Confined to the bulk thread.
+  // Confined to the socket thread.
   private @Nullable NettyConnection socket;
   private long socketQueuedBytes;
 
   /** Creates a connection that queues messages until it has a channel. */
   OffloadedConnection(
-      BulkThread thread,
+      SocketThread thread,
       ByteBufAllocator allocator,
       ConnectionListener listener,
+      TrafficClass trafficClass,
       @Nullable Connection accepted) {
     this.thread = thread;
     this.allocator = allocator;
@@ -55,7 +57,7 @@ final class OffloadedConnection implements Connection {
     thread.submitTask(
         () -> {
           socket = thread.getRuntime().createConnection(isIncoming);
-          socket.setTrafficClass(TrafficClass.BULK);
+          socket.setTrafficClass(trafficClass);
           socket.setListener(new SocketListener());
           socket.setDrainListener(() -> updateQueuedBytes(0));
         });
@@ -145,7 +147,7 @@ final class OffloadedConnection implements Connection {
     return requireNonNull(socket);
   }
 
-  /** Runs {@code send} on the bulk thread, then releases {@code data}. */
+  /** Runs {@code send} on the socket thread, then releases {@code data}. */
   private void submitSend(ByteBuf data, Runnable send) {
     int sizeBytes = data.readableBytes();
     queuedBytes.addAndGet(sizeBytes);
@@ -180,7 +182,7 @@ final class OffloadedConnection implements Connection {
     }
   }
 
-  /** Runs on the bulk thread. */
+  /** Runs on the socket thread. */
   private final class SocketListener implements ConnectionListener {
     private int partialFrameBytes;
 
@@ -194,6 +196,8 @@ final class OffloadedConnection implements Connection {
         Records copy =
             new Records(records.result(), new RecordBatch(batch.firstIndex(), batch.count(), data));
         submitDelivery(data, () -> deliverMessage(requestId, copy));
+      } else if (message instanceof AppendFrame frame) {
+        submitFrame(requestId, frame);
       } else {
         ByteBuf frame = encodeFrame(requestId, message);
         submitDelivery(
@@ -226,6 +230,18 @@ final class OffloadedConnection implements Connection {
               isCloseReported = true;
               listener.handleClose(cause);
             }
+          });
+    }
+
+    private void submitFrame(long requestId, AppendFrame frame) {
+      ByteBuf buffer = frame.retainWithChecksums();
+      // The reader holds one reference. A further one is an earlier frame's, which was charged.
+      int sizeBytes = buffer.refCnt() > 2 ? frame.getBuffer().capacity() : buffer.capacity();
+      thread.submitToOwner(
+          sizeBytes,
+          () -> {
+            deliverMessage(requestId, frame);
+            buffer.release();
           });
     }
 

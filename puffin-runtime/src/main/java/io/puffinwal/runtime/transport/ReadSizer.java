@@ -1,6 +1,8 @@
 package io.puffinwal.runtime.transport;
 
+import io.netty.channel.Channel;
 import io.netty.channel.DefaultMaxMessagesRecvByteBufAllocator;
+import io.netty.channel.RecvByteBufAllocator;
 
 /**
  * Gives a connection one large read per loop iteration, so that none can monopolize the loop. Bulk
@@ -9,17 +11,32 @@ import io.netty.channel.DefaultMaxMessagesRecvByteBufAllocator;
  */
 final class ReadSizer extends DefaultMaxMessagesRecvByteBufAllocator {
   private static final int MIN_READ_BYTES = 16 << 10;
-  private static final int MAX_READ_BYTES = 256 << 10;
+  private static final int MAX_READ_BYTES = 512 << 10;
   private static final int CONTROL_FRAMES_PER_READ = 32;
   private static final int MIN_CONTROL_READ_BYTES = 1536;
 
-  private final NettyConnection connection;
-  private final FlushScheduler flushScheduler;
+  private NettyConnection connection;
+  private FlushScheduler flushScheduler;
 
-  ReadSizer(NettyConnection connection, FlushScheduler flushScheduler) {
+  /** The largest recent read. Buffers follow it, because a receive thread retains them. */
+  private int peakReadBytes = MIN_READ_BYTES;
+
+  private ReadSizer(NettyConnection connection, FlushScheduler flushScheduler) {
     super(1);
     this.connection = connection;
     this.flushScheduler = flushScheduler;
+  }
+
+  /** Netty keeps a channel's first handle, so a channel that changes threads keeps its sizer. */
+  static void attachToChannel(
+      Channel channel, NettyConnection connection, FlushScheduler flushScheduler) {
+    RecvByteBufAllocator allocator = channel.config().getRecvByteBufAllocator();
+    if (allocator instanceof ReadSizer sizer) {
+      sizer.connection = connection;
+      sizer.flushScheduler = flushScheduler;
+    } else {
+      channel.config().setRecvByteBufAllocator(new ReadSizer(connection, flushScheduler));
+    }
   }
 
   @Override
@@ -33,12 +50,17 @@ final class ReadSizer extends DefaultMaxMessagesRecvByteBufAllocator {
         }
         return connection.isBulk()
             ? Math.max(MIN_READ_BYTES, flushScheduler.getBulkReadBudgetBytes())
-            : MAX_READ_BYTES;
+            : Math.min(MAX_READ_BYTES, 2 * peakReadBytes);
       }
 
       @Override
       public void lastBytesRead(int byteCount) {
         super.lastBytesRead(byteCount);
+        peakReadBytes =
+            Math.max(Math.max(byteCount, MIN_READ_BYTES / 2), peakReadBytes - peakReadBytes / 16);
+        if (byteCount == attemptedBytesRead()) {
+          flushScheduler.recordFullRead();
+        }
         if (byteCount > 0 && connection.isBulk()) {
           flushScheduler.recordBulkRead(byteCount);
         }

@@ -2,6 +2,8 @@ package io.puffinwal.runtime.transport;
 
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -19,8 +21,8 @@ public final class TransportStatistics {
   private @Nullable CertificateValidity expiringPeer;
   private Instant expiringPeerDeadline = Instant.EPOCH;
 
-  /** The counters of the runtime's bulk thread. Reading them gives slightly outdated values. */
-  volatile @Nullable TransportStatistics bulkStatistics;
+  /** The counters of the runtime's socket threads. Reading them gives slightly outdated values. */
+  final List<TransportStatistics> socketThreadStatistics = new CopyOnWriteArrayList<>();
 
   TransportStatistics() {}
 
@@ -68,7 +70,6 @@ public final class TransportStatistics {
   }
 
   private long sumCounter(ToLongFunction<TransportStatistics> counter) {
-    TransportStatistics bulk = bulkStatistics;
-    return counter.applyAsLong(this) + (bulk == null ? 0 : counter.applyAsLong(bulk));
+    return counter.applyAsLong(this) + socketThreadStatistics.stream().mapToLong(counter).sum();
   }
 }

@@ -8,6 +8,7 @@ import io.netty.buffer.Unpooled;
 import io.puffinwal.protocol.LogName;
 import io.puffinwal.protocol.QuorumLogId;
 import io.puffinwal.protocol.RecordBatch;
+import io.puffinwal.protocol.message.AppendFrame;
 import io.puffinwal.protocol.message.Failure;
 import io.puffinwal.protocol.message.Frames;
 import io.puffinwal.protocol.message.Message;
@@ -28,17 +29,23 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** A server that offloads each socket at its first message, and echoes everything. */
 @Timeout(120)
 class OffloadedConnectionTest {
+  private static final QuorumLogId LOG_ID = new QuorumLogId(LogName.of("log"), 0, 1, 0);
+
   private final CompletableFuture<Throwable> fatalError = new CompletableFuture<>();
   private final NettyRuntime server = NettyRuntime.start("server", null, fatalError::complete);
   private final Semaphore reportedCloses = new Semaphore(0);
+  private volatile TrafficClass trafficClass = TrafficClass.BULK;
   private int port;
 
   @BeforeEach
   void startListening() throws IOException {
+    server.setReceiveThreadCount(2);
     port = server.listen("127.0.0.1:0", OffloadingListener::new).getPort();
   }
 
@@ -48,18 +55,22 @@ class OffloadedConnectionTest {
     assertThat(fatalError).isNotDone();
   }
 
-  @Test
-  void keepsEveryByteInOrderAcrossTheHandover() throws IOException {
+  @ParameterizedTest
+  @EnumSource(names = {"BULK", "APPEND"})
+  void keepsEveryByteInOrderAcrossTheHandover(TrafficClass acceptedClass) throws IOException {
+    trafficClass = acceptedClass;
     Random random = new Random(1);
-    QuorumLogId id = new QuorumLogId(LogName.of("log"), 0, 1, 0);
     for (int round = 0; round < 30; round++) {
       ByteBuf frames = Unpooled.buffer();
       for (int index = 0; index < 60; index++) {
         byte[] payload = new byte[random.nextInt(index % 20 == 3 ? 1 << 20 : 3000)];
         random.nextBytes(payload);
-        RecordBatch records = RecordBatch.create(id, index, List.of(payload));
+        RecordBatch records = RecordBatch.create(LOG_ID, index, List.of(payload));
         Frames.writeFrame(frames, index, new Records(Result.OK, records));
         Frames.writeFrame(frames, index, Failure.ofUnavailable("text"));
+        if (index < 20) {
+          writeAppendFrame(frames, records);
+        }
       }
       byte[] expectedBytes = ByteBufUtil.getBytes(frames);
       try (Socket socket = connectSocket()) {
@@ -102,6 +113,17 @@ class OffloadedConnectionTest {
     assertThat(listener.awaitClose()).contains("closed locally");
   }
 
+  private static void writeAppendFrame(ByteBuf out, RecordBatch records) {
+    int frameOffset = out.writerIndex();
+    out.writeZero(AppendFrame.HEADER_BYTES).writeBytes(records.data().duplicate());
+    AppendFrame.writeEntry(out, 0, 0, records.firstIndex(), 1, records.getSizeBytes());
+    AppendFrame.finishFrame(
+        out,
+        frameOffset,
+        records.getSizeBytes(),
+        new AppendFrame.Header(0, 1, records.firstIndex(), 0, 0, 0));
+  }
+
   private Socket connectSocket() throws IOException {
     Socket socket = new Socket(InetAddress.getLoopbackAddress(), port);
     socket.setSoTimeout(60_000);
@@ -113,6 +135,7 @@ class OffloadedConnectionTest {
 
     OffloadingListener(Connection connection) {
       this.connection = connection;
+      ((NettyConnection) connection).setTrafficClass(trafficClass);
     }
 
     @Override
@@ -120,6 +143,10 @@ class OffloadedConnectionTest {
       assertThat(server.isLoopThread()).isTrue();
       connection = connection.offloadSocket();
       assertThat(connection).isInstanceOf(OffloadedConnection.class);
+      if (message instanceof AppendFrame frame) {
+        assertThat(frame.areRecordsIntact(0, LOG_ID.getStableHash())).isTrue();
+        assertThat(frame.areRecordsIntact(0, LOG_ID.getStableHash() + 1)).isFalse();
+      }
       connection.send(requestId, message);
     }
 

@@ -1,11 +1,11 @@
 package io.puffinwal.server.replica;
-import java.util.Objects;
 
 import io.puffinwal.server.session.Session;
 import io.puffinwal.storage.LiveLogs;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** What a node knows of one writer's sequence of frames for one partition. Not thread-safe. */

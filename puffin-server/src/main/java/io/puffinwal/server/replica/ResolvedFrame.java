@@ -97,7 +97,9 @@ final class ResolvedFrame {
       digests.recordProgress(stableIdHashes[entry], recordCount, committedCounts[entry]);
     }
     metrics.recordAppends(
-        endEntry - startEntry, frame.countRecords(startEntry, endEntry), frame.getRecordOffset(endEntry) - frame.getRecordOffset(startEntry));
+        endEntry - startEntry,
+        frame.countRecords(startEntry, endEntry),
+        frame.getRecordOffset(endEntry) - frame.getRecordOffset(startEntry));
   }
 
   /**

@@ -1,5 +1,4 @@
 package io.puffinwal.server.session;
-import org.jspecify.annotations.Nullable;
 
 import io.puffinwal.runtime.AsyncSemaphore;
 import io.puffinwal.runtime.EventLoop;
@@ -11,6 +10,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Enforces {@link SessionLimits} across all connections, and selects the one to disconnect. */
 public final class SessionBudget {

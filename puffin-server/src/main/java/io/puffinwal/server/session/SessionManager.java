@@ -1,5 +1,6 @@
 package io.puffinwal.server.session;
 
+import io.puffinwal.protocol.message.AppendFrame;
 import io.puffinwal.protocol.message.ClusterStateResponse;
 import io.puffinwal.protocol.message.Failure;
 import io.puffinwal.protocol.message.Frames;
@@ -46,6 +47,7 @@ public final class SessionManager {
   private final Predicate<TrafficClass> isOverloaded;
   private final Set<ServerSession> sessions = new LinkedHashSet<>();
   private final ArrayDeque<ServerSession> pausedSessions = new ArrayDeque<>();
+  private final ReceiveRateMeter receiveRate;
   private long lastSessionId;
 
   /** Creates a manager that stops reading a traffic class while {@code isOverloaded} holds. */
@@ -64,6 +66,7 @@ public final class SessionManager {
     this.dispatcher = dispatcher;
     this.budget = budget;
     this.isOverloaded = isOverloaded;
+    receiveRate = new ReceiveRateMeter(loop::getNanoTime, this::offloadAppendSockets);
     dispatcher.register(
         MessageType.CANCEL,
         (session, requestId, request) -> ((ServerSession) session).cancelRequest(requestId));
@@ -101,6 +104,14 @@ public final class SessionManager {
     for (ServerSession session : sessions) {
       if (session.trafficClass.isAppend()) {
         session.announceState();
+      }
+    }
+  }
+
+  private void offloadAppendSockets() {
+    for (ServerSession session : sessions) {
+      if (session.trafficClass.isAppend() && !session.isClosed) {
+        session.connection = session.account.offloadSocket();
       }
     }
   }
@@ -159,6 +170,9 @@ public final class SessionManager {
       } else {
         account.recordRequest();
         dispatcher.dispatch(this, requestId, message);
+        if (message instanceof AppendFrame frame) {
+          receiveRate.recordFrame(frame.getBuffer().capacity(), getPrincipal() != null);
+        }
       }
       if (!isPaused && mustPause()) {
         pause(this);

@@ -34,7 +34,6 @@ final class FrameWriter implements LiveLogs {
   @SuppressWarnings("UnusedVariable")
   private long loadedSum;
 
-
   /** No chunk of a later batch starts here, because a header precedes it. */
   private long lastChunkEndOffset;
 

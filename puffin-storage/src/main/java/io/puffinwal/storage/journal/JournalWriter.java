@@ -17,13 +17,13 @@ import org.jspecify.annotations.Nullable;
  */
 public final class JournalWriter {
   /**
-   * A commit costs about 0.1 ms of CPU time whatever its size. So the next one starts no earlier
+   * A commit costs about 0.2 ms of CPU time whatever its size. So the next one starts no earlier
    * than this long, per write of the last, after it. Below one write per this interval nothing
-   * waits, and above it the interval grows to its maximum. See journal/append-frames.md.
+   * waits, and above it the interval grows to its maximum. See journal/commit-interval.md.
    */
   private static final long INTERVAL_PER_WRITE_NANOS = 6_000;
 
-  private static final long MAX_INTERVAL_NANOS = 1_000_000;
+  private static final long MAX_INTERVAL_NANOS = 1_500_000;
 
   /** A batch of this size does not wait. */
   private static final int FULL_BATCH_BYTES = 512 << 10;
@@ -125,8 +125,7 @@ public final class JournalWriter {
     writeOffset = stream.getEndOffset() + entries.writerIndex();
     if (delayTimer != null && writeOffset - batchOffset >= FULL_BATCH_BYTES) {
       delayTimer.cancel();
-      delayTimer = null;
-      loop.execute(this::writeBatchOrDelay);
+      endDelay();
     }
     return writeOffset;
   }
@@ -157,15 +156,21 @@ public final class JournalWriter {
       delayTimer = loop.schedule(nextCommitNanos - nowNanos, this::endDelay);
     } else {
       long intervalNanos = (writeCount - committedWriteCount) * INTERVAL_PER_WRITE_NANOS;
-      nextCommitNanos = nowNanos + Math.min(intervalNanos, MAX_INTERVAL_NANOS);
+      // Unread frames cannot fill a batch, so the time that they take is predicted.
+      long fillNanos =
+          (long) ((double) (nowNanos - lastCommitStartNanos) * FULL_BATCH_BYTES / batchBytes);
+      nextCommitNanos =
+          nowNanos + Math.clamp(Math.min(intervalNanos, fillNanos), 0, MAX_INTERVAL_NANOS);
       committedWriteCount = writeCount;
+      loop.deferSocketReads(nextCommitNanos);
       writeBatch(nowNanos);
     }
   }
 
   private void endDelay() {
     delayTimer = null;
-    writeBatchOrDelay();
+    // The frames that other threads have queued join the batch.
+    loop.execute(this::writeBatchOrDelay);
   }
 
   private void writeBatch(long startNanos) {
