@@ -9,10 +9,11 @@ import io.puffinwal.protocol.Wire;
  * it.
  *
  * @param kibPerSecond the writer's append rate to this node; 0 withdraws it, or only asks
+ * @param partition the partition that the writer appends to
  */
-public record DeclareLoad(int kibPerSecond) implements Message {
+public record DeclareLoad(int kibPerSecond, int partition) implements Message {
   static DeclareLoad decode(ByteBuf in) {
-    return new DeclareLoad(Wire.readVarInt(in));
+    return new DeclareLoad(Wire.readVarInt(in), Wire.readVarInt(in));
   }
 
   @Override
@@ -23,5 +24,6 @@ public record DeclareLoad(int kibPerSecond) implements Message {
   @Override
   public void encode(ByteBuf out) {
     Wire.writeVarLong(out, kibPerSecond);
+    Wire.writeVarLong(out, partition);
   }
 }

@@ -9,10 +9,14 @@ import io.puffinwal.server.replica.Partition;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 
 /**
  * Joins every vacancy that names this node, a bounded number at a time. A join is urgent if its
@@ -51,6 +55,7 @@ public final class JoinService {
   private static final Duration SHUTDOWN_BARRIER_TIMEOUT = Duration.ofSeconds(5);
 
   private final NodeContext context;
+  private final Supplier<Set<Integer>> loadedPartitions;
   private final SourceAvailability availability;
   private final AsyncSemaphore copyingSlots;
   private final Duration sourceTimeout;
@@ -72,8 +77,13 @@ public final class JoinService {
    * Creates a service that waits {@code sourceTimeout} for a last voter that it could do without,
    * and starts only urgent joins while {@code isWarmingUp}.
    */
-  public JoinService(NodeContext context, Duration sourceTimeout, BooleanSupplier isWarmingUp) {
+  public JoinService(
+      NodeContext context,
+      Supplier<Set<Integer>> loadedPartitions,
+      Duration sourceTimeout,
+      BooleanSupplier isWarmingUp) {
     this.context = context;
+    this.loadedPartitions = loadedPartitions;
     copyingSlots = new AsyncSemaphore(context.loop(), COPYING_CAPACITY);
     this.isWarmingUp = isWarmingUp;
     this.sourceTimeout = sourceTimeout;
@@ -138,8 +148,8 @@ public final class JoinService {
       availability.reset();
       return;
     }
-    rotateByZone(urgentPartitions);
-    rotateByZone(waitingPartitions);
+    orderJoins(urgentPartitions);
+    orderJoins(waitingPartitions);
     // A join whose sources have stalled must not delay the joins that have other sources.
     joins.values().stream()
         .filter(
@@ -168,14 +178,19 @@ public final class JoinService {
         && !availability.hasResponsiveQuorum(partition.getMembership());
   }
 
-  /** Nodes that join the same partitions at once start at different ones, so few joins conflict. */
-  private void rotateByZone(ArrayDeque<Partition> partitions) {
+  /**
+   * The few partitions that writers append to come first, because their commits wait for every
+   * stall of another voter until then. Nodes that join the same partitions at once start at
+   * different ones, so few joins conflict.
+   */
+  private void orderJoins(ArrayDeque<Partition> partitions) {
     int zoneCount = context.cluster().getState().zones().size();
-    for (int count = partitions.size() * context.table().getZoneIndex() / zoneCount;
-        count > 0;
-        count--) {
-      partitions.add(partitions.removeFirst());
-    }
+    List<Partition> ordered = new ArrayList<>(partitions);
+    Collections.rotate(ordered, -ordered.size() * context.table().getZoneIndex() / zoneCount);
+    Set<Integer> loadedIndexes = loadedPartitions.get();
+    ordered.sort(Comparator.comparing(partition -> !loadedIndexes.contains(partition.getIndex())));
+    partitions.clear();
+    partitions.addAll(ordered);
   }
 
   private void startWaitingJoins() {

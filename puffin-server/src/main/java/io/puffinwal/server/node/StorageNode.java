@@ -213,7 +213,8 @@ public final class StorageNode {
     dispatcher.deferRequests(MessageType.SEAL, table::loadState);
     DeletedLogEvictor.start(context, settings.deletedLogs());
     new ListingService(context).registerHandlers(dispatcher);
-    new LoadService(context).start(dispatcher);
+    LoadService loads = new LoadService(context);
+    loads.start(dispatcher);
     ReadService reads = new ReadService(context, budget.getBufferMemory());
     reads.registerHandlers(dispatcher);
     SubscriptionService subscriptions = new SubscriptionService(context, reads);
@@ -221,7 +222,9 @@ public final class StorageNode {
     table.setObserver(subscriptions);
     RepairService repair = new RepairService(context, settings.repair());
     repair.start(dispatcher);
-    JoinService joins = new JoinService(context, settings.joinSourceTimeout(), () -> isWarmingUp);
+    JoinService joins =
+        new JoinService(
+            context, loads::listLoadedPartitions, settings.joinSourceTimeout(), () -> isWarmingUp);
     services = new Services(context, sessions, repair, joins);
     joins.start();
     dispatcher.register(

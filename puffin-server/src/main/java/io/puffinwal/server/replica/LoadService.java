@@ -9,6 +9,9 @@ import io.puffinwal.storage.LogStore;
 import io.puffinwal.storage.StoreStatistics;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * Sums the append loads that writers declare, so that each can choose lightly loaded nodes. Unlike
@@ -17,7 +20,7 @@ import java.util.Map;
 public final class LoadService {
   private final LogStore store;
   private final CapacityEstimator capacityEstimator;
-  private final Map<Session, Integer> loadBySession = new HashMap<>();
+  private final Map<Session, DeclareLoad> loadBySession = new HashMap<>();
   private long totalKibPerSecond;
 
   public LoadService(NodeContext context) {
@@ -30,12 +33,20 @@ public final class LoadService {
     dispatcher.register(MessageType.DECLARE_LOAD, DeclareLoad.class, this::handleDeclareLoad);
   }
 
+  /** Returns the partitions for which writers have declared a load. */
+  public Set<Integer> listLoadedPartitions() {
+    return loadBySession.values().stream()
+        .filter(load -> load.kibPerSecond() > 0)
+        .map(DeclareLoad::partition)
+        .collect(Collectors.toSet());
+  }
+
   private void handleDeclareLoad(Session session, long requestId, DeclareLoad request) {
-    Integer previous = loadBySession.put(session, request.kibPerSecond());
+    DeclareLoad previous = loadBySession.put(session, request);
     if (previous == null) {
       session.addCloseListener(() -> removeSession(session));
     }
-    long otherKibPerSecond = totalKibPerSecond - (previous == null ? 0 : previous);
+    long otherKibPerSecond = totalKibPerSecond - (previous == null ? 0 : previous.kibPerSecond());
     totalKibPerSecond = otherKibPerSecond + request.kibPerSecond();
     StoreStatistics statistics = store.getStatistics();
     int livePercent = (int) (100 * statistics.liveBytes() / statistics.capacityBytes());
@@ -49,7 +60,6 @@ public final class LoadService {
   }
 
   private void removeSession(Session session) {
-    totalKibPerSecond -= loadBySession.getOrDefault(session, 0);
-    loadBySession.remove(session);
+    totalKibPerSecond -= Objects.requireNonNull(loadBySession.remove(session)).kibPerSecond();
   }
 }

@@ -71,6 +71,14 @@ class TailLagScenarioTest extends Scenario {
   }
 
   @RepeatedTest(2)
+  void keepsUpWhileItsSlowVoterIsReplaced() {
+    getVoter(ZONE_A).setDiskLatency(Duration.ofMillis(50));
+    runLoad(6000);
+
+    assertThat(maxLagMillis).isLessThan(500);
+  }
+
+  @RepeatedTest(2)
   void keepsUpThroughARollingRestart() {
     for (SimulatedNode node : cluster.listNodes()) {
       node.shutDown(node::start);

@@ -104,6 +104,8 @@ public final class AffinityPlacement implements Placement, Watcher {
     if (tick % TICKS_PER_SECOND == 0) {
       measureLoad();
       declareLoad();
+    } else if (!declaredNodeIds.containsAll(listTargets(preferredPartition))) {
+      declareLoad();
     }
     degradationTimer.recordTick(findDegradedZones(preferredPartition));
     boolean isDue =
@@ -275,11 +277,11 @@ public final class AffinityPlacement implements Placement, Watcher {
         : 0;
   }
 
-  /** Declares the load to the preferred voters and the reserved nodes; withdraws it elsewhere. */
+  /** Declares the load to the preferred members and the reserved nodes; withdraws it elsewhere. */
   private void declareLoad() {
     Set<String> nodeIds = new LinkedHashSet<>(declaredNodeIds);
     declaredNodeIds.clear();
-    declaredNodeIds.addAll(listVoters(preferredPartition));
+    declaredNodeIds.addAll(listTargets(preferredPartition));
     declaredNodeIds.addAll(reservedNodeIds);
     nodeIds.addAll(declaredNodeIds);
     for (String nodeId : nodeIds) {
@@ -300,13 +302,14 @@ public final class AffinityPlacement implements Placement, Watcher {
   }
 
   private DeclareLoad createDeclaration(String nodeId) {
-    return new DeclareLoad(declaredNodeIds.contains(nodeId) ? getOwnKibPerSecond() : 0);
+    return new DeclareLoad(
+        declaredNodeIds.contains(nodeId) ? getOwnKibPerSecond() : 0, preferredPartition);
   }
 
-  private List<String> listVoters(int partition) {
+  /** A node that has yet to join learns from the declaration which partition to join first. */
+  private List<String> listTargets(int partition) {
     return cluster.getState().getMembership(partition).members().stream()
-        .filter(Member::isVoter)
-        .map(Member::nodeId)
+        .map(Member::targetNodeId)
         .toList();
   }
 }

@@ -22,7 +22,10 @@ import org.jspecify.annotations.Nullable;
 public final class PushSubscription implements StreamTable.Handler {
   /** Why a subscription has ended. */
   public enum EndCause {
-    CONNECTION_LOST,
+    /**
+     * The connection is lost, or the node no longer serves the partition. The view is unaffected.
+     */
+    NODE_UNAVAILABLE,
     /** The replica is behind, damaged or overloaded, and another one may not be. */
     REPLICA_FAILED,
     /** The records are discarded, or the confirmed tombstone generation has expired. */
@@ -99,7 +102,7 @@ public final class PushSubscription implements StreamTable.Handler {
   public void grantCredit(int creditBytes, long confirmedTombstoneGeneration) {
     if (!isEnded
         && !channel.send(streamId, new GrantCredit(creditBytes, confirmedTombstoneGeneration))) {
-      end(EndCause.CONNECTION_LOST);
+      end(EndCause.NODE_UNAVAILABLE);
     }
   }
 
@@ -116,12 +119,13 @@ public final class PushSubscription implements StreamTable.Handler {
   @Override
   public void handleStreamMessage(NodeChannel source, Message message) {
     if (!(message instanceof Records push) || push.result() != Result.OK) {
-      boolean isViewOutdated =
-          message instanceof Records refusal
-              && refusal.result() != Result.NOT_VOTER
-              && refusal.result() != Result.NOT_STORED;
       cluster.suspectStaleState();
-      end(isViewOutdated ? EndCause.VIEW_OUTDATED : EndCause.REPLICA_FAILED);
+      end(
+          switch (message instanceof Records refusal ? refusal.result() : Result.NOT_STORED) {
+            case NOT_VOTER -> EndCause.NODE_UNAVAILABLE;
+            case NOT_STORED -> EndCause.REPLICA_FAILED;
+            default -> EndCause.VIEW_OUTDATED;
+          });
       return;
     }
     RecordBatch records = push.records().slice(nextIndex, Long.MAX_VALUE);

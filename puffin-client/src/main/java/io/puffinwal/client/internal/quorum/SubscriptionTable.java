@@ -46,7 +46,7 @@ public final class SubscriptionTable implements Watcher {
   private void endSubscriptions(NodeChannel channel) {
     for (PushSubscription subscription :
         List.copyOf(subscriptionsByChannel.getOrDefault(channel, Set.of()))) {
-      subscription.end(PushSubscription.EndCause.CONNECTION_LOST);
+      subscription.end(PushSubscription.EndCause.NODE_UNAVAILABLE);
     }
   }
 }

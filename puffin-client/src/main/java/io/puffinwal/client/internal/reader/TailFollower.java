@@ -142,9 +142,9 @@ final class TailFollower {
   }
 
   private void handleSubscriptionEnd(PushSubscription.EndCause cause) {
-    if (cause == PushSubscription.EndCause.CONNECTION_LOST) {
+    if (cause == PushSubscription.EndCause.NODE_UNAVAILABLE) {
       // Another voter continues at the next sequence without a query, usually from its cache.
-      zoneOffset = Math.max(zoneOffset, 1);
+      zoneOffset += retryTimer == null ? 1 : 0;
     } else {
       zoneOffset += cause == PushSubscription.EndCause.REPLICA_FAILED && retryTimer == null ? 1 : 0;
       // The query finds a deletion, a truncation, or records that only other replicas store.
