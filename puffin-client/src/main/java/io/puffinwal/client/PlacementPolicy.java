@@ -8,7 +8,7 @@ public enum PlacementPolicy {
    */
   AFFINITY,
   /**
-   * Each segment goes to the partition that its log's name hashes to, and never moves. This spreads
+   * The hash of a log's name selects its segment's partition, and the segment never moves. This spreads
    * a single process over all nodes, but with many processes each network write carries about one
    * record. Use it for comparison, or when one I/O thread writes more than one node can store. See
    * journal/writer-affinity.md.

@@ -1,5 +1,6 @@
 package io.puffinwal.client.internal.writer;
 
+import io.puffinwal.client.internal.placement.HashPlacement;
 import io.puffinwal.client.LogWriter;
 import io.puffinwal.client.PuffinException;
 import io.puffinwal.client.internal.append.AppendScheduler;
@@ -68,7 +69,7 @@ public final class WriteService implements Watcher {
     budget = scheduler.getBudget();
     Placement placement =
         switch (cluster.getSettings().placementPolicy()) {
-          case HASH -> Placement.HASH;
+          case HASH -> new HashPlacement(cluster);
           case AFFINITY -> new AffinityPlacement(cluster, lagMonitor, this::scheduleMoves);
         };
     context =
