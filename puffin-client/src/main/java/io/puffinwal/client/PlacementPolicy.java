@@ -8,10 +8,10 @@ public enum PlacementPolicy {
    */
   AFFINITY,
   /**
-   * The hash of a log's name selects its segment's partition, and the segment never moves. This spreads
-   * a single process over all nodes, but with many processes each network write carries about one
-   * record. Use it for comparison, or when one I/O thread writes more than one node can store. See
-   * journal/writer-affinity.md.
+   * The hash of a log's name selects its segment's partition, and the segment never moves. This
+   * spreads a single process over all nodes, but with many processes each network write carries
+   * about one record. Use it for comparison, or when one I/O thread writes more than one node can
+   * store. See journal/writer-affinity.md.
    */
   HASH
 }

@@ -235,6 +235,10 @@ public final class AppendQueue implements Frame.Source {
   /** Returns true if the records in flight and those that may follow now are bulk traffic. */
   synchronized boolean exceedsLiveBytes() {
     long byteCount = getInFlightBytes();
+    if (byteCount + backlogPayloadBytes + (long) backlogCount * RecordBatch.RECORD_HEADER_BYTES
+        <= MAX_LIVE_BYTES) {
+      return false;
+    }
     long windowEnd = commits.getCommittedEnd() + maxInFlightCount;
     for (PendingAppend append = backlog.getFirst();
         append != null && append.sequence < windowEnd && byteCount <= MAX_LIVE_BYTES;

@@ -1,6 +1,5 @@
 package io.puffinwal.client.internal.placement;
 
-import io.puffinwal.client.PlacementPolicy;
 import io.puffinwal.protocol.QuorumLogId;
 
 /** Chooses the partitions of one event loop's segments. Not thread-safe. */

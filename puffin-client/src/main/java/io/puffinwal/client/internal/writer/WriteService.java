@@ -1,6 +1,5 @@
 package io.puffinwal.client.internal.writer;
 
-import io.puffinwal.client.internal.placement.HashPlacement;
 import io.puffinwal.client.LogWriter;
 import io.puffinwal.client.PuffinException;
 import io.puffinwal.client.internal.append.AppendScheduler;
@@ -12,6 +11,7 @@ import io.puffinwal.client.internal.cluster.OperationQueue;
 import io.puffinwal.client.internal.cluster.Scope;
 import io.puffinwal.client.internal.cluster.Watcher;
 import io.puffinwal.client.internal.placement.AffinityPlacement;
+import io.puffinwal.client.internal.placement.HashPlacement;
 import io.puffinwal.client.internal.placement.LagMonitor;
 import io.puffinwal.client.internal.placement.Placement;
 import io.puffinwal.client.internal.reader.ReadService;

@@ -20,7 +20,12 @@ final class HashPlacementTest {
   void selectedPartitionsUseEveryNodeAboutTwice(int nodesPerZone) {
     Random random = new Random(1);
     List<Membership> memberships =
-        Stream.generate(() -> Membership.createInitial(Stream.of("a", "b", "c").map(zone -> zone + random.nextInt(nodesPerZone)).toList()))
+        Stream.generate(
+                () ->
+                    Membership.createInitial(
+                        Stream.of("a", "b", "c")
+                            .map(zone -> zone + random.nextInt(nodesPerZone))
+                            .toList()))
             .limit(1024)
             .toList();
 
