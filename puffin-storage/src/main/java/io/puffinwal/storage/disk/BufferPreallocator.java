@@ -6,9 +6,7 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.locks.LockSupport;
 
 /**
  * Allocates aligned buffers ahead of their use, on another thread. Zeroing a new buffer faults in
@@ -44,14 +42,10 @@ final class BufferPreallocator {
   private void allocateSpares(Queue<ByteBuffer> spares, int sizeBytes) {
     try {
       while (spares.size() < MIN_SPARE_COUNT) {
-        long startNanos = System.nanoTime();
-        ByteBuffer slab = DirectIo.allocateAlignedBuffer(SLAB_BUFFER_COUNT * sizeBytes);
+        ByteBuffer slab = NativeMemory.allocateHugePages(SLAB_BUFFER_COUNT * sizeBytes);
         for (int index = 0; index < SLAB_BUFFER_COUNT; index++) {
           spares.add(slab.slice(index * sizeBytes, sizeBytes));
         }
-        // Limits this thread to a quarter of a core; the bound covers a pause of the process.
-        LockSupport.parkNanos(
-            Math.min(3 * (System.nanoTime() - startNanos), TimeUnit.MILLISECONDS.toNanos(200)));
       }
     } finally {
       isAllocating.set(false);

@@ -2,8 +2,6 @@ package io.puffinwal.storage.disk;
 
 import java.io.IOException;
 import java.lang.foreign.Arena;
-import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
 import java.lang.foreign.ValueLayout;
 import java.lang.invoke.MethodHandle;
 import java.nio.file.Path;
@@ -13,11 +11,17 @@ import java.nio.file.Path;
 final class SpaceAllocator {
   private static final int O_WRONLY = 1;
   private static final MethodHandle OPEN =
-      linkFunction("open", ValueLayout.ADDRESS, ValueLayout.JAVA_INT);
-  private static final MethodHandle CLOSE = linkFunction("close", ValueLayout.JAVA_INT);
+      NativeMemory.linkFunction(
+          "open", ValueLayout.JAVA_INT, ValueLayout.ADDRESS, ValueLayout.JAVA_INT);
+  private static final MethodHandle CLOSE =
+      NativeMemory.linkFunction("close", ValueLayout.JAVA_INT, ValueLayout.JAVA_INT);
   private static final MethodHandle FALLOCATE =
-      linkFunction(
-          "posix_fallocate", ValueLayout.JAVA_INT, ValueLayout.JAVA_LONG, ValueLayout.JAVA_LONG);
+      NativeMemory.linkFunction(
+          "posix_fallocate",
+          ValueLayout.JAVA_INT,
+          ValueLayout.JAVA_INT,
+          ValueLayout.JAVA_LONG,
+          ValueLayout.JAVA_LONG);
 
   private SpaceAllocator() {}
 
@@ -42,12 +46,5 @@ final class SpaceAllocator {
           "Cannot allocate space: path=%s sizeBytes=%d errno=%d"
               .formatted(file, sizeBytes, errorNumber));
     }
-  }
-
-  private static MethodHandle linkFunction(String name, ValueLayout... parameters) {
-    Linker linker = Linker.nativeLinker();
-    return linker.downcallHandle(
-        linker.defaultLookup().findOrThrow(name),
-        FunctionDescriptor.of(ValueLayout.JAVA_INT, parameters));
   }
 }

@@ -1,5 +1,6 @@
 package io.puffinwal.storage.engine;
 
+import io.puffinwal.storage.index.Extent;
 import io.puffinwal.storage.stream.DataStream;
 import java.util.List;
 import java.util.function.LongConsumer;
@@ -9,7 +10,8 @@ import java.util.function.LongConsumer;
  * reads nothing from the disk. See journal/disk-footprint.md. Used only on the event loop.
  *
  * <p>It records a {@link Watermark} at intervals. A sweep verifies that no log has a record below
- * the oldest one, and waits at each log that has. A file is released only if all of this holds:
+ * the oldest one, and waits at each log that has. If few such records remain for unusually long,
+ * they are forwarded to the journal's end. A file is released only if all of this holds:
  *
  * <ol>
  *   <li>A sweep has passed it. A node follows its chunks, so no live record needs a node in it.
@@ -29,6 +31,8 @@ final class JournalReclaimer {
   private static final int STEP_SLOT_COUNT = 64;
 
   private final StoreContext context;
+  private final SpacePolicy policy;
+  private final ReadBatcher reads;
   private final LogTable table;
   private final List<Watermark> watermarks;
   private final DataStream stream;
@@ -47,6 +51,11 @@ final class JournalReclaimer {
   /** The journal's end when the last sweep finished. */
   private long sweptEndOffset;
 
+  /** How far the oldest watermark may be behind the journal's end before records are forwarded. */
+  private long maxLagBytes;
+
+  private boolean hasForwarded;
+
   /** Conditions 1 and 2 hold below this offset. */
   private long trimmedOffset;
 
@@ -59,7 +68,9 @@ final class JournalReclaimer {
   /** The lowest source offset of the relocations that the running checkpoint makes durable. */
   private long pendingRelocatedOffset = Long.MAX_VALUE;
 
-  JournalReclaimer(StoreContext context) {
+  JournalReclaimer(StoreContext context, SpacePolicy policy, ReadBatcher reads) {
+    this.policy = policy;
+    this.reads = reads;
     this.context = context;
     table = context.table();
     watermarks = table.getWatermarks();
@@ -82,9 +93,11 @@ final class JournalReclaimer {
     };
   }
 
-  /** Returns the journal bytes that hold no record and are kept only for a restart to replay. */
+  /** Returns the journal bytes that hold no record and are kept until the next checkpoint. */
   long getReplayOnlyBytes() {
-    return checkpointOffset == NO_CHECKPOINT ? 0 : Math.max(0, trimmedOffset - checkpointOffset);
+    return checkpointOffset == NO_CHECKPOINT
+        ? 0
+        : Math.max(0, trimmedOffset - Math.min(releasableOffset, checkpointOffset));
   }
 
   /** Returns true if the oldest files are being trimmed much more slowly than the journal grows. */
@@ -169,7 +182,7 @@ final class JournalReclaimer {
         Math.min(remainingSlotCount, Math.min(watermark.getSlotCount(), table.getLogCount()));
     int startSlot = Math.max(0, remainingSlotCount - STEP_SLOT_COUNT);
     for (; remainingSlotCount > startSlot; remainingSlotCount--) {
-      if (watermark.mayHaveEarlierRecords(table, remainingSlotCount - 1)) {
+      if (!watermark.listEarlierExtents(table, remainingSlotCount - 1).isEmpty()) {
         return false;
       }
     }
@@ -181,10 +194,57 @@ final class JournalReclaimer {
     if (isSweepRunning) {
       // After a second batch, a restart cannot discard a damaged first one as a torn write.
       context.journal().runWhenDurable(() -> context.journal().runWhenDurable(this::finishSweep));
+    } else if (getLagBytes() >= Math.max(maxLagBytes, policy.getMinForwardingLagBytes())
+        && context.streams().getUsedBytes() < policy.getNearlyFullBytes()) {
+      isSweepRunning = true;
+      forwardIfSparse(watermarks.getFirst());
     }
   }
 
+  private long getLagBytes() {
+    return stream.getEndOffset() - watermarks.getFirst().offset;
+  }
+
+  private void acceptCurrentLag() {
+    maxLagBytes = getLagBytes() + getSpacingBytes();
+  }
+
+  private void forwardIfSparse(Watermark watermark) {
+    long startOffset = Math.max(trimmedOffset, stream.getStartOffset());
+    long spanBytes = Math.max(0, watermark.offset - startOffset);
+    // A record outside memory costs a disk request.
+    long[] budgetBytes = {spanBytes / (startOffset >= stream.getCachedOffset() ? 6 : 32)};
+    int[] slot = {remainingSlotCount};
+    var forwarder = new RecordForwarder(context, reads, () -> isSweepRunning = false);
+    context.runSteps(
+        () -> {
+          slot[0] = Math.min(slot[0], table.getLogCount());
+          if (--slot[0] >= 0) {
+            for (Extent extent : watermark.listEarlierExtents(table, slot[0])) {
+              budgetBytes[0] -= extent.getRecordBytes();
+              forwarder.addRange(table.getLog(slot[0]), extent.firstIndex(), extent.endIndex());
+            }
+          }
+          return slot[0] > 0 && budgetBytes[0] >= 0;
+        },
+        () -> {
+          if (budgetBytes[0] < 0) {
+            acceptCurrentLag();
+            isSweepRunning = false;
+          } else {
+            // The limit grows, so that forwarding ends if the retention has merely become longer.
+            maxLagBytes = Math.max(maxLagBytes, policy.getMinForwardingLagBytes()) + spanBytes / 16;
+            hasForwarded = true;
+            forwarder.forwardRanges();
+          }
+        });
+  }
+
   private void finishSweep() {
+    if (!hasForwarded) {
+      acceptCurrentLag();
+    }
+    hasForwarded = false;
     trimmedOffset = watermarks.removeFirst().offset;
     sweptEndOffset = stream.getEndOffset();
     remainingSlotCount = Integer.MAX_VALUE;

@@ -86,7 +86,6 @@ public final class JournalStore implements LogStore, AutoCloseable {
             new TaskRunner(loop, disk, latch));
     policy = new SpacePolicy(settings, streams.pool());
     volumeMonitor = new VolumeMonitor(context, disk, policy);
-    maintenance = new Maintenance(context, recovery.manifestFiles(), policy);
     TaskRunner memoryTasks = context.tasks().createMemoryRunner();
     for (SchedulingGroup group : SchedulingGroup.values()) {
       readsByGroup.put(group, new ReadBatcher(context, context.reader(), group, memoryTasks));
@@ -94,6 +93,12 @@ public final class JournalStore implements LogStore, AutoCloseable {
     uncachedReads =
         new ReadBatcher(
             context, context.reader().withoutCache(), SchedulingGroup.MAINTENANCE, memoryTasks);
+    maintenance =
+        new Maintenance(
+            context,
+            recovery.manifestFiles(),
+            policy,
+            new ReadBatcher(context, context.reader(), SchedulingGroup.MAINTENANCE, memoryTasks));
     retrier = new ReadRetrier(context, uncachedReads);
     fileMonitor = new FileMonitor(context, disk, uncachedReads, this::rewriteState);
   }

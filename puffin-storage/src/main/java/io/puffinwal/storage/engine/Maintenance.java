@@ -65,13 +65,14 @@ final class Maintenance {
   /** The write offset of at least one checkpoint interval ago. */
   private long idleWriteOffset = -1;
 
-  Maintenance(StoreContext context, ManifestFiles manifestFiles, SpacePolicy policy) {
+  Maintenance(
+      StoreContext context, ManifestFiles manifestFiles, SpacePolicy policy, ReadBatcher reads) {
     this.context = context;
     this.manifestFiles = manifestFiles;
     this.policy = policy;
     compactor = new Compactor(context, policy);
     sorter = new RunSorter(context, policy);
-    reclaimer = new JournalReclaimer(context);
+    reclaimer = new JournalReclaimer(context, policy, reads);
     journalStream = context.streams().journal();
     initialJournalOffset = journalStream.getEndOffset();
   }
@@ -107,6 +108,8 @@ final class Maintenance {
             : Math.min(fileBytes + 16 * writtenBytes, SpacePolicy.LOOKAHEAD_FILE_COUNT * fileBytes),
         // Under load, preallocation doubles the disk traffic and raises the tail latency.
         peakTickBytes < MAX_PREALLOCATING_TICK_BYTES);
+    // The tier saves a disk request per write, which costs about as much as touching 8 KiB of it.
+    journalStream.setCacheGrowthLimitBytes(context.journal().getWriteCount() * 8192);
     if (!isCheckpointing && (isCheckpointRequested || isCheckpointDue())) {
       startCheckpoint();
     }

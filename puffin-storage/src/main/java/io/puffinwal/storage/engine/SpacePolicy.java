@@ -146,10 +146,15 @@ final class SpacePolicy {
 
   /**
    * Returns how many journal bytes may be kept only for a restart to replay. A checkpoint releases
-   * them, and then costs at most 0.4% of what it releases.
+   * them, and then costs at most 1.6% of what it releases.
    */
   long getMaxReplayOnlyBytes() {
-    return Math.max(4 * fileBytes, 256 * snapshotBytes);
+    return Math.max(4 * fileBytes, 64 * snapshotBytes);
+  }
+
+  /** Returns the journal size below which forwarding records would save too little. */
+  long getMinForwardingLagBytes() {
+    return Math.max(settings.checkpointBytes() / 2, 4 * fileBytes);
   }
 
   /**

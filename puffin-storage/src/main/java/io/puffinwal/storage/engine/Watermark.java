@@ -2,7 +2,9 @@ package io.puffinwal.storage.engine;
 
 import io.puffinwal.storage.index.Extent;
 import io.puffinwal.storage.stream.StreamId;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 
 /**
  * The end index of every log at one journal offset. A record with a higher index was written later,
@@ -46,25 +48,23 @@ final class Watermark {
   }
 
   /**
-   * Returns false only if the log in {@code slot} has no record in the journal below the offset.
+   * Returns extents that include all journal records below the offset of the log in {@code slot}.
    */
-  boolean mayHaveEarlierRecords(LogTable table, int slot) {
+  List<Extent> listEarlierExtents(LogTable table, int slot) {
     long endIndex = (long) endIndexes[slot];
     if (endIndex <= table.getTrimIndex(slot)) {
-      return false;
+      return List.of();
     }
     IndexedLog log = table.getLog(slot);
-    if (log.getStoredStartIndex() >= endIndex) {
-      return false;
-    }
+    List<Extent> extents = new ArrayList<>();
     for (int position = 0; position < log.getExtentCount(); position++) {
       Extent extent = log.getExtent(position);
       if (extent.firstIndex() < endIndex
           && extent.stream() == StreamId.JOURNAL
           && extent.getLowOffset() < offset) {
-        return true;
+        extents.add(extent.clipTo(0, endIndex));
       }
     }
-    return false;
+    return extents;
   }
 }

@@ -272,6 +272,11 @@ public final class DataStream {
     buffer.setRetainedBytes(cacheBytes);
   }
 
+  /** Limits the memory tier independently of {@link #setCacheBytes}. */
+  public void setCacheGrowthLimitBytes(long sizeBytes) {
+    buffer.setGrowthLimitBytes(sizeBytes);
+  }
+
   /** Returns the offset from which the stream is in memory. */
   public long getCachedOffset() {
     return buffer.getStartOffset();

@@ -33,6 +33,7 @@ public final class PageBuffer {
   private volatile long startOffset;
   private volatile long durableOffset;
   private long retainedBytes;
+  private long growthLimitBytes = Long.MAX_VALUE;
   private ByteBuf lastPage = Unpooled.EMPTY_BUFFER;
   private long lastPageEndOffset;
   private long endOffset;
@@ -154,8 +155,13 @@ public final class PageBuffer {
     }
   }
 
+  /** Limits the size further, from the next page on. */
+  void setGrowthLimitBytes(long sizeBytes) {
+    growthLimitBytes = Math.max(sizeBytes, MIN_RETAINED_BYTES);
+  }
+
   private void addPage() {
-    evictPagesBelow(Math.min(durableOffset, endOffset - retainedBytes));
+    evictPagesBelow(Math.min(durableOffset, endOffset - Math.min(retainedBytes, growthLimitBytes)));
     if (!pool.hasReadyPage()) {
       // Touching new memory can take longer than writing it to the disk, so the buffer grows only
       // as fast as another thread supplies pages.

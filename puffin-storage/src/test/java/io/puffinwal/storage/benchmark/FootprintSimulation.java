@@ -33,8 +33,10 @@ public final class FootprintSimulation {
   private static final int INTERVAL_SECONDS = Integer.getInteger("intervalSeconds", 10);
   private static final int RETENTION_SECONDS = Integer.getInteger("retentionSeconds", 3);
   private static final int UNTRIMMED_LOG_COUNT = Integer.getInteger("untrimmedLogs", 0);
+  private static final int LATE_PERCENT = Integer.getInteger("latePercent", 0);
   private static final StoreSettings SETTINGS =
-      StoreSettings.createDefault(Units.parseByteSize(System.getProperty("capacity", "8GiB")));
+      StoreSettings.createDefault(Units.parseByteSize(System.getProperty("capacity", "8GiB")))
+          .withCacheBytes(Units.parseByteSize(System.getProperty("cache", "2GiB")));
 
   private final SplittableRandom random = new SplittableRandom(Long.getLong("seed", 1));
   private final ManualLoop loop = new ManualLoop(random);
@@ -126,7 +128,9 @@ public final class FootprintSimulation {
 
   private void planTrim(StoredLog log) {
     long trimIndex = log.getState().position().end();
-    loop.schedule(INTERVAL_SECONDS * 1_000_000_000L, () -> planTrim(log));
+    // After a takeover, the new owner's first truncation comes up to one interval later.
+    double intervalCount = 1 + (random.nextInt(100) < LATE_PERCENT ? random.nextDouble() : 0);
+    loop.schedule((long) (intervalCount * INTERVAL_SECONDS * 1e9), () -> planTrim(log));
     loop.schedule(
         RETENTION_SECONDS * 1_000_000_000L,
         () ->
