@@ -48,10 +48,10 @@ public final class LogName implements Comparable<LogName> {
    * @throws IllegalArgumentException if it is empty, too long or not printable Unicode
    */
   public static LogName of(String name) {
-    if (!StandardCharsets.UTF_8.newEncoder().canEncode(name)) {
+    byte[] bytes = name.getBytes(StandardCharsets.UTF_8); if (!new String(bytes, StandardCharsets.UTF_8).equals(name)) {
       throw new IllegalArgumentException("Log name must not contain unpaired surrogates");
     }
-    return new LogName(name.getBytes(StandardCharsets.UTF_8));
+    return new LogName(bytes);
   }
 
   public static LogName decode(ByteBuf in) {

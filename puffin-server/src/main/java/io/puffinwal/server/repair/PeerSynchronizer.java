@@ -32,7 +32,7 @@ import java.util.function.LongSupplier;
  */
 final class PeerSynchronizer {
   private static final int MAX_PAGE_BUCKET_COUNT = 4096;
-  private static final int MAX_PAGE_REPLICA_COUNT = 128;
+  static final int MAX_PAGE_REPLICA_COUNT = 128;
 
   /** One scheduling group gets half of a semaphore, so four pages of states are in flight. */
   private static final int PAGE_PERMIT_COUNT = 8;
@@ -46,7 +46,7 @@ final class PeerSynchronizer {
   private final Set<VoterComparison> sendingComparisons = new HashSet<>();
   private final ByteBuffer scratch =
       ByteBuffer.allocate(MAX_PAGE_BUCKET_COUNT * CompareDigests.Section.ENTRY_BYTES);
-  private boolean isComparing;
+  private boolean isComparing; private long nextPassRound;
 
   /** {@code onProgress} receives each partition whose synchronization status may have changed. */
   PeerSynchronizer(
@@ -63,7 +63,7 @@ final class PeerSynchronizer {
     return comparisons;
   }
 
-  /** Does nothing while the previous pass is running. */
+  /** Does nothing while the previous pass is running, and for one round per two of its pages. That bounds the cost per round, however many logs change. */
   void startPass() {
     getChannel().connect();
     if (!getChannel().isResponsive()) {
@@ -71,7 +71,7 @@ final class PeerSynchronizer {
         comparison.markSuspect(round.getAsLong());
         onProgress.accept(comparison.getPartition());
       }
-    } else if (!isComparing) {
+    } else if (!isComparing && round.getAsLong() >= nextPassRound) {
       isComparing = true;
       comparisons.forEach(VoterComparison::startPass);
       comparisons.forEach(this::queueStates);
@@ -97,7 +97,7 @@ final class PeerSynchronizer {
   private final class Pass {
     private final long startRound = round.getAsLong();
     private final List<VoterComparison> passComparisons = List.copyOf(comparisons);
-    private int nextIndex;
+    private int nextIndex; private int pageCount;
 
     void sendDigests() {
       List<VoterComparison> senders = new ArrayList<>();
@@ -119,7 +119,7 @@ final class PeerSynchronizer {
       }
       if (sections.isEmpty()) {
         finishPass();
-      } else {
+      } else { pageCount++;
         getChannel()
             .request(
                 new CompareDigests(sections),
@@ -144,7 +144,7 @@ final class PeerSynchronizer {
     }
 
     private void finishPass() {
-      isComparing = false;
+      isComparing = false; nextPassRound = startRound + pageCount / 2;
       for (VoterComparison comparison : passComparisons) {
         comparison.finishPass(startRound);
         onProgress.accept(comparison.getPartition());

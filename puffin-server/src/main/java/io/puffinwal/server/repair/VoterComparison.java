@@ -250,6 +250,15 @@ final class VoterComparison {
     }
   }
 
+  /**
+   * Under overload every bucket differs, and capturing them all would prolong it. So busy buckets take
+   * turns, a bounded number per round, until the voter reports that it really lacks records.
+   */
+  private boolean isBusyCaptureDue(int bucket, Mismatch mismatch, long round) {
+    int periodRounds = missingRecordCount > 0 ? 1 : 1 + mismatches.size() / PeerSynchronizer.MAX_PAGE_REPLICA_COUNT;
+    return round >= mismatch.captureRound + BUSY_DELAY_ROUNDS && (round + bucket) % periodRounds == 0;
+  }
+
   private void handleMismatch(int bucket, long digest, long round) {
     digests.markUnverified(bucketBits, bucket, 1 << zoneIndex);
     Mismatch mismatch = mismatches.get(bucket);
@@ -260,7 +269,7 @@ final class VoterComparison {
       mismatches.put(bucket, mismatch);
     } else if (!mismatch.isCaptured) {
       boolean isBusy = digest != mismatch.digest && round >= outageEndRound;
-      if (round >= mismatch.captureRound + (isBusy ? BUSY_DELAY_ROUNDS : 0)) {
+      if (isBusy ? isBusyCaptureDue(bucket, mismatch, round) : round >= mismatch.captureRound) {
         mismatch.isCaptured = true;
         mismatch.captureRound = round;
         digests.visitReplicas(bucket, mismatch.replicas::add);

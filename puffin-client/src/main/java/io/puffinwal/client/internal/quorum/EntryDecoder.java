@@ -1,4 +1,5 @@
 package io.puffinwal.client.internal.quorum;
+import io.puffinwal.protocol.metadatalog.Segment;
 
 import io.puffinwal.client.RequestRefusedException;
 import io.puffinwal.client.internal.cluster.ClusterView;
@@ -25,9 +26,7 @@ public final class EntryDecoder {
               ? MetadataEntry.NONE
               : MetadataEntryCodec.decode(record.copyPayloads().get(0));
       int partitionCount = cluster.getState().partitions().size();
-      if (!entry.segments().stream().allMatch(segment -> segment.partition() < partitionCount)) {
-        throw new MalformedDataException("a segment's partition does not exist");
-      }
+      for (Segment segment : entry.segments()) { if (segment.partition() >= partitionCount) { throw new MalformedDataException("a segment's partition does not exist"); } }
       return entry;
     } catch (MalformedDataException e) {
       scope.fail(new RequestRefusedException(String.valueOf(e.getMessage())));

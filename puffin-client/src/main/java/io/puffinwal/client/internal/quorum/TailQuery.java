@@ -78,8 +78,7 @@ public final class TailQuery extends QuorumCall<StatusResponse> {
     if (!id.isMetadataLog() || state.position().end() == 0) {
       return true;
     }
-    return state.entry().length >= RecordBatch.RECORD_HEADER_BYTES
-        && state.getEntryBatch().isIntact(id);
+    return RecordBatch.isRecordIntact(state.entry(), id, state.position().end() - 1);
   }
 
   @Override

@@ -1,4 +1,5 @@
 package io.puffinwal.client.internal.writer;
+import java.util.Arrays;
 
 import io.puffinwal.client.FencedException;
 import io.puffinwal.client.PuffinException;
@@ -46,6 +47,11 @@ final class LogOpener {
   private final Consumer<OpenedLog> onOpened;
   private final Backoff backoff = QuorumBackoff.createBackoff();
   private int attemptCount;
+
+ /** The last decoded entry. The refusals and the grants usually carry the same one. */
+ private MetadataEntry decodedEntry = MetadataEntry.NONE;
+
+ private byte[] decodedRecord = ReplicaState.EMPTY.entry();
 
   LogOpener(
       WriterContext context,
@@ -154,7 +160,7 @@ final class LogOpener {
     private void retryWithSegmentHint(List<Vote<StatusResponse>> votes, long promise) {
       MetadataEntry entry =
           isQuorum(votes, vote -> vote.response().state().promisedEpoch() == promise)
-              ? EntryDecoder.decodeOrFail(selectDonor(votes).getEntryBatch(), cluster, scope)
+              ? decodeEntry(selectDonor(votes))
               : MetadataEntry.NONE;
       if (entry == null) {
         return;
@@ -164,6 +170,17 @@ final class LogOpener {
       if (next != null && segment != null) {
         next.sealSegment(segment, tombstoneGeneration);
       }
+    }
+
+    /** Returns null after failing the scope if the entry is invalid. */
+    private @Nullable MetadataEntry decodeEntry(ReplicaState donor) {
+      if (!Arrays.equals(donor.entry(), decodedRecord)) {
+        MetadataEntry entry = EntryDecoder.decodeOrFail(donor.getEntryBatch(), cluster, scope);
+        if (entry == null) { return null; }
+        decodedEntry = entry;
+        decodedRecord = donor.entry();
+      }
+      return decodedEntry;
     }
 
     private static ReplicaState selectDonor(List<Vote<StatusResponse>> votes) {
@@ -242,7 +259,7 @@ final class LogOpener {
       for (Vote<StatusResponse> grant : grants) {
         commit = Position.max(commit, grant.response().state().commit());
       }
-      MetadataEntry entry = EntryDecoder.decodeOrFail(donor.getEntryBatch(), cluster, scope);
+      MetadataEntry entry = decodeEntry(donor);
       if (entry == null) {
         return;
       }
