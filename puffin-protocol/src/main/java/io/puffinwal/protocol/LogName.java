@@ -48,7 +48,8 @@ public final class LogName implements Comparable<LogName> {
    * @throws IllegalArgumentException if it is empty, too long or not printable Unicode
    */
   public static LogName of(String name) {
-    byte[] bytes = name.getBytes(StandardCharsets.UTF_8); if (!new String(bytes, StandardCharsets.UTF_8).equals(name)) {
+    byte[] bytes = name.getBytes(StandardCharsets.UTF_8);
+    if (!new String(bytes, StandardCharsets.UTF_8).equals(name)) {
       throw new IllegalArgumentException("Log name must not contain unpaired surrogates");
     }
     return new LogName(bytes);

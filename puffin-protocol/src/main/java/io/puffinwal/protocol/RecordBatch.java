@@ -63,14 +63,20 @@ public record RecordBatch(long firstIndex, int count, ByteBuf data) {
                 ^ hashIdentity(id.getStableHash(), index));
   }
 
-  /** Returns true if {@code record} is exactly one record, with the checksum for {@code id} and index. */
+  /**
+   * Returns true if {@code record} is exactly one record, with the checksum for {@code id} and
+   * index.
+   */
   public static boolean isRecordIntact(byte[] record, QuorumLogId id, long index) {
     int length = record.length - RECORD_HEADER_BYTES;
-    if (length < 0) { return false; }
+    if (length < 0) {
+      return false;
+    }
     CRC32C crc = new CRC32C();
     crc.update(record, RECORD_HEADER_BYTES, length);
     int checksum = (int) crc.getValue() ^ hashIdentity(id.getStableHash(), index);
-    return ByteBuffer.wrap(record).getLong() == ((long) length << 32 | Integer.toUnsignedLong(checksum));
+    return ByteBuffer.wrap(record).getLong()
+        == ((long) length << 32 | Integer.toUnsignedLong(checksum));
   }
 
   /** Returns the value that a record's checksum combines with its payload's CRC32C, by XOR. */

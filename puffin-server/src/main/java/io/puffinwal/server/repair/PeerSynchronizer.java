@@ -46,7 +46,8 @@ final class PeerSynchronizer {
   private final Set<VoterComparison> sendingComparisons = new HashSet<>();
   private final ByteBuffer scratch =
       ByteBuffer.allocate(MAX_PAGE_BUCKET_COUNT * CompareDigests.Section.ENTRY_BYTES);
-  private boolean isComparing; private long nextPassRound;
+  private boolean isComparing;
+  private long nextPassRound;
 
   /** {@code onProgress} receives each partition whose synchronization status may have changed. */
   PeerSynchronizer(
@@ -63,7 +64,10 @@ final class PeerSynchronizer {
     return comparisons;
   }
 
-  /** Does nothing while the previous pass is running, and for one round per two of its pages. That bounds the cost per round, however many logs change. */
+  /**
+   * Does nothing while the previous pass is running, and for one round per two of its pages. That
+   * bounds the cost per round, however many logs change.
+   */
   void startPass() {
     getChannel().connect();
     if (!getChannel().isResponsive()) {
@@ -97,7 +101,8 @@ final class PeerSynchronizer {
   private final class Pass {
     private final long startRound = round.getAsLong();
     private final List<VoterComparison> passComparisons = List.copyOf(comparisons);
-    private int nextIndex; private int pageCount;
+    private int nextIndex;
+    private int pageCount;
 
     void sendDigests() {
       List<VoterComparison> senders = new ArrayList<>();
@@ -119,7 +124,8 @@ final class PeerSynchronizer {
       }
       if (sections.isEmpty()) {
         finishPass();
-      } else { pageCount++;
+      } else {
+        pageCount++;
         getChannel()
             .request(
                 new CompareDigests(sections),
@@ -144,7 +150,8 @@ final class PeerSynchronizer {
     }
 
     private void finishPass() {
-      isComparing = false; nextPassRound = startRound + pageCount / 2;
+      isComparing = false;
+      nextPassRound = startRound + pageCount / 2;
       for (VoterComparison comparison : passComparisons) {
         comparison.finishPass(startRound);
         onProgress.accept(comparison.getPartition());

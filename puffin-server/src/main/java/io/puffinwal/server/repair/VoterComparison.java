@@ -251,12 +251,16 @@ final class VoterComparison {
   }
 
   /**
-   * Under overload every bucket differs, and capturing them all would prolong it. So busy buckets take
-   * turns, a bounded number per round, until the voter reports that it really lacks records.
+   * Under overload every bucket differs, and capturing them all would prolong it. So busy buckets
+   * take turns, a bounded number per round, until the voter reports that it really lacks records.
    */
   private boolean isBusyCaptureDue(int bucket, Mismatch mismatch, long round) {
-    int periodRounds = missingRecordCount > 0 ? 1 : 1 + mismatches.size() / PeerSynchronizer.MAX_PAGE_REPLICA_COUNT;
-    return round >= mismatch.captureRound + BUSY_DELAY_ROUNDS && (round + bucket) % periodRounds == 0;
+    int periodRounds =
+        missingRecordCount > 0
+            ? 1
+            : 1 + mismatches.size() / PeerSynchronizer.MAX_PAGE_REPLICA_COUNT;
+    return round >= mismatch.captureRound + BUSY_DELAY_ROUNDS
+        && (round + bucket) % periodRounds == 0;
   }
 
   private void handleMismatch(int bucket, long digest, long round) {

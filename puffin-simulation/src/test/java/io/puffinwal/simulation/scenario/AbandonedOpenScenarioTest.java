@@ -2,11 +2,14 @@ package io.puffinwal.simulation.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.puffinwal.client.FencedException;
 import io.puffinwal.client.TruncatedException;
 import io.puffinwal.protocol.Position;
+import io.puffinwal.protocol.RecoveryEpochs;
 import io.puffinwal.protocol.message.AppendResponse;
 import io.puffinwal.protocol.message.MessageType;
 import io.puffinwal.protocol.message.Relay;
+import io.puffinwal.protocol.message.Seal;
 import io.puffinwal.simulation.cluster.SimulatedNode;
 import io.puffinwal.simulation.oracle.AppendHistory;
 import io.puffinwal.simulation.oracle.RarePath;
@@ -176,6 +179,35 @@ class AbandonedOpenScenarioTest extends Scenario {
     waitUntil(() -> countPath(RarePath.SEGMENT_SEALED_BY_NODE) >= 2);
 
     assertThat(findReplica(getVoter(ZONE_C), last).getState().position().epoch()).isEqualTo(1);
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void openerThatRetriesAboveALaterOwnersMarkerSendsNoEntry() {
+    storeRecordInZoneAOnly();
+    HeldMessages slowSeals =
+        holdMessages(
+            matchSender(opener)
+                .and(matchSegmentRequests(MessageType.SEAL))
+                .and(matchReceiverZones(ZONE_C)));
+    HeldMessages reads = holdMessages(matchType(MessageType.READ));
+    Operation<SimulatedWriter> open = opener.openWriter(log, 2);
+    waitUntil(() -> reads.getCount() > 0);
+    HeldMessages retries =
+        holdMessages(
+            delivery ->
+                delivery.message() instanceof Seal seal
+                    && RecoveryEpochs.isRecoveryEpoch(seal.epoch()));
+    slowSeals.release();
+    waitUntil(() -> retries.getCount() >= 3);
+    waitForValue(startClient().openWriter(log, 3));
+    runMillis(20);
+    HeldMessages appends = recordMessages(matchSender(opener).and(matchType(MessageType.APPEND)));
+
+    retries.release();
+
+    waitUntil(open::isDone);
+    assertThat(open.getFailure()).isInstanceOf(FencedException.class);
+    assertThat(appends.getCount()).isZero();
   }
 
   @RepeatedTest(SEED_COUNT)

@@ -1,5 +1,4 @@
 package io.puffinwal.client.internal.quorum;
-import io.puffinwal.protocol.metadatalog.Segment;
 
 import io.puffinwal.client.RequestRefusedException;
 import io.puffinwal.client.internal.cluster.ClusterView;
@@ -8,6 +7,7 @@ import io.puffinwal.protocol.MalformedDataException;
 import io.puffinwal.protocol.RecordBatch;
 import io.puffinwal.protocol.metadatalog.MetadataEntry;
 import io.puffinwal.protocol.metadatalog.MetadataEntryCodec;
+import io.puffinwal.protocol.metadatalog.Segment;
 import org.jspecify.annotations.Nullable;
 
 /** Decodes metadata entries and validates them against the cluster state. */
@@ -26,7 +26,11 @@ public final class EntryDecoder {
               ? MetadataEntry.NONE
               : MetadataEntryCodec.decode(record.copyPayloads().get(0));
       int partitionCount = cluster.getState().partitions().size();
-      for (Segment segment : entry.segments()) { if (segment.partition() >= partitionCount) { throw new MalformedDataException("a segment's partition does not exist"); } }
+      for (Segment segment : entry.segments()) {
+        if (segment.partition() >= partitionCount) {
+          throw new MalformedDataException("a segment's partition does not exist");
+        }
+      }
       return entry;
     } catch (MalformedDataException e) {
       scope.fail(new RequestRefusedException(String.valueOf(e.getMessage())));

@@ -1,5 +1,4 @@
 package io.puffinwal.client.internal.writer;
-import java.util.Arrays;
 
 import io.puffinwal.client.FencedException;
 import io.puffinwal.client.PuffinException;
@@ -26,6 +25,7 @@ import io.puffinwal.protocol.message.StatusResponse;
 import io.puffinwal.protocol.metadatalog.MetadataEntry;
 import io.puffinwal.protocol.metadatalog.Segment;
 import io.puffinwal.runtime.Backoff;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -48,10 +48,10 @@ final class LogOpener {
   private final Backoff backoff = QuorumBackoff.createBackoff();
   private int attemptCount;
 
- /** The last decoded entry. The refusals and the grants usually carry the same one. */
- private MetadataEntry decodedEntry = MetadataEntry.NONE;
+  /** The last decoded entry. The refusals and the grants usually carry the same one. */
+  private MetadataEntry decodedEntry = MetadataEntry.NONE;
 
- private byte[] decodedRecord = ReplicaState.EMPTY.entry();
+  private byte[] decodedRecord = ReplicaState.EMPTY.entry();
 
   LogOpener(
       WriterContext context,
@@ -176,7 +176,9 @@ final class LogOpener {
     private @Nullable MetadataEntry decodeEntry(ReplicaState donor) {
       if (!Arrays.equals(donor.entry(), decodedRecord)) {
         MetadataEntry entry = EntryDecoder.decodeOrFail(donor.getEntryBatch(), cluster, scope);
-        if (entry == null) { return null; }
+        if (entry == null) {
+          return null;
+        }
         decodedEntry = entry;
         decodedRecord = donor.entry();
       }
@@ -278,6 +280,12 @@ final class LogOpener {
       long startSequence = segment == null ? entry.truncationPoint() : segment.startSequence();
       Consumer<Position> onSettled =
           end -> {
+            // A retry at a recovery epoch may find the marker of a later owner, which no entry of
+            // this epoch may name.
+            if (end.epoch() > epoch && !RecoveryEpochs.isRecoveryEpoch(end.epoch())) {
+              scope.fail(AppendCall.createFencedException(metadataLogId, epoch, end.epoch()));
+              return;
+            }
             int partition = context.placement().choosePartition(metadataLogId);
             commitEntry(
                 cleaner
