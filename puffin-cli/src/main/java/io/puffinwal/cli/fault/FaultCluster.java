@@ -288,6 +288,8 @@ final class FaultCluster implements AutoCloseable {
           supervisedNodes.clear();
           return;
         }
+        // No server is restarted during this wait, so health cannot pass after one has exited.
+        cluster.getZooKeepers().forEach(BackgroundProcess::requireRunning);
         String causes = summary.formatText().strip();
         if (System.nanoTime() > deadlineNanos) {
           throw new CommandException(

@@ -74,7 +74,7 @@ public final class BackgroundProcess {
   }
 
   /** Throws {@link CommandException} with the end of the log file if the process has exited. */
-  void requireRunning() {
+  public void requireRunning() {
     if (!isRunning()) {
       throw new CommandException(
           "%s has exited. %s ends with:%n%s".formatted(name, logFile, readLogTail()));

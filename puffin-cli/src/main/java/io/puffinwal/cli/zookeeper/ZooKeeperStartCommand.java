@@ -19,6 +19,7 @@ import org.apache.zookeeper.server.DatadirCleanupManager;
 import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
 import org.apache.zookeeper.server.quorum.QuorumPeerConfig;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -77,7 +78,7 @@ final class ZooKeeperStartCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws Exception {
-    AsyncLogStream.replaceStderr();
+    AsyncLogStream logStream = AsyncLogStream.replaceStderr();
     EnsembleMember self = findSelf();
     String clientHost = listenHost == null ? self.host() : listenHost;
     ZooKeeperSettings.Tls tls = tlsOptions.getFiles();
@@ -99,6 +100,7 @@ final class ZooKeeperStartCommand implements Callable<Integer> {
             "directory %s is in use by another process".formatted(directory));
       }
       prepareDirectory();
+      Runtime.getRuntime().addShutdownHook(new Thread(() -> logShutdown(logStream), "puffin-shutdown"));
       runServer(properties);
     }
     throw new CommandException("the ZooKeeper server stopped unexpectedly: id=" + id);
@@ -114,6 +116,12 @@ final class ZooKeeperStartCommand implements Callable<Integer> {
             PURGE_INTERVAL_HOURS)
         .start();
     new DurableQuorumPeerMain(directory).runFromConfig(config);
+  }
+
+  /** ZooKeeper logs nothing after a signal, so its log alone cannot distinguish an exit from a hang. */
+  private void logShutdown(AsyncLogStream logStream) {
+    LoggerFactory.getLogger(ZooKeeperStartCommand.class).info("ZooKeeper server {} is exiting", id);
+    logStream.drainQueue();
   }
 
   private EnsembleMember findSelf() {
