@@ -13,6 +13,11 @@ public final class ConfirmationOptions {
       description = "Proceed without the preview and the confirmation prompt.")
   private boolean confirmed;
 
+  /** Returns true if {@link #confirmChange} waits for the user. */
+  public boolean isInteractive() {
+    return !confirmed;
+  }
+
   /**
    * Returns if {@code --yes} was given, or if the user accepts {@code preview} at the terminal.
    *

@@ -77,7 +77,7 @@ final class RebuildMetadataCommand implements Runnable {
             "The nodes belong to cluster %s, but --cluster-id is %s. Nothing was changed."
                 .formatted(clusterId, expectedClusterId));
       }
-      RebuildPlan plan = applyRebuild(rebuild, connection, metadataStore);
+      RebuildPlan plan = applyRebuild(confirmRebuild(rebuild, connection), connection, metadataStore);
       clientOptions.printResult(
           new Result(
               plan.isNeeded(),
@@ -95,13 +95,19 @@ final class RebuildMetadataCommand implements Runnable {
     }
   }
 
+  /** Returns a rebuild whose queries follow any wait for the user's confirmation. */
+  private MetadataRebuild confirmRebuild(MetadataRebuild rebuild, AdminConnection connection) {
+    if (!rebuild.getPlan().isNeeded() || !confirmationOptions.isInteractive()) {
+      return rebuild;
+    }
+    confirmationOptions.confirmChange(() -> formatPreview(rebuild.getPlan()));
+    return runOnLoop(connection.getRuntime(), rebuild::refreshPlan);
+  }
+
   /** Returns the applied plan, or a plan that is not needed if the store is current. */
   private RebuildPlan applyRebuild(
       MetadataRebuild rebuild, AdminConnection connection, MetadataStore metadataStore) {
     RebuildPlan plan = rebuild.getPlan();
-    if (plan.isNeeded()) {
-      confirmationOptions.confirmChange(() -> formatPreview(plan));
-    }
     try {
       return runOnLoop(connection.getRuntime(), () -> rebuild.apply().thenApply(_ -> plan));
     } catch (CompletionException e) {

@@ -34,6 +34,8 @@ public final class MetadataRebuild {
   private final EventLoop loop;
   private final Network network;
   private final MetadataStore metadataStore;
+  private final List<String> endpoints;
+  private final boolean acceptsUnreachable;
   private final Set<String> queriedAddresses = new HashSet<>();
   private final SortedMap<String, RebuildPlanner.NodeCopy> copyByNodeId = new TreeMap<>();
   private final SortedMap<String, String> failureByAddress = new TreeMap<>();
@@ -41,10 +43,12 @@ public final class MetadataRebuild {
   private @Nullable RebuildPlan plan;
   private MetadataStore.VersionedValue storeValue = MetadataStore.VersionedValue.ABSENT;
 
-  private MetadataRebuild(EventLoop loop, Network network, MetadataStore metadataStore) {
+  private MetadataRebuild(EventLoop loop, Network network, MetadataStore metadataStore, List<String> endpoints, boolean acceptsUnreachable) {
     this.loop = loop;
     this.network = network;
     this.metadataStore = metadataStore;
+    this.endpoints = List.copyOf(endpoints);
+    this.acceptsUnreachable = acceptsUnreachable;
   }
 
   /**
@@ -60,7 +64,7 @@ public final class MetadataRebuild {
       MetadataStore metadataStore,
       List<String> endpoints,
       boolean acceptsUnreachable) {
-    var rebuild = new MetadataRebuild(loop, network, metadataStore);
+    var rebuild = new MetadataRebuild(loop, network, metadataStore, endpoints, acceptsUnreachable);
     // The store is read last, so that a current store includes every state that a node reported.
     return rebuild
         .queryNodes(endpoints)
@@ -72,6 +76,24 @@ public final class MetadataRebuild {
 
   public RebuildPlan getPlan() {
     return Objects.requireNonNull(plan);
+  }
+
+  /**
+   * Repeats {@link #prepare}, and fails if a rebuild is still needed but its preview differs. Must
+   * follow any wait for a confirmation: {@link #apply} cannot detect that the store was rebuilt and
+   * then erased or restored again, because its value is the same.
+   */
+  public CompletableFuture<MetadataRebuild> refreshPlan() {
+    return prepare(loop, network, metadataStore, endpoints, acceptsUnreachable)
+        .thenApply(
+            current -> {
+              if (current.getPlan().isNeeded() && !current.getPlan().hasSamePreview(getPlan())) {
+                throw new ClusterOperationException(
+                    "Nothing was written, because the nodes' responses or ZooKeeper's content have changed since the preview: latestVersion=%d reachedNodes=%s. Run the command again."
+                        .formatted(current.getPlan().latestVersion(), current.getPlan().reachedNodeIds()));
+              }
+              return current;
+            });
   }
 
   /** Returns true if every registered node has answered that it refuses the metadata store. */

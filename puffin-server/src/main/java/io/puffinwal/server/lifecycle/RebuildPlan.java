@@ -29,4 +29,16 @@ public record RebuildPlan(
     SortedMap<String, String> failureByNodeId,
     List<String> unknownAddresses,
     ClusterState state,
-    List<Lineage.Gap> gaps) {}
+    List<Lineage.Gap> gaps) {
+
+  /** Compares what an operator confirms. The counters in {@code state} depend on the clock. */
+  boolean hasSamePreview(RebuildPlan other) {
+    return state.clusterId().equals(other.state.clusterId())
+        && isForked == other.isForked
+        && storeVersion.equals(other.storeVersion)
+        && latestVersion == other.latestVersion
+        && reachedNodeIds.equals(other.reachedNodeIds)
+        && failureByNodeId.keySet().equals(other.failureByNodeId.keySet())
+        && unknownAddresses.equals(other.unknownAddresses);
+  }
+}

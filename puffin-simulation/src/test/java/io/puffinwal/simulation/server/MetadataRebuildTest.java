@@ -303,6 +303,33 @@ class MetadataRebuildTest {
   }
 
   @Test
+  void refusesPreviewAfterStoreWasRebuiltAndErasedAgain() {
+    MetadataRebuild preview = previewRebuildOfErasedStore();
+    rebuildMetadata(false);
+    drainNodes(FIRST_NODES);
+    appendToAllLogs();
+    cluster.machines.replaceMetadata(Map.of());
+
+    assertThatThrownBy(() -> confirmPreview(preview)).hasMessageContaining("since the preview");
+
+    assertThat(cluster.metadata.copyValues()).doesNotContainKey(StoredClusterState.KEY);
+    assertThat(rebuildMetadata(false).isForked()).isFalse();
+    assertAllRecordsSurvive();
+    assertThat(stoppedNodeIds).isEmpty();
+  }
+
+  @Test
+  void appliesOldPreviewOnlyWhileRebuildIsNeeded() {
+    MetadataRebuild preview = previewRebuildOfErasedStore();
+    cluster.runFor(SETTLING_DURATION);
+    appendToAllLogs();
+
+    assertThat(confirmPreview(preview).isNeeded()).isTrue();
+    assertThat(confirmPreview(preview).isNeeded()).isFalse();
+    assertAllRecordsSurvive();
+  }
+
+  @Test
   void rebuildExceedsEarlierRebuildAlthoughItsClockIsBehind() {
     startCluster(1, 1);
     cluster.machines.replaceMetadata(Map.of());
@@ -461,6 +488,12 @@ class MetadataRebuildTest {
     return backup;
   }
 
+  private MetadataRebuild previewRebuildOfErasedStore() {
+    startCluster(1, 2);
+    cluster.machines.replaceMetadata(Map.of());
+    return prepareRebuild(false, Duration.ZERO);
+  }
+
   private void killNodes(List<String> killedIds) {
     killedIds.forEach(cluster::killNode);
   }
@@ -496,9 +529,13 @@ class MetadataRebuildTest {
   }
 
   private RebuildPlan rebuildMetadata(boolean acceptsUnreachable, Duration clockOffset) {
+    return applyRebuild(prepareRebuild(acceptsUnreachable, clockOffset));
+  }
+
+  private MetadataRebuild prepareRebuild(boolean acceptsUnreachable, Duration clockOffset) {
     SimulatedProcess loop = cluster.createProcess("operator");
     loop.stepClock(clockOffset.toNanos());
-    MetadataRebuild rebuild =
+    return
         waitForResult(
             MetadataRebuild.prepare(
                 loop,
@@ -506,6 +543,13 @@ class MetadataRebuildTest {
                 cluster.metadata.createClient(loop),
                 operatorEndpoints,
                 acceptsUnreachable));
+  }
+
+  private RebuildPlan confirmPreview(MetadataRebuild preview) {
+    return applyRebuild(waitForResult(preview.refreshPlan()));
+  }
+
+  private RebuildPlan applyRebuild(MetadataRebuild rebuild) {
     waitForResult(rebuild.apply());
     return rebuild.getPlan();
   }
