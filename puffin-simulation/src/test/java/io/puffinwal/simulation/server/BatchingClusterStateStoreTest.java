@@ -4,11 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.puffinwal.protocol.cluster.NodeInfo;
 import io.puffinwal.server.metadata.BatchingClusterStateStore;
-import io.puffinwal.server.metadata.ClusterStateStore;
 import io.puffinwal.server.metadata.MetadataRefusal;
 import io.puffinwal.server.metadata.NodeSupersededException;
 import io.puffinwal.server.metadata.StoredClusterState;
 import io.puffinwal.simulation.runtime.SimulatedProcess;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -18,7 +18,7 @@ import org.junit.jupiter.api.Test;
 class BatchingClusterStateStoreTest extends MetadataFixture {
   private final SimulatedProcess loop = createProcess();
   private final List<Throwable> fatalErrors = new ArrayList<>();
-  private final ClusterStateStore store =
+  private final BatchingClusterStateStore store =
       BatchingClusterStateStore.start(
           loop,
           metadata.createClient(loop),
@@ -186,6 +186,34 @@ class BatchingClusterStateStoreTest extends MetadataFixture {
 
     assertThat(store.findRefusal()).isPresent();
     assertThat(fatalErrors).isEmpty();
+  }
+
+  @Test
+  void repeatsReadOfForkThatARebuildMergedDuringTheRead() {
+    var backup = metadata.copyValues();
+    changeState(state -> state.withController("a0"));
+    scheduler.runFor(Duration.ofMillis(100));
+    metadata.dropNotifications(loop);
+    metadata.restoreValues(backup);
+    changeState(state -> state.withController("b0"));
+    long sentBytes = metadata.getSentBytes();
+    store.refresh(() -> completedCount++);
+    // Each step is shorter than the least latency, so the response is still in flight afterwards.
+    while (metadata.getSentBytes() == sentBytes) {
+      scheduler.runFor(Duration.ofNanos(50_000));
+    }
+
+    var rebuilt =
+        StoredClusterState.createRebuilt(
+            getState().withVersion(1000), List.of(), 1, getStoredState().keyVersion());
+    metadata.putState(rebuilt);
+    store.handlePeerState("b0", StoredClusterState.decodeCopy(rebuilt.encodeValue()));
+    runUntilIdle();
+
+    assertThat(fatalErrors).isEmpty();
+    assertThat(store.findRefusal()).isEmpty();
+    assertThat(store.getState()).isEqualTo(rebuilt.state());
+    assertThat(completedCount).isEqualTo(1);
   }
 
   @Test
