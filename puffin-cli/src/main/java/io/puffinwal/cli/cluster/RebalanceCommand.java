@@ -20,7 +20,7 @@ final class RebalanceCommand extends AdminCommand {
   @Override
   protected void runWithAdmin(ClusterAdmin admin) {
     admin.startRebalance();
-    waitOptions.waitForMoves(admin::getRebalanceProgress);
+    waitOptions.waitForMoves(admin::continueRebalance);
     clientOptions.printResult(Map.of("balanced", true), () -> "The cluster is balanced.");
   }
 }

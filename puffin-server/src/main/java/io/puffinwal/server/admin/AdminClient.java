@@ -180,6 +180,24 @@ public final class AdminClient {
         onFailure);
   }
 
+  /**
+   * Yields the progress of a rebalance. While moves are pending it repeats {@link #startRebalance},
+   * because a node that stalls gets a new recovery delay, and a new controller has its own.
+   */
+  public void continueRebalance(Consumer<MoveProgress> onSuccess, Consumer<Failure> onFailure) {
+    pollCluster(
+        poll -> {
+          MoveProgress progress = poll.computeRebalanceProgress();
+          if (progress.pendingMoveCount() == 0) {
+            onSuccess.accept(progress);
+          } else {
+            // If the controller is unavailable, the next call repeats the request.
+            startRebalance(_ -> onSuccess.accept(progress), _ -> onSuccess.accept(progress));
+          }
+        },
+        onFailure);
+  }
+
   public void close() {
     ticker.cancel();
     discoveries.forEach(ClusterDiscovery::close);

@@ -141,9 +141,9 @@ public final class ClusterAdmin implements AutoCloseable {
     return poll.computeDrainProgress(nodeId);
   }
 
-  public MoveProgress getRebalanceProgress() {
-    ClusterPoll poll = execute(client::pollCluster, false);
-    return poll.computeRebalanceProgress();
+  /** Returns the progress of {@link #startRebalance}, and ends later recovery delays too. */
+  public MoveProgress continueRebalance() {
+    return execute(client::continueRebalance, false);
   }
 
   @Override

@@ -27,6 +27,8 @@ import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class AdminClientTest {
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
@@ -206,6 +208,30 @@ class AdminClientTest {
     waitForResult(client::startRebalance);
     cluster.runFor(Duration.ofSeconds(4));
     assertThat(cluster.countPartitions("b1")).isEqualTo(32);
+  }
+
+  /** The node is never healthy for as long as the shortest recovery delay. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void finishesRebalanceBetweenRepeatedStalls(boolean stallsController) {
+    String nodeId =
+        cluster.getState().nodes().keySet().stream()
+            .filter(id -> id.equals(cluster.getState().controllerNodeId()) == stallsController)
+            .findFirst()
+            .orElseThrow();
+    SimulatedProcess process = cluster.getNode(nodeId).getProcess();
+    waitForResult(client::startRebalance);
+    operator.schedulePeriodically(
+        Duration.ofSeconds(9),
+        () -> {
+          process.pause();
+          operator.schedule(Duration.ofMillis(1500).toNanos(), process::resume);
+        });
+    cluster.waitUntil(() -> cluster.countPartitions(nodeId) == 0, TIMEOUT);
+
+    cluster.waitUntil(() -> waitForResult(client::continueRebalance).isComplete(), TIMEOUT);
+
+    assertThat(cluster.countPartitions(nodeId)).isEqualTo(32);
   }
 
   @Test
