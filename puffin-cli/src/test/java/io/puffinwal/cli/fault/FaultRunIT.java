@@ -3,6 +3,7 @@ package io.puffinwal.cli.fault;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.puffinwal.bench.history.check.CheckReport;
+import io.puffinwal.cli.local.LocalClusterSpec;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.EnumSet;
@@ -12,6 +13,10 @@ import org.junit.jupiter.api.Test;
 
 class FaultRunIT extends ClusterFixture {
   private static final int RECORDS_PER_SECOND = 9_000;
+
+  /** A blocked append or tailing read records a timeout every 20 s, so this contains one whole. */
+  private static final Duration STABLE_DURATION = Duration.ofSeconds(45);
+
   private static final List<FaultKind> STORED_STATE_FAULTS =
       List.copyOf(EnumSet.range(FaultKind.ROLL_BACK_ZONE, FaultKind.WIPE_ZOOKEEPER));
 
@@ -25,14 +30,14 @@ class FaultRunIT extends ClusterFixture {
                         && !STORED_STATE_FAULTS.contains(kind))
             .toList();
 
-    CheckReport report = runFaults(1, 2, 5, 64, kinds);
+    CheckReport report = runFaults(1, createSpec(2), 5, 64, kinds);
 
     assertThat(report.passed()).as("%s", report).isTrue();
   }
 
   @Test
-  void keepsGuaranteesWhenStoredStateIsOldOrUnreadable() throws Exception {
-    CheckReport report = runFaults(3, 1, 4, 64, STORED_STATE_FAULTS);
+  void keepsGuaranteesWithTlsWhenStoredStateIsOldOrUnreadable() throws Exception {
+    CheckReport report = runFaults(3, createSpec(1).withTls(true), 4, 64, STORED_STATE_FAULTS);
 
     assertThat(report.passed()).as("%s", report).isTrue();
     assertThat(report.outcomeCounts()).containsKey("callbackThrew");
@@ -42,24 +47,24 @@ class FaultRunIT extends ClusterFixture {
   @Test
   void agreesOnEveryLogWhenOpenersRaceAndCrash() throws Exception {
     CheckReport report =
-        runFaults(2, 1, 4, 12, List.of(FaultKind.KILL_WRITER, FaultKind.PAUSE_WRITER));
+        runFaults(2, createSpec(1), 4, 12, List.of(FaultKind.KILL_WRITER, FaultKind.PAUSE_WRITER));
 
     assertThat(report.passed()).as("%s", report).isTrue();
     assertThat(report.outcomeCounts()).containsKey("failed.open.FencedException");
   }
 
   private CheckReport runFaults(
-      long seed, int nodesPerZone, int roundCount, int logCount, List<FaultKind> kinds)
+      long seed, LocalClusterSpec spec, int roundCount, int logCount, List<FaultKind> kinds)
       throws Exception {
     return FaultRun.runFaults(
         new FaultRun.Settings(
             directory,
-            createSpec(nodesPerZone),
+            spec,
             ZONE_ROUND_TRIP,
             seed,
             Duration.ofMinutes(10),
             roundCount,
-            Duration.ofSeconds(5),
+            STABLE_DURATION,
             logCount,
             RECORDS_PER_SECOND,
             kinds),

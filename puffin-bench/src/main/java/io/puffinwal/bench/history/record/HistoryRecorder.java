@@ -9,6 +9,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** Runs the writers and readers of one recorder process. Recorders need no coordination. */
 public final class HistoryRecorder {
@@ -37,9 +38,10 @@ public final class HistoryRecorder {
     try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
       try {
         CompletionService<Void> workers = new ExecutorCompletionService<>(executor);
+        var callbackCount = new AtomicLong();
         double writerRate = (double) workload.recordsPerSecond() / workload.writerCount();
         for (int index = 0; index < workload.writerCount(); index++) {
-          startWorker(workers, new WriterWorker(logs, writerRate, random.split())::runOwnership);
+          startWorker(workers, new WriterWorker(logs, writerRate, random.split(), callbackCount)::runOwnership);
         }
         for (int index = 0; index < workload.readerCount(); index++) {
           startWorker(workers, new ReaderWorker(logs, random.split())::runRead);

@@ -11,9 +11,9 @@ import io.puffinwal.client.FencedException;
 import io.puffinwal.client.LogWriter;
 import io.puffinwal.client.PuffinException;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -26,11 +26,12 @@ final class RecordedWriter implements AutoCloseable {
   /** The number of sequences by which an append intent exceeds the burst that needs it. */
   private static final int INTENT_RECORD_COUNT = 256;
 
-  /** The mean number of append callbacks per callback that throws. */
+  /** The number of append callbacks per callback that throws. The first one throws. */
   private static final int THROWING_CALLBACK_INTERVAL = 5_000;
 
   private final RecordedLog log;
   private final LogWriter writer;
+  private final AtomicLong callbackCount;
   private final long epoch;
   private long nextSequence;
   private long intentEnd;
@@ -44,9 +45,11 @@ final class RecordedWriter implements AutoCloseable {
   private long unknownStart;
   private long unknownEnd;
 
-  RecordedWriter(RecordedLog log, LogWriter writer) {
+  /** All writers of a recorder share {@code callbackCount}. */
+  RecordedWriter(RecordedLog log, LogWriter writer, AtomicLong callbackCount) {
     this.log = log;
     this.writer = writer;
+    this.callbackCount = callbackCount;
     epoch = writer.getEpoch();
     nextSequence = writer.getSettledEndSequence();
     runStart = nextSequence;
@@ -82,7 +85,7 @@ final class RecordedWriter implements AutoCloseable {
     AppendCallback callback =
         (sequence, failure) -> {
           handleOutcome(sequence, failure, startMicros, burstEnd);
-          if (ThreadLocalRandom.current().nextInt(THROWING_CALLBACK_INTERVAL) == 0) {
+          if (callbackCount.getAndIncrement() % THROWING_CALLBACK_INTERVAL == 0) {
             log.throwApplicationFailure();
           }
         };

@@ -4,6 +4,7 @@ import io.puffinwal.client.LogRange;
 import io.puffinwal.client.LogWriter;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.random.RandomGenerator;
 
 /** Repeatedly takes over a log, appends to it, truncates it and gives it up. Not thread-safe. */
@@ -25,11 +26,13 @@ final class WriterWorker {
   private final LogSet logs;
   private final double meanBurstIntervalMicros;
   private final RandomGenerator random;
+  private final AtomicLong callbackCount;
 
-  WriterWorker(LogSet logs, double recordsPerSecond, RandomGenerator random) {
+  WriterWorker(LogSet logs, double recordsPerSecond, RandomGenerator random, AtomicLong callbackCount) {
     this.logs = logs;
     this.meanBurstIntervalMicros = 1e6 * MEAN_BURST_RECORDS / recordsPerSecond;
     this.random = random;
+    this.callbackCount = callbackCount;
   }
 
   /** Opens one log, and returns when this worker has lost it or given it up. */
@@ -57,7 +60,7 @@ final class WriterWorker {
       writer.get().close();
       return;
     }
-    try (var recordedWriter = new RecordedWriter(log, writer.get())) {
+    try (var recordedWriter = new RecordedWriter(log, writer.get(), callbackCount)) {
       long durationMs = drawExponential(longOwnership ? LONG_OWNERSHIP_MS : SHORT_OWNERSHIP_MS);
       appendRecords(recordedWriter, durationMs, LogSet.isPermanent(logIndex));
       releaseLog(log, recordedWriter, LogSet.isPermanent(logIndex));

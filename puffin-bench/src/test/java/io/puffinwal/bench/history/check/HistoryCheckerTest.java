@@ -39,6 +39,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 class HistoryCheckerTest {
@@ -169,6 +170,29 @@ class HistoryCheckerTest {
     assertThat(checkHistory().passed()).isTrue();
 
     history.add(createEntry(WRITER, 100, new Failed("open", "UnavailableException", "")));
+    assertViolated(Rule.PROGRESS);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "open, UnavailableException",
+    "append, TimeoutException",
+    "truncate, UnavailableException",
+    "delete, UnavailableException",
+    "tailing, TimeoutException"
+  })
+  void detectsTimeoutOnlyIfStablePeriodContainsTheOperation(String operation, String errorType) {
+    var failure = new Failed(operation, errorType, "");
+    List.of(0, 55, 60, 200)
+        .forEach(timeMs -> history.add(createEntry(WRITER, timeMs, new OpenIntent())));
+    history.add(
+        new HistoryEntry("faults", HistoryEntry.NO_LOG, 85_000, 90_000, new ClusterStable()));
+    // CLOCK_ERROR narrows the period to the open interval (87_000, 173_000).
+    history.add(new HistoryEntry(WRITER, "log", 87_000, 10_000, failure));
+    history.add(new HistoryEntry(WRITER, "log", 163_000, 10_000, failure));
+    assertThat(checkHistory().passed()).isTrue();
+
+    history.add(new HistoryEntry(WRITER, "log", 87_001, 85_998, failure));
     assertViolated(Rule.PROGRESS);
   }
 
