@@ -43,6 +43,12 @@ tests passed on two shared cores before any of these fixes. Two temporary pertur
 | `FileFaultIT` expected a record in the oldest file of a node that may have lagged | Wait for health after that record |
 | `ResourceLimitsIT` read an asynchronous log once, and wrote to connections that the node may evict | Wait for the lines; one write per connection |
 | Two generator tests assumed that their thread ran within 1 s, and a probe test that 20 MiB took under 5 s | Repeat a run that did not reach the fault; a longer timeout for a slow probe |
+| `FaultRunIT` expected a throwing callback, which each append had with a probability of 1 in 5,000 | A recorder's first callback throws, and then every 5,000th |
+| The stable period of `FaultRunIT`, 5 s, was shorter than any timeout, so its progress check could not fail | 45 s, which contains one whole 20 s wait of a blocked append |
+
+A rebalance did not finish while a node kept stalling for more than 700 ms, which failed `OperationsIT` under stalls of 1.5 s. That was first taken for intended behavior.
+But the command ended the recovery delays only once, and each later stall doubled the delay, up to 640 s. It now ends them at every poll. With a stall of 1.5 s every 9 s,
+`AdminClientTest` times out without that change. A flag in the cluster state would survive the command, but would also disable the backoff with no operator present.
 
 All jqwik properties and fault schedules have fixed seeds. `TimeoutLocationExtension` puts the blocked source lines into the message of a timeout.
 
@@ -50,6 +56,3 @@ All jqwik properties and fault schedules have fixed seeds. `TimeoutLocationExten
 
 - Ten-second limits: the default operation timeout (scripted writer, recorders and final read, ledger, warm-up, `bin/test-release`), two `--timeout`
   values in `OperationsIT`, and the expiring certificate of `MutualTlsTest`.
-- A rebalance does not finish while nodes keep stalling for more than 700 ms. That failed `OperationsIT` under stalls of 1.5 s, and is intended.
-- `FaultRunIT` expects a throwing callback, which one append in 5,000 has.
-- The stable periods of `FaultRunIT` (3 s and 5 s) are shorter than its operation timeout, so its check for timeouts within them cannot fail.

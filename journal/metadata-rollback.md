@@ -136,7 +136,8 @@ only one history is not accepted either; the second run in "Confirmed states" lo
 
 The first version read the store only after the nodes had answered. In one of 5,000 seeds with frequent metadata faults, one answer was slow; meanwhile the operator rebuilt the store
 and the same backup was restored again, and the stale plan was applied. The store must now hold one flagged value from before the queries until the write,
-and each flag has a random id. The command keeps that window, because its preview writes nothing; the result is a fork that the nodes detect.
+and each flag has a random id. An empty store has no flag, so the command repeats its queries after the confirmation prompt, and refuses if the preview has changed.
+Only the duration of those queries remains as a window; the result there is a fork that the nodes detect.
 
 ### On real processes
 
@@ -145,8 +146,14 @@ cluster right after erasing ZooKeeper, which had failed before that fault waited
 
 `verify faults --seed 85001 --duration 200s --stable-duration 15s --node-capacity 256MiB --rate 9000 --logs 64 --tls --nodes-per-zone 1 --faults ROLL_BACK_ZONE` ran on 024bc135, with
 the fault's `rebuild-metadata` step removed. The nodes rebuilt the store in all four rounds, and the first three were healthy after 18-20 s. **The run failed in the fourth**, so its history was not
-checked: the paused ZooKeeper server had just entered an election, and did not rejoin within 3 minutes of resuming. Health reported only `ZOOKEEPER_UNAVAILABLE`. All three servers logged
-"Socket is closed" on their election ports as it resumed, and then nothing. The cause is unknown; no thread dump was taken.
+checked: the paused ZooKeeper server's log ended in an election, and health reported only `ZOOKEEPER_UNAVAILABLE` for 3 minutes.
+
+A hang in the TLS election was a wrong guess. The run was a background job, and when such a job's shell exits while one of its processes is stopped, the kernel sends
+SIGHUP to the orphaned process group. On the test machine that ended only the stopped processes, also with `sleep` in place of the servers. Exiting the shell during the pause reproduced the
+failure at the first attempt: the paused node and server exited, and the run restarted only the node. The original run left no evidence of the signal, because ZooKeeper logs nothing when it exits.
+Now `verify faults` ignores SIGHUP, the server logs its exit, and the wait for health fails at once if a server has exited.
+
+With the same shell exit, the `rebuild-metadata` step and `--stable-duration 25s`, the command then passed on 0dd68d81: five rollbacks and no violation.
 
 ## Nodes that no copy names
 

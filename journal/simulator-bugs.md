@@ -191,6 +191,6 @@ Six of these 100,000 seeds failed on 375abb32. Seeds from 6000000 ran on 9eff5cc
 | 6103960 and eight more, on f92846af | `NO_UNEXPECTED_ERROR` | After a rollback, a start repeated a lost start's write exactly, and the process adopted the lost history | [A start has a random writer id](metadata-rollback.md#versions-that-repeat) | `NodeStartupTest` |
 | 6114088 and five more, on f92846af | `NO_UNEXPECTED_ERROR` | The new check of node exits was wrong. The node was removed in a history that the store had lost | It accepts a removal in any history | |
 | 6171190, on f92846af | `NO_UNEXPECTED_ERROR` | A restored backup carried the flag of a fork that a rebuild had superseded, and a node exited needlessly | The node only refuses such a backup | `BatchingClusterStateStoreTest` |
-| 6243121, on caf52924 | `NO_UNEXPECTED_ERROR` | A node exited on a fork that was already merged, because it received the rebuilt state during its read | It repeats such a read | |
+| 6243121, on caf52924 | `NO_UNEXPECTED_ERROR` | A node exited on a fork that was already merged, because it received the rebuilt state during its read | It repeats such a read | `BatchingClusterStateStoreTest` |
 | 6391739, and 22053 with frequent metadata faults, on 024bc135 | `MEMBERSHIP` | An automatic rebuild used answers from before a second restore | [One flag must last from the queries to the write](metadata-rollback.md#automatic-rebuild) | `MetadataRebuildTest` |
-| 11286, on a development build | `NO_UNEXPECTED_ERROR` | A client applied a delta to a state of another history with the same version | [A delta carries its result's checksum](metadata-rollback.md#versions-that-repeat) | `ChangeAgesTest` |
+| 11286, on a development build | `NO_UNEXPECTED_ERROR` | A client applied a delta to a state of another history with the same version | [A delta carries its result's checksum](metadata-rollback.md#versions-that-repeat) | `ChangeAgesTest`, `ClusterViewTest` |

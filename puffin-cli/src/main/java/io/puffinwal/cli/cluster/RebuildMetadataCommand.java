@@ -77,7 +77,8 @@ final class RebuildMetadataCommand implements Runnable {
             "The nodes belong to cluster %s, but --cluster-id is %s. Nothing was changed."
                 .formatted(clusterId, expectedClusterId));
       }
-      RebuildPlan plan = applyRebuild(confirmRebuild(rebuild, connection), connection, metadataStore);
+      RebuildPlan plan =
+          applyRebuild(confirmRebuild(rebuild, connection), connection, metadataStore);
       clientOptions.printResult(
           new Result(
               plan.isNeeded(),

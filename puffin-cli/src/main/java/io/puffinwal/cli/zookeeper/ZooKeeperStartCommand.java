@@ -100,7 +100,8 @@ final class ZooKeeperStartCommand implements Callable<Integer> {
             "directory %s is in use by another process".formatted(directory));
       }
       prepareDirectory();
-      Runtime.getRuntime().addShutdownHook(new Thread(() -> logShutdown(logStream), "puffin-shutdown"));
+      Runtime.getRuntime()
+          .addShutdownHook(new Thread(() -> logShutdown(logStream), "puffin-shutdown"));
       runServer(properties);
     }
     throw new CommandException("the ZooKeeper server stopped unexpectedly: id=" + id);
@@ -118,7 +119,9 @@ final class ZooKeeperStartCommand implements Callable<Integer> {
     new DurableQuorumPeerMain(directory).runFromConfig(config);
   }
 
-  /** ZooKeeper logs nothing after a signal, so its log alone cannot distinguish an exit from a hang. */
+  /**
+   * ZooKeeper logs nothing after a signal, so its log alone cannot distinguish an exit from a hang.
+   */
   private void logShutdown(AsyncLogStream logStream) {
     LoggerFactory.getLogger(ZooKeeperStartCommand.class).info("ZooKeeper server {} is exiting", id);
     logStream.drainQueue();

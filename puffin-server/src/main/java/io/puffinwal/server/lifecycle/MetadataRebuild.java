@@ -43,7 +43,12 @@ public final class MetadataRebuild {
   private @Nullable RebuildPlan plan;
   private MetadataStore.VersionedValue storeValue = MetadataStore.VersionedValue.ABSENT;
 
-  private MetadataRebuild(EventLoop loop, Network network, MetadataStore metadataStore, List<String> endpoints, boolean acceptsUnreachable) {
+  private MetadataRebuild(
+      EventLoop loop,
+      Network network,
+      MetadataStore metadataStore,
+      List<String> endpoints,
+      boolean acceptsUnreachable) {
     this.loop = loop;
     this.network = network;
     this.metadataStore = metadataStore;
@@ -90,7 +95,8 @@ public final class MetadataRebuild {
               if (current.getPlan().isNeeded() && !current.getPlan().hasSamePreview(getPlan())) {
                 throw new ClusterOperationException(
                     "Nothing was written, because the nodes' responses or ZooKeeper's content have changed since the preview: latestVersion=%d reachedNodes=%s. Run the command again."
-                        .formatted(current.getPlan().latestVersion(), current.getPlan().reachedNodeIds()));
+                        .formatted(
+                            current.getPlan().latestVersion(), current.getPlan().reachedNodeIds()));
               }
               return current;
             });

@@ -46,9 +46,25 @@ class ClusterViewTest extends MetadataFixture {
     changeState(state -> state.withController("b0"));
     SimulatedProcess loop = createProcess();
     var settings =
-        new ClientSettings(List.of(address), CLUSTER_ID, "", Duration.ofMinutes(1), Duration.ofDays(1), 1, 1, 1 << 20, 1 << 20, 1 << 20, PlacementPolicy.HASH);
+        new ClientSettings(
+            List.of(address),
+            CLUSTER_ID,
+            "",
+            Duration.ofMinutes(1),
+            Duration.ofDays(1),
+            1,
+            1,
+            1 << 20,
+            1 << 20,
+            1 << 20,
+            PlacementPolicy.HASH);
     view =
-        new ClusterView(loop, network.createEndpoint(loop), settings, new AtomicReference<>(CLUSTER_ID), new ReadWindow());
+        new ClusterView(
+            loop,
+            network.createEndpoint(loop),
+            settings,
+            new AtomicReference<>(CLUSTER_ID),
+            new ReadWindow());
     view.start(null);
     runUntilIdle();
     assertThat(view.getState()).isEqualTo(getState());
@@ -66,7 +82,8 @@ class ClusterViewTest extends MetadataFixture {
 
     assertThat(view.getState()).isEqualTo(getState());
     assertThat(requests)
-        .containsExactly(new GetClusterDelta(1), GetClusterDelta.WHOLE_STATE, new GetClusterDelta(2));
+        .containsExactly(
+            new GetClusterDelta(1), GetClusterDelta.WHOLE_STATE, new GetClusterDelta(2));
   }
 
   @Test

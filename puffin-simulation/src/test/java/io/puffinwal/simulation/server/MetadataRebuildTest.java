@@ -535,14 +535,13 @@ class MetadataRebuildTest {
   private MetadataRebuild prepareRebuild(boolean acceptsUnreachable, Duration clockOffset) {
     SimulatedProcess loop = cluster.createProcess("operator");
     loop.stepClock(clockOffset.toNanos());
-    return
-        waitForResult(
-            MetadataRebuild.prepare(
-                loop,
-                cluster.createNetwork(loop),
-                cluster.metadata.createClient(loop),
-                operatorEndpoints,
-                acceptsUnreachable));
+    return waitForResult(
+        MetadataRebuild.prepare(
+            loop,
+            cluster.createNetwork(loop),
+            cluster.metadata.createClient(loop),
+            operatorEndpoints,
+            acceptsUnreachable));
   }
 
   private RebuildPlan confirmPreview(MetadataRebuild preview) {

@@ -41,7 +41,9 @@ public final class HistoryRecorder {
         var callbackCount = new AtomicLong();
         double writerRate = (double) workload.recordsPerSecond() / workload.writerCount();
         for (int index = 0; index < workload.writerCount(); index++) {
-          startWorker(workers, new WriterWorker(logs, writerRate, random.split(), callbackCount)::runOwnership);
+          startWorker(
+              workers,
+              new WriterWorker(logs, writerRate, random.split(), callbackCount)::runOwnership);
         }
         for (int index = 0; index < workload.readerCount(); index++) {
           startWorker(workers, new ReaderWorker(logs, random.split())::runRead);

@@ -28,7 +28,8 @@ final class WriterWorker {
   private final RandomGenerator random;
   private final AtomicLong callbackCount;
 
-  WriterWorker(LogSet logs, double recordsPerSecond, RandomGenerator random, AtomicLong callbackCount) {
+  WriterWorker(
+      LogSet logs, double recordsPerSecond, RandomGenerator random, AtomicLong callbackCount) {
     this.logs = logs;
     this.meanBurstIntervalMicros = 1e6 * MEAN_BURST_RECORDS / recordsPerSecond;
     this.random = random;
