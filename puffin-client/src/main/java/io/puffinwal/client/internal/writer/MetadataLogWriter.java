@@ -2,6 +2,7 @@ package io.puffinwal.client.internal.writer;
 
 import io.puffinwal.client.RequestRefusedException;
 import io.puffinwal.client.internal.cluster.ClusterView;
+import io.puffinwal.client.internal.cluster.OperationQueue;
 import io.puffinwal.client.internal.cluster.Scope;
 import io.puffinwal.client.internal.quorum.AppendCall;
 import io.puffinwal.client.internal.quorum.TombstoneGenerationLease;
@@ -16,6 +17,7 @@ import io.puffinwal.protocol.metadatalog.MetadataEntryCodec;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Commits the changes that a log's owner makes to its metadata entry. At most one entry is in
@@ -37,6 +39,9 @@ final class MetadataLogWriter {
   private List<Runnable> waitingCallbacks = List.of();
 
   private boolean isInFlight;
+
+  /** Waits for or holds a permit until the next entry commits. */
+  private @Nullable Scope permitScope;
 
   MetadataLogWriter(
       ClusterView cluster, Scope scope, OpenedLog log, TombstoneGenerationLease lease) {
@@ -87,12 +92,28 @@ final class MetadataLogWriter {
 
   /** Applies {@code change}, and runs {@code onCommit} once an entry with it is committed. */
   void updateEntry(UnaryOperator<MetadataEntry> change, Runnable onCommit) {
+    addChange(change, onCommit);
+    sendEntry();
+  }
+
+  /**
+   * Like {@link #updateEntry}, but waits for a permit of {@code queue} unless another entry precedes
+   * or carries the change.
+   */
+  void queueUpdate(OperationQueue queue, UnaryOperator<MetadataEntry> change, Runnable onCommit) {
+    addChange(change, onCommit);
+    if (!isInFlight && permitScope == null) {
+      permitScope = scope.createChild();
+      queue.runOrSubmit(permitScope, this::sendEntry);
+    }
+  }
+
+  private void addChange(UnaryOperator<MetadataEntry> change, Runnable onCommit) {
     latestEntry = change.apply(latestEntry);
     if (waitingCallbacks.isEmpty()) {
       waitingCallbacks = new ArrayList<>(1);
     }
     waitingCallbacks.add(onCommit);
-    sendEntry();
   }
 
   /** R14: finishes the trims and deletions that an earlier owner or a failure has left undone. */
@@ -117,12 +138,16 @@ final class MetadataLogWriter {
     long tombstoneGeneration = cluster.getState().tombstoneGeneration();
     appendEntry(
         cluster,
-        scope,
+        permitScope == null ? scope : permitScope,
         metadataLogId,
         entry,
         position,
         commit,
         () -> {
+          if (permitScope != null) {
+            permitScope.end();
+            permitScope = null;
+          }
           committedEntry = entry;
           commit = position;
           lease.confirm(tombstoneGeneration);

@@ -148,8 +148,8 @@ final class OwnedLog implements LoopGate.PendingCall {
       future.complete(null);
     } else {
       Scope operation = startOperation("truncateLog", future::completeExceptionally);
-      metadataLog.updateEntry(
-          entry -> entry.truncateBelow(sequence), () -> completeOperation(operation, future));
+      metadataLog.queueUpdate(
+          context.truncations(), entry -> entry.truncateBelow(sequence), () -> completeOperation(operation, future));
     }
   }
 

@@ -27,8 +27,8 @@ import java.util.function.Consumer;
  * objects that never change.
  */
 public final class WriteService implements Watcher {
-  /** Half of these opens run at once. At 30 ms per open, that is 34,000 per second. */
-  private static final int OPEN_PERMIT_COUNT = 2048;
+  /** Half of these opens and truncations run at once. At 30 ms each, that is 34,000 per second. */
+  private static final int CONTROL_PERMIT_COUNT = 2048;
 
   /**
    * Each writer's maintenance runs about this often, which spreads the renewals of a tombstone
@@ -63,9 +63,8 @@ public final class WriteService implements Watcher {
     this.gate = gate;
     LagMonitor lagMonitor = new LagMonitor(cluster);
     scheduler = new AppendScheduler(cluster, lagMonitor);
-    opens =
-        new OperationQueue(
-            cluster.getLoop(), new AsyncSemaphore(cluster.getLoop(), OPEN_PERMIT_COUNT));
+    AsyncSemaphore controlPermits = new AsyncSemaphore(cluster.getLoop(), CONTROL_PERMIT_COUNT);
+    opens = new OperationQueue(cluster.getLoop(), controlPermits);
     budget = scheduler.getBudget();
     Placement placement =
         switch (cluster.getSettings().placementPolicy()) {
@@ -79,6 +78,7 @@ public final class WriteService implements Watcher {
             reads,
             scheduler,
             new TruncationBatcher(cluster.getLoop(), gate),
+            new OperationQueue(cluster.getLoop(), controlPermits),
             placement);
     cluster.addWatcher(this);
     cluster.addWatcher(context.truncationBatcher());

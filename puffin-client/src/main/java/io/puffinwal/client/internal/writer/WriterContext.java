@@ -3,6 +3,7 @@ package io.puffinwal.client.internal.writer;
 import io.puffinwal.client.internal.append.AppendScheduler;
 import io.puffinwal.client.internal.cluster.ClusterView;
 import io.puffinwal.client.internal.cluster.LoopGate;
+import io.puffinwal.client.internal.cluster.OperationQueue;
 import io.puffinwal.client.internal.placement.Placement;
 import io.puffinwal.client.internal.reader.ReadService;
 
@@ -13,4 +14,5 @@ record WriterContext(
     ReadService reads,
     AppendScheduler scheduler,
     TruncationBatcher truncationBatcher,
+    OperationQueue truncations,
     Placement placement) {}
