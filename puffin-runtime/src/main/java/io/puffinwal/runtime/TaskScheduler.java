@@ -14,6 +14,9 @@ public final class TaskScheduler {
   private static final long SLICE_NANOS = 200_000;
   private static final long SIMULATED_STEP_NANOS = SLICE_NANOS / 16;
 
+  /** A longer slice is usually a pause of the process, which must not suspend one group. */
+  private static final long MAX_CHARGE_NANOS = 8 * SLICE_NANOS;
+
   private final Executor loop;
   private final LongSupplier clock;
   private final GroupSelector selector = new GroupSelector();
@@ -51,6 +54,17 @@ public final class TaskScheduler {
     return !isSliceRunning || clock.getAsLong() - sliceStartNanos >= SLICE_NANOS;
   }
 
+  /**
+   * Charges {@code nanos} of ungrouped work, of which more is waiting, to {@link
+   * SchedulingGroup#APPEND}. Returns true if the rest precedes the next slice.
+   */
+  public boolean chargeBacklog(long nanos) {
+    selector.chargeGroup(SchedulingGroup.APPEND, Math.min(nanos, MAX_CHARGE_NANOS));
+    return !hasTasks(SchedulingGroup.APPEND)
+        && selector.selectGroup(group -> group == SchedulingGroup.APPEND || hasTasks(group))
+            == SchedulingGroup.APPEND;
+  }
+
   private boolean hasTasks(SchedulingGroup group) {
     return !queues.get(group.getIndex()).isEmpty();
   }
@@ -64,8 +78,7 @@ public final class TaskScheduler {
         queues.get(group.getIndex()).remove().run();
       } while (hasTasks(group) && !shouldYield());
       isSliceRunning = false;
-      // A longer slice is usually a pause of the process, which must not suspend one group.
-      selector.chargeGroup(group, Math.min(clock.getAsLong() - sliceStartNanos, 8 * SLICE_NANOS));
+      selector.chargeGroup(group, Math.min(clock.getAsLong() - sliceStartNanos, MAX_CHARGE_NANOS));
     }
     isSliceQueued = selector.selectGroup(this::hasTasks) != null;
     if (isSliceQueued) {

@@ -20,6 +20,7 @@ final class FlushScheduler {
   private int bulkReadBudgetBytes = BULK_BYTES_PER_ITERATION;
 
   private boolean hasUnreadBytes;
+  private boolean hasReadBacklog;
 
   /** Adds a connection that has queued bytes and can write, and has not been added yet. */
   void addConnection(NettyConnection connection) {
@@ -36,8 +37,14 @@ final class FlushScheduler {
   }
 
   /** Reports a read that filled its buffer. */
-  void recordFullRead() {
+  void recordFullRead(boolean isBulk) {
     hasUnreadBytes = true;
+    hasReadBacklog |= !isBulk;
+  }
+
+  /** Returns true if this iteration has left bytes unread on a connection that is not bulk. */
+  boolean hasReadBacklog() {
+    return hasReadBacklog;
   }
 
   /** Ends an iteration. Returns true if a connection may have bytes left to read or write. */
@@ -53,6 +60,7 @@ final class FlushScheduler {
     }
     boolean mayRead = hasUnreadBytes;
     hasUnreadBytes = false;
+    hasReadBacklog = false;
     return mayRead || !connections.isEmpty() || !bulkConnections.isEmpty();
   }
 }

@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The thread that runs a state machine and its sockets. Each iteration reads every ready socket
  * once, runs the due timers and the queued tasks for a bounded time, and flushes. Then it runs one
- * slice of the scheduling groups, so a message waits for at most one.
+ * slice of the scheduling groups, so a message waits for at most one. While messages or tasks are
+ * left over, they compete with the slices as {@link SchedulingGroup#APPEND}.
  */
 final class IoLoop implements EventLoop {
   static final long TASK_SLICE_NANOS = 500_000;
@@ -174,16 +175,21 @@ final class IoLoop implements EventLoop {
           }
           mayHaveWork = true;
         }
+        long startNanos = System.nanoTime();
         // For Netty, a negative timeout polls and 0 blocks indefinitely.
         nettyLoop.run(mayHaveWork ? -1 : 0, TASK_SLICE_NANOS);
         isWakeupRequired.lazySet(false);
         runTasks();
+        // Only an iteration that has polled was busy for its whole duration.
+        boolean hasBacklog = mayHaveWork && (!tasks.isEmpty() || flushScheduler.hasReadBacklog());
         mayHaveWork = !isStopped && flushScheduler.flushConnections();
         Runnable slice = pendingSlice;
         if (slice != null) {
-          pendingSlice = null;
-          runGuarded(slice);
           mayHaveWork = true;
+          if (!hasBacklog || !taskScheduler.chargeBacklog(System.nanoTime() - startNanos)) {
+            pendingSlice = null;
+            runGuarded(slice);
+          }
         }
       }
       if (!hasFailed) {

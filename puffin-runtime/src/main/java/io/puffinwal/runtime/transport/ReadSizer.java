@@ -59,7 +59,7 @@ final class ReadSizer extends DefaultMaxMessagesRecvByteBufAllocator {
         peakReadBytes =
             Math.max(Math.max(byteCount, MIN_READ_BYTES / 2), peakReadBytes - peakReadBytes / 16);
         if (byteCount == attemptedBytesRead()) {
-          flushScheduler.recordFullRead();
+          flushScheduler.recordFullRead(connection.isBulk());
         }
         if (byteCount > 0 && connection.isBulk()) {
           flushScheduler.recordBulkRead(byteCount);
