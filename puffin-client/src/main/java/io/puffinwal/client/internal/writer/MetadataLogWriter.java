@@ -97,8 +97,8 @@ final class MetadataLogWriter {
   }
 
   /**
-   * Like {@link #updateEntry}, but waits for a permit of {@code queue} unless another entry precedes
-   * or carries the change.
+   * Like {@link #updateEntry}, but waits for a permit of {@code queue} unless another entry
+   * precedes or carries the change.
    */
   void queueUpdate(OperationQueue queue, UnaryOperator<MetadataEntry> change, Runnable onCommit) {
     addChange(change, onCommit);

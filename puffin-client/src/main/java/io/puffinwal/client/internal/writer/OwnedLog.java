@@ -149,7 +149,9 @@ final class OwnedLog implements LoopGate.PendingCall {
     } else {
       Scope operation = startOperation("truncateLog", future::completeExceptionally);
       metadataLog.queueUpdate(
-          context.truncations(), entry -> entry.truncateBelow(sequence), () -> completeOperation(operation, future));
+          context.truncations(),
+          entry -> entry.truncateBelow(sequence),
+          () -> completeOperation(operation, future));
     }
   }
 
