@@ -142,12 +142,13 @@ final class TailFollower {
   }
 
   private void handleSubscriptionEnd(PushSubscription.EndCause cause) {
-    if (cause == PushSubscription.EndCause.NODE_UNAVAILABLE) {
-      // Another voter continues at the next sequence without a query, usually from its cache.
-      zoneOffset += retryTimer == null ? 1 : 0;
-    } else {
-      zoneOffset += cause == PushSubscription.EndCause.REPLICA_FAILED && retryTimer == null ? 1 : 0;
-      // The query finds a deletion, a truncation, or records that only other replicas store.
+    if (cause != PushSubscription.EndCause.VIEW_OUTDATED && retryTimer == null) {
+      zoneOffset++;
+    }
+    // An untried voter continues at the next sequence without a query, usually from its cache.
+    boolean hasUntriedVoter = zoneOffset < cluster.getState().zones().size();
+    if (cause != PushSubscription.EndCause.NODE_UNAVAILABLE || !hasUntriedVoter) {
+      // The query finds a deletion, a truncation, or records that no replica pushes.
       stream.refreshView();
     }
     scheduleRetry();
