@@ -254,22 +254,28 @@ public final class AppendQueue implements Frame.Source {
    * @param permitsDirect whether application threads may use {@code frames} once it is empty
    */
   synchronized int sendBacklog(FrameBuilder frames, boolean permitsDirect) {
+    long windowEnd = commits.getCommittedEnd() + maxInFlightCount;
+    long maxByteCount = Limits.MAX_TAIL_BYTES - getInFlightBytes();
+    PendingAppendList sentAppends = new PendingAppendList();
     int byteCount = 0;
     for (PendingAppend append = backlog.getFirst(); append != null; append = backlog.getFirst()) {
       int encodedBytes = RecordBatch.RECORD_HEADER_BYTES + append.payloadBytes;
-      if (append.sequence - commits.getCommittedEnd() >= maxInFlightCount
-          || getInFlightBytes() + encodedBytes > Limits.MAX_TAIL_BYTES) {
-        commits.observeNextCommit();
-        return byteCount;
+      if (append.sequence >= windowEnd || byteCount + encodedBytes > maxByteCount) {
+        break;
       }
       frames.addRecord(this, append);
       backlog.removeFirst();
       backlogCount--;
       backlogPayloadBytes -= append.payloadBytes;
       byteCount += encodedBytes;
-      context.backlogPool().releaseEntry(append);
+      sentAppends.addLast(append);
     }
-    directFrames = permitsDirect && stopCause == null && !isStorageFull ? frames : null;
+    context.backlogPool().releaseEntries(sentAppends);
+    if (backlogCount > 0) {
+      commits.observeNextCommit();
+    } else {
+      directFrames = permitsDirect && stopCause == null && !isStorageFull ? frames : null;
+    }
     return byteCount;
   }
 

@@ -80,7 +80,7 @@ final class CommitQueue {
     isObserved = true;
   }
 
-  /** Returns true if the next commit needs {@link #commitObservedRecord}. */
+  /** Returns true if the next commit needs {@link #commitPredecessors} and {@link #notifyObservers}. */
   boolean isObserved() {
     return isObserved;
   }
@@ -90,18 +90,17 @@ final class CommitQueue {
     isObserved = true;
   }
 
-  /** Commits the oldest pending append, which is in a frame. */
-  void commitRecord(long sequence, int payloadBytes, AppendCallback callback) {
-    COMMITTED_END.lazySet(this, sequence + 1);
-    reportCommit(sequence, payloadBytes, callback);
+  /** Commits the oldest pending appends, which are in a frame. The caller runs their callbacks. */
+  void commitRecords(long endSequence, int recordCount, int payloadBytes) {
+    COMMITTED_END.lazySet(this, endSequence);
+    countCommits(recordCount, payloadBytes);
+    releaseMemory(recordCount, payloadBytes);
   }
 
-  /** Commits an append in a frame, and with it all detached ones. */
-  void commitObservedRecord(long sequence, int payloadBytes, AppendCallback callback) {
-    committedEnd = sequence + 1;
+  /** Commits all detached appends, because the append {@code sequence} in a frame has a quorum. */
+  void commitPredecessors(long sequence) {
+    committedEnd = sequence;
     reportDetachedCommits();
-    reportCommit(sequence, payloadBytes, callback);
-    notifyObservers();
   }
 
   /** Commits the detached appends below {@code endSequence}. */
@@ -168,7 +167,7 @@ final class CommitQueue {
     boolean isUnknown = failure instanceof OutcomeUnknownException;
     counters.add(isUnknown ? Counters.Name.UNKNOWN_APPENDS : Counters.Name.REJECTED_APPENDS, 1);
     appends.removeFirst();
-    reportOutcome(append.sequence, append.payloadBytes, append.callback, failure);
+    reportOutcome(append, failure);
   }
 
   private void reportDetachedCommits() {
@@ -176,11 +175,12 @@ final class CommitQueue {
         append != null && append.sequence < committedEnd;
         append = getFirstDetached()) {
       detachedAppends.removeFirst();
-      reportCommit(append.sequence, append.payloadBytes, append.callback);
+      countCommits(1, append.payloadBytes);
+      reportOutcome(append, null);
     }
   }
 
-  private void notifyObservers() {
+  void notifyObservers() {
     completeWaiters();
     isObserved = getFirstDetached() != null || (waiters != null && !waiters.isEmpty());
     observer.run();
@@ -192,16 +192,22 @@ final class CommitQueue {
     }
   }
 
-  private void reportCommit(long sequence, int payloadBytes, AppendCallback callback) {
-    counters.add(Counters.Name.COMMITTED_APPENDS, 1);
+  private void countCommits(int recordCount, int payloadBytes) {
+    counters.add(Counters.Name.COMMITTED_APPENDS, recordCount);
     counters.add(Counters.Name.COMMITTED_PAYLOAD_BYTES, payloadBytes);
-    reportOutcome(sequence, payloadBytes, callback, null);
   }
 
-  private void reportOutcome(
-      long sequence, int payloadBytes, AppendCallback callback, @Nullable PuffinException failure) {
+  private void releaseMemory(int recordCount, int payloadBytes) {
     RELEASED_PAYLOAD_BYTES.lazySet(this, releasedPayloadBytes + payloadBytes);
-    budget.release(payloadBytes + MemoryBudget.OVERHEAD_BYTES_PER_APPEND);
+    budget.release(payloadBytes + recordCount * MemoryBudget.OVERHEAD_BYTES_PER_APPEND);
+  }
+
+  private void reportOutcome(PendingAppend append, @Nullable PuffinException failure) {
+    releaseMemory(1, append.payloadBytes);
+    runCallback(append.sequence, append.callback, failure);
+  }
+
+  void runCallback(long sequence, AppendCallback callback, @Nullable PuffinException failure) {
     try {
       callback.handleOutcome(sequence, failure);
     } catch (Throwable thrown) {

@@ -125,6 +125,15 @@ final class Frame {
     return indexes[recordIndex] + 1;
   }
 
+  /** Returns the index after the run of one slot's records that starts at {@code startIndex}. */
+  int findRunEnd(int startIndex) {
+    int endIndex = startIndex + 1;
+    while (endIndex < recordCount && slots[endIndex] == slots[startIndex]) {
+      endIndex++;
+    }
+    return endIndex;
+  }
+
   boolean hasSpace(int payloadBytes) {
     int requiredBytes = payloadBytes + RecordBatch.RECORD_HEADER_BYTES + AppendFrame.ENTRY_BYTES;
     return recordCount < queues.length && getSizeBytes() + requiredBytes <= getCapacityBytes();
@@ -158,18 +167,16 @@ final class Frame {
   /** Adds one entry for each run of records of one log, and the header. */
   void encodeFrame(AppendFrame.Header header) {
     buffer.writerIndex(offsets[recordCount]);
-    int first = 0;
-    for (int last = 0; last < recordCount; last++) {
-      if (last + 1 == recordCount || slots[last + 1] != slots[last]) {
-        AppendFrame.writeEntry(
-            buffer,
-            slots[last],
-            indexes[last] - uncommittedCounts[last],
-            indexes[first],
-            last + 1 - first,
-            offsets[last + 1] - offsets[first]);
-        first = last + 1;
-      }
+    for (int first = 0; first < recordCount; ) {
+      int end = findRunEnd(first);
+      AppendFrame.writeEntry(
+          buffer,
+          slots[first],
+          indexes[end - 1] - uncommittedCounts[end - 1],
+          indexes[first],
+          end - first,
+          offsets[end] - offsets[first]);
+      first = end;
     }
     AppendFrame.finishFrame(buffer, 0, offsets[recordCount] - AppendFrame.HEADER_BYTES, header);
   }
@@ -184,11 +191,7 @@ final class Frame {
     while (settledCount < recordCount) {
       commitUnobservedRecords(findObservedRecord());
       if (settledCount < recordCount) {
-        int index = settledCount++;
-        if (!isDetached(index)) {
-          queues[index].commitObservedRecord(
-              sequences[index], getPayloadBytes(index), callbacks[index]);
-        }
+        commitObservedRun();
       }
     }
   }
@@ -223,8 +226,35 @@ final class Frame {
   /** Has no branch that a fault takes, so no fault invalidates its compiled code. */
   private void commitUnobservedRecords(int endIndex) {
     while (settledCount < endIndex) {
+      commitRun();
+    }
+  }
+
+  /** Skips a detached record. A log's detached records precede its pending ones. */
+  private void commitObservedRun() {
+    if (isDetached(settledCount)) {
+      settledCount++;
+      return;
+    }
+    CommitQueue queue = queues[settledCount];
+    queue.commitPredecessors(sequences[settledCount]);
+    commitRun();
+    queue.notifyObservers();
+  }
+
+  /** Commits the next record and the adjacent ones of the same log. */
+  private void commitRun() {
+    int startIndex = settledCount;
+    int endIndex = findRunEnd(startIndex);
+    int count = endIndex - startIndex;
+    CommitQueue queue = queues[startIndex];
+    queue.commitRecords(
+        sequences[startIndex] + count,
+        count,
+        offsets[endIndex] - offsets[startIndex] - count * RecordBatch.RECORD_HEADER_BYTES);
+    while (settledCount < endIndex) {
       int index = settledCount++;
-      queues[index].commitRecord(sequences[index], getPayloadBytes(index), callbacks[index]);
+      queue.runCallback(sequences[index], callbacks[index], null);
     }
   }
 

@@ -37,8 +37,15 @@ final class PendingAppendPool {
     return entry;
   }
 
-  /** Takes back an entry that is in no list. Allocates nothing. */
-  synchronized void releaseEntry(PendingAppend entry) {
+  /** Takes back all of {@code entries}. Allocates nothing. */
+  synchronized void releaseEntries(PendingAppendList entries) {
+    for (PendingAppend entry = entries.getFirst(); entry != null; entry = entries.getFirst()) {
+      entries.removeFirst();
+      releaseEntry(entry);
+    }
+  }
+
+  private void releaseEntry(PendingAppend entry) {
     if (freeBytes < budget.getLimitBytes() / 8) {
       int sizeClass = computeSizeClass(entry.payload.length);
       entry.callback = PendingAppend.NO_CALLBACK;

@@ -286,7 +286,7 @@ final class StreamSender {
 
   private static boolean areSlotsBound(BitSet boundSlots, Frame frame) {
     boolean areBound = true;
-    for (int index = 0; index < frame.getRecordCount(); index++) {
+    for (int index = 0; index < frame.getRecordCount(); index = frame.findRunEnd(index)) {
       areBound &= boundSlots.get(frame.getSlot(index));
     }
     return areBound;

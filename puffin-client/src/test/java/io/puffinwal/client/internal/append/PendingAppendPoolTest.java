@@ -21,20 +21,26 @@ final class PendingAppendPoolTest {
               assertThat(entry.payloadBytes).isEqualTo(payloadBytes);
               assertThat(entry.payload.length)
                   .isBetween(payloadBytes, payloadBytes + Math.max(7, payloadBytes / 8));
-              pool.releaseEntry(entry);
+              releaseEntry(entry);
             });
   }
 
   @Test
   void reusesAnEntryUntilAnIdleTick() {
     PendingAppend entry = pool.acquireEntry(0, 1000, NO_CALLBACK);
-    pool.releaseEntry(entry);
+    releaseEntry(entry);
     pool.trimMemory();
     assertThat(pool.acquireEntry(1, 1024, NO_CALLBACK)).isSameAs(entry);
 
-    pool.releaseEntry(entry);
+    releaseEntry(entry);
     pool.trimMemory();
     pool.trimMemory();
     assertThat(pool.acquireEntry(2, 1024, NO_CALLBACK)).isNotSameAs(entry);
+  }
+
+  private void releaseEntry(PendingAppend entry) {
+    PendingAppendList entries = new PendingAppendList();
+    entries.addLast(entry);
+    pool.releaseEntries(entries);
   }
 }
