@@ -14,4 +14,4 @@ record AppendContext(
     SendBudget sendBudget,
     PendingAppendPool backlogPool,
     FlushTrigger trigger,
-    Queue<Runnable> backlogListeners) {}
+    Queue<QueueListener> backlogListeners) {}

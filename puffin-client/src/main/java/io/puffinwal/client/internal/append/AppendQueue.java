@@ -54,11 +54,13 @@ public final class AppendQueue implements Frame.Source {
   private boolean isStorageFull;
   private @Nullable PuffinException stopCause;
 
+  /** Only the event loop writes it, so the loop reads it without the lock. */
+  private QueueListener listener = () -> {};
+
   /** Null unless a new record may be sent at once, so the live path tests nothing else. */
   private @Nullable FrameBuilder directFrames;
 
   // Used only on the event loop.
-  private Runnable listener = () -> {};
   private @Nullable ArrayDeque<CapacityWaiter> capacityWaiters;
   private boolean isWaitingForMemory;
 
@@ -203,8 +205,8 @@ public final class AppendQueue implements Frame.Source {
     return tombstoneGeneration;
   }
 
-  /** Sets what runs when a backlog starts, and after an observed commit. */
-  void setListener(Runnable newListener) {
+  /** The new listener must check for a backlog, whose start was reported to its predecessor. */
+  synchronized void setListener(QueueListener newListener) {
     listener = newListener;
   }
 
@@ -317,7 +319,7 @@ public final class AppendQueue implements Frame.Source {
       System.arraycopy(buffer, offset, append.payload, 0, length);
       append.crc = crc;
       if (backlogCount == 0) {
-        context.backlogListeners().add(() -> listener.run());
+        context.backlogListeners().add(listener);
       }
       backlog.addLast(append);
     } catch (VirtualMachineError e) {
@@ -374,7 +376,7 @@ public final class AppendQueue implements Frame.Source {
   private void handleCommit() {
     setStorageFull(false);
     notifyCapacityWaiters();
-    listener.run();
+    listener.handleQueueChange();
     if (doesBacklogFillWindow()) {
       context.trigger().handleFullWindow(maxInFlightCount);
     }

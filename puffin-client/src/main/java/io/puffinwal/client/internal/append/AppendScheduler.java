@@ -20,7 +20,6 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
-import java.util.function.IntSupplier;
 import java.util.function.ToIntFunction;
 
 /** Flushes the streams of one event loop, and passes events to them. Not thread-safe. */
@@ -105,7 +104,7 @@ public final class AppendScheduler implements Watcher, SegmentAppender.Scheduler
   }
 
   @Override
-  public void scheduleSend(AppendStream stream, IntSupplier sender) {
+  public void scheduleSend(AppendStream stream, BacklogScheduler.Sender sender) {
     activeStreams.add(stream);
     flushedStreams.add(stream);
     backlogs.addLog(stream, sender);
@@ -205,9 +204,9 @@ public final class AppendScheduler implements Watcher, SegmentAppender.Scheduler
   }
 
   private void runBacklogListeners() {
-    Queue<Runnable> listeners = context.backlogListeners();
-    for (Runnable listener = listeners.poll(); listener != null; listener = listeners.poll()) {
-      listener.run();
+    Queue<QueueListener> listeners = context.backlogListeners();
+    for (QueueListener listener = listeners.poll(); listener != null; listener = listeners.poll()) {
+      listener.handleQueueChange();
     }
   }
 

@@ -5,7 +5,6 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.PriorityQueue;
-import java.util.function.IntSupplier;
 
 /**
  * Orders the logs that wait to send. Streams share connections, so the log that has waited longest
@@ -15,13 +14,18 @@ final class BacklogScheduler {
   /** Bounds the time for which one flush keeps the event loop from reading acknowledgements. */
   private static final int MAX_BYTES_PER_FLUSH = 1 << 20;
 
-  /** {@code sender} returns the bytes that it has sent. */
-  private record WaitingLog(AppendStream stream, IntSupplier sender, long ordinal) {}
+  /** A log that waits to send. */
+  interface Sender {
+    /** Sends retransmissions and the backlog. Returns the bytes that it has added to frames. */
+    int sendRecords();
+  }
+
+  private record WaitingLog(AppendStream stream, Sender sender, long ordinal) {}
 
   private final Map<AppendStream, ArrayDeque<WaitingLog>> queueByStream = new LinkedHashMap<>();
   private long nextOrdinal;
 
-  void addLog(AppendStream stream, IntSupplier sender) {
+  void addLog(AppendStream stream, Sender sender) {
     queueByStream
         .computeIfAbsent(stream, key -> new ArrayDeque<>())
         .add(new WaitingLog(stream, sender, nextOrdinal++));
@@ -44,7 +48,7 @@ final class BacklogScheduler {
     while (!queues.isEmpty() && byteCount < MAX_BYTES_PER_FLUSH) {
       ArrayDeque<WaitingLog> queue = queues.remove();
       if (!queue.getFirst().stream.isCongested()) {
-        byteCount += queue.removeFirst().sender.getAsInt();
+        byteCount += queue.removeFirst().sender.sendRecords();
         if (!queue.isEmpty()) {
           queues.add(queue);
         }

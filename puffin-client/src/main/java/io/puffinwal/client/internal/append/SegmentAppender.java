@@ -6,7 +6,6 @@ import io.puffinwal.protocol.message.AppendResponse;
 import io.puffinwal.protocol.message.BindSlots;
 import io.puffinwal.protocol.message.Result;
 import io.puffinwal.protocol.message.TrafficClass;
-import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,13 +13,13 @@ import org.jspecify.annotations.Nullable;
  * the queue may send. While the log is healthy and within its window, no method of this class runs.
  * Not thread-safe.
  */
-public final class SegmentAppender implements SlotTable.Handler {
+public final class SegmentAppender implements SlotTable.Handler, QueueListener, BacklogScheduler.Sender {
   /** The services of the event loop's scheduler. */
   interface Scheduler {
     AppendStream selectStream(int partition, TrafficClass trafficClass);
 
     /** Calls {@code sender} in a flush in which {@code stream} is not congested. */
-    void scheduleSend(AppendStream stream, IntSupplier sender);
+    void scheduleSend(AppendStream stream, BacklogScheduler.Sender sender);
 
     /** Passes ticks and changes of voters to {@code retransmitter} until it has finished. */
     void watchRetransmitter(Retransmitter retransmitter, Runnable onFinished);
@@ -51,7 +50,8 @@ public final class SegmentAppender implements SlotTable.Handler {
     queue = segment.queue();
     stream = scheduler.selectStream(getPartition(), TrafficClass.APPEND);
     slot = stream.getSlots().addHandler(this);
-    queue.setListener(this::handleQueueChange);
+    bindQueue();
+    queue.setListener(this);
     queue.getCommits().observeNextCommit();
     handleQueueChange();
   }
@@ -89,7 +89,7 @@ public final class SegmentAppender implements SlotTable.Handler {
 
   /** Resumes after the confirmed tombstone generation has advanced. */
   public void handleRenewedLease() {
-    queue.bindSegment(createBinding(), segment.startSequence());
+    bindQueue();
     if (retransmitter != null) {
       retransmitter.handleRenewedLease();
     }
@@ -135,13 +135,18 @@ public final class SegmentAppender implements SlotTable.Handler {
     }
   }
 
+  private void bindQueue() {
+    queue.bindSegment(createBinding(), segment.startSequence());
+  }
+
   private boolean isLeaseExpired() {
     return TombstoneGenerations.isExpired(
-        segment.lease().getConfirmedTombstoneGeneration(),
+        queue.getTombstoneGeneration(),
         cluster.getState().tombstoneGeneration());
   }
 
-  private void handleQueueChange() {
+  @Override
+  public void handleQueueChange() {
     if (isClosed) {
       return;
     }
@@ -165,12 +170,13 @@ public final class SegmentAppender implements SlotTable.Handler {
   private void requestSend() {
     if (!isSendRequested) {
       isSendRequested = true;
-      scheduler.scheduleSend(stream, this::sendRecords);
+      scheduler.scheduleSend(stream, this);
     }
   }
 
-  /** Sends retransmissions and the backlog. Returns the bytes that it has added to frames. */
-  private int sendRecords() {
+  /** Runs for almost every record of an overload, so it reads no object of the segment. */
+  @Override
+  public int sendRecords() {
     isSendRequested = false;
     if (isClosed) {
       return 0;
@@ -193,7 +199,6 @@ public final class SegmentAppender implements SlotTable.Handler {
       changeStream(trafficClass);
       return 0;
     }
-    queue.bindSegment(createBinding(), segment.startSequence());
     return queue.sendBacklog(stream.getBuilder(), /* permitsDirect= */ !isBulk);
   }
 
@@ -206,6 +211,7 @@ public final class SegmentAppender implements SlotTable.Handler {
     leaveStream();
     stream = scheduler.selectStream(getPartition(), trafficClass);
     slot = stream.getSlots().addHandler(this);
+    bindQueue();
     requestSend();
   }
 
