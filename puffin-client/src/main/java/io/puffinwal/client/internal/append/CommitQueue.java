@@ -80,7 +80,9 @@ final class CommitQueue {
     isObserved = true;
   }
 
-  /** Returns true if the next commit needs {@link #commitPredecessors} and {@link #notifyObservers}. */
+  /**
+   * Returns true if the next commit needs {@link #commitPredecessors} and {@link #notifyObservers}.
+   */
   boolean isObserved() {
     return isObserved;
   }

@@ -17,6 +17,9 @@ final class FlushTrigger {
   /** Makes the flush rate fall when the round trip grows, as it does in a congested network. */
   private static final int FLUSHES_PER_ROUND_TRIP = 3;
 
+  /** A round trip up to this multiple of the least one is propagation and jitter, not queueing. */
+  private static final int UNCONGESTED_ROUND_TRIP_FACTOR = 2;
+
   /** Few records in flight come from callers that wait for them, and no batch would grow. */
   private static final long DELAY_PER_RECORD_NANOS = 100_000;
 
@@ -51,6 +54,7 @@ final class FlushTrigger {
   private long delayNanos;
   private long lastFlushNanos;
   private long roundTripNanos;
+  private long minRoundTripNanos = MAX_DELAY_NANOS;
   private boolean hasSentRecords;
 
   FlushTrigger(EventLoop loop, Runnable flush) {
@@ -113,6 +117,7 @@ final class FlushTrigger {
 
   /** Adds the time from a flush to its commit to a moving average. */
   void recordRoundTrip(long nanos) {
+    minRoundTripNanos = Math.min(minRoundTripNanos, nanos);
     roundTripNanos +=
         (Math.min(nanos, FLUSHES_PER_ROUND_TRIP * MAX_DELAY_NANOS) - roundTripNanos) / 8;
   }
@@ -146,7 +151,9 @@ final class FlushTrigger {
 
   private long computeDelayNanos() {
     long batchNanos = Math.min(inFlightRecordCount * DELAY_PER_RECORD_NANOS, MAX_BATCH_DELAY_NANOS);
-    long nanos = Math.max(batchNanos, roundTripNanos / FLUSHES_PER_ROUND_TRIP);
+    long queueingNanos = roundTripNanos - UNCONGESTED_ROUND_TRIP_FACTOR * minRoundTripNanos;
+    long nanos =
+        Math.max(batchNanos, Math.min(queueingNanos, roundTripNanos / FLUSHES_PER_ROUND_TRIP));
     return batchNanos == 0 || (undelayedFlushCount > 0 && nanos <= MAX_BATCH_DELAY_NANOS)
         ? 0
         : nanos;

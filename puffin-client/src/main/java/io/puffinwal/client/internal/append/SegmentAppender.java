@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  * the queue may send. While the log is healthy and within its window, no method of this class runs.
  * Not thread-safe.
  */
-public final class SegmentAppender implements SlotTable.Handler, QueueListener, BacklogScheduler.Sender {
+public final class SegmentAppender
+    implements SlotTable.Handler, QueueListener, BacklogScheduler.Sender {
   /** The services of the event loop's scheduler. */
   interface Scheduler {
     AppendStream selectStream(int partition, TrafficClass trafficClass);
@@ -141,8 +142,7 @@ public final class SegmentAppender implements SlotTable.Handler, QueueListener, 
 
   private boolean isLeaseExpired() {
     return TombstoneGenerations.isExpired(
-        queue.getTombstoneGeneration(),
-        cluster.getState().tombstoneGeneration());
+        queue.getTombstoneGeneration(), cluster.getState().tombstoneGeneration());
   }
 
   @Override

@@ -62,14 +62,20 @@ final class FlushTriggerTest {
 
   @ParameterizedTest
   @CsvSource({
-    "3000, 50, 1000",
-    "3000, 700, 1000",
-    "7500, 50, 2500",
-    "7500, 700, 2500",
-    "40000, 50, 4000"
+    "1000, 3000, 50, 1000",
+    "1000, 3000, 700, 1000",
+    "2500, 7500, 50, 2500",
+    "2500, 7500, 700, 2500",
+    "40000, 40000, 50, 4000",
+    "2500, 5000, 50, 700",
+    "2500, 6000, 50, 1000"
   })
-  void spacesFlushesByAThirdOfTheRoundTripAtAnyRate(
-      long newRoundTripMicros, long appendIntervalMicros, long expectedIntervalMicros) {
+  void spacesFlushesByUpToAThirdOfACongestedRoundTripAtAnyRate(
+      long minRoundTripMicros,
+      long newRoundTripMicros,
+      long appendIntervalMicros,
+      long expectedIntervalMicros) {
+    trigger.recordRoundTrip(1000 * minRoundTripMicros);
     roundTripMicros = newRoundTripMicros;
     while (loop.getNanoTime() < 2_000_000_000L) {
       appendRecords(1, appendIntervalMicros);
