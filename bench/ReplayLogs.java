@@ -10,6 +10,7 @@ import io.puffinwal.client.PuffinClient;
 
 static final int PATTERN_COUNT = 1 << 20;
 final byte[] patterns = new byte[PATTERN_COUNT + (2 << 20)];
+final LongAccumulator maxPageWaitNanos = new LongAccumulator(Math::max, 0);
 int recordBytes;
 
 void main(String[] args) {
@@ -109,6 +110,7 @@ void readLogs(int logCount, int clientCount, boolean isTailing) {
   var ranges = readers.stream().map(reader -> reader.getRange()).toList();
   long[] ends = ranges.stream().mapToLong(range -> range.join().endSequenceExclusive()).toArray();
   List<CompletableFuture<Void>> results = new ArrayList<>();
+  double startTime = System.currentTimeMillis() / 1e3;
   long startNanos = System.nanoTime();
   for (int index = 0; index < logCount; index++) {
     if (ends[index] > 0) {
@@ -121,7 +123,9 @@ void readLogs(int logCount, int clientCount, boolean isTailing) {
   results.forEach(CompletableFuture::join);
   double seconds = (System.nanoTime() - startNanos) / 1e9;
   long recordCount = LongStream.of(ends).sum();
-  IO.println("{\"recordCount\": %d, \"seconds\": %s}".formatted(recordCount, seconds));
+  IO.println(
+      "{\"recordCount\": %d, \"startTime\": %s, \"seconds\": %s, \"maxPageWaitSeconds\": %s}"
+          .formatted(recordCount, startTime, seconds, maxPageWaitNanos.get() / 1_000_000 / 1e3));
   clients.forEach(PuffinClient::close);
 }
 
@@ -130,6 +134,7 @@ class VerifyingSubscriber implements Flow.Subscriber<List<LogRecord>> {
   private final long endSequence;
   private final CompletableFuture<Void> result;
   private long nextSequence;
+  private long lastPageNanos = System.nanoTime();
 
   VerifyingSubscriber(int logIndex, long endSequence, CompletableFuture<Void> result) {
     this.logIndex = logIndex;
@@ -144,6 +149,9 @@ class VerifyingSubscriber implements Flow.Subscriber<List<LogRecord>> {
 
   @Override
   public void onNext(List<LogRecord> records) {
+    long nowNanos = System.nanoTime();
+    maxPageWaitNanos.accumulate(nowNanos - lastPageNanos);
+    lastPageNanos = nowNanos;
     for (LogRecord record : records) {
       int offset = getPatternOffset(logIndex, nextSequence++);
       byte[] payload = record.payload();
