@@ -16,7 +16,7 @@ public final class ReadWindow {
   /** The tolerated standing queue. */
   private static final long TARGET_DELAY_NANOS = Duration.ofMillis(3).toNanos();
 
-  private static final long INTERVAL_NANOS = Duration.ofMillis(20).toNanos();
+  private static final long MIN_INTERVAL_NANOS = Duration.ofMillis(20).toNanos();
 
   private int windowBytes = MIN_BYTES;
 
@@ -38,7 +38,8 @@ public final class ReadWindow {
       intervalLatencyNanos = Math.min(intervalLatencyNanos, latencyNanos);
       return;
     }
-    intervalEndNanos = nowNanos + INTERVAL_NANOS;
+    // A new window reaches the commit latency only after the round trips of a page and a frame.
+    intervalEndNanos = nowNanos + Math.max(MIN_INTERVAL_NANOS, 3 * baseLatencyNanos);
     intervalLatencyNanos = latencyNanos;
     intervalPageBytes = 0;
   }
@@ -53,20 +54,23 @@ public final class ReadWindow {
   }
 
   private boolean hasRecentCommit(long nowNanos) {
-    return nowNanos < intervalEndNanos + 50 * INTERVAL_NANOS;
+    return nowNanos < intervalEndNanos + 50 * MIN_INTERVAL_NANOS;
   }
 
-  /** An unused window shrinks, because nothing shows that the path could carry it. */
+  /**
+   * An unused window shrinks, because nothing shows that the path could carry it. It does so
+   * slowly, since a page from a disk can take several intervals.
+   */
   private void adjustWindow() {
     long delayNanos = intervalLatencyNanos - baseLatencyNanos;
     // A delay that persists at the least window has another cause.
     if (delayNanos < 0 || windowBytes == MIN_BYTES) {
       baseLatencyNanos += delayNanos / 8;
     }
-    boolean canGrow = delayNanos <= TARGET_DELAY_NANOS && intervalPageBytes >= windowBytes / 4;
-    windowBytes =
-        canGrow
-            ? Math.min(Read.WINDOW_BYTES, windowBytes + windowBytes / 4)
-            : Math.max(MIN_BYTES, windowBytes - windowBytes / 4);
+    long changeBytes =
+        delayNanos > TARGET_DELAY_NANOS
+            ? -windowBytes / 4
+            : Math.min(intervalPageBytes - windowBytes / 32, windowBytes / 4);
+    windowBytes = (int) Math.max(MIN_BYTES, Math.min(Read.WINDOW_BYTES, windowBytes + changeBytes));
   }
 }

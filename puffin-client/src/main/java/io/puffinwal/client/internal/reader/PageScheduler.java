@@ -65,7 +65,7 @@ final class PageScheduler {
   int applyWindow() {
     int windowBytes = cluster.getReadWindow().getWindowBytes(cluster.getLoop().getNanoTime());
     inFlightBytes.setGroupLimit(windowBytes);
-    return windowBytes / 2;
+    return windowBytes / 4;
   }
 
   /** Returns true if {@code nodeId} has delivered any page within the last {@code tickCount}. */

@@ -9,6 +9,7 @@ import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class ReadWindowTest {
   private static final int PHASE_MILLIS = 10_000;
@@ -63,5 +64,34 @@ final class ReadWindowTest {
     assertThat(deliveredBytes / (bytesPerMilli * PHASE_MILLIS)).isGreaterThan(0.7);
     assertThat(queueMillis[queueMillis.length - PHASE_MILLIS / 100])
         .isLessThan(8.0 + roundTripMillis);
+  }
+
+  /** Pages from a busy disk arrive together, several intervals apart, and form no queue. */
+  @ParameterizedTest
+  @ValueSource(ints = {10, 60, 100})
+  void growsWhilePagesAreSlowAndCommitsAreNot(int pageLatencyMillis) {
+    recordUndelayedCommits(0, pageLatencyMillis);
+
+    assertThat(window.getWindowBytes(PHASE_MILLIS * 1_000_000L))
+        .isGreaterThan(Read.WINDOW_BYTES / 2);
+  }
+
+  @Test
+  void shrinksWhileUnused() {
+    recordUndelayedCommits(0, 10);
+    recordUndelayedCommits(PHASE_MILLIS, Integer.MAX_VALUE);
+
+    assertThat(window.getWindowBytes(2 * PHASE_MILLIS * 1_000_000L))
+        .isEqualTo(ReadWindow.MIN_BYTES);
+  }
+
+  private void recordUndelayedCommits(int startMillis, int pageLatencyMillis) {
+    for (int millis = startMillis; millis < startMillis + PHASE_MILLIS; millis++) {
+      long nowNanos = millis * 1_000_000L;
+      window.recordCommit(2_000_000, nowNanos);
+      if (millis % pageLatencyMillis == 0) {
+        window.recordPage(window.getWindowBytes(nowNanos));
+      }
+    }
   }
 }
