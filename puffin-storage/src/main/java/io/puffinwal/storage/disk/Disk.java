@@ -111,6 +111,11 @@ public interface Disk extends AutoCloseable {
   /** Performs {@code reads}, in any order, and returns those that failed. Blocks. */
   List<ReadFailure> readBlocking(List<Read> reads);
 
+  /** Like {@link #readBlocking}, but only the returned supplier blocks. It need not be called. */
+  default Supplier<List<ReadFailure>> startReads(List<Read> reads) {
+    return () -> readBlocking(reads);
+  }
+
   /** Atomically and durably creates a file with {@code content}. Blocks. */
   void createFileBlocking(String fileName, byte[] content) throws IOException;
 

@@ -173,6 +173,11 @@ public final class FileDisk implements Disk {
   }
 
   @Override
+  public Supplier<List<ReadFailure>> startReads(List<Read> reads) {
+    return CompletableFuture.supplyAsync(() -> readBlocking(reads), taskThreads)::join;
+  }
+
+  @Override
   public <T> void runTask(Supplier<T> task, Consumer<T> completion) {
     runTask(taskThreads, task, completion);
   }

@@ -8,7 +8,6 @@ import io.puffinwal.storage.stream.StreamId;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -85,7 +84,8 @@ final class LogTable {
 
   /** Returns a snapshot. */
   List<IndexedLog> listLogs() {
-    return Arrays.asList(logs.toArray(new IndexedLog[0]));
+    // A typed array would load every log to check its class.
+    return new ArrayList<>(logs);
   }
 
   /** Ensures that {@link #assignLogNumber} never assigns {@code logNumber}. */

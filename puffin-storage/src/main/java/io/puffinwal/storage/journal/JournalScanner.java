@@ -35,7 +35,6 @@ import org.jspecify.annotations.Nullable;
  * over the journal at its offset.
  */
 public final class JournalScanner {
-  private static final int MAX_WINDOW_BYTES = 4 << 20;
 
   /**
    * The outcome of a replay.
@@ -58,15 +57,14 @@ public final class JournalScanner {
   private final StreamFiles files;
   private final Manifest manifest;
   private final int blockBytes;
-  private byte[] window;
-  private long windowOffset = Long.MAX_VALUE;
+  private final JournalReader reader;
 
   public JournalScanner(Disk disk, StreamFiles files, Manifest manifest) {
     this.disk = disk;
     this.files = files;
     this.manifest = manifest;
     blockBytes = manifest.blockBytes();
-    window = new byte[Math.min(MAX_WINDOW_BYTES, files.getFileBytes())];
+    reader = new JournalReader(disk, files, manifest.checkpoint().startOffset());
   }
 
   /**
@@ -89,10 +87,10 @@ public final class JournalScanner {
     BatchHeader lastHeader = null;
     for (BatchHeader header = findNextHeader(null); header != null; ) {
       boolean isDataIntact =
-          hasCrc(readRange(header.getDataOffset(), header.dataBytes()), header.dataCrc());
+          hasCrc(reader.readRange(header.getDataOffset(), header.dataBytes()), header.dataCrc());
       ByteBuf entries =
           Unpooled.wrappedBuffer(
-              ByteBufUtil.getBytes(readRange(header.getEntryOffset(), header.entryBytes())));
+              ByteBufUtil.getBytes(reader.readRange(header.getEntryOffset(), header.entryBytes())));
       BatchHeader nextHeader = findNextHeader(header);
       boolean wasDurable = nextHeader != null || header.offset() < recordedEndOffset;
       if (hasCrc(entries, header.entryCrc())
@@ -189,7 +187,7 @@ public final class JournalScanner {
           offset < fileOffset + fileBytes;
           offset += blockBytes) {
         BatchHeader header =
-            BatchHeader.decode(manifest.salt(), offset, readRange(offset, BatchHeader.SIZE_BYTES));
+            BatchHeader.decode(manifest.salt(), offset, reader.readRange(offset, BatchHeader.SIZE_BYTES));
         if (header != null && !isSuperseded(header, previous)) {
           return header;
         }
@@ -209,23 +207,4 @@ public final class JournalScanner {
     return Wire.computeCrc32c(content, 0, content.readableBytes()) == expectedCrc;
   }
 
-  /** Returns a view that is valid until the next call. Bytes that no file has are zero. */
-  private ByteBuf readRange(long offset, int length) throws IOException {
-    if (offset < windowOffset || offset + length > windowOffset + window.length) {
-      if (length > window.length) {
-        window = new byte[length];
-      }
-      Arrays.fill(window, (byte) 0);
-      windowOffset = offset;
-      List<Disk.Read> reads = new ArrayList<>();
-      // Separate reads are performed in parallel.
-      int partBytes = MAX_WINDOW_BYTES / 8;
-      for (int done = 0; done < window.length; done += partBytes) {
-        files.addReads(
-            offset + done, Math.min(partBytes, window.length - done), window, done, reads);
-      }
-      RetryingReader.readFully(disk, reads);
-    }
-    return Unpooled.wrappedBuffer(window, (int) (offset - windowOffset), length);
-  }
 }
