@@ -5,7 +5,6 @@ import io.puffinwal.protocol.ReplicaState;
 import io.puffinwal.storage.LiveLogs;
 import io.puffinwal.storage.index.Extent;
 import io.puffinwal.storage.stream.StreamId;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,11 +20,15 @@ final class LogTable {
   final LiveRowTable liveRows = new LiveRowTable();
 
   // By slot, so that a scan of all logs reads no log's object.
-  private final IntArrayList rowBySlot = new IntArrayList();
+  private final LongArrayList rowBySlot = new LongArrayList();
   private final LongArrayList trimIndexBySlot = new LongArrayList();
+
+  private final LongArrayList shortLivedUntilNanosBySlot = new LongArrayList();
 
   /** Omits the appends of the live path since the log's last other change. */
   private final LongArrayList endIndexBySlot = new LongArrayList();
+
+  private final List<LongArrayList> columns = List.of(rowBySlot, trimIndexBySlot, shortLivedUntilNanosBySlot, endIndexBySlot);
 
   /** Null during recovery. */
   private @Nullable RetentionEstimator retention;
@@ -64,7 +67,7 @@ final class LogTable {
 
   /** Returns an index above all that the log in {@code slot} stores. */
   long getEndIndexBound(int slot) {
-    int row = rowBySlot.getInt(slot);
+    int row = (int) rowBySlot.getLong(slot);
     return Math.max(
         endIndexBySlot.getLong(slot),
         liveRows.getPage(row)[LiveRowTable.getBase(row) + LiveRow.LIVE_END]);
@@ -88,6 +91,18 @@ final class LogTable {
     return new ArrayList<>(logs);
   }
 
+  /** Like {@link #listLogs}, but omits most logs whose records are short-lived or absent. */
+  List<IndexedLog> listPossiblyLongLivedLogs(long nowNanos) {
+    List<IndexedLog> selectedLogs = new ArrayList<>();
+    for (int slot = 0; slot < logs.size(); slot++) {
+      if (shortLivedUntilNanosBySlot.getLong(slot) <= nowNanos
+          && (rowBySlot.getLong(slot) | endIndexBySlot.getLong(slot)) != 0) {
+        selectedLogs.add(logs.get(slot));
+      }
+    }
+    return selectedLogs;
+  }
+
   /** Ensures that {@link #assignLogNumber} never assigns {@code logNumber}. */
   void reserveLogNumber(long logNumber) {
     nextLogNumber = Math.max(nextLogNumber, logNumber + 1);
@@ -108,6 +123,7 @@ final class LogTable {
     rowBySlot.add((int) LiveLogs.NO_HANDLE);
     trimIndexBySlot.add(0);
     endIndexBySlot.add(0);
+    shortLivedUntilNanosBySlot.add(Long.MIN_VALUE);
     if (retention != null) {
       retention.addLog(log);
     }
@@ -123,13 +139,9 @@ final class LogTable {
     if (last.slot != log.slot) {
       last.slot = log.slot;
       logs.set(last.slot, last);
-      rowBySlot.set(last.slot, rowBySlot.topInt());
-      trimIndexBySlot.set(last.slot, trimIndexBySlot.topLong());
-      endIndexBySlot.set(last.slot, endIndexBySlot.topLong());
+      columns.forEach(column -> column.set(last.slot, column.topLong()));
     }
-    rowBySlot.size(logs.size());
-    trimIndexBySlot.size(logs.size());
-    endIndexBySlot.size(logs.size());
+    columns.forEach(column -> column.size(logs.size()));
     liveRows.releaseRow(log);
     log.slot = IndexedLog.REMOVED;
   }
@@ -154,6 +166,11 @@ final class LogTable {
     long trimmedBytes = removeRecords(log, 0, trimIndex);
     if (retention != null) {
       retention.recordTrim(log, storedCount, trimmedCount, trimmedBytes);
+      shortLivedUntilNanosBySlot.set(
+          log.slot,
+          log.retention == RetentionEstimator.Retention.SHORT
+              ? log.lastTrimNanos + RetentionEstimator.MAX_LIFETIME_NANOS
+              : Long.MIN_VALUE);
     }
   }
 

@@ -151,7 +151,7 @@ final class RunSorter {
             ? () -> sortBacklog(candidates, startOffset, cachedOffset, onComplete)
             : onComplete;
     context.visitLogs(
-        context.table().listLogs(),
+        context.table().listPossiblyLongLivedLogs(nowNanos),
         new LogPrefetcher()::prefetchFields,
         log -> {
           if (!retention.isShortLived(log, nowNanos) && log.getExtentCount() > 0) {

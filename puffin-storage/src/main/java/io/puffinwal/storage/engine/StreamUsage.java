@@ -67,11 +67,13 @@ final class StreamUsage {
       startingBytes[from] += extent.getRecordBytes();
       endingBytes[to - 1] += extent.getRecordBytes();
       double fileCount = (double) (to - from + Math.max(0, endFileNumber - firstOpenFileNumber));
-      spreadByteDeltas[from] += extent.getRecordBytes() / fileCount;
-      spreadByteDeltas[to] -= extent.getRecordBytes() / fileCount;
-      spreadChunkDeltas[from] += extent.estimateChunkCount() / fileCount;
-      spreadChunkDeltas[to] -= extent.estimateChunkCount() / fileCount;
-      closedLiveBytes += extent.getRecordBytes() / fileCount * (to - from);
+      double spreadBytes = extent.getRecordBytes() / fileCount;
+      double spreadChunks = extent.estimateChunkCount() / fileCount;
+      spreadByteDeltas[from] += spreadBytes;
+      spreadByteDeltas[to] -= spreadBytes;
+      spreadChunkDeltas[from] += spreadChunks;
+      spreadChunkDeltas[to] -= spreadChunks;
+      closedLiveBytes += spreadBytes * (to - from);
     }
   }
 
