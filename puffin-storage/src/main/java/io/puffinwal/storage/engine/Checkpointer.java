@@ -1,6 +1,6 @@
 package io.puffinwal.storage.engine;
 
-import io.puffinwal.storage.LogPrefetcher;
+import io.netty.buffer.ByteBuf;
 import io.puffinwal.storage.index.Extent;
 import io.puffinwal.storage.journal.JournalEntries;
 import io.puffinwal.storage.journal.Manifest;
@@ -17,8 +17,13 @@ import java.util.function.Consumer;
  * entries. Once both streams and both manifests are durable, it releases the files that no snapshot
  * refers to, and those that a pass had emptied before it started. Only {@link JournalReclaimer}
  * also releases files, and neither uses a stored summary.
+ *
+ * <p>Tasks encode the snapshots and mark their files. The event loop copies the result into the
+ * journal, and encodes only the logs that have changed meanwhile.
  */
 final class Checkpointer {
+  /** Takes a task a few milliseconds, in which few of these logs change. */
+  private static final int TASK_LOG_COUNT = 8192;
 
   /** What a complete checkpoint measured. {@code discardedBytes} is the total at its start. */
   record Result(
@@ -29,6 +34,7 @@ final class Checkpointer {
       long discardedBytes) {}
 
   private final StoreContext context;
+  private final TaskRunner tasks;
   private final ManifestFiles manifestFiles;
   private final long idleWriteOffset;
   private final Victims emptiedFiles;
@@ -37,6 +43,9 @@ final class Checkpointer {
   private final long startOffset;
 
   private final List<IndexedLog> logs;
+
+  // The event loop uses these three only between tasks.
+  private final SnapshotBuffer snapshots;
   private final StreamUsage journalUsage;
   private final StreamUsage archiveUsage;
 
@@ -51,6 +60,7 @@ final class Checkpointer {
    */
   Checkpointer(
       StoreContext context,
+      TaskRunner tasks,
       ManifestFiles manifestFiles,
       long idleWriteOffset,
       Victims emptiedFiles,
@@ -59,26 +69,68 @@ final class Checkpointer {
     this.emptiedFiles = emptiedFiles;
     discardedBytes = context.table().getDiscardedBytes();
     this.context = context;
+    this.tasks = tasks;
     this.manifestFiles = manifestFiles;
     this.idleWriteOffset = idleWriteOffset;
 
     this.onComplete = onComplete;
     startOffset = context.journal().openBatch();
     logs = context.table().listLogs();
+    snapshots = new SnapshotBuffer(Math.min(logs.size(), TASK_LOG_COUNT));
     int fileBytes = context.settings().fileBytes();
     journalUsage = new StreamUsage(context.streams().journal(), fileBytes, startOffset);
     archiveUsage = new StreamUsage(context.streams().archive(), fileBytes, archiveOffset);
   }
 
   void writeSnapshots() {
-    context.visitLogs(
-        logs, new LogPrefetcher()::prefetchLogs, this::writeSnapshot, this::waitForPendingWrites);
+    writeSnapshotsFrom(0);
+  }
+
+  private void writeSnapshotsFrom(int startIndex) {
+    int endIndex = Math.min(logs.size(), startIndex + TASK_LOG_COUNT);
+    if (startIndex == endIndex) {
+      waitForPendingWrites();
+      return;
+    }
+    snapshots.selectLogs(logs.subList(startIndex, endIndex));
+    Runnable markFiles =
+        () ->
+            runTask(
+                () -> snapshots.visitCopiedExtents(extent -> getUsage(extent).addExtent(extent)),
+                () -> writeSnapshotsFrom(endIndex));
+    Runnable copySnapshots =
+        () ->
+            context.runSteps(
+                this::writeNextSnapshot,
+                markFiles);
+    context.runSteps(
+        snapshots::recordNextVersions,
+        () -> runTask(() -> snapshots.encodeSnapshots(idleWriteOffset), copySnapshots));
+  }
+
+  private void runTask(Runnable task, Runnable onComplete) {
+    tasks.runTask(
+        () -> {
+          task.run();
+          return onComplete;
+        },
+        Runnable::run);
   }
 
   /** Fingerprints cover only durable bytes, and a start replays nothing below the checkpoint. */
   private void waitForPendingWrites() {
     DataStream archive = context.streams().archive();
     context.journal().runWhenDurable(() -> archive.runAfterFlushes(this::writeFingerprints));
+  }
+
+  /** Returns true while {@link #snapshots} has further logs. */
+  private boolean writeNextSnapshot() {
+    context.journal().openBatch();
+    ByteBuf entries = context.journal().getEntries();
+    int initialEntryBytes = entries.writerIndex();
+    boolean hasNext = snapshots.copyNextSnapshot(entries, this::writeSnapshot);
+    snapshotBytes += entries.writerIndex() - initialEntryBytes;
+    return hasNext;
   }
 
   private void writeSnapshot(IndexedLog log) {
@@ -88,9 +140,7 @@ final class Checkpointer {
     if (log.getLastWriteOffset() <= idleWriteOffset) {
       context.writer().foldIdleIndex(log);
     }
-    int initialEntryBytes = context.journal().getEntries().writerIndex();
     context.writer().writeSnapshot(log);
-    snapshotBytes += context.journal().getEntries().writerIndex() - initialEntryBytes;
     for (int position = 0; position < log.getExtentCount(); position++) {
       Extent extent = log.getExtent(position);
       getUsage(extent).addExtent(extent);

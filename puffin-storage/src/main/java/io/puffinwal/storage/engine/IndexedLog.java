@@ -56,6 +56,7 @@ final class IndexedLog extends ExtentList implements StoredLog {
   private long @Nullable [] livePage;
 
   private int liveBase;
+  private int minimizedModificationCount;
   private long promisedEpoch;
   private long ownerId;
   private long positionEpoch;
@@ -78,18 +79,17 @@ final class IndexedLog extends ExtentList implements StoredLog {
 
   @Override
   public ReplicaState getState() {
+    long liveEnd = positionEnd;
+    long liveCommitEnd = commitEnd;
     if (livePage != null && livePage[liveBase + LiveRow.LIVE_END] != LiveRow.NOT_LIVE) {
-      positionEnd = livePage[liveBase + LiveRow.LIVE_END];
-      if (livePage[liveBase + LiveRow.COMMIT_END] > commitEnd) {
-        commitEnd = livePage[liveBase + LiveRow.COMMIT_END];
-        commitEpoch = positionEpoch;
-      }
+      liveEnd = livePage[liveBase + LiveRow.LIVE_END];
+      liveCommitEnd = Math.max(commitEnd, livePage[liveBase + LiveRow.COMMIT_END]);
     }
     return new ReplicaState(
         promisedEpoch,
         ownerId,
-        new Position(positionEpoch, positionEnd),
-        new Position(commitEpoch, commitEnd),
+        new Position(positionEpoch, liveEnd),
+        new Position(liveCommitEnd > commitEnd ? positionEpoch : commitEpoch, liveCommitEnd),
         trimIndex,
         isDeleted,
         entry);
@@ -130,6 +130,7 @@ final class IndexedLog extends ExtentList implements StoredLog {
   }
 
   private void updateLiveRow() {
+    countModification();
     if (livePage != null) {
       boolean isOpen = promisedEpoch == id.epoch() && positionEpoch == id.epoch();
       livePage[liveBase + LiveRow.LIVE_END] = isOpen ? positionEnd : LiveRow.NOT_LIVE;
@@ -142,8 +143,41 @@ final class IndexedLog extends ExtentList implements StoredLog {
   protected void addPendingExtents() {
     if (livePage != null && livePage[liveBase + LiveRow.PENDING_COUNT] != 0) {
       unfoldedCount += (int) livePage[liveBase + LiveRow.PENDING_COUNT];
-      lastWriteOffset = Math.max(lastWriteOffset, LiveRow.moveChunks(livePage, liveBase, this));
+      lastWriteOffset = Math.max(lastWriteOffset, LiveRow.copyChunks(livePage, liveBase, this));
+      livePage[liveBase + LiveRow.PENDING_COUNT] = 0;
     }
+  }
+
+  /**
+   * Returns a value that changes with every write to the state, the index root or the pending
+   * chunks. The live path only increases the two ends; every other write counts a modification.
+   */
+  long getVersion() {
+    long liveSum =
+        livePage == null
+            ? 0
+            : livePage[liveBase + LiveRow.LIVE_END] + livePage[liveBase + LiveRow.COMMIT_END];
+    return liveSum << Integer.SIZE | Integer.toUnsignedLong(getModificationCount());
+  }
+
+  /**
+   * Appends the index root and the pending chunks to {@code target}, without modifying this log.
+   * Returns false if its last write is at or below {@code idleWriteOffset} and its root has changed
+   * since {@link #markMinimized}.
+   */
+  boolean tryCopyExtents(ExtentList target, long idleWriteOffset) {
+    copyAddedExtents(target);
+    if (livePage != null && livePage[liveBase + LiveRow.PENDING_COUNT] != 0) {
+      return LiveRow.copyChunks(livePage, liveBase, target) > idleWriteOffset;
+    }
+    return lastWriteOffset > idleWriteOffset
+        || getWordCapacity() == 0
+        || minimizedModificationCount == getModificationCount();
+  }
+
+  /** Records that the index root takes as little memory as possible. */
+  void markMinimized() {
+    minimizedModificationCount = getModificationCount();
   }
 
   @Override

@@ -97,8 +97,7 @@ public final class JournalStore implements LogStore, AutoCloseable {
         new Maintenance(
             context,
             recovery.manifestFiles(),
-            policy,
-            new ReadBatcher(context, context.reader(), SchedulingGroup.MAINTENANCE, memoryTasks));
+            policy, memoryTasks);
     retrier = new ReadRetrier(context, uncachedReads);
     fileMonitor = new FileMonitor(context, disk, uncachedReads, this::rewriteState);
   }

@@ -63,11 +63,10 @@ final class LiveRow {
   }
 
   /**
-   * Moves the pending chunks, at least one, to {@code root}. Returns the end offset of the last.
+   * Copies the pending chunks, at least one, to {@code root}. Returns the end offset of the last.
    */
-  static long moveChunks(long[] page, int base, ExtentList root) {
+  static long copyChunks(long[] page, int base, ExtentList root) {
     int end = base + CHUNKS + 2 * (int) page[base + PENDING_COUNT];
-    page[base + PENDING_COUNT] = 0;
     long index = page[base + LIVE_END];
     for (int chunk = base + CHUNKS; chunk < end; chunk += 2) {
       index -= page[chunk + 1] >>> 32;

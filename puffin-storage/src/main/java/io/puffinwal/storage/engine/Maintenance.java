@@ -1,5 +1,6 @@
 package io.puffinwal.storage.engine;
 
+import io.puffinwal.runtime.SchedulingGroup;
 import io.puffinwal.storage.journal.ManifestFiles;
 import io.puffinwal.storage.stream.DataStream;
 import io.puffinwal.storage.stream.FilePool;
@@ -28,6 +29,7 @@ final class Maintenance {
   private static final double MIN_LIMIT_SHARE = 0.7;
 
   private final StoreContext context;
+  private final TaskRunner memoryTasks;
   private final ManifestFiles manifestFiles;
   private final Compactor compactor;
   private final RunSorter sorter;
@@ -66,13 +68,14 @@ final class Maintenance {
   private long idleWriteOffset = -1;
 
   Maintenance(
-      StoreContext context, ManifestFiles manifestFiles, SpacePolicy policy, ReadBatcher reads) {
+      StoreContext context, ManifestFiles manifestFiles, SpacePolicy policy, TaskRunner memoryTasks) {
+    this.memoryTasks = memoryTasks;
     this.context = context;
     this.manifestFiles = manifestFiles;
     this.policy = policy;
     compactor = new Compactor(context, policy);
     sorter = new RunSorter(context, policy);
-    reclaimer = new JournalReclaimer(context, policy, reads);
+    reclaimer = new JournalReclaimer(context, policy, new ReadBatcher(context, context.reader(), SchedulingGroup.MAINTENANCE, memoryTasks));
     journalStream = context.streams().journal();
     initialJournalOffset = journalStream.getEndOffset();
   }
@@ -182,6 +185,7 @@ final class Maintenance {
     LongConsumer reportToReclaimer = reclaimer.trackCheckpoint();
     new Checkpointer(
             context,
+            memoryTasks,
             manifestFiles,
             idleWriteOffset,
             emptiedFiles,

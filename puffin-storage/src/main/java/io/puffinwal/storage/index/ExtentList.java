@@ -18,6 +18,7 @@ public class ExtentList {
 
   private long[] words = NO_WORDS;
   private int size;
+  private int modificationCount;
 
   // The bounds of all extents, so that an append reads nothing from the array.
   private long firstIndex = Long.MAX_VALUE;
@@ -44,6 +45,31 @@ public class ExtentList {
   public final long getStoredEndIndex() {
     addPendingExtents();
     return endIndex;
+  }
+
+  /** Changes with every modification of the extents, and with {@link #countModification}. */
+  protected final int getModificationCount() {
+    return modificationCount;
+  }
+
+  protected final void countModification() {
+    modificationCount++;
+  }
+
+  /**
+   * Appends the extents, without pending ones, to those of {@code target}, which may belong to other
+   * logs. {@code target} then supports only access by position.
+   */
+  protected final void copyAddedExtents(ExtentList target) {
+    int count = size;
+    target.prepareModification(target.size + count);
+    System.arraycopy(words, 0, target.words, target.size * STRIDE, count * STRIDE);
+    target.size += count;
+  }
+
+  /** Removes all extents and keeps the capacity. */
+  public final void clearExtents() {
+    replaceExtents(0, getExtentCount());
   }
 
   protected final int getWordCapacity() {
@@ -113,7 +139,7 @@ public class ExtentList {
   public final long putExtent(Extent extent) {
     addPendingExtents();
     if (extent.firstIndex() >= endIndex) {
-      ensureCapacity(size + 1);
+      prepareModification(size + 1);
       setExtent(size++, extent);
       firstIndex = Math.min(firstIndex, extent.firstIndex());
       endIndex = extent.endIndex();
@@ -128,7 +154,7 @@ public class ExtentList {
   /** Adds a journal chunk that follows all extents, without creating an {@link Extent}. */
   public final void appendJournalChunk(
       long chunkFirstIndex, int recordCount, long offset, int length) {
-    ensureCapacity(size + 1);
+    prepareModification(size + 1);
     int base = size++ * STRIDE;
     words[base] = chunkFirstIndex;
     words[base + 1] = offset << 1;
@@ -170,6 +196,7 @@ public class ExtentList {
   /** Frees unused capacity. */
   public final void trimCapacity() {
     if (words.length > size * STRIDE) {
+      countModification();
       words = size == 0 ? NO_WORDS : Arrays.copyOf(words, size * STRIDE);
     }
   }
@@ -177,7 +204,7 @@ public class ExtentList {
   /** Replaces the positions [from, to); the result must be ascending and disjoint. */
   final void replaceExtents(int from, int to, Extent... extents) {
     int newTo = from + extents.length;
-    ensureCapacity(size + newTo - to);
+    prepareModification(size + newTo - to);
     System.arraycopy(words, to * STRIDE, words, newTo * STRIDE, (size - to) * STRIDE);
     size += newTo - to;
     for (int index = 0; index < extents.length; index++) {
@@ -232,7 +259,9 @@ public class ExtentList {
     return words[position * STRIDE] + (words[position * STRIDE + 2] >>> 32);
   }
 
-  private void ensureCapacity(int extentCount) {
+  /** Precedes every change of the extents. */
+  private void prepareModification(int extentCount) {
+    countModification();
     if (extentCount * STRIDE > words.length) {
       // Most roots stay small, and their unused capacity would be a third of the index.
       int spareCount = extentCount <= 16 ? -extentCount & 3 : extentCount / 2;

@@ -8,6 +8,8 @@ import io.puffinwal.storage.journal.Manifest;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -28,6 +30,7 @@ class CheckpointScheduleTest {
   @Test
   void letsOtherTasksRunDuringACheckpoint() {
     StoreFixture fixture = openManyLogs();
+    runTasksWithoutLatency(fixture);
     StoredLog log = fixture.getOrCreateLog(0);
     fixture.beginIncarnation();
     long initialOffset = fixture.store.getWriteOffset();
@@ -53,6 +56,7 @@ class CheckpointScheduleTest {
   @Test
   void finishesACheckpointWhileAppendsSaturateTheLoop() {
     StoreFixture fixture = openManyLogs();
+    runTasksWithoutLatency(fixture);
     StoredLog log = fixture.getOrCreateLog(0);
     fixture.beginIncarnation();
     long startOffset = fixture.store.getDurableOffset();
@@ -91,6 +95,19 @@ class CheckpointScheduleTest {
       assertThat(fixture.store.getWriteOffset() - readCheckpoint(fixture).startOffset())
           .isLessThan(SETTINGS.checkpointBytes() * 5 / 4);
     }
+  }
+
+  /** Simulated time does not advance while the loop is busy, but other threads would run. */
+  @SuppressWarnings("unchecked")
+  private static void runTasksWithoutLatency(StoreFixture fixture) {
+    fixture.isStalled =
+        (method, arguments) -> {
+          if (method.equals("runTask")) {
+            Object result = ((Supplier<?>) arguments.get(0)).get();
+            fixture.loop.execute(() -> ((Consumer<Object>) arguments.get(1)).accept(result));
+          }
+          return method.equals("runTask");
+        };
   }
 
   private static StoreFixture openManyLogs() {
