@@ -6,6 +6,7 @@ import io.puffinwal.storage.disk.FileDisk;
 import io.puffinwal.storage.journal.ManifestFiles;
 import io.puffinwal.storage.journal.NodeMetadataFiles;
 import io.puffinwal.storage.stream.FilePool;
+import io.puffinwal.storage.stream.StreamId;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -28,12 +29,14 @@ final class FileMonitor {
   private final Disk disk;
   private final ReadBatcher reads;
   private final Runnable rewriteState;
+  private final long firstReplayedFileNumber;
   private List<Runnable> pendingCallbacks = new ArrayList<>();
   private boolean isChecking;
   private boolean isVerifying;
 
-  /** {@code reads} must bypass the cache. */
-  FileMonitor(StoreContext context, Disk disk, ReadBatcher reads, Runnable rewriteState) {
+  /** {@code reads} must bypass the cache. The start has verified the journal from {@code replayOffset} on. */
+  FileMonitor(StoreContext context, Disk disk, ReadBatcher reads, long replayOffset, Runnable rewriteState) {
+    firstReplayedFileNumber = Math.ceilDiv(replayOffset, context.settings().fileBytes());
     this.context = context;
     this.disk = disk;
     this.reads = reads;
@@ -74,7 +77,7 @@ final class FileMonitor {
     Set<String> modifiedFiles = new TreeSet<>();
     boolean isModifiedInUse = false;
     for (FileChange change : changes) {
-      if (!isStoreFile(change.fileName())) {
+      if (!isStoreFile(change.fileName()) || isVerifiedByReplay(change)) {
         continue;
       }
       if (change.kind() == FileChange.Kind.MODIFIED
@@ -111,6 +114,11 @@ final class FileMonitor {
     }
     isVerifying = true;
     FileVerifier.startVerification(context, reads, modifiedFiles, onChecked);
+  }
+
+  private boolean isVerifiedByReplay(FileChange change) {
+    return change.kind() == FileChange.Kind.UNVERIFIED
+        && StreamId.JOURNAL.parseFileNumber(change.fileName()) >= firstReplayedFileNumber;
   }
 
   private static boolean isStoreFile(String fileName) {

@@ -58,6 +58,9 @@ final class FileVerifier {
 
   /** Verifies a store that nothing else uses yet. */
   static void verifyBlocking(StoreContext context, Set<String> suspectFiles) {
+    if (suspectFiles.isEmpty()) {
+      return;
+    }
     ArrayDeque<Runnable> steps = new ArrayDeque<>();
     new FileVerifier(
             context,

@@ -99,7 +99,7 @@ public final class JournalStore implements LogStore, AutoCloseable {
             recovery.manifestFiles(),
             policy, memoryTasks);
     retrier = new ReadRetrier(context, uncachedReads);
-    fileMonitor = new FileMonitor(context, disk, uncachedReads, this::rewriteState);
+    fileMonitor = new FileMonitor(context, disk, uncachedReads, getManifest().checkpoint().startOffset(), this::rewriteState);
   }
 
   /**

@@ -1,10 +1,13 @@
 package io.puffinwal.storage.engine;
 
+import static io.netty.buffer.Unpooled.wrappedBuffer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.puffinwal.storage.StoreSettings;
 import io.puffinwal.storage.StoredLog;
+import io.netty.buffer.ByteBufUtil;
+import java.util.stream.IntStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -123,6 +126,29 @@ class FileMonitorTest {
 
     assertThat(fileStore.store.getStatistics().damagedRecordCount()).isPositive();
     assertThat(fileStore.store.isVerifyingFiles()).isFalse();
+  }
+
+  @Test
+  void findsDamageInAReplayedFile() throws IOException {
+    fileStore.close();
+    Path file = directory.resolve("journal-000000000004");
+    byte[] content = Files.readAllBytes(file);
+    int payloadOffset =
+        IntStream.range(0, RECORD_COUNT)
+            .mapToObj(index -> RECORDS.createPayload(TestRecords.createSegmentId(0), index))
+            .filter(payload -> payload.length > 100)
+            .mapToInt(payload -> ByteBufUtil.indexOf(wrappedBuffer(payload), wrappedBuffer(content)))
+            .max()
+            .orElseThrow();
+    content[payloadOffset] ^= 1;
+    Files.write(file, content, StandardOpenOption.WRITE);
+
+    fileStore = new FileStore(directory, SETTINGS);
+    fileStore.isDamageExpected = true;
+    fileStore.changeStore(store -> store.beginIncarnation(2));
+    fileStore.verifyDisk();
+
+    assertThat(fileStore.store.getStatistics().damagedRecordCount()).isOne();
   }
 
   @Test
