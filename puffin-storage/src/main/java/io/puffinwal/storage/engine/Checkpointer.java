@@ -98,11 +98,7 @@ final class Checkpointer {
             runTask(
                 () -> snapshots.visitCopiedExtents(extent -> getUsage(extent).addExtent(extent)),
                 () -> writeSnapshotsFrom(endIndex));
-    Runnable copySnapshots =
-        () ->
-            context.runSteps(
-                this::writeNextSnapshot,
-                markFiles);
+    Runnable copySnapshots = () -> context.runSteps(this::writeNextSnapshot, markFiles);
     context.runSteps(
         snapshots::recordNextVersions,
         () -> runTask(() -> snapshots.encodeSnapshots(idleWriteOffset), copySnapshots));

@@ -34,8 +34,16 @@ final class FileMonitor {
   private boolean isChecking;
   private boolean isVerifying;
 
-  /** {@code reads} must bypass the cache. The start has verified the journal from {@code replayOffset} on. */
-  FileMonitor(StoreContext context, Disk disk, ReadBatcher reads, long replayOffset, Runnable rewriteState) {
+  /**
+   * {@code reads} must bypass the cache. The start has verified the journal from {@code
+   * replayOffset} on.
+   */
+  FileMonitor(
+      StoreContext context,
+      Disk disk,
+      ReadBatcher reads,
+      long replayOffset,
+      Runnable rewriteState) {
     firstReplayedFileNumber = Math.ceilDiv(replayOffset, context.settings().fileBytes());
     this.context = context;
     this.disk = disk;

@@ -38,6 +38,7 @@ final class IndexedLog extends ExtentList implements StoredLog {
 
   // For RetentionEstimator.
   long lastTrimNanos;
+  boolean isTrimOverdue;
   RetentionEstimator.Retention retention = RetentionEstimator.Retention.UNKNOWN;
 
   /** Prevents folds, because a new node would keep a reference to the records' old location. */

@@ -27,6 +27,9 @@ final class JournalReclaimer {
   /** Recording and sweeping visit every log, so watermarks are this many bytes per log apart. */
   private static final long MIN_SPACING_BYTES_PER_LOG = 512;
 
+  /** Bounds the long-term cost of forwarding. A burst may reach a quarter of the journal. */
+  private static final long WRITTEN_BYTES_PER_FORWARDED_BYTE = 32;
+
   private static final long NO_CHECKPOINT = -1;
   private static final int STEP_SLOT_COUNT = 64;
 
@@ -51,10 +54,11 @@ final class JournalReclaimer {
   /** The journal's end when the last sweep finished. */
   private long sweptEndOffset;
 
-  /** How far the oldest watermark may be behind the journal's end before records are forwarded. */
-  private long maxLagBytes;
+  /** No records are forwarded until the journal has reached this offset. */
+  private long forwardingRetryOffset;
 
-  private boolean hasForwarded;
+  /** The journal's end at which the bytes forwarded so far are within their long-term share. */
+  private long amortizedOffset;
 
   /** Conditions 1 and 2 hold below this offset. */
   private long trimmedOffset;
@@ -121,7 +125,8 @@ final class JournalReclaimer {
     long offset = stream.getEndOffset() & -fileBytes;
     if (offset - newestWatermarkOffset >= getSpacingBytes()) {
       newestWatermarkOffset = offset;
-      Watermark watermark = new Watermark(offset, table.getLogCount());
+      Watermark watermark =
+          new Watermark(offset, context.loop().getNanoTime(), table.getLogCount());
       watermarks.add(watermark);
       if (watermarks.size() > MAX_WATERMARK_COUNT) {
         removeDensestWatermark();
@@ -194,57 +199,65 @@ final class JournalReclaimer {
     if (isSweepRunning) {
       // After a second batch, a restart cannot discard a damaged first one as a torn write.
       context.journal().runWhenDurable(() -> context.journal().runWhenDurable(this::finishSweep));
-    } else if (getLagBytes() >= Math.max(maxLagBytes, policy.getMinForwardingLagBytes())
-        && context.streams().getUsedBytes() < policy.getNearlyFullBytes()) {
+    } else if (isForwardingDue(watermarks.getFirst())) {
       isSweepRunning = true;
       forwardIfSparse(watermarks.getFirst());
     }
   }
 
-  private long getLagBytes() {
-    return stream.getEndOffset() - watermarks.getFirst().offset;
+  /** Returns true if {@code watermark} is older than the records that trims usually remove. */
+  private boolean isForwardingDue(Watermark watermark) {
+    long ageNanos = context.loop().getNanoTime() - watermark.creationNanos;
+    return ageNanos >= table.getMeanLifetimeNanos() * 17 / 16
+        && stream.getEndOffset() >= forwardingRetryOffset
+        && stream.getEndOffset() - watermark.offset >= policy.getMinForwardingLagBytes()
+        && context.streams().getUsedBytes() < policy.getNearlyFullBytes();
   }
 
-  private void acceptCurrentLag() {
-    maxLagBytes = getLagBytes() + getSpacingBytes();
+  private long computeForwardingBudgetBytes(Watermark watermark) {
+    long startOffset = Math.max(trimmedOffset, stream.getStartOffset());
+    long spanBytes = watermark.offset - startOffset;
+    // A record outside memory costs a disk request.
+    long sparseBytes = spanBytes / (startOffset >= stream.getCachedOffset() ? 3 : 32);
+    long burstBytes = (stream.getEndOffset() - startOffset) / 4;
+    long unamortizedBytes =
+        Math.max(0, amortizedOffset - stream.getEndOffset()) / WRITTEN_BYTES_PER_FORWARDED_BYTE;
+    return Math.max(0, Math.min(sparseBytes, burstBytes - unamortizedBytes));
   }
 
   private void forwardIfSparse(Watermark watermark) {
-    long startOffset = Math.max(trimmedOffset, stream.getStartOffset());
-    long spanBytes = Math.max(0, watermark.offset - startOffset);
-    // A record outside memory costs a disk request.
-    long[] budgetBytes = {spanBytes / (startOffset >= stream.getCachedOffset() ? 6 : 32)};
+    long budgetBytes = computeForwardingBudgetBytes(watermark);
     int[] slot = {remainingSlotCount};
-    var forwarder = new RecordForwarder(context, reads, () -> isSweepRunning = false);
+    var forwarder = new RecordForwarder(context, reads, this::finishForwarding);
     context.runSteps(
         () -> {
           slot[0] = Math.min(slot[0], table.getLogCount());
           if (--slot[0] >= 0) {
             for (Extent extent : watermark.listEarlierExtents(table, slot[0])) {
-              budgetBytes[0] -= extent.getRecordBytes();
-              forwarder.addRange(table.getLog(slot[0]), extent.firstIndex(), extent.endIndex());
+              forwarder.addExtent(table.getLog(slot[0]), extent);
             }
           }
-          return slot[0] > 0 && budgetBytes[0] >= 0;
+          return slot[0] > 0 && forwarder.getRecordBytes() <= budgetBytes;
         },
         () -> {
-          if (budgetBytes[0] < 0) {
-            acceptCurrentLag();
-            isSweepRunning = false;
+          if (forwarder.getRecordBytes() > budgetBytes) {
+            finishForwarding(false);
           } else {
-            // The limit grows, so that forwarding ends if the retention has merely become longer.
-            maxLagBytes = Math.max(maxLagBytes, policy.getMinForwardingLagBytes()) + spanBytes / 16;
-            hasForwarded = true;
+            amortizedOffset =
+                Math.max(amortizedOffset, stream.getEndOffset())
+                    + forwarder.getRecordBytes() * WRITTEN_BYTES_PER_FORWARDED_BYTE;
             forwarder.forwardRanges();
           }
         });
   }
 
+  private void finishForwarding(boolean hasWritten) {
+    forwardingRetryOffset = hasWritten ? 0 : stream.getEndOffset() + getSpacingBytes();
+    sweepNextLogs();
+  }
+
   private void finishSweep() {
-    if (!hasForwarded) {
-      acceptCurrentLag();
-    }
-    hasForwarded = false;
+    forwardingRetryOffset = 0;
     trimmedOffset = watermarks.removeFirst().offset;
     sweptEndOffset = stream.getEndOffset();
     remainingSlotCount = Integer.MAX_VALUE;

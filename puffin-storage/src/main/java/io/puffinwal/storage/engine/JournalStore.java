@@ -93,13 +93,15 @@ public final class JournalStore implements LogStore, AutoCloseable {
     uncachedReads =
         new ReadBatcher(
             context, context.reader().withoutCache(), SchedulingGroup.MAINTENANCE, memoryTasks);
-    maintenance =
-        new Maintenance(
-            context,
-            recovery.manifestFiles(),
-            policy, memoryTasks);
+    maintenance = new Maintenance(context, recovery.manifestFiles(), policy, memoryTasks);
     retrier = new ReadRetrier(context, uncachedReads);
-    fileMonitor = new FileMonitor(context, disk, uncachedReads, getManifest().checkpoint().startOffset(), this::rewriteState);
+    fileMonitor =
+        new FileMonitor(
+            context,
+            disk,
+            uncachedReads,
+            getManifest().checkpoint().startOffset(),
+            this::rewriteState);
   }
 
   /**

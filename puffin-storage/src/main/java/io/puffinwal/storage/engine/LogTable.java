@@ -28,7 +28,8 @@ final class LogTable {
   /** Omits the appends of the live path since the log's last other change. */
   private final LongArrayList endIndexBySlot = new LongArrayList();
 
-  private final List<LongArrayList> columns = List.of(rowBySlot, trimIndexBySlot, shortLivedUntilNanosBySlot, endIndexBySlot);
+  private final List<LongArrayList> columns =
+      List.of(rowBySlot, trimIndexBySlot, shortLivedUntilNanosBySlot, endIndexBySlot);
 
   /** Null during recovery. */
   private @Nullable RetentionEstimator retention;
@@ -42,6 +43,10 @@ final class LogTable {
   void setRetentionEstimator(RetentionEstimator estimator) {
     retention = estimator;
     logs.forEach(estimator::addLog);
+  }
+
+  double getMeanLifetimeNanos() {
+    return retention == null ? 0 : retention.getMeanLifetimeNanos();
   }
 
   long getLiveBytes() {

@@ -68,14 +68,21 @@ final class Maintenance {
   private long idleWriteOffset = -1;
 
   Maintenance(
-      StoreContext context, ManifestFiles manifestFiles, SpacePolicy policy, TaskRunner memoryTasks) {
+      StoreContext context,
+      ManifestFiles manifestFiles,
+      SpacePolicy policy,
+      TaskRunner memoryTasks) {
     this.memoryTasks = memoryTasks;
     this.context = context;
     this.manifestFiles = manifestFiles;
     this.policy = policy;
     compactor = new Compactor(context, policy);
     sorter = new RunSorter(context, policy);
-    reclaimer = new JournalReclaimer(context, policy, new ReadBatcher(context, context.reader(), SchedulingGroup.MAINTENANCE, memoryTasks));
+    reclaimer =
+        new JournalReclaimer(
+            context,
+            policy,
+            new ReadBatcher(context, context.reader(), SchedulingGroup.MAINTENANCE, memoryTasks));
     journalStream = context.streams().journal();
     initialJournalOffset = journalStream.getEndOffset();
   }

@@ -34,6 +34,11 @@ final class RetentionEstimator {
     this.clock = clock;
   }
 
+  /** Returns the usual age of the oldest record that a trim removes, or 0 before the first trim. */
+  double getMeanLifetimeNanos() {
+    return meanLifetimeNanos;
+  }
+
   void addLog(IndexedLog log) {
     log.lastTrimNanos = clock.getAsLong();
     if (log.getId().isDeletedLogPage()) {
@@ -48,12 +53,19 @@ final class RetentionEstimator {
     }
     lastTrimNanos = clock.getAsLong();
     // Little's law: the lifetime is the stored records divided by the rate at which they leave.
-    // The added records damp the noise of a slow log. No record is older than its log.
-    double intervalCount =
-        log.retention == Retention.UNKNOWN ? 1 : (storedCount + 3.0) / (trimmedCount + 3.0);
-    double lifetimeNanos = intervalCount * (lastTrimNanos - log.lastTrimNanos);
+    // No record is older than its log.
+    long oldCount = log.retention == Retention.UNKNOWN ? trimmedCount : storedCount;
+    double intervalNanos = (double) (lastTrimNanos - log.lastTrimNanos);
+    double lifetimeNanos = intervalNanos * oldCount / trimmedCount;
+    // The added records damp the noise of a slow log, but would bias the mean.
+    double dampedNanos = intervalNanos * (oldCount + 3) / (trimmedCount + 3);
     log.lastTrimNanos = lastTrimNanos;
-    log.retention = lifetimeNanos < MAX_LIFETIME_NANOS ? Retention.SHORT : Retention.LONG;
+    log.retention = dampedNanos < MAX_LIFETIME_NANOS ? Retention.SHORT : Retention.LONG;
+    if (log.isTrimOverdue) {
+      // Otherwise the first late trims would end the forwarding for the logs that are later still.
+      log.isTrimOverdue = false;
+      return;
+    }
     sampleBytes = Math.min(sampleBytes, MAX_SAMPLE_BYTES) + trimmedBytes;
     meanLifetimeNanos +=
         (lifetimeNanos - meanLifetimeNanos) * trimmedBytes / Math.max(1, sampleBytes);

@@ -13,6 +13,7 @@ import java.util.List;
  */
 final class Watermark {
   final long offset;
+  final long creationNanos;
 
   /**
    * By slot, an upper bound of the indexes stored below {@link #offset}; exact up to 2^24. A float
@@ -21,8 +22,9 @@ final class Watermark {
   private final float[] endIndexes;
 
   /** {@code offset} is at most the journal's end. No end index is known at first. */
-  Watermark(long offset, int slotCount) {
+  Watermark(long offset, long creationNanos, int slotCount) {
     this.offset = offset;
+    this.creationNanos = creationNanos;
     endIndexes = new float[slotCount];
     Arrays.fill(endIndexes, Float.POSITIVE_INFINITY);
   }

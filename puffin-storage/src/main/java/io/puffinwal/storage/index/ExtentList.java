@@ -57,8 +57,8 @@ public class ExtentList {
   }
 
   /**
-   * Appends the extents, without pending ones, to those of {@code target}, which may belong to other
-   * logs. {@code target} then supports only access by position.
+   * Appends the extents, without pending ones, to those of {@code target}, which may belong to
+   * other logs. {@code target} then supports only access by position.
    */
   protected final void copyAddedExtents(ExtentList target) {
     int count = size;

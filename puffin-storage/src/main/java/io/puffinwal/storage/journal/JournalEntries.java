@@ -66,7 +66,12 @@ public final class JournalEntries {
 
   /** Includes the {@code extents} from {@code startPosition} on. */
   public static void encodeSnapshot(
-      ByteBuf out, long logNumber, QuorumLogId id, ReplicaState state, ExtentList extents, int startPosition) {
+      ByteBuf out,
+      long logNumber,
+      QuorumLogId id,
+      ReplicaState state,
+      ExtentList extents,
+      int startPosition) {
     Wire.writeVarLong(out.writeByte(SNAPSHOT), logNumber);
     id.encode(out);
     state.encode(out);

@@ -7,14 +7,12 @@ import io.puffinwal.protocol.MalformedDataException;
 import io.puffinwal.protocol.Wire;
 import io.puffinwal.storage.DiskMark;
 import io.puffinwal.storage.disk.Disk;
-import io.puffinwal.storage.disk.RetryingReader;
 import io.puffinwal.storage.journal.JournalEntries.Gap;
 import io.puffinwal.storage.stream.StreamFiles;
 import it.unimi.dsi.fastutil.longs.LongAVLTreeSet;
 import it.unimi.dsi.fastutil.longs.LongSortedSet;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -187,7 +185,8 @@ public final class JournalScanner {
           offset < fileOffset + fileBytes;
           offset += blockBytes) {
         BatchHeader header =
-            BatchHeader.decode(manifest.salt(), offset, reader.readRange(offset, BatchHeader.SIZE_BYTES));
+            BatchHeader.decode(
+                manifest.salt(), offset, reader.readRange(offset, BatchHeader.SIZE_BYTES));
         if (header != null && !isSuperseded(header, previous)) {
           return header;
         }
@@ -206,5 +205,4 @@ public final class JournalScanner {
   private static boolean hasCrc(ByteBuf content, int expectedCrc) {
     return Wire.computeCrc32c(content, 0, content.readableBytes()) == expectedCrc;
   }
-
 }

@@ -34,6 +34,7 @@ public final class FootprintSimulation {
   private static final int RETENTION_SECONDS = Integer.getInteger("retentionSeconds", 3);
   private static final int UNTRIMMED_LOG_COUNT = Integer.getInteger("untrimmedLogs", 0);
   private static final int LATE_PERCENT = Integer.getInteger("latePercent", 0);
+  private static final int TAKEOVER_SECOND = Integer.getInteger("takeoverSecond", SECONDS);
   private static final StoreSettings SETTINGS =
       StoreSettings.createDefault(Units.parseByteSize(System.getProperty("capacity", "8GiB")))
           .withCacheBytes(Units.parseByteSize(System.getProperty("cache", "2GiB")));
@@ -131,6 +132,14 @@ public final class FootprintSimulation {
     // After a takeover, the new owner's first truncation comes up to one interval later.
     double intervalCount = 1 + (random.nextInt(100) < LATE_PERCENT ? random.nextDouble() : 0);
     loop.schedule((long) (intervalCount * INTERVAL_SECONDS * 1e9), () -> planTrim(log));
+    // A third of the logs loses the truncations that are pending at a takeover or its 3 s of
+    // replay.
+    double takeoverAgeSeconds = loop.getNanoTime() / 1e9 - TAKEOVER_SECOND;
+    if (takeoverAgeSeconds > -RETENTION_SECONDS
+        && takeoverAgeSeconds < 3
+        && log.getId().getStableHash() % 3 == 0) {
+      return;
+    }
     loop.schedule(
         RETENTION_SECONDS * 1_000_000_000L,
         () ->

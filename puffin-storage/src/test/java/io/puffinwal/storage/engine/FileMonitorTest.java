@@ -4,10 +4,9 @@ import static io.netty.buffer.Unpooled.wrappedBuffer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.netty.buffer.ByteBufUtil;
 import io.puffinwal.storage.StoreSettings;
 import io.puffinwal.storage.StoredLog;
-import io.netty.buffer.ByteBufUtil;
-import java.util.stream.IntStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -16,6 +15,7 @@ import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.FileTime;
 import java.util.Arrays;
 import java.util.UUID;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -137,7 +137,8 @@ class FileMonitorTest {
         IntStream.range(0, RECORD_COUNT)
             .mapToObj(index -> RECORDS.createPayload(TestRecords.createSegmentId(0), index))
             .filter(payload -> payload.length > 100)
-            .mapToInt(payload -> ByteBufUtil.indexOf(wrappedBuffer(payload), wrappedBuffer(content)))
+            .mapToInt(
+                payload -> ByteBufUtil.indexOf(wrappedBuffer(payload), wrappedBuffer(content)))
             .max()
             .orElseThrow();
     content[payloadOffset] ^= 1;

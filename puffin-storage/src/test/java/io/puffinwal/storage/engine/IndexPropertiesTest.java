@@ -86,7 +86,8 @@ class IndexPropertiesTest {
                     1,
                     TestRecords.createSegmentId(0),
                     TestRecords.createState(0, 130),
-                    applyChanges(changes), 0));
+                    applyChanges(changes),
+                    0));
     entries[Math.floorMod(offset, entries.length)] = value;
 
     assertThatCode(() -> StorageFuzzer.fuzzerTestOneInput(entries)).doesNotThrowAnyException();
