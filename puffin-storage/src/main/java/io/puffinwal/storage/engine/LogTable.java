@@ -20,7 +20,7 @@ final class LogTable {
   final LiveRowTable liveRows = new LiveRowTable();
 
   // By slot, so that a scan of all logs reads no log's object.
-  private final LongArrayList rowBySlot = new LongArrayList();
+  private final LongArrayList handleBySlot = new LongArrayList();
   private final LongArrayList trimIndexBySlot = new LongArrayList();
 
   private final LongArrayList shortLivedUntilNanosBySlot = new LongArrayList();
@@ -29,7 +29,7 @@ final class LogTable {
   private final LongArrayList endIndexBySlot = new LongArrayList();
 
   private final List<LongArrayList> columns =
-      List.of(rowBySlot, trimIndexBySlot, shortLivedUntilNanosBySlot, endIndexBySlot);
+      List.of(handleBySlot, trimIndexBySlot, shortLivedUntilNanosBySlot, endIndexBySlot);
 
   /** Null during recovery. */
   private @Nullable RetentionEstimator retention;
@@ -72,16 +72,16 @@ final class LogTable {
 
   /** Returns an index above all that the log in {@code slot} stores. */
   long getEndIndexBound(int slot) {
-    int row = (int) rowBySlot.getLong(slot);
+    long handle = handleBySlot.getLong(slot);
     return Math.max(
         endIndexBySlot.getLong(slot),
-        liveRows.getPage(row)[LiveRowTable.getBase(row) + LiveRow.LIVE_END]);
+        liveRows.getPage(handle)[LiveRowTable.getBase(handle) + LiveRow.LIVE_END]);
   }
 
   /** Gives {@code log} a {@link LiveRow} unless it has one. */
   long getLiveHandle(IndexedLog log) {
     long handle = liveRows.getHandle(log);
-    rowBySlot.set(log.slot, (int) handle);
+    handleBySlot.set(log.slot, handle);
     return handle;
   }
 
@@ -101,7 +101,7 @@ final class LogTable {
     List<IndexedLog> selectedLogs = new ArrayList<>();
     for (int slot = 0; slot < logs.size(); slot++) {
       if (shortLivedUntilNanosBySlot.getLong(slot) <= nowNanos
-          && (rowBySlot.getLong(slot) | endIndexBySlot.getLong(slot)) != 0) {
+          && (handleBySlot.getLong(slot) | endIndexBySlot.getLong(slot)) != 0) {
         selectedLogs.add(logs.get(slot));
       }
     }
@@ -125,7 +125,7 @@ final class LogTable {
     IndexedLog log = new IndexedLog(id);
     log.slot = logs.size();
     logs.add(log);
-    rowBySlot.add((int) LiveLogs.NO_HANDLE);
+    handleBySlot.add(LiveLogs.NO_HANDLE);
     trimIndexBySlot.add(0);
     endIndexBySlot.add(0);
     shortLivedUntilNanosBySlot.add(Long.MIN_VALUE);
