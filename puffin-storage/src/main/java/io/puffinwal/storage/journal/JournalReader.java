@@ -18,6 +18,7 @@ import java.util.function.Supplier;
 final class JournalReader {
   private static final int MAX_WINDOW_BYTES = 2 << 20;
 
+  @SuppressWarnings("ArrayRecordComponent")
   private record Window(long number, byte[] content, Supplier<List<Disk.ReadFailure>> failures) {}
 
   private final Disk disk;
