@@ -85,6 +85,10 @@ public final class LogName implements Comparable<LogName> {
     if (offset + Long.BYTES <= bytes.length) {
       return (long) WORDS.get(bytes, offset);
     }
+    if (offset < bytes.length && bytes.length >= Long.BYTES) {
+      int lastOffset = bytes.length - Long.BYTES;
+      return (long) WORDS.get(bytes, lastOffset) >>> (Byte.SIZE * (offset - lastOffset));
+    }
     long word = 0;
     for (int index = bytes.length - 1; index >= offset; index--) {
       word = word << 8 | (bytes[index] & 0xff);

@@ -43,6 +43,19 @@ final class ReplicaIndex {
       return id;
     }
 
+    /** Orders like {@link QuorumLogId#compareTo}, without its three cache misses per key. */
+    static int compareIds(Entry left, Entry right) {
+      int order = compareWords(left.nameWord0, right.nameWord0);
+      order = order != 0 ? order : compareWords(left.nameWord1, right.nameWord1);
+      order = order != 0 ? order : compareWords(left.nameWord2, right.nameWord2);
+      order = order != 0 ? order : compareWords(left.nameWord3, right.nameWord3);
+      return order != 0 ? order : left.id.compareTo(right.id);
+    }
+
+    private static int compareWords(long left, long right) {
+      return Long.compareUnsigned(Long.reverseBytes(left), Long.reverseBytes(right));
+    }
+
     /** A name has no zero byte, so one that ends within the inline words is determined by them. */
     private boolean hasId(QuorumLogId other, int otherHash) {
       LogName name = other.name();

@@ -313,6 +313,9 @@ public final class ReplicaService {
       replica = table.store(id, replica, previous, transition.state(), NO_RECORDS);
     }
     countRefusal(result);
+    if (requestId == 0) {
+      return;
+    }
     Partition partition = table.getPartition(id.partition());
     durability.respondWhenDurable(
         replica,

@@ -242,6 +242,9 @@ public final class ReplicaTable {
 
   /** A node does not vote on a state that it cannot look up. It loads it for the caller's retry. */
   private Result admitMetadataLog(QuorumLogId id) {
+    if (findReplica(id) != null) {
+      return Result.OK;
+    }
     if (!isStateLoaded(id)) {
       loadState(id, () -> {});
       return Result.NOT_VOTER;
@@ -357,7 +360,7 @@ public final class ReplicaTable {
     removalListener.accept(replica);
     replicasById.remove(replica);
     replica.getPartition().getDigests().removeReplica(replica);
-    replica.getPartition().replicas.remove(replica.getId());
+    replica.getPartition().replicas.remove(replica);
     setMissingCount(replica, 0);
     store.removeLog(replica.getLog());
   }
@@ -385,7 +388,7 @@ public final class ReplicaTable {
     replica.isObserved = observer != null && observer.isObserved(log.getId());
     replicasById.add(replica);
     partition.getDigests().addReplica(replica);
-    partition.replicas.put(log.getId(), replica);
+    partition.replicas.put(replica, replica);
     return replica;
   }
 

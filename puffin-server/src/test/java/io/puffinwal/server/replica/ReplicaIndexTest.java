@@ -38,6 +38,30 @@ class ReplicaIndexTest {
     assertThat(index.getSize()).isEqualTo(expected.size());
   }
 
+  @Test
+  void entriesAreOrderedLikeTheirIds() {
+    SplittableRandom random = new SplittableRandom(1);
+    for (int step = 0; step < 20_000; step++) {
+      String prefix = "x".repeat(1 + random.nextInt(36));
+      QuorumLogId left = generateId(prefix, random);
+      QuorumLogId right = generateId(prefix, random);
+
+      int order =
+          ReplicaIndex.Entry.compareIds(new ReplicaIndex.Entry(left), new ReplicaIndex.Entry(right));
+
+      assertThat(Integer.signum(order))
+          .as("left=%s right=%s", left, right)
+          .isEqualTo(Integer.signum(left.compareTo(right)));
+    }
+  }
+
+  private static QuorumLogId generateId(String prefix, SplittableRandom random) {
+    StringBuilder name = new StringBuilder(prefix);
+    random.ints(random.nextInt(4), 0, 3).forEach(index -> name.append("azé".charAt(index)));
+    return new QuorumLogId(
+        LogName.of(name.toString()), random.nextInt(2), random.nextInt(2), random.nextInt(2));
+  }
+
   private record EmptyLog(QuorumLogId getId) implements StoredLog {
     @Override
     public ReplicaState getState() {
