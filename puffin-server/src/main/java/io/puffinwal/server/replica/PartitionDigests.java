@@ -24,6 +24,9 @@ import org.jspecify.annotations.Nullable;
  * digest:64
  * uncommittedCount:48  uncommittedScanCount:8  0:1  unverifiedZoneMask:7
  * </pre>
+ *
+ * <p>The bucket count doubles incrementally: each of the last additions before a doubling splits one
+ * bucket. Until the doubling, a split bucket keeps its words, and its halves hold its replicas.
  */
 public final class PartitionDigests {
   public static final int MAX_BUCKET_BITS = 20;
@@ -37,6 +40,9 @@ public final class PartitionDigests {
 
   private long[] words = new long[2];
   private @Nullable Replica[] firstReplicas = new Replica[1];
+  private long[] halfWords = new long[0];
+  private @Nullable Replica[] halfFirstReplicas = new Replica[0];
+  private int splitBucketCount;
   private int bucketBits;
   private int replicaCount;
   private List<QuorumLogId> newDeletionIds = new ArrayList<>(0);
@@ -72,8 +78,11 @@ public final class PartitionDigests {
 
   /** Passes the replicas of {@code bucket} to {@code visitor}, which must not add or remove any. */
   public void visitReplicas(int bucket, Consumer<Replica> visitor) {
-    for (Replica replica = firstReplicas[bucket]; replica != null; replica = replica.nextInBucket) {
-      visitor.accept(replica);
+    if (bucket < splitBucketCount) {
+      visitChain(halfFirstReplicas[2 * bucket], visitor);
+      visitChain(halfFirstReplicas[2 * bucket + 1], visitor);
+    } else {
+      visitChain(firstReplicas[bucket], visitor);
     }
   }
 
@@ -131,8 +140,9 @@ public final class PartitionDigests {
 
   /** Uses at least {@code 2^bits} buckets. If that adds buckets, all of them are unverified. */
   public void ensureBucketBits(int bits) {
-    if (bits > bucketBits) {
-      resizeBuckets(bits);
+    while (bits > bucketBits) {
+      splitBuckets(getBucketCount());
+      replaceBuckets(halfWords, halfFirstReplicas);
     }
   }
 
@@ -143,18 +153,20 @@ public final class PartitionDigests {
 
   void addReplica(Replica replica) {
     linkReplica(replica);
-    if (++replicaCount > MAX_MEAN_BUCKET_SIZE << bucketBits) {
-      ensureBucketBits(Math.min(MAX_BUCKET_BITS, bucketBits + 1));
+    recordTransition(replica.getId(), ReplicaState.EMPTY, replica.getState());
+    int remainingCount = (MAX_MEAN_BUCKET_SIZE << bucketBits) - replicaCount++;
+    if (bucketBits < MAX_BUCKET_BITS) {
+      splitBuckets(getBucketCount() - remainingCount);
+      ensureBucketBits(remainingCount == 0 ? bucketBits + 1 : 0);
     }
   }
 
   void removeReplica(Replica replica) {
     recordTransition(replica.getId(), replica.getState(), ReplicaState.EMPTY);
-    int bucket = getBucket(replica.getId().getStableHash());
-    Replica previous = requireNonNull(firstReplicas[bucket]);
-    if (previous == replica) {
-      firstReplicas[bucket] = replica.nextInBucket;
-    } else {
+    long stableHash = replica.getId().getStableHash();
+    Replica previous = requireNonNull(replaceFirstReplica(stableHash, replica.nextInBucket));
+    if (previous != replica) {
+      replaceFirstReplica(stableHash, previous);
       while (previous.nextInBucket != replica) {
         previous = requireNonNull(previous.nextInBucket);
       }
@@ -162,7 +174,7 @@ public final class PartitionDigests {
     }
     replica.nextInBucket = null;
     if (--replicaCount == 0) {
-      resizeBuckets(0);
+      replaceBuckets(new long[2], new Replica[1]);
     }
   }
 
@@ -179,15 +191,27 @@ public final class PartitionDigests {
   }
 
   private void addToBucket(long stableHash, long digestChange, long uncommittedChange) {
-    int offset = 2 * getBucket(stableHash);
-    words[offset] += digestChange;
-    words[offset + 1] = (words[offset + 1] + (uncommittedChange << UNCOMMITTED_SHIFT)) | ALL_ZONES;
+    int bucket = getBucket(stableHash);
+    addToWords(words, bucket, digestChange, uncommittedChange);
+    if (bucket < splitBucketCount) {
+      addToWords(halfWords, getHalfBucket(stableHash), digestChange, uncommittedChange);
+    }
     changeFlags = ALL_ZONES | UNSCANNED_FLAG;
   }
 
-  /** The low bits of the hash are the same for all metadata logs of a partition. */
+  private static void addToWords(long[] words, int bucket, long digestChange, long uncommittedChange) {
+    int offset = 2 * bucket;
+    words[offset] += digestChange;
+    words[offset + 1] = (words[offset + 1] + (uncommittedChange << UNCOMMITTED_SHIFT)) | ALL_ZONES;
+  }
+
   private int getBucket(long stableHash) {
-    return (int) (stableHash >>> 1 >>> (Long.SIZE - 1 - bucketBits));
+    return getHalfBucket(stableHash) >>> 1;
+  }
+
+  /** The low bits of the hash are the same for all metadata logs of a partition. */
+  private int getHalfBucket(long stableHash) {
+    return (int) (stableHash >>> (Long.SIZE - 1 - bucketBits));
   }
 
   private boolean takeChangeFlag(int flag) {
@@ -197,24 +221,58 @@ public final class PartitionDigests {
   }
 
   private void linkReplica(Replica replica) {
-    int bucket = getBucket(replica.getId().getStableHash());
-    replica.nextInBucket = firstReplicas[bucket];
-    firstReplicas[bucket] = replica;
-    recordTransition(replica.getId(), ReplicaState.EMPTY, replica.getState());
+    replica.nextInBucket = replaceFirstReplica(replica.getId().getStableHash(), replica);
   }
 
-  private void resizeBuckets(int bits) {
-    @Nullable Replica[] previousReplicas = firstReplicas;
-    bucketBits = bits;
-    words = new long[2 << bits];
-    firstReplicas = new Replica[1 << bits];
-    for (Replica first : previousReplicas) {
-      for (Replica replica = first; replica != null; ) {
-        Replica next = replica.nextInBucket;
-        linkReplica(replica);
-        replica = next;
-      }
+  /** Returns the previous head of the chain of {@code stableHash}. */
+  private @Nullable Replica replaceFirstReplica(long stableHash, @Nullable Replica replica) {
+    boolean isSplit = getBucket(stableHash) < splitBucketCount;
+    @Nullable Replica[] heads = isSplit ? halfFirstReplicas : firstReplicas;
+    int index = isSplit ? getHalfBucket(stableHash) : getBucket(stableHash);
+    Replica previous = heads[index];
+    heads[index] = replica;
+    return previous;
+  }
+
+  /** {@code visitor} may link its argument into another chain. */
+  private static void visitChain(@Nullable Replica first, Consumer<Replica> visitor) {
+    for (Replica replica = first; replica != null; ) {
+      Replica next = replica.nextInBucket;
+      visitor.accept(replica);
+      replica = next;
     }
+  }
+
+  private void splitBuckets(int endBucket) {
+    while (splitBucketCount < endBucket) {
+      int bucket = splitBucketCount++;
+      if (bucket == 0) {
+        halfWords = new long[2 * words.length];
+        halfFirstReplicas = new Replica[2 * firstReplicas.length];
+      }
+      visitChain(firstReplicas[bucket], this::moveToHalfBucket);
+      firstReplicas[bucket] = null;
+    }
+  }
+
+  private void moveToHalfBucket(Replica replica) {
+    linkReplica(replica);
+    QuorumLogId id = replica.getId();
+    ReplicaState state = replica.getState();
+    addToWords(
+        halfWords,
+        getHalfBucket(id.getStableHash()),
+        computeDigest(id, state),
+        countUncommitted(id, state));
+  }
+
+  private void replaceBuckets(long[] newWords, @Nullable Replica[] newFirstReplicas) {
+    words = newWords;
+    firstReplicas = newFirstReplicas;
+    bucketBits = Integer.numberOfTrailingZeros(firstReplicas.length);
+    halfWords = new long[0];
+    halfFirstReplicas = new Replica[0];
+    splitBucketCount = 0;
     markUnverified(0, 0, ALL_ZONES);
   }
 
