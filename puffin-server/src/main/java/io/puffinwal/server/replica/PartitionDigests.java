@@ -25,8 +25,8 @@ import org.jspecify.annotations.Nullable;
  * uncommittedCount:48  uncommittedScanCount:8  0:1  unverifiedZoneMask:7
  * </pre>
  *
- * <p>The bucket count doubles incrementally: each of the last additions before a doubling splits one
- * bucket. Until the doubling, a split bucket keeps its words, and its halves hold its replicas.
+ * <p>The bucket count doubles incrementally: each of the last additions before a doubling splits
+ * one bucket. Until the doubling, a split bucket keeps its words, and its halves hold its replicas.
  */
 public final class PartitionDigests {
   public static final int MAX_BUCKET_BITS = 20;
@@ -199,7 +199,8 @@ public final class PartitionDigests {
     changeFlags = ALL_ZONES | UNSCANNED_FLAG;
   }
 
-  private static void addToWords(long[] words, int bucket, long digestChange, long uncommittedChange) {
+  private static void addToWords(
+      long[] words, int bucket, long digestChange, long uncommittedChange) {
     int offset = 2 * bucket;
     words[offset] += digestChange;
     words[offset + 1] = (words[offset + 1] + (uncommittedChange << UNCOMMITTED_SHIFT)) | ALL_ZONES;

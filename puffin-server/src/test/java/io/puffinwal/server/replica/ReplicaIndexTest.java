@@ -47,7 +47,8 @@ class ReplicaIndexTest {
       QuorumLogId right = generateId(prefix, random);
 
       int order =
-          ReplicaIndex.Entry.compareIds(new ReplicaIndex.Entry(left), new ReplicaIndex.Entry(right));
+          ReplicaIndex.Entry.compareIds(
+              new ReplicaIndex.Entry(left), new ReplicaIndex.Entry(right));
 
       assertThat(Integer.signum(order))
           .as("left=%s right=%s", left, right)

@@ -67,6 +67,7 @@ public final class ClusterView implements ChannelListener {
   private final Counters counters = new Counters();
   private final StreamTable streams = new StreamTable();
   private final CallList calls = new CallList();
+  private final LeaseCounts leaseCounts = new LeaseCounts();
   private final Set<Watcher> watchers = new LinkedHashSet<>();
   private final IntObjectMap<Route> controlRoutes = new IntObjectHashMap<>();
   private final IntObjectMap<Route> appendRoutes = new IntObjectHashMap<>();
@@ -143,6 +144,10 @@ public final class ClusterView implements ChannelListener {
 
   public CallList getCalls() {
     return calls;
+  }
+
+  public LeaseCounts getLeaseCounts() {
+    return leaseCounts;
   }
 
   public StreamTable getStreams() {

@@ -63,6 +63,7 @@ final class OwnedLog implements LoopGate.PendingCall {
   private volatile long startSequence;
   private SegmentAppender appender;
   private @Nullable PuffinException stopCause;
+  private long countedLeaseGeneration;
   private boolean isRolling;
   private boolean isDeleting;
 
@@ -85,6 +86,7 @@ final class OwnedLog implements LoopGate.PendingCall {
             epoch,
             log.confirmedTombstoneGeneration(),
             this::handleRenewedTombstoneGeneration);
+    countLease();
     metadataLog = new MetadataLogWriter(cluster, scope, log, lease);
     startSequence = log.entry().truncationPoint();
     appender = startAppender();
@@ -223,7 +225,16 @@ final class OwnedLog implements LoopGate.PendingCall {
   }
 
   private void handleRenewedTombstoneGeneration() {
+    if (stopCause == null) {
+      cluster.getLeaseCounts().removeLease(countedLeaseGeneration);
+      countLease();
+    }
     appender.handleRenewedLease();
+  }
+
+  private void countLease() {
+    countedLeaseGeneration = lease.getConfirmedTombstoneGeneration();
+    cluster.getLeaseCounts().addLease(countedLeaseGeneration);
   }
 
   private Scope startOperation(String action, Consumer<PuffinException> onFailure) {
@@ -282,6 +293,7 @@ final class OwnedLog implements LoopGate.PendingCall {
       return;
     }
     stopCause = cause;
+    cluster.getLeaseCounts().removeLease(countedLeaseGeneration);
     scope.end();
     appender.close();
     stopQueue(cause);
