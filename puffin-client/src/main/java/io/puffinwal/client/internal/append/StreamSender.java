@@ -15,6 +15,7 @@ import io.puffinwal.protocol.message.Frames;
 import io.puffinwal.runtime.EventLoop;
 import io.puffinwal.runtime.rpc.NodeChannel;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -58,6 +59,8 @@ final class StreamSender {
   void addFrame(Frame frame) {
     frame.sequence = nextSequence;
     frame.sentNanos = loop.getNanoTime();
+    // Also for a disconnected zone, which may complete the quorum after it reconnects.
+    Arrays.fill(frame.writtenNanosByZone, frame.sentNanos);
     frame.encodeFrame(createHeader(frame.getTombstoneGeneration()));
     nextSequence++;
     // A disconnected voter gets the uncommitted records when it reconnects.
@@ -276,7 +279,6 @@ final class StreamSender {
 
   private Runnable startWriteTiming(int zoneIndex, Frame frame) {
     long sequence = frame.sequence;
-    frame.writtenNanosByZone[zoneIndex] = frame.sentNanos;
     return () -> {
       if (frame.sequence == sequence) {
         frame.writtenNanosByZone[zoneIndex] = loop.getNanoTime();
