@@ -192,7 +192,10 @@ public final class AppendScheduler implements Watcher, SegmentAppender.Scheduler
     int zoneIndex = stream == null ? -1 : stream.findZoneIndex(channel);
     if (stream != null && zoneIndex >= 0) {
       stream.handleAck(zoneIndex, ack);
-      stream.getSender().sendWatermark(/* isForAllVoters= */ false);
+      // The next frame carries the watermark, which by itself would double the socket writes.
+      if (!trigger.isFlushRequested() || !flushedStreams.contains(stream)) {
+        stream.getSender().sendWatermark(/* isForAllVoters= */ false);
+      }
       resumeBacklogs();
     }
   }

@@ -92,6 +92,11 @@ final class FlushTrigger {
     }
   }
 
+  /** Returns true if a flush will start without a further request. */
+  boolean isFlushRequested() {
+    return isRequested;
+  }
+
   /** Serves a request whose thread ran out of memory or stack before it had queued the task. */
   void handleTick() {
     if (isRequested && !isDelaying) {
