@@ -235,6 +235,28 @@ class SendPolicyScenarioTest extends Scenario {
         .isEqualTo(committed.getIndex() + 1);
   }
 
+  @RepeatedTest(SEED_COUNT)
+  void busyWriterSendsAwaitedWatermarksWithItsFrames() {
+    startClient().tailRecords(log, 0);
+    appendForMillis(300);
+    commitRecords(writer, 1);
+    runMillis(10);
+    HeldMessages watermarks =
+        recordMessages(
+            delivery ->
+                delivery.message() instanceof AppendFrame frame && frame.getEntryCount() == 0);
+
+    for (int index = 0; index < 400; index++) {
+      sendRecords(writer, 1);
+      scheduler.runFor(Duration.ofNanos(100_000));
+    }
+    commitRecords(writer, 1);
+    runMillis(5);
+
+    // At least the last commit has no next frame.
+    assertThat(watermarks.getCount()).isBetween(1, 20);
+  }
+
   private void appendWithFluctuatingDelay(int durationMillis) {
     for (int millis = 0; millis < durationMillis; millis += 5) {
       network.setSendDelay(

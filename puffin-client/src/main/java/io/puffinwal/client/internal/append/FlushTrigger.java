@@ -47,7 +47,6 @@ final class FlushTrigger {
 
   private final AtomicLong lastAppendNanos = new AtomicLong();
   private volatile int inFlightRecordCount;
-  private boolean wasWaitUseless;
   private int uselessWaitCount;
   private int undelayedFlushCount;
   private EventLoop.@Nullable Timer deadlineTimer;
@@ -148,7 +147,7 @@ final class FlushTrigger {
     flush.run();
     if (hasSentRecords) {
       hasSentRecords = false;
-      detectClosedLoop();
+      undelayedFlushCount = Math.max(0, undelayedFlushCount - 1);
       lastFlushNanos = loop.getNanoTime();
     }
     startDelay();
@@ -164,10 +163,13 @@ final class FlushTrigger {
         : nanos;
   }
 
+  /** Judges a wait that has delayed records, before any callback causes further appends. */
   private void detectClosedLoop() {
-    uselessWaitCount = wasWaitUseless ? uselessWaitCount + 1 : 0;
-    wasWaitUseless = false;
-    undelayedFlushCount = Math.max(0, undelayedFlushCount - 1);
+    long nowNanos = loop.getNanoTime();
+    long idleNanos = nowNanos - lastAppendNanos.get();
+    boolean isUseless =
+        idleNanos > Math.max(DELAY_PER_RECORD_NANOS, (nowNanos - lastFlushNanos) / 2);
+    uselessWaitCount = isUseless ? uselessWaitCount + 1 : 0;
     if (uselessWaitCount == CLOSED_LOOP_WAIT_COUNT) {
       uselessWaitCount = 0;
       undelayedFlushCount = 64 * CLOSED_LOOP_WAIT_COUNT;
@@ -187,13 +189,10 @@ final class FlushTrigger {
   }
 
   private void endDelay() {
-    // Judged here, before the callbacks of an acknowledgement cause further appends.
-    long nowNanos = loop.getNanoTime();
-    long idleNanos = nowNanos - lastAppendNanos.get();
-    wasWaitUseless = idleNanos > Math.max(DELAY_PER_RECORD_NANOS, (nowNanos - lastFlushNanos) / 2);
     deadlineTimer = null;
     isDelaying = false;
     if (isRequested) {
+      detectClosedLoop();
       requestImmediateFlush();
     }
   }

@@ -49,6 +49,21 @@ final class FlushTriggerTest {
     assertThat(committedCount).isGreaterThan(195_000);
   }
 
+  @Test
+  void batchesABurstThatFollowsSparseAppends() {
+    for (int index = 0; index < 20; index++) {
+      appendRecords(5, 2000);
+    }
+    flushMicros.clear();
+
+    for (int index = 0; index < 400; index++) {
+      appendRecords(10, 10);
+    }
+
+    // One flush per round trip.
+    assertThat(flushMicros).hasSizeBetween(10, 11);
+  }
+
   @ParameterizedTest
   @CsvSource({"64, 10", "1, 400"})
   void flushesAFullWindowUnlessManyWindowsAreInFlight(int windowRecordCount, long expectedMicros) {
