@@ -20,6 +20,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Spliterator;
+import java.util.Spliterators;
+import java.util.stream.StreamSupport;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
@@ -167,8 +170,10 @@ public final class ListingService {
     private void respondWithRange(
         @Nullable QuorumLogId afterId, DeletedLogTable.@Nullable Page page) {
       QuorumLogId lastId = page == null ? null : createId(page.getLastName());
+      // The view's own stream would first count all its replicas, for every page.
+      Iterator<Replica> laterReplicas = partition.getReplicasAfter(afterId).iterator();
       Iterator<Replica> replicas =
-          partition.getReplicasAfter(afterId).stream()
+          StreamSupport.stream(Spliterators.spliteratorUnknownSize(laterReplicas, Spliterator.ORDERED), false)
               .takeWhile(replica -> lastId == null || replica.getId().compareTo(lastId) <= 0)
               .filter(replica -> filter.test(replica.getId()))
               .iterator();
