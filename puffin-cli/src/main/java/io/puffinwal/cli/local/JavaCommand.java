@@ -43,6 +43,10 @@ public final class JavaCommand {
     command.add(launcher.toString());
     command.add("@" + Path.of(home, "conf", "jvm", "common.options"));
     command.add("@" + Path.of(home, "conf", "jvm", profile.fileName));
+    String archive = System.getProperty("puffin.serverArchive");
+    if (profile == Profile.SERVER && archive != null) {
+      command.add("-XX:SharedArchiveFile=" + archive);
+    }
     command.addAll(jvmOptions);
     String extraOptions = System.getenv("PUFFIN_JAVA_OPTS");
     if (extraOptions != null && !extraOptions.isBlank()) {
