@@ -22,10 +22,10 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Spliterator;
 import java.util.Spliterators;
-import java.util.stream.StreamSupport;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
+import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
 
 /** Lists the replicas of a partition: all of them for a joiner, and metadata logs for a client. */
@@ -173,7 +173,8 @@ public final class ListingService {
       // The view's own stream would first count all its replicas, for every page.
       Iterator<Replica> laterReplicas = partition.getReplicasAfter(afterId).iterator();
       Iterator<Replica> replicas =
-          StreamSupport.stream(Spliterators.spliteratorUnknownSize(laterReplicas, Spliterator.ORDERED), false)
+          StreamSupport.stream(
+                  Spliterators.spliteratorUnknownSize(laterReplicas, Spliterator.ORDERED), false)
               .takeWhile(replica -> lastId == null || replica.getId().compareTo(lastId) <= 0)
               .filter(replica -> filter.test(replica.getId()))
               .iterator();
