@@ -38,6 +38,12 @@ final class LogOpener {
   /** Asks the opener to choose the epoch. */
   static final long ANY_EPOCH = 0;
 
+  /**
+   * After this many retries an opener yields to a concurrent open that has won. Races are not fair,
+   * so it could otherwise lose until its timeout. The opener with the highest epoch never yields. See journal/racing-opens.md.
+   */
+  private static final int MAX_RETRY_COUNT = 8;
+
   private final WriterContext context;
   private final ClusterView cluster;
   private final Scope operation;
@@ -47,6 +53,9 @@ final class LogOpener {
   private final Consumer<OpenedLog> onOpened;
   private final Backoff backoff = QuorumBackoff.createBackoff();
   private int attemptCount;
+
+  /** A quorum's promise at the start, so every open at a higher epoch is concurrent. */
+  private long initialPromise;
 
   /** The last decoded entry. The refusals and the grants usually carry the same one. */
   private MetadataEntry decodedEntry = MetadataEntry.NONE;
@@ -81,6 +90,11 @@ final class LogOpener {
     return requestedEpoch == ANY_EPOCH && promise != Long.MAX_VALUE;
   }
 
+  private boolean hasLostRace(List<Vote<StatusResponse>> votes) {
+    return attemptCount >= MAX_RETRY_COUNT
+        && votes.stream().anyMatch(vote -> vote.response().state().commit().epoch() > initialPromise);
+  }
+
   /**
    * Every second retry waits a random time, which ends a race between openers. The promise may be
    * stale by then, so that attempt serves as a probe and the next one follows at once.
@@ -88,6 +102,7 @@ final class LogOpener {
    * @return the new attempt if it has started
    */
   private @Nullable Attempt retryAbove(long promise) {
+    initialPromise = attemptCount == 0 ? promise : initialPromise;
     if (attemptCount++ % 2 == 0) {
       Attempt attempt = new Attempt(promise + 1);
       attempt.start();
@@ -138,7 +153,7 @@ final class LogOpener {
         isSealed = true;
         votes.removeIf(vote -> vote.result() != Result.OK);
         recoverLog(votes);
-      } else if (!canRetryAbove(promise)) {
+      } else if (!canRetryAbove(promise) || (promise > epoch && hasLostRace(votes))) {
         if (votes.stream().anyMatch(vote -> vote.result() != Result.OK)) {
           scope.fail(new FencedException(metadataLogId.name().toString(), epoch, promise));
         }

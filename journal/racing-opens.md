@@ -1,0 +1,33 @@
+# Racing opens
+
+## Problem
+
+`verify faults --seed 86001 --duration 330s --node-capacity 384MiB --rate 15000 --logs 128 --tls --nodes-per-zone 1` reported four
+PROGRESS violations: opens of the most contended log timed out after 10 s on a healthy cluster. The build was the
+[instrumented one](speed-review.md#on-real-processes), and 12 cores had a load average near 50, so an open took 0.1 to 0.3 s. Other opens of that log kept
+succeeding. An opener retried without a limit, and every round of a race has one winner at most, so some openers lost every round. They then
+reported `UnavailableException`, although the API promises `FencedException` if a concurrent open wins.
+
+## Options
+
+In the simulator, 16 clients open one log for 30 s, and each starts again shortly after its result. The figures are the totals of three seeds,
+by the delay of each client's requests. The operation timeout is 10 s.
+
+| Option | Timeouts at 10, 40 and 100 ms | Successful opens at 40 ms |
+|---|---|---|
+| A backoff from 2 to 256 ms (before) | 5, 36, 48 | 624 |
+| Wait up to the time since the open began | 30, 49, 61 | 760 |
+| A backoff from 1 to 128 measured round trips | 21, 56, 66 | 713 |
+| A backoff from 1 to 16 measured round trips | 0, 23, 46 | 710 |
+| After 8 retries, fail as fenced at any refusal, once a concurrent open has committed | 0, 0, 0 | 576 |
+| **The same, but only at a refusal for a higher epoch** (chosen) | 0, 0, 0 | 606 |
+
+The wrong guess was that the backoff was too short for slow round trips. Longer waits do raise the throughput, but give each opener fewer
+rounds. Waiting for an open in progress, instead of sealing above it, had no failure with 16 single opens; its runs with this workload did not finish.
+
+At an equal epoch two openers refuse each other, and both could yield after fencing the last winner. With the chosen rule the highest epoch continues. Its longest
+open took 5.2 s, against 2.5 s for the row above.
+
+The cost: of 16 single, simultaneous opens, 38-54% now fail as fenced, against 6-13%. Before, nearly all succeeded in turn, and each fenced its
+predecessor. With four such opens the counts are unchanged. Openers that only preempt each other still time out, so the PROGRESS check
+still detects a livelock. `RacingOpenScenarioTest` covers the rule.

@@ -1,0 +1,75 @@
+package io.puffinwal.simulation.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.puffinwal.client.FencedException;
+import io.puffinwal.simulation.workload.Operation;
+import io.puffinwal.simulation.workload.SimulatedClient;
+import io.puffinwal.simulation.workload.SimulatedWriter;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.RepeatedTest;
+
+/** Many distant clients open one log of a healthy cluster. */
+class RacingOpenScenarioTest extends Scenario {
+  private static final int CLIENT_COUNT = 16;
+  private static final Duration OPERATION_TIMEOUT = Duration.ofSeconds(10);
+
+  private final List<SimulatedClient> clients = new ArrayList<>();
+
+  @BeforeEach
+  void startClients() {
+    startCluster(1);
+    commitRecords(openWriter(), 3);
+    for (int index = 0; index < CLIENT_COUNT; index++) {
+      SimulatedClient client =
+          cluster.startClient(index % 3, builder -> builder.setOperationTimeout(OPERATION_TIMEOUT));
+      network.setSendDelay(client.getProcess().getHost(), Duration.ofMillis(75 + 3L * index));
+      clients.add(client);
+    }
+    runMillis(2000);
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void noOpenTimesOutWhileOthersKeepWinning() {
+    List<Operation<SimulatedWriter>> firstOpens = startOpens();
+    List<Operation<SimulatedWriter>> latestOpens = new ArrayList<>(firstOpens);
+
+    while (!firstOpens.stream().allMatch(Operation::isDone)) {
+      runMillis(20);
+      for (int index = 0; index < CLIENT_COUNT; index++) {
+        if (latestOpens.get(index).isDone()) {
+          latestOpens.set(index, clients.get(index).openWriter(log, 0));
+        }
+      }
+    }
+
+    assertThat(firstOpens)
+        .extracting(Operation::getFailure)
+        .allMatch(failure -> failure == null || failure instanceof FencedException);
+    assertLogHasOwner(latestOpens);
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void simultaneousOpensLeaveAnOwner() {
+    assertLogHasOwner(startOpens());
+  }
+
+  private List<Operation<SimulatedWriter>> startOpens() {
+    return clients.stream().map(client -> client.openWriter(log, 0)).toList();
+  }
+
+  private void assertLogHasOwner(List<Operation<SimulatedWriter>> opens) {
+    waitUntil(() -> opens.stream().allMatch(Operation::isDone));
+    SimulatedWriter owner =
+        opens.stream()
+            .filter(open -> open.getFailure() == null)
+            .map(Operation::getValue)
+            .max(Comparator.comparingLong(SimulatedWriter::getEpoch))
+            .orElseThrow();
+    commitRecords(owner, 3);
+  }
+}
