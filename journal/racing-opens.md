@@ -8,6 +8,8 @@ PROGRESS violations: opens of the most contended log timed out after 10 s on a h
 succeeding. An opener retried without a limit, and every round of a race has one winner at most, so some openers lost every round. They then
 reported `UnavailableException`, although the API promises `FencedException` if a concurrent open wins.
 
+`FaultRunIT` then showed the same with the normal build: 14 such timeouts, once its stable period was long enough to contain one.
+
 ## Options
 
 In the simulator, 16 clients open one log for 30 s, and each starts again shortly after its result. The figures are the totals of three seeds,

@@ -5,14 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.puffinwal.storage.StoreSettings;
 import io.puffinwal.storage.StoredLog;
 import io.puffinwal.storage.disk.Disk;
+import io.puffinwal.storage.stream.StreamId;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import java.util.function.BooleanSupplier;
-import io.puffinwal.storage.stream.StreamId;
 
 class RecordForwarderTest {
   private static final StoreSettings SETTINGS =

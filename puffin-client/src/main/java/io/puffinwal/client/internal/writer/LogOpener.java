@@ -40,7 +40,8 @@ final class LogOpener {
 
   /**
    * After this many retries an opener yields to a concurrent open that has won. Races are not fair,
-   * so it could otherwise lose until its timeout. The opener with the highest epoch never yields. See journal/racing-opens.md.
+   * so it could otherwise lose until its timeout. The opener with the highest epoch never yields.
+   * See journal/racing-opens.md.
    */
   private static final int MAX_RETRY_COUNT = 8;
 
@@ -92,7 +93,8 @@ final class LogOpener {
 
   private boolean hasLostRace(List<Vote<StatusResponse>> votes) {
     return attemptCount >= MAX_RETRY_COUNT
-        && votes.stream().anyMatch(vote -> vote.response().state().commit().epoch() > initialPromise);
+        && votes.stream()
+            .anyMatch(vote -> vote.response().state().commit().epoch() > initialPromise);
   }
 
   /**

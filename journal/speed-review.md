@@ -1,0 +1,19 @@
+# Review of the speed changes
+
+The changes from fd204838 on were read for a lost record or a wrong answer. The assessments are model-labelled.
+
+| Change | Suspicion | Why it is safe |
+|---|---|---|
+| Frames stay in flight while one log is detached | A refusing zone counts as a vote for the refused log | Its records are detached from every frame before the zone is marked, and such a frame sends single commit positions instead of a watermark |
+| Records commit by runs | An error between two callbacks of a run reports the rest as unknown | The committed end has already advanced, and the abort reports everything below it as committed |
+| Voters fetch tails from peers | The voter is removed or sealed during the fetch | Admission and R4 are evaluated again afterwards, as for a delayed message |
+| Trims without a quorum round | A trim precedes its entry's commit | Only a committed entry produces one, so a loss costs only space |
+| Dense end indexes for watermarks | A seal closes the live row, the bound falls, and a file with live records is released | Every change that closes a row also stores the end index; a commit position alone closes none |
+| Forwarding of old records | The source file is released before the copy is durable, or a concurrent relocation hides the copy | The forwarder and the sweep both wait for the journal. A relocation pins the source that it replaces until a checkpoint. `RecordForwarderTest` now loses power there |
+| Receive threads, and pages sent without a copy | A buffer is reused while another thread or a send queue holds it | Each read and each page has its own reference-counted buffer |
+
+## On real processes
+
+Neither the simulator nor `verify faults` reaches the rate at which receive threads start. An instrumented build of 0dd68d81 therefore started them at
+0.4 MB/s, forwarded records at a lag of two files, and ran with Netty's access checks and its `advanced` leak detection. With seed 86001 it had 28 faults and
+3.0 million commits, no buffer error, no leak report and no safety violation. It failed the progress check, which exposed [a starvation of opens](racing-opens.md).
