@@ -150,7 +150,7 @@ public final class AppendScheduler implements Watcher, SegmentAppender.Scheduler
   public void handleStateChange() {
     boolean haveLeasesAged = tombstoneGeneration != cluster.getState().tombstoneGeneration();
     tombstoneGeneration = cluster.getState().tombstoneGeneration();
-    if (haveLeasesAged) {
+    if (haveLeasesAged && cluster.getLeaseCounts().hasExpiredLease(tombstoneGeneration)) {
       streamById.values().forEach(stream -> stream.getSlots().checkLeases());
     }
     resetVoters(AppendStream::handleStateChange);
