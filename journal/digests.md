@@ -37,6 +37,20 @@ Safety does not depend on digests: they only choose which committed states are s
 because a metadata log's digest includes its entry's checksum. A segment without committed records has the digest 0, so a voter that misses
 its deletion keeps it until the orphan collector finds it.
 
+## A bound per round
+
+With 400,000 busy logs every bucket changes in every round, and under overload every bucket differs. Comparing and capturing them took 13% of a saturated loop.
+
+- A pass now occupies one round per two pages of digests. A page has at least 4,096 buckets, so small nodes still compare every round.
+- Differing buckets that keep changing take turns, about 128 per partition and round, until the peer reports that it lacks records. Quiet ones do not wait.
+
+**Below saturation this shows no gain.** In `many-logs --rate 250000` on 20 shared vCPUs and tmpfs, an experimental build lifted both bounds for 3 s. The three loops then used 241% of a core,
+against 247-263% in three other phases. In a collapsed run at 400,000/s with the bounds, handling mismatches took 5.5% of a loop, and all of anti-entropy still 13%:
+a peer that lacks records lifts the second bound. [Scheduling by weight](many-logs.md) now limits that. The opener also decodes an entry once instead of twice since this change, which was not measured.
+
+Both only delay a comparison. A bucket stays unverified until it is compared, and a partition counts as synchronized only up to the start of its last
+complete pass and its oldest mismatch, so no history is released earlier. The cost is that a node with 400,000 busy logs notices a missed commit after seconds instead of one.
+
 ## Tails
 
 A tail polled because a replica that is cut off from the writer pushes nothing. Now that replica learns the commit from a peer within about a second,

@@ -25,9 +25,34 @@ Milliseconds until all logs are writable. Each row includes the earlier ones. On
 | Repeated version checks; one buffer view per batch | 3,841, 3,992 | 3,164 | 3,689, 4,016 |
 | 128 copies at once instead of 64 | 3,847, 4,005 | 2,708 | 3,180, 3,466 |
 
-**The result is still 15 to 45% slower than the release, and far from the target.** On two cores, opens still time out after 10 s, at log 6,673 of 13,000;
+**That result was 15 to 45% slower than the release, and far from the target.** On two cores, opens still time out after 10 s, at log 6,673 of 13,000;
 the release finishes in 9.6 s. On two cores C2 takes 47% of the CPU time. `-XX:CICompilerCount=2` in all JVMs gave 2,992 and 3,110 ms on VM 1; it was not adopted, because its
-effect on the warm-up is unmeasured and the application owns the client's JVM. Not tried: a warm-up that includes tail copies, and a relay from the holder that bypasses the client.
+effect on the warm-up is unmeasured and the application owns the client's JVM. Not tried: a warm-up that includes tail copies.
+
+## Voters fetch the tail from each other
+
+The copy through the client is gone. A marker or a relay carries no records, and a voter that lacks some reads them from the holder, or else from the partition's other nodes.
+Each byte crosses the network once instead of twice, and a relay sends none to a voter that has the tail or refuses it.
+
+By itself, in single runs on 10 vCPUs of a shared machine: **3,087 ms before and 2,730 ms after**, and 2,441 ms for a slightly later build. That gain is close to the noise, and the target
+of 0.5 s is missed. The first 7,000 logs took 2.5 s and the other 6,000 only 0.2 s. A profile shows the receiver also copying tails for a join or barrier (R18, R21), which probably did those.
+Half of the nodes' CPU time or more is still compilation. Each node's bulk thread used 0.49 s in that run, so the target would need several of them even with compiled code.
+
+**Why it is safe.** R4 and R7 changed only in who transports the records.
+
+- After the fetch, the voter checks admission again and executes an ordinary append with those records. That equals a delayed message of the former protocol,
+  so a seal, a tombstone or a removal during the fetch refuses it as before.
+- An index of a segment never has two different records, and a record's checksum covers its segment and index. Any node's copy is therefore the right one.
+  The marker alone decides the end.
+- A failed fetch leaves a gap, and a voter with a gap acknowledges nothing. A committed marker still means that a quorum stores the whole tail.
+- The opener used to read the tail before it sent a marker, so it could still choose another donor (R3). Now it may have sent one when the donor hangs.
+  An epoch must have only one marker, so the opener chooses again at a recovery epoch (R25), from new grants.
+
+**A defect in that retry.** A seal at a recovery epoch is granted above the promise of every owner, so it no longer tells the opener that it has been fenced.
+Its grants could show a later owner's committed marker. The opener would then have sent an entry that closes the segment at an epoch above its own,
+which no client can decode. Such a marker proves that the metadata log has granted a later epoch, so the open now fails as fenced. This fix has no effect on speed.
+
+`TakeoverScenarioTest` covers the fetch and the hanging donor, and `AbandonedOpenScenarioTest.openerThatRetriesAboveALaterOwnersMarkerSendsNoEntry` the defect.
 
 ## A stall on an outdated cluster state
 

@@ -65,6 +65,19 @@ log on one node, pauses another, and takes the logs over, so that 832 MB pass th
 | The same with a 256 MiB cache | 4.4 s | | |
 | The same, and nodes relay no sealed tail and none during a barrier | 5.6, 8.0 s | 9.6 s | |
 
-**This case is not fixed, and is slower than in the release.** The first guess was the limiter's expiring permits together with the 2 s read timeout. But the release reaches
+**These builds were slower than the release.** The first guess was the limiter's expiring permits together with the 2 s read timeout. But the release reaches
 6 to 9 s simply by having fewer cores, and removing the expiry did not help. All eight cores are busy, over three of them with the JVMs' compilers, so
 the time follows the CPU spent per byte. First touching the larger memory tier explains about a second of the regression. The profile and the later fixes are in [tail-copies.md](tail-copies.md).
+
+## Later figures
+
+Single runs on 10 vCPUs of a shared machine, whose disk other benchmarks used at the same time. **Both targets are still missed.**
+
+| Run | Result |
+|---|---|
+| `idle-takeover`, p50 / p99 | 5.0 / 11.1 ms, of which the append alone has 1.3 / 4.5 ms |
+| Two takeovers of 13,334 logs at 100,000 records/s, three nodes, one writer process | Writable after 926 and 623 ms. The p99 of unmoved logs was 41 and 32 ms in those seconds |
+
+An idle takeover costs 3.8 appends, so its four round trips explain it, and nothing on its path waits for a timer. At 100 takeovers per second every thread
+sleeps between them, and an append takes over twice as long as in `single-append`. A p99 of 5 ms needs an append p99 near 2 ms.
+In the mass takeover the first round runs cold code, and the writer also collected garbage for 26 ms during the run.
