@@ -145,6 +145,39 @@ checkpoints and 93 ms in watermarks and sweeps; the old code had 630 ms in check
 far above its nominal window of 1.7 GB. It fits a window of 23 s, as if a takeover made a log miss one truncation; that was not
 verified.
 
+## Logs that miss a truncation
+
+The six-node fault scenarios of `bench/run-scenario` collapsed at about 12 GB. Their windows total 8.3 GB. A takeover makes a third of
+the logs miss one truncation, and those kept every later file for 10 s more. Compaction needs a pass and a checkpoint, and is too late.
+`RecordForwarder` writes such records again at the journal's end. That is journaled, so the sweep releases their files as if they were trimmed.
+
+The question is when to forward. `FootprintSimulation -Dlogs=20000 -Drate=100000`, without a fault for 30 s, and with
+`-Dseconds=60 -DtakeoverSecond=30`. It writes a full state entry per record, so its disk bytes are above a real node's.
+
+| Rule | No fault: GB, disk bytes per byte | Takeover |
+|---|---|---|
+| The lag exceeds that of the last unforwarded sweep; the limit grows with each forwarding (ac5fd30b) | 2.01, 1.146 | 2.82, 1.142 |
+| The watermark is 1/16 older than the mean lifetime that trims show; one file between attempts | 1.91, 1.107 | 2.99, 1.118 |
+| **The same; attempts repeat at once, and late trims do not count in the mean** | Forwards nothing | 2.18, 1.137 |
+
+- The first rule started with too low a limit, so a steady load forwarded 4% of its bytes. Any span above 1/6 live raised the limit to the
+  current lag, and stragglers then kept it there.
+- The second row was worse because a fold merges forwarded chunks with an older node. The log then blocks the sweep again, with a few records.
+- The mean lifetime had been damped per log, which made it 2.6 s in place of 10 s when every trim removes one record. Only a log's own class is damped now.
+- A workload whose logs are always late would forward forever, so a budget limits it to 1/32 of the written bytes.
+
+Real nodes in `zone-kill`, one run each on 20 cores of a shared 32-core VM. A file has 32 MiB. Neither run slowed the disk: writes took
+0.1 to 0.5 ms, and 1.4 ms in one second of the last.
+
+| Rule | Before the fault, GB | At the end, GB | Most files of a surviving zone; 97-103 before the fault |
+|---|---|---|---|
+| First | 9.9 | 13.6 (50 s) | 141 |
+| **Last** | 10.2 | 12.7 (46 s) | 113 |
+
+**That is still above 12 GB.** The takeover moves load between the two nodes of a zone, and one cannot use the other's free files. A restarted
+node stores its repaired records beside its old ones. The second run's worst p99 was 225 ms against 45 ms, in the two seconds after the kill. Two store benchmarks
+were filling tmpfs on other cores then, and forwarding had hardly started, but the cause was not established.
+
 ## What remains
 
 - With untrimmed logs, a release needs a pass and a checkpoint, so the footprint is 1.4 GB above the window. Journaling the

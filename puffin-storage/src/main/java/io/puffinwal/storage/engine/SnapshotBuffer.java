@@ -99,7 +99,7 @@ final class SnapshotBuffer {
     int index = copiedCount++;
     if (index % GROUP_LOG_COUNT == 0) {
       for (int next = getGroupEnd(index) - 1; next > index; next--) {
-        loadedSum += logs.get(next).getVersion();
+        loadedSum += logs.get(next).getVersion() + logs.get(next).slot;
       }
     }
     IndexedLog log = logs.get(index);

@@ -37,6 +37,21 @@ class RecordForwarderTest {
   }
 
   @Test
+  void boundsTheForwardedBytesIfSomeLogsAreAlwaysTrimmedLate() {
+    runRounds(RETAINED_COUNT, 0);
+    long untrimmedBytes = fixture.store.getWriteOffset();
+
+    for (int cycle = 0; cycle < 20; cycle++) {
+      runRounds(RETAINED_COUNT - 1, 10);
+      runRounds(1, 0);
+    }
+
+    // The trims' entries add 2%, forwarding 1/32, and its first burst 1.5%.
+    assertThat(fixture.store.getWriteOffset())
+        .isBetween(21 * untrimmedBytes * 104 / 100, 21 * untrimmedBytes * 108 / 100);
+  }
+
+  @Test
   void forwardsNothingWhileAllLogsAreTrimmedInTime() {
     runRounds(RETAINED_COUNT, 0);
     long untrimmedBytes = fixture.store.getWriteOffset();
