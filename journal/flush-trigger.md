@@ -7,8 +7,9 @@ round trip of the TCP handshake. The writer knows what is in flight, so it now d
 
 ## Rule
 
-With nothing in flight, a record is sent at once. Otherwise it waits for the acknowledgement, but at most for the longer of a third
-of the mean commit round trip (up to 4 ms) and 0.1 ms per record in flight (up to 0.7 ms).
+With nothing in flight, a record is sent at once. Otherwise it waits for the acknowledgement, but at most 0.1 ms per record in flight
+(up to 0.7 ms). In a congested network it may wait up to a third of the mean commit round trip (up to 4 ms); see
+[Distance is not congestion](#distance-is-not-congestion).
 
 A fixed number of frames in flight without any deadline was not built. Those frames leave together and return together, so a
 record waits half a round trip on average, and a caller that just misses a flush waits a whole one every time.
@@ -81,8 +82,34 @@ Two regressions remain. `seq 1000000 | puffin log append` takes 2.7-2.8 s agains
 without any wait, and extending the window rule to backlogs gained nothing. One series of an intermediate build took 4.9-5.5 s, unexplained.
 With 1 MiB records and 4 s of warm-up, nodes use 11.7 and 13.6 ms per record against 5.3 and 7.6.
 
+## Distance is not congestion
+
+A third of the round trip was meant to reduce the frame rate in a congested network, but it also delayed every record on an idle, long one. The wait
+is now also limited to the excess of the mean round trip over twice the least one. From three times the least one on, the rule is unchanged, which
+should cover the runs with 36 threads above. The minimum never expires: a stale one only restores the earlier rule.
+
+```sh
+bench/run-summary --zone-rtt 2500us --rate 12000 --logs 400 --set popularity.maxRatePerLog=3000 \
+  --set tailing.logFraction=0.25 --warm-up 6s --duration 5s
+```
+
+One run each on 10 cores of a busy machine, in ms. The client queue is the mean wait of a frame's first record.
+
+| Build | Append p50; p99 | Delivery p50; p99 | Client queue | Network | Node queue | Disk |
+|---|---|---|---|---|---|---|
+| A third | 5.02; 9.9 | 8.4; 14.5 | 1.40 | 3.35 | 0.13 | 0.62 |
+| Only the excess | 4.42; 8.8 | 7.8; 13.3 | 0.71 | 3.27 | 0.15 | 0.51 |
+| Also: a requested flush carries the watermark | 4.48; 7.6 | 8.0; 13.0 | 0.71 | 3.24 | 0.13 | 0.51 |
+| **Also: the last fix under [Mistakes](#mistakes)** | 4.54; 8.0 | 8.1; 13.5 | 0.71 | 3.27 | 0.14 | 0.53 |
+
+The proxy and the wake-ups add 0.75 ms to the injected round trip. The median is now 1.3 ms above the network stage instead of 1.7 ms. Neither the
+window of 64 nor the node's commit interval delays anything at this rate. **The rule was not measured on separate machines**, where it can double a
+writer's frame rate until the round trip grows.
+
 ## Mistakes
 
 - The time of the last flush started at 0. Where the simulator's clock began below that, the first wait never ended; 16 of 500
   seeds found it.
 - In two runs most writers committed nothing. They had opened their logs in the previous run's cluster, which was still stopping.
+- Waits during which no record was pending counted as useless. Eight sparse appends thus switched batching off for the next 512 flushes.
+  A scenario test of the watermark found it, because its burst followed a slow phase.
