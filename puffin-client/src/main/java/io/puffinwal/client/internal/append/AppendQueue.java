@@ -1,5 +1,7 @@
 package io.puffinwal.client.internal.append;
 
+import static java.util.Objects.requireNonNull;
+
 import io.puffinwal.client.AppendCallback;
 import io.puffinwal.client.AppendRejectedException;
 import io.puffinwal.client.LogWriter;
@@ -173,16 +175,11 @@ public final class AppendQueue implements Frame.Source {
     }
   }
 
-  // A frame calls these six methods while this queue's lock is held.
+  // A frame calls these five methods while this queue's lock is held.
 
   @Override
   public CommitQueue getCommits() {
     return commits;
-  }
-
-  @Override
-  public long getSentEnd() {
-    return acceptedEnd - backlogCount;
   }
 
   @Override
@@ -256,21 +253,18 @@ public final class AppendQueue implements Frame.Source {
    * @param permitsDirect whether application threads may use {@code frames} once it is empty
    */
   synchronized int sendBacklog(FrameBuilder frames, boolean permitsDirect) {
-    long windowEnd = commits.getCommittedEnd() + maxInFlightCount;
-    long maxByteCount = Limits.MAX_TAIL_BYTES - getInFlightBytes();
+    long previousInFlightBytes = getInFlightBytes();
+    long endSequence = findSendableEnd();
     PendingAppendList sentAppends = new PendingAppendList();
-    int byteCount = 0;
-    for (PendingAppend append = backlog.getFirst(); append != null; append = backlog.getFirst()) {
-      int encodedBytes = RecordBatch.RECORD_HEADER_BYTES + append.payloadBytes;
-      if (append.sequence >= windowEnd || byteCount + encodedBytes > maxByteCount) {
-        break;
+    while (getSentEnd() < endSequence) {
+      int count = frames.addRecords(this, requireNonNull(backlog.getFirst()), endSequence);
+      for (; count > 0; count--) {
+        PendingAppend append = requireNonNull(backlog.getFirst());
+        backlog.removeFirst();
+        backlogCount--;
+        backlogPayloadBytes -= append.payloadBytes;
+        sentAppends.addLast(append);
       }
-      frames.addRecord(this, append);
-      backlog.removeFirst();
-      backlogCount--;
-      backlogPayloadBytes -= append.payloadBytes;
-      byteCount += encodedBytes;
-      sentAppends.addLast(append);
     }
     context.backlogPool().releaseEntries(sentAppends);
     if (backlogCount > 0) {
@@ -278,7 +272,20 @@ public final class AppendQueue implements Frame.Source {
     } else {
       directFrames = permitsDirect && stopCause == null && !isStorageFull ? frames : null;
     }
-    return byteCount;
+    return (int) (getInFlightBytes() - previousInFlightBytes);
+  }
+
+  /** Returns the end of the backlog's records that are within the window and the tail's limit. */
+  private long findSendableEnd() {
+    long windowEnd = commits.getCommittedEnd() + maxInFlightCount;
+    long byteCount = getInFlightBytes();
+    for (PendingAppend append = backlog.getFirst(); append != null; append = append.next) {
+      byteCount += RecordBatch.RECORD_HEADER_BYTES + append.payloadBytes;
+      if (append.sequence >= windowEnd || byteCount > Limits.MAX_TAIL_BYTES) {
+        return append.sequence;
+      }
+    }
+    return acceptedEnd;
   }
 
   private static int computeCrc(byte[] buffer, int offset, int length) {
@@ -299,7 +306,7 @@ public final class AppendQueue implements Frame.Source {
         || !context.budget().tryReserve(memoryBytes, pendingBytes)) {
       return -1;
     }
-    if (!frames.tryAddRecord(this, buffer, offset, length, crc, callback)) {
+    if (!frames.tryAddRecord(this, acceptedEnd, buffer, offset, length, crc, callback)) {
       context.budget().cancelReservation(memoryBytes);
       return -1;
     }
@@ -349,6 +356,10 @@ public final class AppendQueue implements Frame.Source {
         : new QueueFullException(name, "maxPendingBytesPerIoThread", budget.getLimitBytes());
   }
 
+  private long getSentEnd() {
+    return acceptedEnd - backlogCount;
+  }
+
   private long countPendingAppends() {
     return acceptedEnd - commits.getCommittedEnd();
   }
@@ -375,11 +386,12 @@ public final class AppendQueue implements Frame.Source {
 
   private void handleCommit() {
     setStorageFull(false);
-    notifyCapacityWaiters();
     listener.handleQueueChange();
     if (doesBacklogFillWindow()) {
       context.trigger().handleFullWindow(maxInFlightCount);
     }
+    // Last, because a resumed caller contends for the lock that the steps above take.
+    notifyCapacityWaiters();
   }
 
   private synchronized boolean doesBacklogFillWindow() {

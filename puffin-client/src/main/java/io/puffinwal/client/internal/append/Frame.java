@@ -22,8 +22,6 @@ final class Frame {
   interface Source {
     CommitQueue getCommits();
 
-    long getSentEnd();
-
     int getSlot();
 
     long getSegmentHash();
@@ -141,9 +139,8 @@ final class Frame {
 
   /** Copies the record into the frame. Allocates nothing. */
   void addRecord(
-      Source source, byte[] payload, int offset, int length, int crc, AppendCallback callback) {
+      Source source, long recordSequence, byte[] payload, int offset, int length, int crc, AppendCallback callback) {
     int count = recordCount;
-    long recordSequence = source.getSentEnd();
     long index = recordSequence - source.getSegmentStart();
     int payloadOffset = offsets[count] + RecordBatch.RECORD_HEADER_BYTES;
     view.putInt(offsets[count], length);

@@ -48,26 +48,48 @@ final class FrameBuilder {
   /** Copies a record into a frame, or returns false if none has space. Allocates nothing. */
   synchronized boolean tryAddRecord(
       Frame.Source source,
+      long sequence,
       byte[] payload,
       int offset,
       int length,
       int crc,
       AppendCallback callback) {
-    Frame frame =
-        openFrame != null && openFrame.hasSpace(length) ? openFrame : openNextFrame(length);
+    Frame frame = findFrame(length);
     if (frame != null) {
-      frame.addRecord(source, payload, offset, length, crc, callback);
+      frame.addRecord(source, sequence, payload, offset, length, crc, callback);
     }
     return frame != null;
   }
 
-  /** Like {@link #tryAddRecord}, but allocates a frame if necessary. */
-  void addRecord(Frame.Source source, PendingAppend append) {
-    while (!tryAddRecord(
-        source, append.payload, 0, append.payloadBytes, append.crc, append.callback)) {
+  /**
+   * Copies {@code first}, for which it may allocate a frame, and as many of its successors below
+   * {@code endSequence} as fit. Returns their count. It allocates nothing after the first copy.
+   */
+  int addRecords(Frame.Source source, PendingAppend first, long endSequence) {
+    int count = tryAddRecords(source, first, endSequence);
+    while (count == 0) {
       int capacityBytes = computeNextCapacity(frameBytes, getOpenFrameCapacity());
-      addEmptyFrame(Math.max(capacityBytes, append.payloadBytes + Frame.OVERHEAD_BYTES));
+      addEmptyFrame(Math.max(capacityBytes, first.payloadBytes + Frame.OVERHEAD_BYTES));
+      count = tryAddRecords(source, first, endSequence);
     }
+    return count;
+  }
+
+  private synchronized int tryAddRecords(Frame.Source source, PendingAppend first, long endSequence) {
+    int count = 0;
+    for (PendingAppend append = first; append != null && append.sequence < endSequence; append = append.next) {
+      Frame frame = findFrame(append.payloadBytes);
+      if (frame == null) {
+        break;
+      }
+      frame.addRecord(source, append.sequence, append.payload, 0, append.payloadBytes, append.crc, append.callback);
+      count++;
+    }
+    return count;
+  }
+
+  private @Nullable Frame findFrame(int payloadBytes) {
+    return openFrame != null && openFrame.hasSpace(payloadBytes) ? openFrame : openNextFrame(payloadBytes);
   }
 
   /**
