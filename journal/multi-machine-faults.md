@@ -372,7 +372,7 @@ faults; 5, misbehaving clients with kills; 6, process, network, ZooKeeper and wr
 |---|---|---|
 | 0bc7c71 | 81102-81106, 420 s | All passed: 237 faults of all 34 kinds, 11.7 million commits |
 | 53c42445 | 82102-82106, 270 s | All passed: 162 faults, 9.4 million commits |
-| 375abb32 | 83102-83106, 450 s | Three passed: 184 faults, 7.5 million commits. **83102 and 83104 failed**; neither was fixed or repeated |
+| 375abb32 | 83102-83106, 450 s | Three passed: 184 faults, 7.5 million commits. **83102 and 83104 failed**. After the fixes, [83102](metadata-rollback.md#on-real-processes) and [83104](../docs/verification.md#result-on-one-machine) passed on one machine. The bit flips depend on the files, and did not hit both manifests again; `LostManifestTest` covers that |
 | 375abb32 | 84103, 84105 and 84106, 50 s | All passed: 12 rollbacks and file deletions, the four kinds that the previous row had not drawn |
 
 ### Failures and worse observations

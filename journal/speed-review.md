@@ -1,6 +1,6 @@
 # Review of the speed changes
 
-The changes from fd204838 on were read for a lost record or a wrong answer. The assessments are model-labelled.
+The changes from fd204838 to 13748546 were read for a lost record or a wrong answer. The assessments are model-labelled.
 
 | Change | Suspicion | Why it is safe |
 |---|---|---|
@@ -11,6 +11,9 @@ The changes from fd204838 on were read for a lost record or a wrong answer. The 
 | Dense end indexes for watermarks | A seal closes the live row, the bound falls, and a file with live records is released | Every change that closes a row also stores the end index; a commit position alone closes none |
 | Forwarding of old records | The source file is released before the copy is durable, or a concurrent relocation hides the copy | The forwarder and the sweep both wait for the journal. A relocation pins the source that it replaces until a checkpoint. `RecordForwarderTest` now loses power there |
 | Receive threads, and pages sent without a copy | A buffer is reused while another thread or a send queue holds it | Each read and each page has its own reference-counted buffer |
+| Checkpoint snapshots are encoded by tasks | A task reads a log while it changes, or moves its pending chunks | The task writes to no log. The loop compares a version from before the task, which every write changes |
+| Read-ahead during the journal's replay | A reused window holds earlier bytes, or a read error looks like zeros | Missing bytes are zeroed, and a window's failed reads are repeated or thrown before its use |
+| Replicas are ordered by inline keys | The order differs from that of their ids, so a join's listing skips one | Names have no zero byte, so zero-padded words order them identically |
 
 ## On real processes
 
