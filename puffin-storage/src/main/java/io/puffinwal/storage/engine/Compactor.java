@@ -116,16 +116,15 @@ final class Compactor {
   /**
    * Runs one pass if it is worthwhile, then {@code onComplete}. {@link #getEmptiedFiles} must be
    * empty.
-   *
-   * @param isJournalStalled true if the oldest journal files are not being trimmed
    */
-  void compactFiles(Checkpointer.Result checkpoint, boolean isJournalStalled, Runnable onComplete) {
+  void compactFiles(Checkpointer.Result checkpoint, JournalReclaimer reclaimer, Runnable onComplete) {
     long usedBytes = context.streams().getUsedBytes();
     long targetBytes =
         policy.computeTargetBytes(
             checkpoint.journal().getGarbageBytes() + checkpoint.archive().getGarbageBytes(),
             checkpoint.journal().getLiveBytes() + checkpoint.archive().getLiveBytes(),
-            usedBytes);
+            usedBytes,
+            reclaimer.isOnSchedule());
     if (targetBytes == 0) {
       Victims sparseFiles =
           checkpoint
@@ -133,7 +132,7 @@ final class Compactor {
               .selectRange(
                   Victims.SPARSE_GARBAGE_SHARE, Long.MAX_VALUE, policy.getMaxPassBytes(usedBytes));
       boolean isWorthwhile =
-          isJournalStalled && sparseFiles.garbageBytes() >= policy.getMinSparseBytes();
+          reclaimer.isStalled() && sparseFiles.garbageBytes() >= policy.getMinSparseBytes();
       startPass(checkpoint, isWorthwhile ? sparseFiles : Victims.NONE, onComplete);
     } else {
       long passTargetBytes = Math.max(targetBytes, getMinGainBytes());

@@ -109,6 +109,11 @@ final class JournalReclaimer {
     return stream.getEndOffset() - sweptEndOffset >= getSpacingBytes() * 3 / 2;
   }
 
+  /** Returns true if trims are expected to release the oldest files, without any compaction. */
+  boolean isOnSchedule() {
+    return !watermarks.isEmpty() && !(isStalled() && isOverdue(watermarks.getFirst()));
+  }
+
   /** Frees the watermarks' memory. Only checkpoints release the files that they covered. */
   void discardWatermarks() {
     if (!isSweepRunning) {
@@ -206,9 +211,13 @@ final class JournalReclaimer {
   }
 
   /** Returns true if {@code watermark} is older than the records that trims usually remove. */
-  private boolean isForwardingDue(Watermark watermark) {
+  private boolean isOverdue(Watermark watermark) {
     long ageNanos = context.loop().getNanoTime() - watermark.creationNanos;
-    return ageNanos >= table.getMeanLifetimeNanos() * 17 / 16
+    return ageNanos >= table.getMeanLifetimeNanos() * 17 / 16;
+  }
+
+  private boolean isForwardingDue(Watermark watermark) {
+    return isOverdue(watermark)
         && stream.getEndOffset() >= forwardingRetryOffset
         && stream.getEndOffset() - watermark.offset >= policy.getMinForwardingLagBytes()
         && context.streams().getUsedBytes() < policy.getNearlyFullBytes();

@@ -229,7 +229,7 @@ final class Maintenance {
     if (checkpoint != null && !isCheckpointing) {
       unusedCheckpoint = null;
       isCompacting = true;
-      compactor.compactFiles(checkpoint, reclaimer.isStalled(), this::finishCompaction);
+      compactor.compactFiles(checkpoint, reclaimer, this::finishCompaction);
     } else if (sorter.isPassDue()) {
       isSorting = true;
       sorter.startPass(() -> isSorting = false);
