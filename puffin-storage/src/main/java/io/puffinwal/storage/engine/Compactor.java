@@ -117,7 +117,8 @@ final class Compactor {
    * Runs one pass if it is worthwhile, then {@code onComplete}. {@link #getEmptiedFiles} must be
    * empty.
    */
-  void compactFiles(Checkpointer.Result checkpoint, JournalReclaimer reclaimer, Runnable onComplete) {
+  void compactFiles(
+      Checkpointer.Result checkpoint, JournalReclaimer reclaimer, Runnable onComplete) {
     long usedBytes = context.streams().getUsedBytes();
     long targetBytes =
         policy.computeTargetBytes(

@@ -160,9 +160,11 @@ final class SpacePolicy {
   /**
    * Returns how much of {@code garbageBytes} the next pass should reclaim, which may be nothing.
    *
-   * @param isTrimmedOnSchedule true if a pass would copy records that are about to be trimmed, so that none starts merely to keep headroom
+   * @param isTrimmedOnSchedule true if a pass would copy records that are about to be trimmed, so
+   *     that none starts merely to keep headroom
    */
-  long computeTargetBytes(long garbageBytes, long liveBytes, long usedBytes, boolean isTrimmedOnSchedule) {
+  long computeTargetBytes(
+      long garbageBytes, long liveBytes, long usedBytes, boolean isTrimmedOnSchedule) {
     if (usedBytes >= getNearlyFullBytes()) {
       return Math.min(garbageBytes, getCapacityBytes() / 12);
     }
@@ -171,7 +173,10 @@ final class SpacePolicy {
     long maxBytes = Math.max(MAX_TOLERATED_GARBAGE_BYTES, settings.cacheBytes());
     long boundBytes = liveBytes * 2 / 5 + Math.min(quarterBytes, maxBytes);
     long spareBytes = getSoftLimitBytes() - liveBytes;
-    long headroomBytes = isTrimmedOnSchedule ? 0 : Math.min(Math.min(quarterBytes, MAX_HEADROOM_BYTES), spareBytes * 2 / 3);
+    long headroomBytes =
+        isTrimmedOnSchedule
+            ? 0
+            : Math.min(Math.min(quarterBytes, MAX_HEADROOM_BYTES), spareBytes * 2 / 3);
     long toleratedBytes =
         Math.min(boundBytes, Math.max(usedBytes / 32 + fileBytes, spareBytes - headroomBytes));
     // The denser half of the garbage lies among records that are likely to be trimmed soon.

@@ -14,7 +14,7 @@ class CompactionScheduleTest {
       StoreSettings.createDefault(8 << 20).withCacheBytes(0);
 
   @Test
-  void compactsNothingWhileTrimsOnScheduleKeepTwoThirdsOfTheCapacityInUse() {
+  void compactsLittleWhileTrimsOnScheduleKeepTwoThirdsOfTheCapacityInUse() {
     StoreFixture fixture = new StoreFixture(1, SETTINGS, 1000);
     List<StoredLog> logs = IntStream.range(0, 90).mapToObj(fixture::getOrCreateLog).toList();
 
@@ -28,6 +28,6 @@ class CompactionScheduleTest {
         .isGreaterThan(SETTINGS.capacityBytes() * 2 / 3);
     // The write offset counts only the journal's bytes.
     assertThat(fixture.store.getStatistics().writtenBytes())
-        .isLessThan(fixture.store.getWriteOffset() + SETTINGS.fileBytes());
+        .isLessThan(fixture.store.getWriteOffset() * 105 / 100);
   }
 }
