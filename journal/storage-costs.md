@@ -27,6 +27,8 @@ the task's copy only after that validation. The task must not read the version: 
 | Before | 1,335 | 0 | 680 | 14,180 |
 | After | 635 | 1,055 | 735 | 13,435 |
 
+A second pair on 10 reserved cores, with one more field prefetched, had 1,415 ms on the loop before and 775 ms after.
+
 I expected a fifth, and got half. Two passes over the logs' objects remain, and the total CPU time rose by a quarter. Versions in a dense
 array would remove those cache misses. **Folds are still on the loop**, at 0.15 us per record.
 
