@@ -20,3 +20,6 @@ The changes from fd204838 to 13748546 were read for a lost record or a wrong ans
 Neither the simulator nor `verify faults` reaches the rate at which receive threads start. An instrumented build of 0dd68d81 therefore started them at
 0.4 MB/s, forwarded records at a lag of two files, and ran with Netty's access checks and its `advanced` leak detection. With seed 86001 it had 28 faults and
 3.0 million commits, no buffer error, no leak report and no safety violation. It failed the progress check, which exposed [a starvation of opens](racing-opens.md).
+
+After that fix, the normal build of edbd903f passed this seed. A run with early receive threads and leak detection did not finish: at a load average of up to 89, the
+client of `STALL_READS` exceeded its 3 minutes. The probable cause is CPU time, since that step took 66 to 140 s in the other runs. Its partial history lacks only the final read.
