@@ -25,7 +25,7 @@ None of these changes a rule. The first two only delay work, and the others comp
 | Inline names | The same loop: 2.3 us per insertion before and 2.1 after. *I expected half.* An id and its name lie next to the replica, so the misses are probably the tree's own |
 | Semaphore, weights, lease counts | Not measured singly. In a later overload, the client's ticks took 5% of its loops |
 
-Together, and with [cheaper checkpoints and scans](storage-costs.md) in the store:
+Together, and with cheaper checkpoints and scans in the store:
 
 | Run | Result |
 |---|---|

@@ -38,6 +38,8 @@ By itself, in single runs on 10 vCPUs of a shared machine: **3,087 ms before and
 of 0.5 s is missed. The first 7,000 logs took 2.5 s and the other 6,000 only 0.2 s. A profile shows the receiver also copying tails for a join or barrier (R18, R21), which probably did those.
 Half of the nodes' CPU time or more is still compilation. Each node's bulk thread used 0.49 s in that run, so the target would need several of them even with compiled code.
 
+*Two wrong guesses* about the limit, against 2,386 ms for the same build: 256 fetches at once instead of 64 took 2,327 ms, and fetching on the control connection 2,368 ms. Neither was kept.
+
 **Why it is safe.** R4 and R7 changed only in who transports the records.
 
 - After the fetch, the voter checks admission again and executes an ordinary append with those records. That equals a delayed message of the former protocol,

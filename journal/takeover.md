@@ -75,9 +75,9 @@ Single runs on 10 vCPUs of a shared machine, whose disk other benchmarks used at
 
 | Run | Result |
 |---|---|
-| `idle-takeover`, p50 / p99 | 5.0 / 11.1 ms, of which the append alone has 1.3 / 4.5 ms |
+| `idle-takeover`, p50 / p99 | 5.0 / 11.1 ms, of which the append alone has 1.3 / 4.5 ms. A second run: 4.7 / 7.4 and 1.3 / 2.3 ms |
 | Two takeovers of 13,334 logs at 100,000 records/s, three nodes, one writer process | Writable after 926 and 623 ms. The p99 of unmoved logs was 41 and 32 ms in those seconds |
 
-An idle takeover costs 3.8 appends, so its four round trips explain it, and nothing on its path waits for a timer. At 100 takeovers per second every thread
-sleeps between them, and an append takes over twice as long as in `single-append`. A p99 of 5 ms needs an append p99 near 2 ms.
+An idle takeover costs 3.8 appends, so its four round trips explain it, and none of them is paced. At 100 takeovers per second every thread
+sleeps between them, and each round trip has six wakeups. Even the median is at the target, so only a faster append or fewer round trips can meet it.
 In the mass takeover the first round runs cold code, and the writer also collected garbage for 26 ms during the run.
