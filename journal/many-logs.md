@@ -32,3 +32,4 @@ Together, and with cheaper checkpoints and scans in the store:
 | Defaults | The full rate for 12 s, at a median of about 3 ms. Nine of those seconds had a p99 of 4 to 32 ms, and three 260 to 1,114 ms. Then a compaction pass and the profiler started, and appends were refused |
 
 **The target is missed.** The loops are 90% busy, a third of that with [truncations](control-batching.md#what-a-truncation-costs-a-node).
+The nodes' collector threads were five times as busy around the two seconds of 1,114 and 696 ms. G1 may have been growing the heap, which starts at 768 MiB; a larger initial heap was not measured.
