@@ -80,6 +80,8 @@ public final class AppendFrame implements Message {
   /** By position, the identity hash that makes a record's checksum valid. */
   private long @Nullable [] identityHashes;
 
+  private boolean isFromOtherThread;
+
   private AppendFrame(ByteBuf receiveBuffer, int recordBytes, int entryCount) {
     this.receiveBuffer = receiveBuffer;
     fields = receiveBuffer.nioBuffer().slice();
@@ -263,7 +265,18 @@ public final class AppendFrame implements Message {
    */
   public ByteBuf retainWithChecksums() {
     computeChecksums();
+    isFromOtherThread = true;
     return receiveBuffer.retain();
+  }
+
+  /**
+   * Retains and returns the receive buffer if another thread has read the records, and they fill at
+   * least an eighth of it. Otherwise it is cheaper to copy them at once, and the result is null.
+   */
+  public @Nullable ByteBuf tryRetainRecords(int recordBytes) {
+    return isFromOtherThread && recordBytes >= receiveBuffer.capacity() / 8
+        ? receiveBuffer.retain()
+        : null;
   }
 
   private long[] computeChecksums() {

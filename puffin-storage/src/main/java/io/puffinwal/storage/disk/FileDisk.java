@@ -69,6 +69,7 @@ public final class FileDisk implements Disk {
       new BufferPreallocator(task -> submit(bufferAllocator, task::run, _ -> {}));
   private final ByteBuffer zeros = DirectIo.allocateAlignedBuffer(ZERO_FILL_BYTES);
   private final WriteTimer journalTimer = new WriteTimer(System::nanoTime);
+  private Runnable journalPreparation = () -> {};
   private volatile boolean isClosed;
 
   private FileDisk(Path directory, Executor loop, FileChannel lockChannel, Set<String> fileNames)
@@ -145,6 +146,11 @@ public final class FileDisk implements Disk {
   }
 
   @Override
+  public void runBeforeJournalWrite(Runnable task) {
+    journalPreparation = task;
+  }
+
+  @Override
   public void write(
       String fileName, long offset, ByteBuffer[] buffers, IoClass ioClass, Completion completion) {
     if (ioClass != IoClass.JOURNAL) {
@@ -152,9 +158,11 @@ public final class FileDisk implements Disk {
       return;
     }
 
+    Runnable preparation = journalPreparation;
     submit(
         journalWriter,
         () -> {
+          preparation.run();
           journalTimer.startWrite();
           files.writeFully(fileName, offset, buffers);
           journalTimer.finishWrite();

@@ -1,4 +1,5 @@
 package io.puffinwal.storage.engine;
+import io.netty.buffer.ByteBuf;
 
 import io.netty.buffer.Unpooled;
 import io.puffinwal.protocol.RecordBatch;
@@ -100,10 +101,13 @@ final class FrameWriter implements LiveLogs {
     int startOffset = frame.getRecordOffset(startEntry);
     frameOffset = stream.getEndOffset() - startOffset;
     int storedEnd = indexEntries(frame, handles, startEntry, endEntry, committedCounts);
-    stream.appendBytes(
-        Unpooled.wrappedBuffer(frame.getBuffer()),
-        startOffset,
-        frame.getRecordOffset(storedEnd) - startOffset);
+    int length = frame.getRecordOffset(storedEnd) - startOffset;
+    ByteBuf receiveBuffer = frame.tryRetainRecords(length);
+    if (receiveBuffer == null) {
+      stream.appendBytes(Unpooled.wrappedBuffer(frame.getBuffer()), startOffset, length);
+    } else {
+      stream.appendBytesLater(frame.getBuffer().slice(startOffset, length), receiveBuffer::release);
+    }
     // Index nodes go to the journal too, so they are written only after the frame's records.
     for (IndexedLog log : foldCandidates) {
       updater.foldIndexIfDue(log);

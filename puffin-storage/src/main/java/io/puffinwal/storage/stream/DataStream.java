@@ -33,8 +33,7 @@ public final class DataStream {
   private final int fileBytes;
   private final ArrayDeque<Flush> flushes = new ArrayDeque<>();
 
-  /** Covers the sources of appends, which unlike the pages are in the processor's cache. */
-  private final CRC32C appendedCrc = new CRC32C();
+  private final DeferredWrites deferredWrites = new DeferredWrites();
 
   private long nextFileNumber;
   private long releasedBytes;
@@ -96,18 +95,28 @@ public final class DataStream {
   /** Returns the offset of the appended bytes. */
   public long appendBytes(ByteBuf source, int sourceIndex, int length) {
     long offset = getEndOffset();
-    if (getId() == StreamId.JOURNAL) {
-      appendedCrc.update(source.nioBuffer(sourceIndex, length));
-    }
     buffer.appendBytes(source, sourceIndex, length);
     return offset;
   }
 
-  /** Returns the CRC32C of the journal's {@link #appendBytes} since the previous call. */
-  public int takeAppendedCrc() {
-    int crc = (int) appendedCrc.getValue();
-    appendedCrc.reset();
-    return crc;
+  /**
+   * Appends {@code source} to the journal, but leaves the copy to another thread. It must not change
+   * until {@code onCopied} runs, on any thread.
+   */
+  public void appendBytesLater(ByteBuffer source, Runnable onCopied) {
+    long offset = getEndOffset();
+    buffer.reserveBytes(source.capacity());
+    ByteBuffer[] slices = buffer.sliceRange(offset, getEndOffset());
+    deferredWrites.addWrite(
+        offset,
+        () -> {
+          int sourceIndex = 0;
+          for (ByteBuffer slice : slices) {
+            slice.put(0, source, sourceIndex, slice.capacity());
+            sourceIndex += slice.capacity();
+          }
+          onCopied.run();
+        });
   }
 
   /** Appends at most one block of zeros. */
@@ -115,16 +124,25 @@ public final class DataStream {
     buffer.appendBytes(zeros, 0, length);
   }
 
-  /** Overwrites unflushed bytes within one block. */
-  public void setBytes(long offset, ByteBuf source) {
-    buffer.setBytes(offset, source);
+  /** Returns views of the range [startOffset, endOffset), which is not durable. */
+  public ByteBuffer[] sliceRange(long startOffset, long endOffset) {
+    return buffer.sliceRange(startOffset, endOffset);
   }
 
-  /** Returns the CRC32C of the unflushed range [startOffset, endOffset). */
-  private int computeCrc32c(long startOffset, long endOffset) {
+  /**
+   * Flushes the journal like {@link #flush}. Before its write, and after all copies, some thread
+   * runs {@code finisher}. No other flush may be in progress.
+   */
+  public void flushBatch(Runnable finisher, Runnable onDurable) {
+    deferredWrites.addWrite(getEndOffset() - 1, finisher);
+    flush(onDurable);
+  }
+
+  /** Returns the CRC32C of {@code slices}. */
+  public static int computeCrc32c(ByteBuffer[] slices) {
     CRC32C crc = new CRC32C();
-    for (ByteBuffer slice : buffer.sliceRange(startOffset, endOffset)) {
-      crc.update(slice);
+    for (ByteBuffer slice : slices) {
+      crc.update(slice.duplicate());
     }
     return (int) crc.getValue();
   }
@@ -205,6 +223,10 @@ public final class DataStream {
         getId() == StreamId.JOURNAL ? fileBytes : Math.min(fileBytes, MAX_ARCHIVE_WRITE_BYTES);
     long end = Math.min(flushes.getLast().endOffset(), (start | (maxBytes - 1)) + 1);
     isWriting = true;
+    if (getId() == StreamId.JOURNAL) {
+      long flushEndOffset = flushes.getLast().endOffset();
+      disk.runBeforeJournalWrite(() -> deferredWrites.finishWritesBelow(flushEndOffset));
+    }
     disk.write(
         fileName,
         start % fileBytes,
@@ -224,7 +246,7 @@ public final class DataStream {
   private void recordFingerprint(long startOffset, long endOffset) {
     int blockBytes = disk.getBlockBytes();
     for (long offset = endOffset - blockBytes; offset >= startOffset; offset -= blockBytes) {
-      int crc = computeCrc32c(offset, offset + blockBytes);
+      int crc = computeCrc32c(sliceRange(offset, offset + blockBytes));
       if (crc != zeroBlockCrc || offset % fileBytes == 0) {
         files.setFingerprint(new Fingerprint(getId(), offset, crc));
         return;
@@ -245,6 +267,9 @@ public final class DataStream {
       int destinationOffset,
       boolean isCacheAllowed,
       List<Read> reads) {
+    if (offset + length > getDurableOffset()) {
+      deferredWrites.finishWritesBelow(offset + length);
+    }
     while (true) {
       long bufferedOffset = isCacheAllowed ? buffer.getStartOffset() : getDurableOffset();
       int diskLength = Math.clamp(bufferedOffset - offset, 0, length);
