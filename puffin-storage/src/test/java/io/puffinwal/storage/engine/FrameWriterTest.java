@@ -1,4 +1,6 @@
 package io.puffinwal.storage.engine;
+import java.util.concurrent.Callable;
+import java.time.Duration;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -51,6 +53,41 @@ class FrameWriterTest {
     for (StoredLog log : fixture.store.listLogs()) {
       assertThat(fixture.countReadableRecords(log)).isEqualTo(log.getState().position().end());
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void copiesFramesOfReceiveThreadBeforeTheyAreReadOrWritten(boolean readsBeforeWrite) throws Exception {
+    StoreFixture fixture = new StoreFixture(1, SETTINGS, 80_000);
+    StoredLog log = fixture.getOrCreateLog(0);
+    fixture.appendRecords(log, 1);
+    LiveLogs liveLogs = fixture.store.getLiveLogs();
+    long[] handles = {liveLogs.getHandle(log)};
+    // The frames stay in the open batch behind this write.
+    fixture.isStalled = (method, _) -> method.equals("write");
+    fixture.loop.runFor(Duration.ofMillis(10));
+    List<ByteBuf> receiveBuffers = new ArrayList<>();
+    for (int frameCount = 0; frameCount < 40; frameCount++) {
+      AppendFrame frame = createFrame(fixture, new StoredLog[] {log});
+      receiveBuffers.add(frame.retainWithChecksums());
+      assertThat(liveLogs.appendEntries(frame, handles, 0, 1, new long[1])).isOne();
+      receiveBuffers.getLast().release(2);
+    }
+    long expectedCount = log.getState().position().end();
+    assertThat(receiveBuffers).allMatch(buffer -> buffer.refCnt() == 1);
+
+    if (readsBeforeWrite) {
+      assertThat(fixture.countReadableRecords(log)).isEqualTo(expectedCount);
+    }
+    fixture.isStalled = (_, _) -> false;
+    for (Callable<Object> call : fixture.stalledCalls) {
+ call.call();
+}
+    fixture.waitUntilDurable();
+    fixture.restartAfterPowerLoss();
+
+    assertThat(receiveBuffers).allMatch(buffer -> buffer.refCnt() == 0);
+    assertThat(fixture.countReadableRecords(fixture.getOrCreateLog(0))).isEqualTo(expectedCount);
   }
 
   @Test
