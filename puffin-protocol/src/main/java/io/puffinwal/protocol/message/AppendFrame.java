@@ -1,4 +1,5 @@
 package io.puffinwal.protocol.message;
+import java.util.concurrent.Executor;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -43,6 +44,9 @@ public final class AppendFrame implements Message {
   private static final int CONFIRMED_TOMBSTONE_GENERATION = 40;
   private static final int RECORDS = 48;
 
+  /** Copying fewer bytes takes less time than waking a receive thread. */
+  private static final int MIN_RETAINED_BYTES = 16 << 10;
+
   /** The request id, which is 0, and the type. */
   private static final int PREFIX_BYTES = 2;
 
@@ -63,6 +67,15 @@ public final class AppendFrame implements Message {
       long committedEnd,
       long confirmedTombstoneGeneration) {}
 
+  /**
+   * All records of a frame. They are valid until the holder releases {@code receiveBuffer}.
+   *
+   * @param crc the CRC32C of {@code bytes}
+   * @param receiveThread has {@code bytes} in its cache; call it on the thread that handles the frame
+   */
+  public record RetainedRecords(
+      ByteBuffer bytes, int crc, ByteBuf receiveBuffer, Executor receiveThread) {}
+
   private final ByteBuffer fields;
   private final ByteBuf receiveBuffer;
   private final Header header;
@@ -80,7 +93,8 @@ public final class AppendFrame implements Message {
   /** By position, the identity hash that makes a record's checksum valid. */
   private long @Nullable [] identityHashes;
 
-  private boolean isFromOtherThread;
+  /** Null unless another thread has the records in its cache, and is to copy them. */
+  private @Nullable RetainedRecords retainedRecords;
 
   private AppendFrame(ByteBuf receiveBuffer, int recordBytes, int entryCount) {
     this.receiveBuffer = receiveBuffer;
@@ -263,20 +277,29 @@ public final class AppendFrame implements Message {
    * Reads all records, so that {@link #areRecordsIntact} need not, and extends the validity of this
    * view until the caller releases the returned buffer. Another thread may then take the frame.
    */
-  public ByteBuf retainWithChecksums() {
+  public ByteBuf retainWithChecksums(Executor currentThread) {
     computeChecksums();
-    isFromOtherThread = true;
+    int recordBytes = entriesOffset - RECORDS;
+    if (recordBytes >= MIN_RETAINED_BYTES) {
+      ByteBuffer records = fields.slice(RECORDS, recordBytes);
+      CRC32C crc = new CRC32C();
+      crc.update(records);
+      retainedRecords =
+          new RetainedRecords(records.rewind(), (int) crc.getValue(), receiveBuffer, currentThread);
+    }
     return receiveBuffer.retain();
   }
 
   /**
-   * Retains and returns the receive buffer if another thread has read the records, and they fill at
-   * least an eighth of it. Otherwise it is cheaper to copy them at once, and the result is null.
+   * Retains the records again if {@link #retainWithChecksums} has read them, and {@code
+   * recordBytes} is the size of all of them. Returns null if the caller must copy them itself.
    */
-  public @Nullable ByteBuf tryRetainRecords(int recordBytes) {
-    return isFromOtherThread && recordBytes >= receiveBuffer.capacity() / 8
-        ? receiveBuffer.retain()
-        : null;
+  public @Nullable RetainedRecords tryRetainRecords(int recordBytes) {
+    if (retainedRecords == null || recordBytes != entriesOffset - RECORDS) {
+      return null;
+    }
+    receiveBuffer.retain();
+    return retainedRecords;
   }
 
   private long[] computeChecksums() {

@@ -234,7 +234,7 @@ final class OffloadedConnection implements Connection {
     }
 
     private void submitFrame(long requestId, AppendFrame frame) {
-      ByteBuf buffer = frame.retainWithChecksums();
+      ByteBuf buffer = frame.retainWithChecksums(thread::submitTask);
       // The reader holds one reference. A further one is an earlier frame's, which was charged.
       int sizeBytes = buffer.refCnt() > 2 ? frame.getBuffer().capacity() : buffer.capacity();
       thread.submitToOwner(

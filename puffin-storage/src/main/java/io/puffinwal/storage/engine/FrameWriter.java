@@ -1,5 +1,4 @@
 package io.puffinwal.storage.engine;
-import io.netty.buffer.ByteBuf;
 
 import io.netty.buffer.Unpooled;
 import io.puffinwal.protocol.RecordBatch;
@@ -102,11 +101,11 @@ final class FrameWriter implements LiveLogs {
     frameOffset = stream.getEndOffset() - startOffset;
     int storedEnd = indexEntries(frame, handles, startEntry, endEntry, committedCounts);
     int length = frame.getRecordOffset(storedEnd) - startOffset;
-    ByteBuf receiveBuffer = frame.tryRetainRecords(length);
-    if (receiveBuffer == null) {
+    AppendFrame.RetainedRecords records = frame.tryRetainRecords(length);
+    if (records == null) {
       stream.appendBytes(Unpooled.wrappedBuffer(frame.getBuffer()), startOffset, length);
     } else {
-      stream.appendBytesLater(frame.getBuffer().slice(startOffset, length), receiveBuffer::release);
+      stream.appendRecords(records);
     }
     // Index nodes go to the journal too, so they are written only after the frame's records.
     for (IndexedLog log : foldCandidates) {

@@ -1,6 +1,4 @@
 package io.puffinwal.storage.journal;
-import io.puffinwal.protocol.Wire;
-import java.nio.ByteBuffer;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -46,8 +44,6 @@ public final class JournalWriter {
   private long nextCommitNanos;
   private EventLoop.@Nullable Timer delayTimer;
   private int startCount;
-
-  /** Like {@link #header}, used only by the finishers of batches, which run one at a time. */
   private int lastHeaderCrc;
 
   /** Also true until {@link #startWriting}. */
@@ -180,21 +176,22 @@ public final class JournalWriter {
   private void writeBatch(long startNanos) {
     DiskMark mark = new DiskMark(incarnation, writeOffset);
     long dataOffset = batchOffset + BatchHeader.SIZE_BYTES;
-    long entryOffset = stream.getEndOffset();
-    int dataBytes = Math.toIntExact(entryOffset - dataOffset);
+    int dataBytes = Math.toIntExact(stream.getEndOffset() - dataOffset);
+    int dataCrc = stream.takeAppendedCrc();
     int entryBytes = entries.writerIndex();
-    int entryCrc = Wire.computeCrc32c(entries, 0, entryBytes);
     stream.appendBytes(entries, 0, entryBytes);
-    long headerOffset = batchOffset;
-    ByteBuffer headerSlice = stream.sliceRange(headerOffset, dataOffset)[0];
-    ByteBuffer[] dataSlices = stream.sliceRange(dataOffset, entryOffset);
-    Runnable writeHeader =
-        () -> {
-          int dataCrc = DataStream.computeCrc32c(dataSlices);
-          int crc = new BatchHeader(headerOffset, mark, dataBytes, dataCrc, entryBytes, entryCrc, startCount, lastHeaderCrc).encode(salt, header.clear());
-          headerSlice.put(0, header.array(), 0, BatchHeader.SIZE_BYTES);
-          lastHeaderCrc = crc;
-        };
+    lastHeaderCrc =
+        new BatchHeader(
+                batchOffset,
+                mark,
+                dataBytes,
+                dataCrc,
+                entryBytes,
+                stream.takeAppendedCrc(),
+                startCount,
+                lastHeaderCrc)
+            .encode(salt, header.clear());
+    stream.setBytes(batchOffset, header);
     entries.clear();
     List<Runnable> callbacks = batchCallbacks;
     batchCallbacks = new ArrayList<>();
@@ -202,7 +199,7 @@ public final class JournalWriter {
     isWriting = true;
     isLastBatchEmpty = entryBytes == 0;
 
-    stream.flushBatch(writeHeader, () -> finishBatch(mark, startNanos, callbacks));
+    stream.flush(() -> finishBatch(mark, startNanos, callbacks));
   }
 
   private void finishBatch(DiskMark mark, long startNanos, List<Runnable> callbacks) {

@@ -1,4 +1,5 @@
 package io.puffinwal.storage.stream;
+import io.puffinwal.protocol.message.AppendFrame.RetainedRecords;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -33,7 +34,10 @@ public final class DataStream {
   private final int fileBytes;
   private final ArrayDeque<Flush> flushes = new ArrayDeque<>();
 
-  private final DeferredWrites deferredWrites = new DeferredWrites();
+  /** Covers the sources of appends, which unlike the pages are in the processor's cache. */
+  private final CombinedCrc appendedCrc = new CombinedCrc();
+
+  private final PendingCopies pendingCopies = new PendingCopies();
 
   private long nextFileNumber;
   private long releasedBytes;
@@ -95,28 +99,25 @@ public final class DataStream {
   /** Returns the offset of the appended bytes. */
   public long appendBytes(ByteBuf source, int sourceIndex, int length) {
     long offset = getEndOffset();
+    if (getId() == StreamId.JOURNAL) {
+      appendedCrc.addBytes(source.nioBuffer(sourceIndex, length));
+    }
     buffer.appendBytes(source, sourceIndex, length);
     return offset;
   }
 
-  /**
-   * Appends {@code source} to the journal, but leaves the copy to another thread. It must not change
-   * until {@code onCopied} runs, on any thread.
-   */
-  public void appendBytesLater(ByteBuffer source, Runnable onCopied) {
+  /** Appends {@code records} to the journal without reading them, and releases them later. */
+  public void appendRecords(RetainedRecords records) {
     long offset = getEndOffset();
-    buffer.reserveBytes(source.capacity());
-    ByteBuffer[] slices = buffer.sliceRange(offset, getEndOffset());
-    deferredWrites.addWrite(
-        offset,
-        () -> {
-          int sourceIndex = 0;
-          for (ByteBuffer slice : slices) {
-            slice.put(0, source, sourceIndex, slice.capacity());
-            sourceIndex += slice.capacity();
-          }
-          onCopied.run();
-        });
+    int length = records.bytes().capacity();
+    appendedCrc.addRange(records.crc(), length);
+    buffer.reserveBytes(length);
+    pendingCopies.startCopy(records, offset, buffer.sliceRange(offset, offset + length));
+  }
+
+  /** Returns the CRC32C of the journal's appends since the previous call, except those of zeros. */
+  public int takeAppendedCrc() {
+    return appendedCrc.takeCrc();
   }
 
   /** Appends at most one block of zeros. */
@@ -124,25 +125,16 @@ public final class DataStream {
     buffer.appendBytes(zeros, 0, length);
   }
 
-  /** Returns views of the range [startOffset, endOffset), which is not durable. */
-  public ByteBuffer[] sliceRange(long startOffset, long endOffset) {
-    return buffer.sliceRange(startOffset, endOffset);
+  /** Overwrites unflushed bytes within one block. */
+  public void setBytes(long offset, ByteBuf source) {
+    buffer.setBytes(offset, source);
   }
 
-  /**
-   * Flushes the journal like {@link #flush}. Before its write, and after all copies, some thread
-   * runs {@code finisher}. No other flush may be in progress.
-   */
-  public void flushBatch(Runnable finisher, Runnable onDurable) {
-    deferredWrites.addWrite(getEndOffset() - 1, finisher);
-    flush(onDurable);
-  }
-
-  /** Returns the CRC32C of {@code slices}. */
-  public static int computeCrc32c(ByteBuffer[] slices) {
+  /** Returns the CRC32C of the unflushed range [startOffset, endOffset). */
+  private int computeCrc32c(long startOffset, long endOffset) {
     CRC32C crc = new CRC32C();
-    for (ByteBuffer slice : slices) {
-      crc.update(slice.duplicate());
+    for (ByteBuffer slice : buffer.sliceRange(startOffset, endOffset)) {
+      crc.update(slice);
     }
     return (int) crc.getValue();
   }
@@ -224,8 +216,7 @@ public final class DataStream {
     long end = Math.min(flushes.getLast().endOffset(), (start | (maxBytes - 1)) + 1);
     isWriting = true;
     if (getId() == StreamId.JOURNAL) {
-      long flushEndOffset = flushes.getLast().endOffset();
-      disk.runBeforeJournalWrite(() -> deferredWrites.finishWritesBelow(flushEndOffset));
+      disk.runBeforeJournalWrite(() -> pendingCopies.finishCopiesBelow(end));
     }
     disk.write(
         fileName,
@@ -246,7 +237,7 @@ public final class DataStream {
   private void recordFingerprint(long startOffset, long endOffset) {
     int blockBytes = disk.getBlockBytes();
     for (long offset = endOffset - blockBytes; offset >= startOffset; offset -= blockBytes) {
-      int crc = computeCrc32c(sliceRange(offset, offset + blockBytes));
+      int crc = computeCrc32c(offset, offset + blockBytes);
       if (crc != zeroBlockCrc || offset % fileBytes == 0) {
         files.setFingerprint(new Fingerprint(getId(), offset, crc));
         return;
@@ -268,7 +259,7 @@ public final class DataStream {
       boolean isCacheAllowed,
       List<Read> reads) {
     if (offset + length > getDurableOffset()) {
-      deferredWrites.finishWritesBelow(offset + length);
+      pendingCopies.finishCopiesBelow(offset + length);
     }
     while (true) {
       long bufferedOffset = isCacheAllowed ? buffer.getStartOffset() : getDurableOffset();

@@ -88,6 +88,11 @@ public final class PageBuffer {
     }
   }
 
+  /** Overwrites a range within one page. */
+  void setBytes(long offset, ByteBuf source) {
+    getPage(offset).nettyView().setBytes(getIndexInPage(offset), source, 0, source.writerIndex());
+  }
+
   /** Appends {@code length} arbitrary bytes. */
   void reserveBytes(int length) {
     long newEndOffset = endOffset + length;

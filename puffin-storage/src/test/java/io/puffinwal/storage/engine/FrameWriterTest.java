@@ -55,6 +55,7 @@ class FrameWriterTest {
     }
   }
 
+  /** The receive thread copies only every other frame. Small frames are copied at once. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void copiesFramesOfReceiveThreadBeforeTheyAreReadOrWritten(boolean readsBeforeWrite) throws Exception {
@@ -67,22 +68,27 @@ class FrameWriterTest {
     fixture.isStalled = (method, _) -> method.equals("write");
     fixture.loop.runFor(Duration.ofMillis(10));
     List<ByteBuf> receiveBuffers = new ArrayList<>();
-    for (int frameCount = 0; frameCount < 40; frameCount++) {
+    List<Runnable> copies = new ArrayList<>();
+    for (int frameCount = 0; frameCount < 200; frameCount++) {
       AppendFrame frame = createFrame(fixture, new StoredLog[] {log});
-      receiveBuffers.add(frame.retainWithChecksums());
+      receiveBuffers.add(frame.retainWithChecksums(copies::add));
       assertThat(liveLogs.appendEntries(frame, handles, 0, 1, new long[1])).isOne();
       receiveBuffers.getLast().release(2);
     }
     long expectedCount = log.getState().position().end();
-    assertThat(receiveBuffers).allMatch(buffer -> buffer.refCnt() == 1);
+    assertThat(copies).hasSizeBetween(4, 196);
+    assertThat(receiveBuffers).filteredOn(buffer -> buffer.refCnt() == 1).hasSameSizeAs(copies);
+    for (int index = 0; index < copies.size(); index += 2) {
+      copies.get(index).run();
+    }
 
     if (readsBeforeWrite) {
       assertThat(fixture.countReadableRecords(log)).isEqualTo(expectedCount);
     }
     fixture.isStalled = (_, _) -> false;
     for (Callable<Object> call : fixture.stalledCalls) {
- call.call();
-}
+      call.call();
+    }
     fixture.waitUntilDurable();
     fixture.restartAfterPowerLoss();
 
