@@ -1,4 +1,7 @@
 package io.puffinwal.runtime.transport;
+import java.nio.charset.StandardCharsets;
+import io.netty.channel.unix.RawUnixChannelOption;
+import java.nio.ByteBuffer;
 
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
@@ -58,6 +61,10 @@ public final class NettyRuntime implements EventLoop, Network, AutoCloseable {
 
   /** Nodes run on Linux; applications that embed the client may be developed elsewhere. */
   private static final boolean HAS_EPOLL = Epoll.isAvailable();
+
+  /** The level is IPPROTO_TCP, and the value is the name of an algorithm. */
+  static final ChannelOption<ByteBuffer> TCP_CONGESTION =
+      new RawUnixChannelOption("TCP_CONGESTION", /* level= */ 6, /* optname= */ 13, /* length= */ 4);
 
   private final FlushScheduler flushScheduler = new FlushScheduler();
   private final TransportStatistics statistics = new TransportStatistics();
@@ -247,6 +254,7 @@ public final class NettyRuntime implements EventLoop, Network, AutoCloseable {
             .group(loop.getNettyLoop())
             .channel(HAS_EPOLL ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
             .option(ChannelOption.SO_REUSEADDR, true)
+            .handler(createInitializer(NettyRuntime::setCongestionControl))
             .childOption(ChannelOption.TCP_NODELAY, true)
             .childOption(ChannelOption.SO_KEEPALIVE, true)
             .childHandler(createInitializer(channel -> acceptChannel(channel, limiter, acceptor)))
@@ -369,7 +377,7 @@ public final class NettyRuntime implements EventLoop, Network, AutoCloseable {
             .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, (int) CONNECT_TIMEOUT.toMillis())
             .option(ChannelOption.TCP_NODELAY, true)
             .option(ChannelOption.SO_KEEPALIVE, true)
-            .handler(createInitializer(channel -> {}));
+            .handler(createInitializer(NettyRuntime::setCongestionControl));
     HedgedConnect.start(
         loop,
         addresses,
@@ -419,6 +427,15 @@ public final class NettyRuntime implements EventLoop, Network, AutoCloseable {
     channel.config().setAllocator(ALLOCATOR);
     ReadSizer.attachToChannel(channel, connection, flushScheduler);
     channel.pipeline().addLast(connection);
+  }
+
+  /**
+   * Selects Reno, the one algorithm that Linux permits to every process. BBR, the default of some
+   * systems, paces each burst of frames. Accepted sockets inherit it. See
+   * journal/congestion-control.md.
+   */
+  private static void setCongestionControl(Channel channel) {
+    channel.config().setOption(TCP_CONGESTION, StandardCharsets.US_ASCII.encode("reno"));
   }
 
   private static ChannelInitializer<Channel> createInitializer(Consumer<Channel> initializer) {
