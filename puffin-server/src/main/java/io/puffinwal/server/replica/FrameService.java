@@ -69,7 +69,8 @@ final class FrameService {
     AppendStream stream = streams.getStream(session, request.streamId(), request.partition());
     for (BindSlots.Binding binding : request.bindings()) {
       QuorumLogId id = binding.id();
-      if (id.partition() == request.partition()
+      if (stream.findHandle(binding.slot()) == LiveLogs.NO_HANDLE
+          && id.partition() == request.partition()
           && !id.isMetadataLog()
           && session.getRights().isAllowed(MessageType.Right.WRITE, id.name())) {
         Replica replica = findOrCreateReplica(binding);

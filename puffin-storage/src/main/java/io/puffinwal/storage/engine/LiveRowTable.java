@@ -2,9 +2,7 @@ package io.puffinwal.storage.engine;
 
 import io.puffinwal.storage.LiveLogs;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Allocates {@link LiveRow}s. Row 0 belongs to {@link LiveLogs#NO_HANDLE} and is never open. */
@@ -12,9 +10,13 @@ final class LiveRowTable {
   private static final int PAGE_SHIFT = 9;
   private static final int PAGE_ROW_COUNT = 1 << PAGE_SHIFT;
 
-  private final List<@Nullable IndexedLog> logsByRow = new ArrayList<>();
   private final IntArrayList freeRows = new IntArrayList();
   private long[][] pages = new long[1][];
+
+  /** Not a list, whose cast would wait for a cache miss on each log in turn. */
+  private @Nullable IndexedLog[] logsByRow = new IndexedLog[PAGE_ROW_COUNT];
+
+  private int rowCount;
 
   LiveRowTable() {
     addRow();
@@ -44,14 +46,14 @@ final class LiveRowTable {
 
   @Nullable IndexedLog findLog(long handle) {
     boolean isCurrent = getPage(handle)[getBase(handle) + LiveRow.HANDLE] == handle;
-    return isCurrent ? logsByRow.get((int) handle) : null;
+    return isCurrent ? logsByRow[(int) handle] : null;
   }
 
   /** Gives {@code log} a row unless it has one. */
   long getHandle(IndexedLog log) {
     if (log.getLiveHandle() == LiveLogs.NO_HANDLE) {
       int row = freeRows.isEmpty() ? addRow() : freeRows.popInt();
-      logsByRow.set(row, log);
+      logsByRow[row] = log;
       log.attachLiveRow(getPage(row), getBase(row));
     }
     return log.getLiveHandle();
@@ -63,17 +65,17 @@ final class LiveRowTable {
     if (handle != LiveLogs.NO_HANDLE) {
       log.detachLiveRow();
       clearRow(handle + (1L << Integer.SIZE));
-      logsByRow.set((int) handle, null);
+      logsByRow[(int) handle] = null;
       freeRows.add((int) handle);
     }
   }
 
   private int addRow() {
-    int row = logsByRow.size();
-    logsByRow.add(null);
+    int row = rowCount++;
     if (getBase(row) == 0) {
       if (row >>> PAGE_SHIFT == pages.length) {
         pages = Arrays.copyOf(pages, 2 * pages.length);
+        logsByRow = Arrays.copyOf(logsByRow, 2 * logsByRow.length);
       }
       pages[row >>> PAGE_SHIFT] = new long[PAGE_ROW_COUNT * LiveRow.WORD_COUNT];
     }
