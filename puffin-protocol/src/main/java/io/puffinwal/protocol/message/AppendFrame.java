@@ -1,5 +1,4 @@
 package io.puffinwal.protocol.message;
-import java.util.concurrent.Executor;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -9,6 +8,7 @@ import io.puffinwal.protocol.Position;
 import io.puffinwal.protocol.QuorumLogId;
 import io.puffinwal.protocol.RecordBatch;
 import java.nio.ByteBuffer;
+import java.util.concurrent.Executor;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -71,7 +71,8 @@ public final class AppendFrame implements Message {
    * All records of a frame. They are valid until the holder releases {@code receiveBuffer}.
    *
    * @param crc the CRC32C of {@code bytes}
-   * @param receiveThread has {@code bytes} in its cache; call it on the thread that handles the frame
+   * @param receiveThread has {@code bytes} in its cache; call it on the thread that handles the
+   *     frame
    */
   public record RetainedRecords(
       ByteBuffer bytes, int crc, ByteBuf receiveBuffer, Executor receiveThread) {}

@@ -1,7 +1,4 @@
 package io.puffinwal.runtime.transport;
-import java.nio.charset.StandardCharsets;
-import io.netty.channel.unix.RawUnixChannelOption;
-import java.nio.ByteBuffer;
 
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
@@ -21,6 +18,7 @@ import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.channel.unix.RawUnixChannelOption;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.puffinwal.protocol.message.TrafficClass;
@@ -34,6 +32,8 @@ import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -64,7 +64,8 @@ public final class NettyRuntime implements EventLoop, Network, AutoCloseable {
 
   /** The level is IPPROTO_TCP, and the value is the name of an algorithm. */
   static final ChannelOption<ByteBuffer> TCP_CONGESTION =
-      new RawUnixChannelOption("TCP_CONGESTION", /* level= */ 6, /* optname= */ 13, /* length= */ 4);
+      new RawUnixChannelOption(
+          "TCP_CONGESTION", /* level= */ 6, /* optname= */ 13, /* length= */ 4);
 
   private final FlushScheduler flushScheduler = new FlushScheduler();
   private final TransportStatistics statistics = new TransportStatistics();

@@ -36,8 +36,11 @@ public final class FileDisk implements Disk {
 
   private static final int ZERO_FILL_BYTES = 1 << 20;
 
-  /** With the tasks' own threads, this bounds the device queue depth of reads. */
-  private static final int READ_THREAD_COUNT = 24;
+  /**
+   * With the tasks' own threads, this bounds the device queue depth of reads, behind which a group
+   * commit waits. See journal/repair.md.
+   */
+  private static final int READ_THREAD_COUNT = 6;
 
   /** The event loop releases these buffers, and a pooled arena's lock is held while it grows. */
   private static final ByteBufAllocator ALLOCATOR =

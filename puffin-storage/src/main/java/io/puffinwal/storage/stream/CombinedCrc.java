@@ -42,7 +42,8 @@ final class CombinedCrc {
   private static int shiftCrc(int crc, int sizeBytes) {
     int product = crc;
     for (int position = 0; position < Integer.BYTES && product != 0; position++) {
-      product = multiplyPolynomials(POWERS[position][(sizeBytes >>> (8 * position)) & 0xff], product);
+      product =
+          multiplyPolynomials(POWERS[position][(sizeBytes >>> (8 * position)) & 0xff], product);
     }
     return product;
   }

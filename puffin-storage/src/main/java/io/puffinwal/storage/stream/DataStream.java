@@ -1,8 +1,8 @@
 package io.puffinwal.storage.stream;
-import io.puffinwal.protocol.message.AppendFrame.RetainedRecords;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.puffinwal.protocol.message.AppendFrame.RetainedRecords;
 import io.puffinwal.storage.disk.Disk;
 import io.puffinwal.storage.disk.Disk.Read;
 import java.nio.ByteBuffer;

@@ -1,6 +1,4 @@
 package io.puffinwal.storage.engine;
-import java.util.concurrent.Callable;
-import java.time.Duration;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -16,11 +14,13 @@ import io.puffinwal.protocol.message.Message;
 import io.puffinwal.storage.LiveLogs;
 import io.puffinwal.storage.StoreSettings;
 import io.puffinwal.storage.StoredLog;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Callable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -58,7 +58,8 @@ class FrameWriterTest {
   /** The receive thread copies only every other frame. Small frames are copied at once. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void copiesFramesOfReceiveThreadBeforeTheyAreReadOrWritten(boolean readsBeforeWrite) throws Exception {
+  void copiesFramesOfReceiveThreadBeforeTheyAreReadOrWritten(boolean readsBeforeWrite)
+      throws Exception {
     StoreFixture fixture = new StoreFixture(1, SETTINGS, 80_000);
     StoredLog log = fixture.getOrCreateLog(0);
     fixture.appendRecords(log, 1);
