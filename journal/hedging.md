@@ -98,8 +98,8 @@ which was not measured again. The original run was not traced, so this is a suff
 
 ## The read window
 
-A new owner's replay kept 8 MiB in flight, which waits in the same network queues as its appends. `ReadWindow` starts at 256 KiB and grows only while the client's smoothed commit
-latency is within 3 ms of its minimum.
+A new owner's replay kept 8 MiB in flight, which waits in the same network queues as its appends. The first `ReadWindow` started at 256 KiB and grew only while the client's smoothed commit
+latency was within 3 ms of its minimum. [read-window.md](read-window.md) has its replacement.
 
 | 3 s of retention | p99 in the first second of the loss | Longest replay |
 |---|---|---|
@@ -122,4 +122,4 @@ On 36 nodes, at a commit latency of 15 to 20 ms, the longest replay took 56 s. A
 | 40 MB/s | 9.0 s; 7.5 s | 0; 0 | 494; 157 |
 
 The 494 comes from a stall 17 s after the loss, when the replay had ended. In the first run on each cluster, one for each variant, some tails failed with `LogNotFoundException`.
-The choice is open: the rate floor replays three times as fast, and raised the first second's p99 from 97-136 to about 220 ms.
+The rate floor replays three times as fast, and raised the first second's p99 from 97-136 to about 220 ms.

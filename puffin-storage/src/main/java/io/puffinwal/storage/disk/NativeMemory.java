@@ -14,7 +14,7 @@ import java.nio.ByteBuffer;
 
 /**
  * Allocates huge pages. The JDK's allocators touch memory before it can be advised, and delay every
- * safepoint while they do. See journal/storage-costs.md.
+ * safepoint while they do. See journal/memory-tier.md.
  */
 @SuppressWarnings("restricted")
 final class NativeMemory {
