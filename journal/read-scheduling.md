@@ -79,5 +79,5 @@ eighth every 10 ms.
 
 The evidence is mixed, and in each pair the variant with more stolen CPU time lost. The failed run still shows that pages need
 pacing: one writer's backlog began during its replay and outlasted it, while the other writer, on the same nodes, recovered. This
-prototype was not merged, in favor of the pacing that belongs to the writer's handling of congested links. The comparison should be
-repeated on quiet machines.
+prototype was not merged, in favor of the pacing that belongs to the writer's handling of congested links. [read-window.md](read-window.md)
+continues from there.

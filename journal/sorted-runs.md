@@ -51,7 +51,7 @@ scan of everything. The p99 of sorted runs in this table had another cause, foun
 | Gathering 100 B records spent 55% of its time copying from the tier | Cache misses | Prefetching 64 extents at a time. Its gain was not measured |
 
 At a million 100 B records per second, beyond what that VM's loop sustained, sorting fell behind and replay reached only 24-113 MB/s
-while the backlog lasted. Several sorting threads would be the next step.
+while the backlog lasted. Loads [now run in parallel](#sorting-a-backlog-sooner).
 
 ## Store figures at two sizes
 
@@ -79,3 +79,28 @@ The time in parentheses is the p99 of 100,000 concurrent appends/s.
 | `scrub`, without appends; this extrapolates to 6 TB a day | 71 | 70 |
 | `backlog`: time to sort everything after a restart, without appends; 3,334 and 40,000 logs | 10 s | 56 s |
 | `resume`: appends refused after a full store's largest log is truncated, at 1.5 and 15 GiB of capacity | None | For 0.15 s |
+
+## Sorting a backlog sooner
+
+Through real nodes, cold replay of 3 GB reached only 119 MB/s, a tenth of the store's figure. The fill of 450 MB/s outpaces the sorting on a
+shared disk, so the replay probably read a backlog. Three changes followed together. Each was later switched off by itself, with
+`bench/run-reads replay replay --megabytes 1400 --cache-size 256MiB` on an idle 32-core VM. The sorting time is the number of seconds with disk reads after the fill.
+
+| Variant | Sorting time | Two replays, MB/s | Their live p99, ms |
+|---|---|---|---|
+| All three | 6 s | 1,056, 875 | 7.3, 10.3 |
+| A log without a trim counts as short-lived for 30 s, instead of twice its neighbors' lifetime | 6 s | 1,117, 1,152 | 6.5, 5.9 |
+| One chain of loads, copies and writes instead of three | 9 s | 874, 1,040 | 9.0, 6.9 |
+| Pages are copied into the send queue | 6 s | 905, 912 | 7.0, 8.5 |
+
+Parallel loads sort a backlog 1.5 times as fast. Sending without a copy gains about 10%, which is within the spread. The retention rule gained
+nothing here, because this backlog was sorted before the live load's first trims; it needs a longer backlog to matter, and that was not run.
+**No single switch reproduced the 119 MB/s**, so a slow disk may have contributed. The same 3 GB now replay at 1,033 and 1,213 MB/s.
+
+With 10 GB the replay reaches 1,371 MB/s, and the node's bulk thread is then 97% busy. A second one is the next step.
+
+## Logs that start together are sorted together
+
+With 60 s of retention, a 6 GiB tier and 100,000 records/s, every log became due in the same second. All three nodes wrote 4.5 GB in 8 s, and the
+p99 per second rose from 3 ms to 6-10 ms on their shared disk. That is within the target and was left. Pacing a pass to end just before
+the eviction would remove most of it.
