@@ -102,3 +102,36 @@ irrelevant to it. A voter without gaps ends the exchange after the first page.
 
 Two effects remain on purpose, because the cluster cannot tell such a gap from a loss. `cluster health` fails, and a destroyed node
 cannot be decommissioned while a voter of its partitions lacks records, since it may hold the only copy.
+
+## Unsorted records and the depth of the disk queue
+
+A wiped node copied 1.4 GB at only 214 MB/s, with a live p99 of 17 ms. `/proc/diskstats` showed two phases. Sorted logs were copied at about
+1,000 MB/s with a p99 of 6 ms. The other 6 s went to the live logs, which are short-lived, so unsorted, and mostly outside the benchmark's small
+cache. The two sources then saturated the disk with 60,000 requests/s, and a write took up to 2.4 ms instead of 0.1.
+
+Each source had 30 requests in flight: 6 tasks and 24 read threads. The rows below are `bench/run-reads --megabytes 1000 --cache-size 190MiB` on 20 shared cores,
+with the thread count switched between alternating phases of one cluster.
+
+| Read threads | Repair, MB/s | Its live p99, ms | Replay of 1 KB records, MB/s |
+|---|---|---|---|
+| 24 | 159, 186 | 73, 30 | 760 |
+| **6 (kept)** | 156, 147 | 21, 17 | 732 |
+
+Other runs with 8, 4 and 3 threads had a p99 of 19, 17 and 15 ms. A replay of short runs of 100 B records fell from 443 to 334 MB/s with 4 threads,
+though a disk stall disturbed that run. A disk with a higher latency will lose more of its request rate. Of the manual's figures, those for 10 GB of 1 KB
+records, the 443 MB/s and the lost zone were measured with 24 threads, and the other two for 1 GB of 100 B records with 4.
+
+**With such a cache, repair still misses both targets.** These were considered and not built:
+
+| Option | Why not |
+|---|---|
+| Copy the live logs last | One run had that order by chance, and still took 8.1 s |
+| Wait until they are trimmed | Up to 30 s with a copy fewer, and no shorter |
+| Sort short-lived logs once their reads have cost as much as sorting would | An estimated 4 s instead of 6, with more disk traffic |
+
+With a cache that holds the live logs, 10 GB were copied at 893 MB/s of 1 KB records and 723 MB/s of 100 B records. Late in the second run, two seconds
+had a p99 of 38 and 61 ms in the nodes' queues. Their cause is unknown.
+
+The scrub has the same weakness. It reads unsorted records from the disk even if they are cached, at its limit of 10,000 requests/s. With 1.2 GB of old logs,
+`bench/run-reads scrub` therefore measured mostly the live ones: 51 MB/s of blocks per node, but only about 10 MB/s of records, at a live p99 of 14.9 ms.
+So 4 TB a day rests on the store's figure of 70 MB/s for sorted records. Skipping short-lived logs is the next step.
