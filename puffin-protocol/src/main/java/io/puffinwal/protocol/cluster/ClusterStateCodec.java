@@ -99,11 +99,18 @@ public final class ClusterStateCodec {
         partitions);
   }
 
-  /** Returns the CRC32C of the encoded {@code state}. */
+  /**
+   * Returns a checksum of every field of {@code state}. Commits wait while a node and a writer compute it, so
+   * the partitions are not encoded.
+   */
   public static int computeChecksum(ClusterState state) {
     var checksum = new CRC32C();
-    checksum.update(Wire.encode(out -> encode(state, out)));
-    return (int) checksum.getValue();
+    checksum.update(Wire.encode(out -> encode(state.withPartitions(List.of()), out)));
+    long hash = checksum.getValue();
+    for (Membership membership : state.partitions()) {
+      hash = membership.addToHash(hash);
+    }
+    return Long.hashCode(hash);
   }
 
   /** Returns true if {@code encodedState} precedes the format that {@link #encode} writes. */

@@ -1,4 +1,5 @@
 package io.puffinwal.protocol.cluster;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A zone's current or last voter in one partition.
@@ -29,6 +30,26 @@ public record Member(String nodeId, long memberId, State state, String targetNod
   }
 
   public boolean isLost() {
-    return state == State.LOST;
+    return state == State.LOST; }
+
+  /** See {@link Membership#equals}. */
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof Member member
+        && memberId == member.memberId
+        && state == member.state
+        && nodeId.equals(member.nodeId)
+        && targetNodeId.equals(member.targetNodeId);
+  }
+
+  @Override
+  public int hashCode() {
+    return Long.hashCode(addToHash(0));
+  }
+
+  @SuppressWarnings("EnumOrdinal") // The ordinals are part of the stored format.
+  long addToHash(long hash) {
+    long nodeHash = ((long) nodeId.hashCode() << 32) ^ targetNodeId.hashCode();
+    return Membership.mixHash(Membership.mixHash(hash, nodeHash), memberId << 2 | state.ordinal());
   }
 }

@@ -1,4 +1,5 @@
 package io.puffinwal.protocol.cluster;
+import org.jspecify.annotations.Nullable;
 
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -214,6 +215,38 @@ public record Membership(
   public Membership withFormerNodeIds(List<String> nodeIds) {
     return new Membership(
         generation, members, nodeIds, commitZoneMask, barrierZoneMask, hasConflict);
+  }
+
+  /** The generated method links for milliseconds at the first fault, and then runs interpreted. */
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return this == other
+        || (other instanceof Membership membership
+            && generation == membership.generation
+            && commitZoneMask == membership.commitZoneMask
+            && barrierZoneMask == membership.barrierZoneMask
+            && hasConflict == membership.hasConflict
+            && members.equals(membership.members)
+            && formerNodeIds.equals(membership.formerNodeIds));
+  }
+
+  @Override
+  public int hashCode() {
+    return Long.hashCode(addToHash(0));
+  }
+
+  /** Mixes every field into {@code initialHash}. The result is part of the wire protocol. */
+  long addToHash(long initialHash) {
+    long hash = mixHash(initialHash, generation);
+    hash = mixHash(hash, commitZoneMask << 9 | barrierZoneMask << 1 | (hasConflict ? 1 : 0));
+    for (int zoneIndex = 0; zoneIndex < members.size(); zoneIndex++) {
+      hash = members.get(zoneIndex).addToHash(hash);
+    }
+    return mixHash(hash, formerNodeIds.hashCode());
+  }
+
+  static long mixHash(long hash, long value) {
+    return Long.rotateLeft((hash ^ value) * 0x9E3779B97F4A7C15L, 29);
   }
 
   private Membership withConflict(boolean newHasConflict) {

@@ -20,14 +20,14 @@ public final class NodePool {
   /** The timeout of a node's request for a peer's protocol state. */
   public static final Duration PEER_REQUEST_TIMEOUT = Duration.ofSeconds(3);
 
-  private record ChannelKey(TrafficClass trafficClass, int channelIndex) {}
-
   private final EventLoop loop;
   private final Network network;
   private final ChannelListener listener;
   private final ChannelListener messageListener;
   private final EventLoop.Timer ticker;
-  private final Map<String, Map<ChannelKey, NodeChannel>> channelsByNodeId = new LinkedHashMap<>();
+  
+/** The inner key is a traffic class, or the index of a hedge channel. */
+ private final Map<String, Map<Object, NodeChannel>> channelsByNodeId = new LinkedHashMap<>();
   private ClusterState state;
   private long queueBudgetBytes = MIN_QUEUE_BUDGET_BYTES;
   private boolean isClosed;
@@ -68,7 +68,7 @@ public final class NodePool {
    * channel to a node that is no longer registered is closed, so its requests fail.
    */
   public NodeChannel getChannel(String nodeId, TrafficClass trafficClass) {
-    return getOrCreateChannel(nodeId, new ChannelKey(trafficClass, 0), listener);
+    return getOrCreateChannel(nodeId, trafficClass, trafficClass, listener);
   }
 
   /**
@@ -76,15 +76,16 @@ public final class NodePool {
    * the listener gets only the messages.
    */
   public NodeChannel getHedgeChannel(String nodeId, int channelIndex) {
-    return getOrCreateChannel(
-        nodeId,
-        new ChannelKey(TrafficClass.APPEND, channelIndex),
-        channelIndex == 0 ? listener : messageListener);
+    return channelIndex == 0 ? getChannel(nodeId, TrafficClass.APPEND) : getOrCreateChannel(nodeId, channelIndex, TrafficClass.APPEND, messageListener);
   }
 
   private NodeChannel getOrCreateChannel(
-      String nodeId, ChannelKey channelKey, ChannelListener channelListener) {
-    TrafficClass trafficClass = channelKey.trafficClass;
+      String nodeId, Object channelKey, TrafficClass trafficClass, ChannelListener channelListener) {
+    Map<Object, NodeChannel> channels = channelsByNodeId.get(nodeId);
+    NodeChannel existing = channels == null || isClosed ? null : channels.get(channelKey);
+    if (existing != null) {
+      return existing;
+    }
     NodeInfo node = state.nodes().get(nodeId);
     if (node == null || isClosed) {
       NodeChannel channel =

@@ -71,7 +71,7 @@ public final class JoinService {
   private final Map<PartitionJoin, AsyncSemaphore.Permit> copyingJoins = new LinkedHashMap<>();
 
   private List<PartitionJoin> finishedJoins = new ArrayList<>();
-  private boolean isRetryScheduled;
+  private boolean hasUrgentResult; private boolean isRetryScheduled;
 
   /**
    * Creates a service that waits {@code sourceTimeout} for a last voter that it could do without,
@@ -246,9 +246,10 @@ public final class JoinService {
     }
   }
 
-  /** No request waits for a barrier, so its results are batched for longer than those of joins. */
+  /** Requests wait only for urgent joins. Other results are batched for longer, because every state delays all loops. */
   private void scheduleRecording(PartitionJoin join) {
-    if (!join.isBarrier() && finishedJoins.stream().allMatch(PartitionJoin::isBarrier)) {
+    if (!join.isBarrier() && !hasUrgentResult && !availability.hasResponsiveQuorum(join.getPartition().getMembership())) {
+      hasUrgentResult = true;
       context.loop().schedule(COMPLETION_BATCH_DELAY.toNanos(), this::recordFinishedJoins);
     } else if (finishedJoins.isEmpty()) {
       context.loop().schedule(sourceTimeout.toNanos(), this::recordFinishedJoins);
@@ -259,7 +260,7 @@ public final class JoinService {
     if (finishedJoins.isEmpty()) {
       return;
     }
-    List<PartitionJoin> batch = finishedJoins;
+    hasUrgentResult = false; List<PartitionJoin> batch = finishedJoins;
     finishedJoins = new ArrayList<>();
     context
         .cluster()

@@ -1,4 +1,5 @@
 package io.puffinwal.server.metadata;
+import io.puffinwal.protocol.message.ClusterDelta;
 
 import io.puffinwal.protocol.cluster.ClusterState;
 import io.puffinwal.protocol.cluster.ClusterStateCodec;
@@ -22,6 +23,9 @@ public final class ConfirmedState {
   /** The checksum of {@link #confirmed}; null until a client requests that state. */
   private @Nullable Integer checksum;
 
+  /** Nearly all clients ask for the same delta. */
+  private @Nullable Message lastChanges;
+
   /** Returns null until this process has confirmed a state. */
   public @Nullable ClusterState findState() {
     return confirmed == null ? null : confirmed.state();
@@ -40,9 +44,14 @@ public final class ConfirmedState {
     if (checksum == null) {
       checksum = ClusterStateCodec.computeChecksum(confirmed.state());
     }
-    return request.equals(GetClusterDelta.WHOLE_STATE)
-        ? new ClusterStateResponse(confirmed.state())
-        : confirmed.ages().describeChanges(confirmed.state(), checksum, request.baseVersion());
+    if (request.baseVersion() == GetClusterDelta.WHOLE_STATE.baseVersion()) {
+      return new ClusterStateResponse(confirmed.state());
+    }
+    if (lastChanges instanceof ClusterDelta delta && delta.baseVersion() == request.baseVersion()) {
+      return delta;
+    }
+    lastChanges = confirmed.ages().describeChanges(confirmed.state(), checksum, request.baseVersion());
+    return lastChanges;
   }
 
   /** Calls {@code listener} after each change. */
@@ -53,7 +62,7 @@ public final class ConfirmedState {
   public void advanceTo(StoredClusterState stored) {
     if (stored.state().version() > getVersion()) {
       confirmed = stored;
-      checksum = null;
+      checksum = null; lastChanges = null;
       listeners.forEach(Runnable::run);
     }
   }
