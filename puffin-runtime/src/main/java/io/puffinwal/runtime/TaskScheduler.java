@@ -11,7 +11,8 @@ import java.util.function.LongSupplier;
  * time slice is in the loop's queue, so an ungrouped task waits for at most one. Not thread-safe.
  */
 public final class TaskScheduler {
-  private static final long SLICE_NANOS = 200_000;
+  /** The time for which work other than live appends may run before the loop polls again. */
+public static final long SLICE_NANOS = 200_000;
   private static final long SIMULATED_STEP_NANOS = SLICE_NANOS / 16;
 
   /** A longer slice is usually a pause of the process, which must not suspend one group. */

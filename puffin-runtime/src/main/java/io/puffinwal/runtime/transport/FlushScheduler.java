@@ -1,4 +1,5 @@
 package io.puffinwal.runtime.transport;
+import io.puffinwal.runtime.TaskScheduler;
 
 import java.util.ArrayDeque;
 
@@ -17,6 +18,11 @@ final class FlushScheduler {
 
   private final ArrayDeque<NettyConnection> connections = new ArrayDeque<>();
   private final ArrayDeque<NettyConnection> bulkConnections = new ArrayDeque<>();
+  
+  /** One resumes per iteration, so an append does not wait for a read of every busy connection. */
+  private final ArrayDeque<NettyConnection> yieldedConnections = new ArrayDeque<>();
+
+  private long controlReadNanos;
   private int bulkReadBudgetBytes = BULK_BYTES_PER_ITERATION;
 
   private boolean hasUnreadBytes;
@@ -36,6 +42,7 @@ final class FlushScheduler {
     bulkReadBudgetBytes -= byteCount;
   }
 
+
   /** Reports a read that filled its buffer. */
   void recordFullRead(boolean isBulk) {
     hasUnreadBytes = true;
@@ -47,8 +54,21 @@ final class FlushScheduler {
     return hasReadBacklog;
   }
 
+  /**
+   * Counts the time that the messages of one control read took. Returns true if the control reads of this iteration
+   * have exceeded a time slice; {@code connection} must then stop reading until it is resumed.
+   */
+  boolean recordControlRead(NettyConnection connection, long durationNanos) {
+    controlReadNanos += durationNanos;
+    return controlReadNanos > TaskScheduler.SLICE_NANOS && yieldedConnections.add(connection);
+  }
+
   /** Ends an iteration. Returns true if a connection may have bytes left to read or write. */
   boolean flushConnections() {
+    controlReadNanos = 0;
+    if (!yieldedConnections.isEmpty()) {
+      yieldedConnections.remove().resumeReading(); hasUnreadBytes = true;
+    }
     bulkReadBudgetBytes = BULK_BYTES_PER_ITERATION;
     for (int count = connections.size(); count > 0; count--) {
       connections.remove().flush(MAX_WRITE_BYTES);
@@ -58,6 +78,7 @@ final class FlushScheduler {
       remainingBytes -=
           bulkConnections.remove().flush(BULK_BYTES_PER_ITERATION) + WRITE_OVERHEAD_BYTES;
     }
+
     boolean mayRead = hasUnreadBytes;
     hasUnreadBytes = false;
     hasReadBacklog = false;

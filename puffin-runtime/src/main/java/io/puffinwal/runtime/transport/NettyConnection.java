@@ -34,6 +34,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   /** An aborted connection flushes a queue up to this size, which may end with the cause. */
   private static final int MAX_ABORT_FLUSH_BYTES = 16 << 10;
 
+  
   private record WriteWaiter(long endOffset, Runnable callback) {}
 
   private final IoLoop loop;
@@ -55,7 +56,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   private int meanFrameBytes;
   private boolean isEstablished;
   private boolean isReadEnabled = true;
-  private boolean isFlushScheduled;
+  private boolean hasYielded; private boolean isFlushScheduled;
   private boolean isClosed;
   private boolean isReading;
   private int inFlightBytes;
@@ -219,8 +220,12 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   public void setReadEnabled(boolean isEnabled) {
     isReadEnabled = isEnabled;
     if (channel != null && isEstablished && !isClosed) {
-      channel.config().setAutoRead(isEnabled);
-    }
+      channel.config().setAutoRead(isEnabled && !hasYielded); } }
+
+  /** See {@link FlushScheduler#recordControlRead}. */
+  void resumeReading() {
+    hasYielded = false;
+    setReadEnabled(isReadEnabled);
   }
 
   @Override
@@ -348,7 +353,12 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     int previousBufferBytes = frameReader.getBufferBytes();
     isReading = true;
     receivedFrameCount = 0;
+    long startNanos = loop.getNanoTime();
     frameReader.readFrames(in);
+    if (isControl() && !hasYielded && flushScheduler.recordControlRead(this, loop.getNanoTime() - startNanos)) {
+      hasYielded = true;
+      setReadEnabled(isReadEnabled);
+    }
     meanFrameBytes = receivedBytes / Math.max(1, receivedFrameCount);
     int bufferBytes = frameReader.getBufferBytes();
     ConnectionListener receiver = listener;

@@ -246,9 +246,9 @@ public final class JoinService {
     }
   }
 
-  /** Requests wait only for urgent joins. Other results are batched for longer, because every state delays all loops. */
+  /** Requests wait only for urgent joins and loaded partitions. Other results are batched for longer, because every state delays all loops. */
   private void scheduleRecording(PartitionJoin join) {
-    if (!join.isBarrier() && !hasUrgentResult && !availability.hasResponsiveQuorum(join.getPartition().getMembership())) {
+    if (!join.isBarrier() && !hasUrgentResult && (isUrgent(join.getPartition()) || loadedPartitions.get().contains(join.getPartition().getIndex()))) {
       hasUrgentResult = true;
       context.loop().schedule(COMPLETION_BATCH_DELAY.toNanos(), this::recordFinishedJoins);
     } else if (finishedJoins.isEmpty()) {
