@@ -29,11 +29,7 @@ public final class Placement {
   /** Gives all partitions of evictable nodes to substitutes at once. */
   public static ClusterState replaceUnhealthyNodes(
       ClusterState state, Map<String, NodeAssessment> assessments) {
-    if (assessments.values().stream().noneMatch(NodeAssessment::isEvictable)) {
-      return state;
-    }
-    return planZones(
-        state, assessments, plan -> plan.listNodes().forEach(node -> evictNode(plan, node)));
+    return planZones(state, assessments, NodeAssessment::isEvictable, plan -> plan.listNodes().forEach(node -> evictNode(plan, node)));
   }
 
   /**
@@ -43,18 +39,12 @@ public final class Placement {
    */
   public static ClusterState removeSilentVoters(
       ClusterState state, Map<String, NodeAssessment> assessments) {
-    if (assessments.values().stream().noneMatch(NodeAssessment::isDown)) {
-      return state;
-    }
-    return planZones(
-        state,
-        assessments,
+    return planZones(state, assessments, NodeAssessment::isDown,
         plan -> {
           for (ZonePlan.Node node : plan.listNodes()) {
             if (node.assessment.isDown()) {
-              node.partitions.stream()
-                  .filter(plan::hasQuorumInOtherZones)
-                  .forEach(plan::vacateZone);
+              for (int partition : node.listPartitions()) {
+ if (plan.getMember(partition).isVoter() && plan.hasQuorumInOtherZones(partition)) { plan.vacateZone(partition); } }
             }
           }
         });
@@ -65,9 +55,7 @@ public final class Placement {
       ClusterState state, Map<String, NodeAssessment> assessments) {
     return planZones(
         state,
-        assessments,
-        plan -> {
-          int moveBudget = MAX_PACED_MOVES - countUnfinishedJoins(plan);
+        assessments, _ -> true, plan -> { int moveBudget = MAX_PACED_MOVES - countUnfinishedJoins(plan);
           while (moveBudget > 0 && (drainPartition(plan) || balancePartition(plan))) {
             moveBudget--;
           }
@@ -83,7 +71,7 @@ public final class Placement {
           plan.listNodes().stream()
               .filter(
                   node -> !node.isDraining() && node.info.condition() == NodeInfo.Condition.HEALTHY)
-              .mapToInt(node -> node.partitions.size())
+              .mapToInt(node -> node.partitions.cardinality())
               .sorted()
               .toArray();
       int partitionCount = state.partitions().size();
@@ -102,18 +90,20 @@ public final class Placement {
     return moveCount;
   }
 
-  private static ClusterState planZones(
-      ClusterState state, Map<String, NodeAssessment> assessments, Consumer<ZonePlan> planner) {
+  /** Runs {@code planner} for each zone that has a node whose assessment passes {@code filter}. */
+private static ClusterState planZones(ClusterState state, Map<String, NodeAssessment> assessments, Predicate<NodeAssessment> filter, Consumer<ZonePlan> planner) {
     List<Membership> partitions = new ArrayList<>(state.partitions());
     for (int zoneIndex = 0; zoneIndex < state.zones().size(); zoneIndex++) {
-      planner.accept(new ZonePlan(state, zoneIndex, partitions, assessments));
+      String zone = state.zones().get(zoneIndex);
+if (state.nodes().values().stream().anyMatch(node -> node.zone().equals(zone) && filter.test(assessments.getOrDefault(node.id(), NodeAssessment.UNKNOWN)))) {
+planner.accept(new ZonePlan(state, zoneIndex, partitions, assessments)); }
     }
     return partitions.equals(state.partitions()) ? state : state.withPartitions(partitions);
   }
 
   private static void evictNode(ZonePlan plan, ZonePlan.Node node) {
     NodeAssessment assessment = node.assessment;
-    if (!assessment.isEvictable()) {
+    if (!assessment.isEvictable() || plan.listNodes().stream().noneMatch(ZonePlan.Node::isAvailable)) {
       return;
     }
     boolean isDown = assessment.isDown();
@@ -124,7 +114,7 @@ public final class Placement {
             isDown
                 || (!target.assessment.isInBackoff()
                     && (!isFull || target.assessment.hasFreeSpace()));
-    for (int partition : List.copyOf(node.partitions)) {
+    for (int partition : node.listPartitions()) {
       if (!plan.getMember(partition).isVoter()
           || (isDown ? plan.canOtherZonesServeJoin(partition) : plan.canSpareVoter(partition))) {
         plan.findSubstitute(partition, isImprovement)
@@ -137,7 +127,7 @@ public final class Placement {
     return (int)
         plan.listNodes().stream()
             .filter(ZonePlan.Node::isAvailable)
-            .flatMap(node -> node.partitions.stream())
+            .flatMapToInt(node -> node.partitions.stream())
             .filter(partition -> !plan.getMember(partition).isVoter())
             .count();
   }
@@ -147,7 +137,7 @@ public final class Placement {
       if (!node.isDraining()) {
         continue;
       }
-      for (int partition : node.partitions) {
+      for (int partition : node.listPartitions()) {
         if (!plan.getMember(partition).isVoter() || plan.canSpareVoter(partition)) {
           Optional<ZonePlan.Node> target = plan.findSubstitute(partition, candidate -> true);
           target.ifPresent(substitute -> plan.movePartition(partition, substitute));
@@ -173,10 +163,10 @@ public final class Placement {
         plan.listNodes().stream().allMatch(node -> node.isDraining() || isEligible.test(node));
     return plan.listNodes().stream()
         .filter(isEligible)
-        .filter(node -> isZoneComplete || node.partitions.size() < (int) plan.getEvenShare())
+        .filter(node -> isZoneComplete || node.partitions.cardinality() < (int) plan.getEvenShare())
         // At most doubling per round exposes few partitions to a disk that is still slow.
-        .filter(node -> 2 * node.receivedCount <= node.partitions.size())
-        .min(Comparator.comparingInt(node -> node.partitions.size()))
+        .filter(node -> 2 * node.receivedCount <= node.partitions.cardinality())
+        .min(Comparator.comparingInt(node -> node.partitions.cardinality()))
         .map(receiver -> movePartitionTo(plan, receiver))
         .orElse(false);
   }
@@ -188,20 +178,20 @@ public final class Placement {
             .filter(node -> node.assessment.isHealthy())
             .filter(
                 node ->
-                    node.partitions.size()
-                        > Math.max(receiver.partitions.size() + 1, (int) plan.getEvenShare()))
-            .sorted(Comparator.comparingInt(node -> -node.partitions.size()))
+                    node.partitions.cardinality()
+                        > Math.max(receiver.partitions.cardinality() + 1, (int) plan.getEvenShare()))
+            .sorted(Comparator.comparingInt(node -> -node.partitions.cardinality()))
             .toList();
     boolean isAnyNodeBehind =
         plan.listNodes().stream()
             .anyMatch(
-                node -> node.isAvailable() && node.partitions.size() < (int) plan.getEvenShare());
-    if (isAnyNodeBehind && receiver.partitions.size() >= (int) plan.getEvenShare()) {
+                node -> node.isAvailable() && node.partitions.cardinality() < (int) plan.getEvenShare());
+    if (isAnyNodeBehind && receiver.partitions.cardinality() >= (int) plan.getEvenShare()) {
       return false;
     }
     for (boolean requiresHistory : new boolean[] {true, false}) {
       for (ZonePlan.Node donor : donors) {
-        for (int partition : donor.partitions) {
+        for (int partition : donor.listPartitions()) {
           if ((!requiresHistory || plan.holdsHistory(receiver, partition))
               && plan.getMember(partition).isVoter()
               && plan.canSpareVoter(partition)) {

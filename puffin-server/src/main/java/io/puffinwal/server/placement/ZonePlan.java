@@ -11,7 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.TreeSet;
+import java.util.BitSet;
 import java.util.function.Predicate;
 
 /** The assignment of one zone's partitions to its nodes while moves are being chosen. */
@@ -34,7 +34,7 @@ final class ZonePlan {
   static final class Node {
     final NodeInfo info;
     final NodeAssessment assessment;
-    final TreeSet<Integer> partitions = new TreeSet<>();
+    final BitSet partitions = new BitSet();
     int receivedCount;
 
     /** The write rate, adjusted for the moves so far as if a node's partitions were equal. */
@@ -46,7 +46,9 @@ final class ZonePlan {
       estimatedBytesPerSecond = (double) assessment.writtenBytesPerSecond();
     }
 
-    boolean isDraining() {
+    int[] listPartitions() { return partitions.stream().toArray(); }
+
+boolean isDraining() {
       return info.mode() == NodeInfo.Mode.DRAINING;
     }
 
@@ -80,7 +82,7 @@ final class ZonePlan {
       }
     }
     for (int partition = 0; partition < partitions.size(); partition++) {
-      getAssignee(partition).partitions.add(partition);
+      getAssignee(partition).partitions.set(partition);
     }
     long activeCount =
         listNodes().stream()
@@ -154,7 +156,7 @@ final class ZonePlan {
   /** Returns the available node that passes {@code filter} and has the least cost, if any. */
   Optional<Node> findSubstitute(int partition, Predicate<Node> filter) {
     return listNodes().stream()
-        .filter(node -> node.isAvailable() && node.partitions.size() < MAX_SHARE_FACTOR * evenShare)
+        .filter(node -> node.isAvailable() && node.partitions.cardinality() < MAX_SHARE_FACTOR * evenShare)
         .filter(filter)
         .min(
             Comparator.comparing((Node node) -> node.assessment.isInBackoff())
@@ -166,11 +168,11 @@ final class ZonePlan {
   /** Removes the zone's voter, if there is one, and makes {@code target} the node that joins. */
   void movePartition(int partition, Node target) {
     Node source = getAssignee(partition);
-    double partitionBytesPerSecond = source.estimatedBytesPerSecond / source.partitions.size();
+    double partitionBytesPerSecond = source.estimatedBytesPerSecond / source.partitions.cardinality();
     source.estimatedBytesPerSecond -= partitionBytesPerSecond;
-    source.partitions.remove(partition);
+    source.partitions.clear(partition);
     target.estimatedBytesPerSecond += partitionBytesPerSecond;
-    target.partitions.add(partition);
+    target.partitions.set(partition);
     target.receivedCount++;
     partitions.set(partition, partitions.get(partition).removeVoter(zoneIndex, target.info.id()));
   }
@@ -179,7 +181,7 @@ final class ZonePlan {
   private double computeCost(Node node) {
     double loadCost =
         meanBytesPerSecond == 0 ? 0 : node.estimatedBytesPerSecond / meanBytesPerSecond;
-    return node.partitions.size() / evenShare
+    return node.partitions.cardinality() / evenShare
         + loadCost
         + (node.assessment.isLagging() ? LAG_COST : 0);
   }
