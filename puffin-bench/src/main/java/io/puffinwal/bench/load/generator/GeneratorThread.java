@@ -54,24 +54,31 @@ final class GeneratorThread implements Runnable {
         outgoingMoves.computeIfAbsent(slot, _ -> new ArrayDeque<>()).add(move);
         thread.loop.scheduleTask(move.releaseNanos(), () -> releaseLog(slot, move));
       }
-      if (slot >= 0 && move.toProcess() == run.processIndex()) {
-        thread.loop.scheduleTask(move.releaseNanos(), () -> acquireLog(slot).beginTakeover(move));
-      }
+      
     }
     for (int slot = 0; slot < logIndexes.length; slot++) {
       LogOwner writer = initialWriters.get(logIndexes[slot]);
       if (writer != null) {
-        acquireLog(slot).attachInitialSession(new WriterSession(logIndexes[slot], writer));
-      }
-    }
-  }
+        OwnedLog log = createLog(slot);
+log.attachInitialSession(new WriterSession(logIndexes[slot], writer));
+acquireLog(slot, log); } }
+// Created in advance, because a mass takeover's thousands would delay the due arrivals.
+for (Move move : run.plan().getMoves()) {
+int slot = Arrays.binarySearch(logIndexes, move.logIndex());
+if (slot >= 0 && move.toProcess() == run.processIndex()) {
+OwnedLog log = createLog(slot);
+thread.loop.scheduleTask(move.releaseNanos(), () -> acquireLog(slot, log));
+log.scheduleTakeover(move);
+} } }
 
-  private OwnedLog acquireLog(int slot) {
+/** Creates the slot's next period of ownership. */
+private OwnedLog createLog(int slot) {
     Queue<Move> moves = outgoingMoves.get(slot);
-    var log = new OwnedLog(thread, logIndexes[slot], moves == null ? null : moves.poll());
+    return new OwnedLog(thread, logIndexes[slot], moves == null ? null : moves.poll()); }
+
+private void acquireLog(int slot, OwnedLog log) {
     logsBySlot[slot] = log;
     allLogs.add(log);
-    return log;
   }
 
   private void releaseLog(int slot, Move move) {

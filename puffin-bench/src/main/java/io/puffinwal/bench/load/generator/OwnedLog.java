@@ -87,7 +87,7 @@ final class OwnedLog {
     return countPendingRecords() == 0 && !isRecovering();
   }
 
-  void beginTakeover(Move move) {
+  void scheduleTakeover(Move move) {
     takeover = new Takeover(thread, this, move);
   }
 
