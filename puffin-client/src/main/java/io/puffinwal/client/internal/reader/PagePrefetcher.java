@@ -134,7 +134,10 @@ final class PagePrefetcher {
     }
     Page page = pages.remove(0);
     releaseReadAhead(page);
-    return page.records;
+    List<LogRecord> records = page.records;
+    // A page that was promoted while it waited would keep them alive in the next young collection.
+    page.records = null;
+    return records;
   }
 
   /** Drops all pages. */
