@@ -80,6 +80,7 @@ public final class ClusterView implements ChannelListener {
   private @Nullable EndpointProbe endpointProbe;
   private volatile @Nullable ClusterState state;
   private @Nullable NodePool pool;
+  private volatile DeltaApplier deltaApplier = new DeltaApplier();
   private long tick;
   private long nextFetchTick;
   private int sampleOffset;
@@ -113,6 +114,7 @@ public final class ClusterView implements ChannelListener {
   public void start(@Nullable ClusterView sibling) {
     sampleOffset = loop.getRandom().nextInt(1 << 30);
     ticker = loop.schedulePeriodically(NodeChannel.TICK, this::advanceTick);
+    deltaApplier = sibling == null ? deltaApplier : sibling.deltaApplier;
     ClusterState knownState = sibling == null ? null : sibling.state;
     if (knownState == null) {
       startEndpointProbe();
@@ -361,7 +363,7 @@ public final class ClusterView implements ChannelListener {
   }
 
   private void applyDelta(String nodeId, ClusterDelta delta) {
-    ClusterState newState = delta.applyTo(getState());
+    ClusterState newState = deltaApplier.applyDelta(delta, getState());
     if (newState != null) {
       applyState(newState);
     } else if (getState().nodes().containsKey(nodeId)) {
