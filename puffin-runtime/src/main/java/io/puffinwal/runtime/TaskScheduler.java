@@ -12,7 +12,8 @@ import java.util.function.LongSupplier;
  */
 public final class TaskScheduler {
   /** The time for which work other than live appends may run before the loop polls again. */
-public static final long SLICE_NANOS = 200_000;
+  public static final long SLICE_NANOS = 200_000;
+
   private static final long SIMULATED_STEP_NANOS = SLICE_NANOS / 16;
 
   /** A longer slice is usually a pause of the process, which must not suspend one group. */

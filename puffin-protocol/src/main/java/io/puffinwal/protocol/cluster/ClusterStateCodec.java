@@ -100,8 +100,8 @@ public final class ClusterStateCodec {
   }
 
   /**
-   * Returns a checksum of every field of {@code state}. Commits wait while a node and a writer compute it, so
-   * the partitions are not encoded.
+   * Returns a checksum of every field of {@code state}. Commits wait while a node and a writer
+   * compute it, so the partitions are not encoded.
    */
   public static int computeChecksum(ClusterState state) {
     var checksum = new CRC32C();

@@ -1,4 +1,5 @@
 package io.puffinwal.protocol.cluster;
+
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,7 +31,8 @@ public record Member(String nodeId, long memberId, State state, String targetNod
   }
 
   public boolean isLost() {
-    return state == State.LOST; }
+    return state == State.LOST;
+  }
 
   /** See {@link Membership#equals}. */
   @Override

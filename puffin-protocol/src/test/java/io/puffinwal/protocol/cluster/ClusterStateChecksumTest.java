@@ -14,7 +14,13 @@ class ClusterStateChecksumTest {
   @Test
   void checksumCoversEveryFieldAndTheOrderOfPartitions() {
     var base = new ClusterState(new UUID(1, 2), 1, 1, "", List.of("a"), new TreeMap<>(), List.of());
-    List<ClusterState> states = new ArrayList<>(List.of(base, base.withVersion(2), base.withTombstoneGeneration(2), base.withController("a1")));
+    List<ClusterState> states =
+        new ArrayList<>(
+            List.of(
+                base,
+                base.withVersion(2),
+                base.withTombstoneGeneration(2),
+                base.withController("a1")));
     for (Membership first : createVariants()) {
       for (Membership second : createVariants()) {
         states.add(base.withPartitions(List.of(first, second)));
@@ -27,7 +33,9 @@ class ClusterStateChecksumTest {
   @Test
   void equalityCoversEveryField() {
     assertThat(createVariants())
-        .hasSize(Membership.class.getRecordComponents().length + Member.class.getRecordComponents().length)
+        .hasSize(
+            Membership.class.getRecordComponents().length
+                + Member.class.getRecordComponents().length)
         .allSatisfy(variant -> assertThat(createVariants()).filteredOn(variant::equals).hasSize(1));
   }
 

@@ -25,9 +25,10 @@ public final class NodePool {
   private final ChannelListener listener;
   private final ChannelListener messageListener;
   private final EventLoop.Timer ticker;
-  
-/** The inner key is a traffic class, or the index of a hedge channel. */
- private final Map<String, Map<Object, NodeChannel>> channelsByNodeId = new LinkedHashMap<>();
+
+  /** The inner key is a traffic class, or the index of a hedge channel. */
+  private final Map<String, Map<Object, NodeChannel>> channelsByNodeId = new LinkedHashMap<>();
+
   private ClusterState state;
   private long queueBudgetBytes = MIN_QUEUE_BUDGET_BYTES;
   private boolean isClosed;
@@ -76,11 +77,16 @@ public final class NodePool {
    * the listener gets only the messages.
    */
   public NodeChannel getHedgeChannel(String nodeId, int channelIndex) {
-    return channelIndex == 0 ? getChannel(nodeId, TrafficClass.APPEND) : getOrCreateChannel(nodeId, channelIndex, TrafficClass.APPEND, messageListener);
+    return channelIndex == 0
+        ? getChannel(nodeId, TrafficClass.APPEND)
+        : getOrCreateChannel(nodeId, channelIndex, TrafficClass.APPEND, messageListener);
   }
 
   private NodeChannel getOrCreateChannel(
-      String nodeId, Object channelKey, TrafficClass trafficClass, ChannelListener channelListener) {
+      String nodeId,
+      Object channelKey,
+      TrafficClass trafficClass,
+      ChannelListener channelListener) {
     Map<Object, NodeChannel> channels = channelsByNodeId.get(nodeId);
     NodeChannel existing = channels == null || isClosed ? null : channels.get(channelKey);
     if (existing != null) {

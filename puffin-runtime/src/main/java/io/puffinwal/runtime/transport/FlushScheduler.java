@@ -1,6 +1,6 @@
 package io.puffinwal.runtime.transport;
-import io.puffinwal.runtime.TaskScheduler;
 
+import io.puffinwal.runtime.TaskScheduler;
 import java.util.ArrayDeque;
 
 /**
@@ -18,7 +18,7 @@ final class FlushScheduler {
 
   private final ArrayDeque<NettyConnection> connections = new ArrayDeque<>();
   private final ArrayDeque<NettyConnection> bulkConnections = new ArrayDeque<>();
-  
+
   /** One resumes per iteration, so an append does not wait for a read of every busy connection. */
   private final ArrayDeque<NettyConnection> yieldedConnections = new ArrayDeque<>();
 
@@ -42,7 +42,6 @@ final class FlushScheduler {
     bulkReadBudgetBytes -= byteCount;
   }
 
-
   /** Reports a read that filled its buffer. */
   void recordFullRead(boolean isBulk) {
     hasUnreadBytes = true;
@@ -55,8 +54,9 @@ final class FlushScheduler {
   }
 
   /**
-   * Counts the time that the messages of one control read took. Returns true if the control reads of this iteration
-   * have exceeded a time slice; {@code connection} must then stop reading until it is resumed.
+   * Counts the time that the messages of one control read took. Returns true if the control reads
+   * of this iteration have exceeded a time slice; {@code connection} must then stop reading until
+   * it is resumed.
    */
   boolean recordControlRead(NettyConnection connection, long durationNanos) {
     controlReadNanos += durationNanos;
@@ -67,7 +67,8 @@ final class FlushScheduler {
   boolean flushConnections() {
     controlReadNanos = 0;
     if (!yieldedConnections.isEmpty()) {
-      yieldedConnections.remove().resumeReading(); hasUnreadBytes = true;
+      yieldedConnections.remove().resumeReading();
+      hasUnreadBytes = true;
     }
     bulkReadBudgetBytes = BULK_BYTES_PER_ITERATION;
     for (int count = connections.size(); count > 0; count--) {

@@ -34,7 +34,6 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   /** An aborted connection flushes a queue up to this size, which may end with the cause. */
   private static final int MAX_ABORT_FLUSH_BYTES = 16 << 10;
 
-  
   private record WriteWaiter(long endOffset, Runnable callback) {}
 
   private final IoLoop loop;
@@ -56,7 +55,8 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   private int meanFrameBytes;
   private boolean isEstablished;
   private boolean isReadEnabled = true;
-  private boolean hasYielded; private boolean isFlushScheduled;
+  private boolean hasYielded;
+  private boolean isFlushScheduled;
   private boolean isClosed;
   private boolean isReading;
   private int inFlightBytes;
@@ -220,7 +220,9 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   public void setReadEnabled(boolean isEnabled) {
     isReadEnabled = isEnabled;
     if (channel != null && isEstablished && !isClosed) {
-      channel.config().setAutoRead(isEnabled && !hasYielded); } }
+      channel.config().setAutoRead(isEnabled && !hasYielded);
+    }
+  }
 
   /** See {@link FlushScheduler#recordControlRead}. */
   void resumeReading() {
@@ -355,7 +357,9 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     receivedFrameCount = 0;
     long startNanos = loop.getNanoTime();
     frameReader.readFrames(in);
-    if (isControl() && !hasYielded && flushScheduler.recordControlRead(this, loop.getNanoTime() - startNanos)) {
+    if (isControl()
+        && !hasYielded
+        && flushScheduler.recordControlRead(this, loop.getNanoTime() - startNanos)) {
       hasYielded = true;
       setReadEnabled(isReadEnabled);
     }

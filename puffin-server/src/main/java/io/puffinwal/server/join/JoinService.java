@@ -71,7 +71,8 @@ public final class JoinService {
   private final Map<PartitionJoin, AsyncSemaphore.Permit> copyingJoins = new LinkedHashMap<>();
 
   private List<PartitionJoin> finishedJoins = new ArrayList<>();
-  private boolean hasUrgentResult; private boolean isRetryScheduled;
+  private boolean hasUrgentResult;
+  private boolean isRetryScheduled;
 
   /**
    * Creates a service that waits {@code sourceTimeout} for a last voter that it could do without,
@@ -246,9 +247,15 @@ public final class JoinService {
     }
   }
 
-  /** Requests wait only for urgent joins and loaded partitions. Other results are batched for longer, because every state delays all loops. */
+  /**
+   * Requests wait only for urgent joins and loaded partitions. Other results are batched for
+   * longer, because every state delays all loops.
+   */
   private void scheduleRecording(PartitionJoin join) {
-    if (!join.isBarrier() && !hasUrgentResult && (isUrgent(join.getPartition()) || loadedPartitions.get().contains(join.getPartition().getIndex()))) {
+    if (!join.isBarrier()
+        && !hasUrgentResult
+        && (isUrgent(join.getPartition())
+            || loadedPartitions.get().contains(join.getPartition().getIndex()))) {
       hasUrgentResult = true;
       context.loop().schedule(COMPLETION_BATCH_DELAY.toNanos(), this::recordFinishedJoins);
     } else if (finishedJoins.isEmpty()) {
@@ -260,7 +267,8 @@ public final class JoinService {
     if (finishedJoins.isEmpty()) {
       return;
     }
-    hasUrgentResult = false; List<PartitionJoin> batch = finishedJoins;
+    hasUrgentResult = false;
+    List<PartitionJoin> batch = finishedJoins;
     finishedJoins = new ArrayList<>();
     context
         .cluster()

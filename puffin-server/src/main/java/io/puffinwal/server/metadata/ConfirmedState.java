@@ -1,8 +1,8 @@
 package io.puffinwal.server.metadata;
-import io.puffinwal.protocol.message.ClusterDelta;
 
 import io.puffinwal.protocol.cluster.ClusterState;
 import io.puffinwal.protocol.cluster.ClusterStateCodec;
+import io.puffinwal.protocol.message.ClusterDelta;
 import io.puffinwal.protocol.message.ClusterStateResponse;
 import io.puffinwal.protocol.message.Failure;
 import io.puffinwal.protocol.message.GetClusterDelta;
@@ -50,7 +50,8 @@ public final class ConfirmedState {
     if (lastChanges instanceof ClusterDelta delta && delta.baseVersion() == request.baseVersion()) {
       return delta;
     }
-    lastChanges = confirmed.ages().describeChanges(confirmed.state(), checksum, request.baseVersion());
+    lastChanges =
+        confirmed.ages().describeChanges(confirmed.state(), checksum, request.baseVersion());
     return lastChanges;
   }
 
@@ -62,7 +63,8 @@ public final class ConfirmedState {
   public void advanceTo(StoredClusterState stored) {
     if (stored.state().version() > getVersion()) {
       confirmed = stored;
-      checksum = null; lastChanges = null;
+      checksum = null;
+      lastChanges = null;
       listeners.forEach(Runnable::run);
     }
   }

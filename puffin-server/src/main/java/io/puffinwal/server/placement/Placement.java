@@ -29,7 +29,11 @@ public final class Placement {
   /** Gives all partitions of evictable nodes to substitutes at once. */
   public static ClusterState replaceUnhealthyNodes(
       ClusterState state, Map<String, NodeAssessment> assessments) {
-    return planZones(state, assessments, NodeAssessment::isEvictable, plan -> plan.listNodes().forEach(node -> evictNode(plan, node)));
+    return planZones(
+        state,
+        assessments,
+        NodeAssessment::isEvictable,
+        plan -> plan.listNodes().forEach(node -> evictNode(plan, node)));
   }
 
   /**
@@ -39,12 +43,18 @@ public final class Placement {
    */
   public static ClusterState removeSilentVoters(
       ClusterState state, Map<String, NodeAssessment> assessments) {
-    return planZones(state, assessments, NodeAssessment::isDown,
+    return planZones(
+        state,
+        assessments,
+        NodeAssessment::isDown,
         plan -> {
           for (ZonePlan.Node node : plan.listNodes()) {
             if (node.assessment.isDown()) {
               for (int partition : node.listPartitions()) {
- if (plan.getMember(partition).isVoter() && plan.hasQuorumInOtherZones(partition)) { plan.vacateZone(partition); } }
+                if (plan.getMember(partition).isVoter() && plan.hasQuorumInOtherZones(partition)) {
+                  plan.vacateZone(partition);
+                }
+              }
             }
           }
         });
@@ -55,7 +65,10 @@ public final class Placement {
       ClusterState state, Map<String, NodeAssessment> assessments) {
     return planZones(
         state,
-        assessments, _ -> true, plan -> { int moveBudget = MAX_PACED_MOVES - countUnfinishedJoins(plan);
+        assessments,
+        _ -> true,
+        plan -> {
+          int moveBudget = MAX_PACED_MOVES - countUnfinishedJoins(plan);
           while (moveBudget > 0 && (drainPartition(plan) || balancePartition(plan))) {
             moveBudget--;
           }
@@ -91,19 +104,30 @@ public final class Placement {
   }
 
   /** Runs {@code planner} for each zone that has a node whose assessment passes {@code filter}. */
-private static ClusterState planZones(ClusterState state, Map<String, NodeAssessment> assessments, Predicate<NodeAssessment> filter, Consumer<ZonePlan> planner) {
+  private static ClusterState planZones(
+      ClusterState state,
+      Map<String, NodeAssessment> assessments,
+      Predicate<NodeAssessment> filter,
+      Consumer<ZonePlan> planner) {
     List<Membership> partitions = new ArrayList<>(state.partitions());
     for (int zoneIndex = 0; zoneIndex < state.zones().size(); zoneIndex++) {
       String zone = state.zones().get(zoneIndex);
-if (state.nodes().values().stream().anyMatch(node -> node.zone().equals(zone) && filter.test(assessments.getOrDefault(node.id(), NodeAssessment.UNKNOWN)))) {
-planner.accept(new ZonePlan(state, zoneIndex, partitions, assessments)); }
+      if (state.nodes().values().stream()
+          .anyMatch(
+              node ->
+                  node.zone().equals(zone)
+                      && filter.test(
+                          assessments.getOrDefault(node.id(), NodeAssessment.UNKNOWN)))) {
+        planner.accept(new ZonePlan(state, zoneIndex, partitions, assessments));
+      }
     }
     return partitions.equals(state.partitions()) ? state : state.withPartitions(partitions);
   }
 
   private static void evictNode(ZonePlan plan, ZonePlan.Node node) {
     NodeAssessment assessment = node.assessment;
-    if (!assessment.isEvictable() || plan.listNodes().stream().noneMatch(ZonePlan.Node::isAvailable)) {
+    if (!assessment.isEvictable()
+        || plan.listNodes().stream().noneMatch(ZonePlan.Node::isAvailable)) {
       return;
     }
     boolean isDown = assessment.isDown();
@@ -179,13 +203,16 @@ planner.accept(new ZonePlan(state, zoneIndex, partitions, assessments)); }
             .filter(
                 node ->
                     node.partitions.cardinality()
-                        > Math.max(receiver.partitions.cardinality() + 1, (int) plan.getEvenShare()))
+                        > Math.max(
+                            receiver.partitions.cardinality() + 1, (int) plan.getEvenShare()))
             .sorted(Comparator.comparingInt(node -> -node.partitions.cardinality()))
             .toList();
     boolean isAnyNodeBehind =
         plan.listNodes().stream()
             .anyMatch(
-                node -> node.isAvailable() && node.partitions.cardinality() < (int) plan.getEvenShare());
+                node ->
+                    node.isAvailable()
+                        && node.partitions.cardinality() < (int) plan.getEvenShare());
     if (isAnyNodeBehind && receiver.partitions.cardinality() >= (int) plan.getEvenShare()) {
       return false;
     }

@@ -4,6 +4,7 @@ import io.puffinwal.protocol.cluster.ClusterState;
 import io.puffinwal.protocol.cluster.Member;
 import io.puffinwal.protocol.cluster.Membership;
 import io.puffinwal.protocol.cluster.NodeInfo;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -11,7 +12,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.BitSet;
 import java.util.function.Predicate;
 
 /** The assignment of one zone's partitions to its nodes while moves are being chosen. */
@@ -46,9 +46,11 @@ final class ZonePlan {
       estimatedBytesPerSecond = (double) assessment.writtenBytesPerSecond();
     }
 
-    int[] listPartitions() { return partitions.stream().toArray(); }
+    int[] listPartitions() {
+      return partitions.stream().toArray();
+    }
 
-boolean isDraining() {
+    boolean isDraining() {
       return info.mode() == NodeInfo.Mode.DRAINING;
     }
 
@@ -156,7 +158,9 @@ boolean isDraining() {
   /** Returns the available node that passes {@code filter} and has the least cost, if any. */
   Optional<Node> findSubstitute(int partition, Predicate<Node> filter) {
     return listNodes().stream()
-        .filter(node -> node.isAvailable() && node.partitions.cardinality() < MAX_SHARE_FACTOR * evenShare)
+        .filter(
+            node ->
+                node.isAvailable() && node.partitions.cardinality() < MAX_SHARE_FACTOR * evenShare)
         .filter(filter)
         .min(
             Comparator.comparing((Node node) -> node.assessment.isInBackoff())
@@ -168,7 +172,8 @@ boolean isDraining() {
   /** Removes the zone's voter, if there is one, and makes {@code target} the node that joins. */
   void movePartition(int partition, Node target) {
     Node source = getAssignee(partition);
-    double partitionBytesPerSecond = source.estimatedBytesPerSecond / source.partitions.cardinality();
+    double partitionBytesPerSecond =
+        source.estimatedBytesPerSecond / source.partitions.cardinality();
     source.estimatedBytesPerSecond -= partitionBytesPerSecond;
     source.partitions.clear(partition);
     target.estimatedBytesPerSecond += partitionBytesPerSecond;

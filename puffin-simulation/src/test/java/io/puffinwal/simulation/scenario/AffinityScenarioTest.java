@@ -111,6 +111,31 @@ class AffinityScenarioTest extends AffinityScenario {
     assertThat(countRolls()).isZero();
   }
 
+  @RepeatedTest(SEED_COUNT)
+  void nodeRestartMovesNothing() {
+    startWriters(3, 1, 64, PlacementPolicy.AFFINITY);
+    SimulatedNode node = findUsedNode();
+
+    node.shutDown(() -> {});
+    runMillis(6000);
+    node.start();
+    runMillis(30_000);
+
+    assertThat(countRolls()).isZero();
+    assertThat(countClientsByNode()).hasSize(3).containsKey(node.getId());
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void writerRegainsThreeVotersIfAStoppedNodeStaysDown() {
+    startWriters(3, 1, 64, PlacementPolicy.AFFINITY);
+    SimulatedNode node = findUsedNode();
+
+    node.shutDown(() -> {});
+    runMillis(13_000);
+
+    assertThat(countClientsByNode()).hasSize(3).doesNotContainKey(node.getId());
+  }
+
   @RepeatedTest(1)
   void loneWriterLeavesNodesBeforeTheyAreFull() {
     startWriters(3, 1, 64, PlacementPolicy.AFFINITY);

@@ -54,29 +54,33 @@ final class GeneratorThread implements Runnable {
         outgoingMoves.computeIfAbsent(slot, _ -> new ArrayDeque<>()).add(move);
         thread.loop.scheduleTask(move.releaseNanos(), () -> releaseLog(slot, move));
       }
-      
     }
     for (int slot = 0; slot < logIndexes.length; slot++) {
       LogOwner writer = initialWriters.get(logIndexes[slot]);
       if (writer != null) {
         OwnedLog log = createLog(slot);
-log.attachInitialSession(new WriterSession(logIndexes[slot], writer));
-acquireLog(slot, log); } }
-// Created in advance, because a mass takeover's thousands would delay the due arrivals.
-for (Move move : run.plan().getMoves()) {
-int slot = Arrays.binarySearch(logIndexes, move.logIndex());
-if (slot >= 0 && move.toProcess() == run.processIndex()) {
-OwnedLog log = createLog(slot);
-thread.loop.scheduleTask(move.releaseNanos(), () -> acquireLog(slot, log));
-log.scheduleTakeover(move);
-} } }
+        log.attachInitialSession(new WriterSession(logIndexes[slot], writer));
+        acquireLog(slot, log);
+      }
+    }
+    // Created in advance, because a mass takeover's thousands would delay the due arrivals.
+    for (Move move : run.plan().getMoves()) {
+      int slot = Arrays.binarySearch(logIndexes, move.logIndex());
+      if (slot >= 0 && move.toProcess() == run.processIndex()) {
+        OwnedLog log = createLog(slot);
+        thread.loop.scheduleTask(move.releaseNanos(), () -> acquireLog(slot, log));
+        log.scheduleTakeover(move);
+      }
+    }
+  }
 
-/** Creates the slot's next period of ownership. */
-private OwnedLog createLog(int slot) {
+  /** Creates the slot's next period of ownership. */
+  private OwnedLog createLog(int slot) {
     Queue<Move> moves = outgoingMoves.get(slot);
-    return new OwnedLog(thread, logIndexes[slot], moves == null ? null : moves.poll()); }
+    return new OwnedLog(thread, logIndexes[slot], moves == null ? null : moves.poll());
+  }
 
-private void acquireLog(int slot, OwnedLog log) {
+  private void acquireLog(int slot, OwnedLog log) {
     logsBySlot[slot] = log;
     allLogs.add(log);
   }

@@ -6,7 +6,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Applies each delta once for all event loops of a client. They receive it at the same moment, and
- * waiting for one of them is faster than running this rarely compiled code in parallel. Thread-safe.
+ * waiting for one of them is faster than running this rarely compiled code in parallel.
+ * Thread-safe.
  */
 final class DeltaApplier {
   private @Nullable ClusterState lastResult;
@@ -17,7 +18,9 @@ final class DeltaApplier {
     if (state.version() >= delta.version()) {
       return state;
     }
-    if (lastResult == null || lastResult.version() != delta.version() || lastChecksum != delta.checksum()) {
+    if (lastResult == null
+        || lastResult.version() != delta.version()
+        || lastChecksum != delta.checksum()) {
       lastResult = delta.applyTo(state);
       lastChecksum = delta.checksum();
     }

@@ -108,6 +108,7 @@ public final class AffinityPlacement implements Placement, Watcher {
       declareLoad();
     }
     degradationTimer.recordTick(findDegradedZones(preferredPartition));
+    rules.recordRestart(isVoterRestarting(), tick);
     boolean isDue =
         tick >= nextPollTick || (tick >= nextDegradedPollTick && findSustainedZones() != 0);
     if (isDue && !isPolling && hasWriters()) {
@@ -126,6 +127,11 @@ public final class AffinityPlacement implements Placement, Watcher {
         LoadPoll.sampleNodes(cluster, preferredPartition),
         this::createDeclaration,
         this::handlePoll);
+  }
+
+  private boolean isVoterRestarting() {
+    return cluster.getState().getMembership(preferredPartition).members().stream()
+        .anyMatch(member -> member.state() == Member.State.RESTARTED);
   }
 
   private boolean hasWriters() {

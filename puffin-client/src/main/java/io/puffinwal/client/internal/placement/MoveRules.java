@@ -21,8 +21,9 @@ final class MoveRules {
   private static final int MAX_BACKOFF_TICKS = 30 * TICKS_PER_SECOND;
 
   /**
-   * After a zone outage, the time that the preferred partition has to regain its voter. The nodes
-   * of a zone return seconds apart, and the lag monitor then still counts the one in use as slow.
+   * After a zone outage or the stop of a node, the time that the preferred partition has to regain
+   * its voter. The nodes of a zone return seconds apart, and the lag monitor then still counts the
+   * one in use as slow.
    */
   private static final int ZONE_RETURN_TICKS = 10 * TICKS_PER_SECOND + LagMonitor.BACKOFF_TICKS;
 
@@ -30,6 +31,7 @@ final class MoveRules {
   private long lastUrgentMoveTick = Long.MIN_VALUE;
   private long zoneReturnEndTick;
   private int outageZoneCount;
+  private boolean wasVoterRestarting;
 
   /**
    * Returns the reason to move from {@code current} to {@code best}, or null to stay.
@@ -54,9 +56,24 @@ final class MoveRules {
   /** Call it once per poll. If the best of all partitions has degraded voters, zones are down. */
   void recordOutage(Score current, Score best, long tick) {
     if (best.degradedCount() > 0 && best.degradedCount() == current.degradedCount()) {
-      outageZoneCount = best.degradedCount();
-      zoneReturnEndTick = tick + ZONE_RETURN_TICKS;
+      expectReturn(best.degradedCount(), tick);
     }
+  }
+
+  /**
+   * Call it once per tick. A restarting voter rejoins or is replaced within seconds. A move would
+   * overload the zone's other nodes, and be followed by a move back.
+   */
+  void recordRestart(boolean isVoterRestarting, long tick) {
+    if (isVoterRestarting && !wasVoterRestarting) {
+      expectReturn(1, tick);
+    }
+    wasVoterRestarting = isVoterRestarting;
+  }
+
+  private void expectReturn(int zoneCount, long tick) {
+    outageZoneCount = zoneCount;
+    zoneReturnEndTick = tick + ZONE_RETURN_TICKS;
   }
 
   /** Returns true if a recent outage explains the degraded voters, and a quorum remains. */
