@@ -135,3 +135,18 @@ had a p99 of 38 and 61 ms in the nodes' queues. Their cause is unknown.
 The scrub has the same weakness. It reads unsorted records from the disk even if they are cached, at its limit of 10,000 requests/s. With 1.2 GB of old logs,
 `bench/run-reads scrub` therefore measured mostly the live ones: 51 MB/s of blocks per node, but only about 10 MB/s of records, at a live p99 of 14.9 ms.
 So 4 TB a day rests on the store's figure of 70 MB/s for sorted records. Skipping short-lived logs is the next step.
+
+## The write window, and sorting repaired records
+
+Two group commits often take over 3 ms, which held the window of unsynced copies at its minimum. And the repaired node sorted its copies again,
+although they arrive in large chunks. Each change was switched off in one of three consecutive repairs, with
+`bench/run-reads --megabytes 3000 --cache-size 1500MiB` on 20 shared cores.
+
+| Variant | MB/s | Live p99, ms |
+|---|---|---|
+| **512 KiB to 4 MiB with a target of 5 ms; chunks of 32 KiB stay in place** | 542 | 8.9 |
+| 256 KiB to 2 MiB with 3 ms | 393 | 7.4 |
+| Repaired chunks are sorted | 609 | 8.2 |
+
+The window gains 38% for 1.5 ms. Leaving chunks in place shows no gain in rate on this disk: both repairs took 6.0 s, and the one in the last row
+also copied more live records. It saves a second write of the data, which should matter on a slower disk.
