@@ -121,4 +121,4 @@ The client library used 4.6 and 5.0 us per record in the two later runs without 
 Send queues are still bounded by bytes, 2 MiB before logs wait, and not by delay. A shorter queue helps only if logs with little
 traffic then send first, and that would change the shares of [fairness.md](fairness.md).
 
-[client-overload.md](client-overload.md) continues this entry, and replaces the detaching of all frames.
+[client-overload.md](client-overload.md) continues this entry, and replaces the detaching of all frames. [client-threads.md](client-threads.md) has the floor of the CPU time.
