@@ -13,12 +13,10 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
-import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -26,7 +24,6 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -91,9 +88,7 @@ public final class LoadProcess {
         IntStream.range(0, workload.logs)
             .filter(logIndex -> plan.getInitialOwner(logIndex) == settings.processIndex())
             .boxed()
-            .collect(Collectors.toCollection(ArrayList::new));
-    // A log's index is its popularity rank, which the order of the opens must not follow.
-    Collections.shuffle(logs, new SplittableRandom(workload.seed));
+            .toList();
     statusPrinter.accept("Opening %,d logs".formatted(workload.logs));
     long startNanoTime = System.nanoTime();
     var firstFailure = new AtomicReference<IOException>();
