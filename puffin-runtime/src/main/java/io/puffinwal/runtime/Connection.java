@@ -32,6 +32,11 @@ public interface Connection {
   /** Returns the number of queued bytes that the operating system has not accepted yet. */
   long getQueuedBytes();
 
+  /** Returns the time that the loop has spent in this socket's writes, or 0 if it is not measured. */
+  default long getWriteNanos() {
+    return 0;
+  }
+
   /**
    * Returns true if TCP has retransmitted repeatedly without an acknowledgement, and doubles its
    * timeout each time. A receiver that is paused or does not read still acknowledges, so this means
@@ -42,7 +47,7 @@ public interface Connection {
   }
 
   /**
-   * Returns a replacement for this accepted connection, with the same listener, whose socket work
+   * Returns a replacement for this established connection, with the same listener, whose socket work
    * runs on another thread, or this connection if it cannot move now. A replacement retains the
    * buffer of a {@code Records} message instead of copying it, so the sender must not modify a
    * buffer that is still referenced.

@@ -61,6 +61,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   private boolean isReading;
   private int inFlightBytes;
   private long writtenBytes;
+  private long writeNanos;
 
   NettyConnection(
       IoLoop loop,
@@ -172,6 +173,11 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   }
 
   @Override
+  public long getWriteNanos() {
+    return writeNanos;
+  }
+
+  @Override
   public boolean isInRetransmissionBackoff() {
     return channel instanceof EpollSocketChannel socket
         && socket.isActive()
@@ -181,8 +187,8 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   @Override
   public Connection offloadSocket() {
     Channel moved = channel;
-    SocketThread thread = threadSelector.apply(trafficClass);
-    if (thread == null || listener == null || moved == null || getQueuedBytes() > 0) {
+    SocketThread thread = getQueuedBytes() > 0 ? null : threadSelector.apply(trafficClass);
+    if (thread == null || listener == null || moved == null) {
       return this;
     }
     OffloadedConnection offloaded =
@@ -297,7 +303,9 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     inFlightBytes += byteCount;
     statistics.writeCount++;
     statistics.sentBytes += byteCount;
+    long startNanos = System.nanoTime();
     channel.writeAndFlush(chunk, channel.newPromise().addListener(writeListener));
+    writeNanos += System.nanoTime() - startNanos;
     return byteCount;
   }
 

@@ -65,6 +65,8 @@ public final class ThreadedClient extends ClientCore {
                 + index % threadCount;
         NettyRuntime runtime = NettyRuntime.start(threadName, tls, onFatalError);
         runtimes.add(runtime);
+        // Writers never change threads, so one that has the busiest logs must use further cores.
+        runtime.setReceiveThreadCount(threadCount - 1);
         runtime.execute(ApplicationCalls::markIoThread);
         threads.add(CompletableFuture.supplyAsync(Thread::currentThread, runtime).join());
       }
