@@ -43,18 +43,31 @@ during the fault. That was not measured.
 But one of them was saturated: it had 2,582 samples, and the others about 1,400 each. The first 2,000 writers share a thread, and the generator opened its logs
 by popularity rank.
 
-The generator now opens them in random order. **That changes the workload, not the client**, and 5cb4566's generator still has the old order. An application that opens its busiest
-logs first has the same limit, unless it sets the thread count. Moving a writer between threads would remove it, and was not built. Starting all threads at once would
-multiply the flushes of a small client.
+| Option | Result |
+|---|---|
+| Open the logs in random order (13748546) | 761,000 records/s, at a p99 of 7 s. Reverted: it changes the workload, and applications open their busiest logs first too |
+| Start further threads earlier | Not built. By calculation the first thread keeps 45% of the records at a threshold of 500, against 56%, and small clients would flush twice as often |
+| Choose the thread when the open runs | Not built. The generator has 512 opens outstanding, which looks like a small client's start |
+| Move writers between threads | Not built. A writer's queue, lease, metadata log and callbacks all belong to its loop |
+| **Move a busy thread's sockets to further threads** | Uses the node's `OffloadedConnection`. It is independent of the order of the opens, and also helps a client with few logs |
+
+Socket writes were 48% of the I/O threads' samples, without TLS. `peak-tls --logs 2000 --rate 400000` has one I/O thread. It acknowledged 431,000 records/s while it
+cleared the backlog of its warm-up, in which it shed records, and then had a p99 of 8 ms. The thread was 54% busy, and its three socket threads 49% each.
+
+The first trigger was 200 MiB/s on a connection. On a slowed machine, `peak --rate 600000` saturated the thread near that rate, so the sockets moved late: 496,000 records/s
+against 446,000 without any move. A lower rate alone would add wake-ups to threads that are not busy. The trigger is now 80 MiB/s and a tenth of the thread's time.
+An earlier pair at 700,000 records/s gave 373,000 with the first trigger and 451,000 without; the writer's collector paused for about a second in both.
 
 ## Against the release
 
-On the disk, one pair of runs each, with 4 s of warm-up and 4 s measured:
+On the disk, one pair of runs each, with 4 to 7 s of warm-up and 3 or 4 s measured:
 
 | Scenario | Now | 5cb4566 |
 |---|---|---|
 | `hot-log`, records/s | 63,900 | 46,700 |
 | `single-append`, p50; p99 in ms | 0.92; 2.1 | 0.76; 1.7 |
+| The same later, on a busier machine | 2.0; 5.9 | 1.7; 5.2 |
+| `tailing --logs 8000` in `/dev/shm`: append; delivery p99 in ms | 5.1; 8.0 | 2.5; 4.5 |
 | `large-records`, p50; p99 in ms | 5.5; 12.7 | 9.1; 22.5 |
 
 `seq 1000000 | puffin log append` sends one window per round trip, and its I/O thread was 84% busy in code of the first compiler tier. Commits, the pool and the frame's

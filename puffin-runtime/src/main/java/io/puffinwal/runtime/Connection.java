@@ -32,7 +32,9 @@ public interface Connection {
   /** Returns the number of queued bytes that the operating system has not accepted yet. */
   long getQueuedBytes();
 
-  /** Returns the time that the loop has spent in this socket's writes, or 0 if it is not measured. */
+  /**
+   * Returns the time that the loop has spent in this socket's writes, or 0 if it is not measured.
+   */
   default long getWriteNanos() {
     return 0;
   }
@@ -47,9 +49,9 @@ public interface Connection {
   }
 
   /**
-   * Returns a replacement for this established connection, with the same listener, whose socket work
-   * runs on another thread, or this connection if it cannot move now. A replacement retains the
-   * buffer of a {@code Records} message instead of copying it, so the sender must not modify a
+   * Returns a replacement for this established connection, with the same listener, whose socket
+   * work runs on another thread, or this connection if it cannot move now. A replacement retains
+   * the buffer of a {@code Records} message instead of copying it, so the sender must not modify a
    * buffer that is still referenced.
    */
   default Connection offloadSocket() {

@@ -5,10 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.netty.buffer.ByteBuf;
 import io.puffinwal.protocol.LogName;
 import io.puffinwal.protocol.QuorumLogId;
+import io.puffinwal.protocol.RecordBatch;
+import io.puffinwal.protocol.message.Frames;
 import io.puffinwal.protocol.message.Hello;
 import io.puffinwal.protocol.message.Message;
 import io.puffinwal.protocol.message.Ping;
 import io.puffinwal.protocol.message.Records;
+import io.puffinwal.protocol.message.Result;
+import io.puffinwal.protocol.message.TrafficClass;
 import io.puffinwal.protocol.message.Welcome;
 import io.puffinwal.runtime.Connection;
 import io.puffinwal.runtime.ConnectionListener;
@@ -22,10 +26,6 @@ import java.util.concurrent.LinkedBlockingQueue;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import io.puffinwal.protocol.RecordBatch;
-import io.puffinwal.protocol.message.Frames;
-import io.puffinwal.protocol.message.Result;
-import io.puffinwal.protocol.message.TrafficClass;
 
 /** A channel that sends enough shared frames moves its socket. The test advances the ticks. */
 @Timeout(120)
@@ -36,8 +36,13 @@ class NodeChannelOffloadTest {
 
   private final CompletableFuture<Throwable> fatalError = new CompletableFuture<>();
   private final BlockingQueue<Long> answeredIds = new LinkedBlockingQueue<>();
-  @AutoClose private final NettyRuntime node = NettyRuntime.start("node", null, fatalError::complete);
-  @AutoClose private final NettyRuntime writer = NettyRuntime.start(THREAD_NAME, null, fatalError::complete);
+
+  @AutoClose
+  private final NettyRuntime node = NettyRuntime.start("node", null, fatalError::complete);
+
+  @AutoClose
+  private final NettyRuntime writer = NettyRuntime.start(THREAD_NAME, null, fatalError::complete);
+
   private final NodeChannel channel;
   private long nextStreamId = 1;
 
@@ -51,7 +56,8 @@ class NodeChannelOffloadTest {
             answeredIds.add(writer.isLoopThread() ? streamId : -1);
           }
         };
-    channel = new NodeChannel(writer, writer, address, CLUSTER_ID, "a1", TrafficClass.APPEND, listener);
+    channel =
+        new NodeChannel(writer, writer, address, CLUSTER_ID, "a1", TrafficClass.APPEND, listener);
   }
 
   @Test

@@ -139,7 +139,13 @@ final class Frame {
 
   /** Copies the record into the frame. Allocates nothing. */
   void addRecord(
-      Source source, long recordSequence, byte[] payload, int offset, int length, int crc, AppendCallback callback) {
+      Source source,
+      long recordSequence,
+      byte[] payload,
+      int offset,
+      int length,
+      int crc,
+      AppendCallback callback) {
     int count = recordCount;
     long index = recordSequence - source.getSegmentStart();
     int payloadOffset = offsets[count] + RecordBatch.RECORD_HEADER_BYTES;

@@ -75,21 +75,33 @@ final class FrameBuilder {
     return count;
   }
 
-  private synchronized int tryAddRecords(Frame.Source source, PendingAppend first, long endSequence) {
+  private synchronized int tryAddRecords(
+      Frame.Source source, PendingAppend first, long endSequence) {
     int count = 0;
-    for (PendingAppend append = first; append != null && append.sequence < endSequence; append = append.next) {
+    for (PendingAppend append = first;
+        append != null && append.sequence < endSequence;
+        append = append.next) {
       Frame frame = findFrame(append.payloadBytes);
       if (frame == null) {
         break;
       }
-      frame.addRecord(source, append.sequence, append.payload, 0, append.payloadBytes, append.crc, append.callback);
+      frame.addRecord(
+          source,
+          append.sequence,
+          append.payload,
+          0,
+          append.payloadBytes,
+          append.crc,
+          append.callback);
       count++;
     }
     return count;
   }
 
   private @Nullable Frame findFrame(int payloadBytes) {
-    return openFrame != null && openFrame.hasSpace(payloadBytes) ? openFrame : openNextFrame(payloadBytes);
+    return openFrame != null && openFrame.hasSpace(payloadBytes)
+        ? openFrame
+        : openNextFrame(payloadBytes);
   }
 
   /**
