@@ -58,6 +58,18 @@ The first trigger was 200 MiB/s on a connection. On a slowed machine, `peak --ra
 against 446,000 without any move. A lower rate alone would add wake-ups to threads that are not busy. The trigger is now 80 MiB/s and a tenth of the thread's time.
 An earlier pair at 700,000 records/s gave 373,000 with the first trigger and 451,000 without; the writer's collector paused for about a second in both.
 
+With the final trigger, 10 s of warm-up, 6 s measured and `shedTimeout=2s`:
+
+| Run | Sockets move | Busiest I/O thread, % | p99, ms | Failed records, warm-up included | Client, us per record |
+|---|---|---|---|---|---|
+| `peak --rate 600000` | Yes | 48 | 6.2 | 0 | 6.3 |
+| | Disabled | 71 | 7.8 | 32,152 | 5.5 |
+| `peak-tls --logs 2000 --rate 400000` | Disabled | 100, at 382,000 records/s | Infinite | 183,567 | 4.6 |
+| `cpu` | Not triggered | 33 | 3.9 | 0 | 5.5 |
+
+With 14 s of warm-up, `peak-tls --rate 500000` had a p99 of 7.7 ms and no failure. **`peak` is still missed:** it acknowledged 756,000 records/s, with a p99 of 6 s in the
+windows of hot logs and 523 failed records. The busiest I/O thread was then 78% busy, the node loops 75% on average, and the generator's threads used 3.9 cores.
+
 ## Against the release
 
 On the disk, one pair of runs each, with 4 to 7 s of warm-up and 3 or 4 s measured:
