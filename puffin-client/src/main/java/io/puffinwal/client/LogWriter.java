@@ -101,7 +101,8 @@ public interface LogWriter extends AutoCloseable {
   /**
    * Discards the records below {@code startSequenceInclusive}. A value at or below the current
    * truncation point changes nothing. While a client's truncations overlap, each waits up to 50 ms
-   * for others that share its messages.
+   * for others that share its messages. It never waits for a {@link LogConsumer}: records that one
+   * has not committed stay on disk, for consumers only, until this or a later owner releases them.
    *
    * @return a future that completes when the truncation is committed. After a {@link
    *     FencedException}, {@link ClosedException} or {@link UnavailableException} it may or may not
@@ -114,6 +115,10 @@ public interface LogWriter extends AutoCloseable {
   /**
    * Stops accepting appends, waits for the accepted ones, deletes the log with all its records and
    * closes this writer. Fails like {@link #truncateLog}.
+   *
+   * <p>It first waits until every {@link LogConsumer} of the log has committed all records. If one
+   * has not within the operation timeout, the {@link UnavailableException} names it and the log
+   * remains.
    */
   CompletableFuture<Void> deleteLog();
 

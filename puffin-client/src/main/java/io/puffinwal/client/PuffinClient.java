@@ -83,6 +83,45 @@ public interface PuffinClient extends AutoCloseable {
    */
   CompletableFuture<LogDescription> describeLog(String name);
 
+  /**
+   * Registers a consumer of the logs whose names start with {@code logPrefix}, unless it is
+   * registered, and starts to read at its committed cursors. In a log without a cursor, it starts
+   * at the first record that is still stored. A call that fails may still have registered the
+   * consumer.
+   *
+   * @param name follows the rules of a log name; at most 250 bytes together with {@code logPrefix}
+   * @return the consumer; fails with {@link RequestRefusedException} if {@code name} is registered
+   *     with another prefix
+   */
+  CompletableFuture<LogConsumer> openConsumer(String name, String logPrefix);
+
+  /** Returns the registered consumers, sorted by name. */
+  CompletableFuture<List<ConsumerInfo>> listConsumers();
+
+  /**
+   * Returns the cursor and the lag of a consumer in each of its logs, sorted by log name. Queries
+   * each log.
+   *
+   * @return the cursors; fails with {@link ConsumerNotFoundException} if it is not registered
+   */
+  CompletableFuture<List<ConsumerCursor>> listConsumerCursors(String consumerName);
+
+  /**
+   * Returns the cursor of each consumer of a log, sorted by consumer name. Those with a positive
+   * {@link ConsumerCursor#getHeldRecordCount} hold the log's space.
+   *
+   * @return the cursors; fails with {@link LogNotFoundException} if the log does not exist
+   */
+  CompletableFuture<List<ConsumerCursor>> listLogCursors(String logName);
+
+  /**
+   * Removes a consumer and its cursors. Its running instances stop, and the owners of its logs
+   * release the records that it held. A call that fails may still take effect.
+   *
+   * @return a future that fails with {@link ConsumerNotFoundException} if it is not registered
+   */
+  CompletableFuture<Void> dropConsumer(String name);
+
   /** Returns the current values of the client's counters and gauges. */
   ClientMetrics getMetrics();
 

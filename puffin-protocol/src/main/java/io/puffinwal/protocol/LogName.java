@@ -10,15 +10,20 @@ import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
-/** An immutable log name: 1 to 255 bytes of UTF-8 without control characters. */
+/**
+ * An immutable log name: 1 to 255 bytes of UTF-8 without control characters. The name of a register
+ * (R26) starts with {@link #REGISTER_SEPARATOR} and may contain it, so no log can have that name.
+ */
 public final class LogName implements Comparable<LogName> {
+  public static final char REGISTER_SEPARATOR = 0x1f;
+
   private static final VarHandle WORDS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
   private final byte[] bytes;
   private final long hash;
 
-  private LogName(byte[] bytes) {
+  private LogName(byte[] bytes, boolean mayBeRegister) {
     if (bytes.length == 0 || bytes.length > Limits.MAX_NAME_BYTES) {
       throw new IllegalArgumentException(
           "Log name must have 1 to %d bytes of UTF-8: length=%d"
@@ -27,7 +32,8 @@ public final class LogName implements Comparable<LogName> {
     long state = 0;
     int highBits = 0;
     for (byte next : bytes) {
-      if ((next & 0xff) < 0x20 || next == 0x7f) {
+      if (((next & 0xff) < 0x20 || next == 0x7f)
+          && !(mayBeRegister && next == REGISTER_SEPARATOR && next == bytes[0])) {
         throw new IllegalArgumentException(
             "Log name must not contain control characters: code=0x%02x".formatted(next));
       }
@@ -52,11 +58,16 @@ public final class LogName implements Comparable<LogName> {
     if (!new String(bytes, StandardCharsets.UTF_8).equals(name)) {
       throw new IllegalArgumentException("Log name must not contain unpaired surrogates");
     }
-    return new LogName(bytes);
+    return new LogName(bytes, /* mayBeRegister= */ false);
+  }
+
+  /** Like {@link #of} for well-formed Unicode, but also accepts the name of a register. */
+  public static LogName ofLogOrRegister(String name) {
+    return new LogName(name.getBytes(StandardCharsets.UTF_8), /* mayBeRegister= */ true);
   }
 
   public static LogName decode(ByteBuf in) {
-    return new LogName(Wire.readBytes(in));
+    return new LogName(Wire.readBytes(in), /* mayBeRegister= */ true);
   }
 
   public void encode(ByteBuf out) {
@@ -72,6 +83,10 @@ public final class LogName implements Comparable<LogName> {
   public boolean startsWith(byte[] prefix) {
     return prefix.length <= bytes.length
         && Arrays.equals(bytes, 0, prefix.length, prefix, 0, prefix.length);
+  }
+
+  public boolean isRegister() {
+    return bytes[0] == REGISTER_SEPARATOR;
   }
 
   /** Returns the length in UTF-8. */

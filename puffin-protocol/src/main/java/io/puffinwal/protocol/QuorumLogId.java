@@ -12,7 +12,11 @@ import org.jspecify.annotations.Nullable;
 public record QuorumLogId(LogName name, int partition, long epoch, int ordinal)
     implements Comparable<QuorumLogId> {
   public static QuorumLogId ofMetadataLog(LogName name, int partitionCount) {
-    return new QuorumLogId(name, Math.floorMod(name.getStableHash(), partitionCount), 0, 0);
+    int partition =
+        ConsumerName.isRegistration(name)
+            ? ConsumerName.REGISTRY_PARTITION
+            : Math.floorMod(name.getStableHash(), partitionCount);
+    return new QuorumLogId(name, partition, 0, 0);
   }
 
   /** Returns the id under which a node stores a page of deleted logs. No client can use it. */

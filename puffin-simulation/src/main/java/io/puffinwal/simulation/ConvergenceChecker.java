@@ -157,9 +157,12 @@ final class ConvergenceChecker {
     if (log.getState().isDeleted()) {
       return "is an unexpired tombstone";
     }
+    if (id.isMetadataLog()) {
+      return null;
+    }
     if (retained.isEmpty()) {
       long currentEpoch = cluster.getOracle().getLog(id.name().toString()).getBounds().epoch();
-      return id.isMetadataLog() || id.epoch() == currentEpoch ? null : "has no retained record";
+      return id.epoch() == currentEpoch ? null : "has no retained record";
     }
     long startIndex = retained.getFirst().getIndex();
     if (log.findMissingIndex(startIndex) <= retained.getLast().getIndex()) {

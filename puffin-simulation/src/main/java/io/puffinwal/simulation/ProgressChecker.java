@@ -10,6 +10,7 @@ import io.puffinwal.protocol.cluster.Member;
 import io.puffinwal.simulation.cluster.SimulatedCluster;
 import io.puffinwal.simulation.cluster.SimulatedNode;
 import io.puffinwal.simulation.oracle.AppendHistory;
+import io.puffinwal.simulation.oracle.ConsumerHistory;
 import io.puffinwal.simulation.oracle.LogHistory;
 import io.puffinwal.simulation.oracle.Oracle;
 import io.puffinwal.simulation.runtime.Scheduler;
@@ -18,6 +19,7 @@ import io.puffinwal.simulation.runtime.Violation.Invariant;
 import io.puffinwal.simulation.workload.Operation;
 import io.puffinwal.simulation.workload.RecordStream;
 import io.puffinwal.simulation.workload.SimulatedClient;
+import io.puffinwal.simulation.workload.SimulatedConsumer;
 import io.puffinwal.simulation.workload.SimulatedWriter;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -71,6 +73,7 @@ public final class ProgressChecker {
     }
     List<SimulatedWriter> owners =
         oracle.listLogs().stream().map(log -> takeOverLog(client, log)).toList();
+    oracle.listConsumers().forEach(consumer -> resumeOrDropConsumer(client, consumer));
     for (SimulatedWriter owner : owners) {
       waitUntilResolved(() -> owner.appendRecord(8) != null ? null : owner + " refuses appends");
     }
@@ -81,12 +84,37 @@ public final class ProgressChecker {
       }
     }
     waitUntilResolved(this::findLaggingStream);
+    waitUntilResolved(this::findLaggingConsumer);
     ConvergenceChecker convergence = new ConvergenceChecker(cluster);
     waitUntilResolved(convergence::findIncompleteRepair);
     waitUntilResolved(cluster.getOperator()::findHealthProblem);
     convergence.checkRecordsAreReadable();
     oracle.listLogs().forEach(log -> checkReplay(client, log));
     client.close();
+  }
+
+  /** Either way, the owners must then release every truncated record, also on full disks. */
+  private void resumeOrDropConsumer(SimulatedClient client, ConsumerHistory history) {
+    Operation<SimulatedConsumer> open = client.openConsumer(history, consumer -> {});
+    SimulatedConsumer consumer = waitForValue(open);
+    if (scheduler.getRandom().drawChance(0.25)) {
+      waitForValue(client.dropConsumer(history));
+    } else {
+      consumer.pollContinuously(10, 1);
+    }
+  }
+
+  private @Nullable String findLaggingConsumer() {
+    for (SimulatedClient client : cluster.listClients()) {
+      for (SimulatedConsumer consumer : client.listConsumers()) {
+        for (LogHistory log : oracle.listLogs()) {
+          if (consumer.getHistory().isLagging(log)) {
+            return client.getProcess() + " has a lagging " + consumer + " in " + log.getName();
+          }
+        }
+      }
+    }
+    return null;
   }
 
   private void appendWithAllWriters() {

@@ -93,6 +93,7 @@ final class RecordExporter {
    * Passes the records to the output by name and sequence, and returns what is known to be missing.
    */
   List<String> exportRecords() {
+    replicasByName.keySet().removeIf(LogName::isRegister);
     replicasByName.forEach(this::exportLog);
     return problems;
   }
@@ -117,7 +118,11 @@ final class RecordExporter {
           if (!id.isMetadataLog()
               && !hasTombstone
               && (segment != null || isNewerThanEntry(id, entry))) {
-            exportSegment(id, segment, entry.committedTruncationPoint(), replicas);
+            exportSegment(
+                id,
+                segment,
+                Math.min(entry.committedTruncationPoint(), entry.retainedSequence()),
+                replicas);
           }
         });
   }

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A full snapshot of a log's metadata. Immutable.
  *
- * <p>Invariants: the segments ascend and cover [truncationPoint, end of the log) without gaps. The
+ * <p>Invariants: the segments ascend and cover [retainedSequence, end of the log) without gaps. The
  * last one is open and belongs to {@code epoch}, unless the log is deleted; then all are closed and
  * the truncation point is the end. The ends of closed segments are final even if the entry never
  * commits, but {@code truncationPoint} and {@code isDeleted} are not.
@@ -20,6 +20,8 @@ import org.jspecify.annotations.Nullable;
  * @param epoch the epoch that wrote the entry
  * @param epochStartSequence the end that this epoch's open settled
  * @param committedTruncationPoint a truncation point that was committed before this entry
+ * @param retainedSequence the first record that nodes keep (R26). It is below {@code
+ *     truncationPoint} while a consumer may need the records between them
  * @param history the epochs before {@code epoch}
  */
 public record MetadataEntry(
@@ -27,13 +29,14 @@ public record MetadataEntry(
     long epochStartSequence,
     long truncationPoint,
     long committedTruncationPoint,
+    long retainedSequence,
     boolean isDeleted,
     List<Segment> segments,
     EpochHistory history) {
 
   /** Stands for the entry of a log that was never created. */
   public static final MetadataEntry NONE =
-      new MetadataEntry(0, 0, 0, 0, true, List.of(), EpochHistory.EMPTY);
+      new MetadataEntry(0, 0, 0, 0, 0, true, List.of(), EpochHistory.EMPTY);
 
   /** Returns the segment that receives appends, or null if the log is deleted. */
   public @Nullable Segment findOpenSegment() {
@@ -88,6 +91,7 @@ public record MetadataEntry(
         endSequence,
         truncationPoint,
         committedTruncationPoint,
+        retainedSequence,
         false,
         List.copyOf(newSegments),
         history.addEpoch(epoch, epochStartSequence, endSequence));
@@ -102,6 +106,7 @@ public record MetadataEntry(
         epochStartSequence,
         truncationPoint,
         committedTruncationPoint,
+        retainedSequence,
         isDeleted,
         segments,
         history.expireRanges(truncationPoint, now, retention));
@@ -123,9 +128,23 @@ public record MetadataEntry(
         Math.max(truncationPoint, sequence), committedTruncationPoint, isDeleted, segments);
   }
 
-  /** R14: closes the open segment at {@code endSequence} and truncates everything. */
+  /** R26: raises the retained sequence to {@code sequence}, but not above the truncation point. */
+  public MetadataEntry releaseBelow(long sequence) {
+    return new MetadataEntry(
+        epoch,
+        epochStartSequence,
+        truncationPoint,
+        committedTruncationPoint,
+        Math.max(retainedSequence, Math.min(sequence, truncationPoint)),
+        isDeleted,
+        segments,
+        history);
+  }
+
+  /** R14: closes the open segment at {@code endSequence}, and truncates and releases everything. */
   public MetadataEntry deleteLog(long endSequence) {
-    return replace(endSequence, committedTruncationPoint, true, closeSegments(endSequence, epoch));
+    return replace(endSequence, committedTruncationPoint, true, closeSegments(endSequence, epoch))
+        .releaseBelow(endSequence);
   }
 
   /** Records that a truncation point of {@code sequence} is known to be committed. */
@@ -159,6 +178,7 @@ public record MetadataEntry(
         epochStartSequence,
         newTruncationPoint,
         newCommittedPoint,
+        retainedSequence,
         newIsDeleted,
         List.copyOf(newSegments),
         history);

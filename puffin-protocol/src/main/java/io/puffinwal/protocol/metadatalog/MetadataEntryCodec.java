@@ -14,11 +14,12 @@ import java.util.List;
 /**
  * Format 2 of a {@link MetadataEntry}. Every field without a type is a varint. A delta is relative
  * to the previous element's epoch, end or expiry, and to 0 for the first element. Format 1 has no
- * ownerId and no expiryDelta.
+ * heldCount, ownerId or expiryDelta. The heldCount is truncationPoint - retainedSequence.
  *
  * <pre>
  * entry   = formatVersion:u8  isDeleted  epoch  epochStartSequence  committedTruncationPoint
- *           truncationDelta  segmentCount  segment*  oldestResolvableEpoch  rangeCount  range*
+ *           truncationDelta  heldCount  segmentCount  segment*
+ *           oldestResolvableEpoch  rangeCount  range*
  * segment = epochDelta  ordinal  partition  startDelta  recordCount  closing  ownerId:u64
  * closing = 0 if the segment is open, else 1 + closingEpoch - epoch
  * range   = epochDelta  startDelta  recordCount  expiryDelta (zigzag-encoded)
@@ -26,7 +27,7 @@ import java.util.List;
  */
 public final class MetadataEntryCodec {
   private static final int FORMAT_VERSION = 2;
-  private static final int HEADER_FIELD_COUNT = 6;
+  private static final int HEADER_FIELD_COUNT = 7;
 
   private MetadataEntryCodec() {}
 
@@ -41,7 +42,8 @@ public final class MetadataEntryCodec {
               entry.epoch(),
               entry.epochStartSequence(),
               entry.committedTruncationPoint(),
-              entry.truncationPoint() - entry.committedTruncationPoint());
+              entry.truncationPoint() - entry.committedTruncationPoint(),
+              entry.truncationPoint() - entry.retainedSequence());
           writeSegments(out, entry.segments());
           writeHistory(out, entry.history());
         });
@@ -90,7 +92,10 @@ public final class MetadataEntryCodec {
 
   private static int findSegmentsOffset(byte[] record) {
     int offset = Math.min(record.length, RecordBatch.RECORD_HEADER_BYTES);
-    for (int fieldCount = 0; fieldCount < HEADER_FIELD_COUNT && offset < record.length; offset++) {
+    boolean isFormat1 = offset < record.length && record[offset] == 1;
+    for (int fieldCount = isFormat1 ? 1 : 0;
+        fieldCount < HEADER_FIELD_COUNT && offset < record.length;
+        offset++) {
       fieldCount += record[offset] >= 0 ? 1 : 0;
     }
     return offset;
@@ -151,12 +156,16 @@ public final class MetadataEntryCodec {
     long epoch = Wire.readVarLong(in);
     long epochStartSequence = Wire.readVarLong(in);
     long committedTruncationPoint = Wire.readVarLong(in);
+    long truncationPoint = readDelta(in, committedTruncationPoint);
+    long heldCount = formatVersion == 1 ? 0 : Wire.readVarLong(in);
+    check(heldCount <= truncationPoint, "the retained sequence is negative");
     MetadataEntry entry =
         new MetadataEntry(
             epoch,
             epochStartSequence,
-            readDelta(in, committedTruncationPoint),
+            truncationPoint,
             committedTruncationPoint,
+            truncationPoint - heldCount,
             isDeleted,
             readSegments(in, formatVersion),
             includesHistory ? readHistory(in, formatVersion) : EpochHistory.EMPTY);
@@ -228,7 +237,7 @@ public final class MetadataEntryCodec {
           range.epoch() < entry.epoch() && range.endSequence() <= entry.epochStartSequence(),
           "a range does not precede the entry's epoch");
     }
-    long coveredEnd = entry.truncationPoint();
+    long coveredEnd = entry.retainedSequence();
     for (int index = 0; index < segments.size(); index++) {
       Segment segment = segments.get(index);
       boolean isOpen = !entry.isDeleted() && index == segments.size() - 1;

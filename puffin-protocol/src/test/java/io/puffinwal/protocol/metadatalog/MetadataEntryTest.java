@@ -52,14 +52,15 @@ final class MetadataEntryTest {
             entry =
                 entry
                     .confirmTruncation(entry.truncationPoint())
-                    .truncateBelow(random.nextLong(end + 1));
+                    .truncateBelow(random.nextLong(end + 1))
+                    .releaseBelow(random.nextLong(end + 1));
         case 4 ->
             entry =
                 random.nextInt(20) == 0
                     ? entry.deleteLog(end)
                     : entry.removeSegments(
                         segment ->
-                            segment.isObsolete(entry.truncationPoint()) && random.nextBoolean());
+                            segment.isObsolete(entry.retainedSequence()) && random.nextBoolean());
         default -> epochBySequence.addAll(Collections.nCopies(random.nextInt(3), entry.epoch()));
       }
     }
@@ -76,7 +77,7 @@ final class MetadataEntryTest {
   void mapsEveryRetainedSequenceToASegmentOfItsEpoch(@ForAll Random random) {
     LogModel model = new LogModel(random);
 
-    for (long sequence = model.entry.truncationPoint();
+    for (long sequence = model.entry.retainedSequence();
         sequence < model.epochBySequence.size();
         sequence++) {
       assertThat(model.entry.findSegment(sequence).epoch())
@@ -121,6 +122,7 @@ final class MetadataEntryTest {
               .startEpoch(epoch, OWNER_ID, end, 7)
               .expireOutcomes(Instant.ofEpochSecond(epoch), Duration.ofMinutes(1))
               .truncateBelow(end)
+              .releaseBelow(end)
               .removeSegments(segment -> segment.isObsolete(end));
     }
 
@@ -134,7 +136,11 @@ final class MetadataEntryTest {
   void keepsTruncatedEpochsUntilTheirRetentionEnds() {
     MetadataEntry entry = MetadataEntry.NONE;
     for (long epoch = 1; epoch <= 300; epoch++) {
-      entry = entry.startEpoch(epoch, OWNER_ID, epoch - 1, 0).truncateBelow(epoch - 1);
+      entry =
+          entry
+              .startEpoch(epoch, OWNER_ID, epoch - 1, 0)
+              .truncateBelow(epoch - 1)
+              .releaseBelow(epoch - 1);
     }
     Instant startTime = Instant.parse("2027-01-01T00:00:00Z");
     entry = entry.expireOutcomes(startTime, Duration.ofDays(1));
@@ -206,6 +212,7 @@ final class MetadataEntryTest {
         .startEpoch(7, 0, 1000, 6)
         .confirmTruncation(100)
         .truncateBelow(120)
+        .releaseBelow(120)
         .removeSegments(segment -> segment.isObsolete(100));
   }
 }

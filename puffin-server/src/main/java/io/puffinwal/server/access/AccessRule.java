@@ -7,13 +7,19 @@ package io.puffinwal.server.access;
  * @param logPrefix the empty string for all logs
  */
 public record AccessRule(String principal, Level right, String logPrefix) {
-  /** Each level includes the previous ones. */
+  /** Each level includes READ, and ADMIN includes all. */
   public enum Level {
     /** Read, tail, list, describe and resolve. Never fences. */
     READ,
+    /** Open, commit for and drop the consumers whose log prefix starts with the rule's. */
+    CONSUME,
     /** Open, append, truncate and delete. */
     WRITE,
     /** With the empty prefix, also the operations on the cluster. */
-    ADMIN
+    ADMIN;
+
+    boolean includesLevel(Level other) {
+      return this == other || this == ADMIN || other == READ;
+    }
   }
 }

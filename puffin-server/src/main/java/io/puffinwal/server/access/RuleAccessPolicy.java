@@ -1,16 +1,19 @@
 package io.puffinwal.server.access;
 
+import io.puffinwal.protocol.ConsumerName;
 import io.puffinwal.protocol.LogName;
 import io.puffinwal.protocol.message.MessageType;
 import io.puffinwal.runtime.transport.TlsSettings;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import java.util.List;
+import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The policy of a TLS cluster: nodes hold every right, and any other principal only those of its
  * rules. Rules are resolved once per connection, so a check compares only that principal's prefixes
- * and allocates nothing. Immutable.
+ * and, for a log, allocates nothing. Immutable.
  */
 public final class RuleAccessPolicy implements AccessPolicy {
   private final TlsSettings tls;
@@ -28,23 +31,56 @@ public final class RuleAccessPolicy implements AccessPolicy {
     }
     byte[][] readPrefixes = collectPrefixes(principal, AccessRule.Level.READ);
     byte[][] writePrefixes = collectPrefixes(principal, AccessRule.Level.WRITE);
+    byte[][] consumePrefixes = collectPrefixes(principal, AccessRule.Level.CONSUME);
     byte[][] adminPrefixes = collectPrefixes(principal, AccessRule.Level.ADMIN);
     return (MessageType.Right right, @Nullable LogName name) ->
         switch (right) {
           case CONNECT -> readPrefixes.length > 0;
-          case READ -> matchesPrefix(readPrefixes, name);
-          case WRITE -> matchesPrefix(writePrefixes, name);
+          case READ ->
+              (name != null && name.isRegister())
+                  ? mayReadRegister(readPrefixes, writePrefixes, name)
+                  : matchesPrefix(readPrefixes, name);
+          case WRITE ->
+              (name != null && name.isRegister())
+                  ? matchesConsumer(consumePrefixes, name, String::startsWith)
+                  : matchesPrefix(writePrefixes, name);
           case WRITE_ANY -> writePrefixes.length > 0;
           case ADMIN -> matchesPrefix(adminPrefixes, name);
           case PEER, NONE -> false;
         };
   }
 
-  private byte[][] collectPrefixes(@Nullable String principal, AccessRule.Level minLevel) {
+  private byte[][] collectPrefixes(@Nullable String principal, AccessRule.Level level) {
     return rules.stream()
-        .filter(rule -> rule.principal().equals(principal) && rule.right().compareTo(minLevel) >= 0)
+        .filter(rule -> rule.principal().equals(principal) && rule.right().includesLevel(level))
         .map(rule -> rule.logPrefix().getBytes(StandardCharsets.UTF_8))
         .toArray(byte[][]::new);
+  }
+
+  /**
+   * R26: no rule may hide a registration from an owner, which would then release its records. An
+   * owner also needs the cursors of each consumer that may follow its logs.
+   */
+  private static boolean mayReadRegister(
+      byte[][] readPrefixes, byte[][] writePrefixes, LogName register) {
+    return ConsumerName.isRegistration(register)
+        || matchesConsumer(readPrefixes, register, String::startsWith)
+        || matchesConsumer(
+            writePrefixes,
+            register,
+            (consumerPrefix, rulePrefix) -> rulePrefix.startsWith(consumerPrefix));
+  }
+
+  /** {@code condition} receives the consumer's log prefix and that of a rule. */
+  private static boolean matchesConsumer(
+      byte[][] prefixes, LogName register, BiPredicate<String, String> condition) {
+    ConsumerName consumer = ConsumerName.parseRegister(register);
+    return consumer != null
+        && Arrays.stream(prefixes)
+            .anyMatch(
+                prefix ->
+                    condition.test(
+                        consumer.logPrefix(), new String(prefix, StandardCharsets.UTF_8)));
   }
 
   /** A null {@code name} stands for the whole cluster, which only the empty prefix covers. */

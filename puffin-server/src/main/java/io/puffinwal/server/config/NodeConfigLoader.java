@@ -280,11 +280,12 @@ public final class NodeConfigLoader {
   private static AccessRule.Level parseRight(String text) {
     return switch (text.toLowerCase(Locale.ROOT)) {
       case "read" -> AccessRule.Level.READ;
+      case "consume" -> AccessRule.Level.CONSUME;
       case "write" -> AccessRule.Level.WRITE;
       case "admin" -> AccessRule.Level.ADMIN;
       default ->
           throw new IllegalArgumentException(
-              "invalid right '%s': expected read, write or admin".formatted(text));
+              "invalid right '%s': expected read, consume, write or admin".formatted(text));
     };
   }
 }

@@ -142,7 +142,7 @@ final class ConflictReporter implements ReplicaTable.ConflictListener {
               .anyMatch(
                   segment ->
                       segment.getId(segmentId.name()).equals(segmentId)
-                          && !segment.isObsolete(entry.truncationPoint()));
+                          && !segment.isObsolete(entry.retainedSequence()));
     }
   }
 }

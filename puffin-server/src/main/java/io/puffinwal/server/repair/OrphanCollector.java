@@ -142,13 +142,14 @@ final class OrphanCollector {
   private static ReplicaState applyEntry(
       QuorumLogId id, ReplicaState own, MetadataEntry entry, boolean isCommitted) {
     long truncationPoint = isCommitted ? entry.truncationPoint() : 0;
+    long retainedSequence = isCommitted ? entry.retainedSequence() : 0;
     for (Segment segment : entry.segments()) {
       if (segment.getId(id.name()).equals(id)) {
-        return isCommitted && segment.isObsolete(truncationPoint)
+        return isCommitted && segment.isObsolete(retainedSequence)
             ? ReplicaState.TOMBSTONE
             : ReplicaRules.applyTrim(
                 ReplicaRules.applyCommit(id, own, segment.getCommit(truncationPoint)),
-                truncationPoint - segment.startSequence());
+                retainedSequence - segment.startSequence());
       }
     }
     Segment open = entry.findOpenSegment();

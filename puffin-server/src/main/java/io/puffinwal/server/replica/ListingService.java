@@ -1,5 +1,6 @@
 package io.puffinwal.server.replica;
 
+import io.puffinwal.protocol.ConsumerName;
 import io.puffinwal.protocol.LogName;
 import io.puffinwal.protocol.QuorumLogId;
 import io.puffinwal.protocol.message.JoinRead;
@@ -15,6 +16,7 @@ import io.puffinwal.server.metadata.Lineage;
 import io.puffinwal.server.session.Dispatcher;
 import io.puffinwal.server.session.InvalidRequestException;
 import io.puffinwal.server.session.Session;
+import java.nio.charset.StandardCharsets;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -81,7 +83,7 @@ public final class ListingService {
                 && partition.isJoinSource()
                 && partition.getMemberId() == request.memberId()
                 && partition.getZoneMember().state() == request.memberState();
-    new Listing(session, requestId, partition, isSource, _ -> true)
+    new Listing(session, requestId, partition, isSource, "", _ -> true)
         .respondAfter(request.after().isEmpty() ? null : request.after().getFirst());
   }
 
@@ -103,21 +105,30 @@ public final class ListingService {
             requestId,
             partition,
             partition::isVoter,
+            request.prefix(),
             id -> isListed(id, request.prefix(), session))
-        .respondAfter(request.afterName().isEmpty() ? null : createMetadataLogId(request));
+        .respondAfter(findAfterId(request));
   }
 
-  private static QuorumLogId createMetadataLogId(ListMetadataLogs request) {
+  /**
+   * The first page follows an id with the ordinal -1, so it includes a log named like the prefix.
+   */
+  private static @Nullable QuorumLogId findAfterId(ListMetadataLogs request) {
+    boolean isFirstPage = request.afterName().isEmpty();
+    String name = isFirstPage ? request.prefix() : request.afterName();
     try {
-      return new QuorumLogId(LogName.of(request.afterName()), request.partition(), 0, 0);
+      return name.isEmpty()
+          ? null
+          : new QuorumLogId(
+              LogName.ofLogOrRegister(name), request.partition(), 0, isFirstPage ? -1 : 0);
     } catch (IllegalArgumentException e) {
-      throw new InvalidRequestException("Invalid afterName: " + e.getMessage());
+      throw new InvalidRequestException("Invalid afterName or prefix: " + e.getMessage());
     }
   }
 
   private static boolean isListed(QuorumLogId id, String prefix, Session session) {
     return id.isMetadataLog()
-        && id.name().toString().startsWith(prefix)
+        && id.name().isRegister() == prefix.equals(ConsumerName.REGISTRY_PREFIX)
         && session.getRights().isAllowed(MessageType.Right.READ, id.name());
   }
 
@@ -127,19 +138,26 @@ public final class ListingService {
     private final long requestId;
     private final Partition partition;
     private final BooleanSupplier isAdmitted;
+    private final byte[] prefix;
     private final Predicate<QuorumLogId> filter;
+
+    /** R26: the registry omits committed drops, so they add nothing to the cost of a truncation. */
+    private final boolean omitsDeleted;
 
     Listing(
         Session session,
         long requestId,
         Partition partition,
         BooleanSupplier isAdmitted,
+        String prefix,
         Predicate<QuorumLogId> filter) {
       this.session = session;
       this.requestId = requestId;
       this.partition = partition;
       this.isAdmitted = isAdmitted;
+      this.prefix = prefix.getBytes(StandardCharsets.UTF_8);
       this.filter = filter;
+      omitsDeleted = prefix.equals(ConsumerName.REGISTRY_PREFIX);
     }
 
     /**
@@ -148,8 +166,7 @@ public final class ListingService {
      */
     void respondAfter(@Nullable QuorumLogId afterId) {
       DeletedLogTable deletedLogs = table.getDeletedLogs();
-      DeletedLogTable.Page page =
-          deletedLogs.findPageAfter(partition.getIndex(), afterId == null ? null : afterId.name());
+      DeletedLogTable.Page page = omitsDeleted ? null : findNextPage(afterId);
       if (!isAdmitted.getAsBoolean()) {
         sendPage(Result.NOT_VOTER, List.of(), false);
       } else if (page == null || deletedLogs.isLoaded(page)) {
@@ -167,6 +184,14 @@ public final class ListingService {
       }
     }
 
+    private DeletedLogTable.@Nullable Page findNextPage(@Nullable QuorumLogId afterId) {
+      return afterId != null && afterId.ordinal() < 0
+          ? table.getDeletedLogs().findPage(createId(afterId.name()))
+          : table
+              .getDeletedLogs()
+              .findPageAfter(partition.getIndex(), afterId == null ? null : afterId.name());
+    }
+
     private void respondWithRange(
         @Nullable QuorumLogId afterId, DeletedLogTable.@Nullable Page page) {
       QuorumLogId lastId = page == null ? null : createId(page.getLastName());
@@ -176,7 +201,12 @@ public final class ListingService {
           StreamSupport.stream(
                   Spliterators.spliteratorUnknownSize(laterReplicas, Spliterator.ORDERED), false)
               .takeWhile(replica -> lastId == null || replica.getId().compareTo(lastId) <= 0)
+              .takeWhile(replica -> replica.getId().name().startsWith(prefix))
               .filter(replica -> filter.test(replica.getId()))
+              .filter(
+                  replica ->
+                      !omitsDeleted
+                          || !DeletedLogEvictor.isEvictable(replica.getId(), replica.getState()))
               .iterator();
       List<Replica> residents = Partition.takePage(replicas, MAX_PAGE_REPLICA_COUNT);
       NavigableMap<QuorumLogId, ReplicaSummary> summaries = new TreeMap<>();
@@ -194,14 +224,15 @@ public final class ListingService {
       if (replicas.hasNext()) {
         summaries.tailMap(residents.getLast().getId(), false).clear();
       }
-      if (summaries.isEmpty() && lastId != null) {
+      boolean hasLaterRange = lastId != null && lastId.name().startsWith(prefix);
+      if (summaries.isEmpty() && hasLaterRange) {
         scheduleRead(() -> respondAfter(lastId));
         return;
       }
       Iterator<ReplicaSummary> remaining = summaries.values().iterator();
       List<ReplicaSummary> listed =
           Partition.takePage(remaining, MAX_PAGE_REPLICA_COUNT, ReplicaSummary::state);
-      sendPage(Result.OK, listed, remaining.hasNext() || replicas.hasNext() || lastId != null);
+      sendPage(Result.OK, listed, remaining.hasNext() || replicas.hasNext() || hasLaterRange);
     }
 
     private QuorumLogId createId(LogName name) {

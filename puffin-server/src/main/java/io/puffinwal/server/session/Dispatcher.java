@@ -1,5 +1,6 @@
 package io.puffinwal.server.session;
 
+import io.puffinwal.protocol.ConsumerName;
 import io.puffinwal.protocol.LogName;
 import io.puffinwal.protocol.QuorumLogId;
 import io.puffinwal.protocol.message.Failure;
@@ -100,11 +101,23 @@ public final class Dispatcher {
           session,
           requestId,
           Failure.Code.PERMISSION_DENIED,
-          "Permission denied: the certificate lacks the right %s%s. Grant it in the nodes' access rules."
-              .formatted(type.getRequiredRight(), name == null ? "" : " for log=" + name));
+          "Permission denied: the certificate lacks the right %s. Grant it in the nodes' access rules."
+              .formatted(describeRight(type.getRequiredRight(), name)));
     } else {
       callHandler(handler, session, requestId, request);
     }
+  }
+
+  private static String describeRight(MessageType.Right right, @Nullable LogName name) {
+    ConsumerName consumer = name == null ? null : ConsumerName.parseRegister(name);
+    if (consumer == null) {
+      return right + (name == null ? "" : " for log=" + name);
+    }
+    return "%s for consumer=%s logPrefix=%s"
+        .formatted(
+            right == MessageType.Right.WRITE ? "CONSUME" : right,
+            consumer.name(),
+            consumer.logPrefix());
   }
 
   private void callHandler(

@@ -305,7 +305,7 @@ public final class LogHistory {
 
   /** P1 and P5: a committed record that may not be discarded is on disk in a majority of zones. */
   void checkDurability(AppendHistory append) {
-    if (append.outcome != AppendOutcome.COMMITTED || append.sequence < requestedStart) {
+    if (append.outcome != AppendOutcome.COMMITTED || mayBeDiscarded(append.sequence)) {
       return;
     }
     int zoneCount = 0;
@@ -319,6 +319,16 @@ public final class LogHistory {
         append,
         "zoneCount =",
         zoneCount);
+  }
+
+  long getRequestedStart() {
+    return requestedStart;
+  }
+
+  private boolean mayBeDiscarded(long sequence) {
+    return sequence < requestedStart
+        && oracle.listConsumers().stream()
+            .noneMatch(consumer -> consumer.retainsRecord(this, sequence));
   }
 
   @Nullable AppendHistory findAppend(long epoch, long sequence) {

@@ -177,6 +177,7 @@ final class MessageChecker implements SimulatedNetwork.Observer {
   public void observeSend(SimulatedConnection connection, long requestId, Message message) {
     // A recovery epoch is no open, so it must explain no fenced writer.
     if (message instanceof Seal seal
+        && !seal.id().name().isRegister()
         && (seal.id().isMetadataLog() || !RecoveryEpochs.isRecoveryEpoch(seal.epoch()))) {
       oracle.getLog(seal.id().name().toString()).addSeal(seal.epoch());
     }
@@ -250,6 +251,9 @@ final class MessageChecker implements SimulatedNetwork.Observer {
 
   /** An entry names the opener that has proceeded as if a quorum had granted its epoch. */
   private void observeEntry(QuorumLogHistory metadataLog, Append append) {
+    if (append.id().name().isRegister()) {
+      return;
+    }
     Segment segment =
         MetadataEntryCodec.decode(append.records().copyPayloads().getFirst()).findOpenSegment();
     if (segment == null) {

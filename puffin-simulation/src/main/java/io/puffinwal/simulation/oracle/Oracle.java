@@ -1,5 +1,6 @@
 package io.puffinwal.simulation.oracle;
 
+import io.puffinwal.client.ConsumerInfo;
 import io.puffinwal.protocol.LogName;
 import io.puffinwal.protocol.QuorumLogId;
 import io.puffinwal.protocol.ReplicaState;
@@ -29,6 +30,7 @@ public final class Oracle {
   final int quorumSize;
   long maxUsedTombstoneGeneration;
   private final Map<String, LogHistory> logByName = new LinkedHashMap<>();
+  private final Map<String, ConsumerHistory> consumerByName = new LinkedHashMap<>();
   private final Map<QuorumLogId, QuorumLogHistory> quorumLogById = new LinkedHashMap<>();
   private final Map<Host, DiskHistory> diskByHost = new LinkedHashMap<>();
   private final Map<RarePath, long[]> countByPath = new EnumMap<>(RarePath.class);
@@ -56,6 +58,15 @@ public final class Oracle {
 
   public Collection<LogHistory> listLogs() {
     return logByName.values();
+  }
+
+  public ConsumerHistory getConsumer(String name, String logPrefix) {
+    return consumerByName.computeIfAbsent(
+        name, key -> new ConsumerHistory(this, new ConsumerInfo(name, logPrefix)));
+  }
+
+  public Collection<ConsumerHistory> listConsumers() {
+    return consumerByName.values();
   }
 
   /** Starts to track the disk of a new node. */

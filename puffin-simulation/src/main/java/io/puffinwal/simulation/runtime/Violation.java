@@ -17,6 +17,7 @@ public final class Violation extends RuntimeException {
     STABLE_OUTCOME,
     LINEARIZABLE_TAIL,
     TRUNCATION,
+    CONSUMER,
     SINGLE_OWNER,
     REPLICA_STATE,
     PROMISE,

@@ -2,6 +2,7 @@ package io.puffinwal.simulation.workload;
 
 import io.puffinwal.runtime.EventLoop;
 import io.puffinwal.simulation.oracle.AppendHistory;
+import io.puffinwal.simulation.oracle.ConsumerHistory;
 import io.puffinwal.simulation.oracle.LogHistory;
 import io.puffinwal.simulation.runtime.RandomSource;
 import io.puffinwal.simulation.runtime.Scheduler;
@@ -33,7 +34,8 @@ public final class RandomWorkload {
     CANCEL_STREAM(1),
     RESOLVE(10),
     DESCRIBE(1),
-    LIST(1);
+    LIST(1),
+    USE_CONSUMER(20);
 
     private final int maxWeight;
 
@@ -91,6 +93,10 @@ public final class RandomWorkload {
   private int drawWeight(Action action) {
     if (action == Action.APPEND) {
       return random.nextInt(20, action.maxWeight);
+    }
+    if (action == Action.USE_CONSUMER) {
+      // A consumer has 33 quorum logs, which make a seed several times slower.
+      return random.drawChance(0.15) ? random.nextInt(4, action.maxWeight) : 0;
     }
     return random.drawChance(0.25) ? 0 : (int) random.drawLogUniform(1, action.maxWeight);
   }
@@ -209,8 +215,29 @@ public final class RandomWorkload {
               appends.get(appends.size() - (int) random.drawLogUniform(1, appends.size())));
         }
       }
+      case USE_CONSUMER -> performConsumerAction(client);
       case DESCRIBE -> client.describeLog(log);
       default -> client.listLogs();
+    }
+  }
+
+  private void performConsumerAction(SimulatedClient client) {
+    ConsumerHistory history =
+        random.drawChance(0.8)
+            ? client.oracle.getConsumer("all", "log")
+            : client.oracle.getConsumer("first", "log0");
+    if (random.drawChance(0.1)) {
+      client.dropConsumer(history);
+    } else if (random.drawChance(0.2)) {
+      client.listConsumerCursors(history);
+    } else if (client.listConsumers().isEmpty()) {
+      client.openConsumer(
+          history,
+          consumer ->
+              consumer.pollContinuously(
+                  random.pickInt(10, 300, 5000), random.pickInt(0, 30, 100) / 100.0));
+    } else {
+      random.pickElement(client.listConsumers()).close();
     }
   }
 

@@ -3,6 +3,9 @@ package io.puffinwal.simulation.workload;
 import io.puffinwal.client.AppendOutcome;
 import io.puffinwal.client.ClientMetrics;
 import io.puffinwal.client.ClosedException;
+import io.puffinwal.client.ConsumerCursor;
+import io.puffinwal.client.ConsumerInfo;
+import io.puffinwal.client.ConsumerNotFoundException;
 import io.puffinwal.client.FencedException;
 import io.puffinwal.client.LogDescription;
 import io.puffinwal.client.LogNotFoundException;
@@ -14,6 +17,7 @@ import io.puffinwal.client.PuffinClient;
 import io.puffinwal.client.TruncatedException;
 import io.puffinwal.client.UnavailableException;
 import io.puffinwal.simulation.oracle.AppendHistory;
+import io.puffinwal.simulation.oracle.ConsumerHistory;
 import io.puffinwal.simulation.oracle.LogHistory;
 import io.puffinwal.simulation.oracle.Oracle;
 import io.puffinwal.simulation.oracle.RarePath;
@@ -29,6 +33,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +47,7 @@ public final class SimulatedClient {
   private final ApplicationBugs bugs;
   private final List<SimulatedWriter> writers = new ArrayList<>();
   private final List<RecordStream> streams = new ArrayList<>();
+  private final List<SimulatedConsumer> consumers = new ArrayList<>();
   private final Set<Operation<?>> pendingOperations = new LinkedHashSet<>();
   private boolean isClosed;
 
@@ -204,6 +210,55 @@ public final class SimulatedClient {
           return names;
         },
         failure -> false);
+  }
+
+  /** Returns the consumers that have not stopped. */
+  public List<SimulatedConsumer> listConsumers() {
+    consumers.removeIf(SimulatedConsumer::isStopped);
+    return consumers;
+  }
+
+  public Operation<SimulatedConsumer> openConsumer(
+      ConsumerHistory history, Consumer<SimulatedConsumer> onOpened) {
+    ConsumerInfo info = history.getInfo();
+    ConsumerHistory.Call call = history.startCall();
+    return trackCall(
+        "open " + info,
+        client.openConsumer(info.name(), info.logPrefix()),
+        opened -> {
+          var consumer = new SimulatedConsumer(this, opened, call.finishOpen());
+          consumers.add(consumer);
+          onOpened.accept(consumer);
+          return consumer;
+        },
+        failure -> failure instanceof ConsumerNotFoundException && call.overlapsDrop());
+  }
+
+  public Operation<ConsumerInfo> dropConsumer(ConsumerHistory history) {
+    ConsumerHistory.Call call = history.startDrop();
+    return trackCall(
+        "drop " + history.getInfo(),
+        client.dropConsumer(history.getInfo().name()),
+        result -> {
+          call.finishDrop(/* isAcknowledged= */ true);
+          return history.getInfo();
+        },
+        failure -> {
+          call.finishDrop(/* isAcknowledged= */ false);
+          return failure instanceof ConsumerNotFoundException;
+        });
+  }
+
+  public Operation<List<ConsumerCursor>> listConsumerCursors(ConsumerHistory history) {
+    ConsumerHistory.Call call = history.startCall();
+    return trackCall(
+        "list cursors " + history.getInfo(),
+        client.listConsumerCursors(history.getInfo().name()),
+        cursors -> {
+          call.checkCursors(cursors);
+          return cursors;
+        },
+        failure -> failure instanceof ConsumerNotFoundException && call.mayBeUnregistered());
   }
 
   public boolean isClosed() {

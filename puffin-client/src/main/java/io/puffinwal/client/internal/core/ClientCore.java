@@ -4,6 +4,9 @@ import io.puffinwal.client.AppendLatencyBucket;
 import io.puffinwal.client.AppendOutcome;
 import io.puffinwal.client.ClientMetrics;
 import io.puffinwal.client.ClosedException;
+import io.puffinwal.client.ConsumerCursor;
+import io.puffinwal.client.ConsumerInfo;
+import io.puffinwal.client.LogConsumer;
 import io.puffinwal.client.LogDescription;
 import io.puffinwal.client.LogReader;
 import io.puffinwal.client.LogWriter;
@@ -13,8 +16,10 @@ import io.puffinwal.client.internal.cluster.AppendTimings;
 import io.puffinwal.client.internal.cluster.ClientSettings;
 import io.puffinwal.client.internal.cluster.Counters;
 import io.puffinwal.client.internal.cluster.ReadWindow;
+import io.puffinwal.client.internal.consumer.ConsumerService;
 import io.puffinwal.client.internal.reader.ReaderHandle;
 import io.puffinwal.client.internal.reader.SharedReadState;
+import io.puffinwal.protocol.ConsumerName;
 import io.puffinwal.protocol.LogName;
 import io.puffinwal.runtime.EventLoop;
 import io.puffinwal.runtime.Network;
@@ -23,6 +28,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 
 /**
@@ -114,6 +120,36 @@ public class ClientCore implements PuffinClient {
   }
 
   @Override
+  public CompletableFuture<LogConsumer> openConsumer(String name, String logPrefix) {
+    ConsumerName consumer = ConsumerName.of(name, logPrefix);
+    return submitConsumerCall((consumers, future) -> consumers.openConsumer(consumer, future));
+  }
+
+  @Override
+  public CompletableFuture<List<ConsumerInfo>> listConsumers() {
+    return submitConsumerCall(ConsumerService::listConsumers);
+  }
+
+  @Override
+  public CompletableFuture<List<ConsumerCursor>> listConsumerCursors(String consumerName) {
+    LogName.of(consumerName);
+    return submitConsumerCall(
+        (consumers, future) -> consumers.listConsumerCursors(consumerName, future));
+  }
+
+  @Override
+  public CompletableFuture<List<ConsumerCursor>> listLogCursors(String logName) {
+    LogName log = LogName.of(logName);
+    return submitConsumerCall((consumers, future) -> consumers.listLogCursors(log, future));
+  }
+
+  @Override
+  public CompletableFuture<Void> dropConsumer(String name) {
+    LogName.of(name);
+    return submitConsumerCall((consumers, future) -> consumers.dropConsumer(name, future));
+  }
+
+  @Override
   public ClientMetrics getMetrics() {
     return new ClientMetrics(
         sumCounter(Counters.Name.COMMITTED_APPENDS),
@@ -173,10 +209,24 @@ public class ClientCore implements PuffinClient {
         writerShards.isEmpty() ? null : writerShards.get(0).cluster());
   }
 
+  /** A closed writer shard fails the reads of a closed client. */
+  private ShardPool getReaderPool() {
+    return readerPool.startInitialShards() ? readerPool : pool;
+  }
+
+  private <T> CompletableFuture<T> submitConsumerCall(
+      BiConsumer<ConsumerService, CompletableFuture<T>> call) {
+    ClientShard shard = getReaderPool().getShards().get(0);
+    return shard
+        .gate()
+        .submit(
+            future ->
+                call.accept(
+                    new ConsumerService(shard.cluster(), shard.gate(), shard.reads()), future));
+  }
+
   private ReaderHandle createReader(LogName name) {
-    // A closed writer shard fails the reads of a closed client.
-    ClientShard shard =
-        (readerPool.startInitialShards() ? readerPool : pool).selectReaderShard(name);
+    ClientShard shard = getReaderPool().selectReaderShard(name);
     return new ReaderHandle(shard.gate(), shard.reads(), name);
   }
 

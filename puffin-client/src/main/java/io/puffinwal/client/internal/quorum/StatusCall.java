@@ -2,6 +2,7 @@ package io.puffinwal.client.internal.quorum;
 
 import io.puffinwal.client.internal.cluster.ClusterView;
 import io.puffinwal.client.internal.cluster.Scope;
+import io.puffinwal.protocol.ReplicaState;
 import io.puffinwal.protocol.message.Message;
 import io.puffinwal.protocol.message.QuorumLogRequest;
 import io.puffinwal.protocol.message.StatusResponse;
@@ -30,6 +31,16 @@ public final class StatusCall extends QuorumCall<StatusResponse> {
       maxPromise = Math.max(maxPromise, vote.response().state().promisedEpoch());
     }
     return maxPromise;
+  }
+
+  /** R3: returns the state with the greatest position among {@code votes}. */
+  public static ReplicaState selectDonor(List<Vote<StatusResponse>> votes) {
+    ReplicaState donor = ReplicaState.EMPTY;
+    for (Vote<StatusResponse> vote : votes) {
+      ReplicaState state = vote.response().state();
+      donor = state.position().isAfter(donor.position()) ? state : donor;
+    }
+    return donor;
   }
 
   @Override

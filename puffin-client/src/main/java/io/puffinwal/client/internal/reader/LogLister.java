@@ -3,33 +3,32 @@ package io.puffinwal.client.internal.reader;
 import io.puffinwal.client.internal.cluster.ClusterView;
 import io.puffinwal.client.internal.cluster.OperationQueue;
 import io.puffinwal.client.internal.cluster.Scope;
-import io.puffinwal.client.internal.quorum.EntryDecoder;
 import io.puffinwal.client.internal.quorum.QuorumCall;
 import io.puffinwal.client.internal.quorum.TailQuery;
 import io.puffinwal.client.internal.quorum.Vote;
+import io.puffinwal.protocol.ConsumerName;
 import io.puffinwal.protocol.LogName;
 import io.puffinwal.protocol.ReplicaState;
 import io.puffinwal.protocol.message.ListMetadataLogs;
 import io.puffinwal.protocol.message.Message;
 import io.puffinwal.protocol.message.ReplicaPage;
 import io.puffinwal.protocol.message.ReplicaSummary;
-import io.puffinwal.protocol.metadatalog.MetadataEntry;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
-import java.util.SortedSet;
 import java.util.TreeMap;
-import java.util.TreeSet;
-import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 
-/** Lists the metadata logs of every partition from a quorum of its voters. Not thread-safe. */
+/**
+ * Lists metadata logs, each with the latest state among a quorum of its voters. Not thread-safe.
+ */
 final class LogLister {
   private final ClusterView cluster;
   private final Scope scope;
   private final OperationQueue queue;
   private final String prefix;
-  private final CompletableFuture<List<String>> future;
-  private final SortedSet<LogName> names = new TreeSet<>();
+  private final BiConsumer<LogName, ReplicaState> onState;
+  private final Runnable onEnd;
   private int pendingPageCount;
 
   LogLister(
@@ -37,15 +36,21 @@ final class LogLister {
       Scope scope,
       OperationQueue queue,
       String prefix,
-      CompletableFuture<List<String>> future) {
+      BiConsumer<LogName, ReplicaState> onState,
+      Runnable onEnd) {
     this.cluster = cluster;
     this.scope = scope;
     this.queue = queue;
     this.prefix = prefix;
-    this.future = future;
+    this.onState = onState;
+    this.onEnd = onEnd;
   }
 
   void start() {
+    if (prefix.equals(ConsumerName.REGISTRY_PREFIX)) {
+      requestPage(new ListMetadataLogs(ConsumerName.REGISTRY_PARTITION, prefix, ""));
+      return;
+    }
     for (int partition = 0; partition < cluster.getState().partitions().size(); partition++) {
       requestPage(new ListMetadataLogs(partition, prefix, ""));
     }
@@ -76,19 +81,14 @@ final class LogLister {
     }
     for (Map.Entry<LogName, ReplicaState> log : stateByName.entrySet()) {
       if (lastName == null || log.getKey().compareTo(lastName) <= 0) {
-        MetadataEntry entry =
-            EntryDecoder.decodeOrFail(log.getValue().getEntryBatch(), cluster, scope);
-        if (entry != null && !entry.isDeleted()) {
-          names.add(log.getKey());
-        }
+        onState.accept(log.getKey(), log.getValue());
       }
     }
     if (lastName != null) {
       requestPage(new ListMetadataLogs(partition, prefix, lastName.toString()));
     }
     if (--pendingPageCount == 0 && !scope.isEnded()) {
-      scope.end();
-      future.complete(names.stream().map(LogName::toString).toList());
+      onEnd.run();
     }
   }
 

@@ -38,6 +38,9 @@ public final class LogQuery {
     /** The exact range. */
     static final Goal RANGE = new Goal(true, 0, Long.MAX_VALUE, Long.MAX_VALUE);
 
+    /** The end as far as it is provable, and an entry whose truncation point is irrelevant. */
+    public static final Goal END = ofTail(Long.MAX_VALUE);
+
     static Goal ofRead(long startSequence, long endSequence) {
       return new Goal(
           false, startSequence, endSequence, Math.min(startSequence, endSequence - 1) + 1);

@@ -41,11 +41,16 @@ public record LogView(
 
   /** Returns why the record at {@code sequence} can never be read, or null. */
   @Nullable PuffinException findReadFailure(LogName name, long sequence) {
+    return findReadFailure(name, sequence, startSequence);
+  }
+
+  /** The same, for a reader that may read from {@code firstSequence} on. */
+  @Nullable PuffinException findReadFailure(LogName name, long sequence, long firstSequence) {
     if (isDeleted) {
       return new LogNotFoundException(name.toString());
     }
-    return sequence < startSequence
-        ? new TruncatedException(name.toString(), sequence, startSequence)
+    return sequence < firstSequence
+        ? new TruncatedException(name.toString(), sequence, firstSequence)
         : null;
   }
 

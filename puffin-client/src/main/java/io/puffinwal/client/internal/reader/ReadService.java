@@ -12,9 +12,11 @@ import io.puffinwal.client.internal.cluster.ClusterView;
 import io.puffinwal.client.internal.cluster.Counters;
 import io.puffinwal.client.internal.cluster.OperationQueue;
 import io.puffinwal.client.internal.cluster.Scope;
+import io.puffinwal.client.internal.quorum.EntryDecoder;
 import io.puffinwal.client.internal.quorum.SubscriptionTable;
 import io.puffinwal.protocol.LogName;
 import io.puffinwal.protocol.RecordBatch;
+import io.puffinwal.protocol.ReplicaState;
 import io.puffinwal.protocol.metadatalog.EpochHistory;
 import io.puffinwal.protocol.metadatalog.MetadataEntry;
 import io.puffinwal.protocol.metadatalog.Segment;
@@ -29,8 +31,11 @@ import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /** Runs the queries and page reads of one event loop, with bounded concurrency. Not thread-safe. */
@@ -39,6 +44,7 @@ public final class ReadService {
   private static final int QUERY_PERMIT_COUNT = 512;
 
   private final ClusterView cluster;
+  private final AsyncSemaphore queryPermits;
   private final OperationQueue callQueries;
   private final OperationQueue streamQueries;
   private final SharedReadState shared;
@@ -51,7 +57,7 @@ public final class ReadService {
   public ReadService(ClusterView cluster, SharedReadState shared) {
     this.shared = shared;
     this.cluster = cluster;
-    var queryPermits = new AsyncSemaphore(cluster.getLoop(), QUERY_PERMIT_COUNT);
+    queryPermits = new AsyncSemaphore(cluster.getLoop(), QUERY_PERMIT_COUNT);
     callQueries = new OperationQueue(cluster.getLoop(), queryPermits);
     streamQueries = new OperationQueue(cluster.getLoop(), queryPermits);
     scheduler = new PageScheduler(cluster);
@@ -112,8 +118,39 @@ public final class ReadService {
 
   public void listLogs(String prefix, CompletableFuture<List<String>> future) {
     Scope scope = startOperation("listLogs", prefix + "*", future);
+    listLogNames(
+        scope,
+        prefix,
+        names -> {
+          scope.end();
+          future.complete(names.stream().map(LogName::toString).toList());
+        });
+  }
+
+  /** Finds the logs under {@code prefix} that are not deleted. */
+  public void listLogNames(Scope scope, String prefix, Consumer<SortedSet<LogName>> onNames) {
+    SortedSet<LogName> names = new TreeSet<>();
+    listMetadataLogs(
+        scope,
+        prefix,
+        (name, state) -> {
+          MetadataEntry entry = EntryDecoder.decodeOrFail(state.getEntryBatch(), cluster, scope);
+          if (entry != null && !entry.isDeleted()) {
+            names.add(name);
+          }
+        },
+        () -> onNames.accept(names));
+  }
+
+  /**
+   * Passes each metadata log under {@code prefix} to {@code onState}, then runs {@code onEnd}. Each
+   * listing has its own queue, so a long one delays neither a short one nor a query.
+   */
+  public void listMetadataLogs(
+      Scope scope, String prefix, BiConsumer<LogName, ReplicaState> onState, Runnable onEnd) {
+    var queue = new OperationQueue(cluster.getLoop(), queryPermits);
     cluster.runWhenReady(
-        scope, () -> new LogLister(cluster, scope, callQueries, prefix, future).start());
+        scope, new LogLister(cluster, scope, queue, prefix, onState, onEnd)::start);
   }
 
   /** Thread-safe. */

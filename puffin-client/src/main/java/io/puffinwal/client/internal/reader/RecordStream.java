@@ -35,6 +35,7 @@ final class RecordStream implements Flow.Subscription, LoopGate.PendingCall {
   private final ArrayDeque<List<LogRecord>> readyPages = new ArrayDeque<>();
   private final PagePrefetcher prefetcher;
   private final @Nullable TailFollower follower;
+  private final @Nullable RetainedSubscriber retainedSubscriber;
   private final AtomicLong demand = new AtomicLong();
   private volatile boolean isCancelled;
   private boolean isSubscribed;
@@ -72,6 +73,7 @@ final class RecordStream implements Flow.Subscription, LoopGate.PendingCall {
     this.name = name;
     this.endSequence = endSequence;
     this.subscriber = subscriber;
+    retainedSubscriber = subscriber instanceof RetainedSubscriber retained ? retained : null;
     nextSequence = startSequence;
     prefetcher =
         new PagePrefetcher(
@@ -174,9 +176,17 @@ final class RecordStream implements Flow.Subscription, LoopGate.PendingCall {
     return requireNonNull(view);
   }
 
-  /** A tail that has found its log outlasts timeouts; any other failure ends the stream. */
+  /**
+   * A tail that has found its log outlasts timeouts; any other failure ends the stream. A
+   * consumer's demand reserves space that its other streams need, so a timeout ends that stream
+   * too.
+   */
   void handleFailure(PuffinException cause) {
-    if (follower != null && view != null && cause instanceof UnavailableException) {
+    boolean reservesSpace = retainedSubscriber != null && demand.get() > 0;
+    if (follower != null
+        && view != null
+        && !reservesSpace
+        && cause instanceof UnavailableException) {
       isStalled = true;
       prefetcher.reset();
       refreshView();
@@ -220,6 +230,9 @@ final class RecordStream implements Flow.Subscription, LoopGate.PendingCall {
   }
 
   private LogQuery.Goal createGoal() {
+    if (retainedSubscriber != null) {
+      return LogQuery.Goal.END;
+    }
     return follower == null
         ? LogQuery.Goal.ofRead(nextSequence, endSequence).withProof(needsCommittedEntry)
         : LogQuery.Goal.ofTail(nextSequence);
@@ -232,6 +245,17 @@ final class RecordStream implements Flow.Subscription, LoopGate.PendingCall {
       refreshView();
     }
     advance();
+  }
+
+  /** Returns false if the follower must drop a push and stop further ones. */
+  boolean tryAdmitPush() {
+    if (retainedSubscriber != null) {
+      if (!retainedSubscriber.hasSpace()) {
+        return false;
+      }
+      demand.incrementAndGet();
+    }
+    return true;
   }
 
   /** Appends the records at {@link #getNextSequence}. The caller then calls {@link #advance}. */
@@ -254,6 +278,8 @@ final class RecordStream implements Flow.Subscription, LoopGate.PendingCall {
     long committedEnd = Math.min(endSequence, view.endSequence());
     if (follower != null && follower.receivesPushes()) {
       follower.continuePushes();
+    } else if (nextSequence < committedEnd && retainedSubscriber != null && demand.get() == 0) {
+      retainedSubscriber.handleBacklog();
     } else if (nextSequence < committedEnd) {
       prefetcher.fetchPages(view.entry(), nextSequence, committedEnd, demand.get() > 0);
     } else if (follower != null) {
@@ -283,7 +309,13 @@ final class RecordStream implements Flow.Subscription, LoopGate.PendingCall {
 
   private void handleQueryResult(LogView result) {
     long sequence = nextSequence < endSequence ? nextSequence : Long.MAX_VALUE;
-    PuffinException failure = result.findReadFailure(name, sequence);
+    PuffinException failure =
+        result.findReadFailure(
+            name,
+            sequence,
+            retainedSubscriber == null
+                ? result.startSequence()
+                : result.entry().retainedSequence());
     // Pushes or pages that are on their way may still deliver records that are truncated by now.
     boolean isReceiving = prefetcher.isFetching() && !result.isDeleted() && !isStalled;
     if (failure != null

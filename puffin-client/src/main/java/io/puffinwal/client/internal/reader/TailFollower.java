@@ -249,6 +249,12 @@ final class TailFollower {
 
     @Override
     public void handlePush(RecordBatch records) {
+      if (!stream.tryAdmitPush()) {
+        cancelSegmentSubscription();
+        stream.setView(
+            stream.getView().withEnd(segment.startSequence() + records.getEndIndex(), false));
+        return;
+      }
       usedCreditBytes += records.getSizeBytes();
       stream.addRecords(service.convertRecords(segment, records));
       stream.advance();

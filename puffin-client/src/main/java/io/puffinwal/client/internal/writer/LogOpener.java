@@ -177,7 +177,7 @@ final class LogOpener {
     private void retryWithSegmentHint(List<Vote<StatusResponse>> votes, long promise) {
       MetadataEntry entry =
           isQuorum(votes, vote -> vote.response().state().promisedEpoch() == promise)
-              ? decodeEntry(selectDonor(votes))
+              ? decodeEntry(StatusCall.selectDonor(votes))
               : MetadataEntry.NONE;
       if (entry == null) {
         return;
@@ -200,15 +200,6 @@ final class LogOpener {
         decodedRecord = donor.entry();
       }
       return decodedEntry;
-    }
-
-    private static ReplicaState selectDonor(List<Vote<StatusResponse>> votes) {
-      ReplicaState donor = ReplicaState.EMPTY;
-      for (Vote<StatusResponse> vote : votes) {
-        ReplicaState state = vote.response().state();
-        donor = state.position().isAfter(donor.position()) ? state : donor;
-      }
-      return donor;
     }
 
     /** Starts the recovery of {@code segment} unless it is running, and stops that of any other. */
@@ -273,7 +264,7 @@ final class LogOpener {
     }
 
     private void recoverLog(List<Vote<StatusResponse>> grants) {
-      ReplicaState donor = selectDonor(grants);
+      ReplicaState donor = StatusCall.selectDonor(grants);
       Position commit = Position.ZERO;
       for (Vote<StatusResponse> grant : grants) {
         commit = Position.max(commit, grant.response().state().commit());

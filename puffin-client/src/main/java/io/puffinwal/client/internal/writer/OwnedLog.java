@@ -17,11 +17,14 @@ import io.puffinwal.client.internal.cluster.Scope;
 import io.puffinwal.client.internal.quorum.QuorumBackoff;
 import io.puffinwal.client.internal.quorum.TombstoneGenerationLease;
 import io.puffinwal.client.internal.reader.LogQuery;
+import io.puffinwal.protocol.ConsumerName;
 import io.puffinwal.protocol.LogName;
 import io.puffinwal.protocol.QuorumLogId;
 import io.puffinwal.protocol.metadatalog.EpochHistory;
+import io.puffinwal.protocol.metadatalog.MetadataEntry;
 import io.puffinwal.protocol.metadatalog.Segment;
 import io.puffinwal.runtime.Backoff;
+import io.puffinwal.runtime.rpc.NodeChannel;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -67,6 +70,9 @@ final class OwnedLog implements LoopGate.PendingCall {
   private boolean isRolling;
   private boolean isDeleting;
 
+  /** Whether a truncation has tried to release records since the last maintenance. */
+  private boolean hasRecentTruncation;
+
   /** Cleared by {@link WriteService} when it has stopped counting this writer. */
   boolean isCounted = true;
 
@@ -107,13 +113,28 @@ final class OwnedLog implements LoopGate.PendingCall {
     return termination;
   }
 
-  /** Renews a lease below {@code minTombstoneGeneration}, and retries the cleanup of segments. */
+  /**
+   * Renews a lease below {@code minTombstoneGeneration}, retries the cleanup of segments and
+   * releases the records that consumers no longer need.
+   */
   void runMaintenance(long minTombstoneGeneration) {
     if (!scope.isEnded()) {
       if (lease.getConfirmedTombstoneGeneration() < minTombstoneGeneration) {
         lease.renew();
       }
       metadataLog.resumeCleanup();
+      if (!hasRecentTruncation) {
+        releaseRecords();
+      }
+      hasRecentTruncation = false;
+    }
+  }
+
+  /** R26. Repeats the last truncation; the next maintenance retries a failure. */
+  private void releaseRecords() {
+    MetadataEntry entry = metadataLog.getCommittedEntry();
+    if (entry.retainedSequence() < entry.truncationPoint()) {
+      commitTruncation(entry.truncationPoint(), () -> {});
     }
   }
 
@@ -146,15 +167,35 @@ final class OwnedLog implements LoopGate.PendingCall {
   void truncateLog(long sequence, CompletableFuture<Void> future) {
     if (stopCause != null) {
       future.completeExceptionally(stopCause);
-    } else if (sequence <= metadataLog.getCommittedEntry().truncationPoint()) {
+    } else if (sequence <= metadataLog.getCommittedEntry().retainedSequence()) {
       future.complete(null);
     } else {
       Scope operation = startOperation("truncateLog", future::completeExceptionally);
-      metadataLog.queueUpdate(
-          context.truncations(),
-          entry -> entry.truncateBelow(sequence),
-          () -> completeOperation(operation, future));
+      hasRecentTruncation = true;
+      commitTruncation(sequence, () -> completeOperation(operation, future));
     }
+  }
+
+  /** R26: truncates below {@code sequence}, and releases as much of that as the consumers allow. */
+  private void commitTruncation(long sequence, Runnable onCommit) {
+    context
+        .retention()
+        .findReleaseLimit(
+            scope,
+            name,
+            sequence,
+            limit -> {
+              MetadataEntry committed = metadataLog.getCommittedEntry();
+              if (sequence <= committed.truncationPoint()
+                  && limit.sequence() <= committed.retainedSequence()) {
+                onCommit.run();
+              } else {
+                metadataLog.queueUpdate(
+                    context.truncations(),
+                    entry -> entry.truncateBelow(sequence).releaseBelow(limit.sequence()),
+                    onCommit);
+              }
+            });
   }
 
   /** R14. The handle has stopped accepting appends at {@code endSequence}. */
@@ -171,7 +212,12 @@ final class OwnedLog implements LoopGate.PendingCall {
               future.completeExceptionally(failure);
             });
     queue.notifyCapacityWaiters();
-    Runnable commit = () -> commitDeletion(endSequence, cause, operation, future);
+    Runnable commit =
+        () ->
+            waitForConsumers(
+                endSequence,
+                operation,
+                () -> commitDeletion(endSequence, cause, operation, future));
     queue.waitForCommit(endSequence, failure -> cluster.getLoop().execute(commit));
   }
 
@@ -189,6 +235,34 @@ final class OwnedLog implements LoopGate.PendingCall {
     queue.failAppends(epoch, stopCause, /* areSentAbsent= */ false);
     onTerminated.accept(this);
     termination.complete(stopCause);
+  }
+
+  /** R26: a deleted log has no owner that could release its records later. */
+  private void waitForConsumers(long endSequence, Scope operation, Runnable onPassed) {
+    context
+        .retention()
+        .findReleaseLimit(
+            operation,
+            name,
+            endSequence,
+            limit -> {
+              if (Math.max(limit.sequence(), metadataLog.getCommittedEntry().retainedSequence())
+                  == endSequence) {
+                onPassed.run();
+                return;
+              }
+              operation.recordProblem(
+                  limit.consumerName() == null
+                      ? "the consumer registry has no quorum: partition="
+                          + ConsumerName.REGISTRY_PARTITION
+                      : "a consumer has not committed all records: consumer=%s cursor=%d endSequence=%d. Let it catch up, or drop it."
+                          .formatted(limit.consumerName(), limit.sequence(), endSequence));
+              cluster
+                  .getLoop()
+                  .schedule(
+                      NodeChannel.TICK.toNanos(),
+                      () -> waitForConsumers(endSequence, operation, onPassed));
+            });
   }
 
   private void commitDeletion(

@@ -49,7 +49,7 @@ final class SegmentCleaner {
     }
     for (Segment segment : committedEntry.segments()) {
       if (runningDeletionCount < MAX_RUNNING_DELETIONS
-          && segment.isObsolete(committedEntry.truncationPoint())
+          && segment.isObsolete(committedEntry.retainedSequence())
           && !isDeletedBySegment.containsKey(segment)) {
         isDeletedBySegment = isDeletedBySegment.isEmpty() ? new HashMap<>(2) : isDeletedBySegment;
         isDeletedBySegment.put(segment, false);
@@ -70,9 +70,9 @@ final class SegmentCleaner {
     return isPassDue;
   }
 
-  /** Trims the segment that contains the truncation point. */
+  /** Trims the segment that contains the retained sequence. */
   private void trimSegment(MetadataEntry committedEntry) {
-    long sequence = committedEntry.truncationPoint();
+    long sequence = committedEntry.retainedSequence();
     if (sequence <= trimmedSequence) {
       return;
     }

@@ -10,6 +10,7 @@ import io.puffinwal.client.internal.cluster.LoopGate;
 import io.puffinwal.client.internal.cluster.OperationQueue;
 import io.puffinwal.client.internal.cluster.Scope;
 import io.puffinwal.client.internal.cluster.Watcher;
+import io.puffinwal.client.internal.consumer.RetentionService;
 import io.puffinwal.client.internal.placement.AffinityPlacement;
 import io.puffinwal.client.internal.placement.HashPlacement;
 import io.puffinwal.client.internal.placement.LagMonitor;
@@ -79,6 +80,7 @@ public final class WriteService implements Watcher {
             scheduler,
             new TruncationBatcher(cluster.getLoop(), gate),
             new OperationQueue(cluster.getLoop(), controlPermits),
+            new RetentionService(cluster, reads),
             placement);
     cluster.addWatcher(this);
     cluster.addWatcher(context.truncationBatcher());

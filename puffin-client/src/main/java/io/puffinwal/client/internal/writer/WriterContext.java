@@ -4,6 +4,7 @@ import io.puffinwal.client.internal.append.AppendScheduler;
 import io.puffinwal.client.internal.cluster.ClusterView;
 import io.puffinwal.client.internal.cluster.LoopGate;
 import io.puffinwal.client.internal.cluster.OperationQueue;
+import io.puffinwal.client.internal.consumer.RetentionService;
 import io.puffinwal.client.internal.placement.Placement;
 import io.puffinwal.client.internal.reader.ReadService;
 
@@ -15,4 +16,5 @@ record WriterContext(
     AppendScheduler scheduler,
     TruncationBatcher truncationBatcher,
     OperationQueue truncations,
+    RetentionService retention,
     Placement placement) {}

@@ -1,0 +1,57 @@
+package io.puffinwal.client;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Follows every log under a prefix, including logs that are created later. Never fences.
+ * Thread-safe.
+ *
+ * <pre>{@code
+ * try (LogConsumer consumer = client.openConsumer("warehouse", "ledger/").join()) {
+ *   while (true) {
+ *     List<LogPage> pages = consumer.pollPages(Duration.ofSeconds(1)).join();
+ *     warehouse.insertPages(pages);
+ *     consumer.commitPages(pages);
+ *   }
+ * }
+ * }</pre>
+ *
+ * <p>A record stays readable for a registered consumer until that has committed it, even if the
+ * log's owner truncates it. Each log's records arrive in order. The next open delivers the
+ * uncommitted ones again, so deduplicate by log name and sequence.
+ */
+public interface LogConsumer extends AutoCloseable {
+  /** Returns the consumer's name and log prefix. */
+  ConsumerInfo getInfo();
+
+  /**
+   * Returns all buffered pages as soon as there is one, or an empty list after {@code maxWait}. An
+   * outage only delays records. While the buffer is full, the consumer reads nothing further.
+   *
+   * @return the pages; fails with {@link IllegalStateException} while an earlier poll is pending.
+   *     After {@link ConsumerNotFoundException}, {@link RequestRefusedException} or {@link
+   *     ClosedException}, the consumer has stopped
+   * @throws IllegalArgumentException if {@code maxWait} is negative or exceeds one day
+   */
+  CompletableFuture<List<LogPage>> pollPages(Duration maxWait);
+
+  /**
+   * Moves the cursor of each page's log past the page's last record, and so past all earlier
+   * records of that log. A cursor never moves back. Calls may overlap, and those within about 0.1 s
+   * share their writes.
+   *
+   * @param pages polled pages, or prefixes of them
+   * @return a future that completes when the cursors are on disk in a majority of zones. After a
+   *     failure, each may or may not move; after an {@link UnavailableException}, the consumer
+   *     keeps trying
+   */
+  CompletableFuture<Void> commitPages(List<LogPage> pages);
+
+  /**
+   * Stops reading and fails pending calls. The consumer stays registered, and so retains records.
+   */
+  @Override
+  void close();
+}

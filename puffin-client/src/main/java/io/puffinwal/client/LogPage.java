@@ -1,0 +1,18 @@
+package io.puffinwal.client;
+
+import java.util.List;
+
+/** One or more consecutive records of one log. */
+public record LogPage(String logName, List<LogRecord> records) {
+  /** Throws {@link IllegalArgumentException} if {@code records} is empty. */
+  public LogPage {
+    if (records.isEmpty()) {
+      throw new IllegalArgumentException("records must not be empty: logName=" + logName);
+    }
+  }
+
+  /** Returns the sequence after the last record. */
+  public long getEndSequence() {
+    return records.get(records.size() - 1).sequence() + 1;
+  }
+}

@@ -1,0 +1,20 @@
+package io.puffinwal.client.internal.consumer;
+
+/** Runs a task when all of a known number of steps have finished. Not thread-safe. */
+final class Countdown {
+  private final Runnable onFinished;
+  private int remainingCount;
+
+  /** Runs {@code onFinished} at once if {@code stepCount} is 0. */
+  Countdown(int stepCount, Runnable onFinished) {
+    this.onFinished = onFinished;
+    remainingCount = stepCount + 1;
+    finishStep();
+  }
+
+  void finishStep() {
+    if (--remainingCount == 0) {
+      onFinished.run();
+    }
+  }
+}

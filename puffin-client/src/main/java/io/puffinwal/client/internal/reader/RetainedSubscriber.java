@@ -1,0 +1,20 @@
+package io.puffinwal.client.internal.reader;
+
+import io.puffinwal.client.LogRecord;
+import java.util.List;
+import java.util.concurrent.Flow;
+
+/**
+ * A consumer's subscriber to a tail. It also reads truncated records that are still retained (R26),
+ * and its stream buffers no pushes, so that thousands of streams share one memory limit.
+ *
+ * <p>Pushes need no demand. Without space, the stream drops the push and stops further ones; the
+ * records then form a backlog, which it reads one page per unit of demand.
+ */
+public interface RetainedSubscriber extends Flow.Subscriber<List<LogRecord>> {
+  /** Returns true if the stream may deliver a push now. */
+  boolean hasSpace();
+
+  /** Reports, possibly repeatedly, that committed records wait for demand. */
+  void handleBacklog();
+}
