@@ -172,7 +172,8 @@ class ModuleRulesTest {
                 "..server.read",
                 "..server.repair",
                 "..server.replica",
-                "..server.session"))
+                "..server.session",
+                "..server.usage"))
         .should()
         .callMethod(System.class, "nanoTime")
         .orShould()

@@ -90,6 +90,9 @@ public interface LogStore {
   /** Returns the live path, which may be used after {@link #beginIncarnation}. */
   LiveLogs getLiveLogs();
 
+  /** While {@code isSuspended}, the live path treats {@code log} as not open. Writes nothing. */
+  void setLivePathSuspended(StoredLog log, boolean isSuspended);
+
   /** Returns the loop's time at which the last finished group commit started its write. */
   long getLastCommitStartNanos();
 

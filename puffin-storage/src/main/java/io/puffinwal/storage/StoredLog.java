@@ -15,6 +15,16 @@ public interface StoredLog {
   /** Sets {@link LiveLogs#isObserved}, which has no meaning to the store. */
   default void setObserved(boolean isObserved) {}
 
+  /** Estimates the encoded size of the stored records from the index root. Reads no disk. */
+  default long getRetainedBytes() {
+    return 0;
+  }
+
+  /** Like {@link #getRetainedBytes}, for the records discarded since the store was opened. */
+  default long getDiscardedBytes() {
+    return 0;
+  }
+
   /**
    * Returns the first index at or after {@code startIndex} whose record is not stored. Skipped,
    * discarded, damaged and currently unreadable records are not stored. Reads no disk.

@@ -9,6 +9,8 @@ import io.puffinwal.protocol.Wire;
  * result; it is zero if the node did not look at the replica.
  *
  * @param hasSubscribers whether a reader waits at this replica for the commit position
+ * @param exceededLimitBytes with {@link Result#FULL}, the limit on the log's retained bytes if that
+ *     is the cause; otherwise 0
  */
 public record AppendResponse(
     Result result,
@@ -16,8 +18,20 @@ public record AppendResponse(
     long generation,
     long promisedEpoch,
     Position acknowledged,
-    boolean hasSubscribers)
+    boolean hasSubscribers,
+    long exceededLimitBytes)
     implements Message {
+  /** Creates a response that names no limit. */
+  public AppendResponse(
+      Result result,
+      long memberId,
+      long generation,
+      long promisedEpoch,
+      Position acknowledged,
+      boolean hasSubscribers) {
+    this(result, memberId, generation, promisedEpoch, acknowledged, hasSubscribers, 0);
+  }
+
   static AppendResponse decode(ByteBuf in) {
     return new AppendResponse(
         Result.decode(in),
@@ -25,7 +39,8 @@ public record AppendResponse(
         Wire.readVarLong(in),
         Wire.readVarLong(in),
         Position.decode(in),
-        in.readBoolean());
+        in.readBoolean(),
+        Wire.readVarLong(in));
   }
 
   @Override
@@ -41,5 +56,6 @@ public record AppendResponse(
     Wire.writeVarLong(out, promisedEpoch);
     acknowledged.encode(out);
     out.writeBoolean(hasSubscribers);
+    Wire.writeVarLong(out, exceededLimitBytes);
   }
 }

@@ -67,6 +67,12 @@ public enum MessageType {
   TRUST_DISKS(52, Right.ADMIN, TrustDisks::decode),
   GET_NODE_METADATA(50, Right.CONNECT, in -> new GetNodeMetadata()),
   NODE_METADATA(51, Right.NONE, NodeMetadata::decode),
+
+  /** The response omits the logs that the sender may not read. */
+  LIST_SEGMENT_USAGE(46, Right.CONNECT, ListSegmentUsage::decode),
+  SEGMENT_USAGE_PAGE(47, Right.NONE, SegmentUsagePage::decode),
+  MEASURE_SEGMENTS(48, Right.PEER, MeasureSegments::decode),
+  MEASURE_SEGMENTS_RESPONSE(49, Right.NONE, MeasureSegmentsResponse::decode),
   ;
 
   /** What the sender of a message to a node must be allowed to do. */

@@ -115,6 +115,32 @@ public final class AdminClient {
         onFailure);
   }
 
+  /**
+   * Samples the readable logs whose names start with {@code prefix} twice, {@code interval} apart.
+   */
+  public void measureUsage(
+      String prefix,
+      Duration interval,
+      Consumer<UsageReport> onSuccess,
+      Consumer<Failure> onFailure) {
+    sampleUsage(
+        prefix,
+        first ->
+            loop.schedule(
+                interval.toNanos(),
+                () ->
+                    sampleUsage(
+                        prefix,
+                        second -> onSuccess.accept(UsageReport.fromSamples(first, second)),
+                        onFailure)),
+        onFailure);
+  }
+
+  private void sampleUsage(
+      String prefix, Consumer<UsageSample> onSuccess, Consumer<Failure> onFailure) {
+    fetchState(state -> UsageSample.collect(state, getPool(), loop, prefix, onSuccess), onFailure);
+  }
+
   public void checkHealth(Consumer<HealthReport> onSuccess, Consumer<Failure> onFailure) {
     pollCluster(poll -> onSuccess.accept(HealthEvaluator.evaluate(poll)), onFailure);
   }

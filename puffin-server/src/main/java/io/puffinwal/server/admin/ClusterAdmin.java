@@ -55,6 +55,13 @@ public final class ClusterAdmin implements AutoCloseable {
     return execute(client::checkHealth, false);
   }
 
+  /** See {@link AdminClient#measureUsage}. Takes at least {@code interval}. */
+  public UsageReport measureUsage(String prefix, Duration interval) {
+    return execute(
+        (onSuccess, onFailure) -> client.measureUsage(prefix, interval, onSuccess, onFailure),
+        false);
+  }
+
   /** Registers a node. It receives partitions once it has been formatted and started. */
   public void addNode(NodeRegistration node) {
     changeNode(new ChangeNode(ChangeNode.Operation.ADD, node.id(), node.zone(), node.address()));

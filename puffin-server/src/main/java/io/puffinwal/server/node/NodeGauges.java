@@ -14,6 +14,7 @@ import java.util.Set;
  * @param replicaCount quorum log replicas, tombstones included
  * @param waitingResponseCount responses that wait for a group commit
  * @param journalBacklogBytes bytes that are written but not durable yet
+ * @param refusedLogCount logs that have reached their limit on retained bytes
  */
 public record NodeGauges(
     ClusterState clusterState,
@@ -22,7 +23,8 @@ public record NodeGauges(
     int replicaCount,
     int sessionCount,
     int waitingResponseCount,
-    long journalBacklogBytes) {
+    long journalBacklogBytes,
+    int refusedLogCount) {
   /**
    * Counts the partitions that lack a majority of voters. Where {@code localNodeId} votes, its
    * unresponsive peers do not count: the controller removes no voter while a majority is down.

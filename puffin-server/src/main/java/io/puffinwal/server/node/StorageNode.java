@@ -12,6 +12,7 @@ import io.puffinwal.runtime.EventLoop;
 import io.puffinwal.runtime.rpc.ChannelListener;
 import io.puffinwal.runtime.rpc.NodeChannel;
 import io.puffinwal.runtime.rpc.NodePool;
+import io.puffinwal.server.access.AccessPolicy;
 import io.puffinwal.server.controller.ControlPlane;
 import io.puffinwal.server.join.JoinService;
 import io.puffinwal.server.lifecycle.NodeStartup;
@@ -32,6 +33,9 @@ import io.puffinwal.server.session.Dispatcher;
 import io.puffinwal.server.session.SessionBudget;
 import io.puffinwal.server.session.SessionLimits;
 import io.puffinwal.server.session.SessionManager;
+import io.puffinwal.server.usage.LimitEnforcer;
+import io.puffinwal.server.usage.RetentionLimits;
+import io.puffinwal.server.usage.UsageService;
 import io.puffinwal.storage.LogStore;
 import io.puffinwal.storage.StoredLog;
 import java.util.Objects;
@@ -55,7 +59,11 @@ public final class StorageNode {
   private static final int MAX_WAITER_COUNT = 262_144;
 
   private record Services(
-      NodeContext context, SessionManager sessions, RepairService repair, JoinService joins) {}
+      NodeContext context,
+      SessionManager sessions,
+      RepairService repair,
+      JoinService joins,
+      LimitEnforcer limits) {}
 
   private final NodeEnvironment environment;
   private final SessionLimits sessionLimits;
@@ -64,6 +72,8 @@ public final class StorageNode {
   private @Nullable Services services;
   private BooleanSupplier isActiveController = () -> false;
   private Supplier<SecurityFindings> securityFindings = () -> SecurityFindings.NONE;
+  private AccessPolicy accessPolicy;
+  private RetentionLimits retentionLimits = RetentionLimits.NONE;
   private boolean isWarmingUp;
 
   /** Creates a node that shares its process with others. */
@@ -74,6 +84,7 @@ public final class StorageNode {
   public StorageNode(NodeEnvironment environment, SessionLimits sessionLimits) {
     this.sessionLimits = sessionLimits;
     this.environment = environment;
+    accessPolicy = environment.accessPolicy();
     durability =
         new DurabilityQueue(environment.loop(), environment.store(), environment.metrics());
   }
@@ -125,6 +136,22 @@ public final class StorageNode {
     this.securityFindings = securityFindings;
   }
 
+  /** Replaces the environment's policy, for established connections too. */
+  public void setAccessPolicy(AccessPolicy accessPolicy) {
+    this.accessPolicy = accessPolicy;
+    if (services != null) {
+      services.sessions.setAccessPolicy(accessPolicy);
+    }
+  }
+
+  /** Replaces the limits, of which a new node has none. */
+  public void setRetentionLimits(RetentionLimits retentionLimits) {
+    this.retentionLimits = retentionLimits;
+    if (services != null) {
+      services.limits.setLimits(retentionLimits);
+    }
+  }
+
   /** Returns the listener for an incoming connection. */
   public ConnectionListener acceptConnection(Connection connection) {
     if (services != null) {
@@ -172,7 +199,8 @@ public final class StorageNode {
         services.context.table().getReplicaCount(),
         services.sessions.getSessionCount(),
         durability.getWaiterCount(),
-        durability.getBacklogBytes());
+        durability.getBacklogBytes(),
+        services.limits.getRefusedLogCount());
   }
 
   private void startServices(ClusterStateStore cluster) {
@@ -197,13 +225,7 @@ public final class StorageNode {
     SessionBudget budget = new SessionBudget(loop, sessionLimits);
     SessionManager sessions =
         new SessionManager(
-            loop,
-            table.getNodeId(),
-            cluster,
-            environment.accessPolicy(),
-            dispatcher,
-            budget,
-            this::isOverloaded);
+            loop, table.getNodeId(), cluster, accessPolicy, dispatcher, budget, this::isOverloaded);
     Objects.requireNonNull(startup).startStateExchange(dispatcher, peers);
     new ReplicaService(context).registerHandlers(dispatcher);
     dispatcher.addAdmissionCheck(
@@ -213,6 +235,10 @@ public final class StorageNode {
     dispatcher.deferRequests(MessageType.SEAL, table::loadState);
     DeletedLogEvictor.start(context, settings.deletedLogs());
     new ListingService(context).registerHandlers(dispatcher);
+    LimitEnforcer limits = new LimitEnforcer(context);
+    table.setSegmentListener(limits);
+    limits.setLimits(retentionLimits);
+    new UsageService(context, limits).registerHandlers(dispatcher);
     LoadService loads = new LoadService(context);
     loads.start(dispatcher);
     ReadService reads = new ReadService(context, budget.getBufferMemory());
@@ -225,7 +251,7 @@ public final class StorageNode {
     JoinService joins =
         new JoinService(
             context, loads::listLoadedPartitions, settings.joinSourceTimeout(), () -> isWarmingUp);
-    services = new Services(context, sessions, repair, joins);
+    services = new Services(context, sessions, repair, joins, limits);
     joins.start();
     dispatcher.register(
         MessageType.CHECK_NODE,

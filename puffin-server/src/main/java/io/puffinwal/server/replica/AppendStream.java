@@ -36,6 +36,9 @@ final class AppendStream {
   /** The frames that wait for the commit watermark, in ascending order. */
   final ArrayDeque<ResolvedFrame> uncommittedFrames = new ArrayDeque<>(0);
 
+  /** The host of the latest session. It outlives that session. */
+  String remoteHost = "";
+
   private SlotMap slots = new SlotMap();
 
   AppendStream(Key key, FrameAcknowledger acknowledger) {

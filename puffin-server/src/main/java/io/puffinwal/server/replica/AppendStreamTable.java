@@ -100,6 +100,7 @@ final class AppendStreamTable {
   private void attachSession(AppendStream stream, Session session) {
     if (!stream.sessions.contains(session)) {
       stream.sessions.add(session);
+      stream.remoteHost = session.getRemoteHost();
       streamsBySession.computeIfAbsent(session, this::registerSession).add(stream);
     }
   }

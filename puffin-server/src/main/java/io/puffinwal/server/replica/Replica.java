@@ -4,6 +4,7 @@ import io.puffinwal.protocol.Position;
 import io.puffinwal.protocol.ReplicaState;
 import io.puffinwal.protocol.message.ReplicaSummary;
 import io.puffinwal.storage.StoredLog;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** One quorum log on this node. All changes go through {@link ReplicaTable}. */
@@ -25,6 +26,8 @@ public final class Replica extends ReplicaIndex.Entry {
   @Nullable AppendStream boundStream;
 
   int boundSlot;
+
+  long exceededLimitBytes;
 
   Replica(StoredLog log, Partition partition) {
     super(log.getId());
@@ -68,6 +71,21 @@ public final class Replica extends ReplicaIndex.Entry {
   public void setObserved(boolean newIsObserved) {
     isObserved = newIsObserved;
     log.setObserved(newIsObserved);
+  }
+
+  /** Returns the limit on retained bytes for which live records are refused, or 0. */
+  public long getExceededLimitBytes() {
+    return exceededLimitBytes;
+  }
+
+  /** Returns the principal of the last writer that bound a slot, or the empty string. */
+  public String getWriterPrincipal() {
+    return boundStream == null ? "" : Objects.requireNonNullElse(boundStream.key.principal(), "");
+  }
+
+  /** Returns the host of the last writer that bound a slot, or the empty string. */
+  public String getWriterHost() {
+    return boundStream == null ? "" : boundStream.remoteHost;
   }
 
   public ReplicaSummary createSummary() {

@@ -67,8 +67,7 @@ public final class ReplicaService {
   private void handleAppend(Session session, long requestId, Append append) {
     Result admission = table.checkAdmission(append.id(), append.confirmedTombstoneGeneration());
     boolean isLive = append.epoch() == append.id().epoch();
-    respondToAppend(
-        session, requestId, append, admission, isLive ? store.isFull() : store.isVolumeExhausted());
+    respondToAppend(session, requestId, append, admission, isLive);
   }
 
   /** See {@link FrameService.EntryExecutor}. */
@@ -78,7 +77,7 @@ public final class ReplicaService {
       if (replica != null) {
         QuorumLogRequest request = frame.expandEntry(entry, replica.getId());
         if (request instanceof Append append) {
-          AppendResponse response = executeAppend(replica, append, admission, store.isFull());
+          AppendResponse response = executeAppend(replica, append, admission, /* isLive= */ true);
           return response.result() == Result.OK ? null : response;
         }
         executeCommit(replica, (Commit) request);
@@ -136,7 +135,7 @@ public final class ReplicaService {
             result == Result.OK ? table.findReplica(append.id()) : null,
             append,
             result,
-            store.isVolumeExhausted());
+            /* isLive= */ false);
     if (response.result() != Result.GAP || append.records().count() > 0) {
       durability.respondWhenDurable(table.findReplica(append.id()), session, requestId, response);
       return;
@@ -149,16 +148,15 @@ public final class ReplicaService {
           scope,
           fetched -> {
             scope.close();
-            respondToAppend(
-                session, requestId, fetched, admission.get(), store.isVolumeExhausted());
+            respondToAppend(session, requestId, fetched, admission.get(), /* isLive= */ false);
           });
     }
   }
 
   private void respondToAppend(
-      Session session, long requestId, Append append, Result admission, boolean refusesRecords) {
+      Session session, long requestId, Append append, Result admission, boolean isLive) {
     Replica replica = admission == Result.OK ? table.findReplica(append.id()) : null;
-    AppendResponse response = executeAppend(replica, append, admission, refusesRecords);
+    AppendResponse response = executeAppend(replica, append, admission, isLive);
     if (replica == null && admission == Result.OK) {
       // The append may have created it.
       replica = table.findReplica(append.id());
@@ -167,11 +165,11 @@ public final class ReplicaService {
   }
 
   /**
-   * A full node refuses only live records. Recovered and relayed tails use its reserve, while it
-   * lasts.
+   * A full node and a log at its limit refuse only live records. Recovered and relayed tails use
+   * the node's reserve, while it lasts.
    */
   private AppendResponse executeAppend(
-      @Nullable Replica existing, Append append, Result admission, boolean refusesRecords) {
+      @Nullable Replica existing, Append append, Result admission, boolean isLive) {
     QuorumLogId id = append.id();
     Partition partition = table.getPartition(id.partition());
     if (admission != Result.OK) {
@@ -191,7 +189,9 @@ public final class ReplicaService {
     ReplicaState state = transition.state();
     RecordBatch records =
         result == Result.OK ? selectNewRecords(existing, append, previous, state) : NO_RECORDS;
-    if (refusesRecords && records.count() > 0) {
+    long exceededLimitBytes = isLive && existing != null ? existing.getExceededLimitBytes() : 0;
+    boolean isFull = isLive ? store.isFull() : store.isVolumeExhausted();
+    if ((isFull || exceededLimitBytes != 0) && records.count() > 0) {
       result = Result.FULL;
       state = ReplicaRules.applyCommit(id, previous, append.commit());
       records = NO_RECORDS;
@@ -205,7 +205,8 @@ public final class ReplicaService {
         partition.getGeneration(),
         state.promisedEpoch(),
         replica == null ? Position.ZERO : replica.getAcknowledged(state),
-        replica != null && replica.isObserved);
+        replica != null && replica.isObserved,
+        result == Result.FULL ? exceededLimitBytes : 0);
   }
 
   private static RecordBatch selectNewRecords(

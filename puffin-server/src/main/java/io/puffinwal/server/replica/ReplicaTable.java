@@ -35,6 +35,14 @@ public final class ReplicaTable {
     void handleContradiction(QuorumLogId id, ReplicaState left, ReplicaState right);
   }
 
+  /** Learns of segment replicas as they enter and leave the table. */
+  public interface SegmentListener {
+    /** Runs before the first state of {@code segment} is stored. */
+    void handleCreation(Replica segment);
+
+    void handleRemoval(Replica segment);
+  }
+
   /** The most that one replica adds to a sum of missing records, so that no sum overflows. */
   private static final long MAX_SUMMED_MISSING_COUNT = 1L << 32;
 
@@ -48,6 +56,7 @@ public final class ReplicaTable {
   private List<Replica> newTombstones = new ArrayList<>();
   private @Nullable Observer observer;
   private @Nullable ConflictListener conflictListener;
+  private @Nullable SegmentListener segmentListener;
   private Consumer<Replica> metadataLogListener = _ -> {};
   private Consumer<Replica> removalListener = _ -> {};
   private long tombstoneGeneration;
@@ -81,6 +90,10 @@ public final class ReplicaTable {
 
   public void setConflictListener(ConflictListener listener) {
     conflictListener = listener;
+  }
+
+  public void setSegmentListener(SegmentListener listener) {
+    segmentListener = listener;
   }
 
   void setRemovalListener(Consumer<Replica> listener) {
@@ -342,6 +355,16 @@ public final class ReplicaTable {
     }
   }
 
+  /**
+   * Sets {@link Replica#getExceededLimitBytes}. The live path checks no limit, so it is suspended.
+   */
+  public void setExceededLimitBytes(Replica replica, long limitBytes) {
+    if (limitBytes != replica.exceededLimitBytes) {
+      replica.exceededLimitBytes = limitBytes;
+      store.setLivePathSuspended(replica.getLog(), limitBytes != 0);
+    }
+  }
+
   /** Tells the observer that the live path has advanced an observed replica's commit position. */
   void reportProgress(Replica replica) {
     Objects.requireNonNull(observer).handleProgress(replica);
@@ -358,6 +381,9 @@ public final class ReplicaTable {
   public void remove(Replica replica) {
     replica.isRemoved = true;
     removalListener.accept(replica);
+    if (segmentListener != null && !replica.getId().isMetadataLog()) {
+      segmentListener.handleRemoval(replica);
+    }
     replicasById.remove(replica);
     replica.getPartition().getDigests().removeReplica(replica);
     replica.getPartition().replicas.remove(replica);
@@ -389,6 +415,9 @@ public final class ReplicaTable {
     replicasById.add(replica);
     partition.getDigests().addReplica(replica);
     partition.replicas.put(replica, replica);
+    if (segmentListener != null && !log.getId().isMetadataLog()) {
+      segmentListener.handleCreation(replica);
+    }
     return replica;
   }
 

@@ -41,13 +41,13 @@ public final class SessionManager {
   private final EventLoop loop;
   private final String nodeId;
   private final ClusterStateStore cluster;
-  private final AccessPolicy accessPolicy;
   private final Dispatcher dispatcher;
   private final SessionBudget budget;
   private final Predicate<TrafficClass> isOverloaded;
   private final Set<ServerSession> sessions = new LinkedHashSet<>();
   private final ArrayDeque<ServerSession> pausedSessions = new ArrayDeque<>();
   private final ReceiveRateMeter receiveRate;
+  private AccessPolicy accessPolicy;
   private long lastSessionId;
 
   /** Creates a manager that stops reading a traffic class while {@code isOverloaded} holds. */
@@ -89,6 +89,26 @@ public final class SessionManager {
     ServerSession session = new ServerSession(connection);
     budget.addAccount(session.account);
     return session;
+  }
+
+  /**
+   * Applies {@code newPolicy} to established sessions too. One that loses any right is closed,
+   * which ends its slot bindings, subscriptions and queued reads; its client repeats what it still
+   * may.
+   */
+  public void setAccessPolicy(AccessPolicy newPolicy) {
+    AccessPolicy previous = accessPolicy;
+    accessPolicy = newPolicy;
+    for (ServerSession session : List.copyOf(sessions)) {
+      session.rights = newPolicy.getRights(session.getPrincipal());
+      if (!newPolicy.retainsRights(previous, session.getPrincipal())) {
+        String cause =
+            "the access rules have revoked a right of principal=" + session.getPrincipal();
+        session.disconnect(cause);
+        // Until the socket has closed, a new session of the principal could inherit the bindings.
+        session.handleClose(cause);
+      }
+    }
   }
 
   public int getSessionCount() {
@@ -302,6 +322,7 @@ public final class SessionManager {
       sessions.remove(this);
       account.close();
       closeListeners.forEach(Runnable::run);
+      closeListeners.clear();
     }
 
     @Override

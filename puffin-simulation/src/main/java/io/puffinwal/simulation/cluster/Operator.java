@@ -158,7 +158,7 @@ public final class Operator {
     return cluster.getState().getNode(node.getId()).mode() == NodeInfo.Mode.DRAINING;
   }
 
-  private AdminClient createAdminClient() {
+  public AdminClient createAdminClient() {
     List<String> endpoints =
         cluster.getState().nodes().values().stream().map(NodeInfo::address).toList();
     return new AdminClient(process, cluster.getNetwork().createEndpoint(process), endpoints);

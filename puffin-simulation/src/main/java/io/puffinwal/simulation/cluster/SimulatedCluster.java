@@ -8,6 +8,7 @@ import io.puffinwal.protocol.cluster.NodeInfo;
 import io.puffinwal.server.lifecycle.InitialClusterState;
 import io.puffinwal.server.metadata.MetadataStore.VersionedValue;
 import io.puffinwal.server.metadata.StoredClusterState;
+import io.puffinwal.server.usage.RetentionLimits;
 import io.puffinwal.simulation.oracle.Oracle;
 import io.puffinwal.simulation.runtime.Host;
 import io.puffinwal.simulation.runtime.Scheduler;
@@ -45,6 +46,7 @@ public final class SimulatedCluster {
   private final List<String> addresses = new ArrayList<>();
   private final Map<Host, List<String>> endpointsByHost = new HashMap<>();
   private final int[] nodeCountByZone;
+  RetentionLimits retentionLimits = RetentionLimits.NONE;
   private int clientCount;
 
   public SimulatedCluster(Scheduler scheduler, ClusterSettings settings) {
@@ -86,6 +88,12 @@ public final class SimulatedCluster {
     if (overrides.onFatalError() == null) {
       operator.startMaintenance();
     }
+  }
+
+  /** Sets the limits of running nodes, and of those that start later. */
+  public void setRetentionLimits(RetentionLimits limits) {
+    retentionLimits = limits;
+    nodes.forEach(SimulatedNode::reloadRetentionLimits);
   }
 
   public Scheduler getScheduler() {

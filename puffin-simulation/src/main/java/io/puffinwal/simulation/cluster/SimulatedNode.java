@@ -138,6 +138,7 @@ public final class SimulatedNode {
                 cluster.getSettings().createNodeSettings(address),
                 cluster.overrides.metrics(),
                 this::handleFatalError));
+    node.setRetentionLimits(cluster.retentionLimits);
     instance = new Instance(process, store, node);
     cluster.getNetwork().listen(address, process, node::acceptConnection);
     process.execute(node::start);
@@ -183,6 +184,13 @@ public final class SimulatedNode {
                         onDown.run();
                       });
                 }));
+  }
+
+  void reloadRetentionLimits() {
+    Instance running = instance;
+    if (running != null) {
+      running.process.execute(() -> running.node.setRetentionLimits(cluster.retentionLimits));
+    }
   }
 
   public void retire() {

@@ -76,6 +76,11 @@ final class ObservedStore implements LogStore {
   }
 
   @Override
+  public void setLivePathSuspended(StoredLog log, boolean isSuspended) {
+    store.setLivePathSuspended(log, isSuspended);
+  }
+
+  @Override
   public LiveLogs getLiveLogs() {
     return new ObservedLiveLogs(history, store);
   }

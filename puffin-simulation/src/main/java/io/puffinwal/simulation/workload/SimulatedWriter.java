@@ -31,6 +31,7 @@ public final class SimulatedWriter {
   private final ArrayDeque<AppendHistory> pendingAppends = new ArrayDeque<>();
   private final List<AppendHistory> unknownAppends = new ArrayList<>();
   private @Nullable PuffinException termination;
+  private @Nullable BackpressureException lastRefusal;
   private int pendingWaitCount;
   private boolean hasRejection;
   private boolean isStopRequested;
@@ -93,6 +94,11 @@ public final class SimulatedWriter {
     return unknownAppends;
   }
 
+  /** Returns the exception of the last append that was not accepted, if any. */
+  public @Nullable BackpressureException getLastRefusal() {
+    return lastRefusal;
+  }
+
   public boolean isTerminated() {
     return termination != null;
   }
@@ -111,6 +117,7 @@ public final class SimulatedWriter {
     try {
       sequence = writer.appendRecord(buffer, 0, buffer.length, this::handleOutcome);
     } catch (BackpressureException e) {
+      lastRefusal = e;
       client.oracle.countPath(
           e instanceof StorageFullException
               ? RarePath.APPEND_STORAGE_FULL

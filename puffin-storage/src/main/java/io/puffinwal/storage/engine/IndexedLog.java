@@ -36,6 +36,8 @@ final class IndexedLog extends ExtentList implements StoredLog {
    */
   int rewriteCount;
 
+  long discardedBytes;
+
   // For RetentionEstimator.
   long lastTrimNanos;
   boolean isTrimOverdue;
@@ -57,6 +59,7 @@ final class IndexedLog extends ExtentList implements StoredLog {
   private long @Nullable [] livePage;
 
   private int liveBase;
+  private boolean isLivePathSuspended;
   private int minimizedModificationCount;
   private long promisedEpoch;
   private long ownerId;
@@ -133,7 +136,8 @@ final class IndexedLog extends ExtentList implements StoredLog {
   private void updateLiveRow() {
     countModification();
     if (livePage != null) {
-      boolean isOpen = promisedEpoch == id.epoch() && positionEpoch == id.epoch();
+      boolean isOpen =
+          promisedEpoch == id.epoch() && positionEpoch == id.epoch() && !isLivePathSuspended;
       livePage[liveBase + LiveRow.LIVE_END] = isOpen ? positionEnd : LiveRow.NOT_LIVE;
       livePage[liveBase + LiveRow.COMMIT_END] = commitEnd;
       livePage[liveBase + LiveRow.LOG_NUMBER] = number;
@@ -186,6 +190,22 @@ final class IndexedLog extends ExtentList implements StoredLog {
     if (livePage != null) {
       livePage[liveBase + LiveRow.IS_OBSERVED] = isObserved ? 1 : 0;
     }
+  }
+
+  /** Only for {@link LogTable#setLivePathSuspended}. */
+  void setLivePathSuspended(boolean isSuspended) {
+    isLivePathSuspended = isSuspended;
+    setState(getState());
+  }
+
+  @Override
+  public long getRetainedBytes() {
+    return sumRecordBytes();
+  }
+
+  @Override
+  public long getDiscardedBytes() {
+    return discardedBytes;
   }
 
   @Override

@@ -263,6 +263,11 @@ public final class JournalStore implements LogStore, AutoCloseable {
   }
 
   @Override
+  public void setLivePathSuspended(StoredLog log, boolean isSuspended) {
+    table.setLivePathSuspended((IndexedLog) log, isSuspended);
+  }
+
+  @Override
   public LiveLogs getLiveLogs() {
     return frameWriter;
   }

@@ -85,6 +85,12 @@ final class LogTable {
     return handle;
   }
 
+  /** A suspended row has no end, so the slot takes it over for {@link #getEndIndexBound}. */
+  void setLivePathSuspended(IndexedLog log, boolean isSuspended) {
+    log.setLivePathSuspended(isSuspended);
+    endIndexBySlot.set(log.slot, log.getStoredEndIndex());
+  }
+
   /** Returns the mutable list. */
   List<Watermark> getWatermarks() {
     return watermarks;
@@ -228,6 +234,7 @@ final class LogTable {
     if (removedBytes > 0) {
       liveBytes -= removedBytes;
       discardedBytes += removedBytes;
+      log.discardedBytes += removedBytes;
       log.clearUnreadable(startIndex, endIndex);
     }
     return removedBytes;

@@ -32,6 +32,15 @@ public class ExtentList {
     return size;
   }
 
+  /** Returns the sum of {@link Extent#getRecordBytes}. */
+  public final long sumRecordBytes() {
+    long sum = 0;
+    for (int position = getExtentCount() - 1; position >= 0; position--) {
+      sum += getRecordBytes(position);
+    }
+    return sum;
+  }
+
   /** Returns the first covered index, or Long.MAX_VALUE. */
   public final long getStoredStartIndex() {
     // Pending extents follow all others.

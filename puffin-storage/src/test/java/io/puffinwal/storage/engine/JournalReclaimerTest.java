@@ -83,6 +83,21 @@ class JournalReclaimerTest {
   }
 
   @Test
+  void keepsTheLiveRecordsOfASuspendedLog() {
+    StoredLog[] logs = {fixture.getOrCreateLog(LOG_COUNT)};
+    fixture.writeState(logs[0], TestRecords.createState(1, 1));
+    assertThat(FrameWriterTest.appendFrame(fixture, logs)).isOne();
+
+    fixture.store.setLivePathSuspended(logs[0], true);
+    assertThat(FrameWriterTest.appendFrame(fixture, logs)).isZero();
+    appendRounds(ROUND_COUNT);
+    trimAllLogs(ROUND_COUNT / 4);
+    fixture.loop.runFor(Duration.ofSeconds(1));
+
+    assertRecordsSurvivePowerLoss();
+  }
+
+  @Test
   void keepsALastRecordWhoseIndexAFloatRoundsDown() {
     long index = 1L << 40;
     StoredLog log = fixture.getOrCreateLog(LOG_COUNT);

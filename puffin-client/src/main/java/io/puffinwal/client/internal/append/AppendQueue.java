@@ -14,6 +14,7 @@ import io.puffinwal.protocol.LogName;
 import io.puffinwal.protocol.RecordBatch;
 import io.puffinwal.protocol.message.BindSlots;
 import java.util.ArrayDeque;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.zip.CRC32C;
@@ -61,6 +62,9 @@ public final class AppendQueue implements Frame.Source {
 
   /** Null unless a new record may be sent at once, so the live path tests nothing else. */
   private @Nullable FrameBuilder directFrames;
+
+  /** The limit that is the cause of {@code isStorageFull}, or 0. Guarded by this. */
+  private long exceededLimitBytes;
 
   // Used only on the event loop.
   private @Nullable ArrayDeque<CapacityWaiter> capacityWaiters;
@@ -134,6 +138,18 @@ public final class AppendQueue implements Frame.Source {
   /** Thread-safe. */
   public synchronized boolean isStorageFull() {
     return isStorageFull;
+  }
+
+  /** Returns what an append would throw while {@link #isStorageFull}. Thread-safe. */
+  public synchronized Optional<StorageFullException> getStorageFullCause() {
+    if (!isStorageFull) {
+      return Optional.empty();
+    }
+    String name = commits.getName().toString();
+    return Optional.of(
+        exceededLimitBytes == 0
+            ? new StorageFullException(name)
+            : new StorageFullException(name, exceededLimitBytes));
   }
 
   /** Returns true if an uncommitted append is, or has been, in a frame. */
@@ -218,6 +234,11 @@ public final class AppendQueue implements Frame.Source {
   /** Makes new records wait in the backlog until the next {@link #sendBacklog}. */
   synchronized void pauseSending() {
     directFrames = null;
+  }
+
+  /** Records the limit that the latest refusal has named, or 0. */
+  synchronized void setExceededLimitBytes(long limitBytes) {
+    exceededLimitBytes = limitBytes;
   }
 
   void setStorageFull(boolean newIsFull) {
@@ -349,7 +370,7 @@ public final class AppendQueue implements Frame.Source {
     budget.countRefusal();
     String name = commits.getName().toString();
     if (isStorageFull) {
-      throw new StorageFullException(name);
+      throw getStorageFullCause().orElseThrow();
     }
     throw isQueueFull
         ? new QueueFullException(name, "maxPendingAppendsPerLog", maxPendingCount)

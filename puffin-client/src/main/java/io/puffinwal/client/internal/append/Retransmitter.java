@@ -172,6 +172,9 @@ final class Retransmitter implements StreamTable.Handler {
           .scope()
           .fail(AppendCall.createFencedException(id, id.epoch(), response.promisedEpoch()));
     } else {
+      if (response.result() == Result.FULL) {
+        segment.queue().setExceededLimitBytes(response.exceededLimitBytes());
+      }
       handleResult(1 << zoneIndex, response.result());
     }
   }
