@@ -3,8 +3,10 @@ package io.puffinwal.client;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Receives the outcomes of one writer's appends, in sequence order, on an I/O thread. It must not
- * block. Anything that it throws, including an {@link Error}, is logged and otherwise ignored.
+ * Receives the outcomes of one writer's appends, in sequence order, on the {@linkplain
+ * PuffinClientBuilder#setCallbackExecutor callback executor} or else on an I/O thread, which it
+ * must not block. Anything that it throws, including an {@link Error}, is logged and otherwise
+ * ignored.
  */
 @FunctionalInterface
 public interface AppendCallback {

@@ -48,9 +48,20 @@ public interface LogReader {
       long startSequenceInclusive, long endSequenceExclusive);
 
   /**
+   * Starts a replay like {@link #replayRecords}, and returns a blocking iterator over its records.
+   * Close the iterator unless it has reached its end.
+   *
+   * @throws UnsupportedOperationException only in an application's own implementation
+   */
+  default RecordIterator iterateRecords(long startSequenceInclusive, long endSequenceExclusive) {
+    throw new UnsupportedOperationException(
+        "iterateRecords is not implemented: class=" + getClass().getName());
+  }
+
+  /**
    * Streams the records from {@code startSequenceInclusive} on, including future ones, which a
-   * replica pushes as they commit. Follows takeovers. Once it has found the log it waits through
-   * outages, and it never completes normally.
+   * replica pushes as they commit. Follows takeovers. It waits through outages, including one at
+   * its start, and never completes normally.
    */
   Flow.Publisher<List<LogRecord>> tailRecords(long startSequenceInclusive);
 }

@@ -1,12 +1,13 @@
 package io.puffinwal.client;
 
 import io.puffinwal.protocol.Limits;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Flow;
 
 /**
- * The owner of one log at one epoch. Thread-safe; no method blocks.
+ * The owner of one log at one epoch. Thread-safe; only {@link #appendRecordBlocking} blocks.
  *
  * <p>Accepted appends get consecutive sequences, from {@link #getSettledEndSequence} on, and
  * complete in that order with one of three outcomes:
@@ -51,8 +52,15 @@ public interface LogWriter extends AutoCloseable {
    *     test double
    */
   default Flow.Publisher<List<LogRecord>> replayRecords(long startSequenceInclusive) {
-    throw new UnsupportedOperationException(
-        "replayRecords is not implemented: class=" + getClass().getName());
+    throw createUnsupportedException("replayRecords");
+  }
+
+  /**
+   * Starts a replay like {@link #replayRecords}, with the same exceptions, and returns a blocking
+   * iterator over its records. Close the iterator unless it has reached its end.
+   */
+  default RecordIterator iterateRecords(long startSequenceInclusive) {
+    throw createUnsupportedException("iterateRecords");
   }
 
   /** Returns the exclusive end of the records that this writer knows to be committed. */
@@ -81,6 +89,41 @@ public interface LogWriter extends AutoCloseable {
    * @throws IllegalArgumentException if {@code length} exceeds {@link #MAX_PAYLOAD_BYTES}
    */
   long appendRecord(byte[] buffer, int offset, int length, AppendCallback callback);
+
+  /**
+   * Appends a copy of {@code payload}, and waits for capacity and then for the commit. This
+   * writer's blocked callers are accepted in FIFO order; {@link #appendRecord} does not queue
+   * behind them. Does not pin a virtual thread. After an interrupt, the interrupt status stays set.
+   *
+   * @param timeout for both waits together; zero or less does not wait
+   * @return the sequence of the record, which is on disk in a majority of zones
+   * @throws AppendNotAcceptedException after a timeout or an interrupt, if the record was not
+   *     accepted
+   * @throws AppendPendingException after a timeout or an interrupt, if the record was accepted. It
+   *     has the future of the outcome
+   * @throws AppendRejectedException if the writer has stopped and the record is not in the log
+   * @throws OutcomeUnknownException if the writer stopped after sending the record
+   * @throws IllegalArgumentException if the payload exceeds {@link #MAX_PAYLOAD_BYTES}
+   * @throws IllegalStateException on an I/O thread; the record is not accepted
+   * @throws UnsupportedOperationException only in an application's own implementation
+   */
+  default long appendRecordBlocking(byte[] payload, Duration timeout) {
+    throw createUnsupportedException("appendRecordBlocking");
+  }
+
+  /**
+   * Checks with a majority of zones that no later epoch has claimed the log. Linearizable: it never
+   * succeeds if a later open returned before this call. State that was read before the call
+   * therefore lacks no record of another writer. It is no lease, and does not wait for pending
+   * appends.
+   *
+   * @return a future that fails with {@link FencedException}, which also stops this writer, with
+   *     {@link UnavailableException}, or with the reason why this writer has stopped
+   * @throws UnsupportedOperationException only in an application's own implementation
+   */
+  default CompletableFuture<Void> verifyOwnership() {
+    throw createUnsupportedException("verifyOwnership");
+  }
 
   /**
    * Returns a future that completes when an append of {@code payloadBytes} would be accepted, or
@@ -135,4 +178,9 @@ public interface LogWriter extends AutoCloseable {
    */
   @Override
   void close();
+
+  private UnsupportedOperationException createUnsupportedException(String methodName) {
+    return new UnsupportedOperationException(
+        methodName + " is not implemented: class=" + getClass().getName());
+  }
 }

@@ -13,10 +13,11 @@ import java.util.concurrent.CompletableFuture;
  * }
  * }</pre>
  *
- * <p>No method blocks, except {@link #close}. Futures, callbacks and subscribers run on one of the
- * client's I/O threads and must not block it: there, waiting for an incomplete future of a client,
- * or for one of its dependent stages, throws {@link IllegalStateException}. Completing or
- * cancelling a future does not affect its operation.
+ * <p>Only {@link #close}, {@link LogWriter#appendRecordBlocking} and {@link RecordIterator} block.
+ * Without a {@linkplain PuffinClientBuilder#setCallbackExecutor callback executor}, futures,
+ * callbacks and subscribers run on one of the client's I/O threads and must not block it: there,
+ * waiting for an incomplete future of a client, or for one of its dependent stages, throws {@link
+ * IllegalStateException}. Completing or cancelling a future does not affect its operation.
  *
  * <p>Every operation except an append fails with {@link UnavailableException} after the operation
  * timeout, with {@link RequestRefusedException} as soon as the cluster refuses it permanently, and

@@ -1,5 +1,6 @@
 package io.puffinwal.client;
 
+import io.puffinwal.client.internal.callback.QueuedClient;
 import io.puffinwal.client.internal.cluster.ClientSettings;
 import io.puffinwal.client.internal.core.ClientCore;
 import io.puffinwal.client.internal.core.ThreadedClient;
@@ -13,7 +14,9 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.UUID;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,6 +38,7 @@ public final class PuffinClientBuilder {
   private int initialIoThreadCount = 1;
   private PlacementPolicy placementPolicy = PlacementPolicy.AFFINITY;
   private @Nullable TlsSettings tls;
+  private @Nullable Executor callbackExecutor;
 
   PuffinClientBuilder(String endpoints) {
     this.endpoints = Arrays.stream(endpoints.split(",", -1)).map(String::strip).toList();
@@ -55,7 +59,11 @@ public final class PuffinClientBuilder {
     return this;
   }
 
-  /** Sets the zone of this process, whose replicas readers then prefer. Default: none. */
+  /**
+   * Sets the zone of this process, whose replicas readers then prefer. If the cluster has no such
+   * zone, every operation fails with a {@link RequestRefusedException} that lists its zones.
+   * Default: none.
+   */
   public PuffinClientBuilder setZone(String zone) {
     this.zone = zone;
     return this;
@@ -148,6 +156,21 @@ public final class PuffinClientBuilder {
   }
 
   /**
+   * Completes futures, and runs append callbacks and subscribers, on {@code executor}, where they
+   * may block. Those of one writer or reader run in order, one at a time. Default: the I/O threads.
+   *
+   * <p>Waiting there for an incomplete future of a client still throws, because its completion may
+   * be queued behind the caller; use {@link LogWriter#appendRecordBlocking} or {@code thenCompose}.
+   * A task that {@code executor} rejects runs on the submitting thread, usually an I/O thread.
+   * {@link PuffinClient#close} waits up to 10 s for the queued tasks, then runs those that have not
+   * started. It does not shut {@code executor} down.
+   */
+  public PuffinClientBuilder setCallbackExecutor(Executor executor) {
+    callbackExecutor = Objects.requireNonNull(executor, "executor");
+    return this;
+  }
+
+  /**
    * Enables mutual TLS. Default: plaintext.
    *
    * @param certificateFile this client's certificate chain, in PEM format
@@ -166,7 +189,8 @@ public final class PuffinClientBuilder {
    * @throws IllegalArgumentException if a TLS file is unreadable or invalid
    */
   public PuffinClient build() {
-    return ThreadedClient.start(ioThreadCount, initialIoThreadCount, tls, createSettings());
+    return applyCallbackExecutor(
+        ThreadedClient.start(ioThreadCount, initialIoThreadCount, tls, createSettings()));
   }
 
   /**
@@ -176,7 +200,13 @@ public final class PuffinClientBuilder {
   public PuffinClient build(EventLoop loop, Network network) {
     List<ClientCore.Transport> transports =
         List.of(new ClientCore.Transport(loop, network, () -> {}));
-    return new ClientCore(transports, transports, 1, createSettings());
+    return applyCallbackExecutor(new ClientCore(transports, transports, 1, createSettings()));
+  }
+
+  private PuffinClient applyCallbackExecutor(PuffinClient client) {
+    return callbackExecutor == null
+        ? client
+        : new QueuedClient(client, callbackExecutor, maxPendingAppendsPerLog);
   }
 
   private ClientSettings createSettings() {

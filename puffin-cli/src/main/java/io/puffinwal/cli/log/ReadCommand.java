@@ -7,6 +7,7 @@ import io.puffinwal.client.LogReader;
 import io.puffinwal.client.LogRecord;
 import io.puffinwal.client.PuffinClient;
 import io.puffinwal.client.TruncatedException;
+import io.puffinwal.client.UnavailableException;
 import io.puffinwal.console.CommandException;
 import io.puffinwal.console.ExitCodes;
 import io.puffinwal.console.ReadOnlyCommand;
@@ -65,6 +66,9 @@ final class ReadCommand extends SingleLogCommand implements ReadOnlyCommand {
       throw new CommandException(
           ExitCodes.USAGE, "--from %d exceeds --to %d".formatted(nextSequence, endSequence));
     }
+    if (follow) {
+      reportInitialOutage(client.openReader(name));
+    }
     boolean hasReportedAbsence = false;
     do {
       try {
@@ -86,6 +90,19 @@ final class ReadCommand extends SingleLogCommand implements ReadOnlyCommand {
         Thread.sleep(CREATION_POLL_INTERVAL);
       }
     } while (nextSequence < endSequence);
+  }
+
+  /** A tail waits through an outage silently, which would hide a wrong endpoint. */
+  private static void reportInitialOutage(LogReader reader) {
+    var _ =
+        reader
+            .readRecords(0, 0, 1)
+            .whenComplete(
+                (_, failure) -> {
+                  if (failure instanceof UnavailableException) {
+                    System.err.println("Waiting for the cluster. " + failure.getMessage());
+                  }
+                });
   }
 
   private void printRecords(LogReader reader, OutputStream stdout)

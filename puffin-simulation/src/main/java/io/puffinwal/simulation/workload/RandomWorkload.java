@@ -24,6 +24,7 @@ public final class RandomWorkload {
     ROLL(15),
     TRUNCATE(12),
     WAIT_FOR_COMMIT(3),
+    VERIFY_OWNERSHIP(15),
     REPLAY_AS_OWNER(3),
     DELETE(1),
     CLOSE_WRITER(1),
@@ -110,7 +111,14 @@ public final class RandomWorkload {
     SimulatedClient client = random.pickElement(running);
     LogHistory log = random.pickElement(logs);
     switch (action) {
-      case APPEND, ROLL, TRUNCATE, WAIT_FOR_COMMIT, REPLAY_AS_OWNER, DELETE, CLOSE_WRITER -> {
+      case APPEND,
+          ROLL,
+          TRUNCATE,
+          WAIT_FOR_COMMIT,
+          VERIFY_OWNERSHIP,
+          REPLAY_AS_OWNER,
+          DELETE,
+          CLOSE_WRITER -> {
         List<SimulatedWriter> writers =
             running.stream()
                 .flatMap(other -> other.listWriters().stream())
@@ -173,6 +181,7 @@ public final class RandomWorkload {
           writer.replayRecords(
               Math.min(drawSequence(writer.getLog()), writer.getSettledEndSequence()));
       case WAIT_FOR_COMMIT -> writer.waitForCommit();
+      case VERIFY_OWNERSHIP -> writer.verifyOwnership();
       case DELETE -> writer.deleteLog();
       default -> writer.close();
     }

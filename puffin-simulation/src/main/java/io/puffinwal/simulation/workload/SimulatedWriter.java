@@ -168,6 +168,24 @@ public final class SimulatedWriter {
         this::isStopCause);
   }
 
+  /** Checks that the call fails if any finished operation has shown a later epoch. */
+  public Operation<Long> verifyOwnership() {
+    long provenEpoch = log.getBounds().epoch();
+    return client.trackCall(
+        "verify ownership of " + this,
+        writer.verifyOwnership(),
+        result -> {
+          if (provenEpoch > getEpoch()) {
+            client.scheduler.reportViolation(
+                Invariant.SINGLE_OWNER,
+                "Ownership verified after a later open: %s provenEpoch=%d"
+                    .formatted(this, provenEpoch));
+          }
+          return getEpoch();
+        },
+        this::isStopCause);
+  }
+
   public Operation<Long> deleteLog() {
     log.addDeletionRequest(getEpoch());
     isStopRequested = true;

@@ -119,6 +119,25 @@ class TailScenarioTest extends Scenario {
     assertThat(measureDelivery()).isLessThan(Duration.ofMillis(1500));
   }
 
+  @RepeatedTest(SEED_COUNT)
+  void tailsThatStartDuringAnOutageWait() {
+    Runnable reconnectReader = disconnect(reader, ZONE_A, ZONE_B);
+    RecordStream tailWithoutQuorum = reader.tailRecords(log, 0);
+    SimulatedClient newClient = startClient();
+    Runnable reconnectNewClient = disconnect(newClient, ZONE_A, ZONE_B, ZONE_C);
+    RecordStream tailWithoutState = newClient.tailRecords(log, 0);
+    runMillis(35_000);
+    assertThat(tailWithoutQuorum.getFailure()).isNull();
+    assertThat(tailWithoutState.getFailure()).isNull();
+
+    reconnectReader.run();
+    reconnectNewClient.run();
+    commitRecords(writer, 1);
+
+    waitUntil(
+        () -> tailWithoutQuorum.getNextSequence() == 2 && tailWithoutState.getNextSequence() == 2);
+  }
+
   /** Each new tombstone generation would make the tail query its log. */
   private void freezeClusterState() {
     cluster.getMetadata().addOutage(host -> true);

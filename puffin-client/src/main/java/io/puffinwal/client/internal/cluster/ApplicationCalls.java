@@ -7,6 +7,7 @@ import org.slf4j.LoggerFactory;
 public final class ApplicationCalls {
   private static final Logger LOG = LoggerFactory.getLogger(ApplicationCalls.class);
   private static final ThreadLocal<Boolean> IS_IO_THREAD = new ThreadLocal<>();
+  private static final ThreadLocal<Boolean> IS_IN_QUEUED_CALLBACK = new ThreadLocal<>();
 
   private ApplicationCalls() {}
 
@@ -18,6 +19,36 @@ public final class ApplicationCalls {
   /** Returns true on an I/O thread of any client. */
   public static boolean isIoThread() {
     return IS_IO_THREAD.get() != null;
+  }
+
+  /** Throws on an I/O thread, where {@code alternative} replaces the blocking {@code method}. */
+  public static void checkNotIoThread(String method, String alternative) {
+    if (isIoThread()) {
+      throw new IllegalStateException(
+          "%s on an I/O thread would deadlock the client: thread=%s. The call had no effect. Use %s, or call it on another thread."
+              .formatted(method, Thread.currentThread().getName(), alternative));
+    }
+  }
+
+  /** Runs a callback of the callback executor, and logs what it throws. */
+  public static void runQueuedCallback(Runnable callback) {
+    try {
+      boolean wasInCallback = isInQueuedCallback();
+      IS_IN_QUEUED_CALLBACK.set(true);
+      try {
+        callback.run();
+      } finally {
+        IS_IN_QUEUED_CALLBACK.set(wasInCallback);
+      }
+    } catch (Throwable thrown) {
+      logThrowable("Callback threw an exception: thread={}", Thread.currentThread(), thrown);
+    }
+    clearInterrupt();
+  }
+
+  /** Returns true during {@link #runQueuedCallback}. */
+  public static boolean isInQueuedCallback() {
+    return Boolean.TRUE.equals(IS_IN_QUEUED_CALLBACK.get());
   }
 
   /** Clears an interrupt that application code left, which the next callback would receive. */

@@ -9,9 +9,10 @@ import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The class of every future that the client returns, and of their dependent stages. On an I/O
- * thread, waiting throws instead of deadlocking, and completing never throws. The client stores no
- * state in a returned future, so the application may complete or cancel it.
+ * The class of every future that the client returns, and of their dependent stages. Waiting on an
+ * I/O thread or in a queued callback throws instead of deadlocking. Completing on an I/O thread
+ * never throws. The client stores no state in a returned future, so the application may complete or
+ * cancel it.
  */
 public class ClientFuture<T> extends CompletableFuture<T> {
   @Override
@@ -36,6 +37,15 @@ public class ClientFuture<T> extends CompletableFuture<T> {
       throws InterruptedException, ExecutionException, TimeoutException {
     checkMayBlock();
     return super.get(timeout, unit);
+  }
+
+  /**
+   * Like {@code get}, but allowed in a queued callback. Only for a future that an I/O thread
+   * completes directly, and a caller on another thread.
+   */
+  public final T waitForIoThread(long timeoutNanos)
+      throws InterruptedException, ExecutionException, TimeoutException {
+    return super.get(timeoutNanos, TimeUnit.NANOSECONDS);
   }
 
   @Override
@@ -72,9 +82,9 @@ public class ClientFuture<T> extends CompletableFuture<T> {
   }
 
   private void checkMayBlock() {
-    if (!isDone() && ApplicationCalls.isIoThread()) {
+    if (!isDone() && (ApplicationCalls.isIoThread() || ApplicationCalls.isInQueuedCallback())) {
       throw new IllegalStateException(
-          ("Waiting for an incomplete future on an I/O thread would deadlock the client: thread=%s."
+          ("Waiting for an incomplete future on an I/O thread or in a callback would deadlock the client: thread=%s."
                   + " The operation continues. Use thenCompose, or wait on another thread.")
               .formatted(Thread.currentThread().getName()));
     }

@@ -180,12 +180,20 @@ public final class ClusterView implements ChannelListener {
     return zoneIndex >= 0 ? zoneIndex : Math.floorMod(id.getStableHash(), zones.size());
   }
 
-  /** Runs {@code body} once the cluster state is known, unless {@code scope} has ended by then. */
+  /**
+   * Runs {@code body} once the cluster state is known, unless {@code scope} has ended by then.
+   * Fails {@code scope} instead if the cluster lacks the client's zone.
+   */
   public void runWhenReady(Scope scope, Runnable body) {
-    if (state != null) {
+    if (state == null) {
+      waitingTasks.add(new WaitingTask(scope, body));
+    } else if (settings.zone().isEmpty() || state.zones().contains(settings.zone())) {
       body.run();
     } else {
-      waitingTasks.add(new WaitingTask(scope, body));
+      scope.fail(
+          new RequestRefusedException(
+              "Unknown zone: zone=%s validZones=%s. Set one of these as the client's zone, or none."
+                  .formatted(settings.zone(), state.zones())));
     }
   }
 
@@ -389,7 +397,9 @@ public final class ClusterView implements ChannelListener {
     notifyWatchers(Watcher::handleStateChange);
     List<WaitingTask> tasks = List.copyOf(waitingTasks);
     waitingTasks.clear();
-    tasks.stream().filter(task -> !task.scope.isEnded()).forEach(task -> task.body.run());
+    tasks.stream()
+        .filter(task -> !task.scope.isEnded())
+        .forEach(task -> runWhenReady(task.scope, task.body));
   }
 
   private void startEndpointProbe() {

@@ -54,22 +54,31 @@ public final class TombstoneGenerationLease {
    * Confirms the latest known tombstone generation, unless it is confirmed or a renewal is running.
    */
   public void renew() {
-    long tombstoneGeneration = cluster.getState().tombstoneGeneration();
-    if (isRenewing || tombstoneGeneration <= confirmedTombstoneGeneration) {
-      return;
+    if (!isRenewing && cluster.getState().tombstoneGeneration() > confirmedTombstoneGeneration) {
+      isRenewing = true;
+      verifyEpoch(scope, () -> isRenewing = false);
     }
-    isRenewing = true;
+  }
+
+  /**
+   * Runs {@code onVerified} once a quorum, asked after this call, has promised no later epoch.
+   * {@code query} is a child of the lease's scope.
+   */
+  public void verifyEpoch(Scope query, Runnable onVerified) {
+    long tombstoneGeneration = cluster.getState().tombstoneGeneration();
     new StatusCall(
             cluster,
-            scope,
+            query,
             new GetStatus(metadataLogId, tombstoneGeneration),
             votes -> {
-              isRenewing = false;
               long promise = StatusCall.getMaxPromise(votes);
               if (promise > epoch) {
                 scope.fail(AppendCall.createFencedException(metadataLogId, epoch, promise));
               } else {
-                confirm(tombstoneGeneration);
+                onVerified.run();
+                if (!scope.isEnded()) {
+                  confirm(tombstoneGeneration);
+                }
               }
             })
         .start();

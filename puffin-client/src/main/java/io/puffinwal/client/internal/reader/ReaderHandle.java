@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.puffinwal.client.LogRange;
 import io.puffinwal.client.LogReader;
 import io.puffinwal.client.LogRecord;
+import io.puffinwal.client.RecordIterator;
 import io.puffinwal.client.internal.cluster.LoopGate;
 import io.puffinwal.protocol.LogName;
 import java.util.List;
@@ -53,6 +54,12 @@ public final class ReaderHandle implements LogReader {
       long startSequenceInclusive, long endSequenceExclusive) {
     return createPublisher(
         startSequenceInclusive, endSequenceExclusive, /* isTailing= */ false, () -> null);
+  }
+
+  @Override
+  public RecordIterator iterateRecords(long startSequenceInclusive, long endSequenceExclusive) {
+    return ReplayIterator.startReplay(
+        getName(), replayRecords(startSequenceInclusive, endSequenceExclusive));
   }
 
   @Override

@@ -177,16 +177,14 @@ final class RecordStream implements Flow.Subscription, LoopGate.PendingCall {
   }
 
   /**
-   * A tail that has found its log outlasts timeouts; any other failure ends the stream. A
-   * consumer's demand reserves space that its other streams need, so a timeout ends that stream
-   * too.
+   * A tail outlasts timeouts; any other failure ends the stream. A consumer's demand reserves space
+   * that its other streams need, so a timeout ends that stream too, as it does before the stream
+   * has found its log.
    */
   void handleFailure(PuffinException cause) {
-    boolean reservesSpace = retainedSubscriber != null && demand.get() > 0;
-    if (follower != null
-        && view != null
-        && !reservesSpace
-        && cause instanceof UnavailableException) {
+    boolean isRestartedByConsumer =
+        retainedSubscriber != null && (view == null || demand.get() > 0);
+    if (follower != null && !isRestartedByConsumer && cause instanceof UnavailableException) {
       isStalled = true;
       prefetcher.reset();
       refreshView();

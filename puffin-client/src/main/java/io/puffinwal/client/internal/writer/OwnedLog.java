@@ -65,6 +65,7 @@ final class OwnedLog implements LoopGate.PendingCall {
   private final List<Scope> operations = new ArrayList<>(0);
   private volatile long startSequence;
   private SegmentAppender appender;
+  private @Nullable OwnershipVerifier verifier;
   private @Nullable PuffinException stopCause;
   private long countedLeaseGeneration;
   private boolean isRolling;
@@ -219,6 +220,18 @@ final class OwnedLog implements LoopGate.PendingCall {
                 operation,
                 () -> commitDeletion(endSequence, cause, operation, future));
     queue.waitForCommit(endSequence, failure -> cluster.getLoop().execute(commit));
+  }
+
+  void verifyOwnership(CompletableFuture<Void> future) {
+    if (stopCause != null) {
+      future.completeExceptionally(stopCause);
+      return;
+    }
+    if (verifier == null) {
+      verifier = new OwnershipVerifier(scope, context.verifications(), lease);
+    }
+    Scope operation = startOperation("verifyOwnership", future::completeExceptionally);
+    verifier.verifyOwnership(operation, () -> completeOperation(operation, future));
   }
 
   /** Stops at once. Sent appends become unknown. */

@@ -80,6 +80,7 @@ public final class WriteService implements Watcher {
             scheduler,
             new TruncationBatcher(cluster.getLoop(), gate),
             new OperationQueue(cluster.getLoop(), controlPermits),
+            new OperationQueue(cluster.getLoop(), controlPermits),
             new RetentionService(cluster, reads),
             placement);
     cluster.addWatcher(this);

@@ -16,5 +16,6 @@ record WriterContext(
     AppendScheduler scheduler,
     TruncationBatcher truncationBatcher,
     OperationQueue truncations,
+    OperationQueue verifications,
     RetentionService retention,
     Placement placement) {}

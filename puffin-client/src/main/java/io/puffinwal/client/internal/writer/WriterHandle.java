@@ -3,18 +3,20 @@ package io.puffinwal.client.internal.writer;
 import static java.util.Objects.requireNonNull;
 
 import io.puffinwal.client.AppendCallback;
-import io.puffinwal.client.AppendRejectedException;
 import io.puffinwal.client.ClosedException;
 import io.puffinwal.client.LogRecord;
 import io.puffinwal.client.LogWriter;
 import io.puffinwal.client.PuffinException;
+import io.puffinwal.client.RecordIterator;
 import io.puffinwal.client.internal.append.AppendQueue;
+import io.puffinwal.client.internal.cluster.AppendFuture;
 import io.puffinwal.client.internal.cluster.ClientFuture;
-import io.puffinwal.client.internal.cluster.HeapBackoff;
 import io.puffinwal.client.internal.reader.LogView;
+import io.puffinwal.client.internal.reader.ReplayIterator;
 import io.puffinwal.protocol.LogName;
 import io.puffinwal.protocol.Position;
 import io.puffinwal.protocol.metadatalog.MetadataEntry;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -27,29 +29,6 @@ import org.jspecify.annotations.Nullable;
  * else to its {@link OwnedLog} on the event loop.
  */
 public final class WriterHandle implements LogWriter {
-  /** Saves one object per append. */
-  private static final class AppendFuture extends ClientFuture<Long> implements AppendCallback {
-    @Override
-    public void handleOutcome(long sequence, @Nullable PuffinException failure) {
-      if (failure == null) {
-        complete(boxSequence(sequence));
-      } else {
-        completeExceptionally(failure);
-      }
-    }
-
-    /** An outcome is reported only once, so it must not be lost to a failed allocation. */
-    private static Long boxSequence(long sequence) {
-      while (true) {
-        try {
-          return sequence;
-        } catch (OutOfMemoryError e) {
-          HeapBackoff.delayRetry();
-        }
-      }
-    }
-  }
-
   private final WriterContext context;
   private final OwnedLog log;
   private final AppendQueue queue;
@@ -57,6 +36,7 @@ public final class WriterHandle implements LogWriter {
   private final long epoch;
   private final long settledEndSequence;
   private final MetadataEntry openedEntry;
+  private final BlockingAppender blockingAppender = new BlockingAppender(this);
 
   WriterHandle(WriterContext context, OwnedLog log, LogName name, MetadataEntry entry) {
     this.context = context;
@@ -96,6 +76,11 @@ public final class WriterHandle implements LogWriter {
         .replayKnownRecords(startSequenceInclusive, settledEndSequence, this::findSettledView);
   }
 
+  @Override
+  public RecordIterator iterateRecords(long startSequenceInclusive) {
+    return ReplayIterator.startReplay(name, replayRecords(startSequenceInclusive));
+  }
+
   /** Returns null once the writer has stopped, after which the log may be deleted or truncated. */
   private @Nullable LogView findSettledView() {
     return queue.isStopped()
@@ -117,13 +102,7 @@ public final class WriterHandle implements LogWriter {
 
   @Override
   public CompletableFuture<Long> appendRecord(byte[] payload) {
-    AppendFuture future = new AppendFuture();
-    try {
-      appendRecord(payload, 0, payload.length, future);
-    } catch (AppendRejectedException e) {
-      future.completeExceptionally(e);
-    }
-    return future;
+    return AppendFuture.appendRecord(this, payload);
   }
 
   @Override
@@ -131,6 +110,17 @@ public final class WriterHandle implements LogWriter {
     Objects.checkFromIndexSize(offset, length, buffer.length);
     checkPayloadBytes(length);
     return queue.appendRecord(buffer, offset, length, requireNonNull(callback));
+  }
+
+  @Override
+  public long appendRecordBlocking(byte[] payload, Duration timeout) {
+    checkPayloadBytes(payload.length);
+    return blockingAppender.appendRecord(payload, timeout);
+  }
+
+  @Override
+  public CompletableFuture<Void> verifyOwnership() {
+    return context.gate().submit(log::verifyOwnership);
   }
 
   @Override

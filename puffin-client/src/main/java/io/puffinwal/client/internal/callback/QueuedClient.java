@@ -1,0 +1,124 @@
+package io.puffinwal.client.internal.callback;
+
+import io.puffinwal.client.AppendLatencyBucket;
+import io.puffinwal.client.AppendOutcome;
+import io.puffinwal.client.ClientMetrics;
+import io.puffinwal.client.ConsumerCursor;
+import io.puffinwal.client.ConsumerInfo;
+import io.puffinwal.client.LogConsumer;
+import io.puffinwal.client.LogDescription;
+import io.puffinwal.client.LogReader;
+import io.puffinwal.client.LogWriter;
+import io.puffinwal.client.PuffinClient;
+import io.puffinwal.client.internal.cluster.ApplicationCalls;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+
+/**
+ * A client with a callback executor. As a decorator, it costs other clients nothing. Each writer,
+ * reader, consumer and call of the client has its own {@link CallbackQueue}. Thread-safe.
+ */
+public final class QueuedClient implements PuffinClient {
+  private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(10);
+
+  private final PuffinClient client;
+  private final CallbackExecutor executor;
+  private final int maxPendingAppendsPerLog;
+
+  public QueuedClient(PuffinClient client, Executor executor, int maxPendingAppendsPerLog) {
+    this.client = client;
+    this.executor = new CallbackExecutor(executor);
+    this.maxPendingAppendsPerLog = maxPendingAppendsPerLog;
+  }
+
+  @Override
+  public CompletableFuture<LogWriter> openWriter(String name) {
+    return wrapOpen(client.openWriter(name));
+  }
+
+  @Override
+  public CompletableFuture<LogWriter> openWriter(String name, long epoch) {
+    return wrapOpen(client.openWriter(name, epoch));
+  }
+
+  @Override
+  public LogReader openReader(String name) {
+    return new QueuedReader(client.openReader(name), createQueue());
+  }
+
+  @Override
+  public CompletableFuture<AppendOutcome> resolveAppend(String name, long epoch, long sequence) {
+    return createQueue().wrapFuture(client.resolveAppend(name, epoch, sequence));
+  }
+
+  @Override
+  public CompletableFuture<List<String>> listLogs(String prefix) {
+    return createQueue().wrapFuture(client.listLogs(prefix));
+  }
+
+  @Override
+  public CompletableFuture<LogDescription> describeLog(String name) {
+    return createQueue().wrapFuture(client.describeLog(name));
+  }
+
+  @Override
+  public CompletableFuture<LogConsumer> openConsumer(String name, String logPrefix) {
+    return createQueue()
+        .wrapFuture(
+            client.openConsumer(name, logPrefix),
+            consumer -> new QueuedConsumer(consumer, createQueue()),
+            LogConsumer::close);
+  }
+
+  @Override
+  public CompletableFuture<List<ConsumerInfo>> listConsumers() {
+    return createQueue().wrapFuture(client.listConsumers());
+  }
+
+  @Override
+  public CompletableFuture<List<ConsumerCursor>> listConsumerCursors(String consumerName) {
+    return createQueue().wrapFuture(client.listConsumerCursors(consumerName));
+  }
+
+  @Override
+  public CompletableFuture<List<ConsumerCursor>> listLogCursors(String logName) {
+    return createQueue().wrapFuture(client.listLogCursors(logName));
+  }
+
+  @Override
+  public CompletableFuture<Void> dropConsumer(String name) {
+    return createQueue().wrapFuture(client.dropConsumer(name));
+  }
+
+  @Override
+  public ClientMetrics getMetrics() {
+    return client.getMetrics();
+  }
+
+  @Override
+  public List<AppendLatencyBucket> getAppendLatencyBuckets() {
+    return client.getAppendLatencyBuckets();
+  }
+
+  @Override
+  public void close() {
+    client.close();
+    if (!ApplicationCalls.isIoThread() && !ApplicationCalls.isInQueuedCallback()) {
+      executor.finishTasks(CLOSE_TIMEOUT);
+    }
+  }
+
+  private CompletableFuture<LogWriter> wrapOpen(CompletableFuture<LogWriter> open) {
+    return createQueue()
+        .wrapFuture(
+            open,
+            writer -> new QueuedWriter(writer, createQueue(), maxPendingAppendsPerLog),
+            LogWriter::close);
+  }
+
+  private CallbackQueue createQueue() {
+    return new CallbackQueue(executor);
+  }
+}

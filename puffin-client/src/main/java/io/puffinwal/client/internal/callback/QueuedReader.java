@@ -1,0 +1,42 @@
+package io.puffinwal.client.internal.callback;
+
+import io.puffinwal.client.LogRange;
+import io.puffinwal.client.LogReader;
+import io.puffinwal.client.LogRecord;
+import io.puffinwal.client.RecordIterator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Flow;
+
+/** A reader whose results pass through one {@link CallbackQueue}. Thread-safe. */
+record QueuedReader(LogReader reader, CallbackQueue queue) implements LogReader {
+  @Override
+  public String getName() {
+    return reader.getName();
+  }
+
+  @Override
+  public CompletableFuture<LogRange> getRange() {
+    return queue.wrapFuture(reader.getRange());
+  }
+
+  @Override
+  public CompletableFuture<List<LogRecord>> readRecords(long start, long end, int maxBytes) {
+    return queue.wrapFuture(reader.readRecords(start, end, maxBytes));
+  }
+
+  @Override
+  public Flow.Publisher<List<LogRecord>> replayRecords(long start, long end) {
+    return queue.wrapPublisher(reader.replayRecords(start, end));
+  }
+
+  @Override
+  public RecordIterator iterateRecords(long start, long end) {
+    return reader.iterateRecords(start, end);
+  }
+
+  @Override
+  public Flow.Publisher<List<LogRecord>> tailRecords(long start) {
+    return queue.wrapPublisher(reader.tailRecords(start));
+  }
+}

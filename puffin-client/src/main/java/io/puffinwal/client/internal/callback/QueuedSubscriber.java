@@ -1,0 +1,99 @@
+package io.puffinwal.client.internal.callback;
+
+import static java.util.Objects.requireNonNull;
+
+import io.puffinwal.client.internal.cluster.ApplicationCalls;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Flow;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Passes a stream's signals through a {@link CallbackQueue}. It requests one page at a time, so
+ * unbounded demand does not fill that queue. Thread-safe.
+ */
+final class QueuedSubscriber<T> implements Flow.Subscriber<T>, Flow.Subscription {
+  private final Executor queue;
+  private final Flow.Subscriber<? super T> subscriber;
+  private volatile Flow.@Nullable Subscription upstream;
+  private volatile boolean isEnded;
+
+  // Used only by the queue's callbacks.
+  private long demand;
+
+  QueuedSubscriber(Executor queue, Flow.Subscriber<? super T> subscriber) {
+    this.queue = queue;
+    this.subscriber = requireNonNull(subscriber);
+  }
+
+  @Override
+  public void onSubscribe(Flow.Subscription subscription) {
+    upstream = subscription;
+    queueSignal(() -> subscriber.onSubscribe(this));
+  }
+
+  @Override
+  public void onNext(T page) {
+    queueSignal(
+        () -> {
+          if (--demand > 0) {
+            requireNonNull(upstream).request(1);
+          }
+          subscriber.onNext(page);
+        });
+  }
+
+  @Override
+  public void onError(Throwable cause) {
+    queueEnd(() -> subscriber.onError(cause));
+  }
+
+  @Override
+  public void onComplete() {
+    queueEnd(subscriber::onComplete);
+  }
+
+  @Override
+  public void request(long count) {
+    queueSignal(
+        () -> {
+          if (demand == 0 || count < 1) {
+            // The stream reports an invalid count.
+            requireNonNull(upstream).request(Math.min(count, 1));
+          }
+          demand += Math.min(Math.max(count, 0), Long.MAX_VALUE - demand);
+        });
+  }
+
+  @Override
+  public void cancel() {
+    isEnded = true;
+    requireNonNull(upstream).cancel();
+  }
+
+  private void queueEnd(Runnable signal) {
+    queue.execute(
+        () -> {
+          if (!isEnded) {
+            isEnded = true;
+            signal.run();
+          }
+        });
+  }
+
+  /** A subscriber that throws receives its own exception in {@code onError}. */
+  private void queueSignal(Runnable signal) {
+    queue.execute(
+        () -> {
+          try {
+            if (!isEnded) {
+              signal.run();
+            }
+          } catch (Throwable thrown) {
+            ApplicationCalls.logThrowable(
+                "Subscriber threw an exception: class={}", subscriber.getClass(), thrown);
+            cancel();
+            subscriber.onError(thrown);
+          }
+        });
+  }
+}

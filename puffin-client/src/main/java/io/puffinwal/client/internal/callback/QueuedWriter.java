@@ -1,0 +1,165 @@
+package io.puffinwal.client.internal.callback;
+
+import io.puffinwal.client.AppendCallback;
+import io.puffinwal.client.AppendPendingException;
+import io.puffinwal.client.LogRecord;
+import io.puffinwal.client.LogWriter;
+import io.puffinwal.client.PuffinException;
+import io.puffinwal.client.QueueFullException;
+import io.puffinwal.client.RecordIterator;
+import io.puffinwal.client.internal.cluster.AppendFuture;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Flow;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A writer whose results pass through one {@link CallbackQueue}. It refuses appends while that has
+ * {@code maxOutcomeCount} outcomes. Blocking calls bypass it, so they work in a callback.
+ * Thread-safe.
+ */
+final class QueuedWriter implements LogWriter {
+  private final LogWriter writer;
+  private final CallbackQueue queue;
+  private final int maxOutcomeCount;
+
+  /** The outcomes in the queue. A wait for capacity completes after them, so it needs no check. */
+  private final AtomicInteger outcomeCount = new AtomicInteger();
+
+  QueuedWriter(LogWriter writer, CallbackQueue queue, int maxOutcomeCount) {
+    this.writer = writer;
+    this.queue = queue;
+    this.maxOutcomeCount = maxOutcomeCount;
+  }
+
+  @Override
+  public CompletableFuture<Long> appendRecord(byte[] payload) {
+    return AppendFuture.appendRecord(this, payload);
+  }
+
+  @Override
+  public long appendRecord(byte[] buffer, int offset, int length, AppendCallback callback) {
+    Objects.requireNonNull(callback);
+    if (outcomeCount.get() >= maxOutcomeCount) {
+      throw new QueueFullException(getName(), "maxPendingAppendsPerLog", maxOutcomeCount);
+    }
+    return writer.appendRecord(buffer, offset, length, new QueuedOutcome(callback));
+  }
+
+  @Override
+  public long appendRecordBlocking(byte[] payload, Duration timeout) {
+    try {
+      return writer.appendRecordBlocking(payload, timeout);
+    } catch (AppendPendingException e) {
+      throw new AppendPendingException(
+          e.getLogName(),
+          e.getEpoch(),
+          e.getSequence(),
+          queue.wrapFuture(e.getOutcome()),
+          Objects.requireNonNull(e.getCause()));
+    }
+  }
+
+  @Override
+  public String getName() {
+    return writer.getName();
+  }
+
+  @Override
+  public long getEpoch() {
+    return writer.getEpoch();
+  }
+
+  @Override
+  public long getStartSequence() {
+    return writer.getStartSequence();
+  }
+
+  @Override
+  public long getSettledEndSequence() {
+    return writer.getSettledEndSequence();
+  }
+
+  @Override
+  public long getCommittedEndSequence() {
+    return writer.getCommittedEndSequence();
+  }
+
+  @Override
+  public Flow.Publisher<List<LogRecord>> replayRecords(long start) {
+    return queue.wrapPublisher(writer.replayRecords(start));
+  }
+
+  @Override
+  public RecordIterator iterateRecords(long start) {
+    return writer.iterateRecords(start);
+  }
+
+  @Override
+  public CompletableFuture<Void> waitForCapacity(int payloadBytes) {
+    return queue.wrapFuture(writer.waitForCapacity(payloadBytes));
+  }
+
+  @Override
+  public boolean isStorageFull() {
+    return writer.isStorageFull();
+  }
+
+  @Override
+  public CompletableFuture<Void> waitForCommit() {
+    return queue.wrapFuture(writer.waitForCommit());
+  }
+
+  @Override
+  public CompletableFuture<Void> verifyOwnership() {
+    return queue.wrapFuture(writer.verifyOwnership());
+  }
+
+  @Override
+  public CompletableFuture<Void> truncateLog(long start) {
+    return queue.wrapFuture(writer.truncateLog(start));
+  }
+
+  @Override
+  public CompletableFuture<Void> deleteLog() {
+    return queue.wrapFuture(writer.deleteLog());
+  }
+
+  @Override
+  public CompletableFuture<PuffinException> waitForTermination() {
+    return queue.wrapFuture(writer.waitForTermination());
+  }
+
+  @Override
+  public void close() {
+    writer.close();
+  }
+
+  /** Allocated before the append is accepted, so that its outcome needs no further object. */
+  private final class QueuedOutcome implements AppendCallback, Runnable {
+    private final AppendCallback callback;
+    private long sequence;
+    private @Nullable PuffinException failure;
+
+    QueuedOutcome(AppendCallback callback) {
+      this.callback = callback;
+    }
+
+    @Override
+    public void handleOutcome(long sequence, @Nullable PuffinException failure) {
+      this.sequence = sequence;
+      this.failure = failure;
+      outcomeCount.incrementAndGet();
+      queue.addCallback(this);
+    }
+
+    @Override
+    public void run() {
+      outcomeCount.decrementAndGet();
+      callback.handleOutcome(sequence, failure);
+    }
+  }
+}

@@ -1,0 +1,172 @@
+package io.puffinwal.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+final class BlockingAppendTest {
+  private static final byte[] PAYLOAD = {1};
+  private static final Duration NO_TIMEOUT = ChronoUnit.FOREVER.getDuration();
+  private static final Duration SHORT_TIMEOUT = Duration.ofMillis(1);
+
+  @AutoClose private final StubCluster cluster = new StubCluster();
+
+  @AutoClose
+  private final PuffinClient client = cluster.createBuilder().setMaxPendingAppendsPerLog(1).build();
+
+  private final LogWriter writer = client.openWriter("log").join();
+
+  BlockingAppendTest() throws IOException {}
+
+  /** A thread that is blocked in an append when the constructor returns. */
+  private final class BlockedCaller {
+    final CompletableFuture<Object> result = new CompletableFuture<>();
+    final Thread thread = new Thread(this::appendRecord);
+    volatile boolean isInterrupted;
+
+    BlockedCaller() {
+      thread.start();
+      while (thread.getState() != Thread.State.TIMED_WAITING) {
+        assertThat(result).isNotDone();
+      }
+    }
+
+    private void appendRecord() {
+      try {
+        result.complete(writer.appendRecordBlocking(PAYLOAD, NO_TIMEOUT));
+      } catch (PuffinException e) {
+        isInterrupted = Thread.currentThread().isInterrupted();
+        result.complete(e);
+      }
+    }
+  }
+
+  @Test
+  void acceptsBlockedCallersInFifoOrder() {
+    cluster.setResponseFilter(response -> null);
+    List<BlockedCaller> callers =
+        IntStream.range(0, 50).mapToObj(index -> new BlockedCaller()).toList();
+    cluster.setResponseFilter(response -> response);
+
+    assertThat(callers)
+        .map(caller -> caller.result.join())
+        .isEqualTo(LongStream.range(0, 50).boxed().toList());
+  }
+
+  @Test
+  void timeoutReportsWhetherTheRecordWasAccepted() {
+    cluster.setResponseFilter(response -> null);
+    var pending =
+        (AppendPendingException)
+            catchThrowable(() -> writer.appendRecordBlocking(PAYLOAD, SHORT_TIMEOUT));
+    assertThatThrownBy(() -> writer.appendRecordBlocking(PAYLOAD, SHORT_TIMEOUT))
+        .isInstanceOf(AppendNotAcceptedException.class);
+    cluster.setResponseFilter(response -> response);
+
+    assertThat(pending.getLogName()).isEqualTo("log");
+    assertThat(pending.getEpoch()).isEqualTo(writer.getEpoch());
+    assertThat(pending.getOutcome().join()).isEqualTo(pending.getSequence()).isZero();
+    assertThat(writer.appendRecordBlocking(PAYLOAD, NO_TIMEOUT)).isOne();
+  }
+
+  @Test
+  void interruptReportsWhetherTheRecordWasAccepted() {
+    cluster.setResponseFilter(response -> null);
+    List<BlockedCaller> callers =
+        List.of(new BlockedCaller(), new BlockedCaller(), new BlockedCaller());
+    BlockedCaller lastCaller = new BlockedCaller();
+    callers.forEach(caller -> caller.thread.interrupt());
+
+    assertThat(callers)
+        .map(caller -> caller.result.join())
+        .hasExactlyElementsOfTypes(
+            AppendPendingException.class,
+            AppendNotAcceptedException.class,
+            AppendNotAcceptedException.class);
+    assertThat(callers).allMatch(caller -> caller.isInterrupted);
+    cluster.setResponseFilter(response -> response);
+    assertThat(lastCaller.result.join()).isEqualTo(1L);
+  }
+
+  @Test
+  void closingTheClientEndsEveryBlockedCall() {
+    cluster.setResponseFilter(response -> null);
+    List<BlockedCaller> callers =
+        List.of(new BlockedCaller(), new BlockedCaller(), new BlockedCaller());
+    client.close();
+
+    assertThat(callers.get(0).result.join())
+        .isInstanceOfAny(OutcomeUnknownException.class, AppendRejectedException.class);
+    assertThat(callers.subList(1, 3))
+        .map(caller -> caller.result.join())
+        .hasOnlyElementsOfType(AppendRejectedException.class);
+  }
+
+  @Test
+  void throwsOnAnIoThreadWithoutAcceptingTheRecord() {
+    List<Throwable> failures = new ArrayList<>();
+    writer.appendRecord(
+        PAYLOAD,
+        0,
+        1,
+        (sequence, failure) -> {
+          failures.add(catchThrowable(() -> writer.appendRecordBlocking(PAYLOAD, NO_TIMEOUT)));
+          try (RecordIterator records = writer.iterateRecords(0)) {
+            failures.add(catchThrowable(records::hasNext));
+          }
+        });
+    writer.waitForCommit().join();
+
+    assertThat(failures).hasSize(2).hasOnlyElementsOfType(IllegalStateException.class);
+    assertThat(writer.appendRecordBlocking(PAYLOAD, NO_TIMEOUT)).isOne();
+  }
+
+  @Test
+  void reportsEveryAcceptedSequenceOnceToThousandsOfVirtualThreads() throws Exception {
+    // The module is compiled for Java 17.
+    var executor =
+        (Executor) Executors.class.getMethod("newVirtualThreadPerTaskExecutor").invoke(null);
+    List<CompletableFuture<Long>> results =
+        IntStream.range(0, 4000)
+            .mapToObj(index -> index % 4 == 0 ? NO_TIMEOUT : Duration.ofNanos(50_000L * index))
+            .map(timeout -> CompletableFuture.supplyAsync(() -> tryAppend(timeout), executor))
+            .toList();
+    List<Long> sequences =
+        results.stream()
+            .map(CompletableFuture::join)
+            .filter(sequence -> sequence >= 0)
+            .sorted()
+            .toList();
+
+    long endSequence = writer.appendRecordBlocking(PAYLOAD, NO_TIMEOUT);
+    assertThat(sequences)
+        .hasSizeGreaterThanOrEqualTo(1000)
+        .isEqualTo(LongStream.range(0, endSequence).boxed().toList());
+  }
+
+  /** Returns -1 if the record was not accepted. */
+  private long tryAppend(Duration timeout) {
+    try {
+      return writer.appendRecordBlocking(PAYLOAD, timeout);
+    } catch (AppendPendingException e) {
+      return e.getOutcome().join();
+    } catch (AppendNotAcceptedException e) {
+      return -1;
+    }
+  }
+}
