@@ -13,8 +13,10 @@
     <module>puffin-runtime</module>
     <module>puffin-test-support</module>
     <module>puffin-client</module>
+    <module>puffin-micrometer</module>
     <module>puffin-storage</module>
     <module>puffin-server</module>
+    <module>puffin-testkit</module>
     <module>puffin-simulation</module>
     <module>puffin-console</module>
     <module>puffin-bench</module>
@@ -103,6 +105,21 @@
         <groupId>io.puffinwal</groupId>
         <artifactId>puffin-bench</artifactId>
         <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.puffinwal</groupId>
+        <artifactId>puffin-micrometer</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.puffinwal</groupId>
+        <artifactId>puffin-testkit</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.micrometer</groupId>
+        <artifactId>micrometer-core</artifactId>
+        <version>1.18.0</version>
       </dependency>
       <dependency>
         <groupId>org.jctools</groupId>
@@ -305,6 +322,70 @@
         <plugin>
           <artifactId>maven-resources-plugin</artifactId>
           <version>3.5.0</version>
+        </plugin>
+        <!-- Moves every dependency except SLF4J and JSpecify into the jar, under shade.prefix. -->
+        <plugin>
+          <artifactId>maven-shade-plugin</artifactId>
+          <version>3.6.2</version>
+          <configuration>
+            <dependencyReducedPomLocation>${project.build.directory}/pom.xml</dependencyReducedPomLocation>
+            <minimizeJar>true</minimizeJar>
+            <artifactSet>
+              <excludes>
+                <exclude>org.slf4j:*</exclude>
+                <exclude>org.jspecify:*</exclude>
+              </excludes>
+            </artifactSet>
+            <filters>
+              <!-- Netty loads classes by reflection and from native code, so it is not minimized. -->
+              <filter>
+                <artifact>io.netty:*</artifact>
+                <includes>
+                  <include>**</include>
+                </includes>
+              </filter>
+              <filter>
+                <artifact>*:*</artifact>
+                <excludes>
+                  <exclude>**/module-info.class</exclude>
+                  <exclude>META-INF/INDEX.LIST</exclude>
+                  <exclude>META-INF/io.netty.versions.properties</exclude>
+                  <exclude>META-INF/native-image/**</exclude>
+                  <exclude>META-INF/services/reactor.*</exclude>
+                </excludes>
+              </filter>
+            </filters>
+            <relocations>
+              <!-- This also renames Netty's system properties. -->
+              <relocation>
+                <pattern>io.netty</pattern>
+                <shadedPattern>${shade.prefix}.io.netty</shadedPattern>
+              </relocation>
+              <relocation>
+                <pattern>org.jctools</pattern>
+                <shadedPattern>${shade.prefix}.org.jctools</shadedPattern>
+              </relocation>
+              <relocation>
+                <pattern>it.unimi</pattern>
+                <shadedPattern>${shade.prefix}.it.unimi</shadedPattern>
+              </relocation>
+              <relocation>
+                <pattern>io.puffinwal.protocol</pattern>
+                <shadedPattern>${shade.prefix}.protocol</shadedPattern>
+              </relocation>
+              <relocation>
+                <pattern>io.puffinwal.runtime</pattern>
+                <shadedPattern>${shade.prefix}.runtime</shadedPattern>
+              </relocation>
+            </relocations>
+          </configuration>
+          <executions>
+            <execution>
+              <goals>
+                <goal>shade</goal>
+              </goals>
+            </execution>
+          </executions>
         </plugin>
         <plugin>
           <artifactId>maven-source-plugin</artifactId>

@@ -36,6 +36,17 @@
       <groupId>io.puffinwal</groupId>
       <artifactId>puffin-test-support</artifactId>
     </dependency>
+    <!-- For ModuleRulesTest. -->
+    <dependency>
+      <groupId>io.puffinwal</groupId>
+      <artifactId>puffin-micrometer</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.puffinwal</groupId>
+      <artifactId>puffin-testkit</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 
   <build>

@@ -11,6 +11,7 @@
 
   <properties>
     <maven.compiler.release>17</maven.compiler.release>
+    <shade.prefix>io.puffinwal.shaded</shade.prefix>
   </properties>
 
   <dependencies>
@@ -35,57 +36,8 @@
         <plugins>
           <plugin>
             <artifactId>maven-shade-plugin</artifactId>
-            <version>3.6.2</version>
             <configuration>
-              <dependencyReducedPomLocation>${project.build.directory}/pom.xml</dependencyReducedPomLocation>
-              <minimizeJar>true</minimizeJar>
-              <artifactSet>
-                <excludes>
-                  <exclude>org.slf4j:*</exclude>
-                  <exclude>org.jspecify:*</exclude>
-                </excludes>
-              </artifactSet>
-              <filters>
-                <!-- Netty loads classes by reflection and from native code, so it is not minimized. -->
-                <filter>
-                  <artifact>io.netty:*</artifact>
-                  <includes>
-                    <include>**</include>
-                  </includes>
-                </filter>
-                <filter>
-                  <artifact>*:*</artifact>
-                  <excludes>
-                    <exclude>**/module-info.class</exclude>
-                    <exclude>META-INF/INDEX.LIST</exclude>
-                    <exclude>META-INF/io.netty.versions.properties</exclude>
-                    <exclude>META-INF/native-image/**</exclude>
-                    <exclude>META-INF/services/reactor.*</exclude>
-                  </excludes>
-                </filter>
-              </filters>
-              <relocations>
-                <!-- This also renames Netty's system properties. -->
-                <relocation>
-                  <pattern>io.netty</pattern>
-                  <shadedPattern>io.puffinwal.shaded.io.netty</shadedPattern>
-                </relocation>
-                <relocation>
-                  <pattern>org.jctools</pattern>
-                  <shadedPattern>io.puffinwal.shaded.org.jctools</shadedPattern>
-                </relocation>
-                <relocation>
-                  <pattern>it.unimi</pattern>
-                  <shadedPattern>io.puffinwal.shaded.it.unimi</shadedPattern>
-                </relocation>
-                <relocation>
-                  <pattern>io.puffinwal.protocol</pattern>
-                  <shadedPattern>io.puffinwal.shaded.protocol</shadedPattern>
-                </relocation>
-                <relocation>
-                  <pattern>io.puffinwal.runtime</pattern>
-                  <shadedPattern>io.puffinwal.shaded.runtime</shadedPattern>
-                </relocation>
+              <relocations combine.children="append">
                 <!-- Netty derives the names of its native libraries from its package prefix. -->
                 <relocation>
                   <pattern>META-INF/native/(lib)?netty</pattern>
@@ -94,13 +46,6 @@
                 </relocation>
               </relocations>
             </configuration>
-            <executions>
-              <execution>
-                <goals>
-                  <goal>shade</goal>
-                </goals>
-              </execution>
-            </executions>
           </plugin>
           <plugin>
             <groupId>org.moditect</groupId>

@@ -9,6 +9,12 @@
   <artifactId>puffin-server</artifactId>
   <description>Replica, join, repair, controller, metadata store access and admin endpoint.</description>
 
+  <!-- Published only inside puffin-testkit. -->
+  <properties>
+    <maven.deploy.skip>true</maven.deploy.skip>
+    <maven.javadoc.skip>true</maven.javadoc.skip>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.puffinwal</groupId>

@@ -9,6 +9,12 @@
   <artifactId>puffin-storage</artifactId>
   <description>Journal, index, cache and compaction.</description>
 
+  <!-- Published only inside puffin-testkit. -->
+  <properties>
+    <maven.deploy.skip>true</maven.deploy.skip>
+    <maven.javadoc.skip>true</maven.javadoc.skip>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.puffinwal</groupId>

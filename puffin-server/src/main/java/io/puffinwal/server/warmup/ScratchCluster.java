@@ -14,6 +14,11 @@ import io.puffinwal.server.node.StorageNode;
 import io.puffinwal.storage.StoreSettings;
 import io.puffinwal.storage.disk.MemoryDisk;
 import io.puffinwal.storage.engine.JournalStore;
+import io.puffinwal.runtime.Connection;
+import io.puffinwal.runtime.ConnectionListener;
+import io.puffinwal.runtime.Network;
+import io.puffinwal.server.replica.NodeMetrics;
+import java.util.function.Supplier;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -29,24 +34,49 @@ import java.util.concurrent.CompletableFuture;
 public final class ScratchCluster {
   private static final int PARTITION_COUNT = 4;
   private static final int BLOCK_BYTES = 4096;
-  private static final StoreSettings STORE_SETTINGS = StoreSettings.createDefault(32 << 20);
+  private static final long WARM_UP_CAPACITY_BYTES = 32 << 20;
+
+  /** Passes an incoming connection to the node of {@code zone}. Runs on the event loop. */
+  public interface Acceptor {
+    ConnectionListener acceptConnection(String zone, StorageNode node, Connection connection);
+  }
+
+  /**
+   * What differs between the warm-up and an application's tests.
+   *
+   * @param network opens the nodes' connections to their peers
+   */
+  public record Options(
+      String nodeIdPrefix,
+      long nodeCapacityBytes,
+      Network network,
+      Acceptor acceptor,
+      Supplier<NodeMetrics> metricsFactory) {}
 
   private final NettyRuntime runtime;
+  private final Options options;
   private final MemoryMetadataStore metadataStore;
   private final UUID clusterId = UUID.randomUUID();
   private final List<StorageNode> nodes = new ArrayList<>();
   private final List<NodeRegistration> registrations = new ArrayList<>();
 
-  private ScratchCluster(NettyRuntime runtime) {
+  private ScratchCluster(NettyRuntime runtime, Options options) {
+    this.options = options;
     this.runtime = runtime;
     metadataStore = new MemoryMetadataStore(runtime);
   }
 
-  /** Returns a future with an endpoint, completed when all nodes are ready. */
+  /** Like {@link #start(NettyRuntime, Options)}, with the network and metrics of a real node. */
   public static CompletableFuture<String> start(NettyRuntime runtime) throws IOException {
-    ScratchCluster cluster = new ScratchCluster(runtime);
+    Acceptor acceptor = (_, node, connection) -> node.acceptConnection(connection);
+    return start(runtime, new Options("warm-up-", WARM_UP_CAPACITY_BYTES, runtime, acceptor, RequestMetrics::new));
+  }
+
+  /** Returns a future with the endpoint of zone a, completed when all nodes are ready. */
+  public static CompletableFuture<String> start(NettyRuntime runtime, Options options) throws IOException {
+    ScratchCluster cluster = new ScratchCluster(runtime, options);
     for (String zone : List.of("a", "b", "c")) {
-      cluster.addNode("warm-up-" + zone, zone);
+      cluster.addNode(options.nodeIdPrefix() + zone, zone);
     }
     CompletableFuture<String> endpoint = new CompletableFuture<>();
     runtime.execute(() -> cluster.startNodes(endpoint));
@@ -54,26 +84,26 @@ public final class ScratchCluster {
   }
 
   private void addNode(String nodeId, String zone) throws IOException {
+    StoreSettings settings = StoreSettings.createDefault(options.nodeCapacityBytes());
     SplittableRandom random = new SplittableRandom();
     MemoryDisk disk = new MemoryDisk(random, BLOCK_BYTES);
     disk.setLatency(Duration.ZERO, Duration.ofNanos(100_000));
-    JournalStore.format(disk.open(runtime), clusterId, nodeId, STORE_SETTINGS, random);
-    JournalStore store = JournalStore.open(disk.open(runtime), runtime, STORE_SETTINGS);
+    JournalStore.format(disk.open(runtime), clusterId, nodeId, settings, random);
+    JournalStore store = JournalStore.open(disk.open(runtime), runtime, settings);
     CompletableFuture<StorageNode> node = new CompletableFuture<>();
     String address =
         "127.0.0.1:"
             + runtime
-                .listen("127.0.0.1:0", connection -> node.join().acceptConnection(connection))
+                .listen("127.0.0.1:0", connection -> options.acceptor().acceptConnection(zone, node.join(), connection))
                 .getPort();
     node.complete(
         new StorageNode(
-            NodeEnvironment.createOnRuntime(
-                runtime,
+            new NodeEnvironment(runtime, options.network(),
                 store,
                 metadataStore,
                 AccessPolicy.ALLOW_ALL,
                 NodeSettings.createDefault(address),
-                new RequestMetrics())));
+                options.metricsFactory().get(), runtime::reportFatalError)));
     nodes.add(node.join());
     registrations.add(new NodeRegistration(nodeId, zone, address));
   }

@@ -1,0 +1,28 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.puffinwal</groupId>
+    <artifactId>puffin-parent</artifactId>
+    <version>0.2.0</version>
+  </parent>
+  <artifactId>puffin-micrometer</artifactId>
+  <description>Exports a client's metrics to a Micrometer registry.</description>
+
+  <properties>
+    <maven.compiler.release>17</maven.compiler.release>
+  </properties>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.puffinwal</groupId>
+      <artifactId>puffin-client</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.micrometer</groupId>
+      <artifactId>micrometer-core</artifactId>
+      <!-- The application selects the version. -->
+      <scope>provided</scope>
+    </dependency>
+  </dependencies>
+</project>

@@ -1,0 +1,5 @@
+/** Exports a client's metrics to Micrometer. */
+@NullMarked
+package io.puffinwal.micrometer;
+
+import org.jspecify.annotations.NullMarked;
