@@ -124,7 +124,12 @@ class ModuleRulesTest {
   void toolsUseOnlyPublicClientApi() {
     noClasses()
         .that()
-        .resideInAnyPackage("io.puffinwal.cli..", "io.puffinwal.bench..", "io.puffinwal.console..", "io.puffinwal.micrometer..", "io.puffinwal.testkit..")
+        .resideInAnyPackage(
+            "io.puffinwal.cli..",
+            "io.puffinwal.bench..",
+            "io.puffinwal.console..",
+            "io.puffinwal.micrometer..",
+            "io.puffinwal.testkit..")
         .should()
         .dependOnClassesThat()
         .resideInAPackage("io.puffinwal.client.*..")

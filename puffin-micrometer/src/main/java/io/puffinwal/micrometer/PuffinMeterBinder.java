@@ -33,20 +33,24 @@ public final class PuffinMeterBinder implements MeterBinder {
 
   private static final Map<String, ToLongFunction<ClientMetrics>> COUNTERS =
       Map.ofEntries(
-Map.entry("appends.committed", ClientMetrics::committedAppendCount),
-Map.entry("appends.rejected", ClientMetrics::rejectedAppendCount),
-Map.entry("appends.unknown", ClientMetrics::unknownAppendCount),
-Map.entry("appends.backpressure", ClientMetrics::backpressureCount),
-Map.entry("committed.bytes", ClientMetrics::committedPayloadBytes),
-Map.entry("retransmissions", ClientMetrics::retransmissionCount),
-Map.entry("writers.opened", ClientMetrics::openedWriterCount),
-Map.entry("writers.fenced", ClientMetrics::fencedWriterCount),
-Map.entry("rolls", ClientMetrics::rollCount),
-Map.entry("records.read", ClientMetrics::readRecordCount),
-Map.entry("checksum.failures", ClientMetrics::checksumFailureCount));
+          Map.entry("appends.committed", ClientMetrics::committedAppendCount),
+          Map.entry("appends.rejected", ClientMetrics::rejectedAppendCount),
+          Map.entry("appends.unknown", ClientMetrics::unknownAppendCount),
+          Map.entry("appends.backpressure", ClientMetrics::backpressureCount),
+          Map.entry("committed.bytes", ClientMetrics::committedPayloadBytes),
+          Map.entry("retransmissions", ClientMetrics::retransmissionCount),
+          Map.entry("writers.opened", ClientMetrics::openedWriterCount),
+          Map.entry("writers.fenced", ClientMetrics::fencedWriterCount),
+          Map.entry("rolls", ClientMetrics::rollCount),
+          Map.entry("records.read", ClientMetrics::readRecordCount),
+          Map.entry("checksum.failures", ClientMetrics::checksumFailureCount));
 
   private static final Map<String, ToLongFunction<ClientMetrics>> GAUGES =
-      Map.of("writers.active", ClientMetrics::activeWriterCount, "pending.bytes", ClientMetrics::pendingBytes);
+      Map.of(
+          "writers.active",
+          ClientMetrics::activeWriterCount,
+          "pending.bytes",
+          ClientMetrics::pendingBytes);
 
   private final PuffinClient client;
   private final Tags tags;
@@ -66,17 +70,32 @@ Map.entry("checksum.failures", ClientMetrics::checksumFailureCount));
   public void bindTo(MeterRegistry registry) {
     COUNTERS.forEach(
         (name, getter) ->
-            FunctionCounter.builder(PREFIX + name, client, source -> (double) getter.applyAsLong(source.getMetrics()))
-                .tags(tags).register(registry));
+            FunctionCounter.builder(
+                    PREFIX + name,
+                    client,
+                    source -> (double) getter.applyAsLong(source.getMetrics()))
+                .tags(tags)
+                .register(registry));
     GAUGES.forEach(
         (name, getter) ->
-            Gauge.builder(PREFIX + name, client, source -> (double) getter.applyAsLong(source.getMetrics()))
-                .tags(tags).register(registry));
+            Gauge.builder(
+                    PREFIX + name,
+                    client,
+                    source -> (double) getter.applyAsLong(source.getMetrics()))
+                .tags(tags)
+                .register(registry));
     LatencySnapshot snapshot = new LatencySnapshot(registry.config().clock());
-    createTimer("append.latency", snapshot, bucket -> bucket.totalMicrosByStage().values().stream().mapToLong(Long::longValue).sum())
+    createTimer(
+            "append.latency",
+            snapshot,
+            bucket ->
+                bucket.totalMicrosByStage().values().stream().mapToLong(Long::longValue).sum())
         .register(registry);
     for (AppendStage stage : AppendStage.values()) {
-      createTimer("append.stage", snapshot, bucket -> bucket.totalMicrosByStage().getOrDefault(stage, 0L))
+      createTimer(
+              "append.stage",
+              snapshot,
+              bucket -> bucket.totalMicrosByStage().getOrDefault(stage, 0L))
           .tag("stage", stage.name().toLowerCase(Locale.ROOT))
           .register(registry);
     }
@@ -97,12 +116,18 @@ Map.entry("checksum.failures", ClientMetrics::checksumFailureCount));
   }
 
   /** Micrometer's own histograms accept only single samples, so each bucket is a counter. */
-  private FunctionCounter.Builder<PuffinClient> createBucketCounter(LatencySnapshot snapshot, long boundMicros) {
+  private FunctionCounter.Builder<PuffinClient> createBucketCounter(
+      LatencySnapshot snapshot, long boundMicros) {
     ToLongFunction<AppendLatencyBucket> getCount =
         bucket -> bucket.maxLatencyMicros() <= boundMicros ? bucket.appendCount() : 0;
     String boundSeconds =
-        boundMicros == Long.MAX_VALUE ? "+Inf" : BigDecimal.valueOf(boundMicros, 6).stripTrailingZeros().toPlainString();
-    return FunctionCounter.builder(PREFIX + "append.latency.histogram", client, source -> (double) snapshot.sumBuckets(source, getCount))
+        boundMicros == Long.MAX_VALUE
+            ? "+Inf"
+            : BigDecimal.valueOf(boundMicros, 6).stripTrailingZeros().toPlainString();
+    return FunctionCounter.builder(
+            PREFIX + "append.latency.histogram",
+            client,
+            source -> (double) snapshot.sumBuckets(source, getCount))
         .description("Committed appends with a latency of at most le seconds")
         .tags(tags)
         .tag("le", boundSeconds);
@@ -123,7 +148,8 @@ Map.entry("checksum.failures", ClientMetrics::checksumFailureCount));
       this.clock = clock;
     }
 
-    synchronized long sumBuckets(PuffinClient client, ToLongFunction<AppendLatencyBucket> getValue) {
+    synchronized long sumBuckets(
+        PuffinClient client, ToLongFunction<AppendLatencyBucket> getValue) {
       long nowNanos = clock.monotonicTime();
       if (buckets.isEmpty() || nowNanos - refreshNanos >= MAX_AGE_NANOS) {
         buckets = client.getAppendLatencyBuckets();

@@ -3,6 +3,7 @@ package io.puffinwal.micrometer;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
+
 import io.micrometer.core.instrument.MockClock;
 import io.micrometer.core.instrument.Tags;
 import io.micrometer.core.instrument.simple.SimpleConfig;
@@ -29,7 +30,9 @@ class PuffinMeterBinderTest {
               getClass().getClassLoader(),
               new Class<?>[] {PuffinClient.class},
               (proxy, method, arguments) ->
-                  method.getName().equals("getMetrics") ? new ClientMetrics(1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13) : buckets);
+                  method.getName().equals("getMetrics")
+                      ? new ClientMetrics(1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13)
+                      : buckets);
 
   @BeforeEach
   void bindClient() {
@@ -39,7 +42,20 @@ class PuffinMeterBinderTest {
   @Test
   void exportsEveryComponentOfClientMetrics() {
     Stream<String> names =
-        Stream.of("appends.committed", "committed.bytes", "appends.rejected", "appends.unknown", "appends.backpressure", "retransmissions", "writers.opened", "writers.fenced", "rolls", "records.read", "checksum.failures", "writers.active", "pending.bytes");
+        Stream.of(
+            "appends.committed",
+            "committed.bytes",
+            "appends.rejected",
+            "appends.unknown",
+            "appends.backpressure",
+            "retransmissions",
+            "writers.opened",
+            "writers.fenced",
+            "rolls",
+            "records.read",
+            "checksum.failures",
+            "writers.active",
+            "pending.bytes");
 
     assertThat(names.map(name -> registry.get("puffin.client." + name).meter()))
         .hasSameSizeAs(ClientMetrics.class.getRecordComponents())
@@ -49,7 +65,9 @@ class PuffinMeterBinderTest {
 
   @Test
   void addsTagsToEveryMeter() {
-    assertThat(registry.getMeters()).map(meter -> meter.getId().getTag("client")).containsOnly("ledger");
+    assertThat(registry.getMeters())
+        .map(meter -> meter.getId().getTag("client"))
+        .containsOnly("ledger");
   }
 
   @Test
@@ -74,7 +92,11 @@ class PuffinMeterBinderTest {
   }
 
   private double getBucketCount(String bound) {
-    return registry.get("puffin.client.append.latency.histogram").tag("le", bound).functionCounter().count();
+    return registry
+        .get("puffin.client.append.latency.histogram")
+        .tag("le", bound)
+        .functionCounter()
+        .count();
   }
 
   private static List<AppendLatencyBucket> createBuckets(long fastAppendCount) {

@@ -38,13 +38,19 @@ public final class TestCluster implements AutoCloseable {
         NettyRuntime.start(
             "puffin-test-cluster",
             null,
-            cause -> termination.completeExceptionally(new IllegalStateException("A node of the test cluster failed.", cause)));
+            cause ->
+                termination.completeExceptionally(
+                    new IllegalStateException("A node of the test cluster failed.", cause)));
     ScratchCluster.Acceptor acceptor =
         (zone, node, connection) ->
-            isolator.acceptConnection(zone, connection, accepted -> injector.wrapSession(zone, accepted, node.acceptConnection(accepted)));
+            isolator.acceptConnection(
+                zone,
+                connection,
+                accepted -> injector.wrapSession(zone, accepted, node.acceptConnection(accepted)));
     // Unlike the runtime itself, this network has no machine id, which only Linux provides.
     var options =
-        new ScratchCluster.Options("test-", nodeCapacityBytes, runtime::connect, acceptor, () -> NodeMetrics.NONE);
+        new ScratchCluster.Options(
+            "test-", nodeCapacityBytes, runtime::connect, acceptor, () -> NodeMetrics.NONE);
     try {
       endpoints = waitForResult(ScratchCluster.start(runtime, options));
     } catch (Throwable e) {
@@ -66,7 +72,8 @@ public final class TestCluster implements AutoCloseable {
   public static TestCluster start(long nodeCapacityBytes) {
     if (nodeCapacityBytes < MIN_NODE_CAPACITY_BYTES) {
       throw new IllegalArgumentException(
-          "nodeCapacityBytes must be at least %d: value=%d".formatted(MIN_NODE_CAPACITY_BYTES, nodeCapacityBytes));
+          "nodeCapacityBytes must be at least %d: value=%d"
+              .formatted(MIN_NODE_CAPACITY_BYTES, nodeCapacityBytes));
     }
     try {
       return new TestCluster(nodeCapacityBytes);
@@ -81,8 +88,8 @@ public final class TestCluster implements AutoCloseable {
   }
 
   /**
-   * Takes over a log as another process would, and closes the new writer. The previous writer's next
-   * append fails with {@link io.puffinwal.client.AppendRejectedException}.
+   * Takes over a log as another process would, and closes the new writer. The previous writer's
+   * next append fails with {@link io.puffinwal.client.AppendRejectedException}.
    *
    * @return the epoch of the takeover
    * @throws io.puffinwal.client.LogNotFoundException if the log does not exist

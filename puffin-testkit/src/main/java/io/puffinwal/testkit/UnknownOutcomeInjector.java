@@ -1,8 +1,6 @@
 package io.puffinwal.testkit;
 
 import io.puffinwal.client.AppendOutcome;
-import io.puffinwal.runtime.Connection;
-import io.puffinwal.runtime.ConnectionListener;
 import io.puffinwal.protocol.LogName;
 import io.puffinwal.protocol.QuorumLogId;
 import io.puffinwal.protocol.RecordBatch;
@@ -12,6 +10,8 @@ import io.puffinwal.protocol.message.BindSlots;
 import io.puffinwal.protocol.message.BindSlots.Binding;
 import io.puffinwal.protocol.message.Failure;
 import io.puffinwal.protocol.message.Message;
+import io.puffinwal.runtime.Connection;
+import io.puffinwal.runtime.ConnectionListener;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -36,7 +36,9 @@ import java.util.function.BinaryOperator;
 final class UnknownOutcomeInjector {
   private static final long NO_RESPONSE_REQUEST_ID = 0;
   private static final Comparator<Binding> SEGMENT_ORDER =
-      Comparator.comparing(Binding::id, Comparator.comparingLong(QuorumLogId::epoch).thenComparingInt(QuorumLogId::ordinal));
+      Comparator.comparing(
+          Binding::id,
+          Comparator.comparingLong(QuorumLogId::epoch).thenComparingInt(QuorumLogId::ordinal));
 
   private record WriterId(LogName name, long epoch) {
     static WriterId ofSegment(QuorumLogId id) {
@@ -68,7 +70,8 @@ final class UnknownOutcomeInjector {
 
   /** Returns a listener that passes the requests of {@code connection} on to {@code session}. */
   ConnectionListener wrapSession(String zone, Connection connection, ConnectionListener session) {
-    return new Interceptor(nodeByZone.computeIfAbsent(zone, _ -> new NodeState()), connection, session);
+    return new Interceptor(
+        nodeByZone.computeIfAbsent(zone, _ -> new NodeState()), connection, session);
   }
 
   private final class Interceptor implements ConnectionListener {
@@ -99,7 +102,8 @@ final class UnknownOutcomeInjector {
       List<Binding> allowedBindings = new ArrayList<>();
       for (Binding binding : request.bindings()) {
         QuorumLogId id = binding.id();
-        if (!scheduledOutcomeByLog.containsKey(id.name()) && !outcomeByWriter.containsKey(WriterId.ofSegment(id))) {
+        if (!scheduledOutcomeByLog.containsKey(id.name())
+            && !outcomeByWriter.containsKey(WriterId.ofSegment(id))) {
           allowedBindings.add(binding);
           node.latestBindingByLog.merge(id.name(), binding, BinaryOperator.maxBy(SEGMENT_ORDER));
         }
@@ -110,7 +114,9 @@ final class UnknownOutcomeInjector {
     /** A node keeps one binding per segment, so binding it to an unused stream frees its slot. */
     private void removeRevokedBindings() {
       for (Binding binding : node.revokedBindings) {
-        session.handleMessage(NO_RESPONSE_REQUEST_ID, new BindSlots(++lastStreamId, binding.id().partition(), List.of(binding)));
+        session.handleMessage(
+            NO_RESPONSE_REQUEST_ID,
+            new BindSlots(++lastStreamId, binding.id().partition(), List.of(binding)));
       }
       node.revokedBindings.clear();
     }
@@ -144,7 +150,12 @@ final class UnknownOutcomeInjector {
         RecordBatch firstRecord = append.records().slice(firstIndex, firstIndex + 1);
         session.handleMessage(
             NO_RESPONSE_REQUEST_ID,
-            new Append(append.id(), append.epoch(), append.commit(), append.confirmedTombstoneGeneration(), firstRecord));
+            new Append(
+                append.id(),
+                append.epoch(),
+                append.commit(),
+                append.confirmedTombstoneGeneration(),
+                firstRecord));
       }
       String description = "Injected by TestCluster.forceUnknownOutcome: log=" + append.id().name();
       connection.send(requestId, new Failure(Failure.Code.INVALID_REQUEST, description));

@@ -23,8 +23,10 @@ final class ZoneIsolator {
     List.copyOf(connections).forEach(IncomingConnection::closeIfUnreachable);
   }
 
-  ConnectionListener acceptConnection(String zone, Connection connection, Function<Connection, ConnectionListener> acceptor) {
-    var incoming = new IncomingConnection(zone, connection, acceptor.apply(new PinnedConnection(connection)));
+  ConnectionListener acceptConnection(
+      String zone, Connection connection, Function<Connection, ConnectionListener> acceptor) {
+    var incoming =
+        new IncomingConnection(zone, connection, acceptor.apply(new PinnedConnection(connection)));
     connections.add(incoming);
     incoming.closeIfUnreachable();
     return incoming;
@@ -98,6 +100,5 @@ final class ZoneIsolator {
     public void close() {
       delegate.close();
     }
-
   }
 }

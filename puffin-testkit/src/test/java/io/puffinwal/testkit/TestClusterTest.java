@@ -3,6 +3,7 @@ package io.puffinwal.testkit;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import io.puffinwal.client.AppendOutcome;
 import io.puffinwal.client.AppendRejectedException;
 import io.puffinwal.client.FencedException;
@@ -13,10 +14,10 @@ import io.puffinwal.client.OutcomeUnknownException;
 import io.puffinwal.client.PuffinClient;
 import io.puffinwal.client.UnavailableException;
 import java.io.IOException;
-import java.time.Duration;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -33,7 +34,10 @@ class TestClusterTest {
   private static final String LOG = "payments";
 
   private final TestCluster cluster = TestCluster.start();
-  private final PuffinClient client = PuffinClient.createBuilder(cluster.getEndpoints()).setOperationTimeout(Duration.ofMinutes(1)).build();
+  private final PuffinClient client =
+      PuffinClient.createBuilder(cluster.getEndpoints())
+          .setOperationTimeout(Duration.ofMinutes(1))
+          .build();
 
   @AfterEach
   void closeCluster() {
@@ -48,7 +52,8 @@ class TestClusterTest {
 
     assertThat(cluster.fenceLog(LOG)).isGreaterThan(writer.getEpoch());
 
-    assertThatThrownBy(appendText(writer, "second")::join).hasCauseInstanceOf(AppendRejectedException.class);
+    assertThatThrownBy(appendText(writer, "second")::join)
+        .hasCauseInstanceOf(AppendRejectedException.class);
     assertThat(writer.waitForTermination().join()).isInstanceOf(FencedException.class);
     assertThat(readLog()).containsExactly("first");
   }
@@ -73,7 +78,9 @@ class TestClusterTest {
       var pipelinedAppend = appendText(writer, "pipelined");
 
       assertThatThrownBy(append::join).hasCauseInstanceOf(OutcomeUnknownException.class);
-      assertThatThrownBy(pipelinedAppend::join).cause().isInstanceOfAny(OutcomeUnknownException.class, AppendRejectedException.class);
+      assertThatThrownBy(pipelinedAppend::join)
+          .cause()
+          .isInstanceOfAny(OutcomeUnknownException.class, AppendRejectedException.class);
       assertThat(otherAppend.join()).isEqualTo(round);
       writer = client.openWriter(LOG).join();
       assertThat(client.resolveAppend(LOG, epoch, sequence).join()).isEqualTo(outcome);
@@ -90,7 +97,8 @@ class TestClusterTest {
     cluster.forceUnknownOutcome(LOG, outcome);
     LogWriter writer = client.openWriter(LOG, 7).join();
 
-    assertThatThrownBy(writer.appendRecord(new byte[LogWriter.MAX_PAYLOAD_BYTES])::join).hasCauseInstanceOf(OutcomeUnknownException.class);
+    assertThatThrownBy(writer.appendRecord(new byte[LogWriter.MAX_PAYLOAD_BYTES])::join)
+        .hasCauseInstanceOf(OutcomeUnknownException.class);
 
     client.openWriter(LOG, 8).join();
     assertThat(client.resolveAppend(LOG, 7, 0).join()).isEqualTo(outcome);
@@ -104,8 +112,10 @@ class TestClusterTest {
 
       cluster.forceUnknownOutcome(LOG, AppendOutcome.COMMITTED);
 
-      assertThatThrownBy(appendText(fencedWriter, "stale")::join).hasCauseInstanceOf(AppendRejectedException.class);
-      assertThatThrownBy(appendText(writer, "current")::join).hasCauseInstanceOf(OutcomeUnknownException.class);
+      assertThatThrownBy(appendText(fencedWriter, "stale")::join)
+          .hasCauseInstanceOf(AppendRejectedException.class);
+      assertThatThrownBy(appendText(writer, "current")::join)
+          .hasCauseInstanceOf(OutcomeUnknownException.class);
     }
     cluster.fenceLog(LOG);
     assertThat(readLog()).containsExactly("current");
@@ -119,8 +129,12 @@ class TestClusterTest {
 
     cluster.loseMajority();
     var append = writer.appendRecord(new byte[payloadBytes]);
-    try (PuffinClient otherClient = PuffinClient.createBuilder(cluster.getEndpoints()).setOperationTimeout(Duration.ofMillis(500)).build()) {
-      assertThatThrownBy(otherClient.openWriter("other")::join).hasCauseInstanceOf(UnavailableException.class);
+    try (PuffinClient otherClient =
+        PuffinClient.createBuilder(cluster.getEndpoints())
+            .setOperationTimeout(Duration.ofMillis(500))
+            .build()) {
+      assertThatThrownBy(otherClient.openWriter("other")::join)
+          .hasCauseInstanceOf(UnavailableException.class);
     }
     assertThat(append).isNotDone();
 
@@ -134,7 +148,8 @@ class TestClusterTest {
     Set<Thread> initialThreads = Thread.getAllStackTraces().keySet();
     List<String> initialSockets = listSockets();
     try (TestCluster secondCluster = TestCluster.start();
-        PuffinClient secondClient = PuffinClient.createBuilder(secondCluster.getEndpoints()).build()) {
+        PuffinClient secondClient =
+            PuffinClient.createBuilder(secondCluster.getEndpoints()).build()) {
       appendText(secondClient.openWriter(LOG).join(), "first").join();
       secondCluster.fenceLog(LOG);
       secondCluster.loseMajority();
@@ -151,16 +166,21 @@ class TestClusterTest {
 
   @Test
   void rejectsInvalidArguments() {
-    assertThatThrownBy(() -> TestCluster.start(1024)).isInstanceOf(IllegalArgumentException.class).hasMessageContaining("nodeCapacityBytes");
+    assertThatThrownBy(() -> TestCluster.start(1024))
+        .isInstanceOf(IllegalArgumentException.class)
+        .hasMessageContaining("nodeCapacityBytes");
     assertThatThrownBy(() -> cluster.fenceLog("missing")).isInstanceOf(LogNotFoundException.class);
-    assertThatThrownBy(() -> cluster.forceUnknownOutcome("", AppendOutcome.ABSENT)).isInstanceOf(IllegalArgumentException.class);
+    assertThatThrownBy(() -> cluster.forceUnknownOutcome("", AppendOutcome.ABSENT))
+        .isInstanceOf(IllegalArgumentException.class);
   }
 
   @Test
   void closedClusterRefusesFaults() {
     closeCluster();
 
-    assertThatThrownBy(cluster::loseMajority).isInstanceOf(IllegalStateException.class).hasMessageContaining("closed");
+    assertThatThrownBy(cluster::loseMajority)
+        .isInstanceOf(IllegalStateException.class)
+        .hasMessageContaining("closed");
     assertThatThrownBy(() -> cluster.fenceLog(LOG)).isInstanceOf(IllegalStateException.class);
   }
 

@@ -1,6 +1,9 @@
 package io.puffinwal.server.warmup;
 
 import io.puffinwal.protocol.cluster.ClusterState;
+import io.puffinwal.runtime.Connection;
+import io.puffinwal.runtime.ConnectionListener;
+import io.puffinwal.runtime.Network;
 import io.puffinwal.runtime.transport.NettyRuntime;
 import io.puffinwal.server.access.AccessPolicy;
 import io.puffinwal.server.lifecycle.InitialClusterState;
@@ -11,14 +14,10 @@ import io.puffinwal.server.metrics.RequestMetrics;
 import io.puffinwal.server.node.NodeEnvironment;
 import io.puffinwal.server.node.NodeSettings;
 import io.puffinwal.server.node.StorageNode;
+import io.puffinwal.server.replica.NodeMetrics;
 import io.puffinwal.storage.StoreSettings;
 import io.puffinwal.storage.disk.MemoryDisk;
 import io.puffinwal.storage.engine.JournalStore;
-import io.puffinwal.runtime.Connection;
-import io.puffinwal.runtime.ConnectionListener;
-import io.puffinwal.runtime.Network;
-import io.puffinwal.server.replica.NodeMetrics;
-import java.util.function.Supplier;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -26,6 +25,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /**
  * Three nodes on one event loop, with disks and metadata in memory. They listen on free loopback
@@ -69,11 +69,14 @@ public final class ScratchCluster {
   /** Like {@link #start(NettyRuntime, Options)}, with the network and metrics of a real node. */
   public static CompletableFuture<String> start(NettyRuntime runtime) throws IOException {
     Acceptor acceptor = (_, node, connection) -> node.acceptConnection(connection);
-    return start(runtime, new Options("warm-up-", WARM_UP_CAPACITY_BYTES, runtime, acceptor, RequestMetrics::new));
+    return start(
+        runtime,
+        new Options("warm-up-", WARM_UP_CAPACITY_BYTES, runtime, acceptor, RequestMetrics::new));
   }
 
   /** Returns a future with the endpoint of zone a, completed when all nodes are ready. */
-  public static CompletableFuture<String> start(NettyRuntime runtime, Options options) throws IOException {
+  public static CompletableFuture<String> start(NettyRuntime runtime, Options options)
+      throws IOException {
     ScratchCluster cluster = new ScratchCluster(runtime, options);
     for (String zone : List.of("a", "b", "c")) {
       cluster.addNode(options.nodeIdPrefix() + zone, zone);
@@ -94,16 +97,22 @@ public final class ScratchCluster {
     String address =
         "127.0.0.1:"
             + runtime
-                .listen("127.0.0.1:0", connection -> options.acceptor().acceptConnection(zone, node.join(), connection))
+                .listen(
+                    "127.0.0.1:0",
+                    connection ->
+                        options.acceptor().acceptConnection(zone, node.join(), connection))
                 .getPort();
     node.complete(
         new StorageNode(
-            new NodeEnvironment(runtime, options.network(),
+            new NodeEnvironment(
+                runtime,
+                options.network(),
                 store,
                 metadataStore,
                 AccessPolicy.ALLOW_ALL,
                 NodeSettings.createDefault(address),
-                options.metricsFactory().get(), runtime::reportFatalError)));
+                options.metricsFactory().get(),
+                runtime::reportFatalError)));
     nodes.add(node.join());
     registrations.add(new NodeRegistration(nodeId, zone, address));
   }
