@@ -33,6 +33,7 @@ public final class TestCluster implements AutoCloseable {
   private final NettyRuntime runtime;
   private final String endpoints;
 
+  @SuppressWarnings("UnnecessaryMethodReference") // It hides the machine id.
   private TestCluster(long nodeCapacityBytes) throws IOException {
     runtime =
         NettyRuntime.start(
