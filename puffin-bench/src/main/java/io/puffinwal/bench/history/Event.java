@@ -67,6 +67,27 @@ public sealed interface Event {
   /** The final read opened the log as {@code epoch} and read its whole retained range. */
   record FinalReadCompleted(long epoch) implements Event {}
 
+  /** An instance of {@code consumer}, which follows the logs under {@code logPrefix}, started. */
+  record ConsumerOpened(String consumer, String logPrefix) implements Event {}
+
+  /**
+   * An instance of {@code consumer} received a range like {@link RecordsRead}. The entry's start
+   * time is that of the instance's open.
+   *
+   * @param previousEnd the end of the instance's previous range of this log, or 0
+   */
+  record Consumed(String consumer, long previousEnd, long epoch, long start, long end)
+      implements Event {}
+
+  /** The consumer may move its cursor to {@code sequence}. It has received the record before it. */
+  record CursorIntent(String consumer, long sequence) implements Event {}
+
+  /** The commit of a cursor was acknowledged. */
+  record CursorCommitted(String consumer, long sequence) implements Event {}
+
+  /** A query returned the cursor. */
+  record CursorQueried(String consumer, long sequence) implements Event {}
+
   /** An operation failed, which implies nothing about the log. */
   record Failed(String operation, String errorType, String message) implements Event {}
 

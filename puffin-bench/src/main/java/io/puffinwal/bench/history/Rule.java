@@ -20,6 +20,8 @@ public enum Rule {
   TAIL,
   /** Only the owner's truncations and deletions remove records, and they are permanent. */
   TRUNCATION,
+  /** A consumer receives every record in order, and its acknowledged cursors are durable. */
+  CONSUMER,
   /** Once the faults have ended, every log can be opened and read completely. */
   PROGRESS
 }

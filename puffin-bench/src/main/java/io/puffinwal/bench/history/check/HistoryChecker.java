@@ -1,5 +1,9 @@
 package io.puffinwal.bench.history.check;
 
+import java.util.LinkedHashSet;
+import java.util.HashSet;
+import java.util.Set;
+import io.puffinwal.bench.history.Event.ConsumerOpened;
 import io.puffinwal.bench.history.Event.Anomaly;
 import io.puffinwal.bench.history.HistoryEntry;
 import java.time.Duration;
@@ -25,11 +29,14 @@ public final class HistoryChecker {
   public static CheckReport checkHistory(List<HistoryEntry> entries, Duration clockError) {
     long clockErrorMicros = TimeUnit.MICROSECONDS.convert(clockError);
     List<Violation> violations =
-        new ArrayList<>(IntervalChecker.findViolations(entries, clockErrorMicros));
+        new ArrayList<>();
+    Set<ConsumerOpened> consumers = new LinkedHashSet<>();
+    Set<HistoryEntry> blockedDeletions = new HashSet<>();
+    SortedMap<String, Long> counts = OutcomeCounts.countOutcomes(entries);
     for (HistoryEntry entry : entries) {
       if (entry.event() instanceof Anomaly anomaly) {
         violations.add(new Violation(anomaly.rule(), anomaly.description(), entry));
-      }
+      } else if (entry.event() instanceof ConsumerOpened consumer) { consumers.add(consumer); }
     }
     for (List<HistoryEntry> logEntries :
         entries.stream()
@@ -41,13 +48,22 @@ public final class HistoryChecker {
       violations.addAll(FencingChecker.findViolations(logEntries, clockErrorMicros));
       violations.addAll(RetentionChecker.findViolations(logEntries, clockErrorMicros));
       violations.addAll(FinalReadChecker.findViolations(logEntries));
+      for (ConsumerOpened consumer : consumers) {
+        if (logEntries.getFirst().log().startsWith(consumer.logPrefix())) {
+          var checker = new ConsumerChecker(consumer.consumer(), logEntries, clockErrorMicros);
+          violations.addAll(checker.findViolations());
+          blockedDeletions.addAll(checker.findBlockedDeletions());
+          counts.merge("consumer.readTruncated", checker.countTruncatedRecords(), Long::sum);
+        }
+      }
     }
+    violations.addAll(
+        IntervalChecker.findViolations(
+            entries.stream().filter(entry -> !blockedDeletions.contains(entry)).toList(),
+            clockErrorMicros));
     violations.sort(Comparator.comparingLong(violation -> violation.entry().computeEndMicros()));
-    SortedMap<String, Long> counts = OutcomeCounts.countOutcomes(entries);
     List<String> missingOutcomes =
-        OutcomeCounts.REQUIRED_OUTCOMES.stream()
-            .filter(outcome -> counts.getOrDefault(outcome, 0L) == 0)
-            .toList();
+OutcomeCounts.findMissingOutcomes(counts);
     return new CheckReport(
         violations.isEmpty() && missingOutcomes.isEmpty(),
         violations.size(),

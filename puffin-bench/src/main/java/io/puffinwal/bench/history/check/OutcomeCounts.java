@@ -1,5 +1,10 @@
 package io.puffinwal.bench.history.check;
 
+import java.util.stream.Stream;
+import io.puffinwal.bench.history.Event.CursorQueried;
+import io.puffinwal.bench.history.Event.CursorCommitted;
+import io.puffinwal.bench.history.Event.Consumed;
+import io.puffinwal.bench.history.Event.ConsumerOpened;
 import io.puffinwal.bench.history.Event.Appended;
 import io.puffinwal.bench.history.Event.CallbackThrew;
 import io.puffinwal.bench.history.Event.Failed;
@@ -24,7 +29,7 @@ import java.util.TreeMap;
 /** Counts every outcome in a history, so that a run that exercised nothing cannot pass. */
 final class OutcomeCounts {
   /** The outcomes without which some check has nothing to examine. */
-  static final List<String> REQUIRED_OUTCOMES =
+  private static final List<String> REQUIRED_OUTCOMES =
       List.of(
           "append.committed",
           "delete",
@@ -37,6 +42,9 @@ final class OutcomeCounts {
           "tailQuery",
           "truncate");
 
+  private static final List<String> REQUIRED_CONSUMER_OUTCOMES =
+      List.of("consumer.commit", "consumer.query", "consumer.read");
+
   private final SortedMap<String, Long> counts = new TreeMap<>();
 
   private OutcomeCounts() {}
@@ -46,6 +54,14 @@ final class OutcomeCounts {
     var outcomes = new OutcomeCounts();
     entries.forEach(outcomes::countEntry);
     return outcomes.counts;
+  }
+
+  static List<String> findMissingOutcomes(SortedMap<String, Long> counts) {
+    return Stream.concat(
+            REQUIRED_OUTCOMES.stream(),
+            counts.containsKey("consumer.open") ? REQUIRED_CONSUMER_OUTCOMES.stream() : Stream.empty())
+        .filter(outcome -> counts.getOrDefault(outcome, 0L) == 0)
+        .toList();
   }
 
   private void countEntry(HistoryEntry entry) {
@@ -61,6 +77,10 @@ final class OutcomeCounts {
           addCount("read." + formatName(read.kind()), read.end() - read.start());
       case Unresolved unresolved ->
           addCount(unresolved.expired() ? "resolve.expired" : "resolve.unknown", 1);
+      case ConsumerOpened _ -> addCount("consumer.open", 1);
+      case Consumed consumed -> addCount("consumer.read", consumed.end() - consumed.start());
+      case CursorCommitted _ -> addCount("consumer.commit", 1);
+      case CursorQueried _ -> addCount("consumer.query", 1);
       case Fenced _ -> addCount("fenced", 1);
       case CallbackThrew _ -> addCount("callbackThrew", 1);
       case TailQueried _ -> addCount("tailQuery", 1);

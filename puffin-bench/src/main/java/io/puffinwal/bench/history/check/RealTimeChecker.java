@@ -1,5 +1,6 @@
 package io.puffinwal.bench.history.check;
 
+import io.puffinwal.bench.history.Event.Consumed;
 import io.puffinwal.bench.history.Event;
 import io.puffinwal.bench.history.Event.AppendIntent;
 import io.puffinwal.bench.history.Event.Appended;
@@ -121,6 +122,7 @@ final class RealTimeChecker {
       case Resolved resolved when resolved.committed() -> resolved.end();
       case TailQueried tail -> tail.end();
       case RecordsRead read -> read.end();
+      case Consumed consumed -> consumed.end();
       default -> RunningMaximum.NO_VALUE;
     };
   }

@@ -48,6 +48,11 @@ final class RunningMaximum {
     return findValue(valuesByTime, entry.computeEndMicros() + clockErrorMicros + 1);
   }
 
+  /** Returns the maximum among the entries that ended before {@code timeMicros} on their clocks. */
+  long getValueAt(long timeMicros) {
+    return findValue(valuesByTime, timeMicros);
+  }
+
   private static void raiseValue(NavigableMap<Long, Long> values, HistoryEntry entry, long value) {
     if (value > findValue(values, Long.MAX_VALUE)) {
       values.put(entry.computeEndMicros(), value);

@@ -1,5 +1,6 @@
 package io.puffinwal.bench.history.check;
 
+import io.puffinwal.bench.history.Event.Consumed;
 import io.puffinwal.bench.history.Event.Appended;
 import io.puffinwal.bench.history.Event.Opened;
 import io.puffinwal.bench.history.Event.RecordsRead;
@@ -37,7 +38,8 @@ final class SequenceChecker {
       case Opened opened -> checkOpen(entry, opened);
       case Appended appended -> checkAppend(entry, appended);
       case Resolved resolved -> checkResolution(entry, resolved);
-      case RecordsRead read -> checkRead(entry, read);
+      case RecordsRead read -> checkRead(entry, read.epoch(), read.start(), read.end());
+ case Consumed read -> checkRead(entry, read.epoch(), read.start(), read.end());
       case Truncated truncated -> checkTruncation(entry, truncated);
       default -> {}
     }
@@ -108,15 +110,15 @@ final class SequenceChecker {
                 addViolation(Rule.P4, entry, "Declared absent, but committed by " + successor));
   }
 
-  private void checkRead(HistoryEntry entry, RecordsRead read) {
-    Optional<Opened> opened = chain.findOpen(read.epoch());
+  private void checkRead(HistoryEntry entry, long epoch, long start, long end) {
+    Optional<Opened> opened = chain.findOpen(epoch);
     if (opened.isEmpty()
-        || read.start() < opened.get().end()
-        || read.end() > chain.getAppendLimit(opened.get())) {
+        || start < opened.get().end()
+        || end > chain.getAppendLimit(opened.get())) {
       addViolation(Rule.P2, entry, "Read records that no recorded writer sent");
     }
-    long settledEnd = chain.getSettledEnd(read.epoch());
-    if (read.end() > settledEnd) {
+    long settledEnd = chain.getSettledEnd(epoch);
+    if (end > settledEnd) {
       addViolation(Rule.P3, entry, "Read at or beyond settledEnd=" + settledEnd);
     }
   }

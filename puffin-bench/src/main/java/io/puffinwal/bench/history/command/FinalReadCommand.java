@@ -16,7 +16,7 @@ import picocli.CommandLine.Mixin;
 @Command(
     name = "final-read",
     description = {
-      "Fence and read every log of a run, and add the result to its history.",
+      "Fence and read every log of a run, drain its consumers, and add the result to its history.",
       "Run it once, after all recorders have stopped and the faults have ended."
     },
     footer = {"%nExample:", "  puffin verify final-read --run first --history history"})
@@ -33,7 +33,7 @@ public final class FinalReadCommand implements Callable<Integer> {
               runOptions.createLogSet(client, history, clientOptions.getTimeout()));
       if (failedCount > 0) {
         throw new CommandException(
-            "%d logs could not be read. Run 'puffin cluster health', then repeat this command."
+            "%d logs or consumers could not be read. Run 'puffin cluster health', then repeat this command."
                 .formatted(failedCount));
       }
     }

@@ -35,13 +35,18 @@ final class HistoryOptions {
       description = "Number of logs, the same for all processes. Default: ${DEFAULT-VALUE}.")
   private int logCount;
 
+  @Option(
+      names = "--no-consumers",
+      description = "Run without consumers, which need the consume right. The same for all processes.")
+  private boolean omitsConsumers;
+
   HistoryWriter createHistory() throws IOException {
     checkPositive("--logs", logCount);
     return new HistoryWriter(historyDirectory);
   }
 
   LogSet createLogSet(PuffinClient client, HistoryWriter history, Duration timeout) {
-    return new LogSet(client, history, timeout, LogSet.createPrefix(runName), logCount);
+    return new LogSet(client, history, timeout, LogSet.createPrefix(runName), logCount, !omitsConsumers);
   }
 
   static void checkPositive(String flag, int value) {

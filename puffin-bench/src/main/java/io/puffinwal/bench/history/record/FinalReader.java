@@ -1,5 +1,6 @@
 package io.puffinwal.bench.history.record;
 
+import io.puffinwal.client.ConsumerInfo;
 import io.puffinwal.bench.history.Event;
 import io.puffinwal.bench.history.Event.ReadKind;
 import io.puffinwal.bench.history.HistoryWriter;
@@ -16,7 +17,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 
-/** Ends a run: fences every log, and reads all its retained records. */
+/** Ends a run: fences every log, reads all its retained records, and drains the consumers. */
 public final class FinalReader {
   private static final int CONCURRENT_LOG_COUNT = 64;
 
@@ -26,7 +27,7 @@ public final class FinalReader {
    * Reads every log once, without retries. The recorders must have stopped, and the cluster must be
    * available.
    *
-   * @return the number of logs that could not be read completely
+   * @return the number of logs and consumers that could not be read completely
    */
   public static int readAllLogs(LogSet logs) throws InterruptedException, ExecutionException {
     List<Callable<Boolean>> tasks =
@@ -42,6 +43,9 @@ public final class FinalReader {
     }
     if (failedCount == 0) {
       verifyListing(logs);
+      for (ConsumerInfo consumer : logs.getConsumers()) {
+        failedCount += drainConsumer(logs, consumer) ? 0 : 1;
+      }
     }
     return failedCount;
   }
@@ -60,6 +64,16 @@ public final class FinalReader {
         log.writeEvent(new Event.FinalReadCompleted(writer.getEpoch()));
       }
       return completed;
+    }
+  }
+
+  private static boolean drainConsumer(LogSet logs, ConsumerInfo info) throws InterruptedException {
+    Optional<RecordedConsumer> opened = RecordedConsumer.openConsumer(logs, info);
+    if (opened.isEmpty()) {
+      return false;
+    }
+    try (RecordedConsumer consumer = opened.get()) {
+      return consumer.drainLogs();
     }
   }
 

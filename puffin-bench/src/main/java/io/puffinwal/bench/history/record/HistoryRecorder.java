@@ -11,7 +11,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 
-/** Runs the writers and readers of one recorder process. Recorders need no coordination. */
+/** Runs the writers, readers and consumers of one recorder process. Recorders need no coordination. */
 public final class HistoryRecorder {
   /**
    * The load of one recorder.
@@ -38,12 +38,16 @@ public final class HistoryRecorder {
     try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
       try {
         CompletionService<Void> workers = new ExecutorCompletionService<>(executor);
+        var consumerWorker = new ConsumerWorker(logs, new SplittableRandom(~workload.seed()));
+        if (!logs.getConsumers().isEmpty()) {
+          startWorker(workers, consumerWorker::runInstance);
+        }
         var callbackCount = new AtomicLong();
         double writerRate = (double) workload.recordsPerSecond() / workload.writerCount();
         for (int index = 0; index < workload.writerCount(); index++) {
           startWorker(
               workers,
-              new WriterWorker(logs, writerRate, random.split(), callbackCount)::runOwnership);
+              new WriterWorker(logs, writerRate, random.split(), callbackCount, consumerWorker::areConsumersRegistered)::runOwnership);
         }
         for (int index = 0; index < workload.readerCount(); index++) {
           startWorker(workers, new ReaderWorker(logs, random.split())::runRead);

@@ -1,5 +1,8 @@
 package io.puffinwal.bench.history.record;
 
+import io.puffinwal.client.ConsumerInfo;
+import java.util.stream.Stream;
+import java.util.List;
 import io.puffinwal.bench.history.HistoryWriter;
 import io.puffinwal.client.PuffinClient;
 import java.time.Duration;
@@ -12,7 +15,7 @@ import java.util.random.RandomGenerator;
  * @param timeout the operation timeout of {@code client}
  */
 public record LogSet(
-    PuffinClient client, HistoryWriter history, Duration timeout, String prefix, int logCount) {
+    PuffinClient client, HistoryWriter history, Duration timeout, String prefix, int logCount, boolean hasConsumers) {
   private static final int PERMANENT_LOG_INTERVAL = 16;
 
   /** Returns the prefix of the logs of the run {@code runName}. */
@@ -21,7 +24,22 @@ public record LogSet(
   }
 
   RecordedLog getLog(int logIndex) {
-    return new RecordedLog(prefix + logIndex, client, history, timeout);
+    return getLog(prefix + logIndex);
+  }
+
+  RecordedLog getLog(String name) {
+    return new RecordedLog(name, client, history, timeout);
+  }
+
+  /**
+   * Returns two consumers of the logs whose index starts with 1, and one of those whose index starts
+   * with 2. In the other logs, truncations remove records at once.
+   */
+  List<ConsumerInfo> getConsumers() {
+    return Stream.of("1a", "1b", "2a")
+        .filter(suffix -> hasConsumers && suffix.charAt(0) - '0' < logCount)
+        .map(suffix -> new ConsumerInfo(prefix + suffix, prefix + suffix.charAt(0)))
+        .toList();
   }
 
   /** Returns a log index with a skew, so that some logs are contended and others mostly idle. */

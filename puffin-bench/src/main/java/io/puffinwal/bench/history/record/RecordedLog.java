@@ -1,5 +1,8 @@
 package io.puffinwal.bench.history.record;
 
+import io.puffinwal.client.ConsumerNotFoundException;
+import io.puffinwal.client.LogRecord;
+import java.util.Arrays;
 import io.puffinwal.bench.history.Event;
 import io.puffinwal.bench.history.HistoryWriter;
 import io.puffinwal.bench.history.Rule;
@@ -118,6 +121,10 @@ record RecordedLog(String name, PuffinClient client, HistoryWriter history, Dura
           case TruncatedException truncated ->
               new Event.TruncationReported(truncated.getStartSequence() - 1);
           case LogNotFoundException _ -> new Event.NotFoundReported();
+          case ConsumerNotFoundException _ ->
+              new Event.Anomaly(Rule.CONSUMER, "A registration was lost: " + failure);
+          case PuffinException _ when operationName.equals("poll") ->
+              new Event.Anomaly(Rule.CONSUMER, "A consumer stopped by itself: " + failure);
           case ClosedException _ when operationName.equals("open") ->
               new Event.Anomaly(Rule.PROGRESS, "The client closed by itself: " + failure);
           case PuffinException _, TimeoutException _ ->
@@ -146,6 +153,13 @@ record RecordedLog(String name, PuffinClient client, HistoryWriter history, Dura
   void throwApplicationFailure() {
     writeEvent(new Event.CallbackThrew());
     ApplicationFailures.throwRandomFailure();
+  }
+
+  void verifyPayload(LogRecord record) {
+    byte[] expectedPayload = Payloads.createPayload(name, record.epoch(), record.sequence());
+    if (!Arrays.equals(record.payload(), expectedPayload)) {
+      writeAnomaly(Rule.P1, "Received bytes that were never appended as " + record);
+    }
   }
 
   void writeAnomaly(Rule rule, String description) {

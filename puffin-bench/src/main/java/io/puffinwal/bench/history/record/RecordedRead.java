@@ -145,10 +145,7 @@ final class RecordedRead implements Flow.Subscriber<List<LogRecord>>, AutoClosea
           "Received %s: expectedSequence=%d requestedEnd=%d"
               .formatted(record, nextSequence, requestedEnd));
     }
-    byte[] expectedPayload = Payloads.createPayload(log.name(), record.epoch(), record.sequence());
-    if (!Arrays.equals(record.payload(), expectedPayload)) {
-      log.writeAnomaly(Rule.P1, "Received bytes that were never appended as " + record);
-    }
+    log.verifyPayload(record);
     if (record.epoch() != runEpoch || record.sequence() != nextSequence) {
       writeRun();
       runStart = record.sequence();

@@ -1,5 +1,6 @@
 package io.puffinwal.bench.history.record;
 
+import java.util.function.Predicate;
 import io.puffinwal.client.LogRange;
 import io.puffinwal.client.LogWriter;
 import java.util.Optional;
@@ -27,13 +28,15 @@ final class WriterWorker {
   private final double meanBurstIntervalMicros;
   private final RandomGenerator random;
   private final AtomicLong callbackCount;
+  private final Predicate<String> isWritable;
 
   WriterWorker(
-      LogSet logs, double recordsPerSecond, RandomGenerator random, AtomicLong callbackCount) {
+      LogSet logs, double recordsPerSecond, RandomGenerator random, AtomicLong callbackCount, Predicate<String> isWritable) {
     this.logs = logs;
     this.meanBurstIntervalMicros = 1e6 * MEAN_BURST_RECORDS / recordsPerSecond;
     this.random = random;
     this.callbackCount = callbackCount;
+    this.isWritable = isWritable;
   }
 
   /** Opens one log, and returns when this worker has lost it or given it up. */
@@ -41,6 +44,9 @@ final class WriterWorker {
     boolean longOwnership = drawOneIn(25);
     int logIndex = longOwnership ? random.nextInt(logs.logCount()) : chooseContendedLogIndex();
     RecordedLog log = logs.getLog(logIndex);
+    if (!isWritable.test(log.name())) {
+ return;
+}
     Optional<LogRange> previousRange = drawOneIn(2) ? log.queryRange() : Optional.empty();
     // An explicit epoch is sometimes stale, and sometimes equal to a racing opener's.
     Optional<LogWriter> writer =
