@@ -3,6 +3,7 @@ package io.puffinwal.cli;
 import io.puffinwal.bench.load.command.BenchCommand;
 import io.puffinwal.cli.certificate.CertificateCommand;
 import io.puffinwal.cli.cluster.ClusterCommand;
+import io.puffinwal.cli.consumer.ConsumerCommand;
 import io.puffinwal.cli.demo.DemoCommand;
 import io.puffinwal.cli.fault.VerifyCommand;
 import io.puffinwal.cli.local.LocalCommand;
@@ -41,6 +42,7 @@ public final class PuffinCommand implements ReadOnlyCommand {
           DemoCommand.class,
           LocalCommand.class,
           LogCommand.class,
+          ConsumerCommand.class,
           ClusterCommand.class,
           NodeCommand.class,
           ZooKeeperCommand.class,

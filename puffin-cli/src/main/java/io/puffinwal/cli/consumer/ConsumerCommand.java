@@ -1,0 +1,10 @@
+package io.puffinwal.cli.consumer;
+
+import picocli.CommandLine.Command;
+
+/** Groups the {@code consumer} subcommands. */
+@Command(
+    name = "consumer",
+    description = "List, inspect and drop durable consumers.",
+    subcommands = {ListCommand.class, DescribeCommand.class, DropCommand.class})
+public final class ConsumerCommand {}

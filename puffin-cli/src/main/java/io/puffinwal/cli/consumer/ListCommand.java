@@ -1,0 +1,63 @@
+package io.puffinwal.cli.consumer;
+
+import static java.util.Objects.requireNonNullElse;
+
+import io.puffinwal.client.ConsumerInfo;
+import io.puffinwal.client.ConsumerNotFoundException;
+import io.puffinwal.client.PuffinClient;
+import io.puffinwal.console.ClientOptions;
+import io.puffinwal.console.ReadOnlyCommand;
+import io.puffinwal.console.Table;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletionException;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+
+@Command(
+    name = "list",
+    description = {
+      "Show each consumer with its lag. Never fences.",
+      "LAG counts the records that it has not committed, and HELD the truncated ones among them."
+    },
+    footer = {"%nExample:", "  puffin consumer list --output json"})
+final class ListCommand implements Runnable, ReadOnlyCommand {
+  @Mixin private ClientOptions clientOptions;
+
+  @Override
+  public void run() {
+    List<ConsumerSummary> summaries = new ArrayList<>();
+    CompletionException failure = null;
+    try (PuffinClient client = clientOptions.createClientBuilder().build()) {
+      for (ConsumerInfo consumer : client.listConsumers().join()) {
+        try {
+          summaries.add(
+              ConsumerSummary.sumCursors(consumer, client.listConsumerCursors(consumer.name()).join()));
+        } catch (CompletionException e) {
+          // A consumer that was dropped since the listing is omitted.
+          if (!(e.getCause() instanceof ConsumerNotFoundException)) {
+            summaries.add(new ConsumerSummary(consumer.name(), consumer.logPrefix(), null, null, null));
+            failure = e;
+          }
+        }
+      }
+    }
+    clientOptions.printResult(summaries, () -> formatTable(summaries));
+    if (failure != null) {
+      throw failure;
+    }
+  }
+
+  private static Table formatTable(List<ConsumerSummary> summaries) {
+    var table = new Table("CONSUMER", "PREFIX", "LOGS", "LAG", "HELD");
+    for (ConsumerSummary summary : summaries) {
+      table.addRow(
+          summary.name(),
+          summary.logPrefix(),
+          requireNonNullElse(summary.logCount(), "?"),
+          requireNonNullElse(summary.lagRecordCount(), "?"),
+          requireNonNullElse(summary.heldRecordCount(), "?"));
+    }
+    return table;
+  }
+}
