@@ -17,12 +17,14 @@ class ConsumerCommandsIT extends CommandClusterFixture {
   void showsLagAndDropsConsumerWithoutFencing() throws Exception {
     runner.startCluster("");
     assertThat(runner.runSuccessfully("consumer list -o json").parseJson()).isEmpty();
-    try (PuffinClient client = openCluster().createClientBuilder().setOperationTimeout(TIMEOUT).build()) {
+    try (PuffinClient client =
+        openCluster().createClientBuilder().setOperationTimeout(TIMEOUT).build()) {
       client.openConsumer("audit", "ledger/0").join().close();
       LogWriter writer = createBacklog(client);
 
       assertThat(readRows("consumer list"))
-          .containsExactly("CONSUMER PREFIX LOGS LAG HELD", "audit ledger/0 1 1 0", "warehouse ledger/ 2 5 2");
+          .containsExactly(
+              "CONSUMER PREFIX LOGS LAG HELD", "audit ledger/0 1 1 0", "warehouse ledger/ 2 5 2");
       assertThat(readRows("consumer describe warehouse"))
           .containsExactly("LOG CURSOR END LAG HELD", "ledger/1 1 5 4 2", "ledger/0 0 1 1 0");
       assertThat(runner.runCommand("consumer drop warehouse").assertExitCode(2).stderr())
@@ -61,6 +63,11 @@ class ConsumerCommandsIT extends CommandClusterFixture {
   }
 
   private List<String> readRows(String commandLine) throws Exception {
-    return runner.runSuccessfully(commandLine).stdout().lines().map(line -> line.strip().replaceAll(" +", " ")).toList();
+    return runner
+        .runSuccessfully(commandLine)
+        .stdout()
+        .lines()
+        .map(line -> line.strip().replaceAll(" +", " "))
+        .toList();
   }
 }

@@ -16,7 +16,8 @@ import picocli.CommandLine.Parameters;
     description = "Show a consumer's cursor in each log, the greatest lag first. Never fences.",
     footer = {"%nExample:", "  puffin consumer describe warehouse"})
 final class DescribeCommand implements Runnable, ReadOnlyCommand {
-  record Row(String log, long cursor, long endSequence, long lagRecordCount, long heldRecordCount) {}
+  record Row(
+      String log, long cursor, long endSequence, long lagRecordCount, long heldRecordCount) {}
 
   @Parameters(paramLabel = "NAME", description = "The consumer's name.")
   private String name;
@@ -47,7 +48,8 @@ final class DescribeCommand implements Runnable, ReadOnlyCommand {
   private static Table formatTable(List<Row> rows) {
     var table = new Table("LOG", "CURSOR", "END", "LAG", "HELD");
     for (Row row : rows) {
-      table.addRow(row.log(), row.cursor(), row.endSequence(), row.lagRecordCount(), row.heldRecordCount());
+      table.addRow(
+          row.log(), row.cursor(), row.endSequence(), row.lagRecordCount(), row.heldRecordCount());
     }
     return table;
   }

@@ -32,11 +32,13 @@ final class ListCommand implements Runnable, ReadOnlyCommand {
       for (ConsumerInfo consumer : client.listConsumers().join()) {
         try {
           summaries.add(
-              ConsumerSummary.sumCursors(consumer, client.listConsumerCursors(consumer.name()).join()));
+              ConsumerSummary.sumCursors(
+                  consumer, client.listConsumerCursors(consumer.name()).join()));
         } catch (CompletionException e) {
           // A consumer that was dropped since the listing is omitted.
           if (!(e.getCause() instanceof ConsumerNotFoundException)) {
-            summaries.add(new ConsumerSummary(consumer.name(), consumer.logPrefix(), null, null, null));
+            summaries.add(
+                new ConsumerSummary(consumer.name(), consumer.logPrefix(), null, null, null));
             failure = e;
           }
         }

@@ -48,7 +48,8 @@ final class ConsumerChecker {
           switch (entry.event()) {
             case Consumed range when range.start() < range.previousEnd() ->
                 Optional.of("One instance received a record twice or out of order");
-            case Consumed range when range.previousEnd() == 0 || range.start() > range.previousEnd() ->
+            case Consumed range
+                when range.previousEnd() == 0 || range.start() > range.previousEnd() ->
                 checkCursor(entry, range.start());
             case CursorQueried query -> checkCursor(entry, query.sequence());
             default -> Optional.empty();
@@ -67,9 +68,12 @@ final class ConsumerChecker {
     RunningMaximum deletionEnd =
         createMaximum(
             event ->
-                event instanceof TruncateIntent intent && intent.deletion() ? intent.start() : NO_VALUE);
+                event instanceof TruncateIntent intent && intent.deletion()
+                    ? intent.start()
+                    : NO_VALUE);
     return entries.stream()
-        .filter(entry -> entry.event() instanceof Failed failed && failed.operation().equals("delete"))
+        .filter(
+            entry -> entry.event() instanceof Failed failed && failed.operation().equals("delete"))
         .filter(
             entry ->
                 committedCursor.getValueAt(entry.startMicros() + entry.durationMicros() / 2)

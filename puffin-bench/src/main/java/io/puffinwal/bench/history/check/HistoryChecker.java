@@ -1,15 +1,15 @@
 package io.puffinwal.bench.history.check;
 
-import java.util.LinkedHashSet;
-import java.util.HashSet;
-import java.util.Set;
-import io.puffinwal.bench.history.Event.ConsumerOpened;
 import io.puffinwal.bench.history.Event.Anomaly;
+import io.puffinwal.bench.history.Event.ConsumerOpened;
 import io.puffinwal.bench.history.HistoryEntry;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
@@ -28,15 +28,16 @@ public final class HistoryChecker {
    */
   public static CheckReport checkHistory(List<HistoryEntry> entries, Duration clockError) {
     long clockErrorMicros = TimeUnit.MICROSECONDS.convert(clockError);
-    List<Violation> violations =
-        new ArrayList<>();
+    List<Violation> violations = new ArrayList<>();
     Set<ConsumerOpened> consumers = new LinkedHashSet<>();
     Set<HistoryEntry> blockedDeletions = new HashSet<>();
     SortedMap<String, Long> counts = OutcomeCounts.countOutcomes(entries);
     for (HistoryEntry entry : entries) {
       if (entry.event() instanceof Anomaly anomaly) {
         violations.add(new Violation(anomaly.rule(), anomaly.description(), entry));
-      } else if (entry.event() instanceof ConsumerOpened consumer) { consumers.add(consumer); }
+      } else if (entry.event() instanceof ConsumerOpened consumer) {
+        consumers.add(consumer);
+      }
     }
     for (List<HistoryEntry> logEntries :
         entries.stream()
@@ -62,8 +63,7 @@ public final class HistoryChecker {
             entries.stream().filter(entry -> !blockedDeletions.contains(entry)).toList(),
             clockErrorMicros));
     violations.sort(Comparator.comparingLong(violation -> violation.entry().computeEndMicros()));
-    List<String> missingOutcomes =
-OutcomeCounts.findMissingOutcomes(counts);
+    List<String> missingOutcomes = OutcomeCounts.findMissingOutcomes(counts);
     return new CheckReport(
         violations.isEmpty() && missingOutcomes.isEmpty(),
         violations.size(),

@@ -1,12 +1,11 @@
 package io.puffinwal.bench.history.check;
 
-import java.util.stream.Stream;
-import io.puffinwal.bench.history.Event.CursorQueried;
-import io.puffinwal.bench.history.Event.CursorCommitted;
-import io.puffinwal.bench.history.Event.Consumed;
-import io.puffinwal.bench.history.Event.ConsumerOpened;
 import io.puffinwal.bench.history.Event.Appended;
 import io.puffinwal.bench.history.Event.CallbackThrew;
+import io.puffinwal.bench.history.Event.Consumed;
+import io.puffinwal.bench.history.Event.ConsumerOpened;
+import io.puffinwal.bench.history.Event.CursorCommitted;
+import io.puffinwal.bench.history.Event.CursorQueried;
 import io.puffinwal.bench.history.Event.Failed;
 import io.puffinwal.bench.history.Event.FaultInjected;
 import io.puffinwal.bench.history.Event.Fenced;
@@ -25,6 +24,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /** Counts every outcome in a history, so that a run that exercised nothing cannot pass. */
 final class OutcomeCounts {
@@ -59,7 +59,9 @@ final class OutcomeCounts {
   static List<String> findMissingOutcomes(SortedMap<String, Long> counts) {
     return Stream.concat(
             REQUIRED_OUTCOMES.stream(),
-            counts.containsKey("consumer.open") ? REQUIRED_CONSUMER_OUTCOMES.stream() : Stream.empty())
+            counts.containsKey("consumer.open")
+                ? REQUIRED_CONSUMER_OUTCOMES.stream()
+                : Stream.empty())
         .filter(outcome -> counts.getOrDefault(outcome, 0L) == 0)
         .toList();
   }

@@ -1,9 +1,9 @@
 package io.puffinwal.bench.history.check;
 
-import io.puffinwal.bench.history.Event.Consumed;
 import io.puffinwal.bench.history.Event;
 import io.puffinwal.bench.history.Event.AppendIntent;
 import io.puffinwal.bench.history.Event.Appended;
+import io.puffinwal.bench.history.Event.Consumed;
 import io.puffinwal.bench.history.Event.NotFoundReported;
 import io.puffinwal.bench.history.Event.Opened;
 import io.puffinwal.bench.history.Event.Outcome;

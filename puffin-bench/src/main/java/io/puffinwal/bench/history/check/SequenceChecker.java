@@ -1,7 +1,7 @@
 package io.puffinwal.bench.history.check;
 
-import io.puffinwal.bench.history.Event.Consumed;
 import io.puffinwal.bench.history.Event.Appended;
+import io.puffinwal.bench.history.Event.Consumed;
 import io.puffinwal.bench.history.Event.Opened;
 import io.puffinwal.bench.history.Event.RecordsRead;
 import io.puffinwal.bench.history.Event.Resolved;
@@ -39,7 +39,7 @@ final class SequenceChecker {
       case Appended appended -> checkAppend(entry, appended);
       case Resolved resolved -> checkResolution(entry, resolved);
       case RecordsRead read -> checkRead(entry, read.epoch(), read.start(), read.end());
- case Consumed read -> checkRead(entry, read.epoch(), read.start(), read.end());
+      case Consumed read -> checkRead(entry, read.epoch(), read.start(), read.end());
       case Truncated truncated -> checkTruncation(entry, truncated);
       default -> {}
     }

@@ -37,7 +37,8 @@ final class HistoryOptions {
 
   @Option(
       names = "--no-consumers",
-      description = "Run without consumers, which need the consume right. The same for all processes.")
+      description =
+          "Run without consumers, which need the consume right. The same for all processes.")
   private boolean omitsConsumers;
 
   HistoryWriter createHistory() throws IOException {
@@ -46,7 +47,8 @@ final class HistoryOptions {
   }
 
   LogSet createLogSet(PuffinClient client, HistoryWriter history, Duration timeout) {
-    return new LogSet(client, history, timeout, LogSet.createPrefix(runName), logCount, !omitsConsumers);
+    return new LogSet(
+        client, history, timeout, LogSet.createPrefix(runName), logCount, !omitsConsumers);
   }
 
   static void checkPositive(String flag, int value) {

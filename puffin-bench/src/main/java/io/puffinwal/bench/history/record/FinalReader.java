@@ -1,10 +1,10 @@
 package io.puffinwal.bench.history.record;
 
-import io.puffinwal.client.ConsumerInfo;
 import io.puffinwal.bench.history.Event;
 import io.puffinwal.bench.history.Event.ReadKind;
 import io.puffinwal.bench.history.HistoryWriter;
 import io.puffinwal.bench.history.Rule;
+import io.puffinwal.client.ConsumerInfo;
 import io.puffinwal.client.LogWriter;
 import java.util.HashSet;
 import java.util.List;

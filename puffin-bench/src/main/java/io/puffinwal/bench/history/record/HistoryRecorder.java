@@ -11,7 +11,9 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 
-/** Runs the writers, readers and consumers of one recorder process. Recorders need no coordination. */
+/**
+ * Runs the writers, readers and consumers of one recorder process. Recorders need no coordination.
+ */
 public final class HistoryRecorder {
   /**
    * The load of one recorder.
@@ -47,7 +49,13 @@ public final class HistoryRecorder {
         for (int index = 0; index < workload.writerCount(); index++) {
           startWorker(
               workers,
-              new WriterWorker(logs, writerRate, random.split(), callbackCount, consumerWorker::areConsumersRegistered)::runOwnership);
+              new WriterWorker(
+                      logs,
+                      writerRate,
+                      random.split(),
+                      callbackCount,
+                      consumerWorker::areConsumersRegistered)
+                  ::runOwnership);
         }
         for (int index = 0; index < workload.readerCount(); index++) {
           startWorker(workers, new ReaderWorker(logs, random.split())::runRead);

@@ -1,13 +1,13 @@
 package io.puffinwal.bench.history.record;
 
-import io.puffinwal.client.ConsumerInfo;
-import java.util.stream.Stream;
-import java.util.List;
 import io.puffinwal.bench.history.HistoryWriter;
+import io.puffinwal.client.ConsumerInfo;
 import io.puffinwal.client.PuffinClient;
 import java.time.Duration;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 
 /**
  * The logs that all recorders of a run share, named {@code prefix} plus an index.
@@ -15,7 +15,12 @@ import java.util.random.RandomGenerator;
  * @param timeout the operation timeout of {@code client}
  */
 public record LogSet(
-    PuffinClient client, HistoryWriter history, Duration timeout, String prefix, int logCount, boolean hasConsumers) {
+    PuffinClient client,
+    HistoryWriter history,
+    Duration timeout,
+    String prefix,
+    int logCount,
+    boolean hasConsumers) {
   private static final int PERMANENT_LOG_INTERVAL = 16;
 
   /** Returns the prefix of the logs of the run {@code runName}. */
@@ -32,8 +37,8 @@ public record LogSet(
   }
 
   /**
-   * Returns two consumers of the logs whose index starts with 1, and one of those whose index starts
-   * with 2. In the other logs, truncations remove records at once.
+   * Returns two consumers of the logs whose index starts with 1, and one of those whose index
+   * starts with 2. In the other logs, truncations remove records at once.
    */
   List<ConsumerInfo> getConsumers() {
     return Stream.of("1a", "1b", "2a")

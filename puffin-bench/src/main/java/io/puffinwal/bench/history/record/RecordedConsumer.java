@@ -77,7 +77,8 @@ final class RecordedConsumer implements AutoCloseable {
         .orElse(Map.of())
         .forEach(
             (log, sequence) ->
-                logs.getLog(log).writeEvent(startMicros, new Event.CursorCommitted(name, sequence)));
+                logs.getLog(log)
+                    .writeEvent(startMicros, new Event.CursorCommitted(name, sequence)));
   }
 
   /** Records the cursors, and returns whether all are at the ends of their logs. */

@@ -1,16 +1,15 @@
 package io.puffinwal.bench.history.record;
 
-import io.puffinwal.client.ConsumerNotFoundException;
-import io.puffinwal.client.LogRecord;
-import java.util.Arrays;
 import io.puffinwal.bench.history.Event;
 import io.puffinwal.bench.history.HistoryWriter;
 import io.puffinwal.bench.history.Rule;
 import io.puffinwal.client.AppendOutcome;
 import io.puffinwal.client.ClosedException;
+import io.puffinwal.client.ConsumerNotFoundException;
 import io.puffinwal.client.LogNotFoundException;
 import io.puffinwal.client.LogRange;
 import io.puffinwal.client.LogReader;
+import io.puffinwal.client.LogRecord;
 import io.puffinwal.client.LogWriter;
 import io.puffinwal.client.OutcomeExpiredException;
 import io.puffinwal.client.OutcomeUnknownException;
@@ -20,6 +19,7 @@ import io.puffinwal.client.RequestRefusedException;
 import io.puffinwal.client.TruncatedException;
 import io.puffinwal.client.UnavailableException;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;

@@ -6,7 +6,6 @@ import io.puffinwal.bench.history.HistoryWriter;
 import io.puffinwal.bench.history.Rule;
 import io.puffinwal.client.LogRecord;
 import io.puffinwal.client.TruncatedException;
-import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.Flow;
 import java.util.concurrent.TimeUnit;

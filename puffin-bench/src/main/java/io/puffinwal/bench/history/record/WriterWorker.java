@@ -1,11 +1,11 @@
 package io.puffinwal.bench.history.record;
 
-import java.util.function.Predicate;
 import io.puffinwal.client.LogRange;
 import io.puffinwal.client.LogWriter;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 
 /** Repeatedly takes over a log, appends to it, truncates it and gives it up. Not thread-safe. */
@@ -31,7 +31,11 @@ final class WriterWorker {
   private final Predicate<String> isWritable;
 
   WriterWorker(
-      LogSet logs, double recordsPerSecond, RandomGenerator random, AtomicLong callbackCount, Predicate<String> isWritable) {
+      LogSet logs,
+      double recordsPerSecond,
+      RandomGenerator random,
+      AtomicLong callbackCount,
+      Predicate<String> isWritable) {
     this.logs = logs;
     this.meanBurstIntervalMicros = 1e6 * MEAN_BURST_RECORDS / recordsPerSecond;
     this.random = random;
@@ -45,8 +49,8 @@ final class WriterWorker {
     int logIndex = longOwnership ? random.nextInt(logs.logCount()) : chooseContendedLogIndex();
     RecordedLog log = logs.getLog(logIndex);
     if (!isWritable.test(log.name())) {
- return;
-}
+      return;
+    }
     Optional<LogRange> previousRange = drawOneIn(2) ? log.queryRange() : Optional.empty();
     // An explicit epoch is sometimes stale, and sometimes equal to a racing opener's.
     Optional<LogWriter> writer =

@@ -89,7 +89,10 @@ class ConsumerCheckerTest {
   void detectsUndeliveredRecords() {
     history.removeIf(entry -> entry.event().equals(LAST_RANGE));
 
-    assertThat(checkHistory().violations()).singleElement().asString().contains("consumer=warehouse sequence=8");
+    assertThat(checkHistory().violations())
+        .singleElement()
+        .asString()
+        .contains("consumer=warehouse sequence=8");
   }
 
   @Test
@@ -97,7 +100,10 @@ class ConsumerCheckerTest {
     history.add(createClusterEntry(new ConsumerOpened("unrelated", "orders/")));
     history.add(createClusterEntry(new ConsumerOpened("audit", "ledger/")));
 
-    assertThat(checkHistory().violations()).singleElement().asString().contains("consumer=audit sequence=0");
+    assertThat(checkHistory().violations())
+        .singleElement()
+        .asString()
+        .contains("consumer=audit sequence=0");
   }
 
   @Test
@@ -109,12 +115,16 @@ class ConsumerCheckerTest {
     assertThat(checkHistory().violations()).isEmpty();
 
     history.add(createEntry(130, timeout));
-    assertThat(checkHistory().violations()).extracting(Violation::rule).containsExactly(Rule.PROGRESS);
+    assertThat(checkHistory().violations())
+        .extracting(Violation::rule)
+        .containsExactly(Rule.PROGRESS);
   }
 
   @Test
   void requiresEveryConsumerOutcome() {
-    assertThat(checkHistory().missingOutcomes()).contains("consumer.query").doesNotContain("consumer.read");
+    assertThat(checkHistory().missingOutcomes())
+        .contains("consumer.query")
+        .doesNotContain("consumer.read");
   }
 
   private CheckReport checkHistory() {
