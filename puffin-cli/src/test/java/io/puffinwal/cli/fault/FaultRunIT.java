@@ -40,7 +40,7 @@ class FaultRunIT extends ClusterFixture {
     CheckReport report = runFaults(3, createSpec(1).withTls(true), 4, 64, STORED_STATE_FAULTS);
 
     assertThat(report.passed()).as("%s", report).isTrue();
-    assertThat(report.outcomeCounts()).containsKey("callbackThrew");
+    assertThat(report.outcomeCounts()).containsKeys("callbackThrew", "consumer.read");
   }
 
   /** 72 writers contend for 12 logs, so every kill or pause interrupts opens. */
