@@ -23,6 +23,10 @@ tls:
   privateKeyFile: tls/puffin-node-a1.pem
   trustedCertificatesFile: tls/ca.crt
 
+limits:
+  - logPrefix: ""
+    maxRetainedBytes: 100GiB
+
 access:
   - principal: ledger
     right: write

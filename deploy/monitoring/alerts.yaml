@@ -118,6 +118,20 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} refuses appends."
           action: Truncate logs, raise storage.capacity or add nodes.
+      - alert: PuffinLogAtLimit
+        expr: max(puffin_logs_at_limit) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: Logs have reached their limit on retained bytes, and their appends are refused.
+          action: Run `puffin log top` to name them. Truncate them, advance their consumers or raise the limit.
+      - alert: PuffinConfigReloadFailing
+        expr: puffin_config_reload_failing == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot use its configuration file, and keeps its previous rules."
+          action: Run `puffin cluster health` to see the cause.
       - alert: PuffinRecordsDamaged
         expr: increase(puffin_storage_damaged_records_total[1h]) > 0
         labels: {severity: warning}

@@ -3,6 +3,7 @@ package io.puffinwal.client;
 import io.puffinwal.protocol.Limits;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Flow;
 
@@ -134,6 +135,11 @@ public interface LogWriter extends AutoCloseable {
 
   /** Returns true while pending appends cannot commit because the log's replicas have no space. */
   boolean isStorageFull();
+
+  /** While {@link #isStorageFull}, returns what an append would throw, which names the cause. */
+  default Optional<StorageFullException> getStorageFullCause() {
+    return isStorageFull() ? Optional.of(new StorageFullException(getName())) : Optional.empty();
+  }
 
   /**
    * Returns a future that completes when every append accepted so far is committed, and otherwise

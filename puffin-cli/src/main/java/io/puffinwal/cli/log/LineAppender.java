@@ -171,10 +171,11 @@ final class LineAppender {
 
   private String explainTimeout() {
     String cause =
-        writer.isStorageFull()
-            ? "the storage nodes are full. Truncate logs or add nodes"
-            : "'cluster health' names the cause";
-    return "No majority of zones acknowledged it within --timeout %s; %s."
+        writer
+            .getStorageFullCause()
+            .map(refusal -> ". " + refusal.getMessage())
+            .orElse("; 'cluster health' names the cause.");
+    return "No majority of zones acknowledged it within --timeout %s%s"
         .formatted(Units.formatDuration(timeout), cause);
   }
 

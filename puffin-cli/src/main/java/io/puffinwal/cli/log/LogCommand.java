@@ -10,6 +10,7 @@ import picocli.CommandLine.Command;
       AppendCommand.class,
       ReadCommand.class,
       ListCommand.class,
+      TopCommand.class,
       DescribeCommand.class,
       RecoverCommand.class,
       ResolveCommand.class,

@@ -50,6 +50,23 @@ public final class RuleAccessPolicy implements AccessPolicy {
         };
   }
 
+  @Override
+  public boolean retainsRights(AccessPolicy previous, @Nullable String principal) {
+    return previous instanceof RuleAccessPolicy policy
+        && policy.rules.stream()
+            .filter(rule -> rule.principal().equals(principal))
+            .allMatch(this::coversRule);
+  }
+
+  private boolean coversRule(AccessRule other) {
+    return rules.stream()
+        .anyMatch(
+            rule ->
+                rule.principal().equals(other.principal())
+                    && rule.right().includesLevel(other.right())
+                    && other.logPrefix().startsWith(rule.logPrefix()));
+  }
+
   private byte[][] collectPrefixes(@Nullable String principal, AccessRule.Level level) {
     return rules.stream()
         .filter(rule -> rule.principal().equals(principal) && rule.right().includesLevel(level))

@@ -26,6 +26,8 @@ public record HealthCause(Kind kind, String description) {
     NO_CONTROLLER,
     /** A node or a ZooKeeper server would not restart. */
     TLS_FILES_UNUSABLE,
+    /** A node runs on its previous access rules and limits. */
+    CONFIG_FILE_UNUSABLE,
     SECURITY_WARNING,
     ZONES_SHARE_MACHINE,
     RECORDS_DAMAGED

@@ -12,8 +12,12 @@ final class SecurityCheck {
   private SecurityCheck() {}
 
   static List<HealthCause> listCauses(ClusterPoll poll) {
-    return mergeFindings(
-        poll, HealthCause.Kind.TLS_FILES_UNUSABLE, SecurityFindings::tlsFileErrors);
+    List<HealthCause> causes =
+        mergeFindings(poll, HealthCause.Kind.TLS_FILES_UNUSABLE, SecurityFindings::tlsFileErrors);
+    causes.addAll(
+        mergeFindings(
+            poll, HealthCause.Kind.CONFIG_FILE_UNUSABLE, SecurityFindings::configFileErrors));
+    return causes;
   }
 
   static List<HealthCause> listWarnings(ClusterPoll poll) {

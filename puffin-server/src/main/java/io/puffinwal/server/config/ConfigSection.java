@@ -1,8 +1,6 @@
 package io.puffinwal.server.config;
 
-import java.io.IOException;
-import java.io.InputStream;
-import java.nio.file.Files;
+import java.io.StringReader;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -19,7 +17,6 @@ import org.yaml.snakeyaml.nodes.Node;
 import org.yaml.snakeyaml.nodes.NodeTuple;
 import org.yaml.snakeyaml.nodes.ScalarNode;
 import org.yaml.snakeyaml.nodes.SequenceNode;
-import org.yaml.snakeyaml.reader.UnicodeReader;
 
 /**
  * A YAML mapping, flattened to dotted keys, whose values remember where they came from. Scalars
@@ -43,14 +40,12 @@ final class ConfigSection {
     addMapping("", root);
   }
 
-  /** Reads {@code file}, refusing a key that is duplicated or not in {@code knownKeys}. */
-  static ConfigSection readFile(Path file, List<String> knownKeys) {
+  /** Parses {@code source}, refusing a key that is duplicated or not in {@code knownKeys}. */
+  static ConfigSection parseSource(ConfigSource source, List<String> knownKeys) {
+    Path file = source.file();
     Node root;
-    try (InputStream in = Files.newInputStream(file)) {
-      root = new Yaml().compose(new UnicodeReader(in));
-    } catch (IOException e) {
-      throw new ConfigException(
-          "cannot read configuration file %s: %s".formatted(file, e.getClass().getSimpleName()));
+    try {
+      root = new Yaml().compose(new StringReader(source.text()));
     } catch (YAMLException e) {
       throw new ConfigException(
           "%s is not valid YAML in UTF-8: %s".formatted(file, e.getMessage()));
@@ -79,6 +74,10 @@ final class ConfigSection {
                     .formatted(variable, keyByVariable.keySet()));
           }
         });
+  }
+
+  boolean hasKey(String key) {
+    return values.containsKey(key);
   }
 
   /** Returns true if any key below {@code prefix} is set. */

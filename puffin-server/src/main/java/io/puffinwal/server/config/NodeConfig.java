@@ -4,6 +4,7 @@ import io.puffinwal.runtime.transport.TlsSettings;
 import io.puffinwal.server.access.AccessRule;
 import io.puffinwal.server.metadata.ZooKeeperSettings;
 import io.puffinwal.server.node.NodeSettings;
+import io.puffinwal.server.usage.RetentionLimits;
 import io.puffinwal.storage.StoreSettings;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -30,5 +31,7 @@ public record NodeConfig(
     ZooKeeperSettings zooKeeper,
     @Nullable TlsSettings tls,
     List<AccessRule> accessRules,
+    RetentionLimits limits,
     NodeSettings node,
-    Duration warmUpDuration) {}
+    Duration warmUpDuration,
+    ConfigSource source) {}

@@ -9,10 +9,12 @@ import io.puffinwal.server.controller.ControllerSettings;
 import io.puffinwal.server.metadata.ZooKeeperSettings;
 import io.puffinwal.server.node.NodeSettings;
 import io.puffinwal.server.repair.RepairSettings;
+import io.puffinwal.server.usage.RetentionLimits;
 import io.puffinwal.storage.StoreSettings;
 import java.net.InetAddress;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -46,6 +48,7 @@ public final class NodeConfigLoader {
           "tls.trustedCertificatesFile",
           "tls.nodePrincipalPrefix",
           "access",
+          "limits",
           "repair.bytesPerSecond",
           "repair.historyGracePeriod",
           "controller.stallTimeout",
@@ -54,6 +57,7 @@ public final class NodeConfigLoader {
           "controller.recoveryDelay");
 
   private static final List<String> RULE_KEYS = List.of("principal", "right", "logPrefix");
+  private static final List<String> LIMIT_KEYS = List.of("logPrefix", "maxRetainedBytes");
   private static final Duration DEFAULT_WARM_UP_DURATION = Duration.ofSeconds(2);
   private static final String DEFAULT_LISTEN_ADDRESS = "127.0.0.1:7400";
   private static final String DEFAULT_ADMIN_ADDRESS = "127.0.0.1:7401";
@@ -72,12 +76,16 @@ public final class NodeConfigLoader {
    * @throws ConfigException if a key is unknown, missing or has a bad value
    */
   public static NodeConfig loadConfig(Path file, Map<String, String> environment) {
-    ConfigSection root = ConfigSection.readFile(file, KEYS);
-    root.applyEnvironment(environment);
-    return new NodeConfigLoader(root).readConfig();
+    return parseConfig(ConfigSource.readFile(file, environment));
   }
 
-  private NodeConfig readConfig() {
+  static NodeConfig parseConfig(ConfigSource source) {
+    ConfigSection root = ConfigSection.parseSource(source, KEYS);
+    root.applyEnvironment(source.environment());
+    return new NodeConfigLoader(root).readConfig(source);
+  }
+
+  private NodeConfig readConfig(ConfigSource source) {
     String nodeId = root.getValue("nodeId", ConfigSection::requireNotBlank);
     TlsSettings tls = readTls();
     String listenAddress = readAddress("listenAddress", DEFAULT_LISTEN_ADDRESS);
@@ -106,8 +114,10 @@ public final class NodeConfigLoader {
         readZooKeeper(),
         tls,
         readAccessRules(tls),
+        readLimits(),
         readNodeSettings(listenAddress),
-        root.findValue("warmUpDuration", Units::parseDuration).orElse(DEFAULT_WARM_UP_DURATION));
+        root.findValue("warmUpDuration", Units::parseDuration).orElse(DEFAULT_WARM_UP_DURATION),
+        source);
   }
 
   private @Nullable TlsSettings readTls() {
@@ -175,13 +185,33 @@ public final class NodeConfigLoader {
           "'%s' starts with tls.nodePrincipalPrefix, so it is a node and holds every right"
               .formatted(principal));
     }
+    String logPrefix = readLogPrefix(rule);
+    return new AccessRule(
+        principal, rule.getValue("right", NodeConfigLoader::parseRight), logPrefix);
+  }
+
+  private RetentionLimits readLimits() {
+    Map<String, Long> maxBytesByPrefix = new HashMap<>();
+    for (ConfigSection limit : root.getSections("limits", LIMIT_KEYS)) {
+      String logPrefix = readLogPrefix(limit);
+      long maxBytes = limit.getValue("maxRetainedBytes", Units::parseByteSize);
+      if (maxBytes == 0) {
+        throw limit.createError("maxRetainedBytes", "must be greater than 0");
+      }
+      if (maxBytesByPrefix.put(logPrefix, maxBytes) != null) {
+        throw limit.createError("logPrefix", "'%s' has two limits".formatted(logPrefix));
+      }
+    }
+    return new RetentionLimits(maxBytesByPrefix);
+  }
+
+  private static String readLogPrefix(ConfigSection rule) {
     String logPrefix = rule.getValue("logPrefix", text -> text);
     if (logPrefix.endsWith("*")) {
       throw rule.createError(
           "logPrefix", "a prefix has no wildcards; remove the '*', and write \"\" for all logs");
     }
-    return new AccessRule(
-        principal, rule.getValue("right", NodeConfigLoader::parseRight), logPrefix);
+    return logPrefix;
   }
 
   private NodeSettings readNodeSettings(String listenAddress) {

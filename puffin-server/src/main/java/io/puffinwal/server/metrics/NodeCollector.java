@@ -5,6 +5,7 @@ import io.puffinwal.protocol.cluster.ClusterState;
 import io.puffinwal.protocol.cluster.NodeInfo;
 import io.puffinwal.runtime.transport.NettyRuntime;
 import io.puffinwal.runtime.transport.TransportStatistics;
+import io.puffinwal.server.config.ConfigReloader;
 import io.puffinwal.server.metadata.ZooKeeperMetadataStore;
 import io.puffinwal.server.node.NodeGauges;
 import io.puffinwal.server.node.StorageNode;
@@ -20,18 +21,21 @@ public final class NodeCollector {
   private final StorageNode node;
   private final RequestMetrics requests;
   private final ZooKeeperMetadataStore zooKeeper;
+  private final ConfigReloader reloader;
 
   public NodeCollector(
       NettyRuntime runtime,
       LogStore store,
       StorageNode node,
       RequestMetrics requests,
-      ZooKeeperMetadataStore zooKeeper) {
+      ZooKeeperMetadataStore zooKeeper,
+      ConfigReloader reloader) {
     this.runtime = runtime;
     this.store = store;
     this.node = node;
     this.requests = requests;
     this.zooKeeper = zooKeeper;
+    this.reloader = reloader;
   }
 
   /** Returns immutable snapshots. Those of the cluster and repair are absent until it serves. */
@@ -45,9 +49,15 @@ public final class NodeCollector {
     collectTransport(builder, runtime.getStatistics());
     collectZooKeeper(builder);
     new SecurityStatus(runtime, zooKeeper).collectMetrics(builder);
+    builder.addGauge(
+        "config_reload_failing",
+        "1 while the configuration file is unusable",
+        reloader.getError() == null ? 0 : 1);
     NodeGauges gauges = node.getGauges();
     if (gauges != null) {
       collectQueues(builder, gauges);
+      builder.addGauge(
+          "logs_at_limit", "Logs refused for their retained bytes", gauges.refusedLogCount());
       collectRepair(builder, gauges.repair());
       collectCluster(builder, gauges);
     }

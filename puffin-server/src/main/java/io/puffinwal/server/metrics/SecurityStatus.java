@@ -13,6 +13,8 @@ import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A snapshot of the certificates and znode ACLs that a node depends on. Created on its loop. */
 public final class SecurityStatus {
@@ -55,9 +57,13 @@ public final class SecurityStatus {
     }
   }
 
-  public SecurityFindings getFindings() {
+  /** {@code configFileError} is null while the configuration file is usable. */
+  public SecurityFindings getFindings(@Nullable String configFileError) {
     // ZooKeeper servers may share a certificate.
-    return new SecurityFindings(tlsFileErrors, warnings.stream().distinct().toList());
+    return new SecurityFindings(
+        tlsFileErrors,
+        Stream.ofNullable(configFileError).toList(),
+        warnings.stream().distinct().toList());
   }
 
   void collectMetrics(SnapshotBuilder builder) {

@@ -7,7 +7,9 @@ import io.puffinwal.runtime.transport.TlsContexts;
 import io.puffinwal.runtime.transport.TlsMaterial;
 import io.puffinwal.runtime.transport.TlsSettings;
 import io.puffinwal.server.access.AccessPolicy;
+import io.puffinwal.server.access.AccessRule;
 import io.puffinwal.server.access.RuleAccessPolicy;
+import io.puffinwal.server.config.ConfigReloader;
 import io.puffinwal.server.config.NodeConfig;
 import io.puffinwal.server.metadata.ClusterOperationException;
 import io.puffinwal.server.metadata.NodeSupersededException;
@@ -29,6 +31,8 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -142,7 +146,9 @@ public final class NodeServer implements AutoCloseable {
 
   private synchronized void startComponents(WarmUpWorkload workload) throws IOException {
     TlsContexts tls = runtime.getTlsContexts();
-    AccessPolicy accessPolicy = tls == null ? AccessPolicy.ALLOW_ALL : createAccessPolicy(tls);
+    if (tls != null) {
+      tls.getFiles().addValidator(material -> validateNodeCertificate(tls.getSettings(), material));
+    }
     resources.push(
         AdminServer.start(
             config.adminAddress(),
@@ -159,20 +165,35 @@ public final class NodeServer implements AutoCloseable {
     StorageNode node =
         new StorageNode(
             NodeEnvironment.createOnRuntime(
-                runtime, store, metadataStore, accessPolicy, config.node(), metrics),
+                runtime,
+                store,
+                metadataStore,
+                createAccessPolicy(config.accessRules()),
+                config.node(),
+                metrics),
             budget.sessions());
     // Binding first keeps a process that cannot serve from superseding one that does.
     runtime.listen(config.listenAddress(), budget.maxSocketCount(), node::acceptConnection);
+    ConfigReloader reloader =
+        new ConfigReloader(config, reloaded -> runtime.execute(() -> applyRules(node, reloaded)));
     runtime.execute(
         () -> {
           components =
-              new Components(node, new NodeCollector(runtime, store, node, metrics, metadataStore));
+              new Components(
+                  node, new NodeCollector(runtime, store, node, metrics, metadataStore, reloader));
           // The first collection loads classes for 25 ms, which must not delay live requests.
           components.collector.collectMetrics();
-          node.setSecurityFindings(() -> new SecurityStatus(runtime, metadataStore).getFindings());
+          node.setSecurityFindings(
+              () -> new SecurityStatus(runtime, metadataStore).getFindings(reloader.getError()));
+          node.setRetentionLimits(config.limits());
           node.setWarmingUp(true);
           node.start();
         });
+    ScheduledExecutorService reloadExecutor =
+        Executors.newSingleThreadScheduledExecutor(
+            Thread.ofPlatform().name("puffin-config").daemon().factory());
+    resources.push(reloadExecutor::shutdownNow);
+    reloader.schedulePolls(reloadExecutor);
     LOGGER.info(
         "Node {} is listening: address={} advertisedAddress={} adminAddress={} tls={}",
         config.nodeId(),
@@ -207,10 +228,14 @@ public final class NodeServer implements AutoCloseable {
     }
   }
 
-  private AccessPolicy createAccessPolicy(TlsContexts tls) {
-    TlsSettings settings = tls.getSettings();
-    tls.getFiles().addValidator(material -> validateNodeCertificate(settings, material));
-    return new RuleAccessPolicy(settings, config.accessRules());
+  private AccessPolicy createAccessPolicy(List<AccessRule> rules) {
+    TlsSettings tls = config.tls();
+    return tls == null ? AccessPolicy.ALLOW_ALL : new RuleAccessPolicy(tls, rules);
+  }
+
+  private void applyRules(StorageNode node, NodeConfig reloaded) {
+    node.setAccessPolicy(createAccessPolicy(reloaded.accessRules()));
+    node.setRetentionLimits(reloaded.limits());
   }
 
   private void validateNodeCertificate(TlsSettings settings, TlsMaterial material) {

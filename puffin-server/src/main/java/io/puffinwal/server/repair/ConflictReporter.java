@@ -11,6 +11,7 @@ import io.puffinwal.protocol.message.StatusResponse;
 import io.puffinwal.protocol.message.TrafficClass;
 import io.puffinwal.protocol.metadatalog.MetadataEntry;
 import io.puffinwal.runtime.rpc.NodePool;
+import io.puffinwal.server.replica.MetadataEntries;
 import io.puffinwal.server.replica.NodeContext;
 import io.puffinwal.server.replica.Partition;
 import io.puffinwal.server.replica.ReplicaTable;
@@ -136,7 +137,7 @@ final class ConflictReporter implements ReplicaTable.ConflictListener {
     }
 
     private boolean isSegmentInUse() {
-      MetadataEntry entry = OrphanCollector.decodeEntry(latestState);
+      MetadataEntry entry = MetadataEntries.decodeEntry(latestState);
       return entry != null
           && entry.segments().stream()
               .anyMatch(

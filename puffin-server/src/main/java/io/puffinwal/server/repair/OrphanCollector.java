@@ -1,7 +1,6 @@
 package io.puffinwal.server.repair;
 
 import io.puffinwal.protocol.LogName;
-import io.puffinwal.protocol.MalformedDataException;
 import io.puffinwal.protocol.QuorumLogId;
 import io.puffinwal.protocol.ReplicaState;
 import io.puffinwal.protocol.cluster.ClusterState;
@@ -10,9 +9,9 @@ import io.puffinwal.protocol.message.GetStatus;
 import io.puffinwal.protocol.message.StatusResponse;
 import io.puffinwal.protocol.message.TrafficClass;
 import io.puffinwal.protocol.metadatalog.MetadataEntry;
-import io.puffinwal.protocol.metadatalog.MetadataEntryCodec;
 import io.puffinwal.protocol.metadatalog.Segment;
 import io.puffinwal.runtime.rpc.NodePool;
+import io.puffinwal.server.replica.MetadataEntries;
 import io.puffinwal.server.replica.NodeContext;
 import io.puffinwal.server.replica.Partition;
 import io.puffinwal.server.replica.Replica;
@@ -107,7 +106,7 @@ final class OrphanCollector {
   }
 
   private void applyMetadataLog(ReplicaState metadataLog, List<Replica> segments) {
-    MetadataEntry entry = decodeEntry(metadataLog);
+    MetadataEntry entry = MetadataEntries.decodeEntry(metadataLog);
     if (entry == null) {
       return;
     }
@@ -117,21 +116,6 @@ final class OrphanCollector {
       if (!replica.isRemoved()) {
         context.table().update(id, own -> applyEntry(id, own, entry, isCommitted));
       }
-    }
-  }
-
-  /**
-   * Returns the last entry of {@code metadataLog}, or null if it has none that this node can read.
-   */
-  static @Nullable MetadataEntry decodeEntry(ReplicaState metadataLog) {
-    if (metadataLog.position().end() == 0) {
-      return null;
-    }
-    try {
-      return MetadataEntryCodec.decode(metadataLog.getEntryBatch().copyPayloads().getFirst());
-    } catch (MalformedDataException e) {
-      // A client of a later format, or a faulty one, wrote it. It proves nothing.
-      return null;
     }
   }
 
@@ -152,10 +136,6 @@ final class OrphanCollector {
                 retainedSequence - segment.startSequence());
       }
     }
-    Segment open = entry.findOpenSegment();
-    boolean mayBeAddedLater =
-        id.epoch() > entry.epoch()
-            || (id.epoch() == entry.epoch() && open != null && id.ordinal() > open.ordinal());
-    return mayBeAddedLater || !isCommitted ? own : ReplicaState.TOMBSTONE;
+    return MetadataEntries.mayListLater(entry, id) || !isCommitted ? own : ReplicaState.TOMBSTONE;
   }
 }

@@ -109,7 +109,7 @@ final class LogMeasurement {
     }
     Map<String, List<MeasureSegments.Target>> targetsByNodeId = new LinkedHashMap<>();
     for (Segment segment : entry.segments()) {
-      if (!segment.isObsolete(entry.truncationPoint())) {
+      if (!segment.isObsolete(entry.retainedSequence())) {
         targetsByNodeId
             .computeIfAbsent(selectVoter(segment.partition()), _ -> new ArrayList<>())
             .add(

@@ -14,6 +14,8 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class RuleAccessPolicyTest {
   private final AccessPolicy policy =
@@ -30,6 +32,28 @@ class RuleAccessPolicyTest {
     assertThat(listRights("ledger", "ledger/7")).containsExactly(CONNECT, READ, WRITE);
     assertThat(listRights("ledger", "rates/7")).containsExactly(CONNECT, READ);
     assertThat(listRights("ledger", "ledger")).containsExactly(CONNECT);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "ledger, WRITE, ledger/, true",
+    "ledger, ADMIN, led, true",
+    "ledger, WRITE, ledger/7, false",
+    "ledger, READ, ledger/, false",
+    "ledger, CONSUME, ledger/, false",
+    "tenant, WRITE, ledger/, false"
+  })
+  void retainsRightsOnlyIfEachRuleIsCovered(
+      String principal, AccessRule.Level level, String prefix, boolean isRetained) {
+    AccessPolicy reloaded =
+        new RuleAccessPolicy(
+            new TlsSettings(Path.of("unused"), Path.of("unused"), Path.of("unused")),
+            List.of(
+                new AccessRule(principal, level, prefix),
+                new AccessRule("ledger", AccessRule.Level.READ, "rates/")));
+
+    assertThat(reloaded.retainsRights(policy, "ledger")).isEqualTo(isRetained);
+    assertThat(reloaded.retainsRights(policy, "puffin-node-a1")).isTrue();
   }
 
   @Test

@@ -96,7 +96,10 @@ class NodeConfigLoaderTest {
     String text = "\ufeff" + MINIMAL.replace("\n", "\r\n");
     for (var charset : List.of(StandardCharsets.UTF_8, StandardCharsets.UTF_16LE)) {
       Path file = Files.writeString(directory.resolve("windows.yaml"), text, charset);
-      assertThat(NodeConfigLoader.loadConfig(file, Map.of())).isEqualTo(expected);
+      assertThat(NodeConfigLoader.loadConfig(file, Map.of()))
+          .usingRecursiveComparison()
+          .ignoringFields("source")
+          .isEqualTo(expected);
     }
   }
 

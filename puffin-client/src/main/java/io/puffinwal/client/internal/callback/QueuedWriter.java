@@ -7,10 +7,12 @@ import io.puffinwal.client.LogWriter;
 import io.puffinwal.client.PuffinException;
 import io.puffinwal.client.QueueFullException;
 import io.puffinwal.client.RecordIterator;
+import io.puffinwal.client.StorageFullException;
 import io.puffinwal.client.internal.cluster.AppendFuture;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Flow;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -106,6 +108,11 @@ final class QueuedWriter implements LogWriter {
   @Override
   public boolean isStorageFull() {
     return writer.isStorageFull();
+  }
+
+  @Override
+  public Optional<StorageFullException> getStorageFullCause() {
+    return writer.getStorageFullCause();
   }
 
   @Override

@@ -8,6 +8,7 @@ import io.puffinwal.client.LogRecord;
 import io.puffinwal.client.LogWriter;
 import io.puffinwal.client.PuffinException;
 import io.puffinwal.client.RecordIterator;
+import io.puffinwal.client.StorageFullException;
 import io.puffinwal.client.internal.append.AppendQueue;
 import io.puffinwal.client.internal.cluster.AppendFuture;
 import io.puffinwal.client.internal.cluster.ClientFuture;
@@ -19,6 +20,7 @@ import io.puffinwal.protocol.metadatalog.MetadataEntry;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Flow;
 import java.util.function.Consumer;
@@ -141,6 +143,11 @@ public final class WriterHandle implements LogWriter {
   @Override
   public boolean isStorageFull() {
     return queue.isStorageFull();
+  }
+
+  @Override
+  public Optional<StorageFullException> getStorageFullCause() {
+    return queue.getStorageFullCause();
   }
 
   @Override

@@ -1,0 +1,157 @@
+package io.puffinwal.server.config;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.puffinwal.server.access.AccessRule;
+import java.io.IOException;
+import java.nio.charset.Charset;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ConfigReloaderTest {
+  private static final String INITIAL =
+      """
+      nodeId: a1
+      storage: {directory: data, capacity: 8GiB}
+      zookeeper.connectString: 127.0.0.1:2181
+      tls: {certificateFile: a.pem, privateKeyFile: a.pem, trustedCertificatesFile: ca.crt}
+      limits:
+        - {logPrefix: zürich/, maxRetainedBytes: 1MiB}
+      access:
+        - principal: ledger
+          right: write
+          logPrefix: ledger/
+      """;
+  private static final String CHANGED = INITIAL.replace("1MiB", "2MiB");
+
+  @TempDir Path directory;
+  private final List<NodeConfig> changes = new ArrayList<>();
+  private Path file;
+  private ConfigReloader reloader;
+
+  @BeforeEach
+  void loadInitialFile() throws IOException {
+    file = Files.writeString(directory.resolve("node.yaml"), INITIAL);
+    reloader = new ConfigReloader(NodeConfigLoader.loadConfig(file, Map.of()), changes::add);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"UTF-8", "UTF-16LE", "UTF-16BE"})
+  void acceptsByteOrderMarkAndCrlfWithoutFinalLineBreak(Charset charset) throws IOException {
+    Files.write(file, ("\uFEFF" + CHANGED.strip().replace("\n", "\r\n")).getBytes(charset));
+
+    assertChangeIsApplied();
+  }
+
+  @Test
+  void noticesRenameWithTheSameSizeAndModificationTime() throws IOException {
+    Path replacement = Files.writeString(directory.resolve("node.yaml.tmp"), CHANGED);
+    Files.setLastModifiedTime(replacement, Files.getLastModifiedTime(file));
+    Files.delete(file);
+    reloader.pollFile();
+    assertThat(reloader.getError()).isNull();
+    Files.move(replacement, file);
+
+    assertChangeIsApplied();
+  }
+
+  @Test
+  void followsSwappedDirectoryLink() throws IOException {
+    Files.move(file, Files.createDirectory(directory.resolve("v1")).resolve("node.yaml"));
+    Files.writeString(Files.createDirectory(directory.resolve("v2")).resolve("node.yaml"), CHANGED);
+    Path link = Files.createSymbolicLink(directory.resolve("..data"), Path.of("v1"));
+    Files.createSymbolicLink(file, Path.of("..data/node.yaml"));
+    reloader = new ConfigReloader(NodeConfigLoader.loadConfig(file, Map.of()), changes::add);
+
+    Files.move(
+        Files.createSymbolicLink(directory.resolve("..new"), Path.of("v2")),
+        link,
+        StandardCopyOption.ATOMIC_MOVE);
+
+    assertChangeIsApplied();
+  }
+
+  @Test
+  void keepsRulesForEveryTruncationOfTheFile() throws IOException {
+    byte[] bytes = CHANGED.getBytes(StandardCharsets.UTF_8);
+    for (int length = 0; length < bytes.length - 1; length++) {
+      Files.write(file, Arrays.copyOf(bytes, length));
+      pollTwice();
+      assertThat(changes).as("length=%d", length).isEmpty();
+      assertThat(reloader.getError())
+          .as("length=%d", length)
+          .contains("node.yaml")
+          .doesNotContain("\n");
+    }
+
+    Files.write(file, bytes);
+    assertChangeIsApplied();
+  }
+
+  @Test
+  void ignoresValidContentThatOnlyOneReadReturns() throws IOException {
+    Files.writeString(file, INITIAL.replace("1MiB", "3MiB"));
+    reloader.pollFile();
+    Files.writeString(file, CHANGED);
+
+    assertChangeIsApplied();
+  }
+
+  @Test
+  void reportsMissingFileUntilThePreviousContentReturns() throws IOException {
+    Files.delete(file);
+    pollTwice();
+    assertThat(reloader.getError()).contains("NoSuchFileException");
+
+    Files.writeString(file, INITIAL);
+    pollTwice();
+    assertThat(reloader.getError()).isNull();
+    assertThat(changes).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "{logPrefix: a, maxRetainedBytes: 5G} | node.yaml:7: maxRetainedBytes: invalid size",
+        "{logPrefix: a, maxRetainedBytes: 0} | must be greater than 0",
+        "{logPrefix: a*, maxRetainedBytes: 1GiB} | a prefix has no wildcards",
+        "{logPrefix: zürich/, maxRetainedBytes: 1GiB} | has two limits",
+        "{maxRetainedBytes: 1GiB} | logPrefix: this key is required"
+      })
+  void namesInvalidLimit(String item, String expectedError) throws IOException {
+    Files.writeString(file, INITIAL.replace("access:", "  - " + item + "\naccess:"));
+    pollTwice();
+
+    assertThat(reloader.getError()).contains(expectedError);
+    assertThat(changes).isEmpty();
+  }
+
+  private void assertChangeIsApplied() {
+    pollTwice();
+    pollTwice();
+    assertThat(reloader.getError()).isNull();
+    assertThat(changes).hasSize(1);
+    assertThat(changes.getFirst().limits().maxBytesByPrefix())
+        .isEqualTo(Map.of("zürich/", 2L << 20));
+    assertThat(changes.getFirst().accessRules())
+        .containsExactly(new AccessRule("ledger", AccessRule.Level.WRITE, "ledger/"));
+  }
+
+  private void pollTwice() {
+    reloader.pollFile();
+    reloader.pollFile();
+  }
+}
