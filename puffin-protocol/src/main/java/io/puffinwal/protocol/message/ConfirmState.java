@@ -6,10 +6,12 @@ import io.puffinwal.protocol.Wire;
 /**
  * R23: asks a peer for a {@link StateNotice} once its disk holds the cluster state that {@code
  * writerId} wrote as {@code version}, or a descendant. A node of another history refuses.
+ *
+ * @param holderNodeId the sender, from which the peer can fetch that state
  */
-public record ConfirmState(long version, long writerId) implements Message {
+public record ConfirmState(long version, long writerId, String holderNodeId) implements Message {
   static ConfirmState decode(ByteBuf in) {
-    return new ConfirmState(Wire.readVarLong(in), in.readLong());
+    return new ConfirmState(Wire.readVarLong(in), in.readLong(), Wire.readString(in));
   }
 
   @Override
@@ -21,5 +23,6 @@ public record ConfirmState(long version, long writerId) implements Message {
   public void encode(ByteBuf out) {
     Wire.writeVarLong(out, version);
     out.writeLong(writerId);
+    Wire.writeString(out, holderNodeId);
   }
 }

@@ -162,7 +162,7 @@ public final class NodeStartup {
     var poller = new PeerStatePoller(nodeId, Objects.requireNonNull(stateStore), peers);
     loop.schedulePeriodically(PeerStatePoller.INTERVAL, poller::pollNextPeer);
     loop.schedulePeriodically(PeerStatePoller.INTERVAL, this::handleRefusal);
-    new StateConfirmer(loop, nodeId, stateStore, peers).start(dispatcher);
+    new StateConfirmer(loop, nodeId, stateStore, peers, poller).start(dispatcher);
   }
 
   private void handleRefusal() {

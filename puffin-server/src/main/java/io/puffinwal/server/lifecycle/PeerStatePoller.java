@@ -36,7 +36,10 @@ final class PeerStatePoller {
     // The offset from this node's own index spreads the polls of all nodes over all peers.
     List<String> nodeIds = List.copyOf(stateStore.getState().nodes().keySet());
     int offset = 1 + Math.floorMod(pollCount++, nodeIds.size() - 1);
-    String peerId = nodeIds.get((nodeIds.indexOf(nodeId) + offset) % nodeIds.size());
+    fetchState(nodeIds.get((nodeIds.indexOf(nodeId) + offset) % nodeIds.size()));
+  }
+
+  void fetchState(String peerId) {
     peers
         .getChannel(peerId, TrafficClass.CONTROL)
         .request(

@@ -34,6 +34,13 @@ final class StateConfirmer {
   /** With two, one stalled node delays nothing even while another zone is down. */
   private static final int PEER_COUNT_PER_ZONE = 2;
 
+  /**
+   * A state that a peer holds is fetched from it if the watch has not delivered it within this
+   * time. A session with a lost zone's ZooKeeper server is silent for seconds, and commits wait for
+   * the confirmation (journal/state-spread.md).
+   */
+  private static final Duration WATCH_TIMEOUT = Duration.ofMillis(5);
+
   private record DeferredRequest(
       Session session, long requestId, ConfirmState request, long deadlineNanos) {}
 
@@ -41,15 +48,22 @@ final class StateConfirmer {
   private final String nodeId;
   private final BatchingClusterStateStore store;
   private final NodePool peers;
+  private final PeerStatePoller poller;
 
   /** Requests for versions that this node has not stored yet, in the order of their deadlines. */
   private final ArrayDeque<DeferredRequest> deferredRequests = new ArrayDeque<>();
 
-  StateConfirmer(EventLoop loop, String nodeId, BatchingClusterStateStore store, NodePool peers) {
+  StateConfirmer(
+      EventLoop loop,
+      String nodeId,
+      BatchingClusterStateStore store,
+      NodePool peers,
+      PeerStatePoller poller) {
     this.loop = loop;
     this.nodeId = nodeId;
     this.store = store;
     this.peers = peers;
+    this.poller = poller;
   }
 
   void start(Dispatcher dispatcher) {
@@ -74,6 +88,14 @@ final class StateConfirmer {
             session, requestId, request, nowNanos + NodePool.PEER_REQUEST_TIMEOUT.toNanos());
     if (!tryRespond(deferred)) {
       deferredRequests.add(deferred);
+      loop.schedule(WATCH_TIMEOUT.toNanos(), () -> fetchMissingState(request));
+    }
+  }
+
+  private void fetchMissingState(ConfirmState request) {
+    if (store.getLatest().state().version() < request.version()
+        && store.getState().nodes().containsKey(request.holderNodeId())) {
+      poller.fetchState(request.holderNodeId());
     }
   }
 
@@ -136,7 +158,7 @@ final class StateConfirmer {
       peers
           .getChannel(peerId, TrafficClass.CONTROL)
           .request(
-              new ConfirmState(write.version(), write.writerId()),
+              new ConfirmState(write.version(), write.writerId(), nodeId),
               NodePool.PEER_REQUEST_TIMEOUT,
               response -> {
                 pendingNodeIds.remove(peerId);
