@@ -130,23 +130,24 @@ final class PeerSynchronizer {
             .request(
                 new CompareDigests(sections),
                 NodePool.PEER_REQUEST_TIMEOUT,
-                response -> handleResponse(senders, sections, response));
+                response -> handleResponse(senders, sections, response, 0));
       }
     }
 
-    private void handleResponse(
-        List<VoterComparison> senders, List<CompareDigests.Section> sections, Message message) {
+    /** Yields between sections, because after an outage each may capture thousands of states. */
+private void handleResponse(List<VoterComparison> senders, List<CompareDigests.Section> sections, Message message, int startIndex) {
       List<CompareDigestsResponse.Section> answers =
           message instanceof CompareDigestsResponse response ? response.sections() : List.of();
-      for (int index = 0; index < senders.size(); index++) {
+      for (int index = startIndex; index < senders.size(); index++) {
         VoterComparison comparison = senders.get(index);
         comparison.handleSection(
             sections.get(index),
             index < answers.size() ? answers.get(index) : null,
-            round.getAsLong());
-        queueStates(comparison);
-      }
-      context.loop().executeInGroup(SchedulingGroup.MAINTENANCE, this::sendDigests);
+            round.getAsLong()); queueStates(comparison);
+int endIndex = index + 1;
+if (endIndex < senders.size() && context.loop().shouldYield()) {
+context.loop().executeInGroup(SchedulingGroup.MAINTENANCE, () -> handleResponse(senders, sections, message, endIndex));
+return; } } context.loop().executeInGroup(SchedulingGroup.MAINTENANCE, this::sendDigests);
     }
 
     private void finishPass() {
