@@ -73,6 +73,7 @@ public final class NettyRuntime implements EventLoop, Network, AutoCloseable {
   private final ExecutorService helperExecutor;
   private final IoLoop loop;
   private final HostResolver resolver;
+  private final SocketSupplier sockets;
   private final ChannelGroup serverChannels;
   private final String threadName;
   private final List<SocketThread> receiveThreads = new CopyOnWriteArrayList<>();
@@ -93,6 +94,9 @@ public final class NettyRuntime implements EventLoop, Network, AutoCloseable {
             flushScheduler,
             onFatalError);
     resolver = new HostResolver(this, helperExecutor, InetAddress::getAllByName);
+    sockets =
+        new SocketSupplier(
+            loop, helperExecutor, HAS_EPOLL ? EpollSocketChannel::new : NioSocketChannel::new);
     serverChannels = new DefaultChannelGroup(loop.getNettyLoop(), true);
   }
 
@@ -225,7 +229,8 @@ public final class NettyRuntime implements EventLoop, Network, AutoCloseable {
     try {
       InetSocketAddress name = Addresses.parse(address);
       resolver.resolveHost(
-          name.getHostString(), addresses -> connectChannel(connection, name, addresses));
+          name.getHostString(),
+          addresses -> sockets.prepareSocket(() -> connectChannel(connection, name, addresses)));
     } catch (IllegalArgumentException e) {
       connection.closeWithCause(String.valueOf(e.getMessage()));
     }
@@ -375,7 +380,7 @@ public final class NettyRuntime implements EventLoop, Network, AutoCloseable {
     Bootstrap bootstrap =
         new Bootstrap()
             .group(loop.getNettyLoop())
-            .channel(HAS_EPOLL ? EpollSocketChannel.class : NioSocketChannel.class)
+            .channelFactory(sockets)
             .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, (int) CONNECT_TIMEOUT.toMillis())
             .option(ChannelOption.TCP_NODELAY, true)
             .option(ChannelOption.SO_KEEPALIVE, true)

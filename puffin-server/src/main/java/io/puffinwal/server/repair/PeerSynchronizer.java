@@ -135,7 +135,11 @@ final class PeerSynchronizer {
     }
 
     /** Yields between sections, because after an outage each may capture thousands of states. */
-private void handleResponse(List<VoterComparison> senders, List<CompareDigests.Section> sections, Message message, int startIndex) {
+    private void handleResponse(
+        List<VoterComparison> senders,
+        List<CompareDigests.Section> sections,
+        Message message,
+        int startIndex) {
       List<CompareDigestsResponse.Section> answers =
           message instanceof CompareDigestsResponse response ? response.sections() : List.of();
       for (int index = startIndex; index < senders.size(); index++) {
@@ -143,11 +147,19 @@ private void handleResponse(List<VoterComparison> senders, List<CompareDigests.S
         comparison.handleSection(
             sections.get(index),
             index < answers.size() ? answers.get(index) : null,
-            round.getAsLong()); queueStates(comparison);
-int endIndex = index + 1;
-if (endIndex < senders.size() && context.loop().shouldYield()) {
-context.loop().executeInGroup(SchedulingGroup.MAINTENANCE, () -> handleResponse(senders, sections, message, endIndex));
-return; } } context.loop().executeInGroup(SchedulingGroup.MAINTENANCE, this::sendDigests);
+            round.getAsLong());
+        queueStates(comparison);
+        int endIndex = index + 1;
+        if (endIndex < senders.size() && context.loop().shouldYield()) {
+          context
+              .loop()
+              .executeInGroup(
+                  SchedulingGroup.MAINTENANCE,
+                  () -> handleResponse(senders, sections, message, endIndex));
+          return;
+        }
+      }
+      context.loop().executeInGroup(SchedulingGroup.MAINTENANCE, this::sendDigests);
     }
 
     private void finishPass() {
