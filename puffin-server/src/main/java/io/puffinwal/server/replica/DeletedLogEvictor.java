@@ -1,4 +1,5 @@
 package io.puffinwal.server.replica;
+import java.util.function.Consumer;
 
 import io.puffinwal.protocol.Limits;
 import io.puffinwal.protocol.LogName;
@@ -36,14 +37,18 @@ public final class DeletedLogEvictor {
   /** Starts an evictor for each partition. */
   public static void start(NodeContext context, DeletedLogSettings settings) {
     List<DeletedLogEvictor> evictors = new ArrayList<>();
+    Consumer<Replica> listener =
+        replica -> {
+          // The evictor is a cache miss, which a truncation need not take.
+          if (isEvictable(replica.getId(), replica.getState())) {
+            evictors.get(replica.getPartition().getIndex()).addCandidate(replica.getId());
+          }
+        };
     for (Partition partition : context.table().getPartitions()) {
       evictors.add(new DeletedLogEvictor(context, settings, partition));
-      partition.getReplicasAfter(null).forEach(evictors.getLast()::handleChange);
+      partition.getReplicasAfter(null).forEach(listener);
     }
-    context
-        .table()
-        .setMetadataLogListener(
-            replica -> evictors.get(replica.getPartition().getIndex()).handleChange(replica));
+    context.table().setMetadataLogListener(listener);
   }
 
   /**
@@ -59,11 +64,9 @@ public final class DeletedLogEvictor {
         && MetadataEntryCodec.isDeletionRecord(state.entry());
   }
 
-  private void handleChange(Replica replica) {
-    if (isEvictable(replica.getId(), replica.getState())) {
-      candidateIds.add(replica.getId());
-      startBatchIfFull();
-    }
+  private void addCandidate(QuorumLogId id) {
+    candidateIds.add(id);
+    startBatchIfFull();
   }
 
   private void startBatchIfFull() {

@@ -1,4 +1,5 @@
 package io.puffinwal.server.replica;
+import io.puffinwal.storage.LogPrefetcher;
 
 import io.puffinwal.protocol.QuorumLogId;
 import io.puffinwal.protocol.RecordBatch;
@@ -47,6 +48,7 @@ final class FrameService {
   private final LiveLogs logs;
   private final EntryExecutor requests;
   private final AppendStreamTable streams;
+  private final LogPrefetcher logPrefetcher = new LogPrefetcher();
   private final long[] committedCounts = new long[AppendFrame.MAX_ENTRY_COUNT];
 
   FrameService(NodeContext context, EntryExecutor requests) {
@@ -157,6 +159,7 @@ final class FrameService {
         expandedLogs.add(log);
       }
     }
+    logPrefetcher.prefetchLogs(expandedLogs);
     table.prefetchReplicas(expandedLogs.stream().map(StoredLog::getId).toList());
   }
 
