@@ -23,7 +23,7 @@ public final class JournalWriter {
    */
   private static final long INTERVAL_PER_WRITE_NANOS = 6_000;
 
-  private static final long MAX_INTERVAL_NANOS = 1_500_000;
+  private static final long MAX_INTERVAL_NANOS = 1_000_000;
 
   /** A batch of this size does not wait. */
   private static final int FULL_BATCH_BYTES = 512 << 10;
