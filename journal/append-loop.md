@@ -3,7 +3,7 @@
 ## Problem
 
 Three nodes saturated near 430,000 records/s, and an overload outlasted its cause. The targets were 800,000 records/s at a p99 of 7.5 ms,
-400,000 records/s on 400,000 logs, and 5 us per record. **All three are still missed.**
+400,000 records/s on 400,000 logs, and 5 us per record. **The first and the last are still missed.** [Later changes](#later-changes) has the latest figures.
 
 "Shared" figures are single runs on 18 cores of a machine that also ran builds, so their latencies are only indications. "VM" figures are
 pairs of runs on one 8-vCPU VM that holds the nodes and the writer. Scenarios are those of `bench/run-scenario`.
@@ -81,3 +81,57 @@ a run that collapsed, so the gain is not established.
 
 At saturation the p99 belongs to the hottest logs: 64 appends in flight carry 3,000 records/s only below a round trip of 21 ms. The VMs
 collapsed at 220,000 records/s on 40,000 logs after a warm-up of 12 s, with and without change 1.
+
+## Later changes
+
+[commit-interval.md](commit-interval.md), [receive-threads.md](receive-threads.md) and [congestion-control.md](congestion-control.md) have the larger ones.
+
+| Change | By itself |
+|---|---|
+| Slots, rows and digest buckets each have a loop that only loads them, and entries are decoded once (f34d65a0). A frame that spans two reads no longer starts a 1 ms timer (0e771a6e) | Measured together, `cpu` on shared cores and tmpfs: loops 196 to 178% of a core, 11.5 to 10.8 us per record. The first run had a stall |
+| A repeated binding skips its replica lookup; a lagging voter loads its logs together; a truncation does not load the evictor; rows find their logs in an array | Not measured. Those parts were 4.8, about 3, 1.5 and 1.7% of an overloaded loop |
+
+Single runs of 10 s with 40,000 logs, opened in random order. The two idle 32-vCPU VMs differed: the first took 6 to 23% more CPU in `cpu`.
+
+| Machine | Scenario and rate | p50; p99, ms | us per record |
+|---|---|---|---|
+| Second VM | `cpu` | 2.2; 4.0 | 8.1 |
+| Second VM, without deferred reads | `peak`, 400,000 | 2.4; 3.9 | 10.4 |
+| | 450,000 | 2.6; 4.8 | 10.0 |
+| | **550,000** | 2.4; **4.3** | 8.4 |
+| | 700,000, on tmpfs | Overloaded at 649,000/s | 10.1 |
+| | `peak-tls`, 400,000 | 2.5; 4.4 | 12.2 |
+| Shared | `peak`, 600,000 | 3.8; 10.8 | 8.2 |
+| Shared, on a slow host | 500,000, twice | p99 of 5 and 9 s | 11.5, 11.3 |
+| First VM | 650,000 | 6.1; 177 | 8.1 |
+| First VM, with the adaptive allocator | 650,000; 800,000 | Overloaded at 642,000/s; 650,000/s | 8.6; 8.9 |
+| | `peak-tls`, 650,000 | Overloaded at 633,000/s | 10.4 |
+
+### Other workloads
+
+Short runs on ten shared cores; p50; p99 in ms.
+
+| Scenario | Now | 5cb4566 |
+|---|---|---|
+| `single-append`, 3 s of warm-up | **1.03**; 2.6 | 0.73; 2.7 |
+| The same with 8 s, two pairs | 0.62; 1.3 and 0.74; **4.9** | 0.72; 1.2 and 0.75; 1.3 |
+| `hot-log` | 38,000/s | 28,000/s |
+| `large-records`; nodes' CPU per record | 6.1; 13; 7.7 ms | 12; 295; 7.3 ms |
+| `tailing --rate 50000 --logs 10000`, delivery; nodes' CPU per record | 2.7; **7.2**; **57 us** | 3.6; 6.0; 41 us |
+
+In both runs of the second row, the nodes wrote about 100 MB more than 5cb4566. That fits the preallocation of one file each, which was not verified.
+
+### What remains
+
+| Part of a loop at 670,000 records/s | Share |
+|---|---|
+| Frames without folds | 25% |
+| Folds | 11% |
+| Control requests, almost all for 20,000 truncations/s | 26% |
+| Checkpoints, digest exchange and other slices | 15% |
+| Write completions, responses and wakeups | 14% |
+
+- **Overload still sustains itself.** In four overloaded runs the nodes wrote 2.5 bytes per byte instead of 3.1, so the writer was dropping one
+  voter's frames. Each drop gives that voter a gap in most logs, and expanded entries then took more of its loop than live ones. A skip in the live path is untried.
+- A frame still allocates about 64 bytes of arrays per entry, a quarter of the loop's allocation. No object is allocated per record.
+- Capturing lambdas are allocated through a native call, 2 to 3% of the loop, apparently because uncommon traps are disabled.

@@ -1,5 +1,4 @@
 package io.puffinwal.server.replica;
-import java.util.function.Consumer;
 
 import io.puffinwal.protocol.Limits;
 import io.puffinwal.protocol.LogName;
@@ -11,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,5 +1,4 @@
 package io.puffinwal.server.replica;
-import io.puffinwal.storage.LogPrefetcher;
 
 import io.puffinwal.protocol.QuorumLogId;
 import io.puffinwal.protocol.RecordBatch;
@@ -13,6 +12,7 @@ import io.puffinwal.protocol.message.Result;
 import io.puffinwal.server.session.Dispatcher;
 import io.puffinwal.server.session.Session;
 import io.puffinwal.storage.LiveLogs;
+import io.puffinwal.storage.LogPrefetcher;
 import io.puffinwal.storage.LogStore;
 import io.puffinwal.storage.StoredLog;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
