@@ -21,6 +21,9 @@ import java.util.concurrent.CompletableFuture;
  * <p>A record stays readable for a registered consumer until that has committed it, even if the
  * log's owner truncates it. Each log's records arrive in order. The next open delivers the
  * uncommitted ones again, so deduplicate by log name and sequence.
+ *
+ * <p>The consumer may skip records only if their truncation or deletion was requested before its
+ * first open returned, or another instance with its name has committed them.
  */
 public interface LogConsumer extends AutoCloseable {
   /** Returns the consumer's name and log prefix. */
@@ -42,7 +45,8 @@ public interface LogConsumer extends AutoCloseable {
    * records of that log. A cursor never moves back. Calls may overlap, and those within about 0.1 s
    * share their writes.
    *
-   * @param pages polled pages, or prefixes of them
+   * @param pages pages that this instance has returned, or prefixes of them. One beyond those fails
+   *     the future with {@link IllegalArgumentException}
    * @return a future that completes when the cursors are on disk in a majority of zones. After a
    *     failure, each may or may not move; after an {@link UnavailableException}, the consumer
    *     keeps trying

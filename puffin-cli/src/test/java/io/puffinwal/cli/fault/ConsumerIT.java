@@ -68,6 +68,9 @@ class ConsumerIT extends ClusterFixture {
         .allMatch(cursor -> cursor.getLagRecordCount() == 30 && cursor.getHeldRecordCount() == 30);
     LogConsumer second = client.openConsumer("feed", "ledger/").join();
     second.commitPages(pollRecords(second, LOG_COUNT, 10, 40)).join();
+    LogPage unreadPage = new LogPage("ledger/7", createRecords("ledger/7", 1, 40, 41));
+    assertThatThrownBy(second.commitPages(List.of(unreadPage))::join)
+        .hasCauseInstanceOf(IllegalArgumentException.class);
     assertThat(client.listLogCursors("ledger/7").join())
         .containsExactly(new ConsumerCursor("feed", "ledger/7", 40, 40, 40));
     assertThat(client.listLogs("").join()).hasSize(LOG_COUNT + 1);

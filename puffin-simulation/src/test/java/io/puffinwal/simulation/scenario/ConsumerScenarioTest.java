@@ -139,6 +139,20 @@ class ConsumerScenarioTest extends Scenario {
         .containsExactly(new ConsumerCursor("feed", "ledger", 0, 0, 3));
   }
 
+  @RepeatedTest(SEED_COUNT)
+  void commitAfterADropFails() {
+    startCluster(1);
+    commitRecords(openWriter(), 3);
+    SimulatedClient client = startClient();
+    SimulatedConsumer consumer = openConsumer(client);
+    List<LogPage> pages = pollUntil(consumer, 3);
+    dropMessages(matchType(MessageType.GET_STATUS).and(matchSender(client)));
+    waitForValue(startClient().dropConsumer(getFeed()));
+
+    assertThat(waitForFailure(consumer.commitPages(pages)))
+        .isInstanceOf(ConsumerNotFoundException.class);
+  }
+
   private ConsumerHistory getFeed() {
     return cluster.getOracle().getConsumer("feed", "ledger");
   }

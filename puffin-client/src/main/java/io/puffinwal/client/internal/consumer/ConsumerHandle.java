@@ -9,6 +9,7 @@ import io.puffinwal.client.internal.cluster.ClientSettings;
 import io.puffinwal.client.internal.cluster.ClusterView;
 import io.puffinwal.client.internal.cluster.LoopGate;
 import io.puffinwal.client.internal.cluster.Scope;
+import io.puffinwal.protocol.LogName;
 import io.puffinwal.runtime.EventLoop;
 import java.time.Duration;
 import java.util.LinkedHashMap;
@@ -103,6 +104,7 @@ final class ConsumerHandle implements LogConsumer, LoopGate.PendingCall {
       }
       sequences.merge(page.logName(), page.getEndSequence(), Math::max);
     }
+    sequences.keySet().forEach(LogName::of);
     return gate.submit(future -> startCommit(sequences, future));
   }
 
@@ -150,13 +152,27 @@ final class ConsumerHandle implements LogConsumer, LoopGate.PendingCall {
       future.completeExceptionally(stopCause);
       return;
     }
+    Map<LogName, Long> sequenceByLog = new LinkedHashMap<>();
+    for (Map.Entry<String, Long> cursor : sequences.entrySet()) {
+      LogName log = LogName.of(cursor.getKey());
+      long readEnd = follower.findReadEnd(log);
+      if (readEnd >= cursor.getValue()) {
+        sequenceByLog.put(log, cursor.getValue());
+      } else if (readEnd >= 0) {
+        future.completeExceptionally(
+            new IllegalArgumentException(
+                "Page was not polled from this consumer: logName=%s endSequence=%d readEndSequence=%d"
+                    .formatted(log, cursor.getValue(), readEnd)));
+        return;
+      }
+    }
     Scope operation =
         cluster
             .getOperations()
             .startOperation("commitPages", info.logPrefix() + "*", future::completeExceptionally);
     trackOperation(operation);
     cursors.commitCursors(
-        sequences,
+        sequenceByLog,
         operation,
         () -> {
           operation.end();

@@ -53,11 +53,10 @@ final class CursorStore {
   }
 
   /** Raises the cursors, and runs {@code onCommit} unless {@code operation} ends first. */
-  void commitCursors(Map<String, Long> cursors, Scope operation, Runnable onCommit) {
+  void commitCursors(Map<LogName, Long> cursors, Scope operation, Runnable onCommit) {
     Set<Shard> changedShards = new LinkedHashSet<>();
     cursors.forEach(
-        (name, sequence) -> {
-          LogName log = LogName.of(name);
+        (log, sequence) -> {
           if (sequence > getCursor(log)) {
             getShard(log).nextBatch.cursors.merge(log, sequence, Math::max);
             changedShards.add(getShard(log));
@@ -97,8 +96,10 @@ final class CursorStore {
     final Map<LogName, Long> deletedEnds = new HashMap<>();
     final Set<Countdown> waiters = new LinkedHashSet<>();
 
-    RegisterValue applyChanges(RegisterValue value) {
-      if (value.consumerId() > consumer.consumerId()) {
+    /** Once {@code isLoaded}, any other id shows a drop, and so does a greater one before that. */
+    RegisterValue applyChanges(RegisterValue value, boolean isLoaded) {
+      if (value.consumerId() > consumer.consumerId()
+          || (isLoaded && value.consumerId() < consumer.consumerId())) {
         return value;
       }
       Map<LogName, Long> merged = new TreeMap<>(value.getCursors(consumer.consumerId()));
@@ -132,7 +133,7 @@ final class CursorStore {
               cluster,
               scope,
               register,
-              (value, epoch) -> batch.applyChanges(value),
+              (value, epoch) -> batch.applyChanges(value, lastEpoch > 0),
               (value, epoch) -> finishUpdate(batch, value, epoch))
           .startAbove(lastEpoch);
     }

@@ -69,6 +69,15 @@ final class PrefixFollower {
     }
   }
 
+  /**
+   * Returns the sequence after the records read from {@code log}, or -1 if that is deleted or
+   * unknown.
+   */
+  long findReadEnd(LogName log) {
+    Tail tail = tails.get(log);
+    return tail == null ? -1 : tail.nextSequence;
+  }
+
   /** The next listing recovers from the other failures. */
   private void stopIfPermanent(Throwable cause) {
     if (!(cause instanceof UnavailableException
@@ -163,8 +172,8 @@ final class PrefixFollower {
     private volatile Flow.@Nullable Subscription subscription;
     private volatile boolean isCancelled;
 
-    /** Belongs to the stream's event loop until {@link #isEnded} is set. */
-    long nextSequence;
+    /** Written only by the stream's event loop. */
+    volatile long nextSequence;
 
     boolean isEnded;
 
@@ -201,8 +210,9 @@ final class PrefixFollower {
 
     @Override
     public void onNext(List<LogRecord> records) {
-      nextSequence += records.size();
-      buffer.addPage(requireNonNull(subscription), new LogPage(logName, records));
+      LogPage page = new LogPage(logName, records);
+      nextSequence = page.getEndSequence();
+      buffer.addPage(requireNonNull(subscription), page);
     }
 
     @Override

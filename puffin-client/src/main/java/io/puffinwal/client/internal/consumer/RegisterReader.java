@@ -10,6 +10,7 @@ import io.puffinwal.protocol.LogName;
 import io.puffinwal.protocol.MalformedDataException;
 import io.puffinwal.protocol.ReplicaState;
 import io.puffinwal.protocol.message.GetStatus;
+import io.puffinwal.protocol.metadatalog.MetadataEntryCodec;
 import io.puffinwal.protocol.metadatalog.RegisterValue;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -24,8 +25,8 @@ import java.util.function.Predicate;
  */
 record RegisterReader(ClusterView cluster, ReadService reads) {
   /**
-   * Returns the value in {@code state}. An invalid one, which only a faulty client writes, counts
-   * as empty: that releases no record, fails no other consumer's call and can be overwritten.
+   * Returns the value in {@code state}. An undecodable one has no id and no cursors, so it retains
+   * every record until an open or a drop overwrites it.
    */
   static RegisterValue decodeValue(ReplicaState state) {
     try {
@@ -45,9 +46,8 @@ record RegisterReader(ClusterView cluster, ReadService reads) {
         ConsumerName.REGISTRY_PREFIX,
         (register, state) -> {
           ConsumerName name = ConsumerName.parseRegister(register);
-          long consumerId = decodeValue(state).consumerId();
-          if (name != null && (consumerId != 0 || !state.commit().equals(state.position()))) {
-            candidates.add(new Registration(name, consumerId));
+          if (name != null && !(isEmpty(state) && state.commit().equals(state.position()))) {
+            candidates.add(new Registration(name, decodeValue(state).consumerId()));
           }
         },
         () -> onListed.accept(candidates));
@@ -78,9 +78,8 @@ record RegisterReader(ClusterView cluster, ReadService reads) {
                       if (!tail.isExact() && !tail.isBlocked()) {
                         return false;
                       }
-                      long consumerId = decodeValue(tail.state()).consumerId();
-                      if (consumerId != 0 || !tail.isExact()) {
-                        found.add(new Registration(name, consumerId));
+                      if (!(isEmpty(tail.state()) && tail.isExact())) {
+                        found.add(new Registration(name, decodeValue(tail.state()).consumerId()));
                       }
                       countdown.finishStep();
                       return true;
@@ -105,6 +104,10 @@ record RegisterReader(ClusterView cluster, ReadService reads) {
         scope,
         consumer.name().getShardName(shardIndex),
         value -> onCursors.accept(value.getCursors(consumer.consumerId())));
+  }
+
+  private static boolean isEmpty(ReplicaState state) {
+    return state.entry().length == 0 || MetadataEntryCodec.isDeletionRecord(state.entry());
   }
 
   private GetStatus createRequest(LogName register) {
