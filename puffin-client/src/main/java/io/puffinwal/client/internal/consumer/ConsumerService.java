@@ -127,41 +127,31 @@ public final class ConsumerService {
 
   public void listLogCursors(LogName log, CompletableFuture<List<ConsumerCursor>> future) {
     Scope scope = startOperation("listLogCursors", log, future);
-    reads.queryLog(
-        scope,
-        log,
-        LogQuery.Goal.END,
-        view -> {
-          if (view.isDeleted()) {
-            scope.fail(new LogNotFoundException(log.toString()));
-          } else {
-            reader.findConsumers(
-                scope,
-                name -> name.followsLog(log),
-                found -> readLogCursors(scope, log, view, found, future));
-          }
-        });
-  }
-
-  private void readLogCursors(
-      Scope scope,
-      LogName log,
-      LogView view,
-      List<Registration> consumers,
-      CompletableFuture<List<ConsumerCursor>> future) {
-    List<ConsumerCursor> results = new ArrayList<>();
-    var countdown = new Countdown(consumers.size(), () -> completeCursors(scope, results, future));
-    for (Registration consumer : consumers) {
-      reader.readCursors(
-          scope,
-          consumer,
-          ConsumerName.getShardIndex(log),
-          cursors -> {
-            results.add(createCursor(consumer, log, cursors, view));
-            countdown.finishStep();
-          });
+reader.findConsumers(scope, name -> name.followsLog(log),
+  found -> {
+    Map<Registration, Map<LogName, Long>> shards = new LinkedHashMap<>();
+    var countdown = new Countdown(found.size(), () -> queryLog(scope, log, shards, future));
+    for (Registration consumer : found) {
+      reader.readCursors(scope, consumer, ConsumerName.getShardIndex(log), cursors -> {
+        shards.put(consumer, cursors);
+        countdown.finishStep();
+      });
     }
-  }
+  });
+}
+
+/** Follows the read of the cursors, so the retained sequence covers one that a deletion removed. */
+private void queryLog(Scope scope, LogName log, Map<Registration, Map<LogName, Long>> shards, CompletableFuture<List<ConsumerCursor>> future) {
+  reads.queryLog(scope, log, LogQuery.Goal.END, view -> {
+    if (view.isDeleted()) {
+      scope.fail(new LogNotFoundException(log.toString()));
+      return;
+    }
+    List<ConsumerCursor> results = new ArrayList<>();
+    shards.forEach((consumer, cursors) -> results.add(createCursor(consumer, log, cursors, view)));
+    completeCursors(scope, results, future);
+  });
+}
 
   /** Racing first opens with different prefixes can register {@code name} more than once. */
   private void visitRegistrations(
