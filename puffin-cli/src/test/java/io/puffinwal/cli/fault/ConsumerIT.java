@@ -46,7 +46,8 @@ class ConsumerIT extends ClusterFixture {
     appendRecords(client.openWriter("ledger").join(), 0, 1).getLast().join();
     appendAndTruncate(writers, 0, 10);
     first.commitPages(pollRecords(first, LOG_COUNT, 0, 10)).join();
-    appendAndTruncate(writers, 10, 40);
+    first.pollPages(OPERATION_TIMEOUT).cancel(false);
+appendAndTruncate(writers, 10, 40);
     pollRecords(first, LOG_COUNT, 10, 40);
     client.close();
 

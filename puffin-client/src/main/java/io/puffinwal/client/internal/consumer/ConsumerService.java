@@ -1,5 +1,6 @@
 package io.puffinwal.client.internal.consumer;
 
+import java.util.LinkedHashMap;
 import io.puffinwal.client.ConsumerCursor;
 import io.puffinwal.client.ConsumerInfo;
 import io.puffinwal.client.ConsumerNotFoundException;
