@@ -19,7 +19,6 @@ import io.puffinwal.runtime.transport.TlsSettings;
 import io.puffinwal.server.access.CertificateAuthority;
 import java.io.IOException;
 import java.nio.file.Files;
-import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -47,7 +46,7 @@ class ConsumerIT extends ClusterFixture {
     appendAndTruncate(writers, 0, 10);
     first.commitPages(pollRecords(first, LOG_COUNT, 0, 10)).join();
     first.pollPages(OPERATION_TIMEOUT).cancel(false);
-appendAndTruncate(writers, 10, 40);
+    appendAndTruncate(writers, 10, 40);
     pollRecords(first, LOG_COUNT, 10, 40);
     client.close();
 
@@ -90,13 +89,14 @@ appendAndTruncate(writers, 10, 40);
     local.start();
 
     for (LocalNode node : local.getNodes()) {
-      Files.writeString(
-          node.configFile(),
+      String rules =
           """
             - {principal: owner, right: write, logPrefix: ledger/0}
             - {principal: feed, right: consume, logPrefix: ledger/}
-          """,
-          StandardOpenOption.APPEND);
+          """;
+      Files.writeString(
+          node.configFile(),
+          Files.readString(node.configFile()).replace("access:\n", "access:\n" + rules));
       node.process().kill();
     }
     local.start();

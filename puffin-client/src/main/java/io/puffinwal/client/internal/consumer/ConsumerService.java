@@ -1,6 +1,5 @@
 package io.puffinwal.client.internal.consumer;
 
-import java.util.LinkedHashMap;
 import io.puffinwal.client.ConsumerCursor;
 import io.puffinwal.client.ConsumerInfo;
 import io.puffinwal.client.ConsumerNotFoundException;
@@ -19,6 +18,7 @@ import io.puffinwal.protocol.metadatalog.RegisterValue;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -128,31 +128,48 @@ public final class ConsumerService {
 
   public void listLogCursors(LogName log, CompletableFuture<List<ConsumerCursor>> future) {
     Scope scope = startOperation("listLogCursors", log, future);
-reader.findConsumers(scope, name -> name.followsLog(log),
-  found -> {
-    Map<Registration, Map<LogName, Long>> shards = new LinkedHashMap<>();
-    var countdown = new Countdown(found.size(), () -> queryLog(scope, log, shards, future));
-    for (Registration consumer : found) {
-      reader.readCursors(scope, consumer, ConsumerName.getShardIndex(log), cursors -> {
-        shards.put(consumer, cursors);
-        countdown.finishStep();
-      });
-    }
-  });
-}
+    reader.findConsumers(
+        scope,
+        name -> name.followsLog(log),
+        found -> {
+          Map<Registration, Map<LogName, Long>> shards = new LinkedHashMap<>();
+          var countdown = new Countdown(found.size(), () -> queryLog(scope, log, shards, future));
+          for (Registration consumer : found) {
+            reader.readCursors(
+                scope,
+                consumer,
+                ConsumerName.getShardIndex(log),
+                cursors -> {
+                  shards.put(consumer, cursors);
+                  countdown.finishStep();
+                });
+          }
+        });
+  }
 
-/** Follows the read of the cursors, so the retained sequence covers one that a deletion removed. */
-private void queryLog(Scope scope, LogName log, Map<Registration, Map<LogName, Long>> shards, CompletableFuture<List<ConsumerCursor>> future) {
-  reads.queryLog(scope, log, LogQuery.Goal.END, view -> {
-    if (view.isDeleted()) {
-      scope.fail(new LogNotFoundException(log.toString()));
-      return;
-    }
-    List<ConsumerCursor> results = new ArrayList<>();
-    shards.forEach((consumer, cursors) -> results.add(createCursor(consumer, log, cursors, view)));
-    completeCursors(scope, results, future);
-  });
-}
+  /**
+   * Follows the read of the cursors, so the retained sequence covers one that a deletion removed.
+   */
+  private void queryLog(
+      Scope scope,
+      LogName log,
+      Map<Registration, Map<LogName, Long>> shards,
+      CompletableFuture<List<ConsumerCursor>> future) {
+    reads.queryLog(
+        scope,
+        log,
+        LogQuery.Goal.END,
+        view -> {
+          if (view.isDeleted()) {
+            scope.fail(new LogNotFoundException(log.toString()));
+            return;
+          }
+          List<ConsumerCursor> results = new ArrayList<>();
+          shards.forEach(
+              (consumer, cursors) -> results.add(createCursor(consumer, log, cursors, view)));
+          completeCursors(scope, results, future);
+        });
+  }
 
   /** Racing first opens with different prefixes can register {@code name} more than once. */
   private void visitRegistrations(
