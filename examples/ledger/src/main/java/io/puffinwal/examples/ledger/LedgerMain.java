@@ -15,7 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
@@ -27,15 +27,19 @@ import java.util.concurrent.Semaphore;
 public final class LedgerMain {
   private static final int MAX_PENDING_REQUEST_COUNT = 10_000;
   private static final String REQUEST_SYNTAX =
-      "own SHARD | pay SHARD PAYER NUMBER PAYEE CENTS | release SHARD | balances SHARD";
+      "own SHARD | pay SHARD PAYER NUMBER PAYEE CENTS | release SHARD | balances SHARD"
+          + " | balance SHARD ACCOUNT | feed PREFIX FILE";
+  private static final Map<String, Integer> WORD_COUNT_BY_VERB =
+      Map.of("pay", 6, "balance", 3, "feed", 3);
 
   private final PuffinClient client;
   private final Map<String, ShardOwner> ownerByShard = new HashMap<>();
 
   private final Semaphore requestPermits = new Semaphore(MAX_PENDING_REQUEST_COUNT);
-  private final ExecutorService printExecutor = Executors.newSingleThreadExecutor();
+  private final Executor callbackExecutor;
 
-  private LedgerMain(PuffinClient client) {
+  private LedgerMain(PuffinClient client, Executor callbackExecutor) {
+    this.callbackExecutor = callbackExecutor;
     this.client = client;
   }
 
@@ -49,9 +53,13 @@ public final class LedgerMain {
     if (arguments.length == 4) {
       builder.setTlsFiles(Path.of(arguments[1]), Path.of(arguments[2]), Path.of(arguments[3]));
     }
-    try (PuffinClient client = builder.build()) {
-      new LedgerMain(client)
+    // Printing an answer may block, so futures must not complete on the client's I/O threads.
+    ExecutorService callbackExecutor = Executors.newSingleThreadExecutor();
+    try (PuffinClient client = builder.setCallbackExecutor(callbackExecutor).build()) {
+      new LedgerMain(client, callbackExecutor)
           .serveRequests(new BufferedReader(new InputStreamReader(System.in, UTF_8)));
+    } finally {
+      callbackExecutor.shutdown();
     }
   }
 
@@ -62,10 +70,9 @@ public final class LedgerMain {
       }
     }
     requestPermits.acquireUninterruptibly(MAX_PENDING_REQUEST_COUNT);
-    printExecutor.shutdown();
   }
 
-  private void serveRequest(String request) {
+  private void serveRequest(String request) throws IOException {
     CompletableFuture<?> answer;
     try {
       answer = executeRequest(List.of(request.split("\\s+", -1)));
@@ -73,9 +80,8 @@ public final class LedgerMain {
       answer = CompletableFuture.failedFuture(e);
     }
     requestPermits.acquireUninterruptibly();
-    // Printing may block, so it must not run on the client's I/O thread.
     CompletableFuture<?> unused =
-        answer.whenCompleteAsync(
+        answer.whenComplete(
             (result, failure) -> {
               Object text =
                   failure == null
@@ -83,13 +89,12 @@ public final class LedgerMain {
                       : "ERROR " + ShardOwner.unwrapFailure(failure).getMessage();
               System.out.println(request + " -> " + text);
               requestPermits.release();
-            },
-            printExecutor);
+            });
   }
 
-  private CompletableFuture<?> executeRequest(List<String> words) {
+  private CompletableFuture<?> executeRequest(List<String> words) throws IOException {
     String verb = words.get(0);
-    if (words.size() != (verb.equals("pay") ? 6 : 2)) {
+    if (words.size() != WORD_COUNT_BY_VERB.getOrDefault(verb, 2)) {
       throw new IllegalArgumentException("Expected: " + REQUEST_SYNTAX);
     }
     String shard = words.get(1);
@@ -102,11 +107,21 @@ public final class LedgerMain {
                       Long.parseLong(words.get(3)),
                       Integer.parseInt(words.get(4)),
                       Long.parseLong(words.get(5))));
-      case "own" -> CompletableFuture.completedFuture(ownShard(shard));
-      case "release" -> CompletableFuture.completedFuture(releaseShard(shard));
-      case "balances" -> CompletableFuture.completedFuture(readState(shard).getAccounts());
+      case "balance" -> getOwner(shard).readBalanceCents(Integer.parseInt(words.get(2)));
+      case "own" -> queueAnswer(ownShard(shard));
+      case "release" -> queueAnswer(releaseShard(shard));
+      case "balances" -> queueAnswer(readState(shard).getAccounts());
+      case "feed" -> {
+        WarehouseFeed.runFeed(client, words.get(1), Path.of(words.get(2)));
+        yield queueAnswer("STOPPED");
+      }
       default -> throw new IllegalArgumentException("Expected: " + REQUEST_SYNTAX);
     };
+  }
+
+  /** Completes after the callbacks that are already queued, which print earlier answers. */
+  private CompletableFuture<?> queueAnswer(Object answer) {
+    return CompletableFuture.supplyAsync(() -> answer, callbackExecutor);
   }
 
   private String ownShard(String shard) {
@@ -140,11 +155,8 @@ public final class LedgerMain {
       try {
         return ShardState.replayLog(
             reader, range.startSequenceInclusive(), range.endSequenceExclusive());
-      } catch (CompletionException e) {
+      } catch (TruncatedException e) {
         // A truncation means that a newer snapshot exists; start again from it.
-        if (!(e.getCause() instanceof TruncatedException)) {
-          throw e;
-        }
       }
     }
   }

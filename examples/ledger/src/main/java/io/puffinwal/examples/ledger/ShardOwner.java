@@ -6,7 +6,9 @@ import io.puffinwal.client.BackpressureException;
 import io.puffinwal.client.LogWriter;
 import io.puffinwal.client.OutcomeUnknownException;
 import io.puffinwal.client.PuffinClient;
+import io.puffinwal.client.PuffinException;
 import io.puffinwal.client.UnavailableException;
+import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -25,6 +27,7 @@ import org.slf4j.LoggerFactory;
 final class ShardOwner {
   private static final Logger LOG = LoggerFactory.getLogger(ShardOwner.class);
   private static final int PAYMENTS_PER_SNAPSHOT = 1_000;
+  private static final Duration RELEASE_TIMEOUT = Duration.ofSeconds(5);
   private static final Executor RETRY_EXECUTOR =
       CompletableFuture.delayedExecutor(200, TimeUnit.MILLISECONDS);
 
@@ -99,10 +102,31 @@ final class ShardOwner {
         });
   }
 
-  /** Hands the shard over gracefully: waits for the outcome of every payment, then closes. */
+  /**
+   * Returns the account's balance after all submitted payments. The future fails if this owner is
+   * fenced, even if it is idle and has not noticed the takeover.
+   */
+  CompletableFuture<Long> readBalanceCents(int accountId) {
+    long balanceCents = state.getAccount(accountId).balanceCents();
+    return writer
+        .waitForCommit()
+        .thenCompose(committed -> writer.verifyOwnership())
+        .thenApply(verified -> balanceCents);
+  }
+
+  /**
+   * Hands the shard over gracefully: waits for the outcome of every payment, appends a snapshot so
+   * that the successor replays one record, then closes.
+   */
   void releaseShard() {
-    lastAppendCommitted.join();
-    writer.close();
+    try (writer) {
+      if (lastAppendCommitted.join() && paymentsSinceSnapshot > 0) {
+        long sequence = writer.appendRecordBlocking(state.encodeSnapshot(), RELEASE_TIMEOUT);
+        writer.truncateLog(sequence).join();
+      }
+    } catch (PuffinException | CompletionException e) {
+      LOG.info("Released without a final snapshot: {}", unwrapFailure(e).getMessage());
+    }
   }
 
   /** Appends a snapshot and, once it is committed, discards everything before it. */

@@ -1,11 +1,10 @@
 package io.puffinwal.examples.ledger;
 
 import io.puffinwal.client.LogReader;
-import io.puffinwal.client.LogRecord;
+import io.puffinwal.client.RecordIterator;
 import java.nio.ByteBuffer;
 import java.util.Collections;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
@@ -34,7 +33,6 @@ final class ShardState {
   static final int MAX_RECEIPT_COUNT = 3_000;
   private static final int PAYMENT_BYTES = 2 * Integer.BYTES + 2 * Long.BYTES;
   private static final int ACCOUNT_BYTES = Integer.BYTES + 2 * Long.BYTES;
-  private static final int PAGE_BYTES = 1 << 20;
 
   record Account(long balanceCents, long paymentCount) {}
 
@@ -50,17 +48,20 @@ final class ShardState {
   /** Rebuilds the state from a range that starts at sequence 0 or at a snapshot. */
   static ShardState replayLog(LogReader reader, long startSequence, long endSequence) {
     var state = new ShardState();
-    long nextSequence = startSequence;
-    while (nextSequence < endSequence) {
-      List<LogRecord> records = reader.readRecords(nextSequence, endSequence, PAGE_BYTES).join();
-      records.forEach(record -> state.applyRecord(ByteBuffer.wrap(record.payload())));
-      nextSequence += records.size();
+    try (RecordIterator records = reader.iterateRecords(startSequence, endSequence)) {
+      records.forEachRemaining(record -> state.applyRecord(ByteBuffer.wrap(record.payload())));
     }
     return state;
   }
 
   static byte[] encodePayment(Payment payment) {
     return putPayment(ByteBuffer.allocate(1 + PAYMENT_BYTES).put(PAYMENT_TYPE), payment).array();
+  }
+
+  /** Returns the payment in {@code payload}, or empty if it is a snapshot. */
+  static Optional<Payment> decodePayment(byte[] payload) {
+    ByteBuffer record = ByteBuffer.wrap(payload);
+    return record.get() == PAYMENT_TYPE ? Optional.of(readPayment(record)) : Optional.empty();
   }
 
   private static ByteBuffer putPayment(ByteBuffer buffer, Payment payment) {
@@ -148,7 +149,7 @@ final class ShardState {
     }
   }
 
-  private Account getAccount(int id) {
+  Account getAccount(int id) {
     return accounts.getOrDefault(id, new Account(OPENING_BALANCE_CENTS, 0));
   }
 

@@ -3,19 +3,26 @@ package io.puffinwal.examples.ledger;
 import static io.puffinwal.examples.ledger.LedgerProcess.NO_ANSWER;
 import static io.puffinwal.examples.ledger.ShardState.OPENING_BALANCE_CENTS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.contentOf;
 
 import io.puffinwal.cli.local.LocalCluster;
 import io.puffinwal.cli.local.LocalClusterSpec;
 import io.puffinwal.client.LogRange;
 import io.puffinwal.client.LogReader;
 import io.puffinwal.client.PuffinClient;
+import io.puffinwal.console.Polling;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -31,6 +38,7 @@ class LedgerIT {
   private static final int MAX_AMOUNT_CENTS = 30_000;
   private static final int PAYMENTS_PER_OWNER = 3_000;
   private static final int MAX_UNANSWERED_COUNT = 400;
+  private static final Duration FEED_TIMEOUT = Duration.ofMinutes(2);
   private static final Set<String> ACKNOWLEDGEMENTS =
       Set.of("APPLIED", "DECLINED", "APPLIED AGAIN", "DECLINED AGAIN");
 
@@ -77,16 +85,30 @@ class LedgerIT {
     Arrays.stream(expectedBalances)
         .forEach(balances -> Arrays.fill(balances, OPENING_BALANCE_CENTS));
 
+    Path warehouseFile = directory.resolve("payments.tsv");
+    LedgerProcess feed = startFeed(warehouseFile);
     LedgerProcess owner = startOwner();
     for (int round = 0; round < 3; round++) {
+      // In round 0 the feed is killed, and in round 1 paused while every shard is truncated.
+      feed.sendSignal(round == 1 ? "STOP" : "CONT");
       for (Handover handover : Handover.values()) {
         submitNewPayments(owner);
+        if (round == 0 && handover == Handover.RELEASE) {
+          feed.close();
+        }
         owner = handOverShards(owner, handover);
+      }
+      if (round == 0) {
+        feed.kill();
+        Files.writeString(warehouseFile, "shard-0\t999999", StandardOpenOption.APPEND);
+        feed = startFeed(warehouseFile);
+        waitForRows(warehouseFile);
       }
     }
 
     payments.forEach(LedgerIT::assertAppliedOnce);
     assertRetriesGetOriginalOutcomes(owner);
+    assertWarehouseHasEveryPaymentOnce(warehouseFile);
     try (PuffinClient client = cluster.createClientBuilder().build()) {
       IntStream.range(0, SHARD_COUNT).forEach(shard -> assertBalances(client, shard));
     }
@@ -95,6 +117,43 @@ class LedgerIT {
             + payments.stream()
                 .flatMap(payment -> payment.answers().stream())
                 .collect(Collectors.groupingBy(CompletableFuture::join, Collectors.counting())));
+  }
+
+  private LedgerProcess startFeed(Path warehouseFile) throws Exception {
+    var feed = new LedgerProcess(cluster.getEndpoints());
+    processes.add(feed);
+    var _ = feed.sendRequest("feed shard- " + warehouseFile).thenAccept(System.out::println);
+    try (PuffinClient client =
+        cluster.createClientBuilder().setOperationTimeout(FEED_TIMEOUT).build()) {
+      assertThat(Polling.waitUntil(() -> !client.listConsumers().join().isEmpty(), FEED_TIMEOUT))
+          .as("consumer is registered")
+          .isTrue();
+    }
+    return feed;
+  }
+
+  private void waitForRows(Path warehouseFile) {
+    BooleanSupplier isComplete =
+        () ->
+            contentOf(warehouseFile.toFile()).chars().filter(character -> character == '\n').count()
+                >= payments.size();
+    assertThat(Polling.waitUntil(isComplete, FEED_TIMEOUT)).as("feed has every payment").isTrue();
+  }
+
+  private void assertWarehouseHasEveryPaymentOnce(Path warehouseFile) throws Exception {
+    waitForRows(warehouseFile);
+    List<String> copiedRequests =
+        Files.readAllLines(warehouseFile).stream()
+            .map(row -> row.split("\t", 3))
+            .sorted(Comparator.comparing(fields -> fields[0]))
+            .map(fields -> "pay " + fields[0] + " " + fields[2].replace('\t', ' '))
+            .toList();
+    assertThat(copiedRequests)
+        .isEqualTo(
+            payments.stream()
+                .sorted(Comparator.comparingInt(TrackedPayment::shard))
+                .map(TrackedPayment::formatRequest)
+                .toList());
   }
 
   private LedgerProcess handOverShards(LedgerProcess owner, Handover handover) throws Exception {
