@@ -28,6 +28,11 @@
     </dependency>
     <dependency>
       <groupId>io.puffinwal</groupId>
+      <artifactId>puffin-testkit</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.puffinwal</groupId>
       <artifactId>puffin-test-support</artifactId>
     </dependency>
   </dependencies>
