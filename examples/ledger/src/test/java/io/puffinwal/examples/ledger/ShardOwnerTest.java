@@ -26,7 +26,9 @@ class ShardOwnerTest {
 
   private final TestCluster cluster = TestCluster.start();
   private final PuffinClient client =
-      PuffinClient.createBuilder(cluster.getEndpoints()).setOperationTimeout(Duration.ofMinutes(1)).build();
+      PuffinClient.createBuilder(cluster.getEndpoints())
+          .setOperationTimeout(Duration.ofMinutes(1))
+          .build();
   private final ShardOwner owner = ShardOwner.takeOverShard(client, SHARD);
 
   @AfterEach
@@ -60,7 +62,8 @@ class ShardOwnerTest {
 
   @ParameterizedTest
   @CsvSource({"COMMITTED, APPLIED", "ABSENT, ABSENT"})
-  void appliesPaymentOnceAfterUnknownOutcome(AppendOutcome appendOutcome, PaymentOutcome expectedOutcome) {
+  void appliesPaymentOnceAfterUnknownOutcome(
+      AppendOutcome appendOutcome, PaymentOutcome expectedOutcome) {
     cluster.forceUnknownOutcome(SHARD, appendOutcome);
     CompletableFuture<PaymentOutcome> outcome = owner.submitPayment(PAYMENT);
     assertThatThrownBy(owner.readBalanceCents(1)::join).isInstanceOf(CompletionException.class);
@@ -80,6 +83,7 @@ class ShardOwnerTest {
 
     LogRange range = client.openReader(SHARD).getRange().join();
     assertThat(range.startSequenceInclusive()).isEqualTo(1);
-    assertThat(ShardOwner.takeOverShard(client, SHARD).readBalanceCents(1).join()).isEqualTo(EXPECTED_BALANCE_CENTS);
+    assertThat(ShardOwner.takeOverShard(client, SHARD).readBalanceCents(1).join())
+        .isEqualTo(EXPECTED_BALANCE_CENTS);
   }
 }
