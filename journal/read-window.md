@@ -46,4 +46,14 @@ also had the earlier [allocation of the memory tier](memory-tier.md).
 | 3 s | The last column | 0.77 s | 21 ms | 12.5 ms |
 | 60 s | Least latency | 2.5 s | 49 ms | 13.4 ms |
 
-Without jitter the windows do not differ, so **the gain is shown only in the model**. The runs on separate machines should be repeated.
+Without jitter the windows do not differ.
+
+## Separate machines, and a base that stayed too high
+
+On nine nodes with TLS and 60 s of retention, the replays' p99 was 7.0 s and the longest took 17.8 s, against 25 s with the first window; one run each.
+But while they ran, the median writer's `network` stage was 11 to 16 ms, against 5 to 7 ms afterwards.
+
+The mass takeover delays commits while the window is at its minimum, so the base latency absorbs that delay. When the takeover ends, pages fill the gap,
+and nothing lowered the base again. A base more than 3 ms above the least one now decays while the window is open, which drains the queue and measures it again.
+In the model of `doesNotReplaceATransientDelayWithAQueue`, the old rule exceeds the 13 ms that the other cases allow at that round trip, and the new one does not.
+A first bound of 10 ms was too tight for the window's growth steps. The cost is a slower replay while commits really are much slower than usual.

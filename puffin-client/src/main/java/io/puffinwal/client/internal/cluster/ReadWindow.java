@@ -23,6 +23,9 @@ public final class ReadWindow {
   /** The usual least latency of an interval in which pages form no queue. */
   private long baseLatencyNanos;
 
+  /** The least base latency since the client began to append. */
+  private long minBaseLatencyNanos;
+
   private long intervalEndNanos = Long.MIN_VALUE;
   private long intervalLatencyNanos;
   private long intervalPageBytes;
@@ -31,6 +34,7 @@ public final class ReadWindow {
   public synchronized void recordCommit(long latencyNanos, long nowNanos) {
     if (!hasRecentCommit(nowNanos)) {
       baseLatencyNanos = latencyNanos;
+      minBaseLatencyNanos = latencyNanos;
       windowBytes = MIN_BYTES;
     } else if (nowNanos >= intervalEndNanos) {
       adjustWindow();
@@ -66,6 +70,12 @@ public final class ReadWindow {
     // A delay that persists at the least window has another cause.
     if (delayNanos < 0 || windowBytes == MIN_BYTES) {
       baseLatencyNanos += delayNanos / 8;
+    }
+    minBaseLatencyNanos = Math.min(minBaseLatencyNanos, baseLatencyNanos);
+    if (windowBytes > MIN_BYTES) {
+      // Pages may have replaced that cause by now, so a much higher base has to be measured again.
+      long excessNanos = baseLatencyNanos - minBaseLatencyNanos - TARGET_DELAY_NANOS;
+      baseLatencyNanos -= Math.max(0, excessNanos) / 4;
     }
     long changeBytes =
         delayNanos > TARGET_DELAY_NANOS

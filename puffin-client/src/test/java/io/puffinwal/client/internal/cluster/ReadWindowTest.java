@@ -66,6 +66,24 @@ final class ReadWindowTest {
         .isLessThan(8.0 + roundTripMillis);
   }
 
+  /** A mass takeover adds 20 ms to every commit for a second. The link carries 125 MB/s. */
+  @Test
+  void doesNotReplaceATransientDelayWithAQueue() {
+    long queueNanos = 0;
+    for (int millis = 0; millis < 4000; millis++) {
+      long nowNanos = millis * 1_000_000L;
+      if (millis >= 1000) {
+        queueNanos = Math.max(0, 8L * window.getWindowBytes(nowNanos) - 5_000_000);
+        window.recordPage(Math.min(125_000, window.getWindowBytes(nowNanos) / 5));
+      }
+      long takeoverNanos = millis / 1000 == 1 ? 20_000_000 : 0;
+      window.recordCommit(5_000_000 + takeoverNanos + queueNanos, nowNanos);
+      if (millis >= 3000) {
+        assertThat(queueNanos).isLessThan(13_000_000);
+      }
+    }
+  }
+
   /** Pages from a busy disk arrive together, several intervals apart, and form no queue. */
   @ParameterizedTest
   @ValueSource(ints = {10, 60, 100})
