@@ -102,7 +102,10 @@ Single runs of 10 s with 40,000 logs, opened in random order. The two idle 32-vC
 | | 700,000, on tmpfs | Overloaded at 649,000/s | 10.1 |
 | | `peak-tls`, 400,000 | 2.5; 4.4 | 12.2 |
 | Shared | `peak`, 600,000 | 3.8; 10.8 | 8.2 |
-| Shared, on a slow host | 500,000, twice | p99 of 5 and 9 s | 11.5, 11.3 |
+| | 700,000 | 4.5; 25 | 7.3 |
+| | 800,000 | Overloaded at 782,000/s, with the loops 71% busy | 6.4 |
+| | `peak-tls`, 500,000 | 5.7; 91 | 10.5 |
+| Shared, on a slow host | `peak`, 500,000, twice | p99 of 5 and 9 s | 11.5, 11.3 |
 | First VM | 650,000 | 6.1; 177 | 8.1 |
 | First VM, with the adaptive allocator | 650,000; 800,000 | Overloaded at 642,000/s; 650,000/s | 8.6; 8.9 |
 | | `peak-tls`, 650,000 | Overloaded at 633,000/s | 10.4 |
