@@ -77,6 +77,7 @@ public final class TestCluster implements AutoCloseable {
               .formatted(MIN_NODE_CAPACITY_BYTES, nodeCapacityBytes));
     }
     try {
+      ClassPreloader.startPreloading();
       return new TestCluster(nodeCapacityBytes);
     } catch (IOException e) {
       throw new UncheckedIOException(e);

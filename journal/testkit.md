@@ -1,0 +1,58 @@
+# The test kit and the Micrometer binder
+
+An application's tests could not reach the three outcomes that lose or duplicate payments: fencing, an unknown outcome and a
+lost majority. `TestCluster` starts the warm-up's `ScratchCluster` and wraps its incoming connections. Neither the client nor a
+production node has a new hook.
+
+## Forcing an unknown outcome
+
+| Option | Result |
+|---|---|
+| Drop messages, then close the writer | Not built: the test needs the application's `LogWriter`, and a frame holds other logs' records too |
+| Fence the writer and hide its successor | Not built: it takes a whole operation timeout and uses up an epoch |
+| Unbind the segment's slot, then refuse its retransmission | Chosen. It needs only the log's name. The cost is that the writer ends with `RequestRefusedException` |
+
+The writer stops only after a majority has refused, and for `COMMITTED` each node stores the record before it refuses, so the
+result does not depend on timing. `ClusterBenchmark 100 700 15000` on two overloaded cores checked 700 fencings, 700 outcomes of
+each kind and a 15 s outage without a wrong result. With 40,000 logs on overloaded cores, the simultaneous opens exceeded their 10 s timeout.
+
+A lost majority closes connections but keeps the ports bound, because another process could take a released port.
+
+## Packaging
+
+The kit relocates its own Netty, protocol and runtime (5.9 MB). The client's copies are minimized and not exported from its module.
+It omits ZooKeeper, Jackson, Prometheus and the native libraries. It reads no machine id, so it should run outside Linux; that is untested.
+
+## The first start
+
+A later start takes under 0.1 s, but a JVM's first took 1.28 to 1.93 s (12 runs), including about 0.2 s for Logback. The class loading log shows no
+hot spot: about 950 classes from the jar and 550 lambdas, one after another. Load on the machine was a wrong guess, because those runs
+had a machine to themselves. So was the disk size: 32 MiB took 0.82-1.42 s, against 1.24-1.45 s for 128 MiB.
+
+Five alternating runs on ten cores of a busy machine, after Logback's initialization:
+
+| Loaded and verified on three other threads | Median, ms | Range |
+|---|---|---|
+| Nothing | 940 | 660-1,018 |
+| Puffin's packages | 834 | 736-975 |
+| Those and five of Netty's (chosen) | 762 | 665-824 |
+| A recorded list of the 947 classes | 645 | 526-775 |
+
+The list is fastest, but it is a generated file that every change would outdate.
+
+## Micrometer
+
+A Micrometer `Timer` has to record every sample, which would put it on the append path. The client already keeps a histogram, so the
+binder exports each bucket as a function counter. Cumulative buckets that are read at different times would count the appends in between as
+slow, so one scrape reads one snapshot. A separate artifact keeps Micrometer out of the client's POM and module descriptor.
+
+## Reproducing the figures
+
+[The manual](../docs/testing.md#figures) has the results. With JDK 25, after `bin/package`:
+
+```sh
+repository=file://$PWD/build/release/maven-repository
+cd puffin-client/src/release-test/spring-boot
+mvn -Dpuffin.repository=$repository -Dpuffin.version=0.2.0 test-compile dependency:copy-dependencies
+java -Xmx2g -cp 'target/test-classes:target/dependency/*' com.example.ClusterBenchmark 40000 30 2000
+```
