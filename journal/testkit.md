@@ -38,7 +38,8 @@ Five alternating runs on ten cores of a busy machine, after Logback's initializa
 | Those and five of Netty's (chosen) | 762 | 665-824 |
 | A recorded list of the 947 classes | 645 | 526-775 |
 
-The list is fastest, but it is a generated file that every change would outdate.
+The list is fastest, but it is a generated file that every change would outdate. In seven further alternating runs, `ClassPreloader` itself
+lowered the median from 1,015 ms (858-1,096) to 860 ms (730-896). With Logback's initialization, a first start can still exceed a second.
 
 ## Micrometer
 
