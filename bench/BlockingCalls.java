@@ -37,6 +37,7 @@ void main(String[] args) throws Exception {
     }
     for (int threadCount : List.of(THREAD_COUNT, 1)) {
       measureCalls("append, future", writers, threadCount, this::appendWithFuture);
+      measureCalls("append, timed get", writers, threadCount, this::appendWithTimedGet);
       measureCalls("append, blocking", writers, threadCount, this::appendBlocking);
       measureCalls("verify", writers, threadCount, writer -> writer.verifyOwnership().join());
     }
@@ -54,6 +55,10 @@ void main(String[] args) throws Exception {
   }
   if (args.length > 1) {
     measureTailStart(List.of(args).subList(1, args.length));
+  }
+  try (var client = createBuilder().setMaxPendingBytes(4 << 20).build()) {
+    byte[] largePayload = new byte[8 << 10];
+    measureCalls("full memory, blocking", openWriters(client, logCount), THREAD_COUNT, writer -> writer.appendRecordBlocking(largePayload, TIMEOUT));
   }
 }
 
@@ -78,6 +83,14 @@ void appendWithFuture(LogWriter writer) {
     } catch (BackpressureException e) {
       writer.waitForCapacity(payload.length).join();
     }
+  }
+}
+
+void appendWithTimedGet(LogWriter writer) {
+  try {
+    writer.appendRecord(payload).get(TIMEOUT.toNanos(), TimeUnit.NANOSECONDS);
+  } catch (InterruptedException | ExecutionException | TimeoutException e) {
+    throw new IllegalStateException(e);
   }
 }
 
