@@ -27,7 +27,7 @@ final class BlockingAppendTest {
   @AutoClose private final StubCluster cluster = new StubCluster();
 
   @AutoClose
-  private final PuffinClient client = cluster.createBuilder().setMaxPendingAppendsPerLog(1).build();
+  private final PuffinClient client = cluster.createBuilder().setMaxPendingAppendsPerLog(1).setMaxPendingBytes(4 << 20).build();
 
   private final LogWriter writer = client.openWriter("log").join();
 
@@ -36,19 +36,24 @@ final class BlockingAppendTest {
   /** A thread that is blocked in an append when the constructor returns. */
   private final class BlockedCaller {
     final CompletableFuture<Object> result = new CompletableFuture<>();
-    final Thread thread = new Thread(this::appendRecord);
+    final Thread thread;
     volatile boolean isInterrupted;
 
     BlockedCaller() {
+      this(writer, PAYLOAD);
+    }
+
+    BlockedCaller(LogWriter target, byte[] payload) {
+      thread = new Thread(() -> appendRecord(target, payload));
       thread.start();
       while (thread.getState() != Thread.State.TIMED_WAITING) {
         assertThat(result).isNotDone();
       }
     }
 
-    private void appendRecord() {
+    private void appendRecord(LogWriter target, byte[] payload) {
       try {
-        result.complete(writer.appendRecordBlocking(PAYLOAD, NO_TIMEOUT));
+        result.complete(target.appendRecordBlocking(payload, NO_TIMEOUT));
       } catch (PuffinException e) {
         isInterrupted = Thread.currentThread().isInterrupted();
         result.complete(e);
@@ -66,6 +71,25 @@ final class BlockingAppendTest {
     assertThat(callers)
         .map(caller -> caller.result.join())
         .isEqualTo(LongStream.range(0, 50).boxed().toList());
+  }
+
+  @Test
+  void smallRecordDoesNotOvertakeAnotherLogsCallerThatWaitsForMemory() {
+    LogWriter secondWriter = client.openWriter("second").join();
+    LogWriter thirdWriter = client.openWriter("third").join();
+    LogWriter fourthWriter = client.openWriter("fourth").join();
+    byte[] largePayload = new byte[1800 << 10];
+    cluster.setResponseFilter(response -> null);
+    List<BlockedCaller> callers =
+        List.of(
+            new BlockedCaller(writer, largePayload),
+            new BlockedCaller(secondWriter, largePayload),
+            new BlockedCaller(thirdWriter, largePayload));
+
+    assertThatThrownBy(() -> fourthWriter.appendRecordBlocking(PAYLOAD, SHORT_TIMEOUT))
+        .isInstanceOf(AppendNotAcceptedException.class);
+    cluster.setResponseFilter(response -> response);
+    assertThat(callers).map(caller -> caller.result.join()).containsOnly(0L);
   }
 
   @Test

@@ -68,6 +68,29 @@ public final class MemoryBudget {
     return getUsedBytes() + byteCount + getHeadroomBytes(logPendingBytes) <= limitBytes;
   }
 
+  /** Returns true if a record fits, for a log without pending appends. */
+  public boolean hasMemory(int payloadBytes) {
+    return hasCapacity(payloadBytes + OVERHEAD_BYTES_PER_APPEND, 0);
+  }
+
+  /** Returns true if a record needs the last quarter of the limit. */
+  public boolean isScarce(int payloadBytes) {
+    return getUsedBytes() + payloadBytes + OVERHEAD_BYTES_PER_APPEND > limitBytes - limitBytes / 4;
+  }
+
+  /** Runs {@code callback} once {@link #hasMemory} holds. Runs on the event loop. */
+  public void waitForMemory(int payloadBytes, Runnable callback) {
+    addWaitingQueue(
+        () -> {
+          boolean hasMemory = hasMemory(payloadBytes);
+          if (hasMemory) {
+            callback.run();
+          }
+          return hasMemory;
+        });
+    notifyWaitingQueues();
+  }
+
   private long getHeadroomBytes(long logPendingBytes) {
     return Math.min(limitBytes / 4, logPendingBytes * FREE_BYTES_PER_PENDING_BYTE);
   }

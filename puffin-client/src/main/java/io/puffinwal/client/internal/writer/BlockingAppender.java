@@ -3,6 +3,7 @@ package io.puffinwal.client.internal.writer;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import java.util.function.BooleanSupplier;
 import io.puffinwal.client.AppendNotAcceptedException;
 import io.puffinwal.client.AppendPendingException;
 import io.puffinwal.client.BackpressureException;
@@ -19,20 +20,20 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The blocking appends of one writer. Each caller offers its own record, so no timeout or interrupt
- * can race with the acceptance. No monitor is held during a wait, which would pin a virtual thread.
+ * can race with the acceptance.
  * Thread-safe.
  */
 final class BlockingAppender {
   private final LogWriter writer;
+  private final WriterContext context;
+  private final BooleanSupplier isStopped;
+  private final AdmissionQueue callers;
 
-  /** Orders the callers. Its holder is the only one that waits for capacity. */
-  private final ReentrantLock admissionLock = new ReentrantLock(/* fair= */ true);
-
-  /** The next holder reuses an incomplete wait, so that timeouts do not accumulate waiters. */
-  private @Nullable ClientFuture<Void> capacity;
-
-  BlockingAppender(LogWriter writer) {
+  BlockingAppender(LogWriter writer, WriterContext context, BooleanSupplier isStopped) {
     this.writer = writer;
+    this.context = context;
+    this.isStopped = isStopped;
+    callers = new AdmissionQueue(writer::waitForCapacity);
   }
 
   /** Implements {@link LogWriter#appendRecordBlocking} for a valid {@code payload}. */
@@ -61,30 +62,34 @@ final class BlockingAppender {
   /** Returns the accepted record's sequence. If it throws, the record was not accepted. */
   private long offerRecord(byte[] payload, AppendFuture outcome, long deadlineNanos)
       throws InterruptedException, TimeoutException, ExecutionException {
-    if (!admissionLock.tryLock(deadlineNanos - System.nanoTime(), NANOSECONDS)) {
-      throw new TimeoutException();
-    }
+    callers.acquireHead(deadlineNanos);
     try {
       while (true) {
         try {
-          return writer.appendRecord(payload, 0, payload.length, outcome);
+          return context.scheduler().getBudget().isScarce(payload.length) && !isStopped.getAsBoolean()
+              ? offerRecordAfterOtherLogs(payload, outcome, deadlineNanos)
+              : writer.appendRecord(payload, 0, payload.length, outcome);
         } catch (BackpressureException e) {
-          waitForCapacity(payload.length, deadlineNanos - System.nanoTime());
+          callers.waitForCapacity(payload.length, deadlineNanos);
         }
       }
     } finally {
-      admissionLock.unlock();
+      callers.releaseHead();
     }
   }
 
-  private void waitForCapacity(int payloadBytes, long timeoutNanos)
+  /** Waits only for memory, so that a log that is full or stalled delays no other log. */
+  private long offerRecordAfterOtherLogs(byte[] payload, AppendFuture outcome, long deadlineNanos)
       throws InterruptedException, TimeoutException, ExecutionException {
-    if (timeoutNanos <= 0) {
-      throw new TimeoutException();
+    AdmissionQueue memoryWaiters = context.memoryWaiters();
+    memoryWaiters.acquireHead(deadlineNanos);
+    try {
+      if (!context.scheduler().getBudget().hasMemory(payload.length)) {
+        memoryWaiters.waitForCapacity(payload.length, deadlineNanos);
+      }
+      return writer.appendRecord(payload, 0, payload.length, outcome);
+    } finally {
+      memoryWaiters.releaseHead();
     }
-    if (capacity == null || capacity.isDone()) {
-      capacity = (ClientFuture<Void>) writer.waitForCapacity(payloadBytes);
-    }
-    capacity.waitForIoThread(timeoutNanos);
   }
 }

@@ -78,6 +78,7 @@ public final class WriteService implements Watcher {
             gate,
             reads,
             scheduler,
+            new AdmissionQueue(this::waitForMemory),
             new TruncationBatcher(cluster.getLoop(), gate),
             new OperationQueue(cluster.getLoop(), controlPermits),
             new OperationQueue(cluster.getLoop(), controlPermits),
@@ -166,6 +167,12 @@ public final class WriteService implements Watcher {
       renewalStartTick = cluster.getTick() + MAINTENANCE_PERIOD_TICKS;
     }
     return cluster.getTick() < renewalStartTick ? tombstoneGeneration - 1 : tombstoneGeneration;
+  }
+
+  private CompletableFuture<Void> waitForMemory(int payloadBytes) {
+    return gate.submit(
+        future -> budget.waitForMemory(payloadBytes, () -> future.complete(null)),
+        (future, cause) -> future.complete(null));
   }
 
   private void removeLog(OwnedLog log) {

@@ -14,6 +14,7 @@ record WriterContext(
     LoopGate gate,
     ReadService reads,
     AppendScheduler scheduler,
+    AdmissionQueue memoryWaiters,
     TruncationBatcher truncationBatcher,
     OperationQueue truncations,
     OperationQueue verifications,

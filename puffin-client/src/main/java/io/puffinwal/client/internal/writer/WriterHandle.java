@@ -38,12 +38,13 @@ public final class WriterHandle implements LogWriter {
   private final long epoch;
   private final long settledEndSequence;
   private final MetadataEntry openedEntry;
-  private final BlockingAppender blockingAppender = new BlockingAppender(this);
+  private final BlockingAppender blockingAppender;
 
   WriterHandle(WriterContext context, OwnedLog log, LogName name, MetadataEntry entry) {
     this.context = context;
     this.log = log;
     queue = log.getQueue();
+    blockingAppender = new BlockingAppender(this, context, queue::isStopped);
     this.name = name.toString();
     openedEntry = entry;
     epoch = entry.epoch();
