@@ -27,7 +27,8 @@ final class BlockingAppendTest {
   @AutoClose private final StubCluster cluster = new StubCluster();
 
   @AutoClose
-  private final PuffinClient client = cluster.createBuilder().setMaxPendingAppendsPerLog(1).setMaxPendingBytes(4 << 20).build();
+  private final PuffinClient client =
+      cluster.createBuilder().setMaxPendingAppendsPerLog(1).setMaxPendingBytes(4 << 20).build();
 
   private final LogWriter writer = client.openWriter("log").join();
 

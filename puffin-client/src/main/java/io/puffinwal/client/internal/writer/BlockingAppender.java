@@ -3,7 +3,6 @@ package io.puffinwal.client.internal.writer;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import java.util.function.BooleanSupplier;
 import io.puffinwal.client.AppendNotAcceptedException;
 import io.puffinwal.client.AppendPendingException;
 import io.puffinwal.client.BackpressureException;
@@ -11,17 +10,14 @@ import io.puffinwal.client.LogWriter;
 import io.puffinwal.client.PuffinException;
 import io.puffinwal.client.internal.cluster.AppendFuture;
 import io.puffinwal.client.internal.cluster.ApplicationCalls;
-import io.puffinwal.client.internal.cluster.ClientFuture;
 import java.time.Duration;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
-import java.util.concurrent.locks.ReentrantLock;
-import org.jspecify.annotations.Nullable;
+import java.util.function.BooleanSupplier;
 
 /**
  * The blocking appends of one writer. Each caller offers its own record, so no timeout or interrupt
- * can race with the acceptance.
- * Thread-safe.
+ * can race with the acceptance. Thread-safe.
  */
 final class BlockingAppender {
   private final LogWriter writer;
@@ -66,7 +62,8 @@ final class BlockingAppender {
     try {
       while (true) {
         try {
-          return context.scheduler().getBudget().isScarce(payload.length) && !isStopped.getAsBoolean()
+          return context.scheduler().getBudget().isScarce(payload.length)
+                  && !isStopped.getAsBoolean()
               ? offerRecordAfterOtherLogs(payload, outcome, deadlineNanos)
               : writer.appendRecord(payload, 0, payload.length, outcome);
         } catch (BackpressureException e) {
