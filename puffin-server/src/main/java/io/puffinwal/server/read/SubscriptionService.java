@@ -1,5 +1,6 @@
 package io.puffinwal.server.read;
 
+import java.util.function.Consumer;
 import io.puffinwal.protocol.QuorumLogId;
 import io.puffinwal.protocol.RecordBatch;
 import io.puffinwal.protocol.ReplicaState;
@@ -54,12 +55,30 @@ public final class SubscriptionService implements ReplicaTable.Observer {
     }
   }
 
+  /** The subscriptions of one log. Its replica refers to them, so a commit needs no lookup. */
+  private final class LogSubscriptions implements Consumer<Replica> {
+    final Set<Subscription> members = LinkedHashSet.newLinkedHashSet(1);
+
+    /** A push may end its subscription, so pushes iterate over this copy. Null after a change. */
+    Subscription @Nullable [] snapshot;
+
+    @Override
+    public void accept(Replica replica) {
+      if (snapshot == null) {
+        snapshot = members.toArray(Subscription[]::new);
+      }
+      for (Subscription subscription : snapshot) {
+        pushRecords(subscription, replica);
+      }
+    }
+  }
+
   private final EventLoop loop;
   private final ReplicaTable table;
   private final ReadService reads;
   private final IsolationMonitor isolation;
 
-  private final Map<QuorumLogId, Set<Subscription>> subscriptionsByLog = new HashMap<>();
+  private final Map<QuorumLogId, LogSubscriptions> subscriptionsByLog = new HashMap<>();
 
   private final Map<Session, Map<Long, Subscription>> subscriptionsBySession =
       new LinkedHashMap<>();
@@ -80,17 +99,8 @@ public final class SubscriptionService implements ReplicaTable.Observer {
   }
 
   @Override
-  public boolean isObserved(QuorumLogId id) {
-    return subscriptionsByLog.containsKey(id);
-  }
-
-  @Override
-  public void handleProgress(Replica replica) {
-    Set<Subscription> subscriptions = subscriptionsByLog.getOrDefault(replica.getId(), Set.of());
-    // A push may end its subscription, so the loop runs over a copy.
-    for (Subscription subscription : subscriptions.toArray(Subscription[]::new)) {
-      pushRecords(subscription, replica);
-    }
+  public @Nullable Consumer<Replica> findProgressListener(QuorumLogId id) {
+    return subscriptionsByLog.get(id);
   }
 
   private void handleSubscribe(Session session, long requestId, Subscribe request) {
@@ -107,9 +117,9 @@ public final class SubscriptionService implements ReplicaTable.Observer {
     subscriptionsBySession
         .computeIfAbsent(session, this::registerSession)
         .put(requestId, subscription);
-    subscriptionsByLog
-        .computeIfAbsent(request.id(), id -> LinkedHashSet.newLinkedHashSet(1))
-        .add(subscription);
+    LogSubscriptions subscriptions = subscriptionsByLog.computeIfAbsent(request.id(), id -> new LogSubscriptions());
+    subscriptions.members.add(subscription);
+    subscriptions.snapshot = null;
     scope.openChild(() -> remove(subscription));
     updateObserved(request.id());
     pushRecords(subscription, table.findReplica(request.id()));
@@ -134,8 +144,8 @@ public final class SubscriptionService implements ReplicaTable.Observer {
   }
 
   private void pushRecords(Subscription subscription, @Nullable Replica replica) {
-    if (subscription.scope.isClosed()
-        || subscription.isReading
+    if (subscription.isReading
+        || subscription.scope.isClosed()
         || endIfInadmissible(subscription)) {
       return;
     }
@@ -249,9 +259,10 @@ public final class SubscriptionService implements ReplicaTable.Observer {
   private void remove(Subscription subscription) {
     Objects.requireNonNull(subscriptionsBySession.get(subscription.session))
         .remove(subscription.requestId);
-    Set<Subscription> remaining = Objects.requireNonNull(subscriptionsByLog.get(subscription.id));
-    remaining.remove(subscription);
-    if (remaining.isEmpty()) {
+    LogSubscriptions remaining = Objects.requireNonNull(subscriptionsByLog.get(subscription.id));
+    remaining.members.remove(subscription);
+remaining.snapshot = null;
+    if (remaining.members.isEmpty()) {
       subscriptionsByLog.remove(subscription.id);
       updateObserved(subscription.id);
     }
@@ -260,7 +271,7 @@ public final class SubscriptionService implements ReplicaTable.Observer {
   private void updateObserved(QuorumLogId id) {
     Replica replica = table.findReplica(id);
     if (replica != null) {
-      replica.setObserved(isObserved(id));
+      replica.setProgressListener(findProgressListener(id));
     }
   }
 }

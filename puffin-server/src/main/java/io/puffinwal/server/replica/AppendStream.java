@@ -61,7 +61,7 @@ final class AppendStream {
   /** Binds an unused slot to a replica that has no binding. */
   void addBinding(int slot, Replica replica, long handle) {
     slots.setHandle(slot, handle);
-    replica.getLog().setObserved(replica.isObserved);
+    replica.getLog().setObserved(replica.isObserved());
     replica.boundStream = this;
     replica.boundSlot = slot;
   }

@@ -173,7 +173,7 @@ final class FrameService {
       }
     }
     for (int index = 0; index < observedHandles.size(); index++) {
-      table.reportProgress(Objects.requireNonNull(findReplica(observedHandles.getLong(index))));
+      Objects.requireNonNull(findReplica(observedHandles.getLong(index))).reportProgress();
     }
   }
 

@@ -1,5 +1,6 @@
 package io.puffinwal.server.replica;
 
+import java.util.function.Consumer;
 import io.puffinwal.protocol.Position;
 import io.puffinwal.protocol.ReplicaState;
 import io.puffinwal.protocol.message.ReplicaSummary;
@@ -16,7 +17,7 @@ public final class Replica extends ReplicaIndex.Entry {
   Position earlierAcknowledged = Position.ZERO;
 
   long missingRecordCount;
-  boolean isObserved;
+  @Nullable Consumer<Replica> progressListener;
   boolean isRemoved;
 
   /** The next replica of its bucket in {@link PartitionDigests}. */
@@ -67,10 +68,20 @@ public final class Replica extends ReplicaIndex.Entry {
     return isRemoved;
   }
 
-  /** Sets whether changes are reported to the table's observer. */
-  public void setObserved(boolean newIsObserved) {
-    isObserved = newIsObserved;
-    log.setObserved(newIsObserved);
+  /** Sets the listener that runs when the commit position advances or the log is deleted. */
+  public void setProgressListener(@Nullable Consumer<Replica> listener) {
+    progressListener = listener;
+    log.setObserved(isObserved());
+  }
+
+  boolean isObserved() {
+    return progressListener != null;
+  }
+
+  void reportProgress() {
+    if (progressListener != null) {
+      progressListener.accept(this);
+    }
   }
 
   /** Returns the limit on retained bytes for which live records are refused, or 0. */

@@ -205,7 +205,7 @@ public final class ReplicaService {
         partition.getGeneration(),
         state.promisedEpoch(),
         replica == null ? Position.ZERO : replica.getAcknowledged(state),
-        replica != null && replica.isObserved,
+        replica != null && replica.isObserved(),
         result == Result.FULL ? exceededLimitBytes : 0);
   }
 

@@ -23,11 +23,8 @@ import org.jspecify.annotations.Nullable;
 public final class ReplicaTable {
   /** Watches individual replicas. */
   public interface Observer {
-    /** Returns true if a replica that is being created is to be observed. */
-    boolean isObserved(QuorumLogId id);
-
-    /** Reports that an observed replica's commit position advanced or that it was deleted. */
-    void handleProgress(Replica replica);
+    /** Returns the progress listener of a replica that is being created, if it has one. */
+    @Nullable Consumer<Replica> findProgressListener(QuorumLogId id);
   }
 
   /** Receives two states of one quorum log that contradict each other (R22). */
@@ -328,10 +325,9 @@ public final class ReplicaTable {
     if (id.isMetadataLog()) {
       metadataLogListener.accept(replica);
     }
-    if (replica.isObserved
-        && observer != null
+    if (replica.isObserved()
         && (state.isDeleted() || state.commit().isAfter(previous.commit()))) {
-      observer.handleProgress(replica);
+      replica.reportProgress();
     }
     return replica;
   }
@@ -363,11 +359,6 @@ public final class ReplicaTable {
       replica.exceededLimitBytes = limitBytes;
       store.setLivePathSuspended(replica.getLog(), limitBytes != 0);
     }
-  }
-
-  /** Tells the observer that the live path has advanced an observed replica's commit position. */
-  void reportProgress(Replica replica) {
-    Objects.requireNonNull(observer).handleProgress(replica);
   }
 
   /** Applies a peer's tombstone, if this node holds the segment. */
@@ -411,7 +402,7 @@ public final class ReplicaTable {
   private Replica register(StoredLog log) {
     Partition partition = getPartition(log.getId().partition());
     Replica replica = new Replica(log, partition);
-    replica.isObserved = observer != null && observer.isObserved(log.getId());
+    replica.progressListener = observer == null ? null : observer.findProgressListener(log.getId());
     replicasById.add(replica);
     partition.getDigests().addReplica(replica);
     partition.replicas.put(replica, replica);
