@@ -8,8 +8,9 @@ import org.HdrHistogram.Histogram;
 import org.HdrHistogram.SynchronizedHistogram;
 
 // The clients of run-consumers.
-//   write LOG_COUNT RECORD_BYTES RATE SECONDS SKEW   ends each log with an empty record
-//   follow LOG_COUNT RECORD_BYTES PAUSE_SECONDS      verifies and commits every record
+//   write LOG_COUNT RECORD_BYTES RATE SECONDS SKEW START_DELAY_SECONDS
+//   follow LOG_COUNT RECORD_BYTES PAUSE_SECONDS
+// The follower verifies and commits every record. An empty record ends a log.
 // A record starts with its scheduled System.nanoTime(), so both must run on one machine.
 
 static final String PREFIX = "ledger/";
@@ -28,7 +29,10 @@ void main(String[] args) throws InterruptedException {
   try (var client = builder.build()) {
     if (args[0].equals("write")) {
       long rate = Long.parseLong(args[3]);
-      writeLogs(client, logCount, rate, Long.parseLong(args[4]), Double.parseDouble(args[5]));
+      var opens = IntStream.range(0, logCount).mapToObj(index -> client.openWriter(PREFIX + index));
+      List<LogWriter> writers = opens.toList().stream().map(CompletableFuture::join).toList();
+      TimeUnit.SECONDS.sleep(Long.parseLong(args[6]));
+      writeLogs(writers, rate, Long.parseLong(args[4]), Double.parseDouble(args[5]));
     } else {
       followLogs(client, logCount, Long.parseLong(args[3]));
       measureOperations(client, logCount);
@@ -40,9 +44,8 @@ int getPatternOffset(int logIndex, long sequence) {
   return (int) ((logIndex * 1_000_003L + sequence) * 0x9e3779b97f4a7c15L >>> 44);
 }
 
-void writeLogs(PuffinClient client, int logCount, long rate, long seconds, double skew) {
-  var opens = IntStream.range(0, logCount).mapToObj(index -> client.openWriter(PREFIX + index));
-  List<LogWriter> writers = opens.toList().stream().map(CompletableFuture::join).toList();
+void writeLogs(List<LogWriter> writers, long rate, long seconds, double skew) {
+  int logCount = writers.size();
   long[] sequences = new long[logCount];
   var random = new SplittableRandom(1);
   var payload = ByteBuffer.allocate(recordBytes);

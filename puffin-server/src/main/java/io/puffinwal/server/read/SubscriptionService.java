@@ -1,6 +1,5 @@
 package io.puffinwal.server.read;
 
-import java.util.function.Consumer;
 import io.puffinwal.protocol.QuorumLogId;
 import io.puffinwal.protocol.RecordBatch;
 import io.puffinwal.protocol.ReplicaState;
@@ -27,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Pushes committed records to tailing readers as the commit position advances. */
@@ -117,7 +117,8 @@ public final class SubscriptionService implements ReplicaTable.Observer {
     subscriptionsBySession
         .computeIfAbsent(session, this::registerSession)
         .put(requestId, subscription);
-    LogSubscriptions subscriptions = subscriptionsByLog.computeIfAbsent(request.id(), id -> new LogSubscriptions());
+    LogSubscriptions subscriptions =
+        subscriptionsByLog.computeIfAbsent(request.id(), id -> new LogSubscriptions());
     subscriptions.members.add(subscription);
     subscriptions.snapshot = null;
     scope.openChild(() -> remove(subscription));
@@ -261,7 +262,7 @@ public final class SubscriptionService implements ReplicaTable.Observer {
         .remove(subscription.requestId);
     LogSubscriptions remaining = Objects.requireNonNull(subscriptionsByLog.get(subscription.id));
     remaining.members.remove(subscription);
-remaining.snapshot = null;
+    remaining.snapshot = null;
     if (remaining.members.isEmpty()) {
       subscriptionsByLog.remove(subscription.id);
       updateObserved(subscription.id);

@@ -1,11 +1,11 @@
 package io.puffinwal.server.replica;
 
-import java.util.function.Consumer;
 import io.puffinwal.protocol.Position;
 import io.puffinwal.protocol.ReplicaState;
 import io.puffinwal.protocol.message.ReplicaSummary;
 import io.puffinwal.storage.StoredLog;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One quorum log on this node. All changes go through {@link ReplicaTable}. */

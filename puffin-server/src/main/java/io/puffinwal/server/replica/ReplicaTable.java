@@ -325,8 +325,7 @@ public final class ReplicaTable {
     if (id.isMetadataLog()) {
       metadataLogListener.accept(replica);
     }
-    if (replica.isObserved()
-        && (state.isDeleted() || state.commit().isAfter(previous.commit()))) {
+    if (replica.isObserved() && (state.isDeleted() || state.commit().isAfter(previous.commit()))) {
       replica.reportProgress();
     }
     return replica;
