@@ -33,3 +33,25 @@ open took 5.2 s, against 2.5 s for the row above.
 The cost: of 16 single, simultaneous opens, 38-54% now fail as fenced, against 6-13%. Before, nearly all succeeded in turn, and each fenced its
 predecessor. With four such opens the counts are unchanged. Openers that only preempt each other still time out, so the PROGRESS check
 still detects a livelock. `RacingOpenScenarioTest` covers the rule.
+
+## A livelock at recovery epochs
+
+Seed 91001 of [another instrumented run](speed-review.md#socket-threads-under-faults), at a load average of 80 on 12 cores, had 13 PROGRESS
+violations. No open of the most contended log succeeded for over 15 s, and most reported "concurrent recoveries keep sealing the segment".
+
+Once a segment has promised a recovery epoch (R25), every open needs a second seal. The opener waited before that seal, and drew the delay from the
+backoff that its lost rounds had raised to 256 ms. So the winner of a round waited as long as the losers, and one of them nearly always preempted it.
+
+The simulator reproduces it: 16 clients open one log for 20 s after a node has sealed its segment. The figures are timeouts / successful opens, summed
+over five seeds, by the least delay of a client's requests.
+
+| Backoff before the second seal | Greatest delay between epochs | 20 ms | 40 ms | 75 ms |
+|---|---|---|---|---|
+| Shared (before) | 256 ms | 0 / 658 | 7 / 409 | 60 / 108 |
+| Shared | 2,048 ms | 41 / 546 | 39 / 338 | 50 / 176 |
+| New for each epoch | 256 ms | 0 / 729 | 0 / 436 | 39 / 161 |
+| **New for each epoch** (chosen) | **1,024 ms** | 0 / 717 | 0 / 467 | 0 / 257 |
+| New for each epoch | 2,048 ms | 0 / 708 | 0 / 449 | 0 / 255 |
+
+Without a recovery epoch, no option had a timeout, and the successful opens were within 9% of the first row's. A longer delay no longer starves an
+opener: it yields after 8 retries if another has won, so the long delays occur mostly while none wins.

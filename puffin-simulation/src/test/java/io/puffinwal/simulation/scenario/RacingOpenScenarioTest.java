@@ -3,6 +3,8 @@ package io.puffinwal.simulation.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.puffinwal.client.FencedException;
+import io.puffinwal.protocol.message.MessageType;
+import io.puffinwal.simulation.oracle.RarePath;
 import io.puffinwal.simulation.workload.Operation;
 import io.puffinwal.simulation.workload.SimulatedClient;
 import io.puffinwal.simulation.workload.SimulatedWriter;
@@ -19,11 +21,13 @@ class RacingOpenScenarioTest extends Scenario {
   private static final Duration OPERATION_TIMEOUT = Duration.ofSeconds(10);
 
   private final List<SimulatedClient> clients = new ArrayList<>();
+  private SimulatedWriter writer;
 
   @BeforeEach
   void startClients() {
     startCluster(1);
-    commitRecords(openWriter(), 3);
+    writer = openWriter();
+    commitRecords(writer, 3);
     for (int index = 0; index < CLIENT_COUNT; index++) {
       SimulatedClient client =
           cluster.startClient(index % 3, builder -> builder.setOperationTimeout(OPERATION_TIMEOUT));
@@ -35,6 +39,35 @@ class RacingOpenScenarioTest extends Scenario {
 
   @RepeatedTest(SEED_COUNT)
   void noOpenTimesOutWhileOthersKeepWinning() {
+    assertNoOpenTimesOut();
+  }
+
+  /** Every open then needs a second seal and a marker (R25), and is preempted more easily. */
+  @RepeatedTest(SEED_COUNT)
+  void noOpenTimesOutAfterANodeHasSealedTheSegment() {
+    Runnable resumeRepair = suspendRepair();
+    dropMessages(matchSender(writer.getClient()).and(matchReceiverZones(ZONE_B, ZONE_C)));
+    sendRecords(writer, 1);
+    runMillis(10);
+    killClient(writer.getClient());
+    SimulatedClient opener = startClient();
+    HeldMessages markers =
+        holdMessages(matchSender(opener).and(matchSegmentRequests(MessageType.APPEND)));
+    opener.openWriter(log, 0);
+    waitUntil(() -> markers.getCount() > 0);
+    killClient(opener);
+    resumeRepair.run();
+    waitUntil(() -> countPath(RarePath.SEGMENT_SEALED_BY_NODE) > 0);
+
+    assertNoOpenTimesOut();
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void simultaneousOpensLeaveAnOwner() {
+    assertLogHasOwner(startOpens());
+  }
+
+  private void assertNoOpenTimesOut() {
     List<Operation<SimulatedWriter>> firstOpens = startOpens();
     List<Operation<SimulatedWriter>> latestOpens = new ArrayList<>(firstOpens);
 
@@ -51,11 +84,6 @@ class RacingOpenScenarioTest extends Scenario {
         .extracting(Operation::getFailure)
         .allMatch(failure -> failure == null || failure instanceof FencedException);
     assertLogHasOwner(latestOpens);
-  }
-
-  @RepeatedTest(SEED_COUNT)
-  void simultaneousOpensLeaveAnOwner() {
-    assertLogHasOwner(startOpens());
   }
 
   private List<Operation<SimulatedWriter>> startOpens() {

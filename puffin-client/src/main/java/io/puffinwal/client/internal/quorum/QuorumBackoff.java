@@ -5,10 +5,17 @@ import java.time.Duration;
 
 /** The delays of every operation that waits for another client's quorum calls to finish. */
 public final class QuorumBackoff {
+  private static final Duration INITIAL_DELAY = Duration.ofMillis(2);
+
   private QuorumBackoff() {}
 
   /** Returns a backoff whose first delay is about one round trip. */
   public static Backoff createBackoff() {
-    return new Backoff(Duration.ofMillis(2), Duration.ofMillis(256));
+    return new Backoff(INITIAL_DELAY, Duration.ofMillis(256));
+  }
+
+  /** Like {@link #createBackoff}, but grows to outlast all round trips of a concurrent open. */
+  public static Backoff createOpenBackoff() {
+    return new Backoff(INITIAL_DELAY, Duration.ofMillis(1024));
   }
 }

@@ -52,7 +52,7 @@ final class LogOpener {
   private final long requestedEpoch;
   private final long ownerId;
   private final Consumer<OpenedLog> onOpened;
-  private final Backoff backoff = QuorumBackoff.createBackoff();
+  private final Backoff backoff = QuorumBackoff.createOpenBackoff();
   private int attemptCount;
 
   /** A quorum's promise at the start, so every open at a higher epoch is concurrent. */
@@ -122,6 +122,10 @@ final class LogOpener {
   private final class Attempt extends QuorumCall<StatusResponse> {
     private final long epoch;
     private final long tombstoneGeneration;
+
+    /** Starts anew for each epoch, so the winner of a race waits less than the losers. */
+    private final Backoff recoveryBackoff = QuorumBackoff.createBackoff();
+
     private @Nullable SegmentRecovery recovery;
     private boolean isSealed;
 
@@ -244,7 +248,7 @@ final class LogOpener {
                     tombstoneGeneration);
             scope.recordProblem(
                 "concurrent recoveries keep sealing the segment: segment=" + seal.id());
-            backoff.scheduleRetry(
+            recoveryBackoff.scheduleRetry(
                 cluster.getLoop(),
                 () -> {
                   if (!scope.isEnded()) {
