@@ -81,6 +81,12 @@ public final class ClusterView implements ChannelListener {
   private volatile @Nullable ClusterState state;
   private @Nullable NodePool pool;
   private volatile DeltaApplier deltaApplier = new DeltaApplier();
+
+  /**
+   * The newest state of any view of the client. An idle view has no connection and falls behind.
+   */
+  private volatile AtomicReference<@Nullable ClusterState> newestState = new AtomicReference<>();
+
   private long tick;
   private long nextFetchTick;
   private int sampleOffset;
@@ -115,7 +121,8 @@ public final class ClusterView implements ChannelListener {
     sampleOffset = loop.getRandom().nextInt(1 << 30);
     ticker = loop.schedulePeriodically(NodeChannel.TICK, this::advanceTick);
     deltaApplier = sibling == null ? deltaApplier : sibling.deltaApplier;
-    ClusterState knownState = sibling == null ? null : sibling.state;
+    newestState = sibling == null ? newestState : sibling.newestState;
+    ClusterState knownState = newestState.get();
     if (knownState == null) {
       startEndpointProbe();
     } else {
@@ -311,6 +318,12 @@ public final class ClusterView implements ChannelListener {
 
   private void advanceTick() {
     tick++;
+    ClusterState sharedState = endpointProbe == null ? null : newestState.get();
+    if (sharedState != null && state != null && sharedState.version() > state.version()) {
+      // The probe may know only addresses that every node has left.
+      stopEndpointProbe();
+      applyState(sharedState);
+    }
     if (endpointProbe != null && !waitingTasks.isEmpty()) {
       String problem = endpointProbe.describeProblem();
       waitingTasks.removeIf(task -> task.scope.isEnded());
@@ -385,6 +398,8 @@ public final class ClusterView implements ChannelListener {
       return;
     }
     state = newState;
+    newestState.updateAndGet(
+        other -> (other == null || other.version() < newState.version()) ? newState : other);
     needsWholeState = false;
     newerVersionByNodeId.values().removeIf(version -> version <= newState.version());
     NodePool currentPool = pool == null ? new NodePool(loop, network, newState, this) : pool;
