@@ -194,3 +194,24 @@ Six of these 100,000 seeds failed on 375abb32. Seeds from 6000000 ran on 9eff5cc
 | 6243121, on caf52924 | `NO_UNEXPECTED_ERROR` | A node exited on a fork that was already merged, because it received the rebuilt state during its read | It repeats such a read | `BatchingClusterStateStoreTest` |
 | 6391739, and 22053 with frequent metadata faults, on 024bc135 | `MEMBERSHIP` | An automatic rebuild used answers from before a second restore | [One flag must last from the queries to the write](metadata-rollback.md#automatic-rebuild) | `MetadataRebuildTest` |
 | 11286, on a development build | `NO_UNEXPECTED_ERROR` | A client applied a delta to a state of another history with the same version | [A delta carries its result's checksum](metadata-rollback.md#versions-that-repeat) | `ChangeAgesTest`, `ClusterViewTest` |
+
+## A relocation undid a forwarding
+
+Seed 6724636 on cb50eabd, `STORE_RECOVERY`: one node had lost its copy of committed records without a disk fault, and the cluster reported itself healthy.
+Printing that node's forwardings, relocations and file releases showed this order:
+
+1. A compaction took a snapshot of a segment's index root, to move records 87-96 out of an index node that listed 80-96.
+2. Records 16-96 were forwarded to the journal's end, so the reclaimer's sweep passed the segment.
+3. The compaction replaced the node by its children. That pointed records 80-86 at their old chunks again.
+4. The reclaimer released the files of those chunks. A restart did not notice, because an index node may span released files.
+
+A snapshot stayed valid while every index kept its *record*. It has to keep its *location*, because the old file can be released as soon
+as no root refers to it. A repair that overwrites stored records had the same race. So had a relocation that loads its chunks after the
+release: it reported them as damaged, which discarded the intact new copies.
+
+| Option | Result |
+|---|---|
+| Do not forward a log that is being relocated | Not built: it leaves the race with repair |
+| Do not apply a relocation's journal extents | Not built: it leaves the false damage |
+| Count an overwrite in `rewriteCount` | Not built: every concurrent read of the log would be repeated, although reads already detect released files |
+| An overwrite invalidates the log's index snapshots, and the relocation repeats that part | Built. Without it, `RelocationTest` reads 30 of 64 records if the append is delayed and none if the load is, after a forwarding and after a repair |

@@ -55,19 +55,25 @@ final class IndexSnapshot {
   long nextIndex = COMPLETE;
 
   private final int rewriteCount;
+  private final int overwriteCount;
 
   IndexSnapshot(IndexedLog log, long startIndex) {
     this.log = log;
     this.startIndex = startIndex;
     rewriteCount = log.rewriteCount;
+    overwriteCount = log.overwriteCount;
     roots = new ArrayList<>(log.getExtentCount());
     for (int position = 0; position < log.getExtentCount(); position++) {
       roots.add(new Entry(this, null, log.getExtent(position)));
     }
   }
 
-  /** Returns true if each record of this snapshot is still in the log or has been trimmed. */
+  /**
+   * Returns true if each record of this snapshot is still at the same location or has been trimmed.
+   */
   boolean isCurrent() {
-    return rewriteCount == log.rewriteCount && !log.isRemoved();
+    return rewriteCount == log.rewriteCount
+        && overwriteCount == log.overwriteCount
+        && !log.isRemoved();
   }
 }

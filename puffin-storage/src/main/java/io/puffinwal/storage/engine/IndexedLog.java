@@ -36,6 +36,12 @@ final class IndexedLog extends ExtentList implements StoredLog {
    */
   int rewriteCount;
 
+  /**
+   * Changes when an extent replaces stored records, as in forwarding and repair. The files of the
+   * replaced extents may then be released, so an earlier {@link IndexSnapshot} is invalid.
+   */
+  int overwriteCount;
+
   long discardedBytes;
 
   // For RetentionEstimator.

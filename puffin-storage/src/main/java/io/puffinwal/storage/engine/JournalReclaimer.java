@@ -14,7 +14,8 @@ import java.util.function.LongConsumer;
  * they are forwarded to the journal's end. A file is released only if all of this holds:
  *
  * <ol>
- *   <li>A sweep has passed it. A node follows its chunks, so no live record needs a node in it.
+ *   <li>A sweep has passed it. A node follows its chunks, so no live record needs a node in it. No
+ *       relocation restores a reference to it, because of {@link IndexSnapshot#isCurrent}.
  *   <li>The writes up to the end of that sweep are durable, so a restart repeats their trims.
  *   <li>It precedes the checkpoint in both manifests, so a restart does not replay it.
  *   <li>That checkpoint includes all relocations of its records, which are not journaled.

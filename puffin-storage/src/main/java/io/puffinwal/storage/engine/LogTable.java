@@ -189,7 +189,11 @@ final class LogTable {
   void putExtent(IndexedLog log, Extent extent) {
     liveBytes += extent.getRecordBytes();
     log.unfoldedCount++;
-    liveBytes -= log.putExtent(extent);
+    long replacedBytes = log.putExtent(extent);
+    if (replacedBytes > 0) {
+      liveBytes -= replacedBytes;
+      log.overwriteCount++;
+    }
     endIndexBySlot.set(log.slot, log.getStoredEndIndex());
     log.clearUnreadable(extent.firstIndex(), extent.endIndex());
   }
