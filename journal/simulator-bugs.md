@@ -215,3 +215,4 @@ release: it reported them as damaged, which discarded the intact new copies.
 | Do not apply a relocation's journal extents | Not built: it leaves the false damage |
 | Count an overwrite in `rewriteCount` | Not built: every concurrent read of the log would be repeated, although reads already detect released files |
 | An overwrite invalidates the log's index snapshots, and the relocation repeats that part | Built. Without it, `RelocationTest` reads 30 of 64 records if the append is delayed and none if the load is, after a forwarding and after a repair |
+| 6729924, on cb50eabd | `PROGRESS` | Two of five zones had lost the same page of deleted logs when all nodes restarted. Each needed the other as a source | A source whose page fails its checksum counts as lost too. A wholly lost quorum still blocks | `DeletedLogScenarioTest` |

@@ -90,6 +90,12 @@ final class DeletedLogRepair {
     // copy, so each quorum with this zone needs a continuous source.
     Membership sourceMembership =
         page.isLost() ? membership.markLost(table.getZoneIndex()) : membership;
+    // With five zones, two damaged disks would otherwise wait for each other.
+    for (JoinSource source : sources) {
+      if (source.hasLostPage()) {
+        sourceMembership = sourceMembership.markLost(source.getZoneIndex());
+      }
+    }
     if (page.isCurrent()
         && Objects.equals(page.findPreviousName(), previousName)
         && partition.isJoinSource()

@@ -55,6 +55,7 @@ final class JoinSource {
   private final Set<QuorumLogId> damagedTailIds = new HashSet<>();
   private Status status = Status.READING;
   private long responseGeneration;
+  private boolean hasLostPage;
   private @Nullable LogName lastName;
 
   JoinSource(
@@ -87,6 +88,11 @@ final class JoinSource {
 
   Map<QuorumLogId, ReplicaState> getStates() {
     return states;
+  }
+
+  /** Returns true if the read failed at a page of deleted logs whose checksum is wrong. */
+  boolean hasLostPage() {
+    return hasLostPage;
   }
 
   long getResponseGeneration() {
@@ -249,6 +255,7 @@ final class JoinSource {
       status = Status.COMPLETE;
     } else if (status == Status.READING) {
       status = Status.FAILED;
+      hasLostPage = response instanceof ReplicaPage page && page.result() == Result.NOT_STORED;
     }
     onStatusChange.run();
   }

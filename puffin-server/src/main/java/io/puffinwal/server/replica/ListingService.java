@@ -178,7 +178,8 @@ public final class ListingService {
               if (isLoaded) {
                 respondAfter(afterId);
               } else {
-                sendPage(Result.NOT_VOTER, List.of(), false);
+                boolean isLost = page.isLost() && isAdmitted.getAsBoolean();
+                sendPage(isLost ? Result.NOT_STORED : Result.NOT_VOTER, List.of(), false);
               }
             });
       }

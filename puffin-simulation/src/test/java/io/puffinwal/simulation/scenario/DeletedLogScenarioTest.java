@@ -10,6 +10,7 @@ import io.puffinwal.runtime.RequestScope;
 import io.puffinwal.runtime.SchedulingGroup;
 import io.puffinwal.server.replica.DeletedLogPage;
 import io.puffinwal.server.replica.DeletedLogSettings;
+import io.puffinwal.simulation.cluster.ClusterSettings;
 import io.puffinwal.simulation.cluster.SimulatedNode;
 import io.puffinwal.simulation.oracle.AppendHistory;
 import io.puffinwal.simulation.oracle.LogHistory;
@@ -123,6 +124,20 @@ class DeletedLogScenarioTest extends Scenario {
   }
 
   @RepeatedTest(SEED_COUNT)
+  void damagedPagesOfTwoOfFiveZonesAreRestoredAfterAllNodesRestart() {
+    startWithDeletedLogs(createSettings(1).withZoneCount(5));
+    Runnable resumeRepair = dropMessages(matchType(MessageType.JOIN_READ));
+    damagePages(getVoter(ZONE_A));
+    damagePages(getVoter(ZONE_B));
+
+    cluster.listNodes().forEach(SimulatedNode::crash);
+    resumeRepair.run();
+    restartNodes();
+
+    assertDeletedLogsAreRemembered();
+  }
+
+  @RepeatedTest(SEED_COUNT)
   void nodeDoesNotVoteOnTheNamesOfADamagedPage() {
     startWithDeletedLogs(1);
     SimulatedWriter liveWriter = openWriter();
@@ -185,11 +200,15 @@ class DeletedLogScenarioTest extends Scenario {
   }
 
   private void startWithDeletedLogs(int nodesPerZone) {
+    startWithDeletedLogs(createSettings(nodesPerZone));
+  }
+
+  private void startWithDeletedLogs(ClusterSettings settings) {
     StoreSettings store =
         new StoreSettings(
             64 << 20, 256 << 10, 0, 1 << 20, Duration.ofSeconds(5), 64, Duration.ofSeconds(1));
     startCluster(
-        createSettings(nodesPerZone)
+        settings
             .withStore(store)
             .withTombstoneGenerationInterval(Duration.ofSeconds(2))
             .withDeletedLogs(
