@@ -2,9 +2,51 @@
 
 The hardware and commands are in [docs/performance.md](../docs/performance.md). Each section used a fresh VM. Latencies are the worst
 10 s p99 in ms, CPU is in us per record, and "wait" is the seconds that the vCPUs waited for the host. No run found a violation.
+Values are in the order of the runs.
+
+## 5cb4566 alternating with ca428c9c
+
+No append or operation failed, and no log was unverified. Each version ran its own generator, so the eden differs: 512 and 1,280 MiB.
+
+| Measure | 5cb4566 | ca428c9c |
+|---|---|---|
+| Wait, all four scenarios | 2.6, 1.7, 2.7 | 0.6, 0.6, 3.0 |
+| `cpu`: latency | 4.35, 3.87, 3.89 | 4.61, 4.00, 4.70 |
+| p50 | 2.14, 1.95, 1.98 | 2.33, 2.19, 2.37 |
+| Node CPU | 11.7, 11.4, 11.4 | 8.89, 8.40, 8.90 |
+| Library CPU | 6.64, 6.00, 6.10 | 4.86, 4.69, 5.22 |
+| `idle-takeover`: p50 | 4.01, 4.19, 3.89 | 5.09, 3.44, 4.22 |
+| p99 | 9.98, 9.54, 9.86 | 11.5, 8.77, 9.86 |
+| `single-append --warm-up 3s --duration 4s`: p50 | 0.591, 0.595, 0.563 | **0.751, 0.751, 0.811** |
+| p99 | 1.31, 1.35, 1.28 | **1.77, 1.76, 1.83** |
+| Node CPU | 934, 895, 820 | 1,512, 1,380, 1,607 |
+| `tailing --warm-up 6s --duration 10s`: latency | 3.65, 3.15, 3.69 | 3.49, 3.20, 3.87 |
+| Delivery p50 | 3.73, 3.42, 3.76 | 2.96, 2.81, 3.04 |
+| Delivery p99 | 6.01, 5.47, 6.43 | 6.24, 5.66, 6.72 |
+| Node CPU | 29.3, 26.4, 28.8 | 28.8, 27.5, 29.5 |
+| Library CPU | 17.7, 15.5, 17.6 | 13.9, 13.3, 14.0 |
+
+## Faults: 444716e8
+
+No append or operation failed, and no log was unverified. [fault-latency.md](fault-latency.md) ends with the runs of `zone-kill`, `zone-pause`
+and `rolling-restart`, on fbcf68eb. The manual quotes those on the disk, not those on tmpfs.
+
+| Measure | `slow-disk` | `rolling-deploy` |
+|---|---|---|
+| Wait | 38, 37, 6 | 201, 23, 27 |
+| Latency | 12.7, 10.6, 9.60 | 37.1, 9.47, 9.54 |
+| Worst second's p99 | 33, 22, 15, always the slow disk's first second | 79, 15, 24 |
+| p99 of all appends, moved logs included | 9.0, 8.7, 7.8 | 672, 434, 463 |
+| Delivery p99 | 93, 836, 281 | 836, 451, 614 |
+| Takeover through the first append: p50 | 13, 14, 13 | 1,270, 1,049, 1,106 |
+| p99 | 127, 204, 170 | 2,097, 1,712, 1,688 |
+| Latency of three runs on earlier code | 10.1, 9.2, 9.3 | 16.3, 17.3, 21.9 |
+
+## Earlier code
+
 53c42445 and c4fb84d8 have a `SendPolicy` bug that always deferred zone a; 571f6d56 fixed it.
 
-## Faults and reads: 53c42445
+### Faults and reads: 53c42445
 
 | Scenario | Wait | Result | Slowest mean disk write, ms |
 |---|---|---|---|
@@ -14,7 +56,7 @@ The hardware and commands are in [docs/performance.md](../docs/performance.md). 
 | `rolling-restart` | 190 | 5,308. Exit code 1: c1 and c2 failed to restart within the load. Tails truncated, 4,203 logs unverified | 15.9 |
 | `run-reads` | 13 | Replay 119 MB/s, repair 217 MB/s; worst live 1 s p99 17 and 35 ms, and 420 ms after the fill | |
 
-## 5cb4566 alternating with c4fb84d8
+### 5cb4566 alternating with c4fb84d8
 
 | Measure | 5cb4566 | c4fb84d8 |
 |---|---|---|
@@ -34,7 +76,7 @@ The hardware and commands are in [docs/performance.md](../docs/performance.md). 
 | Unverified logs | 8, 2, 0 | 0, 0, 0 |
 | Exit code | 1, 1, 0 | 1, 0, 1: the restart outlasted the shortened load |
 
-## 6ecc572 alternating with 842a1aab
+### 6ecc572 alternating with 842a1aab
 
 | 200,000 records/s | 6ecc572, 10 s, its own `bench/run-local` | 842a1aab, 20 s |
 |---|---|---|
