@@ -396,3 +396,42 @@ faults; 5, misbehaving clients with kills; 6, process, network, ZooKeeper and wr
 The background load shed records during the outages, and one of its runs exited with an error in each of runs 10 and 11, during an outage.
 Not exercised: expired epochs, stepped clocks, torn blocks, failed fsyncs, a full volume, five zones, membership changes, certificate reloads and the
 customer's rate. Outages of single partitions were not probed.
+
+## Run 12: consumers, limits and blocking calls
+
+One run of 444716e8, by a model that wrote none of the code except the [fix of racing opens](racing-opens.md#a-livelock-at-recovery-epochs).
+**No history showed a violation. F1 missed its latency target.** [The manual](../docs/verification.md#result-on-separate-machines) has the setup and the totals.
+The schedule was that of run 11, with 20 s of read errors and isolations of 22 and 20 s in steps 6 and 7. All servers lost power twice more before the final read.
+
+The probe ran on two clients, one of them the paused one. Each process had two `PuffinClient`s, one with a callback executor, which took 12 logs from each other.
+Half of the logs were idle, so that only `verifyOwnership` could reveal a takeover. The others had six virtual threads that appended unique ids with timeouts from 0 to 2 s.
+
+| Promise | Check of the history | Evidence |
+|---|---|---|
+| P1, P2 | Every read has the bytes of its epoch and sequence, without a gap, and every commit lies below the successor's settled end | 6,976,739 records read by range, 3,913,205 by tailing and 416,448 in the final read |
+| P3, EPOCH, F2 | Nothing of an epoch commits or is read beyond that end | Appends that spanned the pause: 560 committed, 486 rejected, 213 unknown |
+| P4 | Every resolution agrees with that end | 15,960 committed, 50,187 absent |
+| P5 | Nothing starts and succeeds without a majority | Three `--quorum-lost` intervals of 8, 22 and 20 s |
+| APPEND_ORDER, TAIL, TRUNCATION | Each operation reflects those that ended before it | 94,199 tail queries, 2,799 truncations, 1,242 deletions |
+| PROGRESS, F3 | No timeout in a `--stable` interval, except deletions that wait for a consumer | 124 s. Commits stopped for over 0.8 s only without a majority and just after step 2. c2 was marked `SLOW` after 1.5 s |
+| CONSUMER | Each consumer receives every record, and resumes between its acknowledged and its requested cursor | 395 opens, 60,843 cursor commits, 619,408 deliveries of truncated records |
+| `verifyOwnership` | It never succeeds after a later open has returned, or without a majority. It reports fencing only after another open has started | 222,812 successes; none among the 11,499 calls after a later open |
+| Blocking append | An id is in the log once, at its sequence, if it committed, and otherwise not at all | 545,955 committed, 46,770 not accepted, 19,574 rejected, 4,258 unknown and resolved. 158,275 were first reported as pending |
+| Retention limit | The size at each refusal; reads, takeovers and truncations at the limit; the time to resume | 802 refusals at or above the limit |
+
+Worse observations:
+
+1. **After a power loss of all servers, a truncated log stayed refused for 6.5 to 9.9 s**, five times, although other logs committed. Twice, a writer was
+   refused again with only 1 or 2 KiB retained. The nodes' logs show the late end of the refusal. The probable cause is that `LimitEnforcer` ends a refusal only on a complete
+   measurement, which a replica with missing records cannot give. It was not traced, and is not fixed. An upper bound for the missing records could end the refusal earlier.
+2. **No socket thread started.** The byte-comparing [probe](speed-review.md#socket-threads-under-faults) reached only 139 MB/s here; it verified 889,174 records through
+   two power losses of all servers. The instrumented build then ran it with socket threads in the client and on every node: 606,905 records, two such power losses, no violation.
+3. One of the background `bench` runs could not open its logs during an outage. The 20 that completed had no violation.
+
+Not exercised: the gaps of run 11, late registrations and drops of consumers, a limit that a consumer's held records reach, and reloads of limits or access rules.
+
+### The upgrade check
+
+The first combined history of 0.1.0 and 0.2.0 had 85 violations; those examined were all "Fenced although no other open had started". The recorder of 0.1.0
+writes no `OpenIntent`, and the checker compares their number with that of the opens. With one intent derived from each recorded open of 0.1.0, the same history
+passed, and so did that of 444716e8. The upgrade used `puffin local`, so the systemd units were not exercised.
