@@ -55,3 +55,6 @@ over five seeds, by the least delay of a client's requests.
 
 Without a recovery epoch, no option had a timeout, and the successful opens were within 9% of the first row's. A longer delay no longer starves an
 opener: it yields after 8 retries if another has won, so the long delays occur mostly while none wins.
+
+The new case of `RacingOpenScenarioTest` fails in 4 of 5 seeds without the fix. With it, the instrumented build of 444716e8 passed seed 91001 at a similar load
+average. That run also had consumers, and a seed does not fix the processes' timing, so the simulator is the better evidence.
