@@ -16,8 +16,10 @@ import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.RepeatedTest;
+import org.junit.jupiter.api.Tag;
 
 /** Which sources a join needs when restarted disks may be stale (R20, R21). */
+@Tag("slow")
 class CommitSetScenarioTest extends Scenario {
   private static final int ZONE_D = 3;
   private static final int ZONE_E = 4;

@@ -26,8 +26,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.RepeatedTest;
+import org.junit.jupiter.api.Tag;
 
 /** Processes and messages that outlive a segment, or even its tombstone (R14, R15). */
+@Tag("slow")
 class DeletionScenarioTest extends Scenario {
   @RepeatedTest(SEED_COUNT)
   void writerThatWakesAfterItsTombstoneHasExpiredIsFenced() {

@@ -21,8 +21,10 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.ObjIntConsumer;
 import org.junit.jupiter.api.RepeatedTest;
+import org.junit.jupiter.api.Tag;
 
 /** Disks that lose or damage data (R1, R20-R22). */
+@Tag("slow")
 class DiskScenarioTest extends Scenario {
   @RepeatedTest(SEED_COUNT)
   void recoveryWaitsWhileOneCopyIsWipedAndTheOtherIsUnreachable() {

@@ -14,8 +14,10 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.RepeatedTest;
+import org.junit.jupiter.api.Tag;
 
 /** Takeovers that race the previous owner. */
+@Tag("slow")
 class FencingScenarioTest extends Scenario {
   @RepeatedTest(SEED_COUNT)
   void appendsDelayedPastRecoveryAreRejectedAlthoughOneSealIsLost() {

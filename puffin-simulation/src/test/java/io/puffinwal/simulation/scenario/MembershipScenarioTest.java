@@ -13,8 +13,10 @@ import io.puffinwal.simulation.workload.SimulatedClient;
 import io.puffinwal.simulation.workload.SimulatedWriter;
 import java.util.List;
 import org.junit.jupiter.api.RepeatedTest;
+import org.junit.jupiter.api.Tag;
 
 /** Replacement of voters, the metadata store and addresses (R17-R19). */
+@Tag("slow")
 class MembershipScenarioTest extends Scenario {
   @RepeatedTest(SEED_COUNT)
   void takeoverCompletesOnAFreshVoterWhileAnotherWriteFails() {

@@ -11,8 +11,10 @@ import io.puffinwal.simulation.workload.SimulatedClient;
 import io.puffinwal.simulation.workload.SimulatedWriter;
 import java.util.List;
 import org.junit.jupiter.api.RepeatedTest;
+import org.junit.jupiter.api.Tag;
 
 /** The metadata store is restored to before a state that one isolated node has stored (R23). */
+@Tag("slow")
 class MetadataRestoreScenarioTest extends Scenario {
   private static final int RECORD_COUNT = 3;
 

@@ -20,8 +20,10 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.RepeatedTest;
+import org.junit.jupiter.api.Tag;
 
 /** When a new voter copies history, and that it finishes. */
+@Tag("slow")
 class RepairScenarioTest extends Scenario {
   @RepeatedTest(SEED_COUNT)
   void voterCopiesHistoryAtOnceIfItsPredecessorIsHealthy() {

@@ -24,8 +24,10 @@ import java.util.Set;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.RepeatedTest;
+import org.junit.jupiter.api.Tag;
 
 /** Hedging and quorum-first sending. Durations are simulated time. */
+@Tag("slow")
 class SendPolicyScenarioTest extends Scenario {
   private final List<FrameAck.Refusal> refusals = new ArrayList<>();
   private SimulatedClient client;

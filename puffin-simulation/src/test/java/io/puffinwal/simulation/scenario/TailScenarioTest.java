@@ -11,8 +11,10 @@ import io.puffinwal.simulation.workload.SimulatedWriter;
 import java.time.Duration;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.RepeatedTest;
+import org.junit.jupiter.api.Tag;
 
 /** A reader in zone A tails one log, and that zone's node stops pushing. */
+@Tag("slow")
 class TailScenarioTest extends Scenario {
   private SimulatedWriter writer;
   private SimulatedClient reader;

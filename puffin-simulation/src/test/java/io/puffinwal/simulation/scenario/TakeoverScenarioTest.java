@@ -13,8 +13,10 @@ import java.time.Duration;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.RepeatedTest;
+import org.junit.jupiter.api.Tag;
 
 /** The steps that an open overlaps or omits (R9). */
+@Tag("slow")
 class TakeoverScenarioTest extends Scenario {
   private SimulatedWriter oldWriter;
   private SimulatedClient successor;

@@ -9,8 +9,10 @@ import io.puffinwal.simulation.workload.SimulatedWriter;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.RepeatedTest;
+import org.junit.jupiter.api.Tag;
 
 /** Trims that get no response (R14), and more truncations than a client runs at once. */
+@Tag("slow")
 class TruncationScenarioTest extends Scenario {
   private static final int MAX_RUNNING_COUNT = 1024;
 

@@ -28,11 +28,13 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Function;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Complete nodes and clients on a metadata store that is lost or restored (R23). */
+@Tag("slow")
 class MetadataRebuildTest {
   private static final List<String> FIRST_NODES = List.of("a0", "b0", "c0");
   private static final List<String> LOG_NAMES = List.of("log-0", "log-1", "log-2", "log-3");

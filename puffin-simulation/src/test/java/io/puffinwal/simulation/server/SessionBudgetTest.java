@@ -23,9 +23,11 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Clients that stall or leak stay within the node's limits, and other clients are served. */
+@Tag("slow")
 class SessionBudgetTest {
   private static final SessionLimits LIMITS = SessionLimits.EMBEDDED;
   private static final QuorumLogId SEGMENT_ID = new QuorumLogId(LogName.of("log"), 0, 1, 0);
