@@ -42,6 +42,17 @@ and `rolling-restart`, on fbcf68eb. The manual quotes those on the disk, not tho
 | p99 | 127, 204, 170 | 2,097, 1,712, 1,688 |
 | Latency of three runs on earlier code | 10.1, 9.2, 9.3 | 16.3, 17.3, 21.9 |
 
+## Highest rate: 444716e8
+
+Each run measured 10 s and acknowledged the offered rate without a failure. The waits were 0.4 to 1.5 s for two scenarios.
+
+| Scenario | Latency | p50 | Node CPU | Library CPU |
+|---|---|---|---|---|
+| `peak` at 550,000 | 5.89, 4.67, 7.49 | 2.88, 2.73, 3.28 | 8.26, 8.09, 8.75 | 5.20, 5.08, 5.47 |
+| `peak` at 650,000 | 5.89, 9.34, 10.2 | 2.83, 3.23, 3.55 | 7.36, 7.58, 7.89 | 4.88, 5.10, 5.21 |
+| `peak-tls` at 450,000 | 5.73, 5.57, 5.38 | 2.91, 2.90, 2.94 | 11.2, 11.1, 11.1 | 6.84, 6.94, 6.94 |
+| BookKeeper at 100,000 | 7.07, 6.85, 6.66 | 2.30, 2.13, 2.21 | 58.2, 54.8, 55.9 | 42.6, 41.8, 43.0 |
+
 ## Earlier code
 
 53c42445 and c4fb84d8 have a `SendPolicy` bug that always deferred zone a; 571f6d56 fixed it.
