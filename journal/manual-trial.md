@@ -31,3 +31,10 @@ The trial found no product fault. The manual lacked these facts, and now has the
 - how an application gets a certificate and rights on a local TLS cluster;
 - the accessors of `LogRecord` and `LogPage`, and the parameters of `AppendCallback` and `setTlsFiles`;
 - where an alert gets a consumer's lag.
+
+## A fresh clone
+
+With an empty Maven cache, `bin/puffin demo` built and passed in 59 s on 12 shared cores.
+
+`bin/test --fast` on two cores had not finished the simulation module after 130 s, twice. With 16 further classes tagged `slow`, it took 171 s
+from a clean checkout and 136 s when already compiled, on two shared cores. That misses the target of two minutes. The CPU times were 272 and 227 s.
