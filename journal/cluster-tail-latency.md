@@ -283,3 +283,27 @@ from the c0c546a runs, all of them in the ambiguous one, because the nodes were 
 The median on nine nodes, at 514f50f: 2.5 ms of network, about 1 of waiting for the flush, 0.85 for the node's previous write, 0.84 for its own, and 0.7 until the acknowledgement is queued.
 A node made 7,400 socket writes a second, about 2,600 of them acknowledgements. Next: a second journal write in flight, fewer packets for tails, and machines on
 which the bare baseline holds during the loss.
+
+## Nine nodes after the second round of speed work
+
+TLS, 60 s of retention, 300,000 records/s, zone A paused from 60 to 90 s. Every run is listed. Each block had its own machines.
+
+| Code | p50 | Worst 10 s p99: before; during; after | Replay p50; p99; longest, s | Shed |
+|---|---|---|---|---|
+| b4c68075 | 6.4 | 19.7; 1,417; 223 | 2.9; 7.0; 17.8 | 0 |
+| Bare TCP | 3.0 | 11,403; 248 | | |
+| | | | | |
+| 444716e8 | 5.6 | 16.1; 104; 72 | 6.0; 21; 39 | 1,682 |
+| Bare TCP | 2.5 | 27; 342 | | |
+| 444716e8 | 6.2 | 537; 7,569; 28 | 3.3; 12.5; 21 | 13,004 |
+
+- The first run's 1,417 ms was [a state that only one zone knew](state-spread.md). Neither later run has a second without commits.
+- In the last run, one writer's `network` stage grew from 35 s on. The median writer's mean latency was 7 ms before the loss and at most 26 ms during it.
+- The first two product runs have a spike of 700 to 1,500 ms at 102 to 104 s, with one slow writer each. Writers may move again from about 12 s after a zone's
+  return, which fits but was not traced.
+- An earlier build had 14.3 and 69 ms in one such run. The machines vary more than that, so **neither a gain nor a regression is established**.
+
+One more run split the writers four ways, by the [read window's decay](read-window.md) and by Reno or BBR. The twelve writers that a temporary patch switched to BBR
+gave no result, so the rest ran at half the load, and their checks failed on the missing logs. With four surviving writers in each half, the decay gave 36 ms during the loss
+against 45, and a longest replay of 2.7 s against 5.6. It was kept on that thin evidence, although the replays at full load above are slower with it.
+A further run was lost because its machines were released before it ended.

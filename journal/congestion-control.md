@@ -20,11 +20,11 @@ One run per figure, on one machine with three nodes:
 | `peak --rate 650000`, idle VM, both overloaded: client's I/O threads; receive threads, % of a core | 262; 182 | 222; 160 |
 | Its acknowledged records/s | 647,000 | 642,000 |
 
-The two runs of `large-records` were twenty minutes apart. **Reno was not measured between machines or under packet loss.** CUBIC, which also
+The two runs of `large-records` were twenty minutes apart. **Reno was not compared with BBR between machines or under packet loss.** CUBIC, which also
 reacts to loss, was no better and no worse than BBR there ([cluster-tail-latency.md](cluster-tail-latency.md)).
 
 ## A wrong guess
 
 Above 450,000 records/s, the mean socket stage was a constant 3.7 ms while the nodes' loops were 58% busy, and BBR was blamed. Reno left 2.7 ms.
 The latency buckets then showed two populations. The client gives its first 2,000 writers to one I/O thread, and the generator opened the most
-popular logs first, so that thread was saturated. The generator now opens logs in random order; the client is unchanged.
+popular logs first, so that thread was saturated. Opening the logs in random order hid that, and was reverted in favour of [socket threads](client-threads.md).

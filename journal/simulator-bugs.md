@@ -216,3 +216,13 @@ release: it reported them as damaged, which discarded the intact new copies.
 | Count an overwrite in `rewriteCount` | Not built: every concurrent read of the log would be repeated, although reads already detect released files |
 | An overwrite invalidates the log's index snapshots, and the relocation repeats that part | Built. Without it, `RelocationTest` reads 30 of 64 records if the append is delayed and none if the load is, after a forwarding and after a repair |
 | 6729924, on cb50eabd | `PROGRESS` | Two of five zones had lost the same page of deleted logs when all nodes restarted. Each needed the other as a source | A source whose page fails its checksum counts as lost too. A wholly lost quorum still blocks | `DeletedLogScenarioTest` |
+
+## The final runs
+
+| Commit | Fresh seeds | Failures |
+|---|---|---|
+| fd204838, before the second round of speed work | 100,000 from 6400000 | None |
+| ac04eae7 | 27,000 from 6500000 | None |
+| a08ae434 | 20,000 from 6600000 | None, although the bug of seed 6724636 was probably present |
+| cb50eabd | 30,000 from 6710000 | 6724636 and 6729924 above; also 6286 of the fixed set |
+| 444716e8 | 100,000 from 6800000 (5.2 billion events) | None |
