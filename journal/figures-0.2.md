@@ -53,6 +53,32 @@ Each run measured 10 s and acknowledged the offered rate without a failure. The 
 | `peak-tls` at 450,000 | 5.73, 5.57, 5.38 | 2.91, 2.90, 2.94 | 11.2, 11.1, 11.1 | 6.84, 6.94, 6.94 |
 | BookKeeper at 100,000 | 7.07, 6.85, 6.66 | 2.30, 2.13, 2.21 | 58.2, 54.8, 55.9 | 42.6, 41.8, 43.0 |
 
+## 5cb4566 alternating with 444716e8
+
+The first `single-append` and `many-writers` of 5cb4566 waited 121 s together. Every other group of one to five runs waited 0.3 to 5.4 s.
+Only `many-logs` had failures.
+
+| Measure | 5cb4566 | 444716e8 |
+|---|---|---|
+| `single-append`: p50 | 0.871, 0.575, 0.567 | 0.663, 0.599, 0.551 |
+| p99 | 1.58, 0.955, 0.983 | 1.46, **1.27, 1.18** |
+| Node CPU | 1,131, 664, 679 | 1,024, 846, 796 |
+| `many-writers`: latency; node CPU; library CPU | 6.05; 359; 325 | 4.64; 325; 265 |
+| `hot-log`: records/s; latency | 69,302; 1.60 | 70,057; 1.50 |
+| Node CPU; library CPU | 14.5; 4.21 | **25.4; 8.18** |
+| `large-records`: p50; p99; node CPU | 6.11; 14.5; 4,769 | 4.80; 10.0; 5,131 |
+
+| One run of 444716e8 | Acknowledged/s | Latency | Node CPU | Notes |
+|---|---|---|---|---|
+| `many-logs` | 265,178 | Infinite | 19.2 | p50 1,008 ms, 2,600,503 failed appends |
+| `mixed-sizes` | 200,026 | 5.41 | 28.4 | Delivery p99 8.45 ms |
+| `bulk-writer` | 200,835 | 6.50 | 28.9 | Delivery p99 13.7 ms |
+| `peak` at 800,000, 10 s | 800,308 | 25.7 | 6.57 | One second had a p99 of 210 ms in `window+disk` |
+| BookKeeper at 125,000, 10 s | 125,142 | 7.49 | 50.8 | This lowers the ratio from 5.5 to 4.4. No higher rate was run |
+
+The single append's p50 is 0.16 to 0.25 ms above 5cb4566's in the short runs, and equal in the full ones. That suggests a longer JIT warm-up,
+but the cause was not isolated. 6ecc572 was not run again.
+
 ## Earlier code
 
 53c42445 and c4fb84d8 have a `SendPolicy` bug that always deferred zone a; 571f6d56 fixed it.
