@@ -129,3 +129,12 @@ On 842a1aab, `peak --duration 10s` acknowledged 560,193 records/s at p50 169 ms,
 `idle-takeover` had p50 3.85 ms and p99 8.77 ms.
 
 Not run, for lack of time: `peak` at 500,000, TLS, BookKeeper, `many-logs`, `many-writers`, `tailing`, `hot-log` and `single-append`.
+
+## Against the first version
+
+`bench/run-local --logs 40000 --rate 200000 --warm-up 8s --duration 10s --set finalCheck.logFraction=0.02`, alternating on one idle 32-vCPU VM.
+
+| Commit | Acknowledged records/s | p99, ms | Failed records |
+|---|---|---|---|
+| 6ecc572 | 131,000; 177,000; 173,000 | Unbounded; 9,568; 10,027 | 521,198; 68,017; 75,971 |
+| 36e6aec4 | 200,000 in each | 4.8; 4.8; 4.5 | 0 |
