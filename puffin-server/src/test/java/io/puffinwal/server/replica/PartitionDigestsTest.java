@@ -7,7 +7,7 @@ import io.puffinwal.protocol.Position;
 import io.puffinwal.protocol.QuorumLogId;
 import io.puffinwal.protocol.ReplicaState;
 import io.puffinwal.protocol.cluster.Membership;
-import io.puffinwal.storage.StoredLog;
+import io.puffinwal.server.fixture.EmptyLog;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -87,7 +87,7 @@ class PartitionDigestsTest {
     assertThat(visitedCount).isEqualTo(replicas.size());
   }
 
-  private final class MutableLog implements StoredLog {
+  private final class MutableLog implements EmptyLog {
     private final QuorumLogId id;
     private ReplicaState state = ReplicaState.EMPTY;
 
@@ -104,21 +104,6 @@ class PartitionDigestsTest {
     public ReplicaState getState() {
       stateReadCount++;
       return state;
-    }
-
-    @Override
-    public long getLastWriteOffset() {
-      return 0;
-    }
-
-    @Override
-    public long findMissingIndex(long startIndex) {
-      return startIndex;
-    }
-
-    @Override
-    public long findStoredIndex(long startIndex) {
-      return Long.MAX_VALUE;
     }
   }
 }

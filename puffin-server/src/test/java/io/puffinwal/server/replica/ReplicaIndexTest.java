@@ -6,7 +6,7 @@ import io.puffinwal.protocol.LogName;
 import io.puffinwal.protocol.QuorumLogId;
 import io.puffinwal.protocol.ReplicaState;
 import io.puffinwal.protocol.cluster.Membership;
-import io.puffinwal.storage.StoredLog;
+import io.puffinwal.server.fixture.EmptyLog;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,7 +29,7 @@ class ReplicaIndexTest {
       Replica replica = expected.remove(id);
       assertThat(index.find(id)).as("step=%d id=%s", step, id).isSameAs(replica);
       if (replica == null) {
-        expected.put(id, new Replica(new EmptyLog(id), partition));
+        expected.put(id, new Replica(new NewLog(id), partition));
         index.add(expected.get(id));
       } else {
         index.remove(replica);
@@ -63,25 +63,10 @@ class ReplicaIndexTest {
         LogName.of(name.toString()), random.nextInt(2), random.nextInt(2), random.nextInt(2));
   }
 
-  private record EmptyLog(QuorumLogId getId) implements StoredLog {
+  private record NewLog(QuorumLogId getId) implements EmptyLog {
     @Override
     public ReplicaState getState() {
       return ReplicaState.EMPTY;
-    }
-
-    @Override
-    public long getLastWriteOffset() {
-      return 0;
-    }
-
-    @Override
-    public long findMissingIndex(long startIndex) {
-      return startIndex;
-    }
-
-    @Override
-    public long findStoredIndex(long startIndex) {
-      return Long.MAX_VALUE;
     }
   }
 }
