@@ -9,6 +9,7 @@
   <description>A quorum write-ahead log with durable, ordered appends across zones.</description>
 
   <modules>
+    <module>puffin-codegen</module>
     <module>puffin-protocol</module>
     <module>puffin-runtime</module>
     <module>puffin-test-support</module>
@@ -34,7 +35,7 @@
     <test.jvmOptions/>
     <!-- One test class at a time per eight cores, and at least one. -->
     <forkCount>0.125C</forkCount>
-    <errorprone.options>-Xplugin:ErrorProne -XepDisableWarningsInGeneratedCode</errorprone.options>
+    <errorprone.options>-Xplugin:ErrorProne -XepExcludedPaths:.*/generated-sources/.*</errorprone.options>
   </properties>
 
   <dependencyManagement>

@@ -1,10 +1,8 @@
 package io.puffinwal.protocol.message;
 
-import io.netty.buffer.ByteBuf;
 import io.puffinwal.protocol.Position;
 import io.puffinwal.protocol.QuorumLogId;
 import io.puffinwal.protocol.RecordBatch;
-import io.puffinwal.protocol.Wire;
 import io.puffinwal.protocol.cluster.TombstoneGenerations;
 
 /**
@@ -21,32 +19,9 @@ import io.puffinwal.protocol.cluster.TombstoneGenerations;
  * @param confirmedTombstoneGeneration see {@link TombstoneGenerations}; ignored for a metadata log
  */
 public record Append(
-    QuorumLogId id,
-    long epoch,
-    Position commit,
-    long confirmedTombstoneGeneration,
-    RecordBatch records)
-    implements QuorumLogRequest {
-  static Append decode(ByteBuf in) {
-    return new Append(
-        QuorumLogId.decode(in),
-        Wire.readVarLong(in),
-        Position.decode(in),
-        Wire.readVarLong(in),
-        RecordBatch.decode(in));
-  }
-
-  @Override
-  public MessageType getType() {
-    return MessageType.APPEND;
-  }
-
-  @Override
-  public void encode(ByteBuf out) {
-    id.encode(out);
-    Wire.writeVarLong(out, epoch);
-    commit.encode(out);
-    Wire.writeVarLong(out, confirmedTombstoneGeneration);
-    records.encode(out);
-  }
-}
+    @Field(1) QuorumLogId id,
+    @Field(2) long epoch,
+    @Field(3) Position commit,
+    @Field(4) long confirmedTombstoneGeneration,
+    @Field(5) RecordBatch records)
+    implements QuorumLogRequest {}

@@ -202,8 +202,7 @@ public final class AppendFrame implements Message {
     return MessageType.APPEND_FRAME;
   }
 
-  @Override
-  public void encode(ByteBuf out) {
+  void encode(ByteBuf out) {
     out.writeBytes(fields.duplicate());
   }
 

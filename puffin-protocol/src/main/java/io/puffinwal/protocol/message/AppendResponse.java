@@ -1,8 +1,6 @@
 package io.puffinwal.protocol.message;
 
-import io.netty.buffer.ByteBuf;
 import io.puffinwal.protocol.Position;
-import io.puffinwal.protocol.Wire;
 
 /**
  * A replica's durable state after an {@link Append}. {@code acknowledged} (R5) is valid with every
@@ -13,13 +11,13 @@ import io.puffinwal.protocol.Wire;
  *     is the cause; otherwise 0
  */
 public record AppendResponse(
-    Result result,
-    long memberId,
-    long generation,
-    long promisedEpoch,
-    Position acknowledged,
-    boolean hasSubscribers,
-    long exceededLimitBytes)
+    @Field(1) Result result,
+    @Field(2) long memberId,
+    @Field(3) long generation,
+    @Field(4) long promisedEpoch,
+    @Field(5) Position acknowledged,
+    @Field(6) boolean hasSubscribers,
+    @Field(7) long exceededLimitBytes)
     implements Message {
   /** Creates a response that names no limit. */
   public AppendResponse(
@@ -30,32 +28,5 @@ public record AppendResponse(
       Position acknowledged,
       boolean hasSubscribers) {
     this(result, memberId, generation, promisedEpoch, acknowledged, hasSubscribers, 0);
-  }
-
-  static AppendResponse decode(ByteBuf in) {
-    return new AppendResponse(
-        Result.decode(in),
-        Wire.readVarLong(in),
-        Wire.readVarLong(in),
-        Wire.readVarLong(in),
-        Position.decode(in),
-        in.readBoolean(),
-        Wire.readVarLong(in));
-  }
-
-  @Override
-  public MessageType getType() {
-    return MessageType.APPEND_RESPONSE;
-  }
-
-  @Override
-  public void encode(ByteBuf out) {
-    Wire.writeEnum(out, result);
-    Wire.writeVarLong(out, memberId);
-    Wire.writeVarLong(out, generation);
-    Wire.writeVarLong(out, promisedEpoch);
-    acknowledged.encode(out);
-    out.writeBoolean(hasSubscribers);
-    Wire.writeVarLong(out, exceededLimitBytes);
   }
 }

@@ -1,8 +1,6 @@
 package io.puffinwal.protocol.message;
 
-import io.netty.buffer.ByteBuf;
 import io.puffinwal.protocol.QuorumLogId;
-import io.puffinwal.protocol.Wire;
 import java.util.List;
 
 /**
@@ -14,32 +12,12 @@ import java.util.List;
  *
  * @param streamId random, so that streams of different writers differ
  */
-public record BindSlots(long streamId, int partition, List<Binding> bindings) implements Message {
+public record BindSlots(
+    @Field(value = 1, isFixed = true) long streamId,
+    @Field(2) int partition,
+    @Field(3) List<Binding> bindings)
+    implements Message {
   /** Requires the right to write the log, and a committed metadata entry that lists {@code id}. */
-  public record Binding(int slot, QuorumLogId id, long confirmedTombstoneGeneration) {
-    private static Binding decode(ByteBuf in) {
-      return new Binding(Wire.readVarInt(in), QuorumLogId.decode(in), Wire.readVarLong(in));
-    }
-
-    private void encode(ByteBuf out) {
-      Wire.writeVarLong(out, slot);
-      id.encode(out);
-      Wire.writeVarLong(out, confirmedTombstoneGeneration);
-    }
-  }
-
-  static BindSlots decode(ByteBuf in) {
-    return new BindSlots(in.readLong(), Wire.readVarInt(in), Wire.readList(in, Binding::decode));
-  }
-
-  @Override
-  public MessageType getType() {
-    return MessageType.BIND_SLOTS;
-  }
-
-  @Override
-  public void encode(ByteBuf out) {
-    Wire.writeVarLong(out.writeLong(streamId), partition);
-    Wire.writeList(out, bindings, Binding::encode);
-  }
+  public record Binding(
+      @Field(1) int slot, @Field(2) QuorumLogId id, @Field(3) long confirmedTombstoneGeneration) {}
 }

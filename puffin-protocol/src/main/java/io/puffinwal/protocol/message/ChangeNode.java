@@ -1,15 +1,16 @@
 package io.puffinwal.protocol.message;
 
-import io.netty.buffer.ByteBuf;
-import io.puffinwal.protocol.Wire;
-
 /**
  * An operator's change of a node's registration. Idempotent. Answered by a {@link
  * ClusterStateResponse} that includes the change, or by a {@link Failure}.
  *
  * @param zone used only by {@link Operation#ADD}, like {@code address}; otherwise empty
  */
-public record ChangeNode(Operation operation, String nodeId, String zone, String address)
+public record ChangeNode(
+    @Field(1) Operation operation,
+    @Field(2) String nodeId,
+    @Field(3) String zone,
+    @Field(4) String address)
     implements Message {
   /** The kind of change. */
   public enum Operation {
@@ -22,26 +23,5 @@ public record ChangeNode(Operation operation, String nodeId, String zone, String
   /** Returns a change of a registered node. */
   public static ChangeNode of(Operation operation, String nodeId) {
     return new ChangeNode(operation, nodeId, "", "");
-  }
-
-  static ChangeNode decode(ByteBuf in) {
-    return new ChangeNode(
-        Wire.readEnum(in, Operation.values()),
-        Wire.readString(in),
-        Wire.readString(in),
-        Wire.readString(in));
-  }
-
-  @Override
-  public MessageType getType() {
-    return MessageType.CHANGE_NODE;
-  }
-
-  @Override
-  public void encode(ByteBuf out) {
-    Wire.writeEnum(out, operation);
-    Wire.writeString(out, nodeId);
-    Wire.writeString(out, zone);
-    Wire.writeString(out, address);
   }
 }

@@ -1,8 +1,5 @@
 package io.puffinwal.protocol.message;
 
-import io.netty.buffer.ByteBuf;
-import io.puffinwal.protocol.Wire;
-
 /**
  * Answers {@link CheckRanges}.
  *
@@ -10,23 +7,8 @@ import io.puffinwal.protocol.Wire;
  * @param areRangesComplete whether it holds every retained record of the listed ranges
  */
 public record CheckRangesResponse(
-    Result result, long memberId, boolean isPartitionComplete, boolean areRangesComplete)
-    implements Message {
-  static CheckRangesResponse decode(ByteBuf in) {
-    return new CheckRangesResponse(
-        Result.decode(in), Wire.readVarLong(in), in.readBoolean(), in.readBoolean());
-  }
-
-  @Override
-  public MessageType getType() {
-    return MessageType.CHECK_RANGES_RESPONSE;
-  }
-
-  @Override
-  public void encode(ByteBuf out) {
-    Wire.writeEnum(out, result);
-    Wire.writeVarLong(out, memberId);
-    out.writeBoolean(isPartitionComplete);
-    out.writeBoolean(areRangesComplete);
-  }
-}
+    @Field(1) Result result,
+    @Field(2) long memberId,
+    @Field(3) boolean isPartitionComplete,
+    @Field(4) boolean areRangesComplete)
+    implements Message {}

@@ -1,6 +1,5 @@
 package io.puffinwal.protocol.message;
 
-import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.puffinwal.protocol.MalformedDataException;
 import io.puffinwal.protocol.Wire;
@@ -18,12 +17,12 @@ import org.jspecify.annotations.Nullable;
  * @param changes in the format of {@link ClusterStateCodec#encodeChanges}
  */
 @SuppressWarnings("ArrayRecordComponent") // Never modified; equals compares its content.
-public record ClusterDelta(long baseVersion, long version, int checksum, byte[] changes)
+public record ClusterDelta(
+    @Field(1) long baseVersion,
+    @Field(2) long version,
+    @Field(value = 3, isFixed = true) int checksum,
+    @Field(4) byte[] changes)
     implements Message {
-  static ClusterDelta decode(ByteBuf in) {
-    return new ClusterDelta(
-        Wire.readVarLong(in), Wire.readVarLong(in), in.readInt(), Wire.readBytes(in));
-  }
 
   /**
    * Returns the state of {@code version}, or {@code state} if that is at least as recent. Returns
@@ -49,19 +48,6 @@ public record ClusterDelta(long baseVersion, long version, int checksum, byte[] 
       // The changes name a node that the other history lacks.
       return null;
     }
-  }
-
-  @Override
-  public MessageType getType() {
-    return MessageType.CLUSTER_DELTA;
-  }
-
-  @Override
-  public void encode(ByteBuf out) {
-    Wire.writeVarLong(out, baseVersion);
-    Wire.writeVarLong(out, version);
-    out.writeInt(checksum);
-    Wire.writeBytes(out, changes);
   }
 
   @Override

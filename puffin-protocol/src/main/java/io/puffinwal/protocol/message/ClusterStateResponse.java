@@ -10,13 +10,7 @@ public record ClusterStateResponse(ClusterState state) implements Message {
     return new ClusterStateResponse(ClusterStateCodec.decode(in));
   }
 
-  @Override
-  public MessageType getType() {
-    return MessageType.CLUSTER_STATE_RESPONSE;
-  }
-
-  @Override
-  public void encode(ByteBuf out) {
+  void encode(ByteBuf out) {
     ClusterStateCodec.encode(state, out);
   }
 }

@@ -1,7 +1,5 @@
 package io.puffinwal.protocol.message;
 
-import io.netty.buffer.ByteBuf;
-import io.puffinwal.protocol.Wire;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -10,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  * R19: asks a voter in which buckets its replicas differ from the sender's. Answered by {@link
  * CompareDigestsResponse} once the compared state is durable.
  */
-public record CompareDigests(List<Section> sections) implements Message {
+public record CompareDigests(@Field(1) List<Section> sections) implements Message {
   /**
    * Some buckets of one partition.
    *
@@ -18,18 +16,9 @@ public record CompareDigests(List<Section> sections) implements Message {
    * @param digests a sequence of {@code bucket:u32 digest:u64}
    */
   @SuppressWarnings("ArrayRecordComponent") // The content is compared.
-  public record Section(int partition, int bucketBits, byte[] digests) {
+  public record Section(
+      @Field(1) int partition, @Field(2) int bucketBits, @Field(3) byte[] digests) {
     public static final int ENTRY_BYTES = Integer.BYTES + Long.BYTES;
-
-    static Section decode(ByteBuf in) {
-      return new Section(Wire.readVarInt(in), Wire.readVarInt(in), Wire.readBytes(in));
-    }
-
-    void encode(ByteBuf out) {
-      Wire.writeVarLong(out, partition);
-      Wire.writeVarLong(out, bucketBits);
-      Wire.writeBytes(out, digests);
-    }
 
     @Override
     public boolean equals(@Nullable Object other) {
@@ -49,19 +38,5 @@ public record CompareDigests(List<Section> sections) implements Message {
       return "partition=%d bucketBits=%d bucketCount=%d"
           .formatted(partition, bucketBits, digests.length / ENTRY_BYTES);
     }
-  }
-
-  static CompareDigests decode(ByteBuf in) {
-    return new CompareDigests(Wire.readList(in, Section::decode));
-  }
-
-  @Override
-  public MessageType getType() {
-    return MessageType.COMPARE_DIGESTS;
-  }
-
-  @Override
-  public void encode(ByteBuf out) {
-    Wire.writeList(out, sections, Section::encode);
   }
 }

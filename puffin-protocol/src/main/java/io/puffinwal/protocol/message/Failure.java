@@ -26,13 +26,7 @@ public record Failure(Code code, String description) implements Message {
     return new Failure(Wire.readEnum(in, Code.values()), Wire.readString(in));
   }
 
-  @Override
-  public MessageType getType() {
-    return MessageType.FAILURE;
-  }
-
-  @Override
-  public void encode(ByteBuf out) {
+  void encode(ByteBuf out) {
     Wire.writeEnum(out, code);
     Wire.writeString(out, description);
   }

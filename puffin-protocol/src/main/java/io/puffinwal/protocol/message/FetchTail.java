@@ -1,8 +1,6 @@
 package io.puffinwal.protocol.message;
 
-import io.netty.buffer.ByteBuf;
 import io.puffinwal.protocol.QuorumLogId;
-import io.puffinwal.protocol.Wire;
 
 /**
  * R4: a marker whose receiver first reads the records that it lacks from its peers. Answered by
@@ -10,24 +8,11 @@ import io.puffinwal.protocol.Wire;
  *
  * @param holderNodeId the node to read from first
  */
-public record FetchTail(String holderNodeId, Append marker) implements QuorumLogRequest {
-  static FetchTail decode(ByteBuf in) {
-    return new FetchTail(Wire.readString(in), Append.decode(in));
-  }
+public record FetchTail(@Field(1) String holderNodeId, @Field(2) Append marker)
+    implements QuorumLogRequest {
 
   @Override
   public QuorumLogId id() {
     return marker.id();
-  }
-
-  @Override
-  public MessageType getType() {
-    return MessageType.FETCH_TAIL;
-  }
-
-  @Override
-  public void encode(ByteBuf out) {
-    Wire.writeString(out, holderNodeId);
-    marker.encode(out);
   }
 }

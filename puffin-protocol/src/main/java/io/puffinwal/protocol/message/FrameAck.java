@@ -31,13 +31,20 @@ public record FrameAck(
   /** An entry that is not acknowledged, with the response to the append that it abbreviates. */
   public record Refusal(int entryIndex, int slot, AppendResponse response) {
     private static Refusal decode(ByteBuf in) {
-      return new Refusal(Wire.readVarInt(in), Wire.readVarInt(in), AppendResponse.decode(in));
+      int entryIndex = Wire.readVarInt(in);
+      int slot = Wire.readVarInt(in);
+      int endOffset = Fields.startRead(in);
+      AppendResponse response = MessageCodec.decodeAppendResponse(in);
+      Fields.endRead(in, endOffset);
+      return new Refusal(entryIndex, slot, response);
     }
 
     private void encode(ByteBuf out) {
       Wire.writeVarLong(out, entryIndex);
       Wire.writeVarLong(out, slot);
-      response.encode(out);
+      int startOffset = Fields.startWrite(out);
+      MessageCodec.encodeAppendResponse(response, out);
+      Fields.endWrite(out, startOffset);
     }
   }
 
@@ -59,8 +66,7 @@ public record FrameAck(
     return MessageType.FRAME_ACK;
   }
 
-  @Override
-  public void encode(ByteBuf out) {
+  void encode(ByteBuf out) {
     Wire.writeVarLong(out.writeLong(streamId), memberId);
     Wire.writeVarLong(out, generation);
     Wire.writeVarLong(out, startSequence);

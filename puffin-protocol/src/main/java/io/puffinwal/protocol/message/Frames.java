@@ -23,7 +23,7 @@ public final class Frames {
   public static final int HEADER_BYTES = 8;
 
   /** The only supported version. The framing, {@link Hello} and {@link Failure} never change. */
-  public static final int PROTOCOL_VERSION = 2;
+  public static final int PROTOCOL_VERSION = 3;
 
   /** Receives decoded frames. */
   public interface Handler {
@@ -35,7 +35,7 @@ public final class Frames {
   public static void writeFrame(ByteBuf out, long requestId, Message message) {
     int headerOffset = out.writerIndex();
     startFrame(out, requestId, message.getType());
-    message.encode(out);
+    MessageCodec.encodeMessage(message, out);
     finishFrame(out, headerOffset);
   }
 

@@ -1,14 +1,4 @@
 package io.puffinwal.protocol.message;
 
-import io.netty.buffer.ByteBuf;
-
 /** Asks for a {@link NodeReport}. */
-public record GetNodeReport() implements Message {
-  @Override
-  public MessageType getType() {
-    return MessageType.GET_NODE_REPORT;
-  }
-
-  @Override
-  public void encode(ByteBuf out) {}
-}
+public record GetNodeReport() implements Message {}

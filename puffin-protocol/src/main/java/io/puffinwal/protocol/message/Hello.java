@@ -32,13 +32,7 @@ public record Hello(
         Wire.readEnum(in, TrafficClass.values()));
   }
 
-  @Override
-  public MessageType getType() {
-    return MessageType.HELLO;
-  }
-
-  @Override
-  public void encode(ByteBuf out) {
+  void encode(ByteBuf out) {
     Wire.writeVarLong(out, minVersion);
     Wire.writeVarLong(out, maxVersion);
     Wire.writeUuid(out, clusterId);

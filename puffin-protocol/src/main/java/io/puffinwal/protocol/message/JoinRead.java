@@ -1,8 +1,6 @@
 package io.puffinwal.protocol.message;
 
-import io.netty.buffer.ByteBuf;
 import io.puffinwal.protocol.QuorumLogId;
-import io.puffinwal.protocol.Wire;
 import io.puffinwal.protocol.cluster.Member;
 import java.util.List;
 
@@ -19,38 +17,11 @@ import java.util.List;
  * @param after the last id of the previous page, or empty for the first page
  */
 public record JoinRead(
-    int partition,
-    long generation,
-    long stateVersion,
-    long stateWriterId,
-    long memberId,
-    Member.State memberState,
-    List<QuorumLogId> after)
-    implements Message {
-  static JoinRead decode(ByteBuf in) {
-    return new JoinRead(
-        Wire.readVarInt(in),
-        Wire.readVarLong(in),
-        Wire.readVarLong(in),
-        in.readLong(),
-        Wire.readVarLong(in),
-        Wire.readEnum(in, Member.State.values()),
-        Wire.readList(in, QuorumLogId::decode));
-  }
-
-  @Override
-  public MessageType getType() {
-    return MessageType.JOIN_READ;
-  }
-
-  @Override
-  public void encode(ByteBuf out) {
-    Wire.writeVarLong(out, partition);
-    Wire.writeVarLong(out, generation);
-    Wire.writeVarLong(out, stateVersion);
-    out.writeLong(stateWriterId);
-    Wire.writeVarLong(out, memberId);
-    Wire.writeEnum(out, memberState);
-    Wire.writeList(out, after, QuorumLogId::encode);
-  }
-}
+    @Field(1) int partition,
+    @Field(2) long generation,
+    @Field(3) long stateVersion,
+    @Field(value = 4, isFixed = true) long stateWriterId,
+    @Field(5) long memberId,
+    @Field(6) Member.State memberState,
+    @Field(7) List<QuorumLogId> after)
+    implements Message {}

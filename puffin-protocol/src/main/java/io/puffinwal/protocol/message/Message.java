@@ -1,10 +1,8 @@
 package io.puffinwal.protocol.message;
 
-import io.netty.buffer.ByteBuf;
-
-/** The body of a frame. Each implementation has a static decoder, listed in {@link MessageType}. */
+/** The body of a frame. Each implementation is listed in {@link MessageType}. */
 public interface Message {
-  MessageType getType();
-
-  void encode(ByteBuf out);
+  default MessageType getType() {
+    return MessageCodec.getType(this);
+  }
 }

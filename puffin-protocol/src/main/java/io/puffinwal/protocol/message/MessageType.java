@@ -2,77 +2,76 @@ package io.puffinwal.protocol.message;
 
 import io.netty.buffer.ByteBuf;
 import io.puffinwal.protocol.MalformedDataException;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Every message's code on the wire, its decoder and the right that a node requires for it. */
-@SuppressWarnings("ImmutableEnumChecker") // The decoders are stateless.
+/** Every message's code on the wire and the right that a node requires for it. */
+@MessageTable
 public enum MessageType {
-  HELLO(1, Right.CONNECT, Hello::decode),
-  WELCOME(2, Right.NONE, Welcome::decode),
-  FAILURE(3, Right.NONE, Failure::decode),
-  PING(4, Right.CONNECT, in -> new Ping()),
-  STATE_NOTICE(5, Right.NONE, StateNotice::decode),
-  GET_CLUSTER_STATE(6, Right.CONNECT, in -> new GetClusterState()),
-  CLUSTER_STATE_RESPONSE(7, Right.NONE, ClusterStateResponse::decode),
-  GET_CLUSTER_DELTA(8, Right.CONNECT, GetClusterDelta::decode),
-  CLUSTER_DELTA(9, Right.NONE, ClusterDelta::decode),
+  HELLO(1, Right.CONNECT),
+  WELCOME(2, Right.NONE),
+  FAILURE(3, Right.NONE),
+  PING(4, Right.CONNECT),
+  STATE_NOTICE(5, Right.NONE),
+  GET_CLUSTER_STATE(6, Right.CONNECT),
+  CLUSTER_STATE_RESPONSE(7, Right.NONE),
+  GET_CLUSTER_DELTA(8, Right.CONNECT),
+  CLUSTER_DELTA(9, Right.NONE),
 
-  SEAL(10, Right.WRITE, Seal::decode),
-  APPEND(11, Right.WRITE, Append::decode),
-  APPEND_RESPONSE(12, Right.NONE, AppendResponse::decode),
-  COMMIT(13, Right.WRITE, Commit::decode),
-  TRIM(14, Right.WRITE, Trim::decode),
-  DELETE(15, Right.WRITE, Delete::decode),
-  GET_STATUS(16, Right.READ, GetStatus::decode),
-  STATUS_RESPONSE(17, Right.NONE, StatusResponse::decode),
-  COMPLETE_TAIL(18, Right.READ, CompleteTail::decode),
+  SEAL(10, Right.WRITE),
+  APPEND(11, Right.WRITE),
+  APPEND_RESPONSE(12, Right.NONE),
+  COMMIT(13, Right.WRITE),
+  TRIM(14, Right.WRITE),
+  DELETE(15, Right.WRITE),
+  GET_STATUS(16, Right.READ),
+  STATUS_RESPONSE(17, Right.NONE),
+  COMPLETE_TAIL(18, Right.READ),
 
-  FETCH_TAIL(19, Right.WRITE, FetchTail::decode),
-  READ(20, Right.READ, Read::decode),
-  RECORDS(21, Right.NONE, Records::decode),
-  SUBSCRIBE(22, Right.READ, Subscribe::decode),
-  GRANT_CREDIT(23, Right.CONNECT, GrantCredit::decode),
-  CANCEL(24, Right.CONNECT, in -> new Cancel()),
-  LIST_METADATA_LOGS(25, Right.CONNECT, ListMetadataLogs::decode),
-  REPLICA_PAGE(26, Right.NONE, ReplicaPage::decode),
-  DECLARE_LOAD(27, Right.WRITE_ANY, DeclareLoad::decode),
-  NODE_LOAD(28, Right.NONE, NodeLoad::decode),
+  FETCH_TAIL(19, Right.WRITE),
+  READ(20, Right.READ),
+  RECORDS(21, Right.NONE),
+  SUBSCRIBE(22, Right.READ),
+  GRANT_CREDIT(23, Right.CONNECT),
+  CANCEL(24, Right.CONNECT),
+  LIST_METADATA_LOGS(25, Right.CONNECT),
+  REPLICA_PAGE(26, Right.NONE),
+  DECLARE_LOAD(27, Right.WRITE_ANY),
+  NODE_LOAD(28, Right.NONE),
 
-  IDENTIFY_PEER(60, Right.PEER, in -> new IdentifyPeer()),
-  CONFIRM_STATE(70, Right.PEER, ConfirmState::decode),
-  JOIN_READ(30, Right.PEER, JoinRead::decode),
-  RELAY(31, Right.PEER, Relay::decode),
-  COMPARE_DIGESTS(71, Right.PEER, CompareDigests::decode),
-  COMPARE_DIGESTS_RESPONSE(72, Right.NONE, CompareDigestsResponse::decode),
-  SYNCHRONIZE(32, Right.PEER, Synchronize::decode),
-  SYNCHRONIZE_RESPONSE(33, Right.NONE, SynchronizeResponse::decode),
-  CHECK_RANGES(38, Right.PEER, CheckRanges::decode),
-  CHECK_RANGES_RESPONSE(39, Right.NONE, CheckRangesResponse::decode),
+  IDENTIFY_PEER(60, Right.PEER),
+  CONFIRM_STATE(70, Right.PEER),
+  JOIN_READ(30, Right.PEER),
+  RELAY(31, Right.PEER),
+  COMPARE_DIGESTS(71, Right.PEER),
+  COMPARE_DIGESTS_RESPONSE(72, Right.NONE),
+  SYNCHRONIZE(32, Right.PEER),
+  SYNCHRONIZE_RESPONSE(33, Right.NONE),
+  CHECK_RANGES(38, Right.PEER),
+  CHECK_RANGES_RESPONSE(39, Right.NONE),
 
   /** A node checks the right to each log when it binds the log's slot. */
-  BIND_SLOTS(120, Right.WRITE_ANY, BindSlots::decode),
-  APPEND_FRAME(121, Right.WRITE_ANY, AppendFrame::decode),
-  FRAME_ACK(122, Right.NONE, FrameAck::decode),
+  BIND_SLOTS(120, Right.WRITE_ANY),
+  APPEND_FRAME(121, Right.WRITE_ANY),
+  FRAME_ACK(122, Right.NONE),
 
   // Codes 40-59: node reports and administration.
-  REPORT_SLOW_NODE(40, Right.WRITE_ANY, ReportSlowNode::decode),
-  GET_NODE_REPORT(41, Right.CONNECT, in -> new GetNodeReport()),
-  PROBE_NODE(42, Right.PEER, ProbeNode::decode),
-  NODE_REPORT(43, Right.NONE, NodeReport::decode),
-  CHANGE_NODE(44, Right.ADMIN, ChangeNode::decode),
-  START_REBALANCE(45, Right.ADMIN, in -> new StartRebalance()),
-  CHECK_NODE(56, Right.CONNECT, in -> new CheckNode()),
-  NODE_CHECK(57, Right.NONE, NodeCheck::decode),
-  TRUST_DISKS(52, Right.ADMIN, TrustDisks::decode),
-  GET_NODE_METADATA(50, Right.CONNECT, in -> new GetNodeMetadata()),
-  NODE_METADATA(51, Right.NONE, NodeMetadata::decode),
+  REPORT_SLOW_NODE(40, Right.WRITE_ANY),
+  GET_NODE_REPORT(41, Right.CONNECT),
+  PROBE_NODE(42, Right.PEER),
+  NODE_REPORT(43, Right.NONE),
+  CHANGE_NODE(44, Right.ADMIN),
+  START_REBALANCE(45, Right.ADMIN),
+  CHECK_NODE(56, Right.CONNECT),
+  NODE_CHECK(57, Right.NONE),
+  TRUST_DISKS(52, Right.ADMIN),
+  GET_NODE_METADATA(50, Right.CONNECT),
+  NODE_METADATA(51, Right.NONE),
 
   /** The response omits the logs that the sender may not read. */
-  LIST_SEGMENT_USAGE(46, Right.CONNECT, ListSegmentUsage::decode),
-  SEGMENT_USAGE_PAGE(47, Right.NONE, SegmentUsagePage::decode),
-  MEASURE_SEGMENTS(48, Right.PEER, MeasureSegments::decode),
-  MEASURE_SEGMENTS_RESPONSE(49, Right.NONE, MeasureSegmentsResponse::decode),
+  LIST_SEGMENT_USAGE(46, Right.CONNECT),
+  SEGMENT_USAGE_PAGE(47, Right.NONE),
+  MEASURE_SEGMENTS(48, Right.PEER),
+  MEASURE_SEGMENTS_RESPONSE(49, Right.NONE),
   ;
 
   /** What the sender of a message to a node must be allowed to do. */
@@ -101,12 +100,10 @@ public enum MessageType {
 
   private final int code;
   private final Right requiredRight;
-  private final Function<ByteBuf, Message> decoder;
 
-  MessageType(int code, Right requiredRight, Function<ByteBuf, Message> decoder) {
+  MessageType(int code, Right requiredRight) {
     this.code = code;
     this.requiredRight = requiredRight;
-    this.decoder = decoder;
   }
 
   static Message decodeMessage(ByteBuf in) {
@@ -115,7 +112,7 @@ public enum MessageType {
     if (type == null) {
       throw new MalformedDataException("Unknown message type: code=" + code);
     }
-    return type.decoder.apply(in);
+    return MessageCodec.decodeMessage(type, in);
   }
 
   int getCode() {

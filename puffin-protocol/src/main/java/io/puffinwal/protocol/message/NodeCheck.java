@@ -1,7 +1,5 @@
 package io.puffinwal.protocol.message;
 
-import io.netty.buffer.ByteBuf;
-import io.puffinwal.protocol.Wire;
 import java.util.List;
 
 /**
@@ -14,37 +12,10 @@ import java.util.List;
  *     join may need from this node: an uncommitted tail or a page of deleted logs
  */
 public record NodeCheck(
-    String machineId,
-    boolean isMetadataStoreConnected,
-    List<String> unavailableMetadataServers,
-    SecurityFindings security,
-    boolean isVerifyingFiles,
-    List<Integer> unreadablePartitions)
-    implements Message {
-  static NodeCheck decode(ByteBuf in) {
-    return new NodeCheck(
-        Wire.readString(in),
-        in.readBoolean(),
-        Wire.readList(in, Wire::readString),
-        SecurityFindings.decode(in),
-        in.readBoolean(),
-        Wire.readList(in, Wire::readVarInt));
-  }
-
-  @Override
-  public MessageType getType() {
-    return MessageType.NODE_CHECK;
-  }
-
-  @Override
-  public void encode(ByteBuf out) {
-    Wire.writeString(out, machineId);
-    out.writeBoolean(isMetadataStoreConnected);
-    Wire.writeList(
-        out, unavailableMetadataServers, (server, buffer) -> Wire.writeString(buffer, server));
-    security.encode(out);
-    out.writeBoolean(isVerifyingFiles);
-    Wire.writeList(
-        out, unreadablePartitions, (partition, buffer) -> Wire.writeVarLong(buffer, partition));
-  }
-}
+    @Field(1) String machineId,
+    @Field(2) boolean isMetadataStoreConnected,
+    @Field(3) List<String> unavailableMetadataServers,
+    @Field(4) SecurityFindings security,
+    @Field(5) boolean isVerifyingFiles,
+    @Field(6) List<Integer> unreadablePartitions)
+    implements Message {}

@@ -1,8 +1,5 @@
 package io.puffinwal.protocol.message;
 
-import io.netty.buffer.ByteBuf;
-import io.puffinwal.protocol.Wire;
-
 /**
  * Answers {@link DeclareLoad}.
  *
@@ -13,23 +10,8 @@ import io.puffinwal.protocol.Wire;
  *     enough idle time
  */
 public record NodeLoad(
-    long otherKibPerSecond, int livePercent, boolean isFull, long maxKibPerSecond)
-    implements Message {
-  static NodeLoad decode(ByteBuf in) {
-    return new NodeLoad(
-        Wire.readVarLong(in), Wire.readVarInt(in), in.readBoolean(), Wire.readVarLong(in));
-  }
-
-  @Override
-  public MessageType getType() {
-    return MessageType.NODE_LOAD;
-  }
-
-  @Override
-  public void encode(ByteBuf out) {
-    Wire.writeVarLong(out, otherKibPerSecond);
-    Wire.writeVarLong(out, livePercent);
-    out.writeBoolean(isFull);
-    Wire.writeVarLong(out, maxKibPerSecond);
-  }
-}
+    @Field(1) long otherKibPerSecond,
+    @Field(2) int livePercent,
+    @Field(3) boolean isFull,
+    @Field(4) long maxKibPerSecond)
+    implements Message {}

@@ -1,7 +1,5 @@
 package io.puffinwal.protocol.message;
 
-import io.netty.buffer.ByteBuf;
-import io.puffinwal.protocol.Wire;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.UUID;
@@ -17,12 +15,12 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings("ArrayRecordComponent") // Never modified; equals compares its content.
 public record NodeMetadata(
-    UUID clusterId,
-    String nodeId,
-    Status status,
-    boolean refusesStore,
-    long incarnation,
-    byte[] storedState)
+    @Field(1) UUID clusterId,
+    @Field(2) String nodeId,
+    @Field(3) Status status,
+    @Field(4) boolean refusesStore,
+    @Field(5) long incarnation,
+    @Field(6) byte[] storedState)
     implements Message {
   /** The progress of the node's start. */
   public enum Status {
@@ -30,31 +28,6 @@ public record NodeMetadata(
     EMPTY,
     STARTING,
     SERVING
-  }
-
-  static NodeMetadata decode(ByteBuf in) {
-    return new NodeMetadata(
-        Wire.readUuid(in),
-        Wire.readString(in),
-        Wire.readEnum(in, Status.values()),
-        in.readBoolean(),
-        Wire.readVarLong(in),
-        Wire.readBytes(in));
-  }
-
-  @Override
-  public MessageType getType() {
-    return MessageType.NODE_METADATA;
-  }
-
-  @Override
-  public void encode(ByteBuf out) {
-    Wire.writeUuid(out, clusterId);
-    Wire.writeString(out, nodeId);
-    Wire.writeEnum(out, status);
-    out.writeBoolean(refusesStore);
-    Wire.writeVarLong(out, incarnation);
-    Wire.writeBytes(out, storedState);
   }
 
   @Override

@@ -1,7 +1,5 @@
 package io.puffinwal.protocol.message;
 
-import io.netty.buffer.ByteBuf;
-import io.puffinwal.protocol.Wire;
 import java.util.List;
 
 /**
@@ -20,62 +18,19 @@ import java.util.List;
  *     entry for each reporting host, at most two per node
  */
 public record NodeReport(
-    long generationSum,
-    boolean isActiveController,
-    long capacityBytes,
-    long usedBytes,
-    long liveBytes,
-    boolean isFull,
-    long writtenBytesPerSecond,
-    long syncLatencyMicros,
-    long latencyMicros,
-    long damagedRecordCount,
-    int unsynchronizedCount,
-    long missingRecordCount,
-    long repairedBytes,
-    String metadataRefusal,
-    List<ReportSlowNode> slowPeers)
-    implements Message {
-  static NodeReport decode(ByteBuf in) {
-    return new NodeReport(
-        Wire.readVarLong(in),
-        in.readBoolean(),
-        Wire.readVarLong(in),
-        Wire.readVarLong(in),
-        Wire.readVarLong(in),
-        in.readBoolean(),
-        Wire.readVarLong(in),
-        Wire.readVarLong(in),
-        Wire.readVarLong(in),
-        Wire.readVarLong(in),
-        Wire.readVarInt(in),
-        Wire.readVarLong(in),
-        Wire.readVarLong(in),
-        Wire.readString(in),
-        Wire.readList(in, ReportSlowNode::decode));
-  }
-
-  @Override
-  public MessageType getType() {
-    return MessageType.NODE_REPORT;
-  }
-
-  @Override
-  public void encode(ByteBuf out) {
-    Wire.writeVarLong(out, generationSum);
-    out.writeBoolean(isActiveController);
-    Wire.writeVarLong(out, capacityBytes);
-    Wire.writeVarLong(out, usedBytes);
-    Wire.writeVarLong(out, liveBytes);
-    out.writeBoolean(isFull);
-    Wire.writeVarLong(out, writtenBytesPerSecond);
-    Wire.writeVarLong(out, syncLatencyMicros);
-    Wire.writeVarLong(out, latencyMicros);
-    Wire.writeVarLong(out, damagedRecordCount);
-    Wire.writeVarLong(out, unsynchronizedCount);
-    Wire.writeVarLong(out, missingRecordCount);
-    Wire.writeVarLong(out, repairedBytes);
-    Wire.writeString(out, metadataRefusal);
-    Wire.writeList(out, slowPeers, ReportSlowNode::encode);
-  }
-}
+    @Field(1) long generationSum,
+    @Field(2) boolean isActiveController,
+    @Field(3) long capacityBytes,
+    @Field(4) long usedBytes,
+    @Field(5) long liveBytes,
+    @Field(6) boolean isFull,
+    @Field(7) long writtenBytesPerSecond,
+    @Field(8) long syncLatencyMicros,
+    @Field(9) long latencyMicros,
+    @Field(10) long damagedRecordCount,
+    @Field(11) int unsynchronizedCount,
+    @Field(12) long missingRecordCount,
+    @Field(13) long repairedBytes,
+    @Field(14) String metadataRefusal,
+    @Field(15) List<ReportSlowNode> slowPeers)
+    implements Message {}

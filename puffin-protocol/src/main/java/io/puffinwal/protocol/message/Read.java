@@ -1,9 +1,7 @@
 package io.puffinwal.protocol.message;
 
-import io.netty.buffer.ByteBuf;
 import io.puffinwal.protocol.QuorumLogId;
 import io.puffinwal.protocol.RecordBatch;
-import io.puffinwal.protocol.Wire;
 import java.time.Duration;
 
 /**
@@ -18,11 +16,11 @@ import java.time.Duration;
  *     serves before replays
  */
 public record Read(
-    QuorumLogId id,
-    long startIndexInclusive,
-    long endIndexExclusive,
-    int maxBytes,
-    boolean isTailing)
+    @Field(1) QuorumLogId id,
+    @Field(2) long startIndexInclusive,
+    @Field(3) long endIndexExclusive,
+    @Field(4) int maxBytes,
+    @Field(5) boolean isTailing)
     implements QuorumLogRequest {
   /** A node abandons a read after this time, even if its sender has not cancelled it. */
   public static final Duration TIMEOUT = Duration.ofSeconds(60);
@@ -42,28 +40,5 @@ public record Read(
     return response.result() == Result.OK && response.records().firstIndex() == startIndexInclusive
         ? response.records().slice(startIndexInclusive, endIndexExclusive)
         : RecordBatch.createEmpty(startIndexInclusive);
-  }
-
-  static Read decode(ByteBuf in) {
-    return new Read(
-        QuorumLogId.decode(in),
-        Wire.readVarLong(in),
-        Wire.readVarLong(in),
-        Wire.readVarInt(in),
-        in.readBoolean());
-  }
-
-  @Override
-  public MessageType getType() {
-    return MessageType.READ;
-  }
-
-  @Override
-  public void encode(ByteBuf out) {
-    id.encode(out);
-    Wire.writeVarLong(out, startIndexInclusive);
-    Wire.writeVarLong(out, endIndexExclusive);
-    Wire.writeVarLong(out, maxBytes);
-    out.writeBoolean(isTailing);
   }
 }

@@ -21,8 +21,7 @@ public record Records(Result result, RecordBatch records) implements Message {
     return MessageType.RECORDS;
   }
 
-  @Override
-  public void encode(ByteBuf out) {
+  void encode(ByteBuf out) {
     Wire.writeEnum(out, result);
     records.encode(out);
   }

@@ -1,8 +1,5 @@
 package io.puffinwal.protocol.message;
 
-import io.netty.buffer.ByteBuf;
-import io.puffinwal.protocol.Wire;
-
 /**
  * R7: forwards a replica's uncommitted tail under the epoch of its position. Answered by {@link
  * AppendResponse}.
@@ -11,20 +8,6 @@ import io.puffinwal.protocol.Wire;
  * @param tombstoneGeneration the greatest tombstone generation that the sender knows; a receiver
  *     that knows a greater one answers EXPIRED_ERA
  */
-public record Relay(String nodeId, long tombstoneGeneration, Append append) implements Message {
-  static Relay decode(ByteBuf in) {
-    return new Relay(Wire.readString(in), Wire.readVarLong(in), Append.decode(in));
-  }
-
-  @Override
-  public MessageType getType() {
-    return MessageType.RELAY;
-  }
-
-  @Override
-  public void encode(ByteBuf out) {
-    Wire.writeString(out, nodeId);
-    Wire.writeVarLong(out, tombstoneGeneration);
-    append.encode(out);
-  }
-}
+public record Relay(
+    @Field(1) String nodeId, @Field(2) long tombstoneGeneration, @Field(3) Append append)
+    implements Message {}

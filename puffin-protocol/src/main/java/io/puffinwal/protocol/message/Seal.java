@@ -1,8 +1,6 @@
 package io.puffinwal.protocol.message;
 
-import io.netty.buffer.ByteBuf;
 import io.puffinwal.protocol.QuorumLogId;
-import io.puffinwal.protocol.Wire;
 import io.puffinwal.protocol.cluster.TombstoneGenerations;
 
 /**
@@ -11,23 +9,9 @@ import io.puffinwal.protocol.cluster.TombstoneGenerations;
  * @param ownerId random and not zero, one per open call
  * @param confirmedTombstoneGeneration see {@link TombstoneGenerations}; ignored for a metadata log
  */
-public record Seal(QuorumLogId id, long epoch, long ownerId, long confirmedTombstoneGeneration)
-    implements QuorumLogRequest {
-  static Seal decode(ByteBuf in) {
-    return new Seal(
-        QuorumLogId.decode(in), Wire.readVarLong(in), in.readLong(), Wire.readVarLong(in));
-  }
-
-  @Override
-  public MessageType getType() {
-    return MessageType.SEAL;
-  }
-
-  @Override
-  public void encode(ByteBuf out) {
-    id.encode(out);
-    Wire.writeVarLong(out, epoch);
-    out.writeLong(ownerId);
-    Wire.writeVarLong(out, confirmedTombstoneGeneration);
-  }
-}
+public record Seal(
+    @Field(1) QuorumLogId id,
+    @Field(2) long epoch,
+    @Field(value = 3, isFixed = true) long ownerId,
+    @Field(4) long confirmedTombstoneGeneration)
+    implements QuorumLogRequest {}

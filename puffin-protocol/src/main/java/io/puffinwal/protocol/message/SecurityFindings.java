@@ -1,7 +1,5 @@
 package io.puffinwal.protocol.message;
 
-import io.netty.buffer.ByteBuf;
-import io.puffinwal.protocol.Wire;
 import java.util.List;
 
 /**
@@ -12,19 +10,8 @@ import java.util.List;
  * @param warnings expiring certificates and unprotected znodes
  */
 public record SecurityFindings(
-    List<String> tlsFileErrors, List<String> configFileErrors, List<String> warnings) {
+    @Field(1) List<String> tlsFileErrors,
+    @Field(2) List<String> configFileErrors,
+    @Field(3) List<String> warnings) {
   public static final SecurityFindings NONE = new SecurityFindings(List.of(), List.of(), List.of());
-
-  static SecurityFindings decode(ByteBuf in) {
-    return new SecurityFindings(
-        Wire.readList(in, Wire::readString),
-        Wire.readList(in, Wire::readString),
-        Wire.readList(in, Wire::readString));
-  }
-
-  void encode(ByteBuf out) {
-    Wire.writeList(out, tlsFileErrors, (text, buffer) -> Wire.writeString(buffer, text));
-    Wire.writeList(out, configFileErrors, (text, buffer) -> Wire.writeString(buffer, text));
-    Wire.writeList(out, warnings, (text, buffer) -> Wire.writeString(buffer, text));
-  }
 }

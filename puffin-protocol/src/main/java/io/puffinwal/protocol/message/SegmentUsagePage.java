@@ -1,8 +1,6 @@
 package io.puffinwal.protocol.message;
 
-import io.netty.buffer.ByteBuf;
 import io.puffinwal.protocol.QuorumLogId;
-import io.puffinwal.protocol.Wire;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -13,7 +11,9 @@ import org.jspecify.annotations.Nullable;
  * @param resumeAfterId null in the partition's last page
  */
 public record SegmentUsagePage(
-    List<Entry> entries, long missingRecordCount, @Nullable QuorumLogId resumeAfterId)
+    @Field(1) List<Entry> entries,
+    @Field(2) long missingRecordCount,
+    @Field(3) @Nullable QuorumLogId resumeAfterId)
     implements Message {
   /**
    * One replica of a segment.
@@ -25,57 +25,13 @@ public record SegmentUsagePage(
    * @param writerHost empty if no writer has appended to this replica since the node started
    */
   public record Entry(
-      QuorumLogId id,
-      long trimIndex,
-      long endIndex,
-      long retainedBytes,
-      long discardedBytes,
-      long limitBytes,
-      boolean isRefusing,
-      String writerPrincipal,
-      String writerHost) {
-    private static Entry decode(ByteBuf in) {
-      return new Entry(
-          QuorumLogId.decode(in),
-          Wire.readVarLong(in),
-          Wire.readVarLong(in),
-          Wire.readVarLong(in),
-          Wire.readVarLong(in),
-          Wire.readVarLong(in),
-          in.readBoolean(),
-          Wire.readString(in),
-          Wire.readString(in));
-    }
-
-    private void encode(ByteBuf out) {
-      id.encode(out);
-      Wire.writeVarLongs(out, trimIndex, endIndex, retainedBytes, discardedBytes);
-      Wire.writeVarLong(out, limitBytes);
-      out.writeBoolean(isRefusing);
-      Wire.writeString(out, writerPrincipal);
-      Wire.writeString(out, writerHost);
-    }
-  }
-
-  static SegmentUsagePage decode(ByteBuf in) {
-    return new SegmentUsagePage(
-        Wire.readList(in, Entry::decode),
-        Wire.readVarLong(in),
-        in.readBoolean() ? QuorumLogId.decode(in) : null);
-  }
-
-  @Override
-  public MessageType getType() {
-    return MessageType.SEGMENT_USAGE_PAGE;
-  }
-
-  @Override
-  public void encode(ByteBuf out) {
-    Wire.writeList(out, entries, Entry::encode);
-    Wire.writeVarLong(out, missingRecordCount);
-    out.writeBoolean(resumeAfterId != null);
-    if (resumeAfterId != null) {
-      resumeAfterId.encode(out);
-    }
-  }
+      @Field(1) QuorumLogId id,
+      @Field(2) long trimIndex,
+      @Field(3) long endIndex,
+      @Field(4) long retainedBytes,
+      @Field(5) long discardedBytes,
+      @Field(6) long limitBytes,
+      @Field(7) boolean isRefusing,
+      @Field(8) String writerPrincipal,
+      @Field(9) String writerHost) {}
 }

@@ -1,8 +1,6 @@
 package io.puffinwal.protocol.message;
 
-import io.netty.buffer.ByteBuf;
 import io.puffinwal.protocol.QuorumLogId;
-import io.puffinwal.protocol.Wire;
 import io.puffinwal.protocol.cluster.TombstoneGenerations;
 
 /**
@@ -13,23 +11,8 @@ import io.puffinwal.protocol.cluster.TombstoneGenerations;
  * @param confirmedTombstoneGeneration see {@link TombstoneGenerations}; ignored for a metadata log
  */
 public record Subscribe(
-    QuorumLogId id, long startIndexInclusive, long confirmedTombstoneGeneration, int creditBytes)
-    implements QuorumLogRequest {
-  static Subscribe decode(ByteBuf in) {
-    return new Subscribe(
-        QuorumLogId.decode(in), Wire.readVarLong(in), Wire.readVarLong(in), Wire.readVarInt(in));
-  }
-
-  @Override
-  public MessageType getType() {
-    return MessageType.SUBSCRIBE;
-  }
-
-  @Override
-  public void encode(ByteBuf out) {
-    id.encode(out);
-    Wire.writeVarLong(out, startIndexInclusive);
-    Wire.writeVarLong(out, confirmedTombstoneGeneration);
-    Wire.writeVarLong(out, creditBytes);
-  }
-}
+    @Field(1) QuorumLogId id,
+    @Field(2) long startIndexInclusive,
+    @Field(3) long confirmedTombstoneGeneration,
+    @Field(4) int creditBytes)
+    implements QuorumLogRequest {}

@@ -1,7 +1,5 @@
 package io.puffinwal.protocol.message;
 
-import io.netty.buffer.ByteBuf;
-import io.puffinwal.protocol.Wire;
 import java.util.List;
 
 /**
@@ -10,22 +8,8 @@ import java.util.List;
  *
  * @param tombstoneGeneration the greatest tombstone generation that the sender knows
  */
-public record Synchronize(int partition, long tombstoneGeneration, List<ReplicaSummary> replicas)
-    implements Message {
-  static Synchronize decode(ByteBuf in) {
-    return new Synchronize(
-        Wire.readVarInt(in), Wire.readVarLong(in), Wire.readList(in, ReplicaSummary::decode));
-  }
-
-  @Override
-  public MessageType getType() {
-    return MessageType.SYNCHRONIZE;
-  }
-
-  @Override
-  public void encode(ByteBuf out) {
-    Wire.writeVarLong(out, partition);
-    Wire.writeVarLong(out, tombstoneGeneration);
-    Wire.writeList(out, replicas, ReplicaSummary::encode);
-  }
-}
+public record Synchronize(
+    @Field(1) int partition,
+    @Field(2) long tombstoneGeneration,
+    @Field(3) List<ReplicaSummary> replicas)
+    implements Message {}

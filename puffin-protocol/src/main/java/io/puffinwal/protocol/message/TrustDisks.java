@@ -1,7 +1,5 @@
 package io.puffinwal.protocol.message;
 
-import io.netty.buffer.ByteBuf;
-import io.puffinwal.protocol.Wire;
 import java.util.List;
 
 /**
@@ -13,41 +11,11 @@ import java.util.List;
  * @param revokesLoss whether the statement also covers members that are marked lost
  */
 public record TrustDisks(
-    List<String> trustedNodeIds,
-    List<String> missingNodeIds,
-    List<UnreadableSource> unreadableSources,
-    boolean revokesLoss)
+    @Field(1) List<String> trustedNodeIds,
+    @Field(2) List<String> missingNodeIds,
+    @Field(3) List<UnreadableSource> unreadableSources,
+    @Field(4) boolean revokesLoss)
     implements Message {
   /** One of a node's {@link NodeCheck#unreadablePartitions}. */
-  public record UnreadableSource(String nodeId, int partition) {
-    static UnreadableSource decode(ByteBuf in) {
-      return new UnreadableSource(Wire.readString(in), Wire.readVarInt(in));
-    }
-
-    void encode(ByteBuf out) {
-      Wire.writeString(out, nodeId);
-      Wire.writeVarLong(out, partition);
-    }
-  }
-
-  static TrustDisks decode(ByteBuf in) {
-    return new TrustDisks(
-        Wire.readList(in, Wire::readString),
-        Wire.readList(in, Wire::readString),
-        Wire.readList(in, UnreadableSource::decode),
-        in.readBoolean());
-  }
-
-  @Override
-  public MessageType getType() {
-    return MessageType.TRUST_DISKS;
-  }
-
-  @Override
-  public void encode(ByteBuf out) {
-    Wire.writeList(out, trustedNodeIds, (nodeId, buffer) -> Wire.writeString(buffer, nodeId));
-    Wire.writeList(out, missingNodeIds, (nodeId, buffer) -> Wire.writeString(buffer, nodeId));
-    Wire.writeList(out, unreadableSources, UnreadableSource::encode);
-    out.writeBoolean(revokesLoss);
-  }
+  public record UnreadableSource(@Field(1) String nodeId, @Field(2) int partition) {}
 }

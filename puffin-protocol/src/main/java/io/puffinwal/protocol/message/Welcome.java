@@ -10,13 +10,7 @@ public record Welcome(int version, UUID clusterId, String nodeId) implements Mes
     return new Welcome(Wire.readVarInt(in), Wire.readUuid(in), Wire.readString(in));
   }
 
-  @Override
-  public MessageType getType() {
-    return MessageType.WELCOME;
-  }
-
-  @Override
-  public void encode(ByteBuf out) {
+  void encode(ByteBuf out) {
     Wire.writeVarLong(out, version);
     Wire.writeUuid(out, clusterId);
     Wire.writeString(out, nodeId);

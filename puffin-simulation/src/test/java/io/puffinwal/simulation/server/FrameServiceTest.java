@@ -283,7 +283,7 @@ class FrameServiceTest {
 
     Failure failure = (Failure) client.getLastResponse();
     assertThat(failure.code()).isEqualTo(Failure.Code.UNSUPPORTED_VERSION);
-    assertThat(failure.description()).contains("clientVersions=1-1 nodeVersion=2");
+    assertThat(failure.description()).contains("clientVersions=1-1 nodeVersion=3");
     assertThat(client.isClosed()).isTrue();
   }
 
