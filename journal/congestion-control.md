@@ -1,3 +1,5 @@
+Superseded by [default-congestion-control](default-congestion-control.md).
+
 # Congestion control
 
 ## Problem

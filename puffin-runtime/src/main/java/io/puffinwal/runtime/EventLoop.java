@@ -67,7 +67,7 @@ public interface EventLoop extends Executor {
     return 0;
   }
 
-  /** Returns the source of all randomness. */
+  /** Returns the source of all randomness. It differs in processes cloned from one snapshot. */
   RandomGenerator getRandom();
 
   Timer schedule(long delayNanos, Runnable task);

@@ -8,14 +8,14 @@ import java.util.List;
  * States that a member durably acknowledges the end of every append in the stream's frames
  * [startSequence, endSequence), in its segment's creating epoch, except for {@code refusals}. It
  * says nothing about any other frame, so it stays true if other messages are lost or reordered.
- * Sent with request id 0, on the connection that delivered the frame.
+ * Sent with request id 0, on the connection that delivered the frames.
  *
  * @param generation the partition's generation while each of the frames was executed (R17)
  * @param queueMicros from the arrival of the oldest newly acknowledged frame to the disk write
  * @param diskMicros from the start of that write to this message
  * @param hasSubscribers whether a reader waits at this node for the commit of a newly acknowledged
  *     frame
- * @param refusals entries of the frame {@code endSequence - 1}, in ascending order
+ * @param refusals entries of the frame {@code endSequence - 1}
  */
 public record FrameAck(
     long streamId,

@@ -24,7 +24,9 @@ public enum Result {
   /** The first requested record is below the trim index. */
   TRIMMED,
   /** The node has no intact copy of the first requested record. This never means absent. */
-  NOT_STORED;
+  NOT_STORED,
+  /** The replica stores another record of the same epoch at an appended index. */
+  CONFLICT;
 
   private static final Result[] VALUES = values();
 

@@ -8,7 +8,7 @@ import io.netty.util.concurrent.Future;
 import io.puffinwal.runtime.EventLoop;
 import io.puffinwal.runtime.SchedulingGroup;
 import io.puffinwal.runtime.TaskScheduler;
-import java.util.SplittableRandom;
+import java.security.SecureRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class IoLoop implements EventLoop {
   static final long TASK_SLICE_NANOS = 500_000;
+  private static final SecureRandom ENTROPY = new SecureRandom();
 
   private final MpscUnboundedAtomicArrayQueue<Runnable> tasks =
       new MpscUnboundedAtomicArrayQueue<>(4096);
@@ -33,7 +34,13 @@ final class IoLoop implements EventLoop {
   /** True while the thread may be blocked. Only the producer that clears it makes a syscall. */
   private final AtomicBoolean isWakeupRequired = new AtomicBoolean();
 
-  private final RandomGenerator random = new SplittableRandom();
+  /**
+   * Identities come from this generator, so it keeps no state that a memory snapshot would copy
+   * into several processes. The clock separates such clones while the JDK's buffer of kernel
+   * entropy lasts, which is 100 ms.
+   */
+  private final RandomGenerator random = () -> ENTROPY.nextLong() ^ System.nanoTime();
+
   private final CompletableFuture<Void> termination = new CompletableFuture<>();
   private final TaskScheduler taskScheduler =
       new TaskScheduler(slice -> pendingSlice = slice, System::nanoTime);

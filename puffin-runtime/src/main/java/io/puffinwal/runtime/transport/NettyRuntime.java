@@ -18,7 +18,6 @@ import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
-import io.netty.channel.unix.RawUnixChannelOption;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.puffinwal.protocol.message.TrafficClass;
@@ -32,8 +31,6 @@ import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.nio.ByteBuffer;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -61,11 +58,6 @@ public final class NettyRuntime implements EventLoop, Network, AutoCloseable {
 
   /** Nodes run on Linux; applications that embed the client may be developed elsewhere. */
   private static final boolean HAS_EPOLL = Epoll.isAvailable();
-
-  /** The level is IPPROTO_TCP, and the value is the name of an algorithm. */
-  static final ChannelOption<ByteBuffer> TCP_CONGESTION =
-      new RawUnixChannelOption(
-          "TCP_CONGESTION", /* level= */ 6, /* optname= */ 13, /* length= */ 4);
 
   private final FlushScheduler flushScheduler = new FlushScheduler();
   private final TransportStatistics statistics = new TransportStatistics();
@@ -261,7 +253,6 @@ public final class NettyRuntime implements EventLoop, Network, AutoCloseable {
             .group(loop.getNettyLoop())
             .channel(HAS_EPOLL ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
             .option(ChannelOption.SO_REUSEADDR, true)
-            .handler(createInitializer(NettyRuntime::setCongestionControl))
             .childOption(ChannelOption.TCP_NODELAY, true)
             .childOption(ChannelOption.SO_KEEPALIVE, true)
             .childHandler(createInitializer(channel -> acceptChannel(channel, limiter, acceptor)))
@@ -384,7 +375,7 @@ public final class NettyRuntime implements EventLoop, Network, AutoCloseable {
             .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, (int) CONNECT_TIMEOUT.toMillis())
             .option(ChannelOption.TCP_NODELAY, true)
             .option(ChannelOption.SO_KEEPALIVE, true)
-            .handler(createInitializer(NettyRuntime::setCongestionControl));
+            .handler(createInitializer(channel -> {}));
     HedgedConnect.start(
         loop,
         addresses,
@@ -434,15 +425,6 @@ public final class NettyRuntime implements EventLoop, Network, AutoCloseable {
     channel.config().setAllocator(ALLOCATOR);
     ReadSizer.attachToChannel(channel, connection, flushScheduler);
     channel.pipeline().addLast(connection);
-  }
-
-  /**
-   * Selects Reno, the one algorithm that Linux permits to every process. BBR, the default of some
-   * systems, paces each burst of frames. Accepted sockets inherit it. See
-   * journal/congestion-control.md.
-   */
-  private static void setCongestionControl(Channel channel) {
-    channel.config().setOption(TCP_CONGESTION, StandardCharsets.US_ASCII.encode("reno"));
   }
 
   private static ChannelInitializer<Channel> createInitializer(Consumer<Channel> initializer) {

@@ -11,8 +11,8 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The streams of a node. A stream exists while it has a binding and an open session. A replica has
- * at most one binding, so the replica limit bounds this table too. Not thread-safe.
+ * The streams of a node. A stream exists while it has a binding and its session is open. A replica
+ * has at most one binding, so the replica limit bounds this table too. Not thread-safe.
  */
 final class AppendStreamTable {
   /**
@@ -36,33 +36,34 @@ final class AppendStreamTable {
 
   /** Returns the stream, or a new one that enters the table with its first binding. */
   AppendStream getStream(Session session, long streamId, int partition) {
-    AppendStream.Key key = new AppendStream.Key(streamId, partition, session.getPrincipal());
+    AppendStream.Key key = new AppendStream.Key(session, streamId, partition);
     AppendStream stream = streamByKey.get(key);
-    if (stream == null) {
-      return new AppendStream(
-          key, new FrameAcknowledger(context, streamId, context.table().getPartition(partition)));
-    }
-    attachSession(stream, session);
-    return stream;
+    return stream != null
+        ? stream
+        : new AppendStream(
+            key,
+            new FrameAcknowledger(
+                context, session, streamId, context.table().getPartition(partition)));
   }
 
   /** Replaces the binding of {@code replica}. A slot that is in use keeps its replica. */
-  void bindSlot(Session session, AppendStream stream, int slot, Replica replica) {
+  void bindSlot(AppendStream stream, int slot, Replica replica) {
     if (stream.findHandle(slot) == LiveLogs.NO_HANDLE) {
       unbindReplica(replica);
       if (!stream.hasBindings()) {
         streamByKey.put(stream.key, stream);
-        attachSession(stream, session);
+        streamsBySession.computeIfAbsent(stream.key.session(), this::registerSession).add(stream);
       }
       stream.addBinding(slot, replica, context.store().getLiveLogs().getHandle(replica.getLog()));
     }
   }
 
   void unbindReplica(Replica replica) {
-    AppendStream stream = replica.boundStream;
+    AppendStream stream = replica.boundWriter == null ? null : replica.boundWriter.stream;
     if (stream != null) {
       stream.removeBinding(replica);
       if (!stream.hasBindings()) {
+        Objects.requireNonNull(streamsBySession.get(stream.key.session())).remove(stream);
         removeStream(stream);
       }
     }
@@ -97,35 +98,21 @@ final class AppendStreamTable {
     uncommittedWeight -= FRAME_WEIGHT + frame.getEntryCount();
   }
 
-  private void attachSession(AppendStream stream, Session session) {
-    if (!stream.sessions.contains(session)) {
-      stream.sessions.add(session);
-      stream.remoteHost = session.getRemoteHost();
-      streamsBySession.computeIfAbsent(session, this::registerSession).add(stream);
-    }
-  }
-
   private Set<AppendStream> registerSession(Session session) {
     session.addCloseListener(() -> detachSession(session));
     return new LinkedHashSet<>();
   }
 
+  /** Takes constant time per stream: the replicas keep their references to its writer. */
   private void detachSession(Session session) {
     for (AppendStream stream : Objects.requireNonNull(streamsBySession.remove(session))) {
-      stream.sessions.remove(session);
-      if (stream.sessions.isEmpty()) {
-        removeStream(stream);
-      }
+      stream.writer.stream = null;
+      removeStream(stream);
     }
   }
 
   private void removeStream(AppendStream stream) {
     streamByKey.remove(stream.key, stream);
-    stream.clearBindings();
-    for (Session session : stream.sessions) {
-      Objects.requireNonNull(streamsBySession.get(session)).remove(stream);
-    }
-    stream.sessions.clear();
     while (!stream.uncommittedFrames.isEmpty()) {
       removeFirstFrame(stream);
     }

@@ -2,6 +2,8 @@ package io.puffinwal.server.replica;
 
 import io.puffinwal.protocol.message.FrameAck;
 import io.puffinwal.server.session.Session;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -14,52 +16,47 @@ import org.jspecify.annotations.Nullable;
  */
 final class FrameAcknowledger {
   private final NodeContext context;
+  private final Session session;
   private final long streamId;
   private final Partition partition;
+
+  /** In the order of execution. The first one waits for a comparison of its duplicate records. */
+  private final ArrayDeque<PendingAck> unreleasedAcks = new ArrayDeque<>(1);
+
   private long memberId;
   private long generation;
   private long acceptedStart;
   private long acceptedEnd;
   private @Nullable PendingAck lastPending;
 
-  FrameAcknowledger(NodeContext context, long streamId, Partition partition) {
+  FrameAcknowledger(NodeContext context, Session session, long streamId, Partition partition) {
     this.context = context;
+    this.session = session;
     this.streamId = streamId;
     this.partition = partition;
   }
 
-  /** Acknowledges the frame again and returns true if it is known to have been accepted wholly. */
-  boolean tryAcknowledgeDuplicate(Session session, long sequence) {
-    updateMembership();
-    if (sequence >= acceptedEnd || sequence < acceptedStart) {
-      return false;
-    }
-    // The frame's replicas are not looked up again, so any of them may have a subscriber.
-    enqueueAck(
-        new PendingAck(
-            session, acceptedStart, acceptedEnd, true, List.of(), context.loop().getNanoTime()));
-    return true;
+  /** Returns the acknowledgement of a frame that the current task executes. */
+  PendingAck startAck(ResolvedFrame frame) {
+    PendingAck ack = new PendingAck(frame);
+    unreleasedAcks.add(ack);
+    return ack;
   }
 
-  /** Acknowledges a frame that the current task has executed. */
-  void acknowledgeFrame(
-      Session session, ResolvedFrame frame, List<FrameAck.Refusal> refusals, long arrivalNanos) {
-    updateMembership();
-    long start = frame.sequence == acceptedEnd ? acceptedStart : frame.sequence;
-    long end = frame.sequence + 1;
-    if (end > acceptedEnd) {
-      acceptedStart = refusals.isEmpty() ? start : end;
-      acceptedEnd = end;
-    }
-    enqueueAck(new PendingAck(session, start, end, frame.hasSubscribers(), refusals, arrivalNanos));
-  }
-
-  /** R17: an acknowledgement belongs to the member and the generation that executed the frame. */
-  private void updateMembership() {
-    if (memberId != partition.getMemberId() || generation != partition.getGeneration()) {
-      memberId = partition.getMemberId();
-      generation = partition.getGeneration();
-      acceptedStart = acceptedEnd;
+  private void releaseAcks() {
+    while (!unreleasedAcks.isEmpty() && unreleasedAcks.getFirst().holdCount == 0) {
+      PendingAck ack = unreleasedAcks.removeFirst();
+      // R17: an acknowledgement belongs to the member and the generation that executed the frame.
+      if (memberId != ack.ackMemberId || generation != ack.ackGeneration) {
+        memberId = ack.ackMemberId;
+        generation = ack.ackGeneration;
+        acceptedStart = acceptedEnd;
+      }
+      ack.start = ack.end - 1 == acceptedEnd ? acceptedStart : ack.end - 1;
+      acceptedStart = ack.refusals.isEmpty() ? ack.start : ack.end;
+      acceptedEnd = ack.end;
+      ack.writeOffset = context.store().getWriteOffset();
+      enqueueAck(ack);
     }
   }
 
@@ -75,31 +72,35 @@ final class FrameAcknowledger {
     return Math.clamp(nanos / 1000, 0, Integer.MAX_VALUE);
   }
 
-  private final class PendingAck implements Runnable {
-    private final long ackMemberId = memberId;
-    private final long ackGeneration = generation;
-    private final long writeOffset = context.store().getWriteOffset();
-    private final Session session;
-    private final long start;
+  /** Is sent once every hold on it, including the initial one, is released and it is durable. */
+  final class PendingAck implements Runnable {
+    private final long ackMemberId = partition.getMemberId();
+    private final long ackGeneration = partition.getGeneration();
     private final long end;
-    private final List<FrameAck.Refusal> refusals;
+    private final List<FrameAck.Refusal> refusals = new ArrayList<>();
+    private long arrivalNanos = context.loop().getNanoTime();
+    private int holdCount = 1;
+    private long start;
+    private long writeOffset;
     private boolean hasSubscribers;
-    private long arrivalNanos;
     private @Nullable PendingAck next;
 
-    PendingAck(
-        Session session,
-        long start,
-        long end,
-        boolean hasSubscribers,
-        List<FrameAck.Refusal> refusals,
-        long arrivalNanos) {
-      this.session = session;
-      this.start = start;
-      this.end = end;
-      this.hasSubscribers = hasSubscribers;
-      this.refusals = refusals;
-      this.arrivalNanos = arrivalNanos;
+    private PendingAck(ResolvedFrame frame) {
+      end = frame.sequence + 1;
+      hasSubscribers = frame.hasSubscribers();
+    }
+
+    void addRefusal(FrameAck.Refusal refusal) {
+      refusals.add(refusal);
+    }
+
+    void addHold() {
+      holdCount++;
+    }
+
+    void releaseHold() {
+      holdCount--;
+      releaseAcks();
     }
 
     @Override
@@ -119,7 +120,6 @@ final class FrameAcknowledger {
 
     private boolean isSupersededBy(PendingAck successor) {
       return successor.writeOffset <= context.store().getDurableOffset()
-          && successor.session.equals(session)
           && refusals.isEmpty()
           && successor.start <= start
           && successor.end >= end;

@@ -48,6 +48,7 @@ final class FrameService {
   private final LiveLogs logs;
   private final EntryExecutor requests;
   private final AppendStreamTable streams;
+  private final DuplicateVerifier verifier;
   private final LogPrefetcher logPrefetcher = new LogPrefetcher();
   private final long[] committedCounts = new long[AppendFrame.MAX_ENTRY_COUNT];
 
@@ -58,6 +59,7 @@ final class FrameService {
     store = context.store();
     logs = store.getLiveLogs();
     streams = new AppendStreamTable(context);
+    verifier = new DuplicateVerifier(context);
   }
 
   void registerHandlers(Dispatcher dispatcher) {
@@ -77,7 +79,7 @@ final class FrameService {
           && session.getRights().isAllowed(MessageType.Right.WRITE, id.name())) {
         Replica replica = findOrCreateReplica(binding);
         if (replica != null) {
-          streams.bindSlot(session, stream, binding.slot(), replica);
+          streams.bindSlot(stream, binding.slot(), replica);
         }
       }
     }
@@ -97,19 +99,18 @@ final class FrameService {
   }
 
   private void handleFrame(Session session, long requestId, AppendFrame frame) {
-    long arrivalNanos = context.loop().getNanoTime();
+
     AppendFrame.Header header = frame.getHeader();
     Partition partition = table.getPartition(header.partition());
     AppendStream stream = streams.getStream(session, header.streamId(), header.partition());
-    if (frame.getEntryCount() > 0
-        && !stream.acknowledger.tryAcknowledgeDuplicate(session, header.sequence())) {
+    if (frame.getEntryCount() > 0) {
       ResolvedFrame resolved = new ResolvedFrame(stream, logs, partition.getDigests(), frame);
-      List<FrameAck.Refusal> refusals = new ArrayList<>();
+      FrameAcknowledger.PendingAck ack = stream.acknowledger.startAck(resolved);
       Result admission =
           table.checkSegmentAdmission(partition, header.confirmedTombstoneGeneration());
-      executeEntries(frame, resolved, admission, refusals);
+      executeEntries(frame, resolved, admission, ack);
       streams.addUncommittedFrame(resolved);
-      stream.acknowledger.acknowledgeFrame(session, resolved, refusals, arrivalNanos);
+      ack.releaseHold();
     }
     applyWatermark(stream, partition, header);
   }
@@ -121,7 +122,7 @@ final class FrameService {
       AppendFrame frame,
       ResolvedFrame resolved,
       Result admission,
-      List<FrameAck.Refusal> refusals) {
+      FrameAcknowledger.PendingAck ack) {
     boolean isLive = admission == Result.OK && !store.isFull();
 
     int intactEnd = -1;
@@ -141,11 +142,38 @@ final class FrameService {
           prefetchReplicas(frame, resolved.getHandles(), entry);
         }
         Replica replica = entry < intactEnd ? findReplica(resolved.getHandles()[entry]) : null;
-        AppendResponse refusal = requests.executeEntry(frame, entry, replica, admission);
-        if (refusal != null) {
-          refusals.add(new FrameAck.Refusal(entry, frame.getSlot(entry), refusal));
-        }
+        executeEntry(frame, entry, replica, admission, ack);
       }
+    }
+  }
+
+  private void executeEntry(
+      AppendFrame frame,
+      int entry,
+      @Nullable Replica replica,
+      Result admission,
+      FrameAcknowledger.PendingAck ack) {
+    int slot = frame.getSlot(entry);
+    RecordBatch duplicates =
+        replica == null ? null : DuplicateVerifier.findDuplicates(frame, entry, replica);
+    // An entry whose duplicates cannot be compared is refused like a corrupt one.
+    boolean isVerifiable =
+        replica == null || duplicates == null || verifier.canVerify(replica, duplicates);
+    AppendResponse refusal =
+        requests.executeEntry(frame, entry, isVerifiable ? replica : null, admission);
+    if (refusal != null) {
+      ack.addRefusal(new FrameAck.Refusal(entry, slot, refusal));
+    } else if (replica != null && duplicates != null) {
+      ack.addHold();
+      verifier.verifyDuplicates(
+          replica,
+          duplicates,
+          mismatch -> {
+            if (mismatch != null) {
+              ack.addRefusal(new FrameAck.Refusal(entry, slot, mismatch));
+            }
+            ack.releaseHold();
+          });
     }
   }
 

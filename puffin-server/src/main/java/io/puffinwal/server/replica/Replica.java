@@ -4,7 +4,6 @@ import io.puffinwal.protocol.Position;
 import io.puffinwal.protocol.ReplicaState;
 import io.puffinwal.protocol.message.ReplicaSummary;
 import io.puffinwal.storage.StoredLog;
-import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -24,7 +23,7 @@ public final class Replica extends ReplicaIndex.Entry {
   @Nullable Replica nextInBucket;
 
   /** The stream whose frames name this replica by {@link #boundSlot}. It may have ended. */
-  @Nullable AppendStream boundStream;
+  AppendStream.@Nullable Writer boundWriter;
 
   int boundSlot;
 
@@ -91,12 +90,12 @@ public final class Replica extends ReplicaIndex.Entry {
 
   /** Returns the principal of the last writer that bound a slot, or the empty string. */
   public String getWriterPrincipal() {
-    return boundStream == null ? "" : Objects.requireNonNullElse(boundStream.key.principal(), "");
+    return boundWriter == null ? "" : boundWriter.principal;
   }
 
   /** Returns the host of the last writer that bound a slot, or the empty string. */
   public String getWriterHost() {
-    return boundStream == null ? "" : boundStream.remoteHost;
+    return boundWriter == null ? "" : boundWriter.host;
   }
 
   public ReplicaSummary createSummary() {

@@ -69,7 +69,10 @@ class SendPolicyScenarioTest extends Scenario {
     List<AppendHistory> appends = appendForMillis(100);
 
     assertThat(appends.subList(0, appends.size() - 5)).allMatch(AppendHistory::isAcknowledged);
+    assertThat(refusals).isEmpty();
+    // The stalled connections have lost their bindings, so they refuse the late frames.
     stalled.release();
+    refusals.clear();
     appendForMillis(500);
     commitRecords(writer, 1);
     assertThat(refusals).isEmpty();

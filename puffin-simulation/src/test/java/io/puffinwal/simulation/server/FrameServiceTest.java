@@ -26,6 +26,8 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class FrameServiceTest {
   private static final long ANY_TOMBSTONE_GENERATION = Long.MAX_VALUE;
@@ -151,25 +153,67 @@ class FrameServiceTest {
   }
 
   @Test
-  void acknowledgesDuplicateOnEachConnectionOnlyOnceDurable() {
-    RawClient secondConnection = connectClient();
-    writer.drainResponses();
-    sendFrame(secondConnection, 1, createEntry(0, 1));
+  void acknowledgesDuplicateOnlyOnceDurable() {
     sendFrame(writer, 1, createEntry(0, 1));
-    assertThat(writer.drainResponses()).isZero();
+    RawClient secondConnection = connectClient();
+    secondConnection.drainResponses();
+    bindSlots(secondConnection);
+    sendFrame(secondConnection, 1, createEntry(0, 1));
 
-    assertAck(secondConnection, 0, 2);
+    assertThat(secondConnection.drainResponses()).isZero();
+    assertAck(secondConnection, 1, 2);
     assertAck(writer, 0, 2);
   }
 
   @Test
-  void forgetsStreamWithItsLastConnection() {
-    RawClient secondConnection = connectClient();
-    sendFrame(secondConnection, 1, createEntry(0, 1));
+  void storesRecordOfCloneThatRepeatsStreamIdSlotAndSequence() {
+    QuorumLogId id = new QuorumLogId(LogName.of("clone"), 0, 1, 0);
+    RawClient clone = connectClient();
+    var binding = new BindSlots.Binding(0, id, ANY_TOMBSTONE_GENERATION);
+    clone.sendRequest(0, new BindSlots(STREAM_ID, 0, List.of(binding)));
+    sendFrame(clone, 0, new Entry(0, 0, createRecord(id, 0)));
+
+    assertAck(clone, 0, 1);
+    assertThat(getState(id).position()).isEqualTo(new Position(1, 1));
+  }
+
+  @Test
+  void watermarkOfCloneCommitsNoFrameOfAnotherConnection() {
+    sendFrame(
+        connectClient(), new AppendFrame.Header(0, STREAM_ID, 1, 0, 1, ANY_TOMBSTONE_GENERATION));
+
+    assertThat(getState(FIRST_ID).commit()).isEqualTo(Position.ZERO);
+  }
+
+  /** The large records are read on another thread, which must delay the later frame's range. */
+  @ParameterizedTest
+  @ValueSource(ints = {3, 100_000})
+  void refusesDuplicateWithOtherContent(int payloadBytes) {
+    byte[] payload = new byte[payloadBytes];
+    sendFrame(writer, 1, new Entry(0, 0, RecordBatch.create(FIRST_ID, 1, List.of(payload))));
+    payload[0] = 1;
+    RawClient clone = connectClient();
+    bindSlots(clone);
+    sendFrame(clone, 1, new Entry(0, 0, RecordBatch.create(FIRST_ID, 1, List.of(payload))));
+    assertAck(clone, 1, 2, Result.CONFLICT);
+
+    sendFrame(clone, 2, new Entry(0, 0, RecordBatch.create(FIRST_ID, 1, List.of(payload))));
+    sendFrame(clone, 3, createEntry(1, 1));
+    assertAck(clone, 3, 4);
+  }
+
+  @Test
+  void refusesDuplicateOfCommittedRecordThatIsNotStored() {
+    sendFrame(writer, 1, new Entry(0, 5, createRecord(FIRST_ID, 5)));
+    sendFrame(writer, 2, createEntry(0, 3));
+
+    assertAck(writer, 0, 3, Result.GAP);
+  }
+
+  @Test
+  void forgetsStreamWithItsConnection() {
+    sendFrame(writer, 1, createEntry(0, 1), createEntry(0, 2));
     writer.close();
-    sendFrame(secondConnection, 2, createEntry(0, 2));
-    assertAck(secondConnection, 0, 3);
-    secondConnection.close();
 
     writer = connectClient();
     sendFrame(writer, 3, createEntry(0, 3));

@@ -56,6 +56,7 @@ final class Frame {
   private final long[] sequences;
   private final long[] indexes;
   private final int[] slots;
+  private final int[] crcs;
 
   /** Negative for a detached record. */
   private final int[] uncommittedCounts;
@@ -75,6 +76,7 @@ final class Frame {
     sequences = new long[maxRecordCount];
     indexes = new long[maxRecordCount];
     slots = new int[maxRecordCount];
+    crcs = new int[maxRecordCount];
     uncommittedCounts = new int[maxRecordCount];
     offsets = new int[maxRecordCount + 1];
     offsets[0] = AppendFrame.HEADER_BYTES;
@@ -158,6 +160,7 @@ final class Frame {
     sequences[count] = recordSequence;
     indexes[count] = index;
     slots[count] = source.getSlot();
+    crcs[count] = crc;
     uncommittedCounts[count] = (int) (recordSequence - source.getCommits().getCommittedEnd());
     tombstoneGeneration = Math.min(tombstoneGeneration, source.getTombstoneGeneration());
     recordCount = count + 1;
@@ -212,8 +215,10 @@ final class Frame {
   void detachRecord(int index, boolean keepsPayload) {
     byte[] payload = keepsPayload ? new byte[getPayloadBytes(index)] : NO_PAYLOAD;
     view.get(offsets[index] + RecordBatch.RECORD_HEADER_BYTES, payload);
-    queues[index].addDetached(
-        new PendingAppend(sequences[index], getPayloadBytes(index), payload, callbacks[index]));
+    PendingAppend append =
+        new PendingAppend(sequences[index], getPayloadBytes(index), payload, callbacks[index]);
+    append.crc = crcs[index];
+    queues[index].addDetached(append);
     uncommittedCounts[index] = -1;
   }
 

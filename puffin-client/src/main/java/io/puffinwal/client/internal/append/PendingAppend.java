@@ -10,7 +10,7 @@ final class PendingAppend {
   long sequence;
   int payloadBytes;
 
-  /** The checksum of a payload in the backlog. */
+  /** The CRC32C of the payload that the application passed. It is never computed again. */
   int crc;
 
   /** May exceed {@link #payloadBytes} in the backlog, and is empty once the client has stopped. */

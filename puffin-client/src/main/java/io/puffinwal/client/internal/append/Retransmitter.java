@@ -2,6 +2,7 @@ package io.puffinwal.client.internal.append;
 
 import static java.util.Objects.requireNonNull;
 
+import io.netty.buffer.Unpooled;
 import io.puffinwal.client.RequestRefusedException;
 import io.puffinwal.client.internal.cluster.ClusterView;
 import io.puffinwal.client.internal.cluster.Counters;
@@ -11,6 +12,7 @@ import io.puffinwal.client.internal.quorum.AppendCall;
 import io.puffinwal.protocol.Position;
 import io.puffinwal.protocol.QuorumLogId;
 import io.puffinwal.protocol.RecordBatch;
+import io.puffinwal.protocol.Wire;
 import io.puffinwal.protocol.cluster.CommitTracker;
 import io.puffinwal.protocol.message.Append;
 import io.puffinwal.protocol.message.AppendResponse;
@@ -197,6 +199,8 @@ final class Retransmitter implements StreamTable.Handler {
         // A frame carries the lowest generation of its logs, so this log's may be valid.
         repairZone(zoneBit);
       }
+      case CONFLICT ->
+          failScope("A clone of this process has appended other records in this epoch");
       default -> cluster.suspectStaleState();
     }
   }
@@ -262,6 +266,11 @@ final class Retransmitter implements StreamTable.Handler {
       for (PendingAppend append = commits.getFirstDetached();
           append != null;
           append = append.next) {
+        if (Wire.computeCrc32c(Unpooled.wrappedBuffer(append.payload), 0, append.payloadBytes)
+            != append.crc) {
+          failScope("Record has changed in the client's memory since it was appended");
+          return;
+        }
         payloads.add(append.payload);
       }
       cluster.getCounters().add(Counters.Name.RETRANSMISSIONS, Integer.bitCount(zoneMask));
@@ -307,5 +316,13 @@ final class Retransmitter implements StreamTable.Handler {
 
   private Position toPosition(long index) {
     return index == 0 ? Position.ZERO : new Position(segment.id().epoch(), index);
+  }
+
+  private void failScope(String problem) {
+    segment
+        .scope()
+        .fail(
+            new RequestRefusedException(
+                "%s: segment=%s. Open the log again.".formatted(problem, segment.id())));
   }
 }

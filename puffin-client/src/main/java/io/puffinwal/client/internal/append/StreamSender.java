@@ -146,11 +146,9 @@ final class StreamSender {
     sendDeferredFrames(zoneIndex, Integer.MAX_VALUE);
     voter.channelIndex = channelIndex;
     voter.announcedEnd = committedStart;
+    voter.boundSlots.clear();
     for (Frame frame = firstFrame; frame != null; frame = frame.next) {
       if (frame.sequence >= voter.answeredEnd) {
-        for (int index = 0; index < frame.getRecordCount(); index++) {
-          voter.boundSlots.clear(frame.getSlot(index));
-        }
         deferFrame(zoneIndex, frame, committedStart, () -> {});
       }
     }
