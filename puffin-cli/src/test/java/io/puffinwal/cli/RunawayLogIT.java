@@ -119,7 +119,7 @@ class RunawayLogIT extends CommandClusterFixture {
     client.openReader("ledger/runaway").tailRecords(32).subscribe(tail);
     tail.firstPage.get();
 
-    writeRules(NARROW_RULE);
+    writeRules(NARROW_RULE + "limits: []\n");
     waitForNodeOutput("revoked a right of principal=ledger");
 
     assertThat(tail.failure.get()).isInstanceOf(RequestRefusedException.class);

@@ -1,10 +1,10 @@
 package io.puffinwal.runtime.transport;
 
+import io.puffinwal.runtime.InputFiles;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyFactory;
@@ -143,7 +143,7 @@ final class PemFiles {
   private static List<MatchResult> readBlocks(Path file, List<String> labels) {
     String text;
     try {
-      text = Files.readString(file, StandardCharsets.ISO_8859_1);
+      text = new String(InputFiles.readBytes(file), StandardCharsets.ISO_8859_1);
     } catch (IOException e) {
       throw new IllegalArgumentException(
           "Cannot read TLS file %s: %s".formatted(file, e.getClass().getSimpleName()), e);

@@ -1,6 +1,10 @@
 package io.puffinwal.server.config;
 
+import io.puffinwal.server.access.AccessRule;
+import io.puffinwal.server.usage.RetentionLimits;
+import java.io.IOException;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -14,25 +18,40 @@ import org.slf4j.LoggerFactory;
  * is compared by content, so every way to replace it is noticed. Thread-safe.
  *
  * <p>The beginning of a YAML file is often valid by itself. Content is therefore used only after
- * two consecutive reads have returned it, and not if it looks like a truncated copy.
+ * two consecutive reads have returned it, and not if the {@link TruncationGuard} refuses it.
  */
 public final class ConfigReloader {
   private static final Logger LOGGER = LoggerFactory.getLogger(ConfigReloader.class);
   private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
 
-  private final Consumer<NodeConfig> onChange;
-  private NodeConfig applied;
+  /** The settings that a running node applies. */
+  public record Rules(List<AccessRule> accessRules, RetentionLimits limits) {}
+
+  private final NodeConfig initial;
+  private final TruncationGuard guard;
+  private final Consumer<Rules> onChange;
+  private Rules applied;
+
+  /** Null while only the access rules of a file are applied. */
+  private @Nullable String appliedText;
 
   /** The text of the last read, or the message of its failure. */
   private String lastReadResult;
 
   private volatile @Nullable String error;
 
-  /** {@code onChange} runs on the polling thread. */
-  public ConfigReloader(NodeConfig initial, Consumer<NodeConfig> onChange) {
+  /**
+   * Stores the settings of {@code initial}, which {@code guard} has accepted, so the caller must
+   * hold the data directory's lock. {@code onChange} runs on the polling thread.
+   */
+  public ConfigReloader(NodeConfig initial, TruncationGuard guard, Consumer<Rules> onChange) {
+    this.initial = initial;
+    this.guard = guard;
     this.onChange = onChange;
-    applied = initial;
+    applied = new Rules(initial.accessRules(), initial.limits());
+    appliedText = initial.source().text();
     lastReadResult = initial.source().text();
+    error = storeSettings();
   }
 
   /** Returns why the file is unusable while the previous rules remain in use, or null. */
@@ -51,7 +70,7 @@ public final class ConfigReloader {
   synchronized void pollFile() {
     ConfigSource source;
     try {
-      source = ConfigSource.readFile(applied.source().file(), applied.source().environment());
+      source = ConfigSource.readFile(initial.source().file(), initial.source().environment());
     } catch (ConfigException e) {
       if (recordRead(e.toString())) {
         reportError(e);
@@ -62,10 +81,10 @@ public final class ConfigReloader {
       return;
     }
     try {
-      if (!source.text().equals(applied.source().text())) {
+      if (!source.text().equals(appliedText)) {
         applyConfig(NodeConfigLoader.parseConfig(source));
       }
-      error = null;
+      error = storeSettings();
     } catch (RuntimeException e) {
       // No exception of the parser may end the polling.
       reportError(e);
@@ -80,38 +99,46 @@ public final class ConfigReloader {
   }
 
   private void applyConfig(NodeConfig candidate) {
-    String defect = findDefect(candidate);
-    if (defect != null) {
-      throw new ConfigException(candidate.source().file() + ": " + defect);
+    if ((candidate.tls() == null) != (initial.tls() == null)) {
+      throw new ConfigException(
+          candidate.source().file() + ": tls: adding or removing this section needs a restart");
     }
-    applied = candidate;
-    onChange.accept(candidate);
+    try {
+      guard.checkLimits(candidate);
+    } catch (ConfigException e) {
+      // A revocation must not wait for the limits. A mere beginning of the rules is no edit.
+      if (Collections.indexOfSubList(applied.accessRules(), candidate.accessRules()) != 0) {
+        applyRules(candidate, applied.limits());
+        appliedText = null;
+      }
+      throw e;
+    }
+    applyRules(candidate, candidate.limits());
+    appliedText = candidate.source().text();
+  }
+
+  private void applyRules(NodeConfig candidate, RetentionLimits limits) {
+    guard.acceptConfig(candidate, limits);
+    applied = new Rules(candidate.accessRules(), limits);
+    storeSettings();
+    onChange.accept(applied);
     LOGGER.info(
         "Reloaded {}: accessRuleCount={} limitCount={}. Other keys take effect at the next start",
         candidate.source().file(),
         candidate.accessRules().size(),
-        candidate.limits().maxBytesByPrefix().size());
+        limits.maxBytesByPrefix().size());
   }
 
-  /** Returns why a file that is valid by itself cannot replace the applied one, or null. */
-  private @Nullable String findDefect(NodeConfig candidate) {
-    if ((candidate.tls() == null) != (applied.tls() == null)) {
-      return "tls: adding or removing this section needs a restart";
+  /**
+   * Returns the cause of a failure, or null. A full disk must stop neither start nor revocation.
+   */
+  private @Nullable String storeSettings() {
+    try {
+      guard.storeSettings();
+      return null;
+    } catch (IOException e) {
+      return "the file is applied, but cannot be recorded in the data directory: " + e;
     }
-    if (!applied.accessRules().isEmpty()
-        && !ConfigSection.parseSource(candidate.source(), NodeConfigLoader.KEYS).hasKey("access")) {
-      return "access: this key is missing, so the file may be incomplete. To revoke all rights, write 'access: []'";
-    }
-    String text = candidate.source().text();
-    String lastLine = text.substring(text.lastIndexOf('\n') + 1);
-    List<String> appliedLines = applied.source().text().lines().toList();
-    if (!lastLine.isBlank()
-        && !appliedLines.contains(lastLine)
-        && appliedLines.stream().anyMatch(line -> line.startsWith(lastLine))) {
-      return "the last line '%s' may be incomplete. If it is complete, add a line break"
-          .formatted(lastLine.strip());
-    }
-    return null;
   }
 
   private void reportError(RuntimeException cause) {
@@ -120,7 +147,10 @@ public final class ConfigReloader {
     // The parser's messages span several lines.
     message = message.replaceAll("\\s+", " ").strip();
     if (!message.equals(error)) {
-      LOGGER.warn("Keeping the previous access rules and limits. {}", message);
+      LOGGER.warn(
+          "Keeping the previous {}. {}",
+          appliedText == null ? "limits" : "access rules and limits",
+          message);
     }
     error = message;
   }

@@ -10,8 +10,12 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import org.yaml.snakeyaml.DumperOptions.FlowStyle;
+import org.yaml.snakeyaml.DumperOptions.ScalarStyle;
 import org.yaml.snakeyaml.Yaml;
 import org.yaml.snakeyaml.error.YAMLException;
+import org.yaml.snakeyaml.events.DocumentEndEvent;
+import org.yaml.snakeyaml.events.Event;
 import org.yaml.snakeyaml.nodes.MappingNode;
 import org.yaml.snakeyaml.nodes.Node;
 import org.yaml.snakeyaml.nodes.NodeTuple;
@@ -25,16 +29,31 @@ import org.yaml.snakeyaml.nodes.SequenceNode;
 final class ConfigSection {
   private static final String ENVIRONMENT_PREFIX = "PUFFIN_CONFIG_";
 
+  /** Bounds the heap that the parsed file occupies. An access rule has eight events. */
+  private static final int MAX_EVENT_COUNT = 200_000;
+
   /** Has {@code text} if it is a scalar, and otherwise {@code items}. */
-  private record Value(String origin, @Nullable String text, List<Node> items) {}
+  private record Value(
+      String origin, @Nullable String text, List<Node> items, boolean isUnterminated) {}
+
+  /**
+   * How the file ends.
+   *
+   * @param index the number of code points before its trailing spaces
+   * @param hasMarker true if it has YAML's document end marker
+   */
+  private record Ending(int index, boolean hasMarker) {}
 
   private final Path file;
+  private final Ending ending;
   private final String origin;
   private final List<String> knownKeys;
   private final Map<String, Value> values = new LinkedHashMap<>();
 
-  private ConfigSection(Path file, String origin, Node root, List<String> knownKeys) {
+  private ConfigSection(
+      Path file, Ending ending, String origin, Node root, List<String> knownKeys) {
     this.file = file;
+    this.ending = ending;
     this.origin = origin;
     this.knownKeys = knownKeys;
     addMapping("", root);
@@ -43,8 +62,10 @@ final class ConfigSection {
   /** Parses {@code source}, refusing a key that is duplicated or not in {@code knownKeys}. */
   static ConfigSection parseSource(ConfigSource source, List<String> knownKeys) {
     Path file = source.file();
+    Ending ending;
     Node root;
     try {
+      ending = scanDocument(source);
       root = new Yaml().compose(new StringReader(source.text()));
     } catch (YAMLException e) {
       throw new ConfigException(
@@ -53,7 +74,26 @@ final class ConfigSection {
     if (root == null) {
       throw new ConfigException("configuration file %s is empty".formatted(file));
     }
-    return new ConfigSection(file, file.toString(), root, knownKeys);
+    return new ConfigSection(file, ending, file.toString(), root, knownKeys);
+  }
+
+  private static Ending scanDocument(ConfigSource source) {
+    String text = source.text();
+    int eventCount = 0;
+    boolean hasMarker = false;
+    for (Event event : new Yaml().parse(new StringReader(text))) {
+      if (++eventCount > MAX_EVENT_COUNT) {
+        throw new ConfigException(
+            "%s is too large: the limit is %d keys and values"
+                .formatted(source.file(), MAX_EVENT_COUNT));
+      }
+      hasMarker |= event instanceof DocumentEndEvent end && end.getExplicit();
+    }
+    int length = text.length();
+    while (length > 0 && (text.charAt(length - 1) == ' ' || text.charAt(length - 1) == '\t')) {
+      length--;
+    }
+    return new Ending(text.codePointCount(0, length), hasMarker);
   }
 
   /** Overrides {@code storage.cacheSize} by {@code PUFFIN_CONFIG_STORAGE_CACHE_SIZE}, and so on. */
@@ -67,7 +107,7 @@ final class ConfigSection {
         (variable, text) -> {
           String key = keyByVariable.get(variable);
           if (key != null) {
-            values.put(key, new Value("environment variable " + variable, text, List.of()));
+            values.put(key, new Value("environment variable " + variable, text, List.of(), false));
           } else if (variable.startsWith(ENVIRONMENT_PREFIX)) {
             throw new ConfigException(
                 "unknown environment variable %s; expected one of %s"
@@ -78,6 +118,19 @@ final class ConfigSection {
 
   boolean hasKey(String key) {
     return values.containsKey(key);
+  }
+
+  /** Returns true if the file ends with the line {@code ...}, which proves that it is complete. */
+  boolean hasEndMarker() {
+    return ending.hasMarker;
+  }
+
+  /**
+   * Returns true if further text at the end of the file would continue the value of {@code key}.
+   */
+  boolean isUnterminated(String key) {
+    Value value = values.get(key);
+    return value != null && value.isUnterminated;
   }
 
   /** Returns true if any key below {@code prefix} is set. */
@@ -119,7 +172,7 @@ final class ConfigSection {
         throw createError(key, "expected a list in the file, each item with the keys " + itemKeys);
       }
       for (Node item : value.items) {
-        sections.add(new ConfigSection(file, formatOrigin(item), item, itemKeys));
+        sections.add(new ConfigSection(file, ending, formatOrigin(item), item, itemKeys));
       }
     }
     return sections;
@@ -161,16 +214,28 @@ final class ConfigSection {
     }
   }
 
-  private static Value createValue(String key, String origin, Node node) {
+  private Value createValue(String key, String origin, Node node) {
+    boolean isLast = node.getEndMark().getIndex() >= ending.index;
     return switch (node) {
       case ScalarNode scalar when scalar.isPlain() && scalar.getValue().isEmpty() ->
           throw new ConfigException("%s: %s: the value is missing".formatted(origin, key));
-      case ScalarNode scalar -> new Value(origin, scalar.getValue(), List.of());
-      case SequenceNode sequence -> new Value(origin, null, sequence.getValue());
+      case ScalarNode scalar ->
+          new Value(origin, scalar.getValue(), List.of(), isLast && !isQuoted(scalar));
+      case SequenceNode sequence ->
+          new Value(
+              origin,
+              null,
+              sequence.getValue(),
+              isLast && sequence.getFlowStyle() != FlowStyle.FLOW);
       default ->
           throw new ConfigException(
               "%s: %s: expected a value or a list, not nested keys".formatted(origin, key));
     };
+  }
+
+  private static boolean isQuoted(ScalarNode scalar) {
+    return scalar.getScalarStyle() == ScalarStyle.SINGLE_QUOTED
+        || scalar.getScalarStyle() == ScalarStyle.DOUBLE_QUOTED;
   }
 
   private String formatOrigin(Node node) {

@@ -1,10 +1,10 @@
 package io.puffinwal.server.config;
 
+import io.puffinwal.runtime.InputFiles;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.Reader;
 import java.nio.charset.CharacterCodingException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import org.yaml.snakeyaml.reader.UnicodeReader;
@@ -17,10 +17,12 @@ public record ConfigSource(Path file, String text, Map<String, String> environme
    * @throws ConfigException if it cannot be read or decoded
    */
   static ConfigSource readFile(Path file, Map<String, String> environment) {
-    try (Reader reader = new UnicodeReader(new ByteArrayInputStream(Files.readAllBytes(file)))) {
+    try (Reader reader = new UnicodeReader(new ByteArrayInputStream(InputFiles.readBytes(file)))) {
       return new ConfigSource(file, reader.readAllAsString(), environment);
     } catch (CharacterCodingException e) {
       throw new ConfigException("%s is not valid YAML in UTF-8: %s".formatted(file, e));
+    } catch (IllegalArgumentException e) {
+      throw new ConfigException("configuration file " + e.getMessage());
     } catch (IOException e) {
       throw new ConfigException(
           "cannot read configuration file %s: %s".formatted(file, e.getClass().getSimpleName()));

@@ -56,7 +56,7 @@ public final class NodeConfigLoader {
           "controller.slowSyncThreshold",
           "controller.recoveryDelay");
 
-  private static final List<String> RULE_KEYS = List.of("principal", "right", "logPrefix");
+  static final List<String> RULE_KEYS = List.of("principal", "right", "logPrefix");
   private static final List<String> LIMIT_KEYS = List.of("logPrefix", "maxRetainedBytes");
   private static final Duration DEFAULT_WARM_UP_DURATION = Duration.ofSeconds(2);
   private static final String DEFAULT_LISTEN_ADDRESS = "127.0.0.1:7400";
@@ -80,9 +80,13 @@ public final class NodeConfigLoader {
   }
 
   static NodeConfig parseConfig(ConfigSource source) {
+    return new NodeConfigLoader(parseRoot(source)).readConfig(source);
+  }
+
+  static ConfigSection parseRoot(ConfigSource source) {
     ConfigSection root = ConfigSection.parseSource(source, KEYS);
     root.applyEnvironment(source.environment());
-    return new NodeConfigLoader(root).readConfig(source);
+    return root;
   }
 
   private NodeConfig readConfig(ConfigSource source) {

@@ -9,6 +9,7 @@ import io.puffinwal.runtime.EventLoop;
 import io.puffinwal.server.access.AccessPolicy;
 import io.puffinwal.server.lifecycle.NodeStartup;
 import java.time.Duration;
+import java.util.function.Supplier;
 
 /**
  * A connection to a node that does not serve yet. It answers one message, and supplies nothing but
@@ -18,16 +19,20 @@ final class StartupSession implements ConnectionListener {
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(10);
 
   private final Connection connection;
-  private final AccessPolicy accessPolicy;
+  private final Supplier<AccessPolicy> accessPolicy;
   private final NodeStartup startup;
   private final EventLoop.Timer closeTimer;
   private boolean hasAnswered;
 
-  StartupSession(NodeEnvironment environment, NodeStartup startup, Connection connection) {
+  StartupSession(
+      EventLoop loop,
+      Supplier<AccessPolicy> accessPolicy,
+      NodeStartup startup,
+      Connection connection) {
     this.connection = connection;
     this.startup = startup;
-    accessPolicy = environment.accessPolicy();
-    closeTimer = environment.loop().schedule(REQUEST_TIMEOUT.toNanos(), connection::close);
+    this.accessPolicy = accessPolicy;
+    closeTimer = loop.schedule(REQUEST_TIMEOUT.toNanos(), connection::close);
   }
 
   @Override
@@ -39,6 +44,7 @@ final class StartupSession implements ConnectionListener {
     if (!(message instanceof GetNodeMetadata)) {
       refuseConnection(Failure.ofUnavailable(startup.describeWait()));
     } else if (accessPolicy
+        .get()
         .getRights(connection.getPrincipal())
         .isAllowed(message.getType().getRequiredRight(), null)) {
       // The requester closes the connection, so that a large response is not cut off.

@@ -158,7 +158,7 @@ public final class StorageNode {
       return services.sessions.acceptConnection(connection);
     }
     if (startup != null) {
-      return new StartupSession(environment, startup, connection);
+      return new StartupSession(environment.loop(), () -> accessPolicy, startup, connection);
     }
     connection.send(0, Failure.ofUnavailable("the node is starting"));
     connection.close();

@@ -11,6 +11,7 @@ import io.puffinwal.server.access.AccessRule;
 import io.puffinwal.server.access.RuleAccessPolicy;
 import io.puffinwal.server.config.ConfigReloader;
 import io.puffinwal.server.config.NodeConfig;
+import io.puffinwal.server.config.TruncationGuard;
 import io.puffinwal.server.metadata.ClusterOperationException;
 import io.puffinwal.server.metadata.NodeSupersededException;
 import io.puffinwal.server.metadata.ZooKeeperMetadataStore;
@@ -48,6 +49,7 @@ public final class NodeServer implements AutoCloseable {
   private record Components(StorageNode node, NodeCollector collector) {}
 
   private final NodeConfig config;
+  private final TruncationGuard truncationGuard;
   private final ProcessBudget budget;
   private final NettyRuntime runtime;
 
@@ -64,6 +66,7 @@ public final class NodeServer implements AutoCloseable {
 
   private NodeServer(NodeConfig config) {
     this.config = config;
+    truncationGuard = TruncationGuard.open(config);
     budget =
         ProcessBudget.divideResources(
             ProcessResources.readLimits(), config.store(), config.cacheBytes());
@@ -175,7 +178,8 @@ public final class NodeServer implements AutoCloseable {
     // Binding first keeps a process that cannot serve from superseding one that does.
     runtime.listen(config.listenAddress(), budget.maxSocketCount(), node::acceptConnection);
     ConfigReloader reloader =
-        new ConfigReloader(config, reloaded -> runtime.execute(() -> applyRules(node, reloaded)));
+        new ConfigReloader(
+            config, truncationGuard, reloaded -> runtime.execute(() -> applyRules(node, reloaded)));
     runtime.execute(
         () -> {
           components =
@@ -233,7 +237,7 @@ public final class NodeServer implements AutoCloseable {
     return tls == null ? AccessPolicy.ALLOW_ALL : new RuleAccessPolicy(tls, rules);
   }
 
-  private void applyRules(StorageNode node, NodeConfig reloaded) {
+  private void applyRules(StorageNode node, ConfigReloader.Rules reloaded) {
     node.setAccessPolicy(createAccessPolicy(reloaded.accessRules()));
     node.setRetentionLimits(reloaded.limits());
   }

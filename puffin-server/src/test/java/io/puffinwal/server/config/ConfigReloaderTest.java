@@ -3,7 +3,9 @@ package io.puffinwal.server.config;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.puffinwal.server.access.AccessRule;
+import io.puffinwal.server.usage.RetentionLimits;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -37,14 +39,15 @@ class ConfigReloaderTest {
   private static final String CHANGED = INITIAL.replace("1MiB", "2MiB");
 
   @TempDir Path directory;
-  private final List<NodeConfig> changes = new ArrayList<>();
+  private final List<ConfigReloader.Rules> changes = new ArrayList<>();
   private Path file;
   private ConfigReloader reloader;
 
   @BeforeEach
   void loadInitialFile() throws IOException {
+    Files.createDirectory(directory.resolve("data"));
     file = Files.writeString(directory.resolve("node.yaml"), INITIAL);
-    reloader = new ConfigReloader(NodeConfigLoader.loadConfig(file, Map.of()), changes::add);
+    startReloader();
   }
 
   @ParameterizedTest
@@ -73,7 +76,7 @@ class ConfigReloaderTest {
     Files.writeString(Files.createDirectory(directory.resolve("v2")).resolve("node.yaml"), CHANGED);
     Path link = Files.createSymbolicLink(directory.resolve("..data"), Path.of("v1"));
     Files.createSymbolicLink(file, Path.of("..data/node.yaml"));
-    reloader = new ConfigReloader(NodeConfigLoader.loadConfig(file, Map.of()), changes::add);
+    startReloader();
 
     Files.move(
         Files.createSymbolicLink(directory.resolve("..new"), Path.of("v2")),
@@ -139,6 +142,76 @@ class ConfigReloaderTest {
     assertThat(changes).isEmpty();
   }
 
+  @Test
+  void keepsRulesWhenTheFileEndsInThePrefixOfANewRule() throws IOException {
+    Files.writeString(
+        file, INITIAL + "  - principal: sandbox\n    right: write\n    logPrefix: ledger/");
+    pollTwice();
+
+    assertThat(changes).isEmpty();
+    assertThat(reloader.getError()).contains("node.yaml:13: logPrefix", "line break");
+  }
+
+  @Test
+  void keepsLimitsWhenTheirKeyIsMissing() throws IOException {
+    Files.writeString(file, INITIAL.replaceAll("limits:\n.*\n", ""));
+    pollTwice();
+
+    assertThat(changes).isEmpty();
+    assertThat(reloader.getError()).contains("write 'limits: []'");
+  }
+
+  @Test
+  void revokesRightAndKeepsLimitsWhenTheirKeyIsMissing() throws IOException {
+    Files.writeString(file, INITIAL.replaceAll("limits:\n.*\n", "").replace("write", "read"));
+    pollTwice();
+    pollTwice();
+
+    assertThat(changes)
+        .containsExactly(
+            new ConfigReloader.Rules(
+                List.of(new AccessRule("ledger", AccessRule.Level.READ, "ledger/")),
+                new RetentionLimits(Map.of("zürich/", 1L << 20))));
+    assertThat(reloader.getError()).contains("write 'limits: []'");
+
+    Files.writeString(file, INITIAL);
+    pollTwice();
+    assertThat(changes.getLast().accessRules().getFirst().right())
+        .isEqualTo(AccessRule.Level.WRITE);
+    assertThat(reloader.getError()).isNull();
+  }
+
+  @Test
+  void reportsOversizedFile() throws IOException {
+    try (var output = new RandomAccessFile(file.toFile(), "rw")) {
+      output.setLength(3L << 30);
+    }
+    pollTwice();
+
+    assertThat(reloader.getError()).contains("node.yaml is too large");
+  }
+
+  @Test
+  void reportsFileWithTooManyValues() throws IOException {
+    Files.writeString(file, "access: [" + "a,".repeat(1_000_000) + "]");
+    pollTwice();
+
+    assertThat(reloader.getError()).contains("node.yaml is too large");
+  }
+
+  @Test
+  void appliesChangeThatCannotBeRecorded() throws IOException {
+    Path obstacle = Files.createDirectory(directory.resolve("data/accepted-settings.tmp"));
+    Files.writeString(file, INITIAL.replace("write", "read"));
+    pollTwice();
+    assertThat(changes).hasSize(1);
+    assertThat(reloader.getError()).contains("cannot be recorded");
+
+    Files.delete(obstacle);
+    pollTwice();
+    assertThat(reloader.getError()).isNull();
+  }
+
   private void assertChangeIsApplied() {
     pollTwice();
     pollTwice();
@@ -148,6 +221,11 @@ class ConfigReloaderTest {
         .isEqualTo(Map.of("zürich/", 2L << 20));
     assertThat(changes.getFirst().accessRules())
         .containsExactly(new AccessRule("ledger", AccessRule.Level.WRITE, "ledger/"));
+  }
+
+  private void startReloader() {
+    NodeConfig config = NodeConfigLoader.loadConfig(file, Map.of());
+    reloader = new ConfigReloader(config, TruncationGuard.open(config), changes::add);
   }
 
   private void pollTwice() {

@@ -3,14 +3,23 @@ package io.puffinwal.server.process;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.puffinwal.protocol.message.Failure;
+import io.puffinwal.protocol.message.GetNodeMetadata;
+import io.puffinwal.protocol.message.Message;
+import io.puffinwal.protocol.message.NodeMetadata;
+import io.puffinwal.protocol.message.TrafficClass;
+import io.puffinwal.runtime.ConnectionListener;
+import io.puffinwal.runtime.transport.NettyRuntime;
 import io.puffinwal.server.config.NodeConfig;
 import io.puffinwal.storage.engine.DataDirectory;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
@@ -57,6 +66,65 @@ class NodeServerLifecycleTest {
         .hasMessageContaining("volatile file system");
     assertThatThrownBy(() -> cluster.startNode(allowingConfig))
         .hasMessageContaining("is not formatted");
+  }
+
+  @Test
+  void refusesFileThatHasLostItsLimitsSinceTheLastStart() throws IOException {
+    Path file = directory.resolve("a1.yaml");
+    String textWithoutLimits = Files.readString(file);
+    Files.writeString(
+        file, textWithoutLimits + "limits: [{logPrefix: a, maxRetainedBytes: 1GiB}]\n");
+    cluster.startNode(cluster.loadConfig("a1")).close();
+    Files.writeString(file, textWithoutLimits);
+
+    assertThatThrownBy(() -> cluster.startNode(cluster.loadConfig("a1")))
+        .hasMessageContaining("write 'limits: []'");
+  }
+
+  @Test
+  @Timeout(60)
+  void revokesRightsWhileItWaitsForZooKeeper() throws Exception {
+    cluster.stopZooKeeper();
+    cluster.startNode(cluster.loadConfig("a1"));
+    waitForMetadataResponse(NodeMetadata.class::isInstance);
+
+    Path file = directory.resolve("a1.yaml");
+    Files.writeString(file, Files.readString(file).replace("auditor", "successor"));
+
+    waitForMetadataResponse(
+        response ->
+            response instanceof Failure failure
+                && failure.code() == Failure.Code.PERMISSION_DENIED);
+  }
+
+  private void waitForMetadataResponse(Predicate<Message> condition) throws Exception {
+    String address = cluster.loadConfig("a1").listenAddress();
+    CompletableFuture<Void> result = new CompletableFuture<>();
+    try (NettyRuntime runtime =
+        NettyRuntime.start(
+            "test", cluster.issueCertificate("auditor"), result::completeExceptionally)) {
+      ConnectionListener listener =
+          new ConnectionListener() {
+            @Override
+            public void handleMessage(long requestId, Message response) {
+              if (condition.test(response)) {
+                result.complete(null);
+              }
+            }
+
+            @Override
+            public void handleClose(String cause) {}
+          };
+      while (!result.isDone()) {
+        runtime.execute(
+            () ->
+                runtime
+                    .connect(address, TrafficClass.CONTROL, listener)
+                    .send(1, new GetNodeMetadata()));
+        Thread.sleep(200);
+      }
+      result.get();
+    }
   }
 
   @Test

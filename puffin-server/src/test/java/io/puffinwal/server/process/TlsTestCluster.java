@@ -69,6 +69,10 @@ final class TlsTestCluster implements AutoCloseable {
     return NodeConfigLoader.loadConfig(directory.resolve(nodeId + ".yaml"), environment);
   }
 
+  void stopZooKeeper() throws IOException {
+    zooKeeper.stop();
+  }
+
   TlsSettings issueCertificate(String principal) throws IOException {
     return authority.issueCertificate(principal, List.of());
   }

@@ -1,0 +1,206 @@
+package io.puffinwal.server.config;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.puffinwal.runtime.InputFiles;
+import io.puffinwal.runtime.transport.TlsSettings;
+import io.puffinwal.server.access.AccessRule;
+import io.puffinwal.server.usage.RetentionLimits;
+import io.puffinwal.storage.disk.FileDisk;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.zip.CRC32C;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Refuses a valid configuration that may be the beginning of a longer file, if it would then widen
+ * access or drop a limit. See journal/truncated-configuration.md. Not thread-safe.
+ *
+ * <p>The settings of the last accepted configuration are kept in the data directory, one per line
+ * after a line with their CRC32C. They are only compared, and never applied.
+ */
+public final class TruncationGuard {
+  static final String FILE_NAME = "accepted-settings";
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(TruncationGuard.class);
+  private static final String NODE_PREFIX_KEY = "tls.nodePrincipalPrefix";
+  private static final String LIMIT_LABEL = "the limit for logPrefix=";
+  private static final String END_MARKER_ADVICE = "end the file with the line '...'";
+
+  /** The keys and sections whose absence removes a restriction, or every client's rights. */
+  private static final List<String> GUARDED_KEYS =
+      List.of("tls", NODE_PREFIX_KEY, "zookeeper.tls", "zookeeper.secretFile", "access");
+
+  private final Path directory;
+  private SortedSet<String> storedSettings;
+  private SortedSet<String> acceptedSettings;
+
+  private TruncationGuard(Path directory) {
+    this.directory = directory;
+    storedSettings = readSettings(directory.resolve(FILE_NAME));
+    acceptedSettings = storedSettings;
+  }
+
+  /**
+   * Compares {@code config} with the last one that was accepted on its data directory, if any.
+   * Writes nothing.
+   *
+   * @throws ConfigException if its file may be truncated
+   */
+  public static TruncationGuard open(NodeConfig config) {
+    TruncationGuard guard = new TruncationGuard(config.dataDirectory());
+    guard.checkLimits(config);
+    guard.acceptConfig(config, config.limits());
+    return guard;
+  }
+
+  /** Throws ConfigException if {@code config} lacks a limit that may have been cut off. */
+  void checkLimits(NodeConfig config) {
+    ConfigSection root = NodeConfigLoader.parseRoot(config.source());
+    checkKey(root, "limits");
+    if (root.isUnterminated("limits")) {
+      SortedSet<String> settings = listSettings(config, config.limits());
+      for (String setting : acceptedSettings) {
+        if (setting.startsWith(LIMIT_LABEL) && !settings.contains(setting)) {
+          throw root.createError(
+              "limits",
+              "the file ends in this list and lacks %s, so it may be incomplete. To remove that limit, %s"
+                  .formatted(setting, END_MARKER_ADVICE));
+        }
+      }
+    }
+  }
+
+  /**
+   * Makes {@code config}, with {@code limits} instead of its own, the reference for later files.
+   *
+   * @throws ConfigException if it may be truncated in a way that affects access
+   */
+  void acceptConfig(NodeConfig config, RetentionLimits limits) {
+    ConfigSection root = NodeConfigLoader.parseRoot(config.source());
+    checkLastValue(config, root);
+    GUARDED_KEYS.forEach(key -> checkKey(root, key));
+    acceptedSettings = listSettings(config, limits);
+  }
+
+  /** Stores the accepted settings durably, unless they are stored. Needs the directory's lock. */
+  void storeSettings() throws IOException {
+    if (acceptedSettings.equals(storedSettings)) {
+      return;
+    }
+    String body = String.join("\n", acceptedSettings);
+    Path temporaryFile = directory.resolve(FILE_NAME + ".tmp");
+    Files.writeString(
+        temporaryFile,
+        computeChecksum(body) + "\n" + body,
+        StandardOpenOption.CREATE,
+        StandardOpenOption.TRUNCATE_EXISTING,
+        StandardOpenOption.SYNC);
+    Files.move(temporaryFile, directory.resolve(FILE_NAME), StandardCopyOption.ATOMIC_MOVE);
+    FileDisk.syncDirectory(directory);
+    storedSettings = acceptedSettings;
+  }
+
+  /** The beginning of a prefix or of a principal's name grants other rights than the whole. */
+  private void checkLastValue(NodeConfig config, ConfigSection root) {
+    TlsSettings tls = config.tls();
+    if (tls != null) {
+      checkGrant(root, NODE_PREFIX_KEY, describeNodePrefix(tls));
+    }
+    if (!config.accessRules().isEmpty()) {
+      ConfigSection lastRule = root.getSections("access", NodeConfigLoader.RULE_KEYS).getLast();
+      String grant = describeRule(config.accessRules().getLast());
+      checkGrant(lastRule, "principal", grant);
+      checkGrant(lastRule, "logPrefix", grant);
+    }
+  }
+
+  private void checkGrant(ConfigSection section, String key, String grant) {
+    if (section.isUnterminated(key) && !acceptedSettings.contains(grant)) {
+      throw section.createError(
+          key,
+          "the file ends in this value without a final line break, so it may be incomplete. If it is complete, add a line break or quote the value");
+    }
+  }
+
+  private void checkKey(ConfigSection root, String key) {
+    boolean isPresent = root.hasKey(key) || root.hasSection(key);
+    if (acceptedSettings.contains(key) && !isPresent && !root.hasEndMarker()) {
+      boolean isList = key.equals("limits") || key.equals("access");
+      throw root.createError(
+          key,
+          "this key was set and is now missing, so the file may be incomplete. To remove it, "
+              + (isList ? "write '%s: []'".formatted(key) : END_MARKER_ADVICE));
+    }
+  }
+
+  private static SortedSet<String> listSettings(NodeConfig config, RetentionLimits limits) {
+    SortedSet<String> settings = new TreeSet<>();
+    TlsSettings tls = config.tls();
+    if (tls != null) {
+      settings.add("tls");
+      settings.add(describeNodePrefix(tls));
+      if (!tls.nodePrincipalPrefix().equals(TlsSettings.DEFAULT_NODE_PRINCIPAL_PREFIX)) {
+        settings.add(NODE_PREFIX_KEY);
+      }
+    }
+    if (config.zooKeeper().tls() != null) {
+      settings.add("zookeeper.tls");
+    }
+    if (config.zooKeeper().secretFile() != null) {
+      settings.add("zookeeper.secretFile");
+    }
+    for (AccessRule rule : config.accessRules()) {
+      settings.add("access");
+      settings.add(describeRule(rule));
+    }
+    for (String logPrefix : limits.maxBytesByPrefix().keySet()) {
+      settings.add("limits");
+      settings.add(LIMIT_LABEL + quoteValue(logPrefix));
+    }
+    return settings;
+  }
+
+  private static String describeNodePrefix(TlsSettings tls) {
+    return "the nodePrincipalPrefix=" + quoteValue(tls.nodePrincipalPrefix());
+  }
+
+  private static String describeRule(AccessRule rule) {
+    return "the rule for principal=%s right=%s logPrefix=%s"
+        .formatted(quoteValue(rule.principal()), rule.right(), quoteValue(rule.logPrefix()));
+  }
+
+  private static String quoteValue(String value) {
+    return "'" + value.replace("\n", "\\n").replace("\r", "\\r") + "'";
+  }
+
+  /** A damaged file does not stop the node, because no edit of the configuration would help. */
+  private static SortedSet<String> readSettings(Path file) {
+    try {
+      String[] parts = new String(InputFiles.readBytes(file), UTF_8).split("\n", 2);
+      if (parts.length == 2 && parts[0].equals(computeChecksum(parts[1]))) {
+        return new TreeSet<>(parts[1].lines().toList());
+      }
+      LOGGER.warn("Ignoring {}: its checksum is wrong", file);
+    } catch (NoSuchFileException e) {
+      LOGGER.debug("No configuration has been recorded in {}", file);
+    } catch (IOException | IllegalArgumentException e) {
+      LOGGER.warn("Ignoring {}: {}", file, e.toString());
+    }
+    return new TreeSet<>();
+  }
+
+  private static String computeChecksum(String text) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(text.getBytes(UTF_8));
+    return Long.toHexString(checksum.getValue());
+  }
+}
