@@ -3,8 +3,22 @@ groups:
   - name: puffin
     interval: 15s
     rules:
+      # One series per target. It has a cluster_id if the target has answered within a day.
+      # Rules aggregate by that label, and by the target label "cluster" if you set one.
+      - record: puffin:target
+        expr: >-
+          group by (cluster, instance, cluster_id) (puffin_cluster_member)
+          or on (cluster, instance) topk by (cluster, instance)
+            (1, group by (cluster, instance, cluster_id) (last_over_time(puffin_cluster_member[1d])))
+          or on (cluster, instance) group by (cluster, instance)
+            (up{job="puffin"} or puffin_controller_active or puffin_cluster_state_version)
+      - record: puffin:state_version
+        expr: puffin_cluster_state_version * on (cluster, instance) group_left (cluster_id) puffin:target
       - alert: PuffinAllNodesDown
-        expr: max(up{job="puffin"}) == 0
+        expr: >-
+          max by (cluster) (up{job="puffin"}) == 0
+          or on (cluster) max by (cluster, cluster_id)
+            (up{job="puffin"} * on (cluster, instance) group_left (cluster_id) puffin:target{cluster_id!=""}) == 0
         for: 30s
         labels: {severity: critical}
         annotations:
@@ -18,7 +32,10 @@ groups:
           summary: Prometheus has no storage node to scrape, so no other alert can fire.
           action: Run `puffin cluster health`, and check service discovery.
       - alert: PuffinScrapeTargetsMissing
-        expr: max(sum by (instance) (puffin_cluster_nodes)) - count(up{job="puffin"}) > 0
+        expr: >-
+          sum(max by (cluster, cluster_id) (sum by (cluster, instance) (puffin_cluster_nodes)
+            * on (cluster, instance) group_left (cluster_id) puffin:target))
+          - count(up{job="puffin"}) > 0
         for: 2m
         labels: {severity: warning}
         annotations:
@@ -39,7 +56,9 @@ groups:
           summary: "{{ $value }} ZooKeeper servers are unreachable or outside the quorum."
           action: Run `puffin cluster health` to name them, and restore them before any zone is taken down.
       - alert: PuffinNoController
-        expr: max(puffin_controller_active) == 0
+        expr: >-
+          max by (cluster, cluster_id)
+            (puffin_controller_active * on (cluster, instance) group_left (cluster_id) puffin:target) == 0
         for: 1m
         labels: {severity: critical}
         annotations:
@@ -53,11 +72,16 @@ groups:
           summary: Other clients of the ZooKeeper ensemble can change the cluster's membership.
           action: Set the same zookeeper.secretFile on all nodes.
       - alert: PuffinQuorumLost
-        # An isolated node reaches no quorum either, but its cluster state falls behind.
+        # An isolated node reaches no quorum either, but its state version stops and falls behind.
+        # Nodes are scraped at different times, so a lower version alone does not show isolation.
         expr: >-
-          max(puffin_cluster_partitions_without_quorum
-            and puffin_cluster_state_version == scalar(max(puffin_cluster_state_version))) > 0
-        for: 30s
+          max by (cluster, cluster_id) (
+            puffin_cluster_partitions_without_quorum * on (cluster, instance) group_left (cluster_id) puffin:target
+            unless on (cluster, instance) (
+              puffin:state_version < on (cluster, cluster_id) group_left max by (cluster, cluster_id) (puffin:state_version)
+              and on (cluster, instance) changes(puffin_cluster_state_version[1m]) == 0)
+          ) > 0
+        for: 1m
         labels: {severity: critical}
         annotations:
           summary: "At least {{ $value }} partitions have no reachable voters in a majority of zones."
@@ -77,7 +101,8 @@ groups:
           summary: "{{ $labels.instance }} does not answer scrapes."
           action: Check the process and its log.
       - alert: PuffinNodeNotReady
-        expr: puffin_ready == 0
+        # The series has gaps while a node restarts repeatedly.
+        expr: last_over_time(puffin_ready[1m]) == 0
         for: 2m
         labels: {severity: warning}
         annotations:
@@ -133,7 +158,10 @@ groups:
           summary: "{{ $labels.instance }} cannot use its configuration file, and keeps its previous rules."
           action: Run `puffin cluster health` to see the cause.
       - alert: PuffinRecordsDamaged
-        expr: increase(puffin_storage_damaged_records_total[1h]) > 0
+        # Damage that is found during a start precedes the first scrape, and is no increase.
+        expr: >-
+          increase(puffin_storage_damaged_records_total[1h]) > 0
+          or puffin_storage_damaged_records_total > 0 and time() - process_start_time_seconds < 3600
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} found records with a wrong checksum."

@@ -44,6 +44,8 @@ public final class NodeCollector {
     builder.addGauge("ready", "1 if the node has joined its partitions", node.isReady() ? 1 : 0);
     builder.addGauge(
         "controller_active", "1 on the active controller", node.isActiveController() ? 1 : 0);
+    builder.addInfo(
+        "cluster_member", "The node's cluster", "cluster_id", store.getClusterId().toString());
     requests.collectMetrics(builder);
     collectStore(builder, store.getStatistics());
     collectTransport(builder, runtime.getStatistics());

@@ -30,6 +30,13 @@ final class SnapshotBuilder {
     addGauge(name, help, (double) value);
   }
 
+  /** Adds a gauge with the value 1, which queries join to other series for its label. */
+  void addInfo(String name, String help, String label, String labelValue) {
+    var point = GaugeDataPointSnapshot.builder().labels(Labels.of(label, labelValue)).value(1);
+    snapshots.add(
+        GaugeSnapshot.builder().name(PREFIX + name).help(help).dataPoint(point.build()).build());
+  }
+
   /** Adds a gauge with one series per constant of an enum, which bounds the label's values. */
   <T extends Enum<T>> void addGauges(
       String name, String help, String label, T[] constants, ToDoubleFunction<T> getValue) {
