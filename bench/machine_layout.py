@@ -22,6 +22,10 @@ class Node:
     def admin_address(self) -> str:
         return f"127.0.0.1:{self.port + 1}"
 
+    @property
+    def probe_port(self) -> int:
+        return self.port + 2
+
 
 class Layout:
     """Divides both host lists into three contiguous zones. Every process has its own ports."""
@@ -33,7 +37,7 @@ class Layout:
         for index, host in enumerate(node_hosts):
             zone = ZONES[index // self.nodes_per_zone]
             node_id = f"{zone}{index % self.nodes_per_zone + 1}"
-            self.nodes.append(Node(node_id, zone, host, base_port + 10 + 2 * index))
+            self.nodes.append(Node(node_id, zone, host, base_port + 10 + 3 * index))
         self.first_nodes = self.nodes[:: self.nodes_per_zone]
         self.zookeeper_addresses = [
             f"{node.host}:{base_port + 3 * index}" for index, node in enumerate(self.first_nodes)

@@ -12,7 +12,7 @@ import faults
 from machine_layout import ZONES, Layout, Node
 
 
-class MachineServers:
+class MachineServers(faults.Processes):
     """A node, bookie or echo server, and ZooKeeper beside the first node of a zone."""
 
     def __init__(self, options: argparse.Namespace, layout: Layout, node: Node, directory: Path):

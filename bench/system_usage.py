@@ -1,6 +1,7 @@
 """Samples the CPU use of thread groups and the write time of disks."""
 
 import collections
+import contextlib
 import itertools
 import os
 import pathlib
@@ -10,21 +11,26 @@ import time
 MIN_PRINTED_CPU_PERCENT = 8
 
 
-def sample_thread_ticks(directory):
-    """Returns the CPU ticks by (group, thread id) of the JVMs whose arguments name directory."""
-    ticks = {}
+def list_java_processes(directory):
+    """Returns the /proc directory and the role of each JVM whose arguments name directory."""
+    processes = []
     for process in pathlib.Path("/proc").glob("[0-9]*"):
-        try:
+        with contextlib.suppress(OSError):  # The process has exited.
             arguments = (process / "cmdline").read_text().split("\0")
-            if not arguments[0].endswith("java") or not any(directory in a for a in arguments):
-                continue
-            role = "writer" if "run" in arguments else "node"
+            if arguments[0].endswith("java") and any(directory in a for a in arguments):
+                processes.append((process, "writer" if "run" in arguments else "node"))
+    return processes
+
+
+def sample_thread_ticks(directory):
+    """Returns the CPU ticks of those JVMs by (group, thread id)."""
+    ticks = {}
+    for process, role in list_java_processes(directory):
+        with contextlib.suppress(OSError):  # The process or thread has exited.
             for task in (process / "task").iterdir():
                 name, fields = (task / "stat").read_text().split("(", 1)[1].rsplit(")", 1)
                 group = role + ":" + re.sub(r"[-#\d]+$| .*", "", name)
                 ticks[group, task.name] = sum(map(int, fields.split()[11:13]))
-        except OSError:
-            continue  # The process or thread has exited.
     return time.monotonic(), ticks
 
 
