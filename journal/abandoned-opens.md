@@ -37,6 +37,8 @@ Recovery epochs start at 2^62, the greatest epoch that an application may supply
 
 ## What remains
 
+Superseded by [abandoned-entries](abandoned-entries.md), as is the condition that a quorum must be sealed.
+
 The metadata log has the same ambiguity if an entry was in flight, and there the ballot is the log's epoch. Separating them would change every stored position.
 Records do not depend on that entry, so reads and tails proceed. Only answers that state the truncation point, the deletion or the epoch wait for the next open.
 An entry is in flight for milliseconds per truncation, whereas a busy log always has records in flight.

@@ -1,5 +1,7 @@
 # How long an append's outcome stays resolvable
 
+The choice of clock is superseded by [abandoned-entries](abandoned-entries.md#the-clock-of-outcome-expiry).
+
 ## Problem
 
 A metadata entry kept the sequence range of every epoch with retained records, and of the last 256 that wrote any. With 300

@@ -6,6 +6,7 @@ import io.puffinwal.client.internal.core.ClientCore;
 import io.puffinwal.client.internal.core.ThreadedClient;
 import io.puffinwal.protocol.Limits;
 import io.puffinwal.protocol.message.Hello;
+import io.puffinwal.protocol.metadatalog.EpochHistory;
 import io.puffinwal.runtime.EventLoop;
 import io.puffinwal.runtime.Network;
 import io.puffinwal.runtime.transport.Addresses;
@@ -85,7 +86,7 @@ public final class PuffinClientBuilder {
    * every takeover and truncation of its log. Default: 1 day.
    */
   public PuffinClientBuilder setOutcomeRetention(Duration retention) {
-    if (retention.isNegative() || retention.toDays() > 365) {
+    if (retention.isNegative() || retention.toDays() > EpochHistory.MAX_RETENTION.toDays()) {
       throw new IllegalArgumentException(
           "outcomeRetention must be from 0 to 365 days: value=" + retention);
     }

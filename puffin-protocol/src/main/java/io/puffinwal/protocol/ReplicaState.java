@@ -9,8 +9,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The immutable protocol state of one replica of a quorum log.
  *
- * <p>Invariants: {@code commit <= position}, {@code position.epoch <= promisedEpoch} and {@code
- * trimIndex <= commit.end <= position.end}.
+ * <p>Invariants: {@code commit <= position}, {@code position.epoch <= promisedEpoch}, {@code
+ * commit.end <= position.end} and, in a segment, {@code trimIndex <= commit.end}.
  *
  * <p>The positions are stored as their fields. Every append reads a state that is no longer in the
  * processor's cache, and each further object would be a further miss.
@@ -72,9 +72,9 @@ public final class ReplicaState {
     return new Position(positionEpoch, positionEnd);
   }
 
-  /** R5: returns true if the replica acknowledges its position, whose epoch it has promised. */
+  /** R5: returns true if the replica acknowledges its position: it has promised no later ballot. */
   public boolean isPositionAcknowledged() {
-    return promisedEpoch == positionEpoch && !isDeleted;
+    return promisedEpoch == positionEpoch && positionEnd >= trimIndex && !isDeleted;
   }
 
   /** Returns the greatest position known to be committed. */
@@ -82,7 +82,7 @@ public final class ReplicaState {
     return new Position(commitEpoch, commitEnd);
   }
 
-  /** Returns the index below which records are discarded. */
+  /** Returns the index below which records are discarded; see also {@link RecoveryEnds}. */
   public long trimIndex() {
     return trimIndex;
   }

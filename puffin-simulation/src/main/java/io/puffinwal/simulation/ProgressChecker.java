@@ -2,8 +2,8 @@ package io.puffinwal.simulation;
 
 import io.puffinwal.client.AppendOutcome;
 import io.puffinwal.client.FencedException;
-import io.puffinwal.client.LogNotFoundException;
 import io.puffinwal.client.LogRange;
+import io.puffinwal.client.UnavailableException;
 import io.puffinwal.protocol.LogName;
 import io.puffinwal.protocol.QuorumLogId;
 import io.puffinwal.protocol.cluster.Member;
@@ -127,16 +127,26 @@ public final class ProgressChecker {
   /** No reader needs a takeover to catch up. Without a later seal, the writer commits too. */
   private void checkSurvivingWriters(SimulatedClient reader) {
     appendWithAllWriters();
-    for (LogHistory log : oracle.listLogs()) {
-      if (!log.hasUnfinishedOpen()) {
-        Operation<LogRange> range = reader.getRange(log);
-        scheduler.runUntil(range::isDone, TIMEOUT);
-        if (!(range.getFailure() instanceof LogNotFoundException)) {
-          range.getValue();
-        }
+    oracle.listLogs().forEach(log -> checkQueries(reader, log));
+    waitUntilResolved(this::findLaggingStream);
+  }
+
+  /** Every query gets an answer, whatever the earlier opens of {@code log} have left undone. */
+  private void checkQueries(SimulatedClient reader, LogHistory log) {
+    long startSequence = log.getBounds().startSequence();
+    List<Operation<?>> queries = new ArrayList<>();
+    queries.add(reader.getRange(log));
+    queries.add(reader.describeLog(log));
+    queries.add(reader.readRecords(log, Math.max(0, startSequence - 1), Long.MAX_VALUE, 1));
+    queries.add(reader.readRecords(log, startSequence, Long.MAX_VALUE, 1));
+    selectAppendsToResolve(log).forEach(append -> queries.add(reader.resolveAppend(append)));
+    for (Operation<?> query : queries) {
+      scheduler.runUntil(query::isDone, TIMEOUT);
+      // The oracle has checked every other failure.
+      if (!query.isDone() || query.getFailure() instanceof UnavailableException) {
+        query.getValue();
       }
     }
-    waitUntilResolved(this::findLaggingStream);
   }
 
   private SimulatedWriter takeOverLog(SimulatedClient client, LogHistory log) {

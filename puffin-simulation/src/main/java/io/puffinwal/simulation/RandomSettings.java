@@ -66,7 +66,8 @@ final class RandomSettings {
             drawDuration(random, 100, 1000),
             random.drawLogUniform(
                 profile == SeedProfile.LARGE_RECORDS ? 8 << 20 : 256 << 10, 64 << 20),
-            drawDuration(random, 100, 3000)),
+            drawDuration(random, 100, 3000),
+            drawDuration(random, 1, 2000)),
         new ControllerSettings(
             drawDuration(random, 150, 1500),
             drawDuration(random, 300, 1000),

@@ -1,6 +1,7 @@
 package io.puffinwal.protocol.cluster;
 
 import io.puffinwal.protocol.Position;
+import io.puffinwal.protocol.QuorumLogId;
 
 /**
  * R5 and R17: derives the commit position of one quorum log from its replicas' acknowledged
@@ -16,7 +17,20 @@ public final class CommitTracker {
   /** One row of fields per zone, in one array because every acknowledgement reads all of them. */
   private final long[] fields;
 
+  /** In a metadata log, a recovery's entry (R25) need not include the earlier ones of its epoch. */
+  private final boolean requiresEqualEnds;
+
+  /** Creates the tracker of a segment. */
   public CommitTracker(int zoneCount) {
+    this(zoneCount, /* requiresEqualEnds= */ false);
+  }
+
+  public CommitTracker(int zoneCount, QuorumLogId id) {
+    this(zoneCount, id.isMetadataLog());
+  }
+
+  private CommitTracker(int zoneCount, boolean requiresEqualEnds) {
+    this.requiresEqualEnds = requiresEqualEnds;
     fields = new long[zoneCount * FIELD_COUNT];
   }
 
@@ -60,7 +74,9 @@ public final class CommitTracker {
         int row = zoneIndex * FIELD_COUNT;
         if ((voteMask & (1 << zoneIndex)) != 0
             && fields[row + EPOCH] == candidate.epoch()
-            && fields[row + END] >= candidate.end()) {
+            && (requiresEqualEnds
+                ? fields[row + END] == candidate.end()
+                : fields[row + END] >= candidate.end())) {
           voteCount++;
         }
       }

@@ -9,6 +9,7 @@ import io.puffinwal.protocol.ReplicaState;
  *
  * @param tombstoneGeneration the greatest tombstone generation that the node knows
  * @param missingRecordCount retained records that the replica has yet to copy from its peers
+ * @param wallClockSeconds the Unix time on the node's clock
  */
 public record StatusResponse(
     @Field(1) Result result,
@@ -17,5 +18,6 @@ public record StatusResponse(
     @Field(4) long tombstoneGeneration,
     @Field(5) ReplicaState state,
     @Field(6) Position acknowledged,
-    @Field(7) long missingRecordCount)
+    @Field(7) long missingRecordCount,
+    @Field(8) long wallClockSeconds)
     implements Message {}

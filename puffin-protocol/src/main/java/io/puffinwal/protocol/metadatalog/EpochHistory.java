@@ -13,6 +13,9 @@ import org.jspecify.annotations.Nullable;
  * @param ranges ascending and contiguous
  */
 public record EpochHistory(long oldestResolvableEpoch, List<Range> ranges) {
+  /** The longest retention that an opener may request. */
+  public static final Duration MAX_RETENTION = Duration.ofDays(365);
+
   /** Ranges that are kept although their records are truncated. */
   static final int MIN_RANGE_COUNT = 256;
 
@@ -55,16 +58,18 @@ public record EpochHistory(long oldestResolvableEpoch, List<Range> ranges) {
 
   /**
    * Starts the retention period of the new ranges, and forgets the oldest ranges that have expired
-   * and have no retained records. A wrong clock changes only when a resolve reports expiry, never
-   * an outcome.
+   * and have no retained records. An expiry beyond {@link #MAX_RETENTION} is from a wrong clock,
+   * and is replaced.
    */
   EpochHistory expireRanges(long truncationPoint, Instant now, Duration retention) {
     long nowSeconds = now.getEpochSecond();
     long expirySeconds = Math.max(0, now.plus(retention).getEpochSecond()) + 1;
+    // The additional day allows for the differences between correct clocks.
+    long maxExpirySeconds = nowSeconds + MAX_RETENTION.plusDays(1).toSeconds();
     List<Range> newRanges = new ArrayList<>(ranges);
     newRanges.replaceAll(
         range ->
-            range.expirySeconds != UNSET_EXPIRY
+            range.expirySeconds != UNSET_EXPIRY && range.expirySeconds <= maxExpirySeconds
                 ? range
                 : new Range(range.epoch, range.startSequence, range.endSequence, expirySeconds));
     int firstIndex = 0;

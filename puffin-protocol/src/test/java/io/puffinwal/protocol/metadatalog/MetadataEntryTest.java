@@ -152,6 +152,15 @@ final class MetadataEntryTest {
   }
 
   @Test
+  void replacesAStoredExpiryThatNoRetentionExplains() {
+    long wrongExpirySeconds = Duration.ofDays(3650).toSeconds();
+    var history = new EpochHistory(0, List.of(new EpochHistory.Range(1, 0, 1, wrongExpirySeconds)));
+
+    assertThat(history.expireRanges(1, Instant.EPOCH, Duration.ofSeconds(60)).ranges())
+        .containsExactly(new EpochHistory.Range(1, 0, 1, 61));
+  }
+
+  @Test
   void boundsTheHistoryIfTheClockNeverAdvances() {
     int rangeCount = EpochHistory.MAX_RANGE_COUNT + 5;
     var history =

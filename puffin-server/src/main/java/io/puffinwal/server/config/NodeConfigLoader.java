@@ -235,7 +235,8 @@ public final class NodeConfigLoader {
         new RepairSettings(
             repair.scanInterval(),
             readByteSize("repair.bytesPerSecond", repair.bytesPerSecond()),
-            readDuration("repair.historyGracePeriod", repair.historyGracePeriod())),
+            readDuration("repair.historyGracePeriod", repair.historyGracePeriod()),
+            repair.recoveryDelay()),
         new ControllerSettings(
             controller.tombstoneGenerationInterval(),
             readDuration("controller.stallTimeout", controller.stallTimeout()),

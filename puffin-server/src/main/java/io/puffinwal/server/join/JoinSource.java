@@ -110,7 +110,7 @@ final class JoinSource {
       ReplicaState own,
       List<JoinSource> sources) {
     ReplicaState merged = own;
-    CommitTracker tracker = new CommitTracker(membership.members().size());
+    CommitTracker tracker = new CommitTracker(membership.members().size(), id);
     for (JoinSource source : sources) {
       ReplicaState sourceState = source.states.getOrDefault(id, ReplicaState.EMPTY);
       if (!table.checkConsistency(id, merged, sourceState) && id.isMetadataLog()) {

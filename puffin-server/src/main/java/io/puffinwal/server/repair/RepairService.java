@@ -32,7 +32,7 @@ public final class RepairService {
   public RepairService(NodeContext context, RepairSettings settings) {
     this.context = context;
     this.settings = settings;
-    tailCompleter = new TailCompleter(context);
+    tailCompleter = new TailCompleter(context, settings.recoveryDelay());
     antiEntropy = new AntiEntropy(context);
     List<PartitionSynchronizer> synchronizers = antiEntropy.getSynchronizers();
     backfiller = new Backfiller(context, settings, synchronizers);

@@ -10,9 +10,14 @@ import java.time.Duration;
  *     default
  * @param historyGracePeriod how long a substitute leaves history on its predecessor, which may
  *     return
+ * @param recoveryDelay the time that an opener has to commit before a node competes with it (R25)
  */
 public record RepairSettings(
-    Duration scanInterval, long bytesPerSecond, Duration historyGracePeriod) {
+    Duration scanInterval,
+    long bytesPerSecond,
+    Duration historyGracePeriod,
+    Duration recoveryDelay) {
   public static final RepairSettings DEFAULT =
-      new RepairSettings(Duration.ofSeconds(1), Long.MAX_VALUE, Duration.ofSeconds(10));
+      new RepairSettings(
+          Duration.ofSeconds(1), Long.MAX_VALUE, Duration.ofSeconds(10), Duration.ofSeconds(2));
 }

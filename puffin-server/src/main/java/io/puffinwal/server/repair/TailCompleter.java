@@ -1,6 +1,7 @@
 package io.puffinwal.server.repair;
 
 import io.puffinwal.protocol.Position;
+import io.puffinwal.protocol.QuorumLogId;
 import io.puffinwal.protocol.RecordBatch;
 import io.puffinwal.protocol.ReplicaState;
 import io.puffinwal.protocol.cluster.ClusterState;
@@ -35,16 +36,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * R7: relays an uncommitted tail to the other voters, and learns the commit position from their
  * acknowledgements. A dead writer's last records thereby become readable without a takeover. If an
- * opener has sealed the segment and does not finish, a {@link TailRecovery} precedes the relay.
+ * opener has sealed the quorum log and does not finish, a {@link TailRecovery} precedes the relay.
  */
 final class TailCompleter {
   private static final int MAX_RUNNING_COUNT = 64;
 
   /** Scans until a bucket's tails are recorded, and again until the unchanged ones are relayed. */
   private static final int STALL_SCAN_COUNT = 3;
-
-  /** The time that an opener has to commit its marker before a node competes with it. */
-  private static final Duration MIN_RECOVERY_DELAY = Duration.ofSeconds(2);
 
   static final Duration MAX_RECOVERY_DELAY = Duration.ofSeconds(16);
 
@@ -54,6 +52,7 @@ final class TailCompleter {
 
   private final NodeContext context;
   private final ReplicaTable table;
+  private final Duration minRecoveryDelay;
   private final LinkedHashSet<Replica> waitingReplicas = new LinkedHashSet<>();
   private final Set<Replica> runningReplicas = new HashSet<>();
 
@@ -70,7 +69,8 @@ final class TailCompleter {
   private long scanCount;
   private boolean isScanning;
 
-  TailCompleter(NodeContext context) {
+  TailCompleter(NodeContext context, Duration minRecoveryDelay) {
+    this.minRecoveryDelay = minRecoveryDelay;
     this.context = context;
     table = context.table();
   }
@@ -162,12 +162,11 @@ final class TailCompleter {
     ReplicaState state = replica.getState();
     Backoff backoff =
         recoveryBackoffs.computeIfAbsent(
-            replica, _ -> new Backoff(MIN_RECOVERY_DELAY, MAX_RECOVERY_DELAY));
+            replica, _ -> new Backoff(minRecoveryDelay, MAX_RECOVERY_DELAY));
     context
         .loop()
         .schedule(
-            MIN_RECOVERY_DELAY.toNanos()
-                + backoff.computeNextDelayNanos(context.loop().getRandom()),
+            minRecoveryDelay.toNanos() + backoff.computeNextDelayNanos(context.loop().getRandom()),
             () -> {
               scheduledRecoveries.remove(replica);
               if (!replica.isRemoved()
@@ -186,8 +185,11 @@ final class TailCompleter {
     private final long generation;
     private int outstandingCount;
 
-    /** The voters, this one included, that have promised an epoch above the tail's. */
-    private int sealedVoterCount;
+    /** The voters, this one included, that have answered and acknowledge no later position. */
+    private int possibleGrantCount = 1;
+
+    /** Whether a voter has promised a ballot above the tail's. */
+    private boolean isSealed;
 
     private long maxPromise;
     private boolean isRetryable;
@@ -198,8 +200,8 @@ final class TailCompleter {
       partition = replica.getPartition();
       state = replica.getState();
       generation = partition.getGeneration();
-      recordPromise(state.promisedEpoch());
-      tracker = new CommitTracker(partition.getMembership().members().size());
+      isSealed = !state.isPositionAcknowledged();
+      tracker = new CommitTracker(partition.getMembership().members().size(), replica.getId());
       tracker.recordAcknowledgement(
           table.getZoneIndex(),
           partition.getMemberId(),
@@ -249,19 +251,20 @@ final class TailCompleter {
           response -> handleResponse(zoneIndex, response));
     }
 
-    private void recordPromise(long promise) {
-      sealedVoterCount += promise > state.position().epoch() ? 1 : 0;
-      maxPromise = Math.max(maxPromise, promise);
-    }
-
     private void handleResponse(int zoneIndex, Message message) {
       outstandingCount--;
       if (message instanceof AppendResponse response) {
         tracker.recordAcknowledgement(
             zoneIndex, response.memberId(), response.generation(), response.acknowledged());
-        recordPromise(response.promisedEpoch());
+        maxPromise = Math.max(maxPromise, response.promisedEpoch());
         // A higher promise is final, so a repeated relay would be refused too.
-        isRetryable |= response.result() != Result.FENCED;
+        boolean isFenced = response.result() == Result.FENCED;
+        isSealed |= isFenced;
+        isRetryable |= !isFenced;
+        if ((isFenced || response.result() == Result.OK || response.result() == Result.GAP)
+            && !response.acknowledged().isAfter(state.position())) {
+          possibleGrantCount++;
+        }
         if (response.result() == Result.DELETED && partition.isVoter()) {
           table.deleteIfPresent(replica.getId());
         }
@@ -280,6 +283,12 @@ final class TailCompleter {
         table.update(
             replica.getId(), own -> ReplicaRules.applyCommit(replica.getId(), own, commit));
       }
+      // One refusal stops the tail's writer (R12), so a recovery fences no one.
+      if (isSealed
+          && possibleGrantCount >= partition.getMembership().getQuorumSize()
+          && isRecoveryNeeded()) {
+        scheduleRecovery(replica, Math.max(maxPromise, replica.getState().promisedEpoch()));
+      }
       if (outstandingCount == 0 || !state.position().isAfter(commit)) {
         finish();
       }
@@ -290,18 +299,21 @@ final class TailCompleter {
         return;
       }
       isFinished = true;
-      // A sealed quorum means that the tail's writer is fenced already, so a recovery fences no
-      // one.
-      if (sealedVoterCount >= partition.getMembership().getQuorumSize()
-          && !replica.getId().isMetadataLog()
-          && !replica.isRemoved()
-          && replica.getState().position().end() > replica.getState().commit().end()) {
-        scheduleRecovery(replica, Math.max(maxPromise, replica.getState().promisedEpoch()));
-      } else if (!isRetryable && hasUncommittedTail(replica)) {
+      if (!isRetryable && !isRecoveryNeeded() && hasUncommittedTail(replica)) {
         blockedTails.put(replica, new BlockedTail(state, generation));
       }
       runningReplicas.remove(replica);
       startWaitingCompletions();
+    }
+
+    /** No reader waits for the proof of a register, or of a probe that adds no record. */
+    private boolean isRecoveryNeeded() {
+      QuorumLogId id = replica.getId();
+      Position commit = replica.getState().commit();
+      return !replica.isRemoved()
+          && !id.name().isRegister()
+          && state.position().isAfter(commit)
+          && (state.position().end() > commit.end() || state.position().epoch() > id.epoch());
     }
   }
 }

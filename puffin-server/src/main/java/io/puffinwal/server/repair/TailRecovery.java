@@ -3,6 +3,7 @@ package io.puffinwal.server.repair;
 import io.puffinwal.protocol.Position;
 import io.puffinwal.protocol.QuorumLogId;
 import io.puffinwal.protocol.RecordBatch;
+import io.puffinwal.protocol.RecoveryEnds;
 import io.puffinwal.protocol.RecoveryEpochs;
 import io.puffinwal.protocol.cluster.ClusterState;
 import io.puffinwal.protocol.cluster.Member;
@@ -22,9 +23,10 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * R25: one attempt of a voter to recover a segment that an opener has sealed and abandoned. It
- * seals the segment at a recovery epoch, and writes that epoch's marker to its own replica if it is
- * the donor of a quorum of grants. A relay then commits the marker.
+ * R25: one attempt of a voter to recover a quorum log that an opener has sealed and abandoned. It
+ * seals a segment at a recovery epoch, and a metadata log at a reserved end. If it is the donor of
+ * a quorum of grants, it writes its tail under that ballot to its own replica, as the marker that a
+ * relay then commits.
  */
 final class TailRecovery {
   private record Grant(int zoneIndex, long memberId, long generation) {}
@@ -53,15 +55,17 @@ final class TailRecovery {
     position = replica.getState().position();
     memberId = partition.getMemberId();
     seal =
-        new Seal(
-            id,
-            RecoveryEpochs.computeNextEpoch(promise),
-            context.loop().getRandom().nextLong() | 1,
-            table.getTombstoneGeneration());
+        id.isMetadataLog()
+            ? Seal.createReservation(id, promise, RecoveryEnds.computeNextEnd(replica.getState()))
+            : new Seal(
+                id,
+                RecoveryEpochs.computeNextEpoch(promise),
+                context.loop().getRandom().nextLong() | 1,
+                table.getTombstoneGeneration());
   }
 
   void start() {
-    table.update(id, own -> ReplicaRules.applySeal(own, seal.epoch(), seal.ownerId()).state());
+    table.update(id, own -> ReplicaRules.applySeal(own, seal).state());
     Grant ownGrant = new Grant(table.getZoneIndex(), memberId, partition.getGeneration());
     context.durability().runWhenDurable(() -> context.loop().execute(() -> addGrant(ownGrant)));
     List<Member> members = partition.getMembership().members();
@@ -103,14 +107,23 @@ final class TailRecovery {
         grants.stream()
             .filter(vote -> membership.isVote(vote.zoneIndex, vote.memberId, vote.generation))
             .count();
-    if (voteCount >= membership.getQuorumSize()) {
-      Append marker =
-          new Append(id, seal.epoch(), Position.ZERO, 0, RecordBatch.createEmpty(position.end()));
+    // An entry's checksum covers its index, so a damaged entry must not get a new one.
+    if (voteCount >= membership.getQuorumSize()
+        && replica.getState().getEntryBatch().isIntact(id)) {
+      Append marker = new Append(id, seal.epoch(), Position.ZERO, 0, createMarkerRecords());
       table.update(
           id,
           own -> ReplicaRules.applyAppend(own, marker, replica.getLog()::findMissingIndex).state());
       onMarkerWritten.run();
     }
+  }
+
+  private RecordBatch createMarkerRecords() {
+    if (!id.isMetadataLog()) {
+      return RecordBatch.createEmpty(position.end());
+    }
+    return RecordBatch.create(
+        id, seal.reservedEnd() - 1, replica.getState().getEntryBatch().copyPayloads());
   }
 
   private boolean isReplicaUnchanged() {

@@ -4,9 +4,11 @@ import io.netty.buffer.ByteBufUtil;
 import io.puffinwal.protocol.Position;
 import io.puffinwal.protocol.QuorumLogId;
 import io.puffinwal.protocol.RecordBatch;
+import io.puffinwal.protocol.RecoveryEnds;
 import io.puffinwal.protocol.ReplicaState;
 import io.puffinwal.protocol.message.Append;
 import io.puffinwal.protocol.message.Result;
+import io.puffinwal.protocol.message.Seal;
 import java.util.function.LongUnaryOperator;
 
 /**
@@ -34,6 +36,20 @@ public final class ReplicaRules {
     return new Transition(isRetry ? Result.OK : Result.FENCED, state);
   }
 
+  /** R25: reserves {@code end} in a metadata log, once. See {@link RecoveryEnds}. */
+  private static Transition applyReservation(ReplicaState state, long epoch, long end) {
+    return epoch >= state.promisedEpoch() && RecoveryEnds.isReservable(state, end)
+        ? new Transition(Result.OK, raisePromise(state, epoch).withTrimIndex(end))
+        : new Transition(Result.FENCED, state);
+  }
+
+  /** R2 or R25, as {@code seal} requests. */
+  public static Transition applySeal(ReplicaState state, Seal seal) {
+    return seal.reservedEnd() == 0
+        ? applySeal(state, seal.epoch(), seal.ownerId())
+        : applyReservation(state, seal.epoch(), seal.reservedEnd());
+  }
+
   /**
    * R4.
    *
@@ -56,6 +72,9 @@ public final class ReplicaRules {
       return new Transition(Result.FENCED, state);
     }
     state = raisePromise(state, append.epoch());
+    if (id.isMetadataLog() && position.end() < state.trimIndex()) {
+      return new Transition(Result.FENCED, state);
+    }
     if (!position.isAfter(state.position())) {
       return new Transition(Result.OK, state);
     }
@@ -97,7 +116,9 @@ public final class ReplicaRules {
         peer.commit().equals(peer.position())
             ? skipToCommit(state, peer.commit(), peer.entry())
             : applyCommit(id, state, peer.commit());
-    return applyTrim(committed, peer.trimIndex());
+    return id.isMetadataLog() && peer.trimIndex() > committed.trimIndex()
+        ? committed.withTrimIndex(peer.trimIndex())
+        : applyTrim(committed, peer.trimIndex());
   }
 
   /**

@@ -19,6 +19,7 @@ import io.puffinwal.protocol.message.Result;
 import io.puffinwal.protocol.message.Seal;
 import io.puffinwal.protocol.message.StatusResponse;
 import io.puffinwal.protocol.message.Trim;
+import io.puffinwal.runtime.EventLoop;
 import io.puffinwal.runtime.RequestScope;
 import io.puffinwal.server.session.Dispatcher;
 import io.puffinwal.server.session.InvalidRequestException;
@@ -32,6 +33,7 @@ import org.jspecify.annotations.Nullable;
 public final class ReplicaService {
   private static final RecordBatch NO_RECORDS = RecordBatch.createEmpty(0);
 
+  private final EventLoop loop;
   private final ReplicaTable table;
   private final LogStore store;
   private final DurabilityQueue durability;
@@ -45,6 +47,7 @@ public final class ReplicaService {
     store = context.store();
     durability = context.durability();
     metrics = context.metrics();
+    loop = context.loop();
     tailFetcher = new TailFetcher(context);
     partitionCount = table.getPartitions().size();
     frames = new FrameService(context, this::executeEntry);
@@ -253,7 +256,7 @@ public final class ReplicaService {
         requestId,
         seal.id(),
         seal.confirmedTombstoneGeneration(),
-        state -> ReplicaRules.applySeal(state, seal.epoch(), seal.ownerId()));
+        state -> ReplicaRules.applySeal(state, seal));
   }
 
   private void handleTrim(Session session, long requestId, Trim trim) {
@@ -329,7 +332,8 @@ public final class ReplicaService {
             table.getTombstoneGeneration(),
             ReplicaTable.getStateOrEmpty(replica),
             replica == null ? Position.ZERO : replica.getAcknowledged(),
-            replica == null ? 0 : replica.getMissingRecordCount()));
+            replica == null ? 0 : replica.getMissingRecordCount(),
+            Math.max(0, loop.getWallClockTime().getEpochSecond())));
   }
 
   private void countRefusal(Result result) {

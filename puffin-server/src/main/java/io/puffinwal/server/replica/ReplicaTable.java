@@ -304,7 +304,7 @@ public final class ReplicaTable {
       return existing;
     }
     Replica replica = existing != null ? existing : register(store.createLog(id));
-    if (state.promisedEpoch() != state.position().epoch() && replica.getPartition().isVoter()) {
+    if (!state.isPositionAcknowledged() && replica.getPartition().isVoter()) {
       replica.earlierAcknowledged = replica.getAcknowledged();
     }
     if (records.count() == 0 && differsOnlyInCommit(previous, state)) {

@@ -17,7 +17,12 @@ final class RequestValidator {
 
   static void validateSeal(Seal seal) {
     check(seal.epoch() > seal.id().epoch(), "epoch must exceed the creating epoch", seal);
-    check(seal.ownerId() != ReplicaState.NO_OWNER, "ownerId must not be 0", seal);
+    if (seal.reservedEnd() == 0) {
+      check(seal.ownerId() != ReplicaState.NO_OWNER, "ownerId must not be 0", seal);
+    } else {
+      check(seal.id().isMetadataLog(), "reservedEnd must be 0 for a segment", seal);
+      check(seal.reservedEnd() <= Limits.MAX_RECORD_COUNT, "reservedEnd is too large", seal);
+    }
   }
 
   static void validateAppend(Append append) {

@@ -33,6 +33,11 @@ public enum Fault {
   CONNECTION_RESET(Scope.NODE),
   DROPPED_MESSAGE_TYPE(Scope.NODE),
   DELAYED_MESSAGE_TYPE(Scope.NODE),
+  /**
+   * Commit notices and relays of metadata logs are lost, and their entries arrive after a node may
+   * have begun to recover the log.
+   */
+  DELAYED_METADATA_ENTRIES(Scope.NODE),
   METADATA_OUTAGE(Scope.NODE),
   CLIENT_CRASH(Scope.CLIENT),
   CLIENT_CLOSE(Scope.CLIENT),

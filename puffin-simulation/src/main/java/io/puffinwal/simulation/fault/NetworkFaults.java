@@ -1,6 +1,9 @@
 package io.puffinwal.simulation.fault;
 
+import io.puffinwal.protocol.message.Append;
+import io.puffinwal.protocol.message.Commit;
 import io.puffinwal.protocol.message.MessageType;
+import io.puffinwal.protocol.message.Relay;
 import io.puffinwal.simulation.cluster.SimulatedCluster;
 import io.puffinwal.simulation.runtime.Delivery;
 import io.puffinwal.simulation.runtime.Host;
@@ -38,6 +41,7 @@ final class NetworkFaults {
       case DROPPED_MESSAGE_TYPE ->
           timer.scheduleRecovery(network.addDropFilter(createTypeFilter(host)));
       case DELAYED_MESSAGE_TYPE -> delayMessages(createTypeFilter(host));
+      case DELAYED_METADATA_ENTRIES -> delayMetadataEntries();
       case METADATA_OUTAGE -> {
         boolean isTotal = random.nextBoolean();
         timer.scheduleRecovery(
@@ -87,6 +91,24 @@ final class NetworkFaults {
               .getHost();
       return delivery.getProtocolType() == type && (zoneMask & (1 << node.zoneIndex())) != 0;
     };
+  }
+
+  private void delayMetadataEntries() {
+    timer.scheduleEnd(
+        random.drawNanos(200, 3000),
+        network.addDropFilter(
+            delivery -> {
+              if (delivery.message() instanceof Append append
+                  && append.id().isMetadataLog()
+                  && random.drawChance(0.7)) {
+                timer.scheduleEnd(random.drawNanos(20, 6000), delivery.captureReplay(), true);
+                return true;
+              }
+              return (delivery.message() instanceof Commit commit && commit.id().isMetadataLog())
+                  || (delivery.message() instanceof Relay relay
+                      && relay.append().id().isMetadataLog());
+            }),
+        true);
   }
 
   private void delayMessages(Predicate<Delivery> filter) {

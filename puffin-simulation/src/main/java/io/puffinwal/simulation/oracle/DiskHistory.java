@@ -411,7 +411,9 @@ public final class DiskHistory {
     oracle.require(
         !state.commit().isAfter(state.position())
             && state.position().epoch() <= state.promisedEpoch()
-            && state.trimIndex() <= state.commit().end()
+            && (log.id.isMetadataLog()
+                ? state.trimIndex() >= previous.trimIndex() || !holdsProtocolState(log.id)
+                : state.trimIndex() <= state.commit().end())
             && state.commit().end() <= state.position().end()
             && ((state.promisedEpoch() >= previous.promisedEpoch()
                     && !previous.position().isAfter(state.position()))

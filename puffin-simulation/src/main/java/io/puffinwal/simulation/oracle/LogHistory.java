@@ -5,7 +5,6 @@ import io.puffinwal.client.LogRange;
 import io.puffinwal.client.LogRecord;
 import io.puffinwal.simulation.runtime.Violation.Invariant;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -44,7 +43,6 @@ public final class LogHistory {
   private long deletedEpoch;
   private long deleteRequestEpoch;
   private long maxSealEpoch;
-  private long maxOpenTimeSeconds;
 
   LogHistory(Oracle oracle, String name) {
     this.oracle = oracle;
@@ -72,20 +70,10 @@ public final class LogHistory {
     return maxSealEpoch;
   }
 
-  /** Returns true if an opener may have fenced the last owner without succeeding it. */
-  public boolean hasUnfinishedOpen() {
-    return maxSealEpoch > provenEpoch;
-  }
-
-  /** Records the wall clock of a process that opens the log. All wall clocks start at 0. */
-  public void addOpenTime(Instant time) {
-    maxOpenTimeSeconds = Math.max(maxOpenTimeSeconds, time.getEpochSecond());
-  }
-
   /** Returns false for the last 256 epochs, and for all others until a day has passed (P4). */
   public boolean mayHaveExpired(AppendHistory append) {
     return provenEpoch - append.epoch >= 255
-        && maxOpenTimeSeconds >= Duration.ofDays(1).toSeconds();
+        && oracle.scheduler.getWallClockNanos() >= Duration.ofDays(1).toNanos();
   }
 
   void addSeal(long epoch) {
@@ -183,9 +171,7 @@ public final class LogHistory {
   /** Checks a resolve that started at {@code before} and could not decide. */
   public void checkUndecided(Bounds before, AppendHistory append) {
     oracle.require(
-        before.epoch <= append.epoch
-            // R8: the promise of an unfinished open can make a committed tail unprovable.
-            && (before.endSequence <= append.sequence || maxSealEpoch > append.epoch),
+        before.epoch <= append.epoch && before.endSequence <= append.sequence,
         Invariant.STABLE_OUTCOME,
         "A decided append was resolved as unknown:",
         append,
@@ -219,6 +205,18 @@ public final class LogHistory {
         "A read ended early:",
         name,
         endSequence,
+        "after",
+        before);
+  }
+
+  /** Checks that a read which started at {@code before} may return {@code sequence}. */
+  public void checkNotTruncated(Bounds before, long sequence) {
+    oracle.require(
+        sequence >= before.startSequence,
+        Invariant.TRUNCATION,
+        "A read returned a record whose truncation had been acknowledged:",
+        name,
+        sequence,
         "after",
         before);
   }

@@ -131,7 +131,12 @@ final class MessageChecker implements SimulatedNetwork.Observer {
       getRequests(delivery.connection()).tailRequestIds.add(requestId);
     }
     QuorumLogHistory log = oracle.getQuorumLog(request.id());
-    oracle.countPathIf(request instanceof Seal && isFromNode, RarePath.SEGMENT_SEALED_BY_NODE);
+    if (request instanceof Seal seal && seal.reservedEnd() > 0) {
+      oracle.countPath(
+          isFromNode ? RarePath.END_RESERVED_BY_NODE : RarePath.END_RESERVED_BY_CLIENT);
+    } else if (request instanceof Seal && isFromNode) {
+      oracle.countPath(RarePath.SEGMENT_SEALED_BY_NODE);
+    }
     oracle.countPathIf(
         log.hasExpiredTombstone && !isFromNode, RarePath.REQUEST_AFTER_TOMBSTONE_EXPIRY);
     if (request instanceof Append || (request instanceof Seal && !isFromNode)) {
@@ -177,6 +182,7 @@ final class MessageChecker implements SimulatedNetwork.Observer {
   public void observeSend(SimulatedConnection connection, long requestId, Message message) {
     // A recovery epoch is no open, so it must explain no fenced writer.
     if (message instanceof Seal seal
+        && seal.reservedEnd() == 0
         && !seal.id().name().isRegister()
         && (seal.id().isMetadataLog() || !RecoveryEpochs.isRecoveryEpoch(seal.epoch()))) {
       oracle.getLog(seal.id().name().toString()).addSeal(seal.epoch());
@@ -244,7 +250,7 @@ final class MessageChecker implements SimulatedNetwork.Observer {
   }
 
   private void observeSeal(QuorumLogHistory log, Seal seal) {
-    if (seal.id().isMetadataLog()) {
+    if (seal.id().isMetadataLog() && seal.reservedEnd() == 0) {
       oracle.countPathIf(log.addSealOwner(seal) && seal.epoch() > 1, RarePath.EQUAL_EPOCH_SEALS);
     }
   }

@@ -24,6 +24,9 @@ final class QuorumLogHistory {
   /** For each epoch and zone, the greatest end that was durable under that promise, plus 1. */
   private final Map<Long, long[]> acknowledgedLimitsByEpoch = new HashMap<>();
 
+  /** R25: a metadata log's position is committed only by acknowledgements of that very one. */
+  private final Map<Position, Integer> acknowledgingZonesByPosition = new HashMap<>();
+
   private final NavigableMap<Long, Long> committedEndByEpoch = new TreeMap<>();
   private final Map<Long, AppendHistory> appendByIndex = new HashMap<>();
   private final Map<Position, byte[]> entryByPosition = new HashMap<>();
@@ -63,6 +66,10 @@ final class QuorumLogHistory {
   void addDurableState(String nodeId, int zoneIndex, ReplicaState state) {
     maxPositionByNodeId.merge(nodeId, state.position(), Position::max);
     if (!state.isDeleted() && state.promisedEpoch() == state.position().epoch()) {
+      if (id.isMetadataLog() && state.position().end() >= state.trimIndex()) {
+        acknowledgingZonesByPosition.merge(
+            state.position(), 1 << zoneIndex, (left, right) -> left | right);
+      }
       long[] limits =
           acknowledgedLimitsByEpoch.computeIfAbsent(
               state.promisedEpoch(), epoch -> new long[oracle.zoneCount]);
@@ -90,6 +97,15 @@ final class QuorumLogHistory {
     if (position.end() == 0 && position.epoch() <= id.epoch()) {
       return;
     }
+    oracle.require(
+        !id.isMetadataLog()
+            || Integer.bitCount(acknowledgingZonesByPosition.getOrDefault(position, 0))
+                >= oracle.quorumSize,
+        Invariant.QUORUM_COMMIT,
+        source,
+        "treats an entry as committed that no majority acknowledged:",
+        id,
+        position);
     Long knownEnd = committedEndByEpoch.get(position.epoch());
     if (knownEnd != null && position.end() <= knownEnd) {
       return;

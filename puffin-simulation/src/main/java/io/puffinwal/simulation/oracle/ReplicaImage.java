@@ -26,6 +26,9 @@ record ReplicaImage(ReplicaState state, BitSet indexes) {
 
   /** Returns the content after {@link LogStore#write} of the records in [start, end). */
   ReplicaImage applyWrite(ReplicaState newState, long start, long end) {
+    if (start == end && indexes.isEmpty()) {
+      return new ReplicaImage(newState, indexes);
+    }
     BitSet newIndexes = (BitSet) indexes.clone();
     newIndexes.set((int) start, (int) end);
     newIndexes.clear(0, (int) newState.trimIndex());

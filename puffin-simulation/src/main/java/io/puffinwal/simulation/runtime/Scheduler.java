@@ -54,6 +54,7 @@ public final class Scheduler {
   private final RandomSource random;
   private final @Nullable Consumer<String> traceOutput;
   private long nowNanos;
+  private long skippedWallClockNanos;
   private long nextOrder;
   private long eventCount;
   private long instantEventCount;
@@ -68,6 +69,16 @@ public final class Scheduler {
 
   public long getNowNanos() {
     return nowNanos;
+  }
+
+  /** Returns the correct wall-clock time, which starts at 0. */
+  public long getWallClockNanos() {
+    return nowNanos + skippedWallClockNanos;
+  }
+
+  /** Advances all wall clocks, as if {@code duration} had passed without an event. */
+  public void skipWallClockTime(Duration duration) {
+    skippedWallClockNanos += duration.toNanos();
   }
 
   public RandomSource getRandom() {

@@ -3,6 +3,7 @@ package io.puffinwal.simulation.runtime;
 import io.puffinwal.runtime.EventLoop;
 import io.puffinwal.runtime.SchedulingGroup;
 import io.puffinwal.runtime.TaskScheduler;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -53,7 +54,10 @@ public final class SimulatedProcess implements EventLoop {
 
   @Override
   public Instant getWallClockTime() {
-    return Instant.EPOCH.plusNanos((long) (scheduler.getNowNanos() * clockRate) + clockStepNanos);
+    return Instant.EPOCH.plusNanos(
+        scheduler.getWallClockNanos()
+            + (long) (scheduler.getNowNanos() * (clockRate - 1))
+            + clockStepNanos);
   }
 
   @Override
@@ -124,6 +128,11 @@ public final class SimulatedProcess implements EventLoop {
     clockOffsetNanos += stepNanos;
     clockStepNanos += stepNanos;
     scheduler.advanceTimers(this, (long) (stepNanos / clockRate) - 2);
+  }
+
+  /** Makes the wall clock wrong by {@code offset}, which affects no timer. */
+  public void shiftWallClock(Duration offset) {
+    clockStepNanos += offset.toNanos();
   }
 
   /** Returns true if {@code event} may run now, and keeps it if the process is paused. */

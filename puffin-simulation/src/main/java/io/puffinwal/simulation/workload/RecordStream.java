@@ -90,6 +90,7 @@ public final class RecordStream implements Flow.Subscriber<List<LogRecord>> {
           client.scheduler.writeTrace(client.getProcess(), this, "receives", records.size());
           client.oracle.countPath(isTail ? RarePath.RECORD_TAILED : RarePath.RECORD_READ);
           log.checkRecords(nextSequence, records);
+          log.checkNotTruncated(before, nextSequence);
           nextSequence += records.size();
           if (records.isEmpty() || nextSequence > endSequence) {
             client.scheduler.reportViolation(Invariant.SEQUENCE_ORDER, "Invalid page: " + this);

@@ -92,7 +92,6 @@ public final class SimulatedClient {
   /** Opens the log at {@code epoch}, or at an automatic epoch if that is 0. */
   public Operation<SimulatedWriter> openWriter(LogHistory log, long epoch) {
     LogHistory.Bounds before = log.getBounds();
-    log.addOpenTime(process.getWallClockTime());
     return trackCall(
         "open " + log.getName() + " epoch=" + epoch,
         epoch == 0 ? client.openWriter(log.getName()) : client.openWriter(log.getName(), epoch),
@@ -146,6 +145,9 @@ public final class SimulatedClient {
         records -> {
           oracle.countPathIf(!records.isEmpty(), RarePath.RECORD_READ);
           log.checkRecords(startSequence, records);
+          if (!records.isEmpty()) {
+            log.checkNotTruncated(before, startSequence);
+          }
           if (records.isEmpty() && startSequence < endSequence) {
             log.checkEndOfLog(before, startSequence);
           }

@@ -211,24 +211,34 @@ class AbandonedOpenScenarioTest extends Scenario {
   }
 
   @RepeatedTest(SEED_COUNT)
-  void sealOfAMinorityStartsNoRecovery() {
+  void sealOfAMinorityStartsNoRecoveryWhileTheOtherVotersAnswer() {
+    AppendHistory append = sealZoneCOnly();
+
+    runMillis(30_000);
+
+    assertThat(findReplica(getVoter(ZONE_A), append).getState().commit().end()).isEqualTo(3);
+    assertThat(countPath(RarePath.SEGMENT_SEALED_BY_NODE)).isZero();
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void sealOfAMinorityBlocksNoReaderWhileAnotherZoneIsDown() {
+    sealZoneCOnly();
+    getVoter(ZONE_B).losePower();
+
+    assertThat(waitForValue(startClient().getRange(log)).endSequenceExclusive()).isEqualTo(3);
+  }
+
+  private AppendHistory sealZoneCOnly() {
     dropMessages(
         matchSegmentRequests(MessageType.SEAL)
             .and(matchSender(opener))
             .and(matchReceiverZones(ZONE_A, ZONE_B)));
-    Runnable allowRelays =
-        dropMessages(matchType(MessageType.RELAY).and(matchReceiverZones(ZONE_B)));
     AppendHistory append = storeRecordInZoneAOnly();
     opener.openWriter(log, 0);
     waitUntil(() -> findReplica(getVoter(ZONE_C), append).getState().promisedEpoch() == 2);
     killClient(opener);
     resumeRepair.run();
-
-    runMillis(30_000);
-
-    assertThat(countPath(RarePath.TAIL_RELAYED)).isPositive();
-    assertThat(countPath(RarePath.SEGMENT_SEALED_BY_NODE)).isZero();
-    allowRelays.run();
+    return append;
   }
 
   @RepeatedTest(SEED_COUNT)

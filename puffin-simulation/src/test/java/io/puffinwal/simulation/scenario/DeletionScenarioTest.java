@@ -6,7 +6,7 @@ import io.puffinwal.client.AppendOutcome;
 import io.puffinwal.client.FencedException;
 import io.puffinwal.client.LogNotFoundException;
 import io.puffinwal.client.LogRange;
-import io.puffinwal.client.OutcomeExpiredException;
+import io.puffinwal.client.UnavailableException;
 import io.puffinwal.protocol.Position;
 import io.puffinwal.protocol.RecordBatch;
 import io.puffinwal.protocol.message.Append;
@@ -143,27 +143,22 @@ class DeletionScenarioTest extends Scenario {
   }
 
   @RepeatedTest(1)
-  void outcomeOfATruncatedEpochExpiresExplicitlyAfter256LaterOnesAndADay() {
+  void failedDeletionDoesNotReportTheLogAsDeleted() {
     startCluster(1);
-    SimulatedClient client = startClient();
-    List<AppendHistory> appends = new ArrayList<>();
-    for (int count = 0; count < 260; count++) {
-      SimulatedWriter writer = waitForValue(client.openWriter(log, 0));
-      appends.addAll(commitRecords(writer, 1));
-      waitForValue(writer.truncateLog(writer.getCommittedEndSequence()));
-    }
+    SimulatedWriter writer = openWriter();
+    commitRecords(writer, 1);
+    disconnect(writer.getClient(), ZONE_A, ZONE_B, ZONE_C);
+    Operation<Long> deletion = writer.deleteLog();
+    waitUntil(deletion::isDone);
 
-    assertThat(waitForValue(client.resolveAppend(appends.getFirst())))
-        .isEqualTo(AppendOutcome.COMMITTED);
+    Operation<?> truncation = writer.truncateLog(1);
+    waitUntil(truncation::isDone);
 
-    client.getProcess().stepClock(Duration.ofHours(25).toNanos());
-    waitForValue(client.openWriter(log, 0));
-    Operation<AppendOutcome> oldest = client.resolveAppend(appends.getFirst());
-    waitUntil(oldest::isDone);
-
-    assertThat(oldest.getFailure()).isInstanceOf(OutcomeExpiredException.class);
-    assertThat(waitForValue(client.resolveAppend(appends.get(4))))
-        .isEqualTo(AppendOutcome.COMMITTED);
+    assertThat(deletion.getFailure()).isInstanceOf(UnavailableException.class);
+    assertThat(truncation.getFailure())
+        .message()
+        .contains("deleteLog")
+        .doesNotContain("has deleted");
   }
 
   @RepeatedTest(1)

@@ -208,15 +208,13 @@ class HistoryCheckerTest {
   }
 
   @Test
-  void allowsReadTimeoutWhileClusterIsStableOnlyAfterUnfinishedOpen() {
+  void detectsReadTimeoutWhileClusterIsStableEvenAfterUnfinishedOpen() {
     List.of(0, 55, 60, 200)
         .forEach(timeMs -> history.add(createEntry(WRITER, timeMs, new OpenIntent())));
     history.add(
         new HistoryEntry("faults", HistoryEntry.NO_LOG, 85_000, 90_000, new ClusterStable()));
     history.add(createEntry(WRITER, 100, new Failed("read", "UnavailableException", "")));
-    assertThat(checkHistory().passed()).isTrue();
 
-    history.remove(createEntry(WRITER, 55, new OpenIntent()));
     assertViolated(Rule.PROGRESS);
   }
 

@@ -36,7 +36,7 @@ public final class TailQuery extends QuorumCall<StatusResponse> {
    *
    * @param commit a committed position
    * @param isExact whether {@code commit} includes everything acknowledged before the query began
-   * @param isBlocked whether a higher promise prevents the completion of the tail
+   * @param isBlocked whether a higher promise delays the completion of the tail (R25)
    * @param state the replica state at {@code commit} if a metadata log's tail is exact; otherwise
    *     the one with the greatest position
    */
@@ -70,7 +70,7 @@ public final class TailQuery extends QuorumCall<StatusResponse> {
     super(cluster, scope, request.id().partition(), StatusResponse.class);
     this.request = request;
     this.listener = listener;
-    tracker = new CommitTracker(route.getZoneCount());
+    tracker = new CommitTracker(route.getZoneCount(), request.id());
   }
 
   /** Returns true if the metadata entry in {@code state}, if there is one, has its checksum. */
@@ -140,7 +140,7 @@ public final class TailQuery extends QuorumCall<StatusResponse> {
     if (isBlocked) {
       scope.reportBlocked();
       scope.recordProblem(
-          "an unfinished open prevents proving the tail; open the log again: quorumLog=%s promisedEpoch=%d"
+          "the nodes have yet to recover the tail after an unfinished open: quorumLog=%s promisedEpoch=%d"
               .formatted(request.id(), promise));
     }
     return new Tail(commit, false, isBlocked, greatest);

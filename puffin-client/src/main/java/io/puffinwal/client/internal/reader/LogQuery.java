@@ -4,15 +4,12 @@ import io.puffinwal.client.internal.cluster.ClusterView;
 import io.puffinwal.client.internal.cluster.Scope;
 import io.puffinwal.client.internal.quorum.EntryDecoder;
 import io.puffinwal.client.internal.quorum.QuorumBackoff;
-import io.puffinwal.client.internal.quorum.StatusCall;
 import io.puffinwal.client.internal.quorum.TailQuery;
 import io.puffinwal.protocol.LogName;
-import io.puffinwal.protocol.ReplicaState;
 import io.puffinwal.protocol.message.GetStatus;
 import io.puffinwal.protocol.metadatalog.MetadataEntry;
 import io.puffinwal.protocol.metadatalog.Segment;
 import io.puffinwal.runtime.Backoff;
-import java.util.List;
 import java.util.function.Consumer;
 
 /**
@@ -44,10 +41,6 @@ public final class LogQuery {
     static Goal ofRead(long startSequence, long endSequence) {
       return new Goal(
           false, startSequence, endSequence, Math.min(startSequence, endSequence - 1) + 1);
-    }
-
-    Goal withProof(boolean isRequired) {
-      return new Goal(isRequired, readSequence, sufficientEnd, sufficientEndIfBlocked);
     }
 
     static Goal ofTail(long startSequence) {
@@ -97,7 +90,7 @@ public final class LogQuery {
       return true;
     }
     boolean isProofIrrelevant = !entry.isDeleted() && goal.readSequence >= entry.truncationPoint();
-    if (!tail.isExact() && !tail.isBlocked() && !isProofIrrelevant) {
+    if (!tail.isExact() && !isProofIrrelevant) {
       return false;
     }
     LogView view =
@@ -109,44 +102,8 @@ public final class LogQuery {
             entry.getKnownEndSequence(),
             entry.isDeleted(),
             tombstoneGeneration);
-    boolean mayBeTruncated =
-        goal.readSequence >= view.startSequence() && goal.readSequence < entry.truncationPoint();
-    Segment segment = mayBeTruncated ? entry.findSegment(goal.readSequence) : null;
-    if (segment == null) {
-      queryEnd(view);
-    } else {
-      queryDiscardedRecords(view, segment);
-    }
+    queryEnd(view);
     return true;
-  }
-
-  /**
-   * Only a committed truncation discards records, so their absence proves one whose entry is
-   * unprovable. A quorum lacks a committed position only if the segment was deleted and its
-   * tombstones have expired.
-   */
-  private void queryDiscardedRecords(LogView view, Segment segment) {
-    long committedCount = segment.getCommit(view.entry().truncationPoint()).end();
-    new StatusCall(
-            cluster,
-            scope,
-            new GetStatus(segment.getId(name), Long.MAX_VALUE),
-            votes -> {
-              List<ReplicaState> states =
-                  votes.stream().map(vote -> vote.response().state()).toList();
-              boolean isDeleted =
-                  states.stream().anyMatch(ReplicaState::isDeleted)
-                      || states.stream().allMatch(state -> state.position().end() < committedCount);
-              long discardedCount =
-                  isDeleted
-                      ? committedCount
-                      : states.stream().mapToLong(ReplicaState::trimIndex).max().orElseThrow();
-              queryEnd(
-                  discardedCount == 0
-                      ? view
-                      : view.withStart(segment.startSequence() + discardedCount));
-            })
-        .start();
   }
 
   private void queryEnd(LogView view) {

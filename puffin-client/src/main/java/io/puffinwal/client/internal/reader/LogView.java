@@ -54,17 +54,6 @@ public record LogView(
         : null;
   }
 
-  LogView withStart(long start) {
-    return new LogView(
-        entry,
-        metadataLogCommit,
-        isDeleted,
-        Math.max(startSequence, start),
-        Math.max(endSequence, start),
-        isEndExact,
-        confirmedTombstoneGeneration);
-  }
-
   LogView withEnd(long end, boolean isExact) {
     return new LogView(
         entry,

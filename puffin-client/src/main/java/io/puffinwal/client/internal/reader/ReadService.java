@@ -317,7 +317,7 @@ public final class ReadService {
         });
   }
 
-  /** The metadata log shows the truncation that discarded a record, but it may be unprovable. */
+  /** The metadata log shows the truncation that discarded a record, so the retry soon ends. */
   static Backoff createDiscardBackoff() {
     return new Backoff(Duration.ofMillis(5), NodeChannel.TICK);
   }
@@ -333,7 +333,7 @@ public final class ReadService {
     queryLog(
         scope,
         name,
-        new LogQuery.Goal(true, 0, sufficientEnd, 0),
+        new LogQuery.Goal(true, 0, sufficientEnd, sufficientEnd),
         view -> {
           MetadataEntry entry = view.entry();
           EpochHistory.Range range =

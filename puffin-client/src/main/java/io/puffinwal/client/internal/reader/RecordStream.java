@@ -54,12 +54,6 @@ final class RecordStream implements Flow.Subscription, LoopGate.PendingCall {
    */
   private boolean isStalled;
 
-  /**
-   * Set by discarded records until others arrive. Only a committed entry can explain them, so a
-   * replay then waits for one, and times out if an unfinished open prevents the proof.
-   */
-  private boolean needsCommittedEntry;
-
   RecordStream(
       LoopGate gate,
       ReadService service,
@@ -195,7 +189,6 @@ final class RecordStream implements Flow.Subscription, LoopGate.PendingCall {
 
   /** Finds out why records that the view lists are gone. */
   void handleDiscardedRecords() {
-    needsCommittedEntry = true;
     refreshView();
   }
 
@@ -232,7 +225,7 @@ final class RecordStream implements Flow.Subscription, LoopGate.PendingCall {
       return LogQuery.Goal.END;
     }
     return follower == null
-        ? LogQuery.Goal.ofRead(nextSequence, endSequence).withProof(needsCommittedEntry)
+        ? LogQuery.Goal.ofRead(nextSequence, endSequence)
         : LogQuery.Goal.ofTail(nextSequence);
   }
 
@@ -259,7 +252,6 @@ final class RecordStream implements Flow.Subscription, LoopGate.PendingCall {
   /** Appends the records at {@link #getNextSequence}. The caller then calls {@link #advance}. */
   void addRecords(List<LogRecord> records) {
     isStalled = false;
-    needsCommittedEntry = false;
     nextSequence += records.size();
     readyPages.add(records);
   }

@@ -25,9 +25,13 @@ import io.puffinwal.protocol.message.StatusResponse;
 import io.puffinwal.protocol.metadatalog.MetadataEntry;
 import io.puffinwal.protocol.metadatalog.Segment;
 import io.puffinwal.runtime.Backoff;
+import java.time.Instant;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -126,6 +130,12 @@ final class LogOpener {
     /** Starts anew for each epoch, so the winner of a race waits less than the losers. */
     private final Backoff recoveryBackoff = QuorumBackoff.createBackoff();
 
+    /** The recovered segments. A second entry (R25) must not send a second marker (R3). */
+    private final Map<QuorumLogId, Position> settledEnds = new HashMap<>();
+
+    /** The partition of this epoch's segment, which is the same in each of its entries, or -1. */
+    private int partition = -1;
+
     private @Nullable SegmentRecovery recovery;
     private boolean isSealed;
 
@@ -158,7 +168,7 @@ final class LogOpener {
       if (promise <= epoch && isQuorum(votes, vote -> vote.result() == Result.OK)) {
         isSealed = true;
         votes.removeIf(vote -> vote.result() != Result.OK);
-        recoverLog(votes);
+        recoverLog(votes, StatusCall.selectDonor(votes).position().end() + 1);
       } else if (!canRetryAbove(promise) || (promise > epoch && hasLostRace(votes))) {
         if (votes.stream().anyMatch(vote -> vote.result() != Result.OK)) {
           scope.fail(new FencedException(metadataLogId.name().toString(), epoch, promise));
@@ -267,7 +277,8 @@ final class LogOpener {
       }
     }
 
-    private void recoverLog(List<Vote<StatusResponse>> grants) {
+    /** Commits the successor of the donor's entry at {@code entryEnd}. */
+    private void recoverLog(List<Vote<StatusResponse>> grants, long entryEnd) {
       ReplicaState donor = StatusCall.selectDonor(grants);
       Position commit = Position.ZERO;
       for (Vote<StatusResponse> grant : grants) {
@@ -277,17 +288,32 @@ final class LogOpener {
       if (entry == null) {
         return;
       }
+      if (entry.epoch() == epoch) {
+        commitEntry(entry, entryEnd, commit);
+        return;
+      }
       // Deleting now lets the new entry drop the segments, even if every writer is short-lived.
       SegmentCleaner cleaner = new SegmentCleaner(cluster, metadataLogId.name());
       if (commit.equals(donor.position())) {
         entry = entry.confirmTruncation(entry.truncationPoint());
         cleaner.deleteSegments(entry);
       }
-      recoverSegment(entry, cleaner, donor.position().end(), commit);
+      recoverSegment(entry, cleaner, computeMedianTime(grants), entryEnd, commit);
+    }
+
+    /** Returns a time that no single wrong clock, of this process or of a node, determines. */
+    private Instant computeMedianTime(List<Vote<StatusResponse>> grants) {
+      long[] seconds =
+          LongStream.concat(
+                  LongStream.of(cluster.getLoop().getWallClockTime().getEpochSecond()),
+                  grants.stream().mapToLong(grant -> grant.response().wallClockSeconds()))
+              .sorted()
+              .toArray();
+      return Instant.ofEpochSecond(seconds[(seconds.length - 1) / 2]);
     }
 
     private void recoverSegment(
-        MetadataEntry entry, SegmentCleaner cleaner, long entryIndex, Position commit) {
+        MetadataEntry entry, SegmentCleaner cleaner, Instant now, long entryEnd, Position commit) {
       Segment segment = entry.findOpenSegment();
       long startSequence = segment == null ? entry.truncationPoint() : segment.startSequence();
       Consumer<Position> onSettled =
@@ -298,30 +324,36 @@ final class LogOpener {
               scope.fail(AppendCall.createFencedException(metadataLogId, epoch, end.epoch()));
               return;
             }
-            int partition = context.placement().choosePartition(metadataLogId);
+            if (partition < 0) {
+              partition = context.placement().choosePartition(metadataLogId);
+            }
             commitEntry(
                 cleaner
                     .removeDeleted(entry)
                     .startEpoch(epoch, ownerId, startSequence + end.end(), end.epoch(), partition)
-                    .expireOutcomes(
-                        cluster.getLoop().getWallClockTime(),
-                        cluster.getSettings().outcomeRetention()),
-                entryIndex,
+                    .expireOutcomes(now, cluster.getSettings().outcomeRetention()),
+                entryEnd,
                 commit);
           };
       if (segment == null) {
         onSettled.accept(Position.ZERO);
+        return;
+      }
+      QuorumLogId id = segment.getId(metadataLogId.name());
+      Position settledEnd = settledEnds.get(id);
+      if (settledEnd != null) {
+        onSettled.accept(settledEnd);
       } else {
         recoverTail(
             sealSegment(segment, tombstoneGeneration),
             segment.getCommit(entry.truncationPoint()),
-            onSettled);
+            onSettled.andThen(end -> settledEnds.put(id, end)));
       }
     }
 
-    private void commitEntry(MetadataEntry entry, long entryIndex, Position commit) {
+    private void commitEntry(MetadataEntry entry, long entryEnd, Position commit) {
       long entryTombstoneGeneration = cluster.getState().tombstoneGeneration();
-      Position position = new Position(epoch, entryIndex + 1);
+      Position position = new Position(epoch, entryEnd);
       MetadataLogWriter.appendEntry(
           cluster,
           scope.createChild(this::handleEntryFailure),
@@ -333,7 +365,8 @@ final class LogOpener {
             finish();
             onOpened.accept(
                 new OpenedLog(metadataLogId, entry, position, entryTombstoneGeneration));
-          });
+          },
+          this::recoverLog);
     }
   }
 }

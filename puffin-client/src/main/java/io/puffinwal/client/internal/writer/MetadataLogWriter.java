@@ -5,17 +5,21 @@ import io.puffinwal.client.internal.cluster.ClusterView;
 import io.puffinwal.client.internal.cluster.OperationQueue;
 import io.puffinwal.client.internal.cluster.Scope;
 import io.puffinwal.client.internal.quorum.AppendCall;
+import io.puffinwal.client.internal.quorum.ReservationCall;
 import io.puffinwal.client.internal.quorum.TombstoneGenerationLease;
+import io.puffinwal.client.internal.quorum.Vote;
 import io.puffinwal.protocol.Limits;
 import io.puffinwal.protocol.Position;
 import io.puffinwal.protocol.QuorumLogId;
 import io.puffinwal.protocol.RecordBatch;
 import io.puffinwal.protocol.message.Append;
 import io.puffinwal.protocol.message.Message;
+import io.puffinwal.protocol.message.StatusResponse;
 import io.puffinwal.protocol.metadatalog.MetadataEntry;
 import io.puffinwal.protocol.metadatalog.MetadataEntryCodec;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.ObjLongConsumer;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -55,7 +59,12 @@ final class MetadataLogWriter {
     commit = log.position();
   }
 
-  /** Commits {@code entry} at {@code position}, or fails {@code scope}. */
+  /**
+   * Commits {@code entry} at {@code position}, or fails {@code scope}.
+   *
+   * @param onReserved if a node's recovery has reserved a later end (R25), receives the grants of a
+   *     new reservation and its end, and {@code onCommit} does not run
+   */
   static void appendEntry(
       ClusterView cluster,
       Scope scope,
@@ -63,7 +72,8 @@ final class MetadataLogWriter {
       MetadataEntry entry,
       Position position,
       Position commit,
-      Runnable onCommit) {
+      Runnable onCommit,
+      ObjLongConsumer<List<Vote<StatusResponse>>> onReserved) {
     byte[] payload = MetadataEntryCodec.encode(entry);
     if (payload.length > Limits.MAX_RECORD_BYTES) {
       scope.fail(
@@ -82,6 +92,16 @@ final class MetadataLogWriter {
       @Override
       protected Message createRequest(int zoneIndex) {
         return append;
+      }
+
+      @Override
+      protected void handleRefusal(long promise) {
+        if (promise > position.epoch()) {
+          super.handleRefusal(promise);
+        } else {
+          finish();
+          ReservationCall.reserveEnd(cluster, scope, metadataLogId, position.epoch(), onReserved);
+        }
       }
     }.start();
   }
@@ -134,7 +154,14 @@ final class MetadataLogWriter {
     latestEntry = entry;
     List<Runnable> callbacks = waitingCallbacks;
     waitingCallbacks = List.of();
-    Position position = new Position(commit.epoch(), commit.end() + 1);
+    commitEntry(entry, commit.end() + 1, callbacks);
+  }
+
+  /**
+   * A recovery can only have chosen an entry of this owner, and {@code entry} includes them all.
+   */
+  private void commitEntry(MetadataEntry entry, long end, List<Runnable> callbacks) {
+    Position position = new Position(commit.epoch(), end);
     long tombstoneGeneration = cluster.getState().tombstoneGeneration();
     appendEntry(
         cluster,
@@ -155,6 +182,7 @@ final class MetadataLogWriter {
           callbacks.forEach(Runnable::run);
           isInFlight = false;
           sendEntry();
-        });
+        },
+        (grants, reservedEnd) -> commitEntry(entry, reservedEnd, callbacks));
   }
 }

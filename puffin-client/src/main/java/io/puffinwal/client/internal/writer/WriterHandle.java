@@ -191,7 +191,9 @@ public final class WriterHandle implements LogWriter {
   @Override
   public CompletableFuture<Void> deleteLog() {
     ClosedException cause =
-        new ClosedException("Writer has deleted its log: log=%s epoch=%d.".formatted(name, epoch));
+        new ClosedException(
+            "Writer has stopped because deleteLog was called, whose result tells whether the log is deleted: log=%s epoch=%d."
+                .formatted(name, epoch));
     PuffinException earlierCause = queue.stopAccepting(cause);
     if (earlierCause != null) {
       CompletableFuture<Void> failed = new ClientFuture<>();
