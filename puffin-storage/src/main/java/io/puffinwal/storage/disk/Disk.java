@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBufAllocator;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -98,17 +99,22 @@ public interface Disk extends AutoCloseable {
    */
   void createFile(String fileName, long sizeBytes, boolean isPreallocated, Completion completion);
 
-  /** Atomically renames a file, replacing any file named {@code newName}. */
+  /**
+   * Atomically renames a file, replacing any file named {@code newName}. The directory may need
+   * space for the new name.
+   */
   void renameFile(String oldName, String newName, Completion completion);
 
   void deleteFile(String fileName, Completion completion);
 
+  /** Returns the {@link FileCheck#stamps} from the time when this disk was opened. */
+  Map<String, Long> getInitialStamps();
+
   /**
    * Reports the files that something else has changed since this disk was opened. A {@link
-   * FileChange.Kind#MODIFIED} change is reported once. The first call also reports the {@link
-   * FileChange.Kind#UNVERIFIED} files. The caller must verify both kinds before its next call.
+   * FileCheck.Change#MODIFIED} change is reported once.
    */
-  void findChangedFiles(Consumer<List<FileChange>> completion);
+  void checkFiles(Consumer<FileCheck> completion);
 
   /** Returns the size in bytes of each file, by name. Blocks. */
   SortedMap<String, Long> listFiles() throws IOException;
@@ -126,6 +132,12 @@ public interface Disk extends AutoCloseable {
 
   /** Atomically and durably creates a file with {@code content}. Blocks. */
   void createFileBlocking(String fileName, byte[] content) throws IOException;
+
+  /** Allocates the space of a file that may be sparse, without changing its content. Blocks. */
+  void allocateFileBlocking(String fileName) throws IOException;
+
+  /** Durably deletes a file. Blocks. */
+  void deleteFileBlocking(String fileName) throws IOException;
 
   /** Makes durable whatever a killed process left in the file. Blocks. */
   void syncFileBlocking(String fileName) throws IOException;

@@ -1,6 +1,8 @@
 package io.puffinwal.storage.disk;
 
 import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.DSYNC;
+import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
 
@@ -16,6 +18,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -27,10 +30,11 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * A locked directory whose files are accessed with O_DIRECT and O_DSYNC on dedicated threads. The
- * page cache is never involved, so a read returns what the device holds.
+ * A locked directory whose files are accessed on dedicated threads. Unless it is read-only, they
+ * use O_DIRECT and O_DSYNC, so a read returns what the device holds.
  */
 public final class FileDisk implements Disk {
 
@@ -47,7 +51,7 @@ public final class FileDisk implements Disk {
       new AdaptiveByteBufAllocator(/* preferDirect= */ true);
 
   public static final String LOCK_FILE = "lock";
-  static final String TEMPORARY_FILE = "temporary";
+  private static final String TEMPORARY_FILE = "temporary";
   private static final String PREALLOCATING_FILE = "preallocating";
 
   @FunctionalInterface
@@ -57,9 +61,10 @@ public final class FileDisk implements Disk {
 
   private final Path directory;
   private final Executor loop;
-  private final FileChannel lockChannel;
+  private final @Nullable FileChannel lockChannel;
+  private final boolean isReadOnly;
   private final FileTable files;
-  private final VerificationMark verificationMark;
+  private final Map<String, Long> initialStamps;
   private final ExecutorService journalWriter = createThreads("journal", 1);
   private final ExecutorService maintenanceWriter = createThreads("archive", 1);
   private final ExecutorService fileManager = createThreads("files", 1);
@@ -75,10 +80,16 @@ public final class FileDisk implements Disk {
   private Runnable journalPreparation = () -> {};
   private volatile boolean isClosed;
 
-  private FileDisk(Path directory, Executor loop, FileChannel lockChannel, Set<String> fileNames)
+  private FileDisk(
+      Path directory, Executor loop, @Nullable FileChannel lockChannel, boolean isReadOnly)
       throws IOException {
-    files = new FileTable(directory, fileNames);
-    verificationMark = new VerificationMark(directory, fileNames);
+    files =
+        new FileTable(
+            directory,
+            readFileSizes(directory).keySet(),
+            isReadOnly ? Set.of(READ) : Set.of(READ, WRITE, DSYNC, DirectIo.OPTION));
+    initialStamps = files.getStamps();
+    this.isReadOnly = isReadOnly;
     this.directory = directory;
     this.loop = loop;
     this.lockChannel = lockChannel;
@@ -90,18 +101,43 @@ public final class FileDisk implements Disk {
     try {
       // This precedes the lock, which closing any descriptor of the file releases.
       DirectIo.requireSupport(directory.resolve(LOCK_FILE));
-      if (lockChannel.tryLock() == null) {
-        throw new OverlappingFileLockException();
-      }
+      lockDirectory(directory, lockChannel, false);
       syncDirectory(directory);
-      return new FileDisk(directory, loop, lockChannel, readFileSizes(directory).keySet());
-    } catch (OverlappingFileLockException e) {
-      lockChannel.close();
-      throw new IOException(
-          "Data directory is in use: path=%s. Stop the process that uses it.".formatted(directory));
+      return new FileDisk(directory, loop, lockChannel, false);
     } catch (IOException e) {
       lockChannel.close();
       throw e;
+    }
+  }
+
+  /**
+   * Opens {@code directory} for blocking reads, which need neither write access nor O_DIRECT. No
+   * node can start on it meanwhile, unless it lacks the lock file.
+   */
+  public static FileDisk openReadOnly(Path directory) throws IOException {
+    if (!Files.exists(directory.resolve(LOCK_FILE))) {
+      return new FileDisk(directory, Runnable::run, null, true);
+    }
+    FileChannel lockChannel = FileChannel.open(directory.resolve(LOCK_FILE), READ);
+    try {
+      lockDirectory(directory, lockChannel, true);
+      return new FileDisk(directory, Runnable::run, lockChannel, true);
+    } catch (IOException e) {
+      lockChannel.close();
+      throw e;
+    }
+  }
+
+  private static void lockDirectory(Path directory, FileChannel lockChannel, boolean isShared)
+      throws IOException {
+    try {
+      if (lockChannel.tryLock(0, Long.MAX_VALUE, isShared) == null) {
+        throw new OverlappingFileLockException();
+      }
+    } catch (OverlappingFileLockException e) {
+      throw new IOException(
+          "Data directory is in use: path=%s. Stop the process that uses it.".formatted(directory),
+          e);
     }
   }
 
@@ -206,8 +242,13 @@ public final class FileDisk implements Disk {
   }
 
   @Override
-  public void findChangedFiles(Consumer<List<FileChange>> completion) {
-    runTask(fileChecker, () -> verificationMark.findChangedFiles(files), completion);
+  public Map<String, Long> getInitialStamps() {
+    return initialStamps;
+  }
+
+  @Override
+  public void checkFiles(Consumer<FileCheck> completion) {
+    runTask(fileChecker, files::checkFiles, completion);
   }
 
   @Override
@@ -262,13 +303,18 @@ public final class FileDisk implements Disk {
 
   @Override
   public void deleteFile(String fileName, Completion completion) {
-    submit(
-        fileManager,
-        () -> {
-          files.deleteFile(fileName);
-          syncDirectory(directory);
-        },
-        completion);
+    submit(fileManager, () -> deleteFileBlocking(fileName), completion);
+  }
+
+  @Override
+  public void deleteFileBlocking(String fileName) throws IOException {
+    files.deleteFile(fileName);
+    syncDirectory(directory);
+  }
+
+  @Override
+  public void allocateFileBlocking(String fileName) throws IOException {
+    files.allocateSpace(fileName);
   }
 
   @Override
@@ -285,7 +331,7 @@ public final class FileDisk implements Disk {
         fileSizes.put(path.getFileName().toString(), Files.size(path));
       }
     }
-    fileSizes.remove(VerificationMark.FILE_NAME);
+
     fileSizes.remove(TEMPORARY_FILE);
     fileSizes.remove(PREALLOCATING_FILE);
     return fileSizes;
@@ -293,7 +339,9 @@ public final class FileDisk implements Disk {
 
   @Override
   public void syncFileBlocking(String fileName) throws IOException {
-    files.getChannel(fileName).force(false);
+    if (!isReadOnly) {
+      files.getChannel(fileName).force(false);
+    }
   }
 
   /** Waits for the running system calls, so that no write follows the release of the lock. */

@@ -1,23 +1,23 @@
 package io.puffinwal.storage.disk;
 
-import static java.nio.file.StandardOpenOption.DSYNC;
-import static java.nio.file.StandardOpenOption.READ;
-import static java.nio.file.StandardOpenOption.WRITE;
+import static java.util.Objects.requireNonNull;
 
+import io.puffinwal.protocol.Wire;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
+import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.nio.file.attribute.BasicFileAttributes;
-import java.util.ArrayList;
-import java.util.List;
+import java.nio.file.attribute.FileTime;
+import java.util.HashMap;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
@@ -27,25 +27,34 @@ import org.jspecify.annotations.Nullable;
  * that a restart will find the bytes. Thread-safe.
  */
 final class FileTable {
+  private record Attributes(long inode, long sizeBytes, long changeTimeNanos) {
+    long computeStamp(String fileName) {
+      long hash = Wire.mixBits(Wire.mixBits(fileName.hashCode()) + inode);
+      return Wire.mixBits(Wire.mixBits(hash + sizeBytes) + changeTimeNanos);
+    }
+  }
+
   private static final class Entry {
     final AtomicInteger startedWriteCount = new AtomicInteger();
     final AtomicInteger finishedWriteCount = new AtomicInteger();
     volatile @Nullable FileChannel channel;
-    BasicFileAttributes attributes;
+    Attributes attributes;
 
     /** The writes that had finished before {@link #attributes} were read. */
     int observedWriteCount;
 
-    Entry(BasicFileAttributes attributes) {
+    Entry(Attributes attributes) {
       this.attributes = attributes;
     }
   }
 
   private final Path directory;
+  private final Set<OpenOption> openOptions;
   private final Map<String, Entry> entries = new ConcurrentHashMap<>();
 
   /** Records the attributes of the existing files {@code fileNames}. */
-  FileTable(Path directory, Set<String> fileNames) throws IOException {
+  FileTable(Path directory, Set<String> fileNames, Set<OpenOption> openOptions) throws IOException {
+    this.openOptions = openOptions;
     this.directory = directory;
     for (String fileName : fileNames) {
       entries.put(fileName, new Entry(readAttributes(fileName)));
@@ -61,7 +70,7 @@ final class FileTable {
     Entry entry = getEntry(fileName);
     FileChannel channel = entry.channel;
     if (channel == null) {
-      channel = FileChannel.open(directory.resolve(fileName), READ, WRITE, DSYNC, DirectIo.OPTION);
+      channel = FileChannel.open(directory.resolve(fileName), openOptions);
       entry.channel = channel;
     }
     return channel;
@@ -78,12 +87,24 @@ final class FileTable {
     entry.finishedWriteCount.incrementAndGet();
   }
 
+  /** Allocates the space of the file's holes. */
+  synchronized void allocateSpace(String fileName) throws IOException {
+    Entry entry = getEntry(fileName);
+    SpaceAllocator.allocateSpace(directory.resolve(fileName), entry.attributes.sizeBytes());
+    entry.attributes = readAttributes(fileName);
+  }
+
   /** Renames a file, and adds it to the table if it is new. Does not sync the directory. */
   synchronized void moveFile(String oldName, String newName) throws IOException {
     Files.move(
         directory.resolve(oldName), directory.resolve(newName), StandardCopyOption.ATOMIC_MOVE);
     Entry entry = entries.remove(oldName);
     closeChannel(entries.put(newName, entry != null ? entry : new Entry(readAttributes(newName))));
+    if (entry != null) {
+      // A rename changes the inode like a write.
+      entry.startedWriteCount.incrementAndGet();
+      entry.finishedWriteCount.incrementAndGet();
+    }
   }
 
   /** Does not sync the directory. */
@@ -94,45 +115,50 @@ final class FileTable {
     Files.delete(directory.resolve(fileName));
   }
 
-  /** See {@link Disk#findChangedFiles}. Blocks. */
-  List<FileChange> findChangedFiles() {
-    List<FileChange> changes = new ArrayList<>();
-    for (String fileName : entries.keySet()) {
-      FileChange.Kind kind = findChange(fileName);
-      if (kind != null) {
-        changes.add(new FileChange(fileName, kind));
-      }
-    }
-    return changes;
+  /** Returns the stamps of the attributes that were read last. */
+  synchronized Map<String, Long> getStamps() {
+    Map<String, Long> stamps = new HashMap<>();
+    entries.forEach((name, entry) -> stamps.put(name, entry.attributes.computeStamp(name)));
+    return stamps;
   }
 
-  private synchronized FileChange.@Nullable Kind findChange(String fileName) {
+  /** See {@link Disk#checkFiles}. Blocks. */
+  FileCheck checkFiles() {
+    Map<String, FileCheck.Change> changes = new TreeMap<>();
+    for (String fileName : entries.keySet()) {
+      FileCheck.Change change = findChange(fileName);
+      if (change != null) {
+        changes.put(fileName, change);
+      }
+    }
+    return new FileCheck(changes, getStamps());
+  }
+
+  private synchronized FileCheck.@Nullable Change findChange(String fileName) {
     Entry entry = entries.get(fileName);
     if (entry == null) {
       return null;
     }
     int finishedWriteCount = entry.finishedWriteCount.get();
-    BasicFileAttributes expected = entry.attributes;
-    BasicFileAttributes actual;
+    Attributes expected = entry.attributes;
+    Attributes actual;
     try {
       actual = readAttributes(fileName);
     } catch (NoSuchFileException e) {
-      return FileChange.Kind.MISSING;
+      return FileCheck.Change.MISSING;
     } catch (IOException e) {
-      return FileChange.Kind.INACCESSIBLE;
+      return FileCheck.Change.INACCESSIBLE;
     }
-    if (!Objects.equals(actual.fileKey(), expected.fileKey())) {
-      return FileChange.Kind.REPLACED;
+    if (actual.inode() != expected.inode()) {
+      return FileCheck.Change.REPLACED;
     }
-    if (actual.size() != expected.size()) {
-      return FileChange.Kind.RESIZED;
+    if (actual.sizeBytes() != expected.sizeBytes()) {
+      return FileCheck.Change.RESIZED;
     }
     boolean hasOwnWrites = entry.startedWriteCount.get() != entry.observedWriteCount;
     entry.attributes = actual;
     entry.observedWriteCount = finishedWriteCount;
-    return hasOwnWrites || actual.lastModifiedTime().equals(expected.lastModifiedTime())
-        ? null
-        : FileChange.Kind.MODIFIED;
+    return hasOwnWrites || actual.equals(expected) ? null : FileCheck.Change.MODIFIED;
   }
 
   void closeChannels() throws IOException {
@@ -156,7 +182,12 @@ final class FileTable {
     return entry;
   }
 
-  private BasicFileAttributes readAttributes(String fileName) throws IOException {
-    return Files.readAttributes(directory.resolve(fileName), BasicFileAttributes.class);
+  private Attributes readAttributes(String fileName) throws IOException {
+    Map<String, Object> values =
+        Files.readAttributes(directory.resolve(fileName), "unix:ino,size,ctime");
+    return new Attributes(
+        (Long) requireNonNull(values.get("ino")),
+        (Long) requireNonNull(values.get("size")),
+        ((FileTime) requireNonNull(values.get("ctime"))).to(TimeUnit.NANOSECONDS));
   }
 }

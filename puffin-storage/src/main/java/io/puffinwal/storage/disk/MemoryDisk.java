@@ -57,6 +57,8 @@ public final class MemoryDisk {
   }
 
   private final List<UnreadableRange> unreadableRanges = new ArrayList<>();
+  private final Map<String, Long> stamps = new TreeMap<>();
+  private final Map<String, Long> holeBytesByFile = new TreeMap<>();
   private final RandomGenerator random;
   private final int blockBytes;
   private final List<Operation> pendingOperations = new ArrayList<>();
@@ -70,6 +72,7 @@ public final class MemoryDisk {
   private long volumeBytes = 1L << 50;
   private boolean isNextWriteFailing;
   private int failingReadCount;
+  private int failingRenameCount;
   private @Nullable Handle openHandle;
 
   /** {@code blockBytes} is a power of two of at least 64. */
@@ -95,6 +98,28 @@ public final class MemoryDisk {
   /** Limits the files' total size, as other programs' files do. Existing files are unaffected. */
   public void setVolumeBytes(long sizeBytes) {
     volumeBytes = sizeBytes;
+  }
+
+  /** Makes the next {@code renameCount} renames fail, as if the directory could not grow. */
+  public void failNextRenames(int renameCount) {
+    failingRenameCount = renameCount;
+  }
+
+  /**
+   * Frees the space of a file's trailing zeros, as a sparse copy does. A write then allocates it.
+   */
+  public void makeSparse(String fileName) {
+    byte[] content = getContent(fileName);
+    int length = content.length;
+    while (length > 0 && content[length - 1] == 0) {
+      length--;
+    }
+    holeBytesByFile.put(fileName, (long) content.length - length);
+  }
+
+  /** Changes a file's stamp, as another program's write does. Other files have no stamp. */
+  public void touchFile(String fileName) {
+    stamps.put(fileName, random.nextLong());
   }
 
   /** Makes the next write report an I/O error. It stays readable, but is not durable. */
@@ -181,7 +206,8 @@ public final class MemoryDisk {
   }
 
   public long getTotalBytes() {
-    return files.values().stream().mapToLong(content -> content.length).sum();
+    return files.values().stream().mapToLong(content -> content.length).sum()
+        - holeBytesByFile.values().stream().mapToLong(Long::longValue).sum();
   }
 
   /** Copies the files without the operations in progress, which is a valid crash image. */
@@ -228,6 +254,7 @@ public final class MemoryDisk {
       throw new NoSuchFileException(fileName);
     }
     undoWrites.removeIf(undo -> undo.fileName.equals(fileName));
+    holeBytesByFile.remove(fileName);
     return content;
   }
 
@@ -275,6 +302,9 @@ public final class MemoryDisk {
     /** The files as this process left them. An array's identity stands for an inode. */
     private final Map<String, byte[]> openFiles = new TreeMap<>(files);
 
+    private final Map<String, Long> initialStamps = new TreeMap<>(stamps);
+    private Map<String, Long> checkedStamps = initialStamps;
+
     Handle(EventLoop loop) {
       this.loop = loop;
       journalTimer = new WriteTimer(loop::getNanoTime);
@@ -317,7 +347,7 @@ public final class MemoryDisk {
       ByteBuffer joined = ByteBuffer.allocate(length);
       Arrays.stream(buffers).forEach(joined::put);
       Write write = new Write(content, fileName, (int) offset, joined.array());
-      if (isNextWriteFailing) {
+      if (isNextWriteFailing || !tryAllocateFile(fileName)) {
         isNextWriteFailing = false;
         submit(() -> failWrite(write), completion);
         return;
@@ -392,6 +422,12 @@ public final class MemoryDisk {
     public void renameFile(String oldName, String newName, Completion completion) {
       submit(
           () -> {
+            if (failingRenameCount > 0) {
+              failingRenameCount--;
+              throw new IOException("No space left on device: fileName=" + newName);
+            }
+            holeBytesByFile.put(newName, holeBytesByFile.getOrDefault(oldName, 0L));
+            holeBytesByFile.remove(newName, 0L);
             files.put(newName, removeFile(oldName));
             openFiles.put(newName, Objects.requireNonNull(openFiles.remove(oldName), oldName));
           },
@@ -400,37 +436,59 @@ public final class MemoryDisk {
 
     @Override
     public void deleteFile(String fileName, Completion completion) {
-      submit(
-          () -> {
-            removeFile(fileName);
-            openFiles.remove(fileName);
-          },
-          completion);
+      submit(() -> deleteFileBlocking(fileName), completion);
     }
 
     @Override
-    public void findChangedFiles(Consumer<List<FileChange>> completion) {
+    public void deleteFileBlocking(String fileName) throws IOException {
+      removeFile(fileName);
+      openFiles.remove(fileName);
+    }
+
+    @Override
+    public void allocateFileBlocking(String fileName) throws IOException {
+      if (!tryAllocateFile(fileName)) {
+        throw new IOException("No space left on device: fileName=" + fileName);
+      }
+    }
+
+    private boolean tryAllocateFile(String fileName) {
+      holeBytesByFile.computeIfPresent(
+          fileName, (_, holeBytes) -> holeBytes > getUsableBytes() ? holeBytes : null);
+      return !holeBytesByFile.containsKey(fileName);
+    }
+
+    @Override
+    public Map<String, Long> getInitialStamps() {
+      return initialStamps;
+    }
+
+    @Override
+    public void checkFiles(Consumer<FileCheck> completion) {
       loop.execute(
           () -> {
             if (isOpen()) {
-              completion.accept(listChanges());
+              completion.accept(compareFiles());
             }
           });
     }
 
     @SuppressWarnings("ReferenceEquality")
-    private List<FileChange> listChanges() {
-      List<FileChange> changes = new ArrayList<>();
+    private FileCheck compareFiles() {
+      Map<String, FileCheck.Change> changes = new TreeMap<>();
       openFiles.forEach(
           (fileName, expected) -> {
             byte[] actual = files.get(fileName);
             if (actual == null) {
-              changes.add(new FileChange(fileName, FileChange.Kind.MISSING));
+              changes.put(fileName, FileCheck.Change.MISSING);
             } else if (actual != expected) {
-              changes.add(new FileChange(fileName, FileChange.Kind.REPLACED));
+              changes.put(fileName, FileCheck.Change.REPLACED);
+            } else if (!Objects.equals(stamps.get(fileName), checkedStamps.get(fileName))) {
+              changes.put(fileName, FileCheck.Change.MODIFIED);
             }
           });
-      return changes;
+      checkedStamps = new TreeMap<>(stamps);
+      return new FileCheck(changes, checkedStamps);
     }
 
     @Override

@@ -87,7 +87,9 @@ final class ReadGroup {
   void readFrom(FileChannel channel) throws IOException {
     ByteBuffer buffer = BUFFER.get();
     long endOffset = (getEndOffset(reads.getLast()) + BLOCK_BYTES - 1) & -BLOCK_BYTES;
-    for (long offset = reads.getFirst().fileOffset() & -BLOCK_BYTES; offset < endOffset; ) {
+    // A read that ends at a truncated file's unaligned end is short, but complete.
+    for (long offset = reads.getFirst().fileOffset() & -BLOCK_BYTES;
+        offset < getEndOffset(reads.getLast()); ) {
       buffer.clear().limit((int) Math.min(BUFFER_BYTES, endOffset - offset));
       int length = channel.read(buffer, offset);
       if (length <= 0) {

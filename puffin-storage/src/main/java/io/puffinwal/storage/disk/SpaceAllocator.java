@@ -9,7 +9,7 @@ import java.nio.file.Path;
 /** Allocates a file's blocks without writing them, for which the JDK has no method. */
 @SuppressWarnings("restricted")
 final class SpaceAllocator {
-  private static final int O_WRONLY = 1;
+  private static final int O_RDWR = 2;
   private static final MethodHandle OPEN =
       NativeMemory.linkFunction(
           "open", ValueLayout.JAVA_INT, ValueLayout.ADDRESS, ValueLayout.JAVA_INT);
@@ -25,12 +25,12 @@ final class SpaceAllocator {
 
   private SpaceAllocator() {}
 
-  /** Extends the existing {@code file} to {@code sizeBytes}, so that no write to it needs space. */
+  /** Allocates the first {@code sizeBytes} of {@code file}, so that no write there needs space. */
   static void allocateSpace(Path file, long sizeBytes) throws IOException {
     int descriptor;
     int errorNumber = 0;
     try (Arena arena = Arena.ofConfined()) {
-      descriptor = (int) OPEN.invokeExact(arena.allocateFrom(file.toString()), O_WRONLY);
+      descriptor = (int) OPEN.invokeExact(arena.allocateFrom(file.toString()), O_RDWR);
       if (descriptor >= 0) {
         errorNumber = (int) FALLOCATE.invokeExact(descriptor, 0L, sizeBytes);
         int _ = (int) CLOSE.invokeExact(descriptor);
@@ -39,7 +39,7 @@ final class SpaceAllocator {
       throw new LinkageError("Native call failed: path=" + file, e);
     }
     if (descriptor < 0) {
-      throw new IOException("Cannot open a new file: path=" + file);
+      throw new IOException("Cannot open a file for writing: path=" + file);
     }
     if (errorNumber != 0) {
       throw new IOException(

@@ -82,7 +82,8 @@ final class Checkpointer {
     archiveUsage = new StreamUsage(context.streams().archive(), fileBytes, archiveOffset);
   }
 
-  void writeSnapshots() {
+  void writeSnapshots(List<Long> verifiedStamps) {
+    JournalEntries.encodeVerifiedFiles(context.journal().getEntries(), verifiedStamps);
     writeSnapshotsFrom(0);
   }
 

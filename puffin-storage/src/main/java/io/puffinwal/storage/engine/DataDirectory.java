@@ -4,7 +4,6 @@ import io.puffinwal.runtime.EventLoop;
 import io.puffinwal.storage.InspectionReport;
 import io.puffinwal.storage.StoreSettings;
 import io.puffinwal.storage.disk.FileDisk;
-import io.puffinwal.storage.disk.VerificationMark;
 import io.puffinwal.storage.journal.ManifestFiles;
 import io.puffinwal.storage.journal.NodeMetadataFiles;
 import java.io.IOException;
@@ -37,15 +36,13 @@ public final class DataDirectory {
   public static JournalStore open(Path directory, EventLoop loop, StoreSettings settings)
       throws IOException {
     requireFormatted(directory);
-    FileDisk disk = FileDisk.open(directory, loop);
-    VerificationMark.createIfAbsent(directory, ManifestFiles.FILE_NAMES);
-    return JournalStore.open(disk, loop, settings);
+    return JournalStore.open(FileDisk.open(directory, loop), loop, settings);
   }
 
   /** Verifies the checksums of all state, index nodes and records. */
   public static InspectionReport inspect(Path directory) throws IOException {
     requireFormatted(directory);
-    try (FileDisk disk = FileDisk.open(directory, Runnable::run)) {
+    try (FileDisk disk = FileDisk.openReadOnly(directory)) {
       return Inspector.inspectDisk(disk);
     }
   }
@@ -53,7 +50,7 @@ public final class DataDirectory {
   /** Returns the value of {@link JournalStore#getNodeMetadata} without replaying the journal. */
   public static byte[] readNodeMetadata(Path directory) throws IOException {
     requireFormatted(directory);
-    try (FileDisk disk = FileDisk.open(directory, Runnable::run)) {
+    try (FileDisk disk = FileDisk.openReadOnly(directory)) {
       return JournalStore.readNodeMetadata(disk);
     }
   }
@@ -61,7 +58,7 @@ public final class DataDirectory {
   /** Opens {@code directory} read-only, and locks it until the result is closed. */
   public static OfflineStore openOffline(Path directory) throws IOException {
     requireFormatted(directory);
-    FileDisk disk = FileDisk.open(directory, Runnable::run);
+    FileDisk disk = FileDisk.openReadOnly(directory);
     try {
       return new OfflineStore(disk);
     } catch (IOException | RuntimeException e) {

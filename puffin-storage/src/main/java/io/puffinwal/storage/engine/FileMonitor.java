@@ -1,7 +1,7 @@
 package io.puffinwal.storage.engine;
 
 import io.puffinwal.storage.disk.Disk;
-import io.puffinwal.storage.disk.FileChange;
+import io.puffinwal.storage.disk.FileCheck;
 import io.puffinwal.storage.disk.FileDisk;
 import io.puffinwal.storage.journal.ManifestFiles;
 import io.puffinwal.storage.journal.NodeMetadataFiles;
@@ -10,16 +10,19 @@ import io.puffinwal.storage.stream.StreamId;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Finds what other processes do to the files of a running store. A removed, replaced or resized
- * file stops the store, because a restart would not find what it acknowledges; that restart
- * determines the loss. A file that was written in place has its records verified and its state
- * rewritten. The first check also verifies the files that changed while the store was closed.
+ * Finds what other processes do to a store's files. A removed, replaced or resized file stops the
+ * store, because a restart would not find what it acknowledges; that restart determines the loss. A
+ * file that was written in place has its records verified and its state rewritten.
+ *
+ * <p>Each checkpoint records the stamps of the verified files together with the index that lacks
+ * their damaged records. A start verifies every file that has another stamp.
  */
 final class FileMonitor {
   private static final Logger LOGGER = LoggerFactory.getLogger(FileMonitor.class);
@@ -29,104 +32,152 @@ final class FileMonitor {
   private final Disk disk;
   private final ReadBatcher reads;
   private final Runnable rewriteState;
-  private final long firstReplayedFileNumber;
-  private List<Runnable> pendingCallbacks = new ArrayList<>();
+  private final List<Runnable> callbacksAwaitingVerification = new ArrayList<>();
+  private List<Runnable> callbacksAwaitingCheck = new ArrayList<>();
+  private Map<String, Long> stamps;
+  private Set<String> queuedFiles = new TreeSet<>();
+  private Set<String> filesInVerification = Set.of();
   private boolean isChecking;
-  private boolean isVerifying;
 
   /**
-   * {@code reads} must bypass the cache. The start has verified the journal from {@code
-   * replayOffset} on.
+   * @param reads must bypass the cache
+   * @param rewriteState writes the node metadata and a checkpoint
    */
   FileMonitor(
       StoreContext context,
       Disk disk,
       ReadBatcher reads,
-      long replayOffset,
+      Recovery recovery,
       Runnable rewriteState) {
-    firstReplayedFileNumber = Math.ceilDiv(replayOffset, context.settings().fileBytes());
     this.context = context;
     this.disk = disk;
     this.reads = reads;
     this.rewriteState = rewriteState;
+    stamps = disk.getInitialStamps();
+    stamps.forEach(
+        (fileName, stamp) -> {
+          if (StreamId.isStreamFile(fileName) && !recovery.isVerified(fileName, stamp)) {
+            queuedFiles.add(fileName);
+          }
+        });
   }
 
-  void scheduleChecks() {
-    context.scheduleStep(CHECK_INTERVAL_NANOS, () -> checkFiles(this::scheduleChecks));
+  /** Verifies the files that changed after the last checkpoint, and checks all every second. */
+  void startMonitoring() {
+    if (!queuedFiles.isEmpty()) {
+      LOGGER.info(
+          "Verifying files that changed before this start: fileCount={}", queuedFiles.size());
+    }
+    continueVerification();
+    scheduleCheck();
   }
 
-  /** Runs {@code onChecked} after a check that starts after this call, unless the store stops. */
-  void checkFiles(Runnable onChecked) {
-    pendingCallbacks.add(onChecked);
-    startPendingCheck();
+  /**
+   * Runs {@code onVerified} after a check that starts after this call, and after the verification
+   * of all changed files, unless the store stops.
+   */
+  void verifyFiles(Runnable onVerified) {
+    requestCheck(
+        () -> {
+          callbacksAwaitingVerification.add(onVerified);
+          continueVerification();
+        });
   }
 
   boolean isVerifying() {
-    return isVerifying;
+    return !queuedFiles.isEmpty() || !filesInVerification.isEmpty();
   }
 
-  private void startPendingCheck() {
-    if (!isChecking && !pendingCallbacks.isEmpty()) {
+  /** Omits the files with read errors, because no checkpoint records their unreadable ranges. */
+  List<Long> listVerifiedStamps() {
+    List<Long> verifiedStamps = new ArrayList<>();
+    stamps.forEach(
+        (fileName, stamp) -> {
+          if (StreamId.isStreamFile(fileName)
+              && !queuedFiles.contains(fileName)
+              && !filesInVerification.contains(fileName)
+              && !context.streams().pool().isDefective(fileName)) {
+            verifiedStamps.add(stamp);
+          }
+        });
+    return verifiedStamps;
+  }
+
+  private void scheduleCheck() {
+    context.scheduleStep(CHECK_INTERVAL_NANOS, () -> requestCheck(this::scheduleCheck));
+  }
+
+  private void requestCheck(Runnable onChecked) {
+    callbacksAwaitingCheck.add(onChecked);
+    startRequestedCheck();
+  }
+
+  private void startRequestedCheck() {
+    if (!isChecking && !callbacksAwaitingCheck.isEmpty()) {
       isChecking = true;
-      List<Runnable> callbacks = pendingCallbacks;
-      pendingCallbacks = new ArrayList<>();
-      disk.findChangedFiles(changes -> handleChanges(changes, () -> finishCheck(callbacks)));
+      List<Runnable> callbacks = callbacksAwaitingCheck;
+      callbacksAwaitingCheck = new ArrayList<>();
+      disk.checkFiles(check -> finishCheck(check, callbacks));
     }
   }
 
-  private void finishCheck(List<Runnable> callbacks) {
-    isChecking = false;
-    isVerifying = false;
-    callbacks.forEach(Runnable::run);
-    startPendingCheck();
-  }
-
-  private void handleChanges(List<FileChange> changes, Runnable onChecked) {
-    Set<String> modifiedFiles = new TreeSet<>();
-    boolean isModifiedInUse = false;
-    for (FileChange change : changes) {
-      if (!isStoreFile(change.fileName()) || isVerifiedByReplay(change)) {
-        continue;
-      }
-      if (change.kind() == FileChange.Kind.MODIFIED
-          || change.kind() == FileChange.Kind.UNVERIFIED) {
-        isModifiedInUse |= change.kind() == FileChange.Kind.MODIFIED;
-        modifiedFiles.add(change.fileName());
-      } else {
-        context
-            .latch()
-            .reportFailure(
-                new IOException(
-                    ("A file of the data directory was changed while in use: file=%s change=%s. "
-                            + "Check the mount and other programs, then start the node to repair it.")
-                        .formatted(change.fileName(), change.kind())));
-      }
-    }
+  private void finishCheck(FileCheck check, List<Runnable> callbacks) {
+    List<String> modifiedFiles = new ArrayList<>();
+    check
+        .changes()
+        .forEach(
+            (fileName, change) -> {
+              if (isStoreFile(fileName) && change == FileCheck.Change.MODIFIED) {
+                modifiedFiles.add(fileName);
+              } else if (isStoreFile(fileName)) {
+                stopStore(fileName, change);
+              }
+            });
     if (context.latch().isStopped()) {
       return;
     }
-    if (modifiedFiles.isEmpty()) {
-      onChecked.run();
-      return;
-    }
-    if (isModifiedInUse) {
+    stamps = check.stamps();
+    if (!modifiedFiles.isEmpty()) {
       LOGGER.warn(
           "Verifying files that another process modified: fileCount={} firstFile={}",
           modifiedFiles.size(),
-          modifiedFiles.iterator().next());
+          modifiedFiles.getFirst());
+      queuedFiles.addAll(modifiedFiles);
       rewriteState.run();
-    } else {
-      LOGGER.info(
-          "Verifying files that changed after the last check before this start: fileCount={}",
-          modifiedFiles.size());
+      continueVerification();
     }
-    isVerifying = true;
-    FileVerifier.startVerification(context, reads, modifiedFiles, onChecked);
+    isChecking = false;
+    callbacks.forEach(Runnable::run);
+    startRequestedCheck();
   }
 
-  private boolean isVerifiedByReplay(FileChange change) {
-    return change.kind() == FileChange.Kind.UNVERIFIED
-        && StreamId.JOURNAL.parseFileNumber(change.fileName()) >= firstReplayedFileNumber;
+  private void stopStore(String fileName, FileCheck.Change change) {
+    context
+        .latch()
+        .reportFailure(
+            new IOException(
+                ("A file of the data directory was changed while in use: file=%s change=%s. "
+                        + "Check the mount and other programs, then start the node to repair it.")
+                    .formatted(fileName, change)));
+  }
+
+  private void continueVerification() {
+    if (!isVerifying()) {
+      List<Runnable> callbacks = List.copyOf(callbacksAwaitingVerification);
+      callbacksAwaitingVerification.clear();
+      callbacks.forEach(Runnable::run);
+    } else if (filesInVerification.isEmpty()) {
+      filesInVerification = queuedFiles;
+      queuedFiles = new TreeSet<>();
+      FileVerifier.startVerification(context, reads, filesInVerification, this::finishVerification);
+    }
+  }
+
+  private void finishVerification() {
+    filesInVerification = Set.of();
+    // The checkpoint spares the next start this verification.
+    rewriteState.run();
+    continueVerification();
   }
 
   private static boolean isStoreFile(String fileName) {

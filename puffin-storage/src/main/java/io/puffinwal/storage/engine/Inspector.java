@@ -33,7 +33,7 @@ public final class Inspector {
         manifest.clusterId(),
         manifest.nodeId(),
         recovery.scan().mark(),
-        recovery.hasLostState(),
+        store.hasLostState(),
         recovery.scan().hasTornWrite(),
         logs.size(),
         recordCount,

@@ -14,6 +14,7 @@ import io.puffinwal.storage.StoreSettings;
 import io.puffinwal.storage.StoreStatistics;
 import io.puffinwal.storage.StoredLog;
 import io.puffinwal.storage.disk.Disk;
+import io.puffinwal.storage.disk.RetryingReader;
 import io.puffinwal.storage.disk.WriteTimer;
 import io.puffinwal.storage.journal.JournalEntries;
 import io.puffinwal.storage.journal.JournalWriter;
@@ -93,15 +94,10 @@ public final class JournalStore implements LogStore, AutoCloseable {
     uncachedReads =
         new ReadBatcher(
             context, context.reader().withoutCache(), SchedulingGroup.MAINTENANCE, memoryTasks);
-    maintenance = new Maintenance(context, recovery.manifestFiles(), policy, memoryTasks);
     retrier = new ReadRetrier(context, uncachedReads);
-    fileMonitor =
-        new FileMonitor(
-            context,
-            disk,
-            uncachedReads,
-            getManifest().checkpoint().startOffset(),
-            this::rewriteState);
+    fileMonitor = new FileMonitor(context, disk, uncachedReads, recovery, this::rewriteState);
+    maintenance =
+        new Maintenance(context, recovery.manifestFiles(), policy, memoryTasks, fileMonitor);
   }
 
   /**
@@ -133,7 +129,8 @@ public final class JournalStore implements LogStore, AutoCloseable {
 
   /** Returns {@link #getNodeMetadata} without a replay. Blocks, and does not close {@code disk}. */
   public static byte[] readNodeMetadata(Disk disk) throws IOException {
-    return new NodeMetadataFiles(disk, new ManifestFiles(disk)).getValue();
+    RetryingReader reader = new RetryingReader(disk);
+    return new NodeMetadataFiles(reader, new ManifestFiles(reader)).getValue();
   }
 
   /**
@@ -143,7 +140,7 @@ public final class JournalStore implements LogStore, AutoCloseable {
   public static JournalStore open(Disk disk, EventLoop loop, StoreSettings settings)
       throws IOException {
     try {
-      Recovery recovery = Recovery.readDirectory(disk);
+      Recovery recovery = Recovery.readDirectory(new RetryingReader(disk));
       if (recovery.hasLostState()) {
         LOGGER.warn(
             "State may be lost: journalGaps={} intactManifestCopyCount={} intactMetadataCopyCount={}",
@@ -151,6 +148,7 @@ public final class JournalStore implements LogStore, AutoCloseable {
             recovery.manifestFiles().getIntactCopyCount(),
             recovery.nodeMetadata().getIntactCopyCount());
       }
+      new StartupAllocator(disk, recovery).allocateFiles();
       int fileBytes = recovery.manifestFiles().getManifest().fileBytes();
       JournalStore store =
           new JournalStore(disk, loop, settings.withFileBytes(fileBytes), recovery);
@@ -227,7 +225,7 @@ public final class JournalStore implements LogStore, AutoCloseable {
     journal.finishWrites(1);
     maintenance.startTimer();
     new Scrubber(context, uncachedReads, maintenance::requestCheckpoint).scheduleCycle();
-    fileMonitor.scheduleChecks();
+    fileMonitor.startMonitoring();
   }
 
   /** From here on, a restart requires the file of the first batch and the node metadata. */
@@ -342,7 +340,13 @@ public final class JournalStore implements LogStore, AutoCloseable {
 
   @Override
   public void verifyDisk(Runnable onVerified) {
-    journal.runWhenDurable(() -> fileMonitor.checkFiles(onVerified));
+    journal.runWhenDurable(
+        () ->
+            fileMonitor.verifyFiles(
+                () -> {
+                  reportChangedLogs();
+                  onVerified.run();
+                }));
   }
 
   @Override
@@ -397,7 +401,12 @@ public final class JournalStore implements LogStore, AutoCloseable {
   }
 
   private void reportChangedLogs() {
-    for (IndexedLog log : damage.takeChangedLogs()) {
+    List<IndexedLog> logs = damage.takeChangedLogs();
+    if (isWritable && !logs.isEmpty()) {
+      // Only a checkpoint makes the findings durable.
+      maintenance.requestCheckpoint();
+    }
+    for (IndexedLog log : logs) {
       retrier.addLog(log);
       getListener().handleDamagedRecords(log);
     }

@@ -31,6 +31,7 @@ final class Maintenance {
   private final StoreContext context;
   private final TaskRunner memoryTasks;
   private final ManifestFiles manifestFiles;
+  private final FileMonitor fileMonitor;
   private final Compactor compactor;
   private final RunSorter sorter;
   private final SpacePolicy policy;
@@ -71,7 +72,9 @@ final class Maintenance {
       StoreContext context,
       ManifestFiles manifestFiles,
       SpacePolicy policy,
-      TaskRunner memoryTasks) {
+      TaskRunner memoryTasks,
+      FileMonitor fileMonitor) {
+    this.fileMonitor = fileMonitor;
     this.memoryTasks = memoryTasks;
     this.context = context;
     this.manifestFiles = manifestFiles;
@@ -208,7 +211,7 @@ final class Maintenance {
               unusedCheckpoint = overlapsPass ? null : result;
               finishCheckpoint(result);
             })
-        .writeSnapshots();
+        .writeSnapshots(fileMonitor.listVerifiedStamps());
   }
 
   private void finishCheckpoint(Checkpointer.Result result) {

@@ -3,9 +3,11 @@ package io.puffinwal.storage.engine;
 import io.puffinwal.protocol.RecordBatch;
 import io.puffinwal.storage.StoredLog;
 import io.puffinwal.storage.disk.Disk;
+import io.puffinwal.storage.disk.RetryingReader;
 import io.puffinwal.storage.index.Extent;
 import io.puffinwal.storage.journal.NodeMetadataFiles;
 import io.puffinwal.storage.stream.FailureLatch;
+import io.puffinwal.storage.stream.StreamId;
 import io.puffinwal.storage.stream.Streams;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -26,11 +28,13 @@ public final class OfflineStore implements AutoCloseable {
   private final ExtentReader reader;
   private final DamageTracker damage;
   private final List<String> problems = new ArrayList<>();
+  private boolean hasUnreadableTail;
 
   /** Replays the journal. {@link #close} closes {@code disk}. */
   public OfflineStore(Disk disk) throws IOException {
     this.disk = disk;
-    recovery = Recovery.readDirectory(disk);
+    List<Disk.ReadFailure> failures = new ArrayList<>();
+    recovery = Recovery.readDirectory(new RetryingReader(disk, failures::add));
 
     Streams streams = recovery.openStreams(disk, new FailureLatch(_ -> {}), 0);
     damage = new DamageTracker(recovery.table(), streams.pool());
@@ -45,6 +49,22 @@ public final class OfflineStore implements AutoCloseable {
       addProblem("Node metadata is damaged or missing: intactCopyCount=" + intactCopyCount);
     }
     recovery.scan().gaps().forEach(gap -> addProblem("Journal entries are unreadable: " + gap));
+    for (Disk.ReadFailure failure : failures) {
+      Disk.Read block = failure.read();
+      hasUnreadableTail |= isInLastWrite(block);
+      addProblem(
+          "Block is unreadable: file=%s offset=%d cause=%s"
+              .formatted(block.fileName(), block.fileOffset(), failure.cause()));
+    }
+  }
+
+  /** Returns true if the read error may be what made a complete write look torn or absent. */
+  private boolean isInLastWrite(Disk.Read block) {
+    long offset =
+        StreamId.JOURNAL.parseFileNumber(block.fileName()) * recovery.journalFiles().getFileBytes()
+            + block.fileOffset();
+    long endOffset = recovery.scan().endOffset();
+    return offset == endOffset || (offset > endOffset && recovery.scan().hasTornWrite());
   }
 
   public UUID getClusterId() {
@@ -60,9 +80,14 @@ public final class OfflineStore implements AutoCloseable {
     return recovery.nodeMetadata().getValue();
   }
 
-  /** See {@link JournalStore#hasLostState}. */
+  /** See {@link JournalStore#hasLostState}. Also true if the last write may be unreadable. */
   public boolean hasLostState() {
-    return recovery.hasLostState();
+    return recovery.hasLostState() || hasUnreadableTail;
+  }
+
+  /** Returns the last incarnation that wrote to the disk, or 0. */
+  public long getIncarnation() {
+    return recovery.scan().mark().incarnation();
   }
 
   public List<StoredLog> listLogs() {

@@ -4,6 +4,7 @@ import io.puffinwal.protocol.Position;
 import io.puffinwal.protocol.QuorumLogId;
 import io.puffinwal.protocol.ReplicaState;
 import io.puffinwal.storage.disk.Disk;
+import io.puffinwal.storage.disk.RetryingReader;
 import io.puffinwal.storage.index.Extent;
 import io.puffinwal.storage.journal.JournalEntries;
 import io.puffinwal.storage.journal.JournalEntries.Gap;
@@ -36,6 +37,7 @@ import org.jspecify.annotations.Nullable;
  * @param hasLostState true if the journal has a gap that no later start has reported, or the
  *     manifest or the node metadata is lost
  * @param fingerprints those of the checkpoint
+ * @param verifiedStamps those of the checkpoint
  */
 record Recovery(
     Map<String, Long> fileSizes,
@@ -46,21 +48,23 @@ record Recovery(
     LogTable table,
     JournalScanner.Result scan,
     List<Fingerprint> fingerprints,
+    Set<Long> verifiedStamps,
     boolean hasLostState) {
 
-  /** Reads {@code disk} without modifying it. Blocks. */
-  static Recovery readDirectory(Disk disk) throws IOException {
+  /** Reads the disk without modifying it. Blocks. */
+  static Recovery readDirectory(RetryingReader reader) throws IOException {
+    Disk disk = reader.disk();
     Map<String, Long> fileSizes = disk.listFiles();
-    ManifestFiles manifestFiles = new ManifestFiles(disk);
+    ManifestFiles manifestFiles = new ManifestFiles(reader);
     Manifest manifest = manifestFiles.getManifest();
     if (manifest.blockBytes() != disk.getBlockBytes()) {
       throw new IOException(
           "Data directory has blockBytes=%d, but the disk has blockBytes=%d"
               .formatted(manifest.blockBytes(), disk.getBlockBytes()));
     }
-    NodeMetadataFiles nodeMetadata = new NodeMetadataFiles(disk, manifestFiles);
+    NodeMetadataFiles nodeMetadata = new NodeMetadataFiles(reader, manifestFiles);
     StreamFiles files = new StreamFiles(StreamId.JOURNAL, manifest.fileBytes(), fileSizes);
-    JournalScanner scanner = new JournalScanner(disk, files, manifest);
+    JournalScanner scanner = new JournalScanner(reader, files, manifest);
     Replayer replayer = new Replayer();
     JournalScanner.Result scan = scanner.replayEntries(replayer, List.of());
     List<Gap> reportedGaps =
@@ -88,7 +92,17 @@ record Recovery(
         replayer.table,
         scan,
         replayer.fingerprints,
+        replayer.verifiedStamps == null || !scan.gaps().isEmpty()
+            ? Set.of()
+            : replayer.verifiedStamps,
         hasLostState);
+  }
+
+  /** Returns true if the replay has read the whole file, or the checkpoint has its stamp. */
+  boolean isVerified(String fileName, long stamp) {
+    long fileOffset = StreamId.JOURNAL.parseFileNumber(fileName) * journalFiles.getFileBytes();
+    return fileOffset >= manifestFiles.getManifest().checkpoint().startOffset()
+        || verifiedStamps.contains(stamp);
   }
 
   Streams openStreams(Disk disk, FailureLatch latch, long cacheBytes) {
@@ -151,7 +165,7 @@ record Recovery(
         .orElse(Long.MAX_VALUE);
   }
 
-  private long getArchiveEndOffset() {
+  long getArchiveEndOffset() {
     return manifestFiles.getManifest().checkpoint().archiveEndOffset();
   }
 
@@ -165,6 +179,7 @@ record Recovery(
     private final Map<QuorumLogId, IndexedLog> logsById = new HashMap<>();
     private List<Gap> reportedGaps = List.of();
     private List<Fingerprint> fingerprints = List.of();
+    private @Nullable Set<Long> verifiedStamps;
     private @Nullable IndexedLog currentLog;
 
     @Override
@@ -243,6 +258,13 @@ record Recovery(
     @Override
     public void handleStart(List<Gap> gaps) {
       reportedGaps = gaps;
+    }
+
+    @Override
+    public void handleVerifiedFiles(List<Long> stamps) {
+      if (verifiedStamps == null) {
+        verifiedStamps = Set.copyOf(stamps);
+      }
     }
 
     @Override

@@ -2,11 +2,15 @@ package io.puffinwal.storage.engine;
 
 import java.util.Collections;
 import java.util.Iterator;
+import java.util.List;
 
 /**
  * Reads every record and index node from the disk at a limited rate, so that damage is repaired
  * while other copies exist. Each cycle starts with a checkpoint, which rewrites all other data that
  * a restart depends on.
+ *
+ * <p>Each cycle starts at a random log and each log at a random record, so a node that restarts
+ * more often than it completes a cycle still reaches every record.
  */
 final class Scrubber {
   private static final int READ_BYTES = 960 << 10;
@@ -41,7 +45,9 @@ final class Scrubber {
         context.settings().scrubInterval().toNanos(),
         () -> {
           requestCheckpoint.run();
-          logs = context.table().listLogs().iterator();
+          List<IndexedLog> allLogs = context.table().listLogs();
+          Collections.rotate(allLogs, context.loop().getRandom().nextInt());
+          logs = allLogs.iterator();
           scheduledNanos = context.loop().getNanoTime();
           for (workerCount = 0; workerCount < WORKER_COUNT; workerCount++) {
             context.executeStep(this::scrubNextLog);
@@ -52,16 +58,20 @@ final class Scrubber {
   private void scrubNextLog() {
     if (logs.hasNext()) {
       IndexedLog log = logs.next();
-      scrubRange(log, 0, log.getStoredEndIndex());
+      long endIndex = log.getStoredEndIndex();
+      long startIndex = Math.min(log.findStoredIndex(0), endIndex);
+      long splitIndex = context.loop().getRandom().nextLong(startIndex, endIndex + 1);
+      scrubRange(
+          log, splitIndex, endIndex, () -> scrubRange(log, 0, splitIndex, this::scrubNextLog));
     } else if (--workerCount == 0) {
       scheduleCycle();
     }
   }
 
-  private void scrubRange(IndexedLog log, long startIndex, long endIndex) {
+  private void scrubRange(IndexedLog log, long startIndex, long endIndex, Runnable onComplete) {
     long storedIndex = log.findStoredIndex(startIndex);
     if (storedIndex >= endIndex) {
-      context.executeStep(this::scrubNextLog);
+      context.executeStep(onComplete);
       return;
     }
     reads.submitRead(
@@ -74,7 +84,7 @@ final class Scrubber {
               long nextIndex = records.getEndIndex();
               context.scheduleStep(
                   chargeRead(records.getSizeBytes(), diskRequestCount),
-                  () -> scrubRange(log, nextIndex, endIndex));
+                  () -> scrubRange(log, nextIndex, endIndex, onComplete));
             }));
   }
 

@@ -23,6 +23,7 @@ import java.util.List;
  * 5 start    = count (startOffset endOffset)*                 (gaps that have been reported)
  * 6 complete = checkpoint count (isArchive:u8 blockOffset crc:u32)*   (with file fingerprints)
  * 7 append   = logNumber uncommittedCount chunk               (a live append; implies the state)
+ * 8 verified = count stamp:u64*                              (begins a checkpoint)
  * 64 + uncommittedCount = logNumber firstIndex (8 * length + recordCount - 1)
  *                                           (an append whose chunk follows the previous append's)
  * </pre>
@@ -38,6 +39,7 @@ public final class JournalEntries {
   private static final int START = 5;
   private static final int CHECKPOINT = 6;
   private static final int APPEND = 7;
+  private static final int VERIFIED_FILES = 8;
   private static final int ADJACENT_APPEND = 64;
 
   /** A range of the journal whose entries are damaged or missing. */
@@ -58,6 +60,9 @@ public final class JournalEntries {
     default void handleRemoval(long logNumber) {}
 
     default void handleStart(List<Gap> reportedGaps) {}
+
+    /** The snapshots that follow refer to no damaged record in a file with one of these stamps. */
+    default void handleVerifiedFiles(List<Long> stamps) {}
 
     default void handleCheckpoint(Manifest.Checkpoint checkpoint, List<Fingerprint> fingerprints) {}
   }
@@ -130,6 +135,11 @@ public final class JournalEntries {
         });
   }
 
+  public static void encodeVerifiedFiles(ByteBuf out, List<Long> stamps) {
+    Wire.writeList(
+        out.writeByte(VERIFIED_FILES), stamps, (stamp, buffer) -> buffer.writeLong(stamp));
+  }
+
   public static void encodeCheckpoint(
       ByteBuf out, Manifest.Checkpoint checkpoint, List<Fingerprint> fingerprints) {
     checkpoint.encode(out.writeByte(CHECKPOINT));
@@ -192,6 +202,7 @@ public final class JournalEntries {
       case START ->
           handler.handleStart(
               Wire.readList(in, gap -> new Gap(Wire.readVarLong(gap), Wire.readVarLong(gap))));
+      case VERIFIED_FILES -> handler.handleVerifiedFiles(Wire.readList(in, ByteBuf::readLong));
       case CHECKPOINT ->
           handler.handleCheckpoint(
               Manifest.Checkpoint.decode(in), Wire.readList(in, Fingerprint::decode));

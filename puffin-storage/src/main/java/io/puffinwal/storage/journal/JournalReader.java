@@ -21,7 +21,7 @@ final class JournalReader {
   @SuppressWarnings("ArrayRecordComponent")
   private record Window(long number, byte[] content, Supplier<List<Disk.ReadFailure>> failures) {}
 
-  private final Disk disk;
+  private final RetryingReader reader;
   private final StreamFiles files;
   private final long startOffset;
   private final int windowBytes;
@@ -30,8 +30,8 @@ final class JournalReader {
   private long loadedNumber = -1;
 
   /** Reads nothing below {@code startOffset}. */
-  JournalReader(Disk disk, StreamFiles files, long startOffset) {
-    this.disk = disk;
+  JournalReader(RetryingReader reader, StreamFiles files, long startOffset) {
+    this.reader = reader;
     this.files = files;
     this.startOffset = startOffset;
     windowBytes = Math.min(MAX_WINDOW_BYTES, files.getFileBytes());
@@ -57,8 +57,8 @@ final class JournalReader {
       for (long next = number; next < number + windows.length; next++) {
         startReading(next);
       }
-      RetryingReader.readFully(
-          disk, getWindow(number).failures().get().stream().map(Disk.ReadFailure::read).toList());
+      reader.readFully(
+          getWindow(number).failures().get().stream().map(Disk.ReadFailure::read).toList());
       loadedNumber = number;
     }
     return getWindow(number).content();
@@ -76,7 +76,8 @@ final class JournalReader {
     files.addReads(number * windowBytes + index, windowBytes - index, content, index, reads);
     Arrays.fill(
         content, index + reads.stream().mapToInt(Disk.Read::length).sum(), windowBytes, (byte) 0);
-    windows[(int) (number % windows.length)] = new Window(number, content, disk.startReads(reads));
+    windows[(int) (number % windows.length)] =
+        new Window(number, content, reader.disk().startReads(reads));
   }
 
   private Window getWindow(long number) {

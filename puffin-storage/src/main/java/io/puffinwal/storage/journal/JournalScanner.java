@@ -7,6 +7,7 @@ import io.puffinwal.protocol.MalformedDataException;
 import io.puffinwal.protocol.Wire;
 import io.puffinwal.storage.DiskMark;
 import io.puffinwal.storage.disk.Disk;
+import io.puffinwal.storage.disk.RetryingReader;
 import io.puffinwal.storage.journal.JournalEntries.Gap;
 import io.puffinwal.storage.stream.StreamFiles;
 import it.unimi.dsi.fastutil.longs.LongAVLTreeSet;
@@ -16,6 +17,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Replays the journal from a checkpoint with blocking reads. A batch is known to have been durable
@@ -33,6 +36,7 @@ import org.jspecify.annotations.Nullable;
  * over the journal at its offset.
  */
 public final class JournalScanner {
+  private static final Logger LOGGER = LoggerFactory.getLogger(JournalScanner.class);
 
   /**
    * The outcome of a replay.
@@ -57,12 +61,12 @@ public final class JournalScanner {
   private final int blockBytes;
   private final JournalReader reader;
 
-  public JournalScanner(Disk disk, StreamFiles files, Manifest manifest) {
-    this.disk = disk;
+  public JournalScanner(RetryingReader diskReader, StreamFiles files, Manifest manifest) {
+    disk = diskReader.disk();
     this.files = files;
     this.manifest = manifest;
     blockBytes = manifest.blockBytes();
-    reader = new JournalReader(disk, files, manifest.checkpoint().startOffset());
+    reader = new JournalReader(diskReader, files, manifest.checkpoint().startOffset());
   }
 
   /**
@@ -98,10 +102,12 @@ public final class JournalScanner {
         if (header.offset() > appliedOffset) {
           gaps.add(new Gap(appliedOffset, header.offset()));
         }
+        if (!tryApplyEntries(header, entries, handler)) {
+          gaps.add(new Gap(header.offset(), header.getEndOffset(blockBytes)));
+        }
         if (!isDataIntact) {
           addFileNumbers(header.getDataOffset(), header.getEntryOffset(), suspectFiles);
         }
-        applyEntries(header, entries, handler);
         mark = header.mark().compareTo(mark) > 0 ? header.mark() : mark;
         appliedOffset = header.getEndOffset(blockBytes);
         endOffset = appliedOffset;
@@ -154,13 +160,16 @@ public final class JournalScanner {
     return gaps.stream().anyMatch(gap -> gap.startOffset() <= offset && offset < gap.endOffset());
   }
 
-  private static void applyEntries(
-      BatchHeader header, ByteBuf entries, JournalEntries.Handler handler) throws IOException {
+  /** An invalid entry makes its batch a gap, like a checksum mismatch. */
+  private static boolean tryApplyEntries(
+      BatchHeader header, ByteBuf entries, JournalEntries.Handler handler) {
     try {
       JournalEntries.decodeEntries(entries, header.offset(), handler);
+      return true;
     } catch (MalformedDataException e) {
-      throw new IOException(
-          "Journal batch has a valid checksum but an invalid entry: offset=" + header.offset(), e);
+      LOGGER.warn(
+          "Journal batch has a valid checksum but an invalid entry: offset={}", header.offset(), e);
+      return false;
     }
   }
 

@@ -26,7 +26,7 @@ public record Manifest(
     Checkpoint checkpoint,
     Start start,
     int formatVersion) {
-  public static final int FORMAT_VERSION = 2;
+  public static final int FORMAT_VERSION = 3;
   public static final int SIZE_BYTES = 4096;
   private static final long MAGIC = 0x505546464e57414cL;
   private static final int CHECKSUM_BYTES = 4;
@@ -141,7 +141,7 @@ public record Manifest(
 
   static Manifest decodeFields(ByteBuf in) {
     int formatVersion = in.readInt();
-    if (formatVersion != FORMAT_VERSION && formatVersion != Format1.VERSION) {
+    if (formatVersion < Format1.VERSION || formatVersion > FORMAT_VERSION) {
       throw new UnsupportedFormatException(formatVersion);
     }
     Manifest manifest =

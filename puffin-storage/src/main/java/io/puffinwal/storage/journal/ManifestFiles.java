@@ -1,6 +1,8 @@
 package io.puffinwal.storage.journal;
 
+import io.puffinwal.protocol.MalformedDataException;
 import io.puffinwal.storage.disk.Disk;
+import io.puffinwal.storage.disk.RetryingReader;
 import io.puffinwal.storage.stream.FailureLatch;
 import io.puffinwal.storage.stream.Fingerprint;
 import io.puffinwal.storage.stream.StreamFiles;
@@ -8,6 +10,8 @@ import io.puffinwal.storage.stream.StreamId;
 import java.io.IOException;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Function;
+import java.util.function.Predicate;
 
 /**
  * The two copies of the manifest. Files are released, and a start's first batch is written, only
@@ -25,36 +29,63 @@ public final class ManifestFiles {
   private Manifest manifest;
 
   /** Reads both copies. Blocks. */
-  public ManifestFiles(Disk disk) throws IOException {
-    try {
+  public ManifestFiles(RetryingReader reader) throws IOException {
+    MirroredFiles<Manifest> allFiles = readCopies(reader, _ -> true);
+    if (haveOneSalt(allFiles.getIntactValues())) {
+      files = allFiles;
+    } else {
+      // The node metadata shows which manifest was copied here from another directory.
+      List<Manifest> references = NodeMetadataFiles.readManifests(reader);
       files =
-          new MirroredFiles<>(disk, FILE_NAMES, Manifest.SIZE_BYTES, Manifest::decode, AGE_ORDER);
-    } catch (Manifest.UnsupportedFormatException e) {
-      throw new IOException(e.getMessage(), e);
+          readCopies(
+              reader,
+              copy -> references.stream().allMatch(reference -> reference.salt() == copy.salt()));
     }
     List<Manifest> copies =
-        isRebuilt() ? NodeMetadataFiles.readManifests(disk) : files.getIntactValues();
+        isRebuilt() ? NodeMetadataFiles.readManifests(reader) : files.getIntactValues();
     if (copies.isEmpty()) {
       throw new IOException(
           "Data directory has no intact manifest: files=%s and %s. Format an empty directory for the node."
               .formatted(FILE_NAMES, NodeMetadataFiles.FILE_NAMES));
     }
     manifest = copies.getLast();
-    if (copies.getFirst().salt() != manifest.salt()) {
+    if (!haveOneSalt(copies)) {
       throw new IOException(
           "The manifests belong to different data directories: files=%s. Remove the one that was copied here."
               .formatted(FILE_NAMES));
     }
     if (isRebuilt()) {
-      findLastCheckpoint(disk);
+      findLastCheckpoint(reader);
+    }
+  }
+
+  private static boolean haveOneSalt(List<Manifest> copies) {
+    return copies.stream().map(Manifest::salt).distinct().count() <= 1;
+  }
+
+  private static MirroredFiles<Manifest> readCopies(
+      RetryingReader reader, Predicate<Manifest> isOwnCopy) throws IOException {
+    Function<byte[], Manifest> decoder =
+        content -> {
+          Manifest copy = Manifest.decode(content);
+          if (!isOwnCopy.test(copy)) {
+            throw new MalformedDataException("Manifest belongs to another data directory");
+          }
+          return copy;
+        };
+    try {
+      return new MirroredFiles<>(reader, FILE_NAMES, Manifest.SIZE_BYTES, decoder, AGE_ORDER);
+    } catch (Manifest.UnsupportedFormatException e) {
+      throw new IOException(e.getMessage(), e);
     }
   }
 
   /** An earlier checkpoint would lack the relocations of records whose files were released. */
-  private void findLastCheckpoint(Disk disk) throws IOException {
-    var journalFiles = new StreamFiles(StreamId.JOURNAL, manifest.fileBytes(), disk.listFiles());
+  private void findLastCheckpoint(RetryingReader reader) throws IOException {
+    var journalFiles =
+        new StreamFiles(StreamId.JOURNAL, manifest.fileBytes(), reader.disk().listFiles());
     var _ =
-        new JournalScanner(disk, journalFiles, manifest)
+        new JournalScanner(reader, journalFiles, manifest)
             .replayEntries(
                 new JournalEntries.Handler() {
                   @Override

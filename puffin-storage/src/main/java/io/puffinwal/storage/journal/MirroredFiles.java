@@ -49,13 +49,13 @@ final class MirroredFiles<T> {
    * @throws IOException if no copy is known to be intact, but an unreadable one may be
    */
   MirroredFiles(
-      Disk disk,
+      RetryingReader reader,
       List<String> fileNames,
       int minFileBytes,
       Function<byte[], T> decoder,
       Comparator<T> ageOrder)
       throws IOException {
-    this.disk = disk;
+    disk = reader.disk();
     this.minFileBytes = minFileBytes;
     writeOrder = fileNames;
     Map<String, Long> fileSizes = disk.listFiles();
@@ -69,8 +69,7 @@ final class MirroredFiles<T> {
       disk.syncFileBlocking(fileName);
       byte[] content = new byte[(int) sizeBytes];
       try {
-        RetryingReader.readFully(
-            disk, List.of(new Disk.Read(fileName, 0, content.length, content, 0)));
+        reader.readFully(List.of(new Disk.Read(fileName, 0, content.length, content, 0)));
         T value = decoder.apply(content);
         if (intactValues.isEmpty() || ageOrder.compare(value, intactValues.getLast()) >= 0) {
           intactValues.addLast(value);

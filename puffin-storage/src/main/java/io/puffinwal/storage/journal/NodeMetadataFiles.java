@@ -7,6 +7,7 @@ import io.puffinwal.protocol.MalformedDataException;
 import io.puffinwal.protocol.Wire;
 import io.puffinwal.storage.StoreSettings;
 import io.puffinwal.storage.disk.Disk;
+import io.puffinwal.storage.disk.RetryingReader;
 import io.puffinwal.storage.stream.FailureLatch;
 import java.io.IOException;
 import java.util.Arrays;
@@ -36,12 +37,12 @@ public final class NodeMetadataFiles {
   private byte[] value = new byte[0];
 
   /** Reads both copies. Blocks. */
-  public NodeMetadataFiles(Disk disk, ManifestFiles manifestFiles) throws IOException {
+  public NodeMetadataFiles(RetryingReader reader, ManifestFiles manifestFiles) throws IOException {
     this.manifestFiles = manifestFiles;
     Manifest manifest = manifestFiles.getManifest();
     files =
         new MirroredFiles<>(
-            disk,
+            reader,
             FILE_NAMES,
             getReservedBytes(manifest.fileBytes()),
             content -> requireSalt(decodeCopy(content), manifest.salt()),
@@ -63,10 +64,10 @@ public final class NodeMetadataFiles {
   }
 
   /** Returns the manifests of the intact copies, oldest first. Blocks. */
-  static List<Manifest> readManifests(Disk disk) throws IOException {
+  static List<Manifest> readManifests(RetryingReader reader) throws IOException {
     var files =
         new MirroredFiles<>(
-            disk,
+            reader,
             FILE_NAMES,
             StoreSettings.MIN_FILE_BYTES,
             NodeMetadataFiles::decodeCopy,

@@ -2,10 +2,10 @@ package io.puffinwal.storage.stream;
 
 import io.puffinwal.storage.disk.Disk;
 import java.util.ArrayDeque;
-import java.util.Arrays;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -13,9 +13,9 @@ import org.slf4j.LoggerFactory;
  * Supplies data files. Overwriting is faster than a first write, so released files are renamed and
  * reused without being erased, and new ones are zero-filled when that costs nothing.
  *
- * <p>Every file has its space allocated, so only a creation can fail for lack of space. Nothing
- * depends on a file that was not created, so that failure does not stop the store. Some free files
- * are a reserve, which is used only when no file can be created.
+ * <p>Every file has its space allocated, so only a creation or rename can fail for lack of space.
+ * Nothing depends on that file yet, so the failure does not stop the store. Some free files are a
+ * reserve, which is used only when no file can be created.
  */
 public final class FilePool {
   public static final String FREE_PREFIX = "free-";
@@ -68,8 +68,7 @@ public final class FilePool {
   }
 
   public static boolean isDataFile(String fileName) {
-    return fileName.startsWith(FREE_PREFIX)
-        || Arrays.stream(StreamId.values()).anyMatch(id -> id.parseFileNumber(fileName) >= 0);
+    return fileName.startsWith(FREE_PREFIX) || StreamId.isStreamFile(fileName);
   }
 
   /** Returns the total size of the data files, free ones included. */
@@ -96,6 +95,10 @@ public final class FilePool {
   /** Prevents the reuse of a file: a start reads prepared files, and would fail at a bad sector. */
   public void markDefective(String fileName) {
     defectiveFiles.add(fileName);
+  }
+
+  public boolean isDefective(String fileName) {
+    return defectiveFiles.contains(fileName);
   }
 
   /** Returns a counter that changes before the content of any released file can change. */
@@ -146,17 +149,46 @@ public final class FilePool {
     pendingReleaseCount++;
     String freeName = FREE_PREFIX + fileName;
     defectiveFreeFiles.remove(freeName);
-    disk.renameFile(
+    renameOrDeleteFile(
         fileName,
         freeName,
-        latch.createCompletion(
-            () -> {
-              pendingReleaseCount--;
-              if (!freeFiles.contains(freeName)) {
-                freeFiles.add(freeName);
-              }
-              serveRequests();
-            }));
+        isRenamed -> {
+          pendingReleaseCount--;
+          if (isRenamed && !freeFiles.contains(freeName)) {
+            freeFiles.add(freeName);
+          }
+          serveRequests();
+        });
+  }
+
+  /**
+   * A rename fails on a full volume if the directory must grow. Deleting the unused file provides
+   * that space. After any other failure the deletion fails too, which stops the store.
+   */
+  private void renameOrDeleteFile(String oldName, String newName, Consumer<Boolean> onComplete) {
+    disk.renameFile(
+        oldName,
+        newName,
+        failure -> {
+          if (latch.isStopped()) {
+            return;
+          }
+          if (failure == null) {
+            onComplete.accept(true);
+            return;
+          }
+          LOGGER.warn(
+              "Cannot rename an unused data file; deleting it: file={} cause={}",
+              oldName,
+              failure.getMessage());
+          disk.deleteFile(
+              oldName,
+              latch.createCompletion(
+                  () -> {
+                    fileCount--;
+                    onComplete.accept(false);
+                  }));
+        });
   }
 
   private void serveRequests() {
@@ -165,8 +197,17 @@ public final class FilePool {
       if (freeFiles.size() > (isAtLimit ? 0 : reserveCount)) {
         Request request = requests.remove();
         // Last in, first out, so the reserve's blocks are not written while other files exist.
-        disk.renameFile(
-            freeFiles.removeLast(), request.fileName(), latch.createCompletion(request.onReady()));
+        renameOrDeleteFile(
+            freeFiles.removeLast(),
+            request.fileName(),
+            isRenamed -> {
+              if (isRenamed) {
+                request.onReady().run();
+              } else {
+                requests.addFirst(request);
+                serveRequests();
+              }
+            });
       } else if (isAtLimit && (isDeleting || !defectiveFreeFiles.isEmpty())) {
         deleteExcessFile(false);
         return;

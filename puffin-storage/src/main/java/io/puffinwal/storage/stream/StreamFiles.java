@@ -94,7 +94,7 @@ public final class StreamFiles {
     names.put(fileNumber, id.getFileName(fileNumber));
   }
 
-  String removeFile(long fileNumber) {
+  public String removeFile(long fileNumber) {
     truncatedSizes.remove(fileNumber);
     fingerprints.remove(fileNumber);
     fileNumbers.remove(fileNumber);

@@ -22,6 +22,10 @@ public enum StreamId {
     this.writeClass = writeClass;
   }
 
+  public static boolean isStreamFile(String fileName) {
+    return JOURNAL.parseFileNumber(fileName) >= 0 || ARCHIVE.parseFileNumber(fileName) >= 0;
+  }
+
   public String getFileName(long fileNumber) {
     String digits = Long.toString(fileNumber);
     return prefix + "0".repeat(DIGIT_COUNT - digits.length()) + digits;

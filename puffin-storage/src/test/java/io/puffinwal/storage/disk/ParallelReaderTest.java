@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
@@ -22,7 +23,7 @@ class ParallelReaderTest {
     Arrays.fill(content, (byte) 7);
     Files.write(directory.resolve("a"), content);
     Files.write(directory.resolve("b"), content);
-    FileTable files = new FileTable(directory, Set.of("a", "b"));
+    FileTable files = new FileTable(directory, Set.of("a", "b"), Set.of(StandardOpenOption.READ));
     ParallelReader reader = new ParallelReader(Runnable::run, files);
     byte[] destination = new byte[2];
     Disk.Read outOfBoundsRead = new Disk.Read("a", 0, 1, new byte[0], 0);

@@ -58,6 +58,15 @@ class DataDirectoryTest {
   }
 
   @Test
+  void inspectsWithoutCreatingAFile() throws IOException {
+    DataDirectory.format(directory, CLUSTER_ID, "node-1", SETTINGS);
+    Files.delete(directory.resolve("lock"));
+
+    assertThat(DataDirectory.inspect(directory).problems()).isEmpty();
+    assertThat(directory.resolve("lock")).doesNotExist();
+  }
+
+  @Test
   void neitherFormatsByItselfNorFormatsTwice() throws IOException {
     assertThatThrownBy(() -> DataDirectory.inspect(directory))
         .hasMessageContaining("not formatted");
@@ -83,14 +92,15 @@ class DataDirectoryTest {
   void refusesALaterFormatVersion() throws IOException {
     DataDirectory.format(directory, CLUSTER_ID, "node-1", SETTINGS);
     Path manifest = directory.resolve("manifest-a");
-    ByteBuffer content = ByteBuffer.wrap(Files.readAllBytes(manifest)).putInt(12, 3);
+    ByteBuffer content =
+        ByteBuffer.wrap(Files.readAllBytes(manifest)).putInt(12, Manifest.FORMAT_VERSION + 1);
     content.putInt(
         0, Wire.computeCrc32c(Unpooled.wrappedBuffer(content), 4, Manifest.SIZE_BYTES - 4));
     Files.write(manifest, content.array());
 
     assertThatThrownBy(() -> DataDirectory.inspect(directory))
         .isInstanceOf(IOException.class)
-        .hasMessageContaining("formatVersion=3");
+        .hasMessageContaining("formatVersion=" + (Manifest.FORMAT_VERSION + 1));
   }
 
   @Test

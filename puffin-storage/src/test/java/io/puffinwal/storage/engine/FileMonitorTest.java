@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.netty.buffer.ByteBufUtil;
+import io.puffinwal.protocol.QuorumLogId;
 import io.puffinwal.storage.StoreSettings;
 import io.puffinwal.storage.StoredLog;
 import java.io.IOException;
@@ -13,9 +14,11 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.FileTime;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.UUID;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -126,6 +129,93 @@ class FileMonitorTest {
 
     assertThat(fileStore.store.getStatistics().damagedRecordCount()).isPositive();
     assertThat(fileStore.store.isVerifyingFiles()).isFalse();
+  }
+
+  @Test
+  void findsDamageInACopyOfTheDirectory() throws IOException {
+    closeAndDamageCheckpointedFile();
+    Path copy = Files.createDirectory(root.resolve("copy"));
+    try (Stream<Path> files = Files.list(directory)) {
+      for (Path file : files.sorted().toList()) {
+        // The new modification times exceed the earlier copies' change times.
+        Files.setLastModifiedTime(
+            Files.copy(file, copy.resolve(file.getFileName())), FileTime.from(Instant.now()));
+      }
+    }
+    directory = copy;
+
+    assertThat(countRecordsAfterVerifiedStart(2)).isLessThan(countWrittenRecords());
+  }
+
+  @Test
+  void keepsFindingsThroughRestarts() throws IOException {
+    closeAndDamageCheckpointedFile();
+    long expectedCount = countRecordsAfterVerifiedStart(2);
+    assertThat(expectedCount).isLessThan(countWrittenRecords());
+
+    for (int incarnation = 3; incarnation < 6; incarnation++) {
+      fileStore.close();
+      assertThat(countRecordsAfterVerifiedStart(incarnation)).isEqualTo(expectedCount);
+    }
+  }
+
+  private void closeAndDamageCheckpointedFile() throws IOException {
+    while (fileStore.store.getWriteOffset() < 3 * SETTINGS.checkpointBytes()) {
+      appendRecords(0, 20);
+    }
+    fileStore.verifyDisk();
+    fileStore.close();
+    byte[] content = Files.readAllBytes(directory.resolve(FIRST_FILE));
+    Arrays.fill(content, content.length / 4, content.length / 2, (byte) 0);
+    Files.write(directory.resolve(FIRST_FILE), content, StandardOpenOption.WRITE);
+  }
+
+  /** Returns the number of consecutive records that the store claims to have from index 0 on. */
+  private long countRecordsAfterVerifiedStart(long incarnation) throws IOException {
+    fileStore = new FileStore(directory, SETTINGS);
+    fileStore.isDamageExpected = true;
+    fileStore.changeStore(store -> store.beginIncarnation(incarnation));
+    // Later checks must not replace the evidence of the first.
+    for (int count = 0; count < 100; count++) {
+      fileStore.verifyDisk();
+    }
+    return fileStore.store.listLogs().getFirst().findMissingIndex(0);
+  }
+
+  private long countWrittenRecords() {
+    return fileStore.store.listLogs().getFirst().getState().position().end();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {-5000, -1, 1})
+  void startsAndAcceptsRepairAfterAllFilesChangeToAnUnalignedSize(int addedBytes)
+      throws IOException {
+    fileStore.close();
+    try (Stream<Path> files = Files.list(directory)) {
+      for (Path file : files.toList()) {
+        if (addedBytes > 0 || file.getFileName().toString().matches("(journal|free)-.*")) {
+          byte[] content = Files.readAllBytes(file);
+          Files.write(file, Arrays.copyOf(content, content.length + addedBytes));
+        }
+      }
+    }
+
+    fileStore = new FileStore(directory, SETTINGS);
+    fileStore.isDamageExpected = true;
+    assertThat(fileStore.store.hasLostState()).isEqualTo(addedBytes < 0);
+    QuorumLogId id = TestRecords.createSegmentId(1);
+    fileStore.changeStore(
+        store -> {
+          store.beginIncarnation(2);
+          store.write(
+              store.createLog(id),
+              TestRecords.createState(0, 300),
+              RECORDS.createBatch(id, 0, 300));
+        });
+    fileStore.verifyDisk();
+
+    assertThat(fileStore.readRecords(fileStore.store.listLogs().getLast(), 0).count())
+        .isEqualTo(300);
   }
 
   @Test

@@ -9,7 +9,9 @@ import io.puffinwal.protocol.ReplicaState;
 import io.puffinwal.protocol.Wire;
 import io.puffinwal.storage.InspectionReport;
 import io.puffinwal.storage.disk.MemoryDisk;
+import io.puffinwal.storage.disk.RetryingReader;
 import io.puffinwal.storage.journal.JournalEntries;
+import io.puffinwal.storage.journal.Manifest;
 import io.puffinwal.storage.stream.StreamId;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -20,10 +22,9 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Migrates the directory of {@link FormatCompatibilityTest}. */
 class MigrationTest {
@@ -36,9 +37,8 @@ class MigrationTest {
   private final StoreFixture fixture =
       new StoreFixture(random, disk, StoreFixture.SMALL_SETTINGS, 200);
 
-  @BeforeEach
-  void loadDirectory() throws IOException {
-    try (Stream<Path> files = Files.list(Path.of("src/test/data/format-1"))) {
+  private void loadDirectory(int formatVersion) throws IOException {
+    try (Stream<Path> files = Files.list(Path.of("src/test/data/format-" + formatVersion))) {
       for (Path file : files.toList()) {
         disk.replaceFile(file.getFileName().toString(), Files.readAllBytes(file));
       }
@@ -46,9 +46,10 @@ class MigrationTest {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void keepsEverythingWhereverPowerLossesInterruptTheMigration(boolean hasTornWrite)
-      throws IOException {
+  @CsvSource({"1,false", "1,true", "2,false"})
+  void keepsEverythingWhereverPowerLossesInterruptTheMigration(
+      int formatVersion, boolean hasTornWrite) throws IOException {
+    loadDirectory(formatVersion);
     fixture.openStore();
     Map<QuorumLogId, ReplicaState> expectedStates = fixture.getStates();
     if (hasTornWrite) {
@@ -72,15 +73,17 @@ class MigrationTest {
             disk.getContent("manifest-a")[15] + "," + disk.getContent("manifest-b")[15]);
       }
       InspectionReport report = inspectDisk();
-      assertThat(report.formatVersion()).isEqualTo(2);
+      assertThat(report.formatVersion()).isEqualTo(3);
       assertThat(report.problems()).isEmpty();
       assertThat(report.recordCount()).isEqualTo(RECORD_COUNT);
     }
-    assertThat(manifestVersions).contains("1,1", "2,1", "2,2");
+    assertThat(manifestVersions)
+        .contains(formatVersion + "," + formatVersion, "3," + formatVersion, "3,3");
   }
 
   @Test
   void ignoresAFormat1BatchOfAnEarlierIncarnation() throws IOException {
+    loadDirectory(1);
     InspectionReport expected = inspectDisk();
     assertThat(expected.formatVersion()).isEqualTo(1);
 
@@ -91,9 +94,23 @@ class MigrationTest {
     assertThat(inspectDisk().logCount()).isEqualTo(expected.logCount() - 1);
   }
 
+  @Test
+  void startsWithLostStateAfterAnInvalidEntryWithAValidChecksum() throws IOException {
+    loadDirectory(1);
+    ByteBuf batch = appendFormat1Removal(inspectDisk().mark().incarnation()).setByte(48, 63);
+    batch.setInt(44, Wire.computeCrc32c(batch, 48, 2));
+    long salt = Manifest.decode(disk.getContent("manifest-a")).salt();
+    batch.setLong(0, Wire.mixBits(salt + Wire.computeCrc32c(batch, 8, 40)));
+
+    fixture.openStore();
+
+    assertThat(fixture.store.hasLostState()).isTrue();
+    assertThat(inspectDisk().recordCount()).isEqualTo(RECORD_COUNT);
+  }
+
   /** Writes a batch that removes log number 0 at the journal's end, and returns a view of it. */
   private ByteBuf appendFormat1Removal(long incarnation) throws IOException {
-    Recovery recovery = Recovery.readDirectory(disk.open(fixture.loop));
+    Recovery recovery = Recovery.readDirectory(new RetryingReader(disk.open(fixture.loop)));
     long offset = recovery.scan().endOffset();
     ByteBuf entries = Unpooled.buffer();
     JournalEntries.encodeRemoval(entries, 0);

@@ -169,10 +169,25 @@ class MissingFileTest {
   }
 
   @Test
-  void refusesAManifestOfAnotherDirectory() {
+  void replacesAManifestOfAnotherDirectory() {
     StoreFixture other = new StoreFixture(2, StoreFixture.SMALL_SETTINGS, 200);
-
+    DiskMark mark = fixture.store.getDurableMark();
     fixture.disk.replaceFile("manifest-a", other.disk.getContent("manifest-a"));
+
+    fixture.openStore();
+
+    assertThat(fixture.store.hasLostState()).isFalse();
+    assertThat(fixture.store.getDurableMark()).isEqualTo(mark);
+    assertRepairIsDurable();
+    assertThat(fixture.disk.getContent("manifest-a"))
+        .isEqualTo(fixture.disk.getContent("manifest-b"));
+  }
+
+  @Test
+  void refusesOneManifestAndOneMetadataCopyOfAnotherDirectory() {
+    StoreFixture other = new StoreFixture(2, StoreFixture.SMALL_SETTINGS, 200);
+    fixture.disk.replaceFile("manifest-a", other.disk.getContent("manifest-a"));
+    fixture.disk.replaceFile("metadata-a", other.disk.getContent("metadata-a"));
 
     assertThatThrownBy(fixture::openStore).hasMessageContaining("different data directories");
   }

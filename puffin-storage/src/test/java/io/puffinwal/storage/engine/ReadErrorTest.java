@@ -126,6 +126,28 @@ class ReadErrorTest {
     assertThat(report.recordCount() + report.damagedRecordCount()).isEqualTo(RECORD_COUNT);
   }
 
+  @Test
+  void readsOfflineAroundEveryUnreadableBlockAndReportsALoss() throws IOException {
+    int completeCount = 0;
+    for (String fileName : fixture.disk.listFiles()) {
+      for (int offset = 0; offset < fixture.disk.getContent(fileName).length; offset += 512) {
+        fixture.disk.setUnreadable(fileName, offset, 1);
+        OfflineStore store = new OfflineStore(fixture.disk.open(fixture.loop));
+        int recordCount =
+            store.listLogs().stream().mapToInt(log -> store.readRecords(log, 0).count()).sum();
+
+        assertThat(
+                recordCount == RECORD_COUNT
+                    || store.hasLostState()
+                    || store.getDamagedRecordCount() > 0)
+            .isTrue();
+        completeCount += recordCount == RECORD_COUNT && !store.hasLostState() ? 1 : 0;
+        fixture.disk.clearReadFaults();
+      }
+    }
+    assertThat(completeCount).isGreaterThan(100);
+  }
+
   private void writeMixedLifetimes() {
     StoredLog shortLivedLog = fixture.getOrCreateLog(1);
     for (int round = 0; round < 400; round++) {

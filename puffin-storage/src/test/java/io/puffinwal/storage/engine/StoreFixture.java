@@ -17,6 +17,7 @@ import io.puffinwal.storage.disk.MemoryDisk;
 import io.puffinwal.testing.ManualLoop;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -98,7 +99,11 @@ final class StoreFixture implements LogStore.Listener {
                 stalledCalls.add(() -> method.invoke(target, arguments));
                 return null;
               }
-              return method.invoke(target, arguments);
+              try {
+                return method.invoke(target, arguments);
+              } catch (InvocationTargetException e) {
+                throw e.getCause();
+              }
             });
   }
 

@@ -1,0 +1,94 @@
+package io.puffinwal.storage.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.puffinwal.storage.StoredLog;
+import java.time.Duration;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Operations that need space although the store's files already exist. */
+class NoSpaceTest {
+  private final StoreFixture fixture = new StoreFixture(1, StoreFixture.SMALL_SETTINGS, 200);
+
+  @BeforeEach
+  void writeRecords() {
+    for (int count = 0; count < 200; count++) {
+      fixture.appendRecords(fixture.getOrCreateLog(0), 10);
+      fixture.waitUntilDurable();
+    }
+    fixture.loop.runFor(Duration.ofSeconds(2));
+  }
+
+  @Test
+  void continuesIfRenamesFailOnAFullVolume() {
+    fixture.disk.setVolumeBytes(fixture.disk.getTotalBytes());
+    fixture.trimLog(fixture.getOrCreateLog(0), 2000);
+
+    for (int round = 0; round < 6; round++) {
+      fixture.disk.failNextRenames(2);
+      assertAppendsAndTrimsSurviveARestart();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void startsOnSparseFilesThatTheVolumeCannotHold(int freeFileCount) {
+    fixture.disk.losePower();
+    fixture.disk.listFiles().stream()
+        .filter(fileName -> fileName.matches("(journal|free)-.*"))
+        .forEach(fixture.disk::makeSparse);
+    fixture.disk.setVolumeBytes(fixture.disk.getTotalBytes() + (3L + freeFileCount) * 8192);
+
+    fixture.restartAfterPowerLoss();
+
+    assertThat(fixture.store.hasLostState()).isFalse();
+    assertThat(fixture.countReadableRecords(fixture.getOrCreateLog(0))).isEqualTo(2000);
+    assertAppendsAndTrimsSurviveARestart();
+  }
+
+  @Test
+  void deletesFreeFilesToReplaceAMissingMetadataCopy() {
+    fixture.disk.losePower();
+    fixture.disk.deleteFile("metadata-a");
+    fixture.disk.setVolumeBytes(fixture.disk.getTotalBytes());
+
+    fixture.restartAfterPowerLoss();
+
+    assertThat(fixture.disk.listFiles()).contains("metadata-a");
+    assertAppendsAndTrimsSurviveARestart();
+  }
+
+  @Test
+  void namesTheRequiredSpaceIfNoFileCanProvideIt() {
+    fixture.disk.losePower();
+    fixture.disk.listFiles().forEach(fixture.disk::makeSparse);
+    fixture.disk.setVolumeBytes(0);
+
+    assertThatThrownBy(fixture::openStore).hasMessageContaining("maxRequiredBytes=");
+
+    fixture.disk.setVolumeBytes(1 << 20);
+    fixture.restartAfterPowerLoss();
+    assertThat(fixture.store.hasLostState()).isFalse();
+    assertThat(fixture.countReadableRecords(fixture.getOrCreateLog(0))).isEqualTo(2000);
+  }
+
+  private void assertAppendsAndTrimsSurviveARestart() {
+    StoredLog log = fixture.getOrCreateLog(0);
+    for (int count = 0; count < 200; count++) {
+      fixture.trimLog(log, log.getState().position().end());
+      fixture.appendRecords(log, 10);
+      fixture.loop.runFor(Duration.ofMillis(50));
+    }
+    fixture.waitUntilDurable();
+    long endIndex = log.getState().position().end();
+    fixture.restartAfterPowerLoss();
+    assertThat(fixture.failures).isEmpty();
+    assertThat(fixture.store.hasLostState()).isFalse();
+    assertThat(fixture.getOrCreateLog(0).getState().position().end()).isEqualTo(endIndex);
+    assertThat(fixture.countReadableRecords(fixture.getOrCreateLog(0))).isEqualTo(10);
+  }
+}
