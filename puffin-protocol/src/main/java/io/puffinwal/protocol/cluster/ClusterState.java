@@ -24,11 +24,32 @@ public record ClusterState(
     String controllerNodeId,
     List<String> zones,
     SortedMap<String, NodeInfo> nodes,
-    List<Membership> partitions) {
+    List<Membership> partitions,
+    ConsumerRegistry consumers) {
   public ClusterState {
     zones = List.copyOf(zones);
     nodes = Collections.unmodifiableSortedMap(new TreeMap<>(nodes));
     partitions = List.copyOf(partitions);
+  }
+
+  /** Creates a state without consumers. */
+  public ClusterState(
+      UUID clusterId,
+      long version,
+      long tombstoneGeneration,
+      String controllerNodeId,
+      List<String> zones,
+      SortedMap<String, NodeInfo> nodes,
+      List<Membership> partitions) {
+    this(
+        clusterId,
+        version,
+        tombstoneGeneration,
+        controllerNodeId,
+        zones,
+        nodes,
+        partitions,
+        ConsumerRegistry.EMPTY);
   }
 
   /** Returns the node, which must be registered. */
@@ -54,17 +75,43 @@ public record ClusterState(
 
   public ClusterState withVersion(long newVersion) {
     return new ClusterState(
-        clusterId, newVersion, tombstoneGeneration, controllerNodeId, zones, nodes, partitions);
+        clusterId,
+        newVersion,
+        tombstoneGeneration,
+        controllerNodeId,
+        zones,
+        nodes,
+        partitions,
+        consumers);
   }
 
   public ClusterState withTombstoneGeneration(long newTombstoneGeneration) {
     return new ClusterState(
-        clusterId, version, newTombstoneGeneration, controllerNodeId, zones, nodes, partitions);
+        clusterId,
+        version,
+        newTombstoneGeneration,
+        controllerNodeId,
+        zones,
+        nodes,
+        partitions,
+        consumers);
   }
 
   public ClusterState withController(String nodeId) {
     return new ClusterState(
-        clusterId, version, tombstoneGeneration, nodeId, zones, nodes, partitions);
+        clusterId, version, tombstoneGeneration, nodeId, zones, nodes, partitions, consumers);
+  }
+
+  public ClusterState withConsumers(ConsumerRegistry newConsumers) {
+    return new ClusterState(
+        clusterId,
+        version,
+        tombstoneGeneration,
+        controllerNodeId,
+        zones,
+        nodes,
+        partitions,
+        newConsumers);
   }
 
   /** Adds or replaces {@code node}. */
@@ -76,11 +123,25 @@ public record ClusterState(
 
   public ClusterState withNodes(SortedMap<String, NodeInfo> newNodes) {
     return new ClusterState(
-        clusterId, version, tombstoneGeneration, controllerNodeId, zones, newNodes, partitions);
+        clusterId,
+        version,
+        tombstoneGeneration,
+        controllerNodeId,
+        zones,
+        newNodes,
+        partitions,
+        consumers);
   }
 
   public ClusterState withPartitions(List<Membership> newPartitions) {
     return new ClusterState(
-        clusterId, version, tombstoneGeneration, controllerNodeId, zones, nodes, newPartitions);
+        clusterId,
+        version,
+        tombstoneGeneration,
+        controllerNodeId,
+        zones,
+        nodes,
+        newPartitions,
+        consumers);
   }
 }

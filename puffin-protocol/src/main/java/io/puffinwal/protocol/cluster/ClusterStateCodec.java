@@ -19,7 +19,8 @@ import java.util.zip.CRC32C;
 
 /** Encodes a {@link ClusterState} for the metadata store and for clients. */
 public final class ClusterStateCodec {
-  private static final int FORMAT_VERSION = 2;
+  private static final int FORMAT_VERSION = 3;
+  private static final int FIRST_FORMAT_VERSION_WITH_CONSUMERS = 3;
   private static final int OLDEST_FORMAT_VERSION = 1;
   private static final Member.State[] MEMBER_STATES = Member.State.values();
 
@@ -42,6 +43,7 @@ public final class ClusterStateCodec {
         out,
         state.partitions(),
         (membership, buffer) -> encodeMembership(membership, nodeEncoder, buffer));
+    state.consumers().encode(out);
   }
 
   /**
@@ -70,7 +72,10 @@ public final class ClusterStateCodec {
         });
   }
 
-  /** Applies the output of {@link #encodeChanges} to a state that has the same node ids. */
+  /**
+   * Applies the output of {@link #encodeChanges} to a state that has the same node ids and
+   * consumers.
+   */
   public static ClusterState applyChanges(ClusterState base, long version, ByteBuf in) {
     long tombstoneGeneration = Wire.readVarLong(in);
     String controllerNodeId = Wire.readString(in);
@@ -96,7 +101,8 @@ public final class ClusterStateCodec {
         controllerNodeId,
         base.zones(),
         nodes,
-        partitions);
+        partitions,
+        base.consumers());
   }
 
   /**
@@ -149,7 +155,16 @@ public final class ClusterStateCodec {
               .formatted(zones.size(), partitions.size()));
     }
     return new ClusterState(
-        clusterId, version, tombstoneGeneration, controllerNodeId, zones, nodes, partitions);
+        clusterId,
+        version,
+        tombstoneGeneration,
+        controllerNodeId,
+        zones,
+        nodes,
+        partitions,
+        formatVersion < FIRST_FORMAT_VERSION_WITH_CONSUMERS
+            ? ConsumerRegistry.UNMIGRATED
+            : ConsumerRegistry.decode(in));
   }
 
   private static BiConsumer<String, ByteBuf> createNodeEncoder(ClusterState state) {

@@ -20,6 +20,7 @@ class ClusterStateChecksumTest {
                 base,
                 base.withVersion(2),
                 base.withTombstoneGeneration(2),
+                base.withConsumers(ConsumerRegistry.UNMIGRATED),
                 base.withController("a1")));
     for (Membership first : createVariants()) {
       for (Membership second : createVariants()) {

@@ -1,6 +1,7 @@
 package io.puffinwal.server.lifecycle;
 
 import io.puffinwal.protocol.cluster.ClusterState;
+import io.puffinwal.protocol.cluster.ConsumerRegistry;
 import io.puffinwal.protocol.cluster.Member;
 import io.puffinwal.protocol.cluster.Membership;
 import io.puffinwal.protocol.cluster.NodeInfo;
@@ -42,6 +43,11 @@ final class HistoryMerger {
         .withTombstoneGeneration(
             states.stream().mapToLong(ClusterState::tombstoneGeneration).max().orElseThrow())
         .withNodes(nodes)
+        .withConsumers(
+            ranked.stream()
+                .map(ClusterState::consumers)
+                .reduce(ConsumerRegistry::mergeFork)
+                .orElseThrow())
         .withPartitions(
             IntStream.range(0, first.partitions().size())
                 .mapToObj(

@@ -21,7 +21,10 @@ import java.util.stream.IntStream;
 public final class ChangeAges {
   static final int MAX_AGE = Byte.MAX_VALUE;
 
-  /** A delta refers to nodes by index, so it cannot span a change of the set of node ids. */
+  /**
+   * A delta refers to nodes by index, and omits the consumers, so it cannot span a change of the
+   * set of node ids or of the consumers.
+   */
   private final byte nodeSetAge;
 
   private final byte[] nodeAges;
@@ -50,7 +53,8 @@ public final class ChangeAges {
 
   /** Returns the ages of {@code next}, the version after {@code state}, whose ages these are. */
   ChangeAges createSuccessor(ClusterState state, ClusterState next) {
-    if (!state.nodes().keySet().equals(next.nodes().keySet())) {
+    if (!state.nodes().keySet().equals(next.nodes().keySet())
+        || !state.consumers().equals(next.consumers())) {
       return new ChangeAges(next);
     }
     var ages = new ChangeAges(next, addToAge(nodeSetAge, 1));

@@ -1,0 +1,72 @@
+package io.puffinwal.protocol.cluster;
+
+import io.netty.buffer.ByteBuf;
+import io.puffinwal.protocol.ConsumerName;
+import io.puffinwal.protocol.Wire;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * One consumer in the {@link ConsumerRegistry}. Immutable.
+ *
+ * @param ids the keys of its cursors, which no other registration ever has. There are several only
+ *     if forked histories have both registered the consumer
+ * @param principal the only one that may open it and commit; empty until an authenticated open
+ * @param revision raised by every change, so that a delayed request does not apply
+ * @param isDropping whether a drop has started since the last open. It still holds records
+ * @param format2Id the id in its cursor shards of format 2, or 0 if it has none
+ */
+public record ConsumerRegistration(
+    List<Long> ids,
+    ConsumerName name,
+    String principal,
+    long revision,
+    boolean isDropping,
+    long format2Id) {
+  public ConsumerRegistration {
+    ids = List.copyOf(ids);
+  }
+
+  /** Returns the id under which an instance commits. */
+  public long getId() {
+    return ids.get(0);
+  }
+
+  /** Returns the next revision. */
+  public ConsumerRegistration createRevision(String newPrincipal, boolean newIsDropping) {
+    return new ConsumerRegistration(
+        ids, name, newPrincipal, revision + 1, newIsDropping, format2Id);
+  }
+
+  /** Combines two histories' registrations of one {@link #name}. */
+  ConsumerRegistration mergeFork(ConsumerRegistration other) {
+    ConsumerRegistration later = other.revision > revision ? other : this;
+    return new ConsumerRegistration(
+        Stream.concat(ids.stream(), other.ids.stream()).distinct().toList(),
+        name,
+        later.principal,
+        later.revision,
+        later.isDropping,
+        Math.max(format2Id, other.format2Id));
+  }
+
+  static ConsumerRegistration decode(ByteBuf in) {
+    return new ConsumerRegistration(
+        Wire.readList(in, Wire::readVarLong),
+        new ConsumerName(Wire.readString(in), Wire.readString(in)),
+        Wire.readString(in),
+        Wire.readVarLong(in),
+        in.readBoolean(),
+        Wire.readVarLong(in));
+  }
+
+  void encode(ByteBuf out) {
+    Wire.writeList(out, ids, (id, buffer) -> Wire.writeVarLong(buffer, id));
+    Wire.writeString(out, name.name());
+    Wire.writeString(out, name.logPrefix());
+    Wire.writeString(out, principal);
+    Wire.writeVarLong(out, revision);
+    out.writeBoolean(isDropping);
+    Wire.writeVarLong(out, format2Id);
+  }
+}

@@ -1,0 +1,62 @@
+package io.puffinwal.protocol.cluster;
+
+import io.netty.buffer.ByteBuf;
+import io.puffinwal.protocol.ConsumerName;
+import io.puffinwal.protocol.Wire;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/**
+ * R26: the consumers of a cluster. Immutable.
+ *
+ * @param droppedIds the ids of the latest drops, oldest first. They distinguish a dropped consumer
+ *     from one that another history has registered
+ * @param isMigrated false until the registrations of format 2 have been copied from partition 0
+ */
+public record ConsumerRegistry(
+    List<ConsumerRegistration> registrations, List<Long> droppedIds, boolean isMigrated) {
+  public static final ConsumerRegistry EMPTY = new ConsumerRegistry(List.of(), List.of(), true);
+
+  /** The registry of a cluster state of format 1 or 2. */
+  public static final ConsumerRegistry UNMIGRATED =
+      new ConsumerRegistry(List.of(), List.of(), false);
+
+  private static final int MAX_DROPPED_ID_COUNT = 256;
+
+  public ConsumerRegistry {
+    registrations = List.copyOf(registrations);
+    droppedIds =
+        List.copyOf(
+            droppedIds.subList(
+                Math.max(0, droppedIds.size() - MAX_DROPPED_ID_COUNT), droppedIds.size()));
+  }
+
+  /** Returns the consumers of both histories that neither has dropped. */
+  public ConsumerRegistry mergeFork(ConsumerRegistry other) {
+    List<Long> mergedDroppedIds =
+        Stream.concat(droppedIds.stream(), other.droppedIds.stream()).distinct().toList();
+    Map<ConsumerName, ConsumerRegistration> byName = new LinkedHashMap<>();
+    Stream.concat(registrations.stream(), other.registrations.stream())
+        .filter(consumer -> Collections.disjoint(consumer.ids(), mergedDroppedIds))
+        .forEach(
+            consumer -> byName.merge(consumer.name(), consumer, ConsumerRegistration::mergeFork));
+    return new ConsumerRegistry(
+        List.copyOf(byName.values()), mergedDroppedIds, isMigrated || other.isMigrated);
+  }
+
+  static ConsumerRegistry decode(ByteBuf in) {
+    return new ConsumerRegistry(
+        Wire.readList(in, ConsumerRegistration::decode),
+        Wire.readList(in, Wire::readVarLong),
+        in.readBoolean());
+  }
+
+  public void encode(ByteBuf out) {
+    Wire.writeList(out, registrations, ConsumerRegistration::encode);
+    Wire.writeList(out, droppedIds, (id, buffer) -> Wire.writeVarLong(buffer, id));
+    out.writeBoolean(isMigrated);
+  }
+}

@@ -1,0 +1,48 @@
+package io.puffinwal.protocol.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.buffer.Unpooled;
+import io.puffinwal.protocol.ConsumerName;
+import io.puffinwal.protocol.Wire;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class ConsumerRegistryTest {
+  @Test
+  void decodesItsEncoding() {
+    var registry =
+        new ConsumerRegistry(
+            List.of(createRegistration("feed", 7L, 8L).createRevision("warehouse", true)),
+            List.of(3L),
+            true);
+
+    byte[] encoded = Wire.encode(registry::encode);
+
+    assertThat(Wire.decode(Unpooled.wrappedBuffer(encoded), ConsumerRegistry::decode))
+        .isEqualTo(registry);
+  }
+
+  @Test
+  void mergeKeepsTheRegistrationsAndDropsOfBothHistories() {
+    var left =
+        new ConsumerRegistry(
+            List.of(createRegistration("dropped", 1L), createRegistration("both", 2L)),
+            List.of(),
+            true);
+    var right =
+        new ConsumerRegistry(
+            List.of(createRegistration("both", 3L), createRegistration("right", 4L)),
+            List.of(1L),
+            true);
+
+    assertThat(left.mergeFork(right).registrations())
+        .containsExactly(createRegistration("both", 2L, 3L), createRegistration("right", 4L));
+    assertThat(ConsumerRegistry.UNMIGRATED.mergeFork(right)).isEqualTo(right);
+  }
+
+  private static ConsumerRegistration createRegistration(String name, Long... ids) {
+    return new ConsumerRegistration(
+        List.of(ids), new ConsumerName(name, "ledger/"), "", 0, false, 5);
+  }
+}
