@@ -45,8 +45,8 @@ public interface LogConsumer extends AutoCloseable {
    * records of that log. A cursor never moves back. Calls may overlap, and those within about 0.1 s
    * share their writes.
    *
-   * @param pages pages that this instance has returned, or prefixes of them. One beyond those fails
-   *     the future with {@link IllegalArgumentException}
+   * @param pages pages that any instance has returned, or prefixes of them. One beyond its log's
+   *     end fails the future with {@link IllegalArgumentException}
    * @return a future that completes when the cursors are on disk in a majority of zones. After a
    *     failure, each may or may not move; after an {@link UnavailableException}, the consumer
    *     keeps trying
@@ -54,7 +54,9 @@ public interface LogConsumer extends AutoCloseable {
   CompletableFuture<Void> commitPages(List<LogPage> pages);
 
   /**
-   * Stops reading and fails pending calls. The consumer stays registered, and so retains records.
+   * Stops reading, fails a pending poll, and finishes the pending commits. It waits until they have
+   * completed or timed out, unless it is called on an I/O thread. The consumer stays registered,
+   * and so retains records.
    */
   @Override
   void close();

@@ -83,6 +83,20 @@ class ConsumerIT extends ClusterFixture {
   }
 
   @Test
+  void closeWaitsForPendingCommits() throws Exception {
+    startCluster(1);
+    appendRecords(client.openWriter("ledger/0").join(), 0, 10).getLast().join();
+
+    CompletableFuture<Void> commit;
+    try (LogConsumer consumer = client.openConsumer("feed", "ledger/").join()) {
+      commit = consumer.commitPages(pollRecords(consumer, 1, 0, 10));
+    }
+    client.close();
+
+    assertThat(commit).isCompletedWithValue(null);
+  }
+
+  @Test
   void needsTheConsumeRightAndNeverFences() throws Exception {
     LocalCluster local =
         closeAfterTest(LocalCluster.create(directory, createSpec(1).withTls(true)));

@@ -153,6 +153,34 @@ class ConsumerScenarioTest extends Scenario {
         .isInstanceOf(ConsumerNotFoundException.class);
   }
 
+  @RepeatedTest(SEED_COUNT)
+  void newInstanceCommitsThePagesOfItsPredecessorBeforeItHasFoundTheirLog() {
+    startCluster(1);
+    commitRecords(openWriter(), 3);
+    SimulatedConsumer first = openConsumer(startClient());
+    List<LogPage> pages = pollUntil(first, 3);
+    first.close();
+
+    waitForValue(openConsumer(startClient()).commitPages(pages));
+
+    assertThat(waitForValue(startClient().listConsumerCursors(getFeed())))
+        .containsExactly(new ConsumerCursor("feed", "ledger", 3, 0, 3));
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void closeFinishesPendingCommits() {
+    startCluster(1);
+    commitRecords(openWriter(), 3);
+    SimulatedConsumer consumer = openConsumer(startClient());
+    Operation<Integer> commit = consumer.commitPages(pollUntil(consumer, 3));
+
+    consumer.close();
+
+    waitForValue(commit);
+    assertThat(waitForValue(startClient().listConsumerCursors(getFeed())))
+        .containsExactly(new ConsumerCursor("feed", "ledger", 3, 0, 3));
+  }
+
   private ConsumerHistory getFeed() {
     return cluster.getOracle().getConsumer("feed", "ledger");
   }

@@ -5,10 +5,14 @@ import io.puffinwal.client.ConsumerInfo;
 import io.puffinwal.client.LogConsumer;
 import io.puffinwal.client.LogPage;
 import io.puffinwal.client.PuffinException;
+import io.puffinwal.client.internal.cluster.ApplicationCalls;
+import io.puffinwal.client.internal.cluster.ClientFuture;
 import io.puffinwal.client.internal.cluster.ClientSettings;
 import io.puffinwal.client.internal.cluster.ClusterView;
 import io.puffinwal.client.internal.cluster.LoopGate;
 import io.puffinwal.client.internal.cluster.Scope;
+import io.puffinwal.client.internal.reader.LogQuery;
+import io.puffinwal.client.internal.reader.ReadService;
 import io.puffinwal.protocol.LogName;
 import io.puffinwal.runtime.EventLoop;
 import java.time.Duration;
@@ -18,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,8 +39,15 @@ final class ConsumerHandle implements LogConsumer, LoopGate.PendingCall {
 
   private final ClusterView cluster;
   private final LoopGate gate;
+  private final ReadService reads;
+  private final Thread loopThread = Thread.currentThread();
   private final ConsumerInfo info;
   private final Scope scope = new Scope(this::handleStop);
+
+  /** Ends first, while pending commits finish. */
+  private final Scope readScope = scope.createChild();
+
+  private final ClientFuture<Void> termination = new ClientFuture<>();
   private final CursorStore cursors;
   private final PageBuffer buffer;
   private final PrefixFollower follower;
@@ -50,13 +62,14 @@ final class ConsumerHandle implements LogConsumer, LoopGate.PendingCall {
   ConsumerHandle(RegisterReader reader, LoopGate gate, Registration consumer) {
     this.gate = gate;
     cluster = reader.cluster();
+    reads = reader.reads();
     info = new ConsumerInfo(consumer.name().name(), consumer.name().logPrefix());
     cursors = new CursorStore(cluster, scope, consumer);
     ClientSettings settings = cluster.getSettings();
     long bufferBytes =
         Math.min(settings.totalReadAheadBytes(), READ_AHEAD_MULTIPLIER * settings.readAheadBytes());
     buffer = new PageBuffer(bufferBytes, () -> gate.tryExecute(this::deliverPages));
-    follower = new PrefixFollower(reader, gate, scope, consumer, cursors, buffer);
+    follower = new PrefixFollower(reader, gate, readScope, consumer, cursors, buffer);
   }
 
   /** Finishes the open {@code operation}. */
@@ -94,7 +107,7 @@ final class ConsumerHandle implements LogConsumer, LoopGate.PendingCall {
 
   @Override
   public CompletableFuture<Void> commitPages(List<LogPage> pages) {
-    Map<String, Long> sequences = new LinkedHashMap<>();
+    Map<LogName, Long> sequences = new LinkedHashMap<>();
 
     for (LogPage page : pages) {
       if (!page.logName().startsWith(info.logPrefix())) {
@@ -102,21 +115,38 @@ final class ConsumerHandle implements LogConsumer, LoopGate.PendingCall {
             "Page is outside the consumer's prefix: logName=%s logPrefix=%s"
                 .formatted(page.logName(), info.logPrefix()));
       }
-      sequences.merge(page.logName(), page.getEndSequence(), Math::max);
+      sequences.merge(LogName.of(page.logName()), page.getEndSequence(), Math::max);
     }
-    sequences.keySet().forEach(LogName::of);
+
     return gate.submit(future -> startCommit(sequences, future));
   }
 
   @Override
   public void close() {
-    gate.tryExecute(
-        () -> abort(new ClosedException("Consumer is closed: consumer=" + info.name())));
+    gate.tryExecute(this::startClose);
+    if (!ApplicationCalls.isIoThread() && !Thread.currentThread().equals(loopThread)) {
+      // A copy, because a ClientFuture refuses to block a callback's thread.
+      var stopped = new CompletableFuture<Void>();
+      var unused = termination.thenAccept(stopped::complete);
+      stopped.join();
+    }
   }
 
   @Override
   public void abort(PuffinException cause) {
-    scope.fail(cause);
+    scope.end();
+    handleStop(cause);
+  }
+
+  private void startClose() {
+    stopReading(new ClosedException("Consumer is closed: consumer=" + info.name()));
+    finishCloseIfIdle();
+  }
+
+  private void finishCloseIfIdle() {
+    if (stopCause != null && operations.isEmpty()) {
+      abort(stopCause);
+    }
   }
 
   private void startPoll(Duration maxWait, CompletableFuture<List<LogPage>> future) {
@@ -147,51 +177,86 @@ final class ConsumerHandle implements LogConsumer, LoopGate.PendingCall {
     }
   }
 
-  private void startCommit(Map<String, Long> sequences, CompletableFuture<Void> future) {
+  private void startCommit(Map<LogName, Long> sequences, CompletableFuture<Void> future) {
     if (stopCause != null) {
       future.completeExceptionally(stopCause);
       return;
-    }
-    Map<LogName, Long> sequenceByLog = new LinkedHashMap<>();
-    for (Map.Entry<String, Long> cursor : sequences.entrySet()) {
-      LogName log = LogName.of(cursor.getKey());
-      long readEnd = follower.findReadEnd(log);
-      if (readEnd >= cursor.getValue()) {
-        sequenceByLog.put(log, cursor.getValue());
-      } else if (readEnd >= 0) {
-        future.completeExceptionally(
-            new IllegalArgumentException(
-                "Page was not polled from this consumer: logName=%s endSequence=%d readEndSequence=%d"
-                    .formatted(log, cursor.getValue(), readEnd)));
-        return;
-      }
     }
     Scope operation =
         cluster
             .getOperations()
             .startOperation("commitPages", info.logPrefix() + "*", future::completeExceptionally);
     trackOperation(operation);
-    cursors.commitCursors(
-        sequenceByLog,
-        operation,
+    Runnable onCommit =
         () -> {
           operation.end();
           future.complete(null);
+        };
+    var countdown =
+        new Countdown(
+            sequences.size(), () -> cursors.commitCursors(sequences, operation, onCommit));
+    sequences.forEach(
+        (log, sequence) ->
+            validateSequence(
+                log,
+                sequence,
+                countdown::finishStep,
+                failure -> {
+                  operation.end();
+                  future.completeExceptionally(failure);
+                }));
+  }
+
+  /**
+   * A page may come from another instance, but a cursor beyond the log's end would skip records.
+   */
+  private void validateSequence(
+      LogName log, long sequence, Runnable onValid, Consumer<RuntimeException> onInvalid) {
+    if (sequence <= follower.findReadEnd(log)) {
+      onValid.run();
+      return;
+    }
+    reads.queryLog(
+        scope,
+        log,
+        LogQuery.Goal.END,
+        view -> {
+          if (view.isEndExact() && sequence > view.endSequence()) {
+            onInvalid.accept(
+                new IllegalArgumentException(
+                    "Page ends after its log: logName=%s endSequence=%d logEndSequence=%d"
+                        .formatted(log, sequence, view.endSequence())));
+          } else {
+            onValid.run();
+          }
         });
   }
 
   private void trackOperation(Scope operation) {
     operations.add(operation);
-    operation.addEndListener(() -> operations.remove(operation));
+    operation.addEndListener(
+        () -> {
+          operations.remove(operation);
+          if (stopCause != null) {
+            // A task, so that the operation's future completes first.
+            cluster.getLoop().execute(this::finishCloseIfIdle);
+          }
+        });
   }
 
-  private void handleStop(PuffinException cause) {
-    stopCause = cause;
-    List.copyOf(operations).forEach(operation -> operation.fail(cause));
+  private void stopReading(PuffinException cause) {
+    stopCause = stopCause == null ? cause : stopCause;
+    readScope.end();
     if (poll != null) {
       poll.timer.cancel();
       poll.future.completeExceptionally(cause);
     }
+  }
+
+  private void handleStop(PuffinException cause) {
+    stopReading(cause);
+    List.copyOf(operations).forEach(operation -> operation.fail(cause));
+    termination.complete(null);
     gate.unregisterCall(this);
   }
 }
