@@ -3,6 +3,7 @@ package io.puffinwal.server.metadata;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.puffinwal.protocol.cluster.ClusterState;
+import io.puffinwal.protocol.cluster.ConsumerRegistry;
 import io.puffinwal.server.fixture.ClusterStates;
 import java.util.HexFormat;
 import java.util.stream.LongStream;
@@ -53,7 +54,10 @@ class StoredClusterStateTest {
         StoredClusterState.decodeCopy(HexFormat.of().parseHex(FORMAT_1_VALUE));
 
     assertThat(stored.state())
-        .isEqualTo(ClusterStates.completeJoins(base.state(), _ -> true).withVersion(1));
+        .isEqualTo(
+            ClusterStates.completeJoins(base.state(), _ -> true)
+                .withVersion(1)
+                .withConsumers(ConsumerRegistry.UNMIGRATED));
     assertThat(appendWrites(stored, 1).isAcceptableAfter(stored)).isTrue();
     assertThat(stored.isAcceptableAfter(appendWrites(stored, 1))).isFalse();
   }
