@@ -356,12 +356,14 @@ class NodeStartupTest extends MetadataFixture {
         .isFalse();
   }
 
-  /** Keeps one partition, whose two zone masks are then the last bytes. Format 1 lacks them. */
+  /**
+   * Keeps one partition, whose two zone masks then precede the consumers. Format 1 lacks all three.
+   */
   private static byte[] encodeInFormat1(ClusterState state) {
     ClusterState reduced = state.withPartitions(state.partitions().subList(0, 1));
     byte[] value = Wire.encode(out -> ClusterStateCodec.encode(reduced, out));
     value[0] = 1;
-    return Arrays.copyOf(value, value.length - 2);
+    return Arrays.copyOf(value, value.length - 2 - Wire.encode(state.consumers()::encode).length);
   }
 
   private static ConnectionListener createOlderNodeSession(Connection connection) {
