@@ -8,6 +8,8 @@ public enum Fault {
   NODE_POWER_LOSS(Scope.NODE),
   NODE_SHUTDOWN(Scope.NODE),
   NODE_PAUSE(Scope.NODE),
+  /** The process gets a fraction of a core, so that its work queues. */
+  NODE_CPU_STARVATION(Scope.NODE),
   NODE_CLOCK_STEP(Scope.NODE),
   ZONE_POWER_LOSS(Scope.NODE),
   CLUSTER_POWER_LOSS(Scope.NODE),
@@ -42,6 +44,7 @@ public enum Fault {
   CLIENT_CRASH(Scope.CLIENT),
   CLIENT_CLOSE(Scope.CLIENT),
   CLIENT_PAUSE(Scope.CLIENT),
+  CLIENT_CPU_STARVATION(Scope.CLIENT),
   CLIENT_CLOCK_STEP(Scope.CLIENT),
   CLIENT_PARTITION(Scope.CLIENT),
   THROWING_CALLBACK(Scope.CLIENT),

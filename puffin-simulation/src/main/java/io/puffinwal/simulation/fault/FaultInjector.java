@@ -250,6 +250,7 @@ public final class FaultInjector implements SimulatedNetwork.Observer {
             process::resume,
             true);
       }
+      case CLIENT_CPU_STARVATION -> nodeFaults.starveProcess(process);
       case CLIENT_CLOCK_STEP -> process.stepClock(random.drawNanos(1, 100_000));
       case THROWING_CALLBACK -> enableBug(client, ApplicationBugs.Bug.THROWING_CALLBACK);
       case THROWING_SUBSCRIBER -> enableBug(client, ApplicationBugs.Bug.THROWING_SUBSCRIBER);

@@ -5,8 +5,10 @@ import io.puffinwal.protocol.message.ClusterDelta;
 import io.puffinwal.protocol.message.ClusterStateResponse;
 import io.puffinwal.simulation.cluster.SimulatedCluster;
 import io.puffinwal.simulation.cluster.SimulatedNode;
+import io.puffinwal.simulation.runtime.CpuCost;
 import io.puffinwal.simulation.runtime.Host;
 import io.puffinwal.simulation.runtime.RandomSource;
+import io.puffinwal.simulation.runtime.SimulatedProcess;
 import java.time.Duration;
 import java.util.List;
 
@@ -44,6 +46,7 @@ final class NodeFaults {
         node.getProcess().pause();
         timer.scheduleRecovery(node.getProcess()::resume);
       }
+      case NODE_CPU_STARVATION -> starveProcess(node.getProcess());
       case NODE_CLOCK_STEP -> node.getProcess().stepClock(random.drawNanos(1, 100_000));
       case SWAPPED_ADDRESSES -> swapAddresses(node, random.pickElement(cluster.listNodes()));
       case SLOW_DISK -> {
@@ -77,6 +80,11 @@ final class NodeFaults {
       default -> throw new IllegalArgumentException("Unhandled fault: " + fault);
     }
     return true;
+  }
+
+  void starveProcess(SimulatedProcess process) {
+    process.setCpuCost(CpuCost.ONE_CORE.multiplyBy(random.drawLogUniform(10, 3000)));
+    timer.scheduleRecovery(() -> process.setCpuCost(CpuCost.NONE));
   }
 
   private void failReads(SimulatedNode node) {

@@ -195,8 +195,7 @@ public final class Scheduler {
   }
 
   private void runEvent(Event event) {
-    Runnable task = event.task;
-    if (task == null || (event.process != null && !event.process.admitEvent(event))) {
+    if (event.task == null) {
       return;
     }
     instantEventCount = event.timeNanos == nowNanos ? instantEventCount + 1 : 0;
@@ -204,6 +203,22 @@ public final class Scheduler {
       reportViolation(Violation.Invariant.PROGRESS, "Busy loop: process=" + event.process);
     }
     nowNanos = event.timeNanos;
+    if (event.process == null || event.process.isIdle()) {
+      runTask(event);
+    } else {
+      event.process.deferEvent(event);
+    }
+  }
+
+  /** Runs {@code event} now, unless it has been cancelled. */
+  void runTask(Event event) {
+    Runnable task = event.task;
+    if (task == null) {
+      return;
+    }
+    if (event.process != null) {
+      event.process.chargeTask();
+    }
     eventCount++;
     updateDigest(nowNanos);
     try {

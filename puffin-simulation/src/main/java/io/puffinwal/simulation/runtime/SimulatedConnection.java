@@ -193,6 +193,7 @@ public final class SimulatedConnection implements Connection {
   }
 
   private void transmitFrame(byte[] bytes) {
+    process.chargeMessage(bytes.length);
     NetworkProfile profile = network.getProfile();
     RandomSource random = network.random;
     // The first frame is the handshake, which the transport never loses or reorders.
@@ -234,7 +235,8 @@ public final class SimulatedConnection implements Connection {
     // Frames that are sent at one instant share a flush, and arrive together.
     if (nowNanos != lastSendNanos || stallNanos > 0) {
       long latencyNanos = network.drawLatencyNanos(process.getHost(), peer.process.getHost());
-      lastArrivalNanos = Math.max(lastArrivalNanos, nowNanos + latencyNanos + stallNanos);
+      lastArrivalNanos =
+          Math.max(lastArrivalNanos, nowNanos + process.getBusyNanos() + latencyNanos + stallNanos);
       lastSendNanos = nowNanos;
     }
     peer.inboundFrames.add(new Frame(bytes, lastArrivalNanos));
@@ -266,7 +268,8 @@ public final class SimulatedConnection implements Connection {
       if (hasData && !peer.isClosed) {
         enqueueAtPeer(null, 0);
       }
-    } else if (process.isRunning()) {
+    } else if (process.isIdle()) {
+      process.chargeTask();
       readFrames();
     } else {
       process.execute(this::readFrames);
@@ -299,6 +302,7 @@ public final class SimulatedConnection implements Connection {
       return;
     }
     hasHandshake = true;
+    process.chargeMessage(bytes.length);
     if (listener == null) {
       listener = Objects.requireNonNull(acceptor).apply(this);
     }

@@ -5,11 +5,15 @@ import io.puffinwal.runtime.SchedulingGroup;
 import io.puffinwal.runtime.TaskScheduler;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.random.RandomGenerator;
 
-/** The event loop of one process, with its own clock. It can be paused, resumed and killed. */
+/**
+ * The event loop of one process, with its own clock. It can be paused, resumed and killed. With a
+ * {@link CpuCost}, its events wait in arrival order while it is busy.
+ */
 public final class SimulatedProcess implements EventLoop {
   private final Scheduler scheduler;
   private final TaskScheduler taskScheduler = TaskScheduler.createSimulated(this);
@@ -17,11 +21,18 @@ public final class SimulatedProcess implements EventLoop {
   private final RandomSource random;
   private final double clockRate;
   private final List<Scheduler.Event> deferredEvents = new ArrayList<>();
+  private final ArrayDeque<Scheduler.Event> runQueue = new ArrayDeque<>();
   private long clockOffsetNanos;
   private long clockStepNanos;
   private long cpuNanos;
+  private CpuCost cpuCost = CpuCost.NONE;
+
+  /** The simulated time at which the work so far is finished. */
+  private long busyUntilNanos;
+
   private boolean isAlive = true;
   private boolean isPaused;
+  private boolean isRunScheduled;
 
   /** Creates a process whose clock has a random origin and runs at {@code clockRate}. */
   public SimulatedProcess(Scheduler scheduler, Host host, double clockRate) {
@@ -44,12 +55,14 @@ public final class SimulatedProcess implements EventLoop {
 
   @Override
   public boolean shouldYield() {
+    chargeCpu(cpuCost.loopCallNanos());
     return taskScheduler.shouldYield();
   }
 
   @Override
   public long getNanoTime() {
-    return clockOffsetNanos + (long) (scheduler.getNowNanos() * clockRate);
+    chargeCpu(cpuCost.loopCallNanos());
+    return clockOffsetNanos + (long) ((scheduler.getNowNanos() + getBusyNanos()) * clockRate);
   }
 
   @Override
@@ -65,7 +78,32 @@ public final class SimulatedProcess implements EventLoop {
     return cpuNanos;
   }
 
-  /** Adds to {@link #getCpuNanos}. Events themselves take no time. */
+  public void setCpuCost(CpuCost cost) {
+    scheduler.writeTrace(host, "has", cost);
+    cpuCost = cost;
+  }
+
+  /** Returns the time until the work so far is finished, not counting the queued events. */
+  long getBusyNanos() {
+    return Math.max(0, busyUntilNanos - scheduler.getNowNanos());
+  }
+
+  void chargeMessage(int sizeBytes) {
+    chargeCpu(cpuCost.messageNanos() + cpuCost.kibibyteNanos() * sizeBytes / 1024);
+  }
+
+  void chargeTask() {
+    chargeCpu(cpuCost.taskNanos());
+  }
+
+  private void chargeCpu(long nanos) {
+    if (nanos > 0) {
+      busyUntilNanos = Math.max(busyUntilNanos, scheduler.getNowNanos()) + nanos;
+      cpuNanos += nanos;
+    }
+  }
+
+  /** Adds to {@link #getCpuNanos}, and delays no event. */
   public void addCpuNanos(long nanos) {
     cpuNanos += nanos;
   }
@@ -79,7 +117,8 @@ public final class SimulatedProcess implements EventLoop {
   public Timer schedule(long delayNanos, Runnable task) {
     // Rounding up ensures that getNanoTime has reached the deadline when the task runs.
     long scaledNanos = (long) (Math.min(delayNanos, Long.MAX_VALUE / 16) / clockRate) + 2;
-    return scheduler.addEvent(scaledNanos, new Scheduler.Event(this, true, task));
+    chargeCpu(cpuCost.loopCallNanos());
+    return scheduler.addEvent(getBusyNanos() + scaledNanos, new Scheduler.Event(this, true, task));
   }
 
   @Override
@@ -89,7 +128,8 @@ public final class SimulatedProcess implements EventLoop {
 
   /** Runs {@code task} on this loop after a delay in simulated time, as an I/O completion does. */
   public void deliverAfter(long delayNanos, Runnable task) {
-    scheduler.addEvent(delayNanos, new Scheduler.Event(this, false, task));
+    scheduler.addEvent(
+        delayNanos == 0 ? 0 : getBusyNanos() + delayNanos, new Scheduler.Event(this, false, task));
   }
 
   public boolean isAlive() {
@@ -105,6 +145,8 @@ public final class SimulatedProcess implements EventLoop {
   public void pause() {
     scheduler.writeTrace(host, "pauses");
     isPaused = true;
+    deferredEvents.addAll(runQueue);
+    runQueue.clear();
   }
 
   public void resume() {
@@ -120,6 +162,7 @@ public final class SimulatedProcess implements EventLoop {
   public void kill() {
     isAlive = false;
     deferredEvents.clear();
+    runQueue.clear();
   }
 
   /** Steps the clock forward, which expires timers early. */
@@ -135,12 +178,36 @@ public final class SimulatedProcess implements EventLoop {
     clockStepNanos += offset.toNanos();
   }
 
-  /** Returns true if {@code event} may run now, and keeps it if the process is paused. */
-  boolean admitEvent(Scheduler.Event event) {
-    if (isAlive && isPaused) {
+  /** Returns true if an event may run at once. */
+  boolean isIdle() {
+    return isRunning() && runQueue.isEmpty() && getBusyNanos() == 0;
+  }
+
+  /** Keeps an event that is due while the process is not idle. */
+  void deferEvent(Scheduler.Event event) {
+    if (isRunning()) {
+      runQueue.add(event);
+      if (!isRunScheduled) {
+        scheduleRun();
+      }
+    } else if (isAlive) {
       deferredEvents.add(event);
     }
-    return isRunning();
+  }
+
+  private void scheduleRun() {
+    isRunScheduled = true;
+    scheduler.schedule(getBusyNanos(), this::runQueuedEvent);
+  }
+
+  private void runQueuedEvent() {
+    isRunScheduled = false;
+    if (!runQueue.isEmpty() && getBusyNanos() == 0) {
+      scheduler.runTask(runQueue.remove());
+    }
+    if (!runQueue.isEmpty()) {
+      scheduleRun();
+    }
   }
 
   @Override
