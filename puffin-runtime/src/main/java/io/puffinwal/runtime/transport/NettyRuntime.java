@@ -38,6 +38,7 @@ import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -331,6 +332,12 @@ public final class NettyRuntime implements EventLoop, Network, AutoCloseable {
     }
     receiveThreads.forEach(SocketThread::close);
     helperExecutor.shutdown();
+    try {
+      // Only a name lookup takes longer, and it cannot be interrupted.
+      helperExecutor.awaitTermination(CONNECT_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
   }
 
   /** Continues an established {@code channel} of another runtime, after {@code partialFrame}. */
@@ -372,6 +379,9 @@ public final class NettyRuntime implements EventLoop, Network, AutoCloseable {
         new Bootstrap()
             .group(loop.getNettyLoop())
             .channelFactory(sockets)
+            // The addresses are resolved. Netty's resolver would start a global thread at the
+            // close.
+            .disableResolver()
             .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, (int) CONNECT_TIMEOUT.toMillis())
             .option(ChannelOption.TCP_NODELAY, true)
             .option(ChannelOption.SO_KEEPALIVE, true)

@@ -84,6 +84,8 @@ public final class AppendScheduler implements Watcher, SegmentAppender.Scheduler
   public void close() {
     activeStreams.forEach(AppendStream::discardFrames);
     activeStreams.clear();
+    // A flush that is already requested would supply them with new buffers.
+    flushedStreams.clear();
   }
 
   @Override

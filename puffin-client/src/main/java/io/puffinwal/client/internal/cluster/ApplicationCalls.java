@@ -38,7 +38,9 @@ public final class ApplicationCalls {
       try {
         callback.run();
       } finally {
-        IS_IN_QUEUED_CALLBACK.set(wasInCallback);
+        if (!wasInCallback) {
+          IS_IN_QUEUED_CALLBACK.remove();
+        }
       }
     } catch (Throwable thrown) {
       logThrowable("Callback threw an exception: thread={}", Thread.currentThread(), thrown);

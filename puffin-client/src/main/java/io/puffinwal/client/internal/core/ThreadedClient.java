@@ -1,5 +1,6 @@
 package io.puffinwal.client.internal.core;
 
+import io.netty.util.concurrent.FastThreadLocalThread;
 import io.puffinwal.client.AppendRejectedException;
 import io.puffinwal.client.ClosedException;
 import io.puffinwal.client.OutcomeUnknownException;
@@ -12,6 +13,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
@@ -50,6 +52,24 @@ public final class ThreadedClient extends ClientCore {
    * @throws IllegalArgumentException if a TLS file is unreadable or invalid
    */
   public static ThreadedClient start(
+      int threadCount, int initialCount, @Nullable TlsSettings tls, ClientSettings settings) {
+    // Netty leaves thread locals on the thread that sets it up. On one of the application's
+    // threads, they would keep the class loader alive after the client has closed.
+    CompletableFuture<ThreadedClient> client =
+        CompletableFuture.supplyAsync(
+            () -> startThreads(threadCount, initialCount, tls, settings),
+            task -> new FastThreadLocalThread(task, "puffin-client-start").start());
+    try {
+      return client.join();
+    } catch (CompletionException e) {
+      if (e.getCause() instanceof Error error) {
+        throw error;
+      }
+      throw (RuntimeException) e.getCause();
+    }
+  }
+
+  private static ThreadedClient startThreads(
       int threadCount, int initialCount, @Nullable TlsSettings tls, ClientSettings settings) {
     initializeFailureClasses();
     CompletableFuture<ThreadedClient> started = new CompletableFuture<>();
