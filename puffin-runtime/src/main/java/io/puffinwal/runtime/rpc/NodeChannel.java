@@ -44,6 +44,10 @@ public final class NodeChannel {
 
   private static final int BUSY_PING_TICKS = 2;
   private static final int IDLE_PING_TICKS = 20;
+
+  /** A node closes a connection on which it receives nothing, however much it sends. */
+  private static final int KEEPALIVE_TICKS = 100;
+
   private static final int UNRESPONSIVE_TICKS = 4;
   private static final int DISCONNECT_TICKS = 100;
 
@@ -340,7 +344,8 @@ public final class NodeChannel {
         if (++pingAgeTicks % UNRESPONSIVE_TICKS == 0 && isVerified) {
           connection.send(0, new Ping());
         }
-      } else if (++silentTicks >= (isAwaitingResponse ? BUSY_PING_TICKS : IDLE_PING_TICKS)) {
+      } else if (++silentTicks >= (isAwaitingResponse ? BUSY_PING_TICKS : IDLE_PING_TICKS)
+          || tick % KEEPALIVE_TICKS == 0) {
         connection.send(0, new Ping());
         pingAgeTicks = 0;
       }

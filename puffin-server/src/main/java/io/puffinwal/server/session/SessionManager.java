@@ -36,7 +36,10 @@ import org.slf4j.LoggerFactory;
 /** Accepts connections, verifies their handshake, applies backpressure and announces new states. */
 public final class SessionManager {
   private static final Logger LOGGER = LoggerFactory.getLogger(SessionManager.class);
-  private static final Duration HANDSHAKE_TIMEOUT = Duration.ofSeconds(30);
+  private static final Duration SILENCE_CHECK_INTERVAL = Duration.ofSeconds(10);
+
+  /** Counting checks instead of time keeps a pause of this node from closing its connections. */
+  private static final int MAX_SILENT_CHECK_COUNT = 3;
 
   private final EventLoop loop;
   private final String nodeId;
@@ -163,11 +166,12 @@ public final class SessionManager {
     private final long id = ++lastSessionId;
     private final SessionAccount account;
     private final Map<Long, RequestScope> openRequests = new HashMap<>();
-    private final EventLoop.Timer handshakeTimer;
+    private final EventLoop.Timer silenceTimer;
     private final List<Runnable> closeListeners = new ArrayList<>();
     private Connection connection;
     private AccessPolicy.Rights rights = (right, name) -> false;
     private TrafficClass trafficClass = TrafficClass.CONTROL;
+    private int silentCheckCount;
     private boolean isAccepted;
     private boolean isPaused;
     private boolean isClosed;
@@ -175,7 +179,23 @@ public final class SessionManager {
     ServerSession(Connection connection) {
       this.connection = connection;
       account = new SessionAccount(loop, budget, connection, this::disconnect);
-      handshakeTimer = loop.schedule(HANDSHAKE_TIMEOUT.toNanos(), connection::close);
+      silenceTimer = loop.schedulePeriodically(SILENCE_CHECK_INTERVAL, this::checkSilence);
+    }
+
+    /** Ends a connection without a handshake, or whose client has vanished: clients ping. */
+    private void checkSilence() {
+      if (!isPaused && !isClosed && ++silentCheckCount >= MAX_SILENT_CHECK_COUNT) {
+        disconnect(
+            "received no %s for %d s"
+                .formatted(
+                    isAccepted ? "data" : "handshake",
+                    SILENCE_CHECK_INTERVAL.toSeconds() * silentCheckCount));
+      }
+    }
+
+    /** The check that ends the current interval does not count. */
+    private void recordActivity() {
+      silentCheckCount = isAccepted ? -1 : silentCheckCount;
     }
 
     @Override
@@ -194,6 +214,7 @@ public final class SessionManager {
           receiveRate.recordFrame(frame.getBuffer().capacity(), getPrincipal() != null);
         }
       }
+      recordActivity();
       if (!isPaused && mustPause()) {
         pause(this);
       }
@@ -208,6 +229,7 @@ public final class SessionManager {
 
     @Override
     public void handlePartialFrame(int receivedBytes, int bufferBytes) {
+      recordActivity();
       account.recordSocketRead(receivedBytes, bufferBytes);
     }
 
@@ -235,7 +257,6 @@ public final class SessionManager {
             "Wrong node: expected clusterId=%s nodeId=%s, reached clusterId=%s nodeId=%s"
                 .formatted(hello.clusterId(), hello.nodeId(), clusterId, nodeId));
       } else {
-        handshakeTimer.cancel();
         isAccepted = true;
         trafficClass = hello.trafficClass();
         if (trafficClass == TrafficClass.BULK) {
@@ -318,7 +339,7 @@ public final class SessionManager {
     @Override
     public void handleClose(String cause) {
       isClosed = true;
-      handshakeTimer.cancel();
+      silenceTimer.cancel();
       sessions.remove(this);
       account.close();
       closeListeners.forEach(Runnable::run);
