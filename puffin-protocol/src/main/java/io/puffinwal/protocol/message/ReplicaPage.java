@@ -17,4 +17,10 @@ public record ReplicaPage(
     @Field(5) List<ReplicaSummary> replicas,
     @Field(6) List<QuorumLogId> damagedTailIds,
     @Field(7) boolean hasMore)
-    implements Message {}
+    implements Message {
+  /** Returns false for a page that no correct node sends for {@code partition}. */
+  public boolean isValidFor(int partition) {
+    return !(hasMore && replicas.isEmpty())
+        && replicas.stream().allMatch(replica -> replica.id().partition() == partition);
+  }
+}

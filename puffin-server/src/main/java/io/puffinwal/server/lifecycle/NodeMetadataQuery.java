@@ -1,5 +1,6 @@
 package io.puffinwal.server.lifecycle;
 
+import io.puffinwal.protocol.MalformedDataException;
 import io.puffinwal.protocol.message.Failure;
 import io.puffinwal.protocol.message.GetNodeMetadata;
 import io.puffinwal.protocol.message.Message;
@@ -9,6 +10,7 @@ import io.puffinwal.runtime.Connection;
 import io.puffinwal.runtime.ConnectionListener;
 import io.puffinwal.runtime.EventLoop;
 import io.puffinwal.runtime.Network;
+import io.puffinwal.server.metadata.StoredClusterState;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 
@@ -18,6 +20,18 @@ final class NodeMetadataQuery {
   private static final long REQUEST_ID = 2;
 
   private NodeMetadataQuery() {}
+
+  /** Returns {@code response}, or a {@link Failure} if its cluster state cannot be decoded. */
+  static Message checkResponse(Message response) {
+    if (response instanceof NodeMetadata metadata) {
+      try {
+        StoredClusterState.decodeCopy(metadata.storedState());
+      } catch (MalformedDataException e) {
+        return Failure.ofUnavailable("its cluster state is unreadable: " + e.getMessage());
+      }
+    }
+    return response;
+  }
 
   /** Returns a future with the response or a {@link Failure}, completed on {@code loop}. */
   static CompletableFuture<Message> queryNode(EventLoop loop, Network network, String address) {
@@ -29,7 +43,7 @@ final class NodeMetadataQuery {
             new ConnectionListener() {
               @Override
               public void handleMessage(long requestId, Message message) {
-                response.complete(message);
+                response.complete(checkResponse(message));
               }
 
               @Override

@@ -46,7 +46,7 @@ final class PeerStatePoller {
             new GetNodeMetadata(),
             TIMEOUT,
             response -> {
-              if (response instanceof NodeMetadata metadata) {
+              if (NodeMetadataQuery.checkResponse(response) instanceof NodeMetadata metadata) {
                 StoredClusterState state = StoredClusterState.decodeCopy(metadata.storedState());
                 if (state != null) {
                   stateStore.handlePeerState(peerId, state);

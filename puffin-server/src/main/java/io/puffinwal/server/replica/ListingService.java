@@ -57,8 +57,11 @@ public final class ListingService {
     dispatcher.register(
         MessageType.JOIN_READ,
         JoinRead.class,
-        (session, requestId, request) ->
-            scheduleRead(() -> handleJoinRead(session, requestId, request)));
+        (session, requestId, request) -> {
+          // Only an exception during this call refuses the request; a later one stops the node.
+          table.getPartition(request.partition());
+          scheduleRead(() -> handleJoinRead(session, requestId, request));
+        });
     dispatcher.register(
         MessageType.LIST_METADATA_LOGS, ListMetadataLogs.class, this::handleListMetadataLogs);
   }

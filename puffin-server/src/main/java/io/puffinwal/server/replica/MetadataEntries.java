@@ -6,6 +6,7 @@ import io.puffinwal.protocol.ReplicaState;
 import io.puffinwal.protocol.metadatalog.MetadataEntry;
 import io.puffinwal.protocol.metadatalog.MetadataEntryCodec;
 import io.puffinwal.protocol.metadatalog.Segment;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** What a node concludes from the last entry of a metadata log. */
@@ -20,7 +21,8 @@ public final class MetadataEntries {
       return null;
     }
     try {
-      return MetadataEntryCodec.decode(metadataLog.getEntryBatch().copyPayloads().getFirst());
+      List<byte[]> payloads = metadataLog.getEntryBatch().copyPayloads();
+      return payloads.isEmpty() ? null : MetadataEntryCodec.decode(payloads.getFirst());
     } catch (MalformedDataException e) {
       // A client of a later format, or a faulty one, wrote it. It proves nothing.
       return null;
