@@ -1,5 +1,6 @@
 package io.puffinwal.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.puffinwal.cli.local.BackgroundProcess;
@@ -9,8 +10,11 @@ import io.puffinwal.console.Polling;
 import io.puffinwal.server.lifecycle.ClusterBootstrap;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Base64;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** The procedures of docs/backup-and-recovery.md, each on its own cluster. */
@@ -52,9 +56,7 @@ class DisasterRecoveryIT extends CommandClusterFixture {
     openCluster().getZooKeepers().forEach(BackgroundProcess::kill);
     movePath("cluster/zookeeper", "lost-zookeeper");
     movePath("backup", "cluster/zookeeper");
-    for (int zoneIndex = 0; zoneIndex < 3; zoneIndex++) {
-      openCluster().startZooKeeper(zoneIndex);
-    }
+    startZooKeepers();
 
     appendRecord();
     Duration timeout = Duration.ofMinutes(2);
@@ -94,6 +96,104 @@ class DisasterRecoveryIT extends CommandClusterFixture {
   }
 
   @Test
+  void refusesEmptyDisksWhileTheLastCopyIsDown() throws Exception {
+    startClusterWithRecord("");
+    runner.runSuccessfully("cluster health --wait 2m");
+    runner.stopCluster();
+    for (String nodeId : List.of("a1", "b1")) {
+      movePath("cluster/data/" + nodeId, "destroyed-" + nodeId);
+    }
+    startZooKeepers();
+    startNodes("a1", "b1");
+    runner.waitForOutput("cluster health", "trust-disks a1 b1");
+
+    assertThat(runner.runCommand("cluster trust-disks a1 b1 --yes").assertExitCode(1).stderr())
+        .contains("nothing was changed");
+
+    startNodes("c1");
+    waitUntilServing("c1");
+    runner.runSuccessfully("cluster trust-disks a1 b1 --yes");
+    assertClusterRecovers();
+  }
+
+  @Test
+  void keepsDiskThatAFalseStatementHasGivenUp() throws Exception {
+    startClusterWithRecord("");
+    runner.stopCluster();
+    copyDirectory("cluster/data/a1", "old-a1");
+    copyDirectory("cluster/data/b1", "old-b1");
+    copyDirectory("cluster/zookeeper", "backup");
+    runner.startCluster("");
+    runner.runSuccessfully("cluster health --wait 2m");
+    runner.runCommand("log append orders", "withdrawn\n").assertExitCode(0);
+    runner.runSuccessfully("cluster health --wait 2m");
+    runner.stopCluster();
+    restoreDirectory("old-a1", "cluster/data/a1");
+    restoreDirectory("old-b1", "cluster/data/b1");
+    restoreDirectory("backup", "cluster/zookeeper");
+    startZooKeepers();
+    startNodes("a1", "b1");
+    runner.waitForOutput("cluster health", "trust-disks a1 b1");
+    runner.runSuccessfully("cluster trust-disks a1 b1 --yes");
+    appendRecord();
+
+    startNodes("c1");
+    List<Long> expectedPids = listNodePids();
+    String rebuildCommand =
+        "cluster rebuild-metadata --yes --zookeeper "
+            + openCluster().getLayout().getZooKeeperSettings().connectString();
+    runner.waitForOutput("cluster health --timeout 5s", "metadata store is older");
+    assertThat(runner.runCommand(rebuildCommand).assertExitCode(1).stderr())
+        .contains("--accept-fork", "[a1, b1]", "[c1]");
+    runner.runSuccessfully(rebuildCommand + " --accept-fork");
+
+    runner
+        .waitForOutput("cluster health --timeout 5s", "Node c1 .* has kept .*kept-")
+        .assertExitCode(1);
+    assertThat(listNodePids()).isEqualTo(expectedPids);
+    assertThat(runner.runSuccessfully("node export --directory " + findKeptCopy("c1")).stdout())
+        .contains(Base64.getEncoder().encodeToString("withdrawn".getBytes(UTF_8)));
+  }
+
+  @Test
+  void nodesHealForkWithoutASupervisor() throws Exception {
+    startClusterWithRecord("");
+    runner.stopCluster();
+    copyDirectory("cluster/zookeeper", "backup");
+    startZooKeepers();
+    startNodes("b1");
+    waitUntilServing("b1");
+    runner.stopCluster();
+    restoreDirectory("backup", "cluster/zookeeper");
+    startZooKeepers();
+    startNodes("a1", "c1");
+    waitUntilServing("a1");
+    waitUntilServing("c1");
+
+    startNodes("b1");
+    List<Long> expectedPids = listNodePids();
+
+    assertClusterRecovers();
+    assertThat(listNodePids()).isEqualTo(expectedPids);
+  }
+
+  @Test
+  void nodeHealsDeletedFileWithoutASupervisor() throws Exception {
+    startClusterWithRecord("");
+    List<Long> expectedPids = listNodePids();
+
+    try (Stream<Path> files = Files.list(directory.resolve("cluster/data/a1"))) {
+      for (Path file :
+          files.filter(path -> path.getFileName().toString().startsWith("journal")).toList()) {
+        Files.delete(file);
+      }
+    }
+
+    assertClusterRecovers();
+    assertThat(listNodePids()).isEqualTo(expectedPids);
+  }
+
+  @Test
   void staleCloneSupersedesItsOriginalAndIsSupersededAgain() throws Exception {
     startClusterWithRecord("");
     runner.stopCluster();
@@ -121,6 +221,40 @@ class DisasterRecoveryIT extends CommandClusterFixture {
       clone.destroy();
     }
     assertClusterRecovers();
+  }
+
+  private void startZooKeepers() throws IOException {
+    for (int zoneIndex = 0; zoneIndex < 3; zoneIndex++) {
+      openCluster().startZooKeeper(zoneIndex);
+    }
+  }
+
+  private void startNodes(String... nodeIds) throws IOException {
+    for (LocalNode node : openCluster().getNodes()) {
+      if (List.of(nodeIds).contains(node.id())) {
+        openCluster().startNode(node);
+      }
+    }
+  }
+
+  private void waitUntilServing(String nodeId) throws Exception {
+    runner.waitForOutput(
+        "cluster health --timeout 5s",
+        "(?s)^(?=.*STATE_LOST|.*ZONE_VACANT)(?!.*Node " + nodeId + " [^\n]*unreachable)");
+  }
+
+  private Path findKeptCopy(String nodeId) throws IOException {
+    try (Stream<Path> files = Files.list(directory.resolve("cluster/data/" + nodeId))) {
+      return files
+          .filter(path -> path.getFileName().toString().startsWith("kept-"))
+          .findFirst()
+          .orElseThrow();
+    }
+  }
+
+  private void restoreDirectory(String backup, String destination) throws IOException {
+    movePath(destination, "replaced-" + backup);
+    movePath(backup, destination);
   }
 
   private void copyDirectory(String source, String destination) throws Exception {

@@ -59,6 +59,13 @@ final class RebuildMetadataCommand implements Runnable {
               + " a disk of the other nodes was restored from a snapshot.")
   private boolean acceptsUnreachable;
 
+  @Option(
+      names = "--accept-fork",
+      description =
+          "Proceed although several histories may have acknowledged records. Every node keeps a"
+              + " copy of its data directory, and each partition continues with one history.")
+  private boolean acceptsFork;
+
   @Mixin private ZooKeeperClientOptions zooKeeperOptions;
   @Mixin private ConfirmationOptions confirmationOptions;
   @Mixin private ClientOptions clientOptions;
@@ -76,6 +83,9 @@ final class RebuildMetadataCommand implements Runnable {
         throw new ClusterOperationException(
             "The nodes belong to cluster %s, but --cluster-id is %s. Nothing was changed."
                 .formatted(clusterId, expectedClusterId));
+      }
+      if (!acceptsFork) {
+        rebuild.getPlan().requireSingleCommitHistory();
       }
       RebuildPlan plan =
           applyRebuild(confirmRebuild(rebuild, connection), connection, metadataStore);
@@ -110,7 +120,8 @@ final class RebuildMetadataCommand implements Runnable {
       MetadataRebuild rebuild, AdminConnection connection, MetadataStore metadataStore) {
     RebuildPlan plan = rebuild.getPlan();
     try {
-      return runOnLoop(connection.getRuntime(), () -> rebuild.apply().thenApply(_ -> plan));
+      return runOnLoop(
+          connection.getRuntime(), () -> rebuild.apply(acceptsFork).thenApply(_ -> plan));
     } catch (CompletionException e) {
       if (e.getCause() instanceof ClusterOperationException cause && !cause.isOutcomeUnknown()) {
         // The nodes may have rebuilt the store since the preview.
@@ -170,7 +181,11 @@ final class RebuildMetadataCommand implements Runnable {
                 lines.add("  Unreachable:          %s at %s".formatted(nodeId, failure)));
     plan.unknownAddresses().forEach(address -> lines.add("  Unreachable:          " + address));
     lines.add("If a node of the cluster is not listed, cancel and add it to --endpoints.");
-    if (plan.isForked()) {
+    if (!plan.nodeIdsByRivalHistory().isEmpty()) {
+      lines.add(
+          "Each partition continues with one of the histories on %s. The records of the others remain only in the copies that the nodes keep."
+              .formatted(plan.nodeIdsByRivalHistory()));
+    } else if (plan.isForked()) {
       lines.add("The history has forked. The histories are merged, and every node rejoins.");
     }
     return String.join(System.lineSeparator(), lines);

@@ -38,7 +38,7 @@ final class TrustDisksCommand extends AdminCommand {
       admin.trustDisks(plan);
     } else if (plan.remainingPartitionCount() > 0) {
       throw new CommandException(
-          "the disks of %s are not sufficient for any of the %d blocked partitions; nothing was changed. See 'puffin cluster health'"
+          "the disks of %s are not sufficient for any of the %d blocked partitions; nothing was changed. A disk that was found empty, rolled back or damaged counts only while all other members of its partitions are running. See 'puffin cluster health'"
               .formatted(String.join(", ", nodeIds), plan.remainingPartitionCount()));
     }
     clientOptions.printResult(
@@ -54,7 +54,7 @@ final class TrustDisksCommand extends AdminCommand {
             .formatted(plan.partitionCount(), String.join(", ", nodeIds));
     if (!plan.abandonedNodeIds().isEmpty()) {
       preview +=
-          "%nThe state of these partitions on %s is ignored from now on, even after a return."
+          "%nThe state of these partitions on %s is ignored from now on. A missing node that returns keeps a copy of it."
               .formatted(String.join(", ", plan.abandonedNodeIds()));
     }
     if (!plan.reinstatedNodeIds().isEmpty()) {

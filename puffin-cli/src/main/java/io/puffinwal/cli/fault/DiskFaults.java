@@ -75,7 +75,8 @@ final class DiskFaults {
         () -> {
           cluster.superviseNode(node);
           deleteFiles(node);
-          // A node needs a few seconds to find that a file is missing, and exits if it needs it.
+          // A node needs a few seconds to find that a file is missing, and exits if its directory
+          // no longer opens.
           Polling.waitUntil(() -> !node.process().isRunning(), Duration.ofSeconds(5));
         },
         Fault.Action.NONE);
@@ -139,8 +140,6 @@ final class DiskFaults {
               progress.accept(
                   "restoring the snapshot of " + Files.getLastModifiedTime(snapshot.directory()));
               snapshot.restoreFiles();
-              // Two stale ZooKeeper servers can elect a leader, which forks the cluster state.
-              cluster.getNodes().forEach(cluster::superviseNode);
             });
     return new Fault(description, fault.injection(), fault.removal(), cluster::rebuildMetadata);
   }
@@ -174,8 +173,7 @@ final class DiskFaults {
           cluster.startNodes(List.of(node));
           sleepRandomDelay();
           cluster.killZooKeepers();
-          // A node exits if another one has written a successor of the restored state.
-          cluster.getNodes().forEach(cluster::superviseNode);
+
           backup.restoreFiles();
           cluster.startZooKeepers();
         },

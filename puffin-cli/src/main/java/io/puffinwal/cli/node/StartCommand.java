@@ -3,7 +3,7 @@ package io.puffinwal.cli.node;
 import io.puffinwal.console.CommandException;
 import io.puffinwal.console.ExitCodes;
 import io.puffinwal.server.metadata.NodeSupersededException;
-import io.puffinwal.server.process.NodeServer;
+import io.puffinwal.server.process.NodeSupervisor;
 import java.io.IOException;
 import java.util.Optional;
 import java.util.concurrent.Callable;
@@ -23,7 +23,7 @@ final class StartCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     Optional<Throwable> failure =
-        NodeServer.runUntilShutdown(configOptions.loadConfig(), WarmUp::exerciseRequestPaths);
+        NodeSupervisor.runUntilShutdown(configOptions::loadConfig, WarmUp::exerciseRequestPaths);
     if (failure.isPresent()) {
       throw new CommandException(
           failure.get() instanceof NodeSupersededException

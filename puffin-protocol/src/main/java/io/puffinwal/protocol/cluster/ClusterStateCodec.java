@@ -80,7 +80,7 @@ public final class ClusterStateCodec {
     long tombstoneGeneration = Wire.readVarLong(in);
     String controllerNodeId = Wire.readString(in);
     SortedMap<String, NodeInfo> nodes = new TreeMap<>(base.nodes());
-    for (NodeInfo node : Wire.readList(in, NodeInfo::decode)) {
+    for (NodeInfo node : Wire.readList(in, buffer -> NodeInfo.decode(buffer, FORMAT_VERSION))) {
       if (!base.zones().contains(node.zone()) || nodes.put(node.id(), node) == null) {
         throw new MalformedDataException(
             "Changed node is unregistered or in an unknown zone: nodeId=%s zone=%s"
@@ -136,7 +136,7 @@ public final class ClusterStateCodec {
     long tombstoneGeneration = Wire.readVarLong(in);
     String controllerNodeId = Wire.readString(in);
     List<String> zones = Wire.readList(in, Wire::readString);
-    List<NodeInfo> nodeList = Wire.readList(in, NodeInfo::decode);
+    List<NodeInfo> nodeList = Wire.readList(in, buffer -> NodeInfo.decode(buffer, formatVersion));
     Function<ByteBuf, String> nodeDecoder = createNodeDecoder(nodeList);
     List<Membership> partitions =
         Wire.readList(

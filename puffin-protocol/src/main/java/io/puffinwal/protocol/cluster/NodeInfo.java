@@ -8,11 +8,25 @@ import io.puffinwal.protocol.Wire;
  *
  * @param address the {@code host:port} that clients and peers connect to
  * @param incarnation raised by every start; a process that sees a later value than its own stops
+ * @param minDiskIncarnation a used data directory with an earlier last start may hold the only copy
+ *     of records that an operator has given up. The node keeps a copy before it uses one (R22)
  * @param mode the operator's intent
  * @param condition the controller's assessment; advice for placement, never relied on for safety
  */
 public record NodeInfo(
-    String id, String zone, String address, long incarnation, Mode mode, Condition condition) {
+    String id,
+    String zone,
+    String address,
+    long incarnation,
+    long minDiskIncarnation,
+    Mode mode,
+    Condition condition) {
+  /** Creates a node that may use any data directory. */
+  public NodeInfo(
+      String id, String zone, String address, long incarnation, Mode mode, Condition condition) {
+    this(id, zone, address, incarnation, 0, mode, condition);
+  }
+
   /** Whether the node should hold voters. */
   public enum Mode {
     ACTIVE,
@@ -27,12 +41,13 @@ public record NodeInfo(
     DOWN
   }
 
-  static NodeInfo decode(ByteBuf in) {
+  static NodeInfo decode(ByteBuf in, int formatVersion) {
     return new NodeInfo(
         Wire.readString(in),
         Wire.readString(in),
         Wire.readString(in),
         Wire.readVarLong(in),
+        formatVersion < 3 ? 0 : Wire.readVarLong(in),
         Wire.readEnum(in, Mode.values()),
         Wire.readEnum(in, Condition.values()));
   }
@@ -42,15 +57,25 @@ public record NodeInfo(
     Wire.writeString(out, zone);
     Wire.writeString(out, address);
     Wire.writeVarLong(out, incarnation);
+    Wire.writeVarLong(out, minDiskIncarnation);
     Wire.writeEnum(out, mode);
     Wire.writeEnum(out, condition);
   }
 
   public NodeInfo withMode(Mode newMode) {
-    return new NodeInfo(id, zone, address, incarnation, newMode, condition);
+    return new NodeInfo(id, zone, address, incarnation, minDiskIncarnation, newMode, condition);
   }
 
   public NodeInfo withCondition(Condition newCondition) {
-    return new NodeInfo(id, zone, address, incarnation, mode, newCondition);
+    return new NodeInfo(id, zone, address, incarnation, minDiskIncarnation, mode, newCondition);
+  }
+
+  public NodeInfo withIncarnation(long newIncarnation, String newAddress) {
+    return new NodeInfo(id, zone, newAddress, newIncarnation, minDiskIncarnation, mode, condition);
+  }
+
+  public NodeInfo raiseMinDiskIncarnation(long newMinimum) {
+    return new NodeInfo(
+        id, zone, address, incarnation, Math.max(minDiskIncarnation, newMinimum), mode, condition);
   }
 }

@@ -10,6 +10,7 @@ import java.util.List;
  * @param isVerifyingFiles true while the node does not know whether changed files are intact
  * @param unreadablePartitions the partitions with a vacancy in which read errors hide state that a
  *     join may need from this node: an uncommitted tail or a page of deleted logs
+ * @param keptCopyPaths the copies of the data directory that the node has kept (R22)
  */
 public record NodeCheck(
     @Field(1) String machineId,
@@ -17,5 +18,6 @@ public record NodeCheck(
     @Field(3) List<String> unavailableMetadataServers,
     @Field(4) SecurityFindings security,
     @Field(5) boolean isVerifyingFiles,
-    @Field(6) List<Integer> unreadablePartitions)
+    @Field(6) List<Integer> unreadablePartitions,
+    @Field(7) List<String> keptCopyPaths)
     implements Message {}

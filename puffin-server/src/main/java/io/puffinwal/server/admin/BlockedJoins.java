@@ -55,7 +55,7 @@ final class BlockedJoins {
     List<String> nodeIds = listUncoveredNodes(partitions, _ -> -1, Member::isLost);
     return ("The disks of a majority of zones (nodes %s) were empty, rolled back or damaged. "
             + "Acknowledged records may be lost, so these stay unavailable: %s. Only if those nodes "
-            + "run on their latest, intact disks again, run '%s'.")
+            + "run on their latest, intact disks again, start all other nodes and run '%s'.")
         .formatted(
             String.join(", ", nodeIds),
             HealthEvaluator.describePartitions(partitions),

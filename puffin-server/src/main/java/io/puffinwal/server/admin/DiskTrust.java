@@ -3,9 +3,12 @@ package io.puffinwal.server.admin;
 import io.puffinwal.protocol.cluster.ClusterState;
 import io.puffinwal.protocol.cluster.Member;
 import io.puffinwal.protocol.cluster.Membership;
+import io.puffinwal.protocol.cluster.NodeInfo;
 import io.puffinwal.protocol.message.TrustDisks;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
 
 /** The effect of {@link TrustDisks} on the cluster state. Pure and idempotent functions. */
 final class DiskTrust {
@@ -22,13 +25,51 @@ final class DiskTrust {
               unavailable.selectAvailableZones(partitions.size(), membership),
               request));
     }
-    return state.withPartitions(partitions);
+    SortedMap<String, NodeInfo> nodes = new TreeMap<>(state.nodes());
+    for (int partition = 0; partition < partitions.size(); partition++) {
+      protectDisks(nodes, state.getMembership(partition), partitions.get(partition), request);
+    }
+    return state.withPartitions(partitions).withNodes(nodes);
+  }
+
+  /**
+   * R22: if the operator's statement is false, a disk that the partition resumes without holds the
+   * only copy of records. Its node must keep a copy of it before it erases anything.
+   */
+  private static void protectDisks(
+      SortedMap<String, NodeInfo> nodes, Membership before, Membership after, TrustDisks request) {
+    if (after.equals(before)) {
+      return;
+    }
+    List<String> ignoredNodeIds = new ArrayList<>();
+    if (before.hasConflict() || revokesLoss(before, after)) {
+      ignoredNodeIds.addAll(before.formerNodeIds());
+    }
+    for (Member member : before.members()) {
+      if (member.isLost()) {
+        // The disk that the node had before its present one may still exist.
+        nodes.computeIfPresent(
+            member.nodeId(), (_, node) -> node.raiseMinDiskIncarnation(node.incarnation()));
+      } else if (request.missingNodeIds().contains(member.nodeId())
+          && !after.members().contains(member)) {
+        ignoredNodeIds.add(member.nodeId());
+      }
+    }
+    ignoredNodeIds.forEach(
+        nodeId ->
+            nodes.computeIfPresent(
+                nodeId, (_, node) -> node.raiseMinDiskIncarnation(node.incarnation() + 1)));
+  }
+
+  private static boolean revokesLoss(Membership before, Membership after) {
+    return (before.selectZones(Member::isLost) & ~after.selectZones(Member::isLost)) != 0;
   }
 
   /**
    * Makes the trusted members sources, and marks the unavailable members that joins wait for as
    * lost. Returns {@code membership} if its joins are not blocked, or if some quorum has neither a
-   * trusted nor a continuous source.
+   * trusted nor a continuous source. A disk that was found empty, old or damaged never replaces a
+   * missing member: it is trusted only while all others answer, and joins then read all of them.
    */
   static Membership trustDisks(Membership membership, int availableZoneMask, TrustDisks request) {
     int trustedZoneMask =
@@ -61,6 +102,15 @@ final class DiskTrust {
         result = result.markLost(zoneIndex);
       }
     }
-    return result;
+    if (!revokesLoss(membership, result)) {
+      return result;
+    }
+    boolean isMemberMissing =
+        membership.members().stream()
+            .anyMatch(
+                member -> !member.isLost() && request.missingNodeIds().contains(member.nodeId()));
+    return isMemberMissing
+        ? membership
+        : new Membership(result.generation(), result.members(), result.formerNodeIds());
   }
 }

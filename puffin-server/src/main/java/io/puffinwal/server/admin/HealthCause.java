@@ -8,6 +8,8 @@ public record HealthCause(Kind kind, String description) {
     CONFLICT,
     /** R22: a majority of zones has lost the partition's protocol state. */
     STATE_LOST,
+    /** R22: a node has kept a copy of its data directory, whose records the cluster may lack. */
+    HISTORY_KEPT,
     /** R23: the metadata store is empty or older than the nodes' disks. */
     METADATA_REFUSED,
     /** R21: joins wait for a node that is unreachable or has read errors. */

@@ -154,6 +154,12 @@ public final class HealthEvaluator {
               HealthCause.Kind.FILES_UNVERIFIED,
               subject + " is verifying the records of changed files"));
     }
+    if (check != null && !check.keptCopyPaths().isEmpty()) {
+      addCause(
+          HealthCause.Kind.HISTORY_KEPT,
+          "%s has kept %s, which may hold acknowledged records that the cluster lacks. Reconcile them with 'puffin node export --directory PATH', then move the copy out of the data directory."
+              .formatted(subject, String.join(", ", check.keptCopyPaths())));
+    }
     if (report.isFull()) {
       findings.add(
           new HealthCause(

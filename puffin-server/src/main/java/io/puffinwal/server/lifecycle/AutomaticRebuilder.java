@@ -108,7 +108,7 @@ final class AutomaticRebuilder {
           "No node that answered holds the later state for which the metadata store was flagged.");
     }
     return rebuild
-        .apply()
+        .apply(/* acceptsFork= */ false)
         .thenRun(
             () -> {
               backoff.resetDelay();

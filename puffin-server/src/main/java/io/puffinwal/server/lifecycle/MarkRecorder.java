@@ -1,7 +1,7 @@
 package io.puffinwal.server.lifecycle;
 
-import io.puffinwal.server.metadata.ClusterOperationException;
 import io.puffinwal.server.metadata.MetadataStore;
+import io.puffinwal.server.metadata.NodeRestartException;
 import io.puffinwal.server.metadata.NodeSupersededException;
 import io.puffinwal.storage.DiskMark;
 import io.puffinwal.storage.LogStore;
@@ -108,8 +108,8 @@ final class MarkRecorder {
     DiskMark mark = store.getDurableMark();
     if (mark.compareTo(recordedMark) < 0) {
       onFatalError.accept(
-          new ClusterOperationException(
-              "The disk of running node %s is behind its recorded mark: diskMark=%s recordedMark=%s. Start the node again; it then rejoins from the other zones."
+          new NodeRestartException(
+              "The disk of running node %s is behind its recorded mark: diskMark=%s recordedMark=%s"
                   .formatted(store.getNodeId(), mark, recordedMark)));
       onComplete.accept(false);
       return;

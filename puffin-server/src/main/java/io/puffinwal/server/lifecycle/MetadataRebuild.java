@@ -120,8 +120,15 @@ public final class MetadataRebuild {
     return storeValue;
   }
 
-  /** Writes the planned state, if it is needed and the metadata store has not changed since. */
-  public CompletableFuture<@Nullable Void> apply() {
+  /**
+   * Writes the planned state, if it is needed and the metadata store has not changed since.
+   *
+   * @param acceptsFork false to throw unless {@link RebuildPlan#requireSingleCommitHistory} passes
+   */
+  public CompletableFuture<@Nullable Void> apply(boolean acceptsFork) {
+    if (!acceptsFork) {
+      getPlan().requireSingleCommitHistory();
+    }
     CompletableFuture<@Nullable Void> completion = new CompletableFuture<>();
     if (!getPlan().isNeeded()) {
       completion.complete(null);

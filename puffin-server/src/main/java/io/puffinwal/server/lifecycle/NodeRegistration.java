@@ -66,7 +66,9 @@ public record NodeRegistration(String id, String zone, String address) {
       }
     }
     // A node that has not started is no target for placement.
-    return state.withNode(toNodeInfo().withCondition(NodeInfo.Condition.DOWN));
+    NodeInfo added = toNodeInfo().withCondition(NodeInfo.Condition.DOWN);
+    // The data directory of a removed node with this id is never erased.
+    return state.withNode(added.raiseMinDiskIncarnation(state.version() + 1));
   }
 
   private static boolean isValidAddress(String address) {

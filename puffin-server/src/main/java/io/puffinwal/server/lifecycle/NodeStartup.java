@@ -16,6 +16,7 @@ import io.puffinwal.server.metadata.ClusterOperationException;
 import io.puffinwal.server.metadata.ClusterStateStore;
 import io.puffinwal.server.metadata.MetadataRefusal;
 import io.puffinwal.server.metadata.MetadataStore;
+import io.puffinwal.server.metadata.NodeRestartException;
 import io.puffinwal.server.metadata.NodeSupersededException;
 import io.puffinwal.server.metadata.StoredClusterState;
 import io.puffinwal.server.session.Dispatcher;
@@ -36,7 +37,8 @@ import org.slf4j.LoggerFactory;
  *
  * <ol>
  *   <li>Read the recorded mark and compare the disk with it. Wait for as long as the cluster state
- *       does not descend from the copy on the disk (R23).
+ *       does not descend from the copy on the disk (R23). Copy the disk if the state requires it
+ *       (R22).
  *   <li>In one write, raise the incarnation and vacate the node's voters, as lost if the disk is
  *       behind the mark or damaged.
  *   <li>Claim the mark's entry, on condition that it has not changed since step 1.
@@ -67,6 +69,7 @@ public final class NodeStartup {
   private final @Nullable StoredClusterState diskState;
   private final AutomaticRebuilder rebuilder;
   private final CopyAnnouncer announcer;
+  private final HistoryKeeper keeper;
   private @Nullable MetadataRefusal refusal;
   private @Nullable MarkRecorder markRecorder;
   private @Nullable BatchingClusterStateStore stateStore;
@@ -80,6 +83,7 @@ public final class NodeStartup {
       LogStore store,
       Consumer<Runnable> whenDurable,
       MetadataStore metadataStore,
+      KeptCopies keptCopies,
       String advertisedAddress,
       @Nullable String expectedZone,
       Consumer<Throwable> onFatalError,
@@ -95,6 +99,7 @@ public final class NodeStartup {
     this.onStarted = onStarted;
     nodeId = store.getNodeId();
     diskState = StoredClusterState.decodeCopy(store.getNodeMetadata());
+    keeper = new HistoryKeeper(loop, store, keptCopies);
     announcer = new CopyAnnouncer(metadataStore, advertisedAddress);
     rebuilder = new AutomaticRebuilder(loop, network, metadataStore, nodeId, this::fail);
   }
@@ -106,7 +111,8 @@ public final class NodeStartup {
    * @param whenDurable runs a task once all writes so far are durable
    * @param expectedZone the zone of this machine, if the configuration states it
    * @param onFatalError called at most once, with a {@link ClusterOperationException} if the start
-   *     is refused or a {@link NodeSupersededException} if the node is removed or started elsewhere
+   *     is refused, a {@link NodeSupersededException} if the node is removed or started elsewhere,
+   *     or a {@link NodeRestartException}
    * @param onStarted called when the node may serve
    */
   public static NodeStartup start(
@@ -115,6 +121,7 @@ public final class NodeStartup {
       LogStore store,
       Consumer<Runnable> whenDurable,
       MetadataStore metadataStore,
+      KeptCopies keptCopies,
       String advertisedAddress,
       @Nullable String expectedZone,
       Consumer<Throwable> onFatalError,
@@ -126,6 +133,7 @@ public final class NodeStartup {
             store,
             whenDurable,
             metadataStore,
+            keptCopies,
             advertisedAddress,
             expectedZone,
             onFatalError,
@@ -181,7 +189,8 @@ public final class NodeStartup {
   /** Returns why the node does not serve yet. */
   public String describeWait() {
     return refusal == null
-        ? "the node is starting and needs the metadata store"
+        ? Objects.requireNonNullElse(
+            keeper.findWaitCause(), "the node is starting and needs the metadata store")
         : refusal.formatMessage();
   }
 
@@ -245,6 +254,10 @@ public final class NodeStartup {
     }
     StoredClusterState stored = StoredClusterState.decode(stateValue);
     if (!acceptState(stateValue, stored)) {
+      return;
+    }
+    if (keeper.needsCopy(stored.state())) {
+      keeper.createCopy(this::readMetadata);
       return;
     }
     if (!ClusterStateCodec.hasOlderFormat(stateValue.value())) {
@@ -380,16 +393,8 @@ public final class NodeStartup {
   }
 
   private ClusterState restartNode(ClusterState state, boolean isLost) {
-    NodeInfo node = state.getNode(nodeId);
     return vacateVoters(state, isLost)
-        .withNode(
-            new NodeInfo(
-                nodeId,
-                node.zone(),
-                advertisedAddress,
-                state.version() + 1,
-                node.mode(),
-                node.condition()));
+        .withNode(state.getNode(nodeId).withIncarnation(state.version() + 1, advertisedAddress));
   }
 
   private ClusterState vacateVoters(ClusterState state, boolean isLost) {
@@ -442,13 +447,16 @@ public final class NodeStartup {
 
   private void beginIncarnation(StoredClusterState stored, RecordedMark claim, int markKeyVersion) {
     MarkRecorder recorder =
-        new MarkRecorder(store, metadataStore, claim, markKeyVersion, this::fail);
+        new MarkRecorder(store, metadataStore, claim, markKeyVersion, this::handleMarkFailure);
     backoff.resetDelay();
     store.writeNodeMetadata(
         stored.encodeValue(),
         () -> {
           if (!isStopped) {
             store.beginIncarnation(claim.ownerIncarnation());
+            if (diskState != null) {
+              keeper.removeReplacedSegments(diskState.state(), stored.state());
+            }
             whenDurable.accept(() -> recordFirstMark(recorder, stored));
           }
         });
@@ -472,6 +480,17 @@ public final class NodeStartup {
           LOGGER.info("Node {} serves: incarnation={}", nodeId, stored.state().version());
           onStarted.accept(stateStore);
         });
+  }
+
+  /**
+   * A later owner of the mark may belong to another history, which only the cluster state shows.
+   */
+  private void handleMarkFailure(Throwable cause) {
+    if (cause instanceof NodeSupersededException && stateStore != null) {
+      stateStore.requestVerification();
+    } else {
+      fail(cause);
+    }
   }
 
   private void fail(Throwable cause) {

@@ -1,6 +1,7 @@
 package io.puffinwal.server.lifecycle;
 
 import io.puffinwal.protocol.cluster.ClusterState;
+import io.puffinwal.server.metadata.ClusterOperationException;
 import io.puffinwal.server.metadata.Lineage;
 import java.util.List;
 import java.util.OptionalLong;
@@ -12,6 +13,8 @@ import java.util.SortedMap;
  * @param isNeeded false if every node that answered accepts the metadata store as it is
  * @param isForked true if the copies belong to several histories, so that all nodes must rejoin
  * @param hasDivergentJoin true if one history has a join that another lacks
+ * @param nodeIdsByRivalHistory the holders of each history if several have joins of their own, so
+ *     that each may have committed records that the others lack; otherwise empty
  * @param storeVersion the version of the metadata store's state; empty if it holds none
  * @param latestVersion the greatest version of any copy
  * @param failureByNodeId why each unreachable node did not supply a copy
@@ -23,6 +26,7 @@ public record RebuildPlan(
     boolean isNeeded,
     boolean isForked,
     boolean hasDivergentJoin,
+    List<List<String>> nodeIdsByRivalHistory,
     OptionalLong storeVersion,
     long latestVersion,
     List<String> reachedNodeIds,
@@ -31,10 +35,21 @@ public record RebuildPlan(
     ClusterState state,
     List<Lineage.Gap> gaps) {
 
+  /** Throws {@link ClusterOperationException} if the rebuild can withdraw acknowledged records. */
+  public void requireSingleCommitHistory() {
+    if (!nodeIdsByRivalHistory.isEmpty()) {
+      throw new ClusterOperationException(
+          ("The history has forked, and several histories may have acknowledged records; nothing was changed: nodesByHistory=%s. "
+                  + "With --accept-fork, every node keeps a copy of its data directory for 'puffin node export', and each partition continues with one history.")
+              .formatted(nodeIdsByRivalHistory));
+    }
+  }
+
   /** Compares what an operator confirms. The counters in {@code state} depend on the clock. */
   boolean hasSamePreview(RebuildPlan other) {
     return state.clusterId().equals(other.state.clusterId())
         && isForked == other.isForked
+        && nodeIdsByRivalHistory.equals(other.nodeIdsByRivalHistory)
         && storeVersion.equals(other.storeVersion)
         && latestVersion == other.latestVersion
         && reachedNodeIds.equals(other.reachedNodeIds)

@@ -90,6 +90,7 @@ final class RebuildPlanner {
         isNeeded,
         isForked(),
         heads.stream().map(head -> head.lineage().lastJoin()).distinct().count() > 1,
+        hasRivalHistories() ? heads.stream().map(this::listHolders).toList() : List.of(),
         storeState == null ? OptionalLong.empty() : OptionalLong.of(storeState.state().version()),
         latest.version(),
         latest.nodes().keySet().stream().filter(this::isReached).toList(),
@@ -135,6 +136,30 @@ final class RebuildPlanner {
 
   private boolean isForked() {
     return heads.size() > 1;
+  }
+
+  /** A history without a join of its own commits only on voters that the other one has read. */
+  private boolean hasRivalHistories() {
+    return heads.stream()
+        .noneMatch(
+            head ->
+                heads.stream().allMatch(other -> head.lineage().includesJoins(other.lineage())));
+  }
+
+  /** Returns the nodes whose state is in no history but that of {@code head}. */
+  private List<String> listHolders(StoredClusterState head) {
+    return copyByNodeId.entrySet().stream()
+        .filter(
+            entry -> {
+              StoredClusterState stored = entry.getValue().stored;
+              return stored != null
+                  && heads.stream()
+                      .filter(each -> each.includesState(stored))
+                      .toList()
+                      .equals(List.of(head));
+            })
+        .map(Map.Entry::getKey)
+        .toList();
   }
 
   private boolean hasStatus(String nodeId, Status status) {
@@ -237,13 +262,15 @@ final class RebuildPlanner {
         (nodeId, node) ->
             keepsServing(nodeId) || node.incarnation() == 0
                 ? node
-                : new NodeInfo(
-                    nodeId,
-                    node.zone(),
-                    node.address(),
-                    version - 1,
-                    node.mode(),
-                    node.condition()));
+                : node.withIncarnation(version - 1, node.address()));
+    boolean hasRivalHistories = hasRivalHistories();
+    boolean isProven = latest.partitions().stream().allMatch(this::isProven);
+    nodes.replaceAll(
+        (nodeId, node) ->
+            node.raiseMinDiskIncarnation(
+                hasRivalHistories || !(isProven || isReached(nodeId))
+                    ? version
+                    : mergeMinDiskIncarnations(nodeId, version)));
     return latest
         .withVersion(version)
         .withTombstoneGeneration(latest.tombstoneGeneration() + counterGap)
@@ -252,6 +279,19 @@ final class RebuildPlanner {
             latest.partitions().stream()
                 .map(membership -> createMembership(membership, counterGap))
                 .toList());
+  }
+
+  /** A disk that one history has given up may have been started again in another. */
+  private long mergeMinDiskIncarnations(String nodeId, long rebuiltVersion) {
+    return heads.stream()
+        .flatMap(head -> Stream.ofNullable(head.state().nodes().get(nodeId)))
+        .mapToLong(
+            node ->
+                node.incarnation() > 0 && node.minDiskIncarnation() > node.incarnation()
+                    ? rebuiltVersion
+                    : node.minDiskIncarnation())
+        .max()
+        .orElseThrow();
   }
 
   /**

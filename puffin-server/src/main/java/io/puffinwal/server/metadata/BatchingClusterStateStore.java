@@ -192,7 +192,8 @@ public final class BatchingClusterStateStore implements ClusterStateStore {
         });
   }
 
-  private void requestVerification() {
+  /** Reads the metadata store now, unless a read is pending. */
+  public void requestVerification() {
     if (readCallbacks.isEmpty()) {
       requestRead(() -> {});
     }
@@ -362,14 +363,17 @@ public final class BatchingClusterStateStore implements ClusterStateStore {
     NodeInfo node = stored.state().nodes().get(nodeId);
     if (node == null) {
       stopSuperseded("The node has been removed from the cluster");
+    } else if (node.incarnation() == incarnation && node.minDiskIncarnation() > incarnation) {
+      stopNode(
+          new NodeRestartException(
+              "An operator has given up state that this node's data directory may hold"));
     } else if (node.incarnation() == incarnation) {
       publisher.submitState(stored);
     } else if (node.incarnation() < incarnation
         || node.incarnation() == stored.lineage().horizonVersion()) {
       stopNode(
-          new ClusterOperationException(
-              "The metadata was rebuilt and node %s must rejoin its partitions. Start it again."
-                  .formatted(nodeId)));
+          new NodeRestartException(
+              "The metadata was rebuilt, so the node must rejoin its partitions"));
     } else {
       stopSuperseded("Another process has started as this node at " + node.address());
     }
@@ -377,10 +381,7 @@ public final class BatchingClusterStateStore implements ClusterStateStore {
 
   private void setRefusal(@Nullable MetadataRefusal newRefusal) {
     if (newRefusal != null && newRefusal.isForked()) {
-      stopNode(
-          new ClusterOperationException(
-              "%s Start node %s again first; it then waits for the rebuild."
-                  .formatted(newRefusal.formatMessage(), nodeId)));
+      stopNode(new NodeRestartException(newRefusal.formatMessage()));
     } else if (newRefusal != null && refusal == null) {
       LOGGER.error("Node {} keeps its last membership. {}", nodeId, newRefusal.formatMessage());
     } else if (newRefusal == null && refusal != null) {

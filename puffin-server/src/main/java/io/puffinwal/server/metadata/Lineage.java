@@ -101,6 +101,15 @@ public record Lineage(long horizonVersion, List<Write> writes, Write lastJoin, L
     return new Lineage(recent.horizonVersion, newWrites, recent.lastJoin, gaps);
   }
 
+  /** Returns true if this history is known to include every join of {@code other}. */
+  public boolean includesJoins(Lineage other) {
+    Write join = other.lastJoin;
+    // Below the horizon, includesWrite only assumes descent.
+    return join.version == 0
+        || join.equals(lastJoin)
+        || (join.version > horizonVersion && includesWrite(join));
+  }
+
   /** Returns the write that created the state. */
   public Write getLastWrite() {
     return writes.isEmpty() ? new Write(0, 0) : writes.getLast();

@@ -83,7 +83,11 @@ public record MetadataRefusal(String cause, boolean isForked, boolean holdsLostS
 
   /** Returns the cause and the corrective action. */
   public String formatMessage() {
-    return "%s. Run `%s`, unless ZooKeeper's latest data can be brought back."
-        .formatted(cause, REBUILD_COMMAND);
+    String action =
+        equals(ABSENT)
+            ? "Run"
+            : "The nodes rebuild an older state of their cluster by themselves once all are running, unless a join has completed since a fork. Otherwise run";
+    return "%s. %s `%s`, unless ZooKeeper's latest data can be brought back."
+        .formatted(cause, action, REBUILD_COMMAND);
   }
 }

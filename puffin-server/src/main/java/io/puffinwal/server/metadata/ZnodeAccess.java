@@ -1,25 +1,32 @@
 package io.puffinwal.server.metadata;
 
+import static io.puffinwal.server.metadata.ZooKeeperMetadataStore.EMPTY_VALUE;
+import static io.puffinwal.server.metadata.ZooKeeperMetadataStore.ROOT_PATH;
+
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
+import java.security.Security;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import org.apache.curator.framework.AuthInfo;
+import org.apache.zookeeper.CreateMode;
 import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.KeeperException.Code;
 import org.apache.zookeeper.ZooDefs;
 import org.apache.zookeeper.ZooKeeper;
 import org.apache.zookeeper.data.ACL;
 import org.apache.zookeeper.data.Id;
-import org.apache.zookeeper.server.auth.DigestAuthenticationProvider;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The credentials and the access control list of the cluster's znodes. Immutable.
+ * The credentials and the access control list of the cluster's znodes. Thread-safe.
  *
  * <p>A session authenticates with every secret of the file, and the list grants access to only the
  * first. A secret can thus be rotated without a moment in which some node lacks access.
@@ -27,16 +34,18 @@ import org.jspecify.annotations.Nullable;
 final class ZnodeAccess {
   private static final String SCHEME = "digest";
   private static final String USER_PREFIX = "puffin:";
+  private static final String PROBE_PREFIX = "acl-probe-";
   private static final int MIN_SECRET_LENGTH = 16;
   static final int ANY_VERSION = -1;
 
   private final List<String> credentials;
-  private final List<ACL> acl;
+
+  /** With a secret, all identities of the session until {@link #protectZnodes} has narrowed it. */
+  private volatile List<ACL> acl;
 
   private ZnodeAccess(List<String> credentials, List<ACL> acl) {
     this.credentials = credentials;
-    // ZooKeeper calls contains(null), which immutable lists reject.
-    this.acl = new ArrayList<>(acl);
+    this.acl = acl;
   }
 
   /**
@@ -61,10 +70,10 @@ final class ZnodeAccess {
             "ZooKeeper secret file %s must contain secrets of at least %d characters, one per line. Create one with: openssl rand -hex 32"
                 .formatted(secretFile, MIN_SECRET_LENGTH));
       }
-      List<String> credentials = secrets.stream().map(USER_PREFIX::concat).toList();
-      Id id = new Id(SCHEME, DigestAuthenticationProvider.generateDigest(credentials.getFirst()));
-      return new ZnodeAccess(credentials, List.of(new ACL(ZooDefs.Perms.ALL, id)));
-    } catch (IOException | NoSuchAlgorithmException e) {
+      return new ZnodeAccess(
+          secrets.stream().distinct().map(USER_PREFIX::concat).toList(),
+          ZooDefs.Ids.CREATOR_ALL_ACL);
+    } catch (IOException e) {
       throw new IllegalArgumentException(
           "Cannot read ZooKeeper secret file %s as UTF-8 text: %s"
               .formatted(secretFile, e.getClass().getSimpleName()),
@@ -86,25 +95,92 @@ final class ZnodeAccess {
     return acl;
   }
 
+  /** Protects the root and its descendants. The result is false if the root does not exist. */
+  CompletableFuture<Boolean> protectZnodes(ZooKeeper zooKeeper) {
+    acl = ZooDefs.Ids.CREATOR_ALL_ACL;
+    return readSessionAcl(zooKeeper)
+        .thenCompose(
+            sessionAcl -> {
+              if (sessionAcl.isEmpty()) {
+                return CompletableFuture.completedFuture(false);
+              }
+              // ZooKeeper calls contains(null), which immutable lists reject.
+              acl =
+                  new ArrayList<>(
+                      sessionAcl.stream().filter(entry -> isFirstSecret(entry.getId())).toList());
+              return protectTree(zooKeeper, ROOT_PATH).thenApply(_ -> true);
+            });
+  }
+
+  /**
+   * Only the server knows its digest algorithm, so it expands the auth scheme on a temporary znode.
+   */
+  private static CompletableFuture<List<ACL>> readSessionAcl(ZooKeeper zooKeeper) {
+    String path = ROOT_PATH + "/" + PROBE_PREFIX + UUID.randomUUID();
+    CompletableFuture<Boolean> creation = new CompletableFuture<>();
+    zooKeeper.create(
+        path,
+        EMPTY_VALUE,
+        ZooDefs.Ids.CREATOR_ALL_ACL,
+        CreateMode.EPHEMERAL,
+        (code, _, _, _) -> completeRequest(creation, code, path, true),
+        null);
+    CompletableFuture<List<ACL>> sessionAcl = readAcl(zooKeeper, path);
+    zooKeeper.delete(path, ANY_VERSION, (_, _, _) -> {}, null);
+    return creation.thenCompose(_ -> sessionAcl);
+  }
+
+  /** The session also has the identities of the other secrets and of its TLS certificate. */
+  private boolean isFirstSecret(Id id) {
+    return id.getScheme().equals(SCHEME)
+        && credentials.stream().skip(1).noneMatch(credential -> isDigestOf(id, credential));
+  }
+
+  private static boolean isDigestOf(Id id, String credential) {
+    try {
+      for (String algorithm : Security.getAlgorithms("MessageDigest")) {
+        byte[] digest =
+            MessageDigest.getInstance(algorithm)
+                .digest(credential.getBytes(StandardCharsets.UTF_8));
+        if (id.getId().equals(USER_PREFIX + Base64.getEncoder().encodeToString(digest))) {
+          return true;
+        }
+      }
+      return false;
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException("The JDK lacks a digest algorithm that it lists", e);
+    }
+  }
+
+  /** Reads the list of {@code path}, which is empty if it does not exist. */
+  private static CompletableFuture<List<ACL>> readAcl(ZooKeeper zooKeeper, String path) {
+    CompletableFuture<List<ACL>> result = new CompletableFuture<>();
+    zooKeeper.getACL(
+        path,
+        null,
+        (code, _, _, entries, _) ->
+            completeRequest(result, code, path, entries == null ? List.of() : entries),
+        null);
+    return result;
+  }
+
   /**
    * Sets the list on {@code path} and its descendants where it differs. A parent is protected
    * before its children are listed, so no other client can add a child that is missed.
    */
-  CompletableFuture<Void> protectTree(ZooKeeper zooKeeper, String path) {
-    CompletableFuture<Boolean> isOutdated = new CompletableFuture<>();
-    zooKeeper.getACL(
-        path,
-        null,
-        (code, _, _, currentAcl, _) ->
-            completeRequest(isOutdated, code, path, currentAcl != null && !acl.equals(currentAcl)),
-        null);
-    return isOutdated
-        .thenCompose(needsUpdate -> needsUpdate ? setAcl(zooKeeper, path) : isOutdated)
+  private CompletableFuture<Void> protectTree(ZooKeeper zooKeeper, String path) {
+    return readAcl(zooKeeper, path)
+        .thenCompose(
+            current ->
+                acl.equals(current)
+                    ? CompletableFuture.completedFuture(false)
+                    : setAcl(zooKeeper, path))
         .thenCompose(_ -> listChildren(zooKeeper, path))
         .thenCompose(
             children ->
                 CompletableFuture.allOf(
                     children.stream()
+                        .filter(child -> !child.startsWith(PROBE_PREFIX))
                         .map(child -> protectTree(zooKeeper, path + "/" + child))
                         .toArray(CompletableFuture<?>[]::new)));
   }

@@ -24,6 +24,7 @@ import org.apache.curator.framework.state.ConnectionState;
 import org.apache.curator.retry.RetryForever;
 import org.apache.zookeeper.KeeperException.Code;
 import org.apache.zookeeper.ZooKeeper;
+import org.apache.zookeeper.data.Stat;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,7 +33,7 @@ import org.slf4j.LoggerFactory;
  * Stores each key in a persistent znode under {@code /puffin}. Thread-safe; no method but {@link
  * #close} blocks.
  *
- * <p>Curator replaces expired sessions and restores watches. Nothing is ephemeral, so an expiry
+ * <p>Curator replaces expired sessions and restores watches. No value is ephemeral, so an expiry
  * loses nothing. Reads and writes use the ZooKeeper handle directly, because Curator's operations
  * retry after a connection loss, and the retry of an applied write would report a conflict.
  */
@@ -66,7 +67,8 @@ public final class ZooKeeperMetadataStore implements MetadataStore, AutoCloseabl
 
   private volatile @Nullable EnsembleMonitor monitor;
 
-  private volatile boolean isAclApplied;
+  private volatile @Nullable Stat lastClusterStat;
+  private volatile boolean isAclPending;
   private volatile boolean isAccessDenied;
   private volatile boolean isUnprotected;
   private volatile boolean isClosed;
@@ -187,6 +189,9 @@ public final class ZooKeeperMetadataStore implements MetadataStore, AutoCloseabl
                 } else if (Code.get(code) == Code.NONODE) {
                   result.complete(Optional.of(VersionedValue.ABSENT));
                 } else {
+                  if (key.equals(StoredClusterState.KEY)) {
+                    protectIfReplaced(zooKeeper, stat);
+                  }
                   result.complete(Optional.of(new VersionedValue(data, stat.getVersion())));
                 }
               },
@@ -245,12 +250,22 @@ public final class ZooKeeperMetadataStore implements MetadataStore, AutoCloseabl
   }
 
   private void handleConnectionState(ConnectionState state) {
-    if (state.isConnected() && !isAclApplied) {
+    // A restored backup brings its own ACLs back.
+    if (state.isConnected()) {
       submitRequest(new CompletableFuture<>(), false, _ -> {}, this::protectZnodes);
     }
   }
 
-  /** Protects znodes that were created without the current secret. A reconnect retries it. */
+  /** A backup tool can replace the znodes while this session stays connected. */
+  private void protectIfReplaced(ZooKeeper zooKeeper, Stat clusterStat) {
+    Stat previous = lastClusterStat;
+    lastClusterStat = clusterStat;
+    if (isAclPending || (previous != null && previous.getCzxid() != clusterStat.getCzxid())) {
+      protectZnodes(zooKeeper);
+    }
+  }
+
+  /** Protects znodes that were created without the current secret. A later read retries it. */
   @SuppressWarnings("FutureReturnValueIgnored") // The callbacks record the results.
   private void protectZnodes(ZooKeeper zooKeeper) {
     if (!access.hasSecret()) {
@@ -258,11 +273,12 @@ public final class ZooKeeperMetadataStore implements MetadataStore, AutoCloseabl
           .thenAccept(children -> isUnprotected = !OWN_TOP_LEVEL_ZNODES.containsAll(children));
       return;
     }
+    isAclPending = false;
     access
-        .protectTree(zooKeeper, ROOT_PATH)
+        .protectZnodes(zooKeeper)
         .whenComplete(
-            (_, error) -> {
-              isAclApplied = error == null;
+            (isApplied, error) -> {
+              isAclPending = error != null || !isApplied;
               isUnprotected = error != null;
               if (error != null && !isClosed) {
                 LOGGER.warn("Cannot set the ACL of the znodes: {}", error.getMessage());

@@ -4,6 +4,7 @@ import io.puffinwal.runtime.EventLoop;
 import io.puffinwal.runtime.Network;
 import io.puffinwal.runtime.transport.NettyRuntime;
 import io.puffinwal.server.access.AccessPolicy;
+import io.puffinwal.server.lifecycle.KeptCopies;
 import io.puffinwal.server.metadata.MetadataStore;
 import io.puffinwal.server.replica.NodeMetrics;
 import io.puffinwal.storage.LogStore;
@@ -19,6 +20,7 @@ public record NodeEnvironment(
     Network network,
     LogStore store,
     MetadataStore metadataStore,
+    KeptCopies keptCopies,
     AccessPolicy accessPolicy,
     NodeSettings settings,
     NodeMetrics metrics,
@@ -28,6 +30,7 @@ public record NodeEnvironment(
       NettyRuntime runtime,
       LogStore store,
       MetadataStore metadataStore,
+      KeptCopies keptCopies,
       AccessPolicy accessPolicy,
       NodeSettings settings,
       NodeMetrics metrics) {
@@ -36,6 +39,7 @@ public record NodeEnvironment(
         runtime,
         store,
         metadataStore,
+        keptCopies,
         accessPolicy,
         settings,
         metrics,

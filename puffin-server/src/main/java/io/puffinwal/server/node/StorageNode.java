@@ -99,6 +99,7 @@ public final class StorageNode {
             environment.store(),
             durability::runWhenDurable,
             environment.metadataStore(),
+            environment.keptCopies(),
             environment.settings().advertisedAddress(),
             environment.settings().zone(),
             environment.onFatalError(),
@@ -259,6 +260,7 @@ public final class StorageNode {
             store,
             table,
             environment.metadataStore(),
+            environment.keptCopies(),
             environment.network().getMachineId(),
             () -> securityFindings.get()));
     isActiveController =

@@ -13,6 +13,7 @@ import io.puffinwal.server.config.ConfigReloader;
 import io.puffinwal.server.config.NodeConfig;
 import io.puffinwal.server.config.TruncationGuard;
 import io.puffinwal.server.metadata.ClusterOperationException;
+import io.puffinwal.server.metadata.NodeRestartException;
 import io.puffinwal.server.metadata.NodeSupersededException;
 import io.puffinwal.server.metadata.ZooKeeperMetadataStore;
 import io.puffinwal.server.metrics.NodeCollector;
@@ -96,25 +97,8 @@ public final class NodeServer implements AutoCloseable {
     return server;
   }
 
-  /**
-   * Runs a node until the JVM shuts down, which stops it cleanly, or until it fails.
-   *
-   * @return the fatal error, after which the process must exit with a non-zero code
-   */
-  public static Optional<Throwable> runUntilShutdown(NodeConfig config, WarmUpWorkload workload)
-      throws IOException {
-    AsyncLogStream log = AsyncLogStream.replaceStderr();
-    NodeServer server = start(config, workload);
-    // After a fatal error nothing is left to record, and closing could block on a failed disk.
-    Runnable stop =
-        () -> {
-          if (!server.termination.isDone()) {
-            server.close();
-            log.drainQueue();
-          }
-        };
-    Runtime.getRuntime().addShutdownHook(new Thread(stop, "puffin-shutdown"));
-    return server.awaitTermination();
+  boolean isTerminated() {
+    return termination.isDone();
   }
 
   /** Blocks until the node has failed or is closed, and returns its fatal error, if any. */
@@ -171,6 +155,7 @@ public final class NodeServer implements AutoCloseable {
                 runtime,
                 store,
                 metadataStore,
+                new KeptDirectories(config.dataDirectory(), runtime),
                 createAccessPolicy(config.accessRules()),
                 config.node(),
                 metrics),
@@ -210,8 +195,10 @@ public final class NodeServer implements AutoCloseable {
   }
 
   private void handleFatalError(Throwable cause) {
-    // These two carry a complete message for the operator; any other needs its stack trace.
-    if (!(cause instanceof ClusterOperationException || cause instanceof NodeSupersededException)) {
+    // These carry a complete message for the operator; any other needs its stack trace.
+    if (!(cause instanceof ClusterOperationException
+        || cause instanceof NodeSupersededException
+        || cause instanceof NodeRestartException)) {
       LOGGER.error("Node {} has failed", config.nodeId(), cause);
     }
     termination.complete(Optional.of(cause));

@@ -9,16 +9,28 @@ import io.puffinwal.protocol.metadatalog.MetadataEntryCodec;
 import io.puffinwal.protocol.metadatalog.Segment;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** R22: recognizes two replica states that no single history produces. Pure functions. */
-final class ConflictRules {
+public final class ConflictRules {
   private ConflictRules() {}
 
   /** Symmetric, and independent of how old either state is. */
-  static boolean areContradictory(QuorumLogId id, ReplicaState left, ReplicaState right) {
+  public static boolean areContradictory(QuorumLogId id, ReplicaState left, ReplicaState right) {
+    return areContradictory(id, left, right, _ -> false);
+  }
+
+  /**
+   * The same with further evidence, because a crash loses commit positions.
+   *
+   * @param hasRecords true for a segment that is known to have received records, which proves that
+   *     an entry with it is committed (R10)
+   */
+  static boolean areContradictory(
+      QuorumLogId id, ReplicaState left, ReplicaState right, Predicate<Segment> hasRecords) {
     return id.isMetadataLog()
-        ? areEntriesContradictory(left, right)
+        ? areEntriesContradictory(left, right, hasRecords)
         : arePositionsContradictory(left, right);
   }
 
@@ -32,7 +44,8 @@ final class ConflictRules {
         || (state.commit().isAfter(commit) && state.commit().end() < commit.end());
   }
 
-  private static boolean areEntriesContradictory(ReplicaState left, ReplicaState right) {
+  private static boolean areEntriesContradictory(
+      ReplicaState left, ReplicaState right, Predicate<Segment> hasRecords) {
     if (left.entry().length == 0
         || right.entry().length == 0
         || Arrays.equals(left.entry(), right.entry())) {
@@ -45,13 +58,19 @@ final class ConflictRules {
     }
     boolean isLeftEarlier = right.position().isAfter(left.position());
     ReplicaState earlier = isLeftEarlier ? left : right;
-    boolean isEarlierCommitted = earlier.commit().equals(earlier.position());
-    List<Segment> laterSegments = decodeSegments(isLeftEarlier ? right : left);
+    ReplicaState later = isLeftEarlier ? right : left;
+    List<Segment> laterSegments = decodeSegments(later);
     List<Segment> earlierSegments = decodeSegments(earlier);
     if (earlierSegments == null || laterSegments == null) {
       return false;
     }
-    if (hasPositionConflict) {
+    boolean isListCommitted =
+        earlier.commit().equals(earlier.position())
+            || earlierSegments.stream()
+                .anyMatch(segment -> !segment.isClosed() && hasRecords.test(segment));
+    // Each epoch adds its first entry after all committed ones.
+    long committedCount = Math.max(earlier.commit().end(), isListCommitted ? 1 : 0);
+    if (hasPositionConflict || later.position().end() <= committedCount) {
       return true;
     }
     int laterIndex = 0;
@@ -62,7 +81,7 @@ final class ConflictRules {
         laterIndex++;
       }
       if (laterIndex < laterSegments.size()
-          && areSegmentsContradictory(segment, laterSegments.get(laterIndex), isEarlierCommitted)) {
+          && areSegmentsContradictory(segment, laterSegments.get(laterIndex), isListCommitted)) {
         return true;
       }
     }

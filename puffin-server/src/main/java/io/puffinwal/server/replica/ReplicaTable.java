@@ -103,7 +103,12 @@ public final class ReplicaTable {
 
   /** Returns false, after reporting them, if two states of {@code id} contradict each other. */
   public boolean checkConsistency(QuorumLogId id, ReplicaState left, ReplicaState right) {
-    boolean areContradictory = ConflictRules.areContradictory(id, left, right);
+    boolean areContradictory =
+        ConflictRules.areContradictory(
+            id,
+            left,
+            right,
+            segment -> getStateOrEmpty(findReplica(segment.getId(id.name()))).position().end() > 0);
     if (areContradictory) {
       Objects.requireNonNull(conflictListener).handleContradiction(id, left, right);
     }

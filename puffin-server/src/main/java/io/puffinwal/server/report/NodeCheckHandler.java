@@ -4,6 +4,7 @@ import io.puffinwal.protocol.cluster.Member;
 import io.puffinwal.protocol.message.Message;
 import io.puffinwal.protocol.message.NodeCheck;
 import io.puffinwal.protocol.message.SecurityFindings;
+import io.puffinwal.server.lifecycle.KeptCopies;
 import io.puffinwal.server.metadata.MetadataStore;
 import io.puffinwal.server.replica.Partition;
 import io.puffinwal.server.replica.Replica;
@@ -19,6 +20,7 @@ public record NodeCheckHandler(
     LogStore store,
     ReplicaTable table,
     MetadataStore metadataStore,
+    KeptCopies keptCopies,
     String machineId,
     Supplier<SecurityFindings> securityFindings)
     implements RequestHandler {
@@ -34,7 +36,8 @@ public record NodeCheckHandler(
                     metadataStore.listUnavailableServers(),
                     securityFindings.get(),
                     store.isVerifyingFiles(),
-                    listUnreadablePartitions()));
+                    listUnreadablePartitions(),
+                    keptCopies.listPaths()));
     if (store.isVerifyingFiles()) {
       sendResponse.run();
     } else {

@@ -7,6 +7,7 @@ import io.puffinwal.runtime.Network;
 import io.puffinwal.runtime.transport.NettyRuntime;
 import io.puffinwal.server.access.AccessPolicy;
 import io.puffinwal.server.lifecycle.InitialClusterState;
+import io.puffinwal.server.lifecycle.KeptCopies;
 import io.puffinwal.server.lifecycle.NodeRegistration;
 import io.puffinwal.server.metadata.MetadataStore;
 import io.puffinwal.server.metadata.StoredClusterState;
@@ -109,6 +110,7 @@ public final class ScratchCluster {
                 options.network(),
                 store,
                 metadataStore,
+                KeptCopies.NONE,
                 AccessPolicy.ALLOW_ALL,
                 NodeSettings.createDefault(address),
                 options.metricsFactory().get(),

@@ -77,6 +77,28 @@ class DiskTrustTest {
         .containsExactly(Member.State.RESTARTED, Member.State.RESTARTED, Member.State.VOTER);
   }
 
+  @Test
+  void refusesLostDisksWhileAnotherMemberIsMissing() {
+    var request = new TrustDisks(List.of("a1", "b1"), List.of("c1"), List.of(), true);
+
+    assertUnchanged(FULL.markLost(0).markLost(1), request);
+    assertUnchanged(
+        FULL.removeVoter(2, "c1").completeBarrier(0).completeBarrier(1).markLost(0).markLost(1),
+        request);
+  }
+
+  @Test
+  void readsAnExcludedMemberTogetherWithLostDisks() {
+    Membership lost =
+        FULL.markRestarted(2).completeBarrier(0).completeBarrier(1).markLost(0).markLost(1);
+
+    Membership result =
+        trustDisks(lost, new TrustDisks(List.of("a1", "b1"), List.of(), List.of(), true));
+
+    assertThat(result.hasSufficientSources(0b011)).isFalse();
+    assertThat(result.hasSufficientSources(0b111)).isTrue();
+  }
+
   private static void assertUnchanged(Membership membership, TrustDisks request) {
     assertThat(trustDisks(membership, request)).isEqualTo(membership);
   }

@@ -1,9 +1,12 @@
 package io.puffinwal.server.metadata;
 
 import static io.puffinwal.server.metadata.MetadataStore.VersionedValue.ABSENT;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
+import com.google.common.hash.Hashing;
 import io.puffinwal.server.fixture.ClusterStates;
 import io.puffinwal.server.lifecycle.ClusterBootstrap;
 import io.puffinwal.server.lifecycle.NodeRegistration;
@@ -12,17 +15,24 @@ import io.puffinwal.server.metadata.MetadataStore.WriteResult;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Base64;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.Consumer;
+import org.apache.commons.io.FileUtils;
 import org.apache.curator.framework.CuratorFramework;
 import org.apache.curator.framework.CuratorFrameworkFactory;
 import org.apache.curator.retry.RetryForever;
 import org.apache.curator.test.TestingServer;
+import org.apache.zookeeper.KeeperException.Code;
 import org.apache.zookeeper.KeeperException.NoAuthException;
+import org.apache.zookeeper.data.Id;
+import org.apache.zookeeper.server.ServerCnxn;
+import org.apache.zookeeper.server.auth.DigestAuthenticationProvider;
+import org.apache.zookeeper.server.auth.ProviderRegistry;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -194,6 +204,10 @@ class ZooKeeperMetadataStoreTest {
 
   @Test
   void protectsExistingZnodesAndRotatesSecret() throws Exception {
+    verifyProtectionAndRotation();
+  }
+
+  private void verifyProtectionAndRotation() throws Exception {
     try (var openStore = openStore(server.getConnectString());
         var otherClient = openOtherClient()) {
       readValue(openStore);
@@ -211,6 +225,79 @@ class ZooKeeperMetadataStoreTest {
       try (var store = openProtectedStore("new-" + SECRET)) {
         assertThat(readValue(store).value()).containsExactly(1);
       }
+    }
+  }
+
+  @Test
+  void protectsBackupThatIsRestoredWhileTheServerIsStopped() throws Exception {
+    try (var openStore = openStore(server.getConnectString())) {
+      writeValue(openStore, readValue(openStore), 1);
+    }
+    server.stop();
+    Path backup = secretDirectory.resolve("backup");
+    FileUtils.copyDirectory(server.getTempDirectory(), backup.toFile());
+    server.restart();
+    try (var store = openProtectedStore(SECRET)) {
+      waitUntilProtected(store, KEY);
+
+      server.stop();
+      FileUtils.cleanDirectory(server.getTempDirectory());
+      FileUtils.copyDirectory(backup.toFile(), server.getTempDirectory());
+      server.restart();
+
+      waitUntilProtected(store, KEY);
+    }
+  }
+
+  @Test
+  void protectsZnodeThatABackupToolHasReplaced() throws Exception {
+    String key = StoredClusterState.KEY;
+    try (var store = openProtectedStore(SECRET);
+        var backupTool = openOtherClient()) {
+      writeBoth(store, key, readValue(store, key), "second", 1);
+      waitUntilProtected(store, key);
+      backupTool
+          .getZookeeperClient()
+          .getZooKeeper()
+          .addAuthInfo("digest", ("puffin:" + SECRET).getBytes(UTF_8));
+
+      backupTool.delete().forPath("/puffin/" + key);
+      backupTool.create().forPath("/puffin/" + key, new byte[] {2});
+
+      waitUntilProtected(store, key);
+    }
+  }
+
+  @Test
+  void worksWithTheDigestAlgorithmOfTheEnsemble() throws Exception {
+    String property = ProviderRegistry.AUTHPROVIDER_PROPERTY_PREFIX + "sha256";
+    System.setProperty(property, Sha256Provider.class.getName());
+    ProviderRegistry.reset();
+    try {
+      verifyProtectionAndRotation();
+    } finally {
+      System.clearProperty(property);
+      ProviderRegistry.reset();
+    }
+  }
+
+  /** Stands in for {@code digestAlg=SHA-256}, which the server reads only once per JVM. */
+  public static final class Sha256Provider extends DigestAuthenticationProvider {
+    @Override
+    public Code handleAuthentication(ServerCnxn connection, byte[] credential) {
+      byte[] digest = Hashing.sha256().hashBytes(credential).asBytes();
+      connection.addAuthInfo(
+          new Id(getScheme(), "puffin:" + Base64.getEncoder().encodeToString(digest)));
+      return Code.OK;
+    }
+  }
+
+  private void waitUntilProtected(ZooKeeperMetadataStore store, String key) throws Exception {
+    try (var otherClient = openOtherClient()) {
+      do {
+        readValue(store, key);
+      } while (!(catchThrowable(() -> otherClient.getData().forPath("/puffin/" + key))
+          instanceof NoAuthException));
     }
   }
 

@@ -39,6 +39,29 @@ class ConflictRulesTest {
   }
 
   @Test
+  void detectsASkippedEntryWhoseSegmentHasRecordsWithoutItsCommitPosition() {
+    ReplicaState skipped = createCommitted(SECOND, 2).withCommit(Position.ZERO);
+    ReplicaState third = createCommitted(FIRST.startEpoch(3, 33, 5, 0), 2);
+
+    assertThat(ConflictRules.areContradictory(ID, skipped, third, segment -> segment.epoch() == 2))
+        .isTrue();
+    assertThat(ConflictRules.areContradictory(ID, skipped, third, segment -> segment.epoch() != 2))
+        .isFalse();
+  }
+
+  @Test
+  void detectsTwoFirstEntries() {
+    ReplicaState first = createCommitted(MetadataEntry.NONE.startEpoch(10, 11, 0, 0), 1);
+    ReplicaState rival = createCommitted(MetadataEntry.NONE.startEpoch(20, 22, 0, 0), 1);
+
+    assertThat(areContradictory(first, rival)).isTrue();
+    assertThat(areContradictory(first.withCommit(Position.ZERO), rival)).isFalse();
+    assertThat(
+            ConflictRules.areContradictory(ID, first.withCommit(Position.ZERO), rival, _ -> true))
+        .isTrue();
+  }
+
+  @Test
   void acceptsEntriesOfOneHistory() {
     ReplicaState latest = createCommitted(SECOND.rollSegment(7, 3).startEpoch(3, 33, 9, 0), 4);
 

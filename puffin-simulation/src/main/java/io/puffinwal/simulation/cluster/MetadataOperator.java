@@ -94,7 +94,7 @@ final class MetadataOperator {
             "unreachable =",
             plan.failureByNodeId().keySet());
     return rebuild
-        .apply()
+        .apply(/* acceptsFork= */ true)
         .thenRun(
             () -> {
               isMetadataVerified = true;

@@ -3,7 +3,7 @@ package io.puffinwal.simulation.cluster;
 import io.puffinwal.runtime.Connection;
 import io.puffinwal.runtime.ConnectionListener;
 import io.puffinwal.server.lifecycle.NodeRegistration;
-import io.puffinwal.server.metadata.ClusterOperationException;
+import io.puffinwal.server.metadata.NodeRestartException;
 import io.puffinwal.server.metadata.NodeSupersededException;
 import io.puffinwal.server.metadata.StoredClusterState;
 import io.puffinwal.server.node.NodeEnvironment;
@@ -20,8 +20,10 @@ import io.puffinwal.storage.LogStore;
 import io.puffinwal.storage.disk.MemoryDisk;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.BiConsumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The machine of one storage node: its disk, and the production process that runs on it. */
@@ -38,6 +40,7 @@ public final class SimulatedNode {
   private final MemoryDisk disk;
   private final DiskHistory history;
   private final DiskCondition diskCondition;
+  private final SimulatedKeptCopies keptCopies;
   private String address;
   private @Nullable Instance instance;
   private int injectedWriteFailureCount;
@@ -50,6 +53,7 @@ public final class SimulatedNode {
     this.address = address;
     scheduler = cluster.getScheduler();
     disk = new MemoryDisk(scheduler.getRandom().split(), cluster.getSettings().blockBytes());
+    keptCopies = new SimulatedKeptCopies(disk);
     history = cluster.getOracle().addDisk(id, host);
     diskCondition = new DiskCondition(cluster, id, host, disk, history);
     restoreDiskLatency();
@@ -66,6 +70,11 @@ public final class SimulatedNode {
 
   public MemoryDisk getDisk() {
     return disk;
+  }
+
+  /** Returns the copies that the node has made of its disk (R22), oldest first. */
+  public List<MemoryDisk.Snapshot> listKeptCopies() {
+    return keptCopies.listSnapshots();
   }
 
   public DiskCondition getDiskCondition() {
@@ -134,6 +143,7 @@ public final class SimulatedNode {
                 cluster.getNetwork().createEndpoint(process),
                 cluster.overrides.isChecked() ? history.observeStore(store) : store,
                 cluster.getMetadata().createClient(process),
+                keptCopies,
                 cluster.overrides.accessPolicy(),
                 cluster.getSettings().createNodeSettings(address),
                 cluster.overrides.metrics(),
@@ -259,7 +269,7 @@ public final class SimulatedNode {
     }
   }
 
-  /** Stops the process as the real one does. A supervisor starts it again. */
+  /** Stops the node, and starts it again as its {@code NodeSupervisor} does. */
   private void handleFatalError(Throwable cause) {
     scheduler.writeTrace(host, "stops:", cause);
     BiConsumer<String, Throwable> onFatalError = cluster.overrides.onFatalError();
@@ -278,7 +288,7 @@ public final class SimulatedNode {
     } else if (cause instanceof IOException && injectedWriteFailureCount > 0) {
       injectedWriteFailureCount--;
       oracle.countPath(RarePath.NODE_STOPPED_ON_DISK_ERROR);
-    } else if (!isCausedByRestoredMetadata(cause)) {
+    } else if (!isCausedByRestoredMetadata(cause) && !isRestartForCopy(cause)) {
       scheduler.reportViolation(Invariant.NO_UNEXPECTED_ERROR, host + " stopped: " + cause, cause);
     }
     crash();
@@ -291,7 +301,15 @@ public final class SimulatedNode {
     return (metadataHistory.hasUnresolvedFork(
                 StoredClusterState.decodeCopy(getStore().getNodeMetadata()))
             || metadataHistory.isRevoked(id, getStore().getDurableMark().incarnation()))
-        && (cause instanceof ClusterOperationException || cause instanceof NodeSupersededException);
+        && (cause instanceof NodeRestartException || cause instanceof NodeSupersededException);
+  }
+
+  private boolean isRestartForCopy(Throwable cause) {
+    long incarnation = getStore().getDurableMark().incarnation();
+    return cause instanceof NodeRestartException
+        && cluster.getOracle().listHeadStates().stream()
+            .flatMap(state -> Stream.ofNullable(state.nodes().get(id)))
+            .anyMatch(node -> node.minDiskIncarnation() > incarnation);
   }
 
   private void scheduleRestart() {

@@ -55,7 +55,9 @@ class AdminClientTest {
   void failsHealthWhileANodeVerifiesChangedFiles() {
     ClusterPoll poll = waitForResult(client::pollCluster);
     poll.checks()
-        .put("a0", new NodeCheck("", true, List.of(), SecurityFindings.NONE, true, List.of()));
+        .put(
+            "a0",
+            new NodeCheck("", true, List.of(), SecurityFindings.NONE, true, List.of(), List.of()));
 
     assertThat(HealthEvaluator.evaluate(poll).causes())
         .extracting(HealthCause::kind)
@@ -69,19 +71,28 @@ class AdminClientTest {
         .put(
             "a0",
             new NodeCheck(
-                "machine-1", true, List.of("zk-c:2181"), SecurityFindings.NONE, false, List.of()));
+                "machine-1",
+                true,
+                List.of("zk-c:2181"),
+                SecurityFindings.NONE,
+                false,
+                List.of(),
+                List.of()));
     poll.checks()
         .put(
             "b1",
-            new NodeCheck("machine-1", true, List.of(), SecurityFindings.NONE, false, List.of()));
+            new NodeCheck(
+                "machine-1", true, List.of(), SecurityFindings.NONE, false, List.of(), List.of()));
     poll.checks()
         .put(
             "c0",
-            new NodeCheck("machine-2", true, List.of(), SecurityFindings.NONE, false, List.of()));
+            new NodeCheck(
+                "machine-2", true, List.of(), SecurityFindings.NONE, false, List.of(), List.of()));
     poll.checks()
         .put(
             "c1",
-            new NodeCheck("machine-2", true, List.of(), SecurityFindings.NONE, false, List.of()));
+            new NodeCheck(
+                "machine-2", true, List.of(), SecurityFindings.NONE, false, List.of(), List.of()));
 
     HealthReport report = HealthEvaluator.evaluate(poll);
 

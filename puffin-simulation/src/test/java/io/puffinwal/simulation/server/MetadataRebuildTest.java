@@ -11,8 +11,8 @@ import io.puffinwal.protocol.cluster.NodeInfo;
 import io.puffinwal.server.access.AccessPolicy;
 import io.puffinwal.server.lifecycle.MetadataRebuild;
 import io.puffinwal.server.lifecycle.RebuildPlan;
-import io.puffinwal.server.metadata.ClusterOperationException;
 import io.puffinwal.server.metadata.MetadataStore;
+import io.puffinwal.server.metadata.NodeRestartException;
 import io.puffinwal.server.metadata.StoredClusterState;
 import io.puffinwal.server.replica.NodeMetrics;
 import io.puffinwal.simulation.runtime.Host;
@@ -43,6 +43,7 @@ class MetadataRebuildTest {
 
   private final List<String> expectedRecords = new ArrayList<>();
   private final List<String> stoppedNodeIds = new ArrayList<>();
+  private boolean acceptsFork;
   private ScriptedCluster cluster;
   private List<String> nodeIds;
   private List<String> operatorEndpoints;
@@ -371,11 +372,46 @@ class MetadataRebuildTest {
 
     startNodes(List.of("c1"));
     startNodes(nodeIds);
-
+    // Each rebuild counts as a join of its history.
+    acceptsFork = true;
     RebuildPlan plan = rebuildMetadata(false);
+
     assertThat(ScriptedCluster.streamMembers(plan.state()).map(Member::nodeId))
         .containsOnly("a1", "b1", "c0");
     assertAllRecordsSurvive();
+  }
+
+  @Test
+  void refusesForkInWhichBothHistoriesCommittedAndKeepsEveryDisk() {
+    startCluster(1, 1);
+    killNodes(List.of("c0"));
+    cluster.runFor(SETTLING_DURATION);
+    killNodes(nodeIds);
+    var backup = cluster.metadata.copyValues();
+    MemoryDisk.Snapshot snapshotOfA = cluster.getNode("a0").getDisk().createSnapshot();
+    MemoryDisk.Snapshot snapshotOfB = cluster.getNode("b0").getDisk().createSnapshot();
+    startNodes(nodeIds);
+    appendToAllLogs();
+    cluster.runFor(SETTLING_DURATION);
+    killNodes(nodeIds);
+    cluster.getNode("a0").getDisk().restoreSnapshot(snapshotOfA);
+    cluster.getNode("b0").getDisk().restoreSnapshot(snapshotOfB);
+    cluster.machines.replaceMetadata(backup);
+    startNodes(List.of("a0", "b0"));
+    expectedRecords.removeLast();
+    appendToAllLogs();
+    startNodes(nodeIds);
+    startNodes(nodeIds);
+
+    assertThatThrownBy(() -> rebuildMetadata(false))
+        .hasMessageContainingAll("--accept-fork", "[a0, b0]", "[c0]");
+    assertThat(cluster.listNodes()).allMatch(node -> node.listKeptCopies().isEmpty());
+
+    acceptsFork = true;
+    rebuildMetadata(false);
+    cluster.runFor(SETTLING_DURATION);
+
+    assertThat(cluster.listNodes()).allMatch(node -> node.listKeptCopies().size() == 1);
   }
 
   @Test
@@ -451,7 +487,7 @@ class MetadataRebuildTest {
             seed, AccessPolicy.ALLOW_ALL, NodeMetrics.NONE, nodesPerZone);
     cluster.setFatalErrorHandler(
         (nodeId, cause) -> {
-          assertThat(cause).isInstanceOf(ClusterOperationException.class);
+          assertThat(cause).isInstanceOf(NodeRestartException.class);
           stoppedNodeIds.add(nodeId);
         });
     nodeIds = List.copyOf(cluster.getState().nodes().keySet());
@@ -551,7 +587,7 @@ class MetadataRebuildTest {
   }
 
   private RebuildPlan applyRebuild(MetadataRebuild rebuild) {
-    waitForResult(rebuild.apply());
+    waitForResult(rebuild.apply(acceptsFork));
     return rebuild.getPlan();
   }
 

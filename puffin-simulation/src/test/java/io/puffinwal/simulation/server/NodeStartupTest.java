@@ -7,15 +7,18 @@ import io.puffinwal.protocol.Wire;
 import io.puffinwal.protocol.cluster.ClusterState;
 import io.puffinwal.protocol.cluster.ClusterStateCodec;
 import io.puffinwal.protocol.cluster.Member;
+import io.puffinwal.protocol.cluster.Membership;
 import io.puffinwal.protocol.message.Failure;
 import io.puffinwal.protocol.message.Message;
 import io.puffinwal.protocol.message.NodeMetadata;
 import io.puffinwal.runtime.Connection;
 import io.puffinwal.runtime.ConnectionListener;
+import io.puffinwal.server.lifecycle.KeptCopies;
 import io.puffinwal.server.lifecycle.NodeStartup;
 import io.puffinwal.server.lifecycle.RecordedMark;
 import io.puffinwal.server.metadata.ClusterStateStore;
 import io.puffinwal.server.metadata.MetadataStore;
+import io.puffinwal.server.metadata.NodeRestartException;
 import io.puffinwal.server.metadata.NodeSupersededException;
 import io.puffinwal.server.metadata.StoredClusterState;
 import io.puffinwal.server.replica.DurabilityQueue;
@@ -87,6 +90,7 @@ class NodeStartupTest extends MetadataFixture {
               store,
               loop::execute,
               metadata.createClient(loop),
+              KeptCopies.NONE,
               "a0:2",
               zone,
               error -> fatalError = error,
@@ -336,6 +340,24 @@ class NodeStartupTest extends MetadataFixture {
   }
 
   @Test
+  void restartsWhenALaterOwnerOfItsMarkBelongsToAnotherHistory() {
+    first.loop.kill();
+    var backup = metadata.copyValues();
+    startProcess(cloneFirstDisk()).loop.kill();
+    startProcess(cloneFirstDisk()).loop.kill();
+    var otherHistory = metadata.copyValues();
+    metadata.restoreValues(backup);
+    NodeProcess process = startProcess(cloneFirstDisk());
+    metadata.dropNotifications(process.loop);
+
+    metadata.restoreValues(otherHistory);
+    process.store.probeDisk();
+    runUntilIdle();
+
+    assertThat(process.fatalError).isInstanceOf(NodeRestartException.class);
+  }
+
+  @Test
   void migratesClusterStateOnlyAfterOlderNodesHaveStopped() {
     first.loop.kill();
     byte[] format1Value = encodeInFormat1(getState());
@@ -356,14 +378,37 @@ class NodeStartupTest extends MetadataFixture {
         .isFalse();
   }
 
-  /**
-   * Keeps one partition, whose two zone masks then precede the consumers. Format 1 lacks all three.
-   */
+  /** Keeps only the first partition. */
   private static byte[] encodeInFormat1(ClusterState state) {
-    ClusterState reduced = state.withPartitions(state.partitions().subList(0, 1));
-    byte[] value = Wire.encode(out -> ClusterStateCodec.encode(reduced, out));
-    value[0] = 1;
-    return Arrays.copyOf(value, value.length - 2 - Wire.encode(state.consumers()::encode).length);
+    List<String> nodeIds = List.copyOf(state.nodes().keySet());
+    Membership membership = state.getMembership(0);
+    return Wire.encode(
+        out -> {
+          Wire.writeUuid(out.writeByte(1), state.clusterId());
+          Wire.writeVarLong(out, state.version());
+          Wire.writeVarLong(out, state.tombstoneGeneration());
+          Wire.writeString(out, state.controllerNodeId());
+          Wire.writeList(out, state.zones(), (zone, buffer) -> Wire.writeString(buffer, zone));
+          Wire.writeList(
+              out,
+              state.nodes().values(),
+              (node, buffer) -> {
+                List.of(node.id(), node.zone(), node.address())
+                    .forEach(text -> Wire.writeString(buffer, text));
+                Wire.writeVarLong(buffer, node.incarnation());
+                Wire.writeEnum(buffer, node.mode());
+                Wire.writeEnum(buffer, node.condition());
+              });
+          Wire.writeVarLong(out, 1);
+          Wire.writeVarLong(out, membership.generation());
+          for (Member member : membership.members()) {
+            Wire.writeVarLong(out, nodeIds.indexOf(member.nodeId()));
+            Wire.writeVarLong(out, member.memberId());
+            Wire.writeEnum(out, member.state());
+            Wire.writeVarLong(out, nodeIds.indexOf(member.targetNodeId()));
+          }
+          Wire.writeVarLong(out, 0);
+        });
   }
 
   private static ConnectionListener createOlderNodeSession(Connection connection) {

@@ -1,0 +1,35 @@
+package io.puffinwal.simulation.cluster;
+
+import io.puffinwal.server.lifecycle.KeptCopies;
+import io.puffinwal.storage.disk.MemoryDisk;
+import java.io.IOException;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps copies of a disk as snapshots, which the simulated operator moves off the node at once. */
+final class SimulatedKeptCopies implements KeptCopies {
+  private final MemoryDisk disk;
+  private final NavigableMap<Long, MemoryDisk.Snapshot> snapshotByIncarnation = new TreeMap<>();
+
+  SimulatedKeptCopies(MemoryDisk disk) {
+    this.disk = disk;
+  }
+
+  @Override
+  public void createCopy(long incarnation, Consumer<@Nullable IOException> onComplete) {
+    snapshotByIncarnation.computeIfAbsent(incarnation, _ -> disk.createSnapshot());
+    onComplete.accept(null);
+  }
+
+  @Override
+  public List<String> listPaths() {
+    return List.of();
+  }
+
+  List<MemoryDisk.Snapshot> listSnapshots() {
+    return List.copyOf(snapshotByIncarnation.values());
+  }
+}
