@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 public final class RecordStream implements Flow.Subscriber<List<LogRecord>> {
   private final SimulatedClient client;
   private final LogHistory log;
-  private final LogHistory.Bounds before;
+  private LogHistory.Bounds before;
   private final long endSequence;
   private final boolean isTail;
   private Flow.@Nullable Subscription subscription;
@@ -59,6 +59,13 @@ public final class RecordStream implements Flow.Subscriber<List<LogRecord>> {
 
   public @Nullable Throwable getFailure() {
     return failure;
+  }
+
+  /** Makes the stream a part of a fenced writer's open, which precedes later truncations. */
+  void ignoreTruncationsAbove(long startSequence) {
+    before =
+        new LogHistory.Bounds(
+            before.epoch(), startSequence, before.endSequence(), before.deletedEpoch());
   }
 
   /** Makes a stream that has not started yet request no page. */

@@ -72,6 +72,9 @@ public final class SimulatedWriter {
   public RecordStream replayRecords(long startSequence) {
     RecordStream stream =
         new RecordStream(client, log, startSequence, getSettledEndSequence(), false);
+    if (log.getBounds().epoch() > getEpoch()) {
+      stream.ignoreTruncationsAbove(writer.getStartSequence());
+    }
     writer.replayRecords(startSequence).subscribe(stream);
     return stream;
   }
