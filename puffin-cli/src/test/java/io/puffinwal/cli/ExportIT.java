@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -43,5 +44,15 @@ class ExportIT {
     assertThat(runner.runSuccessfully(command + " --prefix sh").stdout().lines())
         .hasSize(2)
         .allMatch(line -> line.contains("\"committed\":true"));
+
+    var partial = runner.runCommand("node export --directory " + dataDirectories.getFirst(), "");
+    partial.assertExitCode(1);
+    assertThat(partial.stderr()).contains("may be missing", "directories of 1 of nodeIds=");
+
+    // Two intact directories replace the third.
+    Files.write(Path.of(dataDirectories.getFirst(), "journal-000000000000"), new byte[5000]);
+    var repaired = runner.runSuccessfully(command);
+    assertThat(repaired.stdout().lines()).hasSize(3);
+    assertThat(repaired.stderr()).contains("warning: " + dataDirectories.getFirst());
   }
 }

@@ -12,7 +12,10 @@ import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -22,7 +25,7 @@ import picocli.CommandLine.Option;
     description = {
       "Print the records in stopped nodes' data directories, one JSON object per line.",
       "Needs no cluster and changes nothing. Several directories are merged. Exits with 1, after"
-          + " printing all that it can, if it finds damage or committed records are missing."
+          + " printing all that it can, unless they prove that the export is complete and consistent."
     },
     footer = {
       "%nExample:",
@@ -44,30 +47,43 @@ final class ExportCommand implements Callable<Integer>, ReadOnlyCommand {
 
   @Override
   public Integer call() throws IOException {
-    List<OfflineStore> stores = new ArrayList<>();
+    Map<Path, OfflineStore> stores = new LinkedHashMap<>();
     try {
-      for (Path directory : directories) {
-        stores.add(DataDirectory.openOffline(directory));
+      for (Path directory : new LinkedHashSet<>(directories)) {
+        stores.put(directory, DataDirectory.openOffline(directory));
       }
-      var clusterIds = stores.stream().map(OfflineStore::getClusterId).distinct().toList();
-      if (clusterIds.size() > 1) {
-        throw new CommandException(
-            ExitCodes.USAGE,
-            "the directories belong to different clusters: clusterIds=" + clusterIds);
-      }
-      List<String> problems = new ArrayList<>(printRecords(stores));
-      for (OfflineStore store : stores) {
-        store
-            .listProblems()
-            .forEach(problem -> problems.add("Node " + store.getNodeId() + ": " + problem));
-      }
-      if (!problems.isEmpty()) {
-        throw new CommandException(
-            "the export may be incomplete:\n  " + String.join("\n  ", problems));
-      }
+      exportStores(stores);
       return ExitCodes.SUCCESS;
     } finally {
-      stores.forEach(OfflineStore::close);
+      stores.values().forEach(OfflineStore::close);
+    }
+  }
+
+  private void exportStores(Map<Path, OfflineStore> stores) throws IOException {
+    var clusterIds = stores.values().stream().map(OfflineStore::getClusterId).distinct().toList();
+    if (clusterIds.size() > 1) {
+      throw new CommandException(
+          ExitCodes.USAGE,
+          "the directories belong to different clusters: clusterIds=" + clusterIds);
+    }
+    ExportSources sources = new ExportSources(stores);
+    List<List<Path>> histories = sources.listHistories();
+    if (histories.size() > 1) {
+      throw new CommandException(
+          "the directories hold different histories of the cluster, so nothing was exported. Export each group separately: "
+              + histories);
+    }
+    List<String> problems = new ArrayList<>(sources.listCoverageProblems());
+    problems.addAll(printRecords(List.copyOf(stores.values())));
+    // Damage counts as a problem above unless other directories replace what it destroyed.
+    stores.forEach(
+        (directory, store) ->
+            store
+                .listProblems()
+                .forEach(problem -> System.err.println("warning: " + directory + ": " + problem)));
+    if (!problems.isEmpty()) {
+      throw new CommandException(
+          "the export may be incomplete:\n  " + String.join("\n  ", problems));
     }
   }
 

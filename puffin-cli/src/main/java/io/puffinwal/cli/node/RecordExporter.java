@@ -1,5 +1,6 @@
 package io.puffinwal.cli.node;
 
+import io.puffinwal.cli.node.ReplicaAgreement.Replica;
 import io.puffinwal.protocol.LogName;
 import io.puffinwal.protocol.MalformedDataException;
 import io.puffinwal.protocol.Position;
@@ -15,8 +16,10 @@ import io.puffinwal.storage.engine.OfflineStore;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -41,11 +44,9 @@ final class RecordExporter {
       boolean committed,
       byte[] payloadBase64) {}
 
-  private record Replica(OfflineStore store, StoredLog log) {}
-
   private final Map<LogName, Map<QuorumLogId, List<Replica>>> replicasByName = new TreeMap<>();
   private final Map<LogName, List<ReplicaState>> metadataStatesByName = new HashMap<>();
-  private final List<String> problems = new ArrayList<>();
+  private final Set<String> problems = new LinkedHashSet<>();
   private final Consumer<ExportedRecord> output;
 
   RecordExporter(List<OfflineStore> stores, String prefix, Consumer<ExportedRecord> output) {
@@ -91,47 +92,57 @@ final class RecordExporter {
 
   /**
    * Passes the records to the output by name and sequence, and returns what is known to be missing.
+   * A log whose replicas contradict each other is omitted from there on.
    */
   List<String> exportRecords() {
     replicasByName.keySet().removeIf(LogName::isRegister);
     replicasByName.forEach(this::exportLog);
-    return problems;
+    return List.copyOf(problems);
   }
 
   private void exportLog(LogName name, Map<QuorumLogId, List<Replica>> replicasById) {
     List<ReplicaState> metadataStates = metadataStatesByName.getOrDefault(name, new ArrayList<>());
     replicasById.values().stream()
         .flatMap(List::stream)
-        .filter(replica -> replica.log.getId().isMetadataLog())
-        .forEach(replica -> metadataStates.add(replica.log.getState()));
-    MetadataEntry entry = decodeLatestEntry(name, metadataStates);
-    entry.segments().forEach(segment -> replicasById.putIfAbsent(segment.getId(name), List.of()));
-    replicasById.forEach(
-        (id, replicas) -> {
-          Segment segment =
-              entry.segments().stream()
-                  .filter(listed -> listed.getId(name).equals(id))
-                  .findFirst()
-                  .orElse(null);
-          boolean hasTombstone =
-              replicas.stream().anyMatch(replica -> replica.log.getState().isDeleted());
-          if (!id.isMetadataLog()
-              && !hasTombstone
-              && (segment != null || isNewerThanEntry(id, entry))) {
-            exportSegment(
-                id,
-                segment,
-                Math.min(entry.committedTruncationPoint(), entry.retainedSequence()),
-                replicas);
-          }
-        });
+        .filter(replica -> replica.log().getId().isMetadataLog())
+        .forEach(replica -> metadataStates.add(replica.log().getState()));
+    MetadataEntry entry =
+        decodeEntry(
+            name,
+            metadataStates.stream()
+                .max(
+                    Comparator.comparing(ReplicaState::position)
+                        .thenComparing(ReplicaState::commit))
+                .orElse(ReplicaState.EMPTY));
+    String contradiction = ReplicaAgreement.compareStates(replicasById);
+    for (ReplicaState state : metadataStates) {
+      if (contradiction == null) {
+        contradiction =
+            ReplicaAgreement.compareEntries(name, entry, decodeEntry(name, state), replicasById);
+      }
+    }
+    Map<QuorumLogId, Segment> segmentsById = new HashMap<>();
+    entry.segments().forEach(segment -> segmentsById.put(segment.getId(name), segment));
+    segmentsById.keySet().forEach(id -> replicasById.putIfAbsent(id, List.of()));
+    for (var segmentReplicas : replicasById.entrySet()) {
+      QuorumLogId id = segmentReplicas.getKey();
+      List<Replica> replicas = segmentReplicas.getValue();
+      if (contradiction == null
+          && !id.isMetadataLog()
+          && replicas.stream().noneMatch(replica -> replica.log().getState().isDeleted())
+          && (segmentsById.containsKey(id) || isNewerThanEntry(id, entry))) {
+        long truncationPoint = Math.min(entry.committedTruncationPoint(), entry.retainedSequence());
+        contradiction = exportSegment(id, segmentsById.get(id), truncationPoint, replicas);
+      }
+    }
+    if (contradiction != null) {
+      problems.add(
+          "The directories hold two histories of log=%s: %s. Export each history's directories separately."
+              .formatted(name, contradiction));
+    }
   }
 
-  private MetadataEntry decodeLatestEntry(LogName name, List<ReplicaState> states) {
-    ReplicaState state =
-        states.stream()
-            .max(Comparator.comparing(ReplicaState::position).thenComparing(ReplicaState::commit))
-            .orElse(ReplicaState.EMPTY);
+  private MetadataEntry decodeEntry(LogName name, ReplicaState state) {
     RecordBatch record = state.getEntryBatch();
     if (record.count() == 0) {
       return MetadataEntry.NONE;
@@ -156,33 +167,46 @@ final class RecordExporter {
             && id.ordinal() > openSegment.ordinal());
   }
 
-  private void exportSegment(
+  /** Returns the contradiction at which the export stopped, or null. */
+  private @Nullable String exportSegment(
       QuorumLogId id, @Nullable Segment segment, long truncationPoint, List<Replica> replicas) {
     long index = segment == null ? 0 : Math.max(0, truncationPoint - segment.startSequence());
     Position commit = segment == null ? Position.ZERO : segment.getCommit(truncationPoint);
+    Position tail = commit;
     for (Replica replica : replicas) {
-      index = Math.max(index, replica.log.getState().trimIndex());
-      commit = Position.max(commit, replica.log.getState().commit());
+      index = Math.max(index, replica.log().getState().trimIndex());
+      commit = Position.max(commit, replica.log().getState().commit());
+      tail = Position.max(tail, replica.log().getState().position());
+    }
+    if (segment == null && tail.end() > index) {
+      problems.add("No given directory has the sequences of segment=" + id);
     }
     // A record beyond a settled end is absent, although a replica may still store it.
     boolean isSettled = commit.epoch() > id.epoch() || (segment != null && segment.isClosed());
     long endIndex = isSettled ? commit.end() : Long.MAX_VALUE;
+    // A record after the known commit position may have been acknowledged too.
+    long requiredEndIndex = isSettled ? commit.end() : tail.end();
     while (index < endIndex) {
       long startIndex = index;
       Replica source =
           replicas.stream()
-              .min(Comparator.comparingLong(replica -> replica.log.findStoredIndex(startIndex)))
+              .min(Comparator.comparingLong(replica -> replica.log().findStoredIndex(startIndex)))
               .orElse(null);
-      index = source == null ? Long.MAX_VALUE : source.log.findStoredIndex(startIndex);
-      if (startIndex < Math.min(index, commit.end())) {
+      index = source == null ? Long.MAX_VALUE : source.log().findStoredIndex(startIndex);
+      if (startIndex < Math.min(index, requiredEndIndex)) {
         problems.add(
-            "Committed records are in no given directory: segment=%s indexes=[%d,%d)"
-                .formatted(id, startIndex, Math.min(index, commit.end())));
+            "Records are in no given directory: segment=%s indexes=[%d,%d)"
+                .formatted(id, startIndex, Math.min(index, requiredEndIndex)));
       }
       if (source == null || index >= endIndex) {
-        return;
+        break;
       }
-      for (byte[] payload : source.store.readRecords(source.log, index).copyPayloads()) {
+      RecordBatch records = source.store().readRecords(source.log(), index);
+      String contradiction = ReplicaAgreement.compareRecords(source, records, replicas);
+      if (contradiction != null) {
+        return contradiction;
+      }
+      for (byte[] payload : records.copyPayloads()) {
         if (index < endIndex) {
           output.accept(
               new ExportedRecord(
@@ -197,5 +221,6 @@ final class RecordExporter {
         index++;
       }
     }
+    return null;
   }
 }

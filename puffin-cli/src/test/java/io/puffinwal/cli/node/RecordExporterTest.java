@@ -8,8 +8,12 @@ import io.puffinwal.protocol.QuorumLogId;
 import io.puffinwal.protocol.RecordBatch;
 import io.puffinwal.protocol.ReplicaState;
 import io.puffinwal.protocol.Wire;
+import io.puffinwal.protocol.cluster.ClusterState;
+import io.puffinwal.protocol.cluster.Membership;
+import io.puffinwal.protocol.cluster.NodeInfo;
 import io.puffinwal.protocol.metadatalog.MetadataEntry;
 import io.puffinwal.protocol.metadatalog.MetadataEntryCodec;
+import io.puffinwal.server.metadata.StoredClusterState;
 import io.puffinwal.server.replica.DeletedLogEvictor;
 import io.puffinwal.storage.LogStore;
 import io.puffinwal.storage.StoreSettings;
@@ -19,11 +23,15 @@ import io.puffinwal.storage.engine.JournalStore;
 import io.puffinwal.storage.engine.OfflineStore;
 import io.puffinwal.testing.ManualLoop;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.UUID;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
 class RecordExporterTest {
@@ -46,10 +54,91 @@ class RecordExporterTest {
     }
   }
 
+  @Test
+  void omitsALogWhoseLatestEntryLacksCommittedRecords() throws IOException {
+    MetadataEntry first = MetadataEntry.NONE.startEpoch(10, 1, 0, 0);
+    MetadataEntry second = MetadataEntry.NONE.startEpoch(20, 2, 0, 0).rollSegment(1, 0);
+
+    try (OfflineStore firstStore = createHistory(first, 1, (byte) 1);
+        OfflineStore secondStore = createHistory(second, 2, (byte) 2)) {
+      assertThat(exportPayloads(List.of(), firstStore)).containsExactly((byte) 1);
+      assertThat(exportPayloads(List.of(), secondStore)).containsExactly((byte) 2);
+      assertThat(exportPayloads(List.of("two histories of log=retained"), firstStore, secondStore))
+          .isEmpty();
+    }
+  }
+
+  @Test
+  void omitsRecordsWhoseCopiesDiffer() throws IOException {
+    MetadataEntry entry = MetadataEntry.NONE.startEpoch(10, 1, 0, 0);
+
+    try (OfflineStore firstStore = createHistory(entry, 1, (byte) 1);
+        OfflineStore equalStore = createHistory(entry, 1, (byte) 1);
+        OfflineStore differentStore = createHistory(entry, 1, (byte) 2)) {
+      assertThat(exportPayloads(List.of(), firstStore, equalStore)).containsExactly((byte) 1);
+      assertThat(exportPayloads(List.of("records from index=0"), firstStore, differentStore))
+          .isEmpty();
+    }
+  }
+
+  @Test
+  void reportsAMissingRecordAfterTheKnownCommitPosition() throws IOException {
+    ReplicaState state =
+        ReplicaState.EMPTY.withPromise(1, 1).withPosition(new Position(1, 2), new byte[0]);
+    QuorumLogId id = new QuorumLogId(RETAINED_NAME, 0, 1, 0);
+
+    try (OfflineStore store =
+        createStore(writer -> writeRecord(writer, id, state, new byte[] {1}))) {
+      assertThat(exportPayloads(List.of("the sequences of", "indexes=[1,2)"), store))
+          .containsExactly((byte) 1);
+    }
+  }
+
+  private static List<Byte> exportPayloads(List<String> expectedProblems, OfflineStore... stores) {
+    List<Byte> payloads = new ArrayList<>();
+    var exporter =
+        new RecordExporter(List.of(stores), "", record -> payloads.add(record.payloadBase64()[0]));
+    assertThat(exporter.exportRecords())
+        .zipSatisfy(
+            expectedProblems, (problem, expected) -> assertThat(problem).contains(expected));
+    return payloads;
+  }
+
+  /** Returns a store with {@code entry} and one committed record in its first segment. */
+  private static OfflineStore createHistory(MetadataEntry entry, long entryCount, byte payload)
+      throws IOException {
+    QuorumLogId id = QuorumLogId.ofMetadataLog(RETAINED_NAME, 1);
+    RecordBatch record =
+        RecordBatch.create(id, entryCount - 1, List.of(MetadataEntryCodec.encode(entry)));
+    ReplicaState promised = ReplicaState.EMPTY.withPromise(entry.epoch(), 1);
+    Position end = new Position(entry.epoch(), 1);
+    return createStore(
+        store -> {
+          store.write(
+              store.createLog(id),
+              promised.withPosition(
+                  new Position(entry.epoch(), entryCount),
+                  Wire.encode(out -> out.writeBytes(record.data()))),
+              RecordBatch.createEmpty(0));
+          writeRecord(
+              store,
+              entry.segments().getFirst().getId(RETAINED_NAME),
+              promised.withPosition(end, new byte[0]).withCommit(end),
+              new byte[] {payload});
+        });
+  }
+
+  private static void writeRecord(
+      LogStore store, QuorumLogId id, ReplicaState state, byte[] payload) {
+    store.write(store.createLog(id), state, RecordBatch.create(id, 0, List.of(payload)));
+  }
+
   private static List<String> exportLogNames(OfflineStore... stores) {
     List<String> logNames = new ArrayList<>();
     var exporter = new RecordExporter(List.of(stores), "", record -> logNames.add(record.log()));
-    assertThat(exporter.exportRecords()).isEmpty();
+    assertThat(exporter.exportRecords())
+        .hasSameSizeAs(logNames)
+        .allMatch(problem -> problem.contains("the sequences of"));
     return logNames;
   }
 
@@ -76,9 +165,44 @@ class RecordExporterTest {
     return new ReplicaState(1, 1, end, end, 0, false, entry);
   }
 
+  @Test
+  void groupsDirectoriesByTheHistoryOfTheirClusterState() throws IOException {
+    List<String> ids = List.of("a", "b", "c");
+    TreeMap<String, NodeInfo> nodes = new TreeMap<>();
+    ids.forEach(
+        id ->
+            nodes.put(
+                id,
+                new NodeInfo(
+                    id, id, id + ":1", 0, NodeInfo.Mode.ACTIVE, NodeInfo.Condition.HEALTHY)));
+    ClusterState state =
+        new ClusterState(
+            new UUID(1, 2), 1, 0, "", ids, nodes, List.of(Membership.createInitial(ids)));
+    StoredClusterState ancestor = StoredClusterState.createFirst(state).createSuccessor(state, 1);
+    Map<Path, OfflineStore> stores = new LinkedHashMap<>();
+    stores.put(Path.of("old"), createStoreWithState(ancestor));
+    stores.put(Path.of("left"), createStoreWithState(ancestor.createSuccessor(state, 2)));
+    assertThat(new ExportSources(stores).listHistories()).hasToString("[[old, left]]");
+
+    stores.put(Path.of("right"), createStoreWithState(ancestor.createSuccessor(state, 3)));
+
+    assertThat(new ExportSources(stores).listHistories())
+        .hasToString("[[old, left], [old, right]]");
+  }
+
+  private static OfflineStore createStoreWithState(StoredClusterState state) throws IOException {
+    return createStore(store -> store.writeNodeMetadata(state.encodeValue(), () -> {}));
+  }
+
   /** Returns a stopped store in which each log holds one committed record. */
   private static OfflineStore createStore(Map<QuorumLogId, byte[]> payloadsById)
       throws IOException {
+    ReplicaState state = createCommittedState(ReplicaState.EMPTY.entry());
+    return createStore(
+        store -> payloadsById.forEach((id, payload) -> writeRecord(store, id, state, payload)));
+  }
+
+  private static OfflineStore createStore(Consumer<LogStore> writes) throws IOException {
     SplittableRandom random = new SplittableRandom(1);
     ManualLoop loop = new ManualLoop(random);
     MemoryDisk disk = new MemoryDisk(random, 4096);
@@ -100,12 +224,7 @@ class RecordExporterTest {
           }
         });
     store.beginIncarnation(1);
-    payloadsById.forEach(
-        (id, payload) ->
-            store.write(
-                store.createLog(id),
-                createCommittedState(ReplicaState.EMPTY.entry()),
-                RecordBatch.create(id, 0, List.of(payload))));
+    writes.accept(store);
     loop.runUntil(() -> store.getDurableOffset() == store.getWriteOffset());
     return new OfflineStore(disk.open(loop));
   }
