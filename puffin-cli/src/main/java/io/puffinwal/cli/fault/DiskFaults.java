@@ -76,7 +76,7 @@ final class DiskFaults {
           cluster.superviseNode(node);
           deleteFiles(node);
           // A node needs a few seconds to find that a file is missing, and exits if its directory
-          // no longer opens.
+          // is no longer formatted.
           Polling.waitUntil(() -> !node.process().isRunning(), Duration.ofSeconds(5));
         },
         Fault.Action.NONE);
