@@ -30,6 +30,13 @@ reads; it was preferred to trusting owner ids, which a truncation can remove.
 **Failing disks.** Offline commands open files for reading only, without `O_DIRECT`, and take a shared lock if the lock file exists. A block that keeps failing
 reads as zeros, so the checksums decide whether it mattered. The exception is the journal's end, where zeros look like an earlier crash.
 
+## Import
+
+`log append` restarts at sequence 0, which breaks every offset that an application has stored. Appending and truncating padding records would need no
+new code, but takes hours for a log at 10^9. Instead, the first entry of a new log may start at any sequence: it equals the entry that follows a deletion at that
+sequence, which the protocol already handles. The client takes these sequences as a builder setting, which avoids a third `openWriter` through every layer and test double.
+The export gained a line for each log without records, because a fully truncated log is common and would otherwise restart at 0.
+
 ## Checked
 
 On real processes, with an ext4 image mounted read-only: 0.2.0 printed 0 of 40,000 records, and this version all. One directory of three gave exit 0 in 0.2.0 and gives 1 now.

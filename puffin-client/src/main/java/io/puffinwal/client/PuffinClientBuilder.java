@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.Executor;
@@ -30,6 +31,7 @@ public final class PuffinClientBuilder {
   private String zone = "";
   private Duration operationTimeout = Duration.ofSeconds(10);
   private Duration outcomeRetention = Duration.ofDays(1);
+  private Map<String, Long> firstSequences = Map.of();
   private int maxInFlightAppendsPerLog = 64;
   private int maxPendingAppendsPerLog = 4096;
   private long maxPendingBytes = Math.min(256L << 20, Runtime.getRuntime().maxMemory() / 4);
@@ -91,6 +93,23 @@ public final class PuffinClientBuilder {
           "outcomeRetention must be from 0 to 365 days: value=" + retention);
     }
     outcomeRetention = retention;
+    return this;
+  }
+
+  /**
+   * Sets, by log name, the first sequence of logs that this client creates, as a restore needs. It
+   * has no effect on a log that exists or was deleted. Default: 0 for every log.
+   */
+  public PuffinClientBuilder setFirstSequences(Map<String, Long> sequencesByName) {
+    sequencesByName.forEach(
+        (name, sequence) -> {
+          if (sequence < 0 || sequence > Limits.MAX_RECORD_COUNT) {
+            throw new IllegalArgumentException(
+                "A first sequence must be from 0 to 2^60: name=%s value=%d"
+                    .formatted(name, sequence));
+          }
+        });
+    firstSequences = Map.copyOf(sequencesByName);
     return this;
   }
 
@@ -217,6 +236,7 @@ public final class PuffinClientBuilder {
         zone,
         operationTimeout,
         outcomeRetention,
+        firstSequences,
         maxInFlightAppendsPerLog,
         maxPendingAppendsPerLog,
         maxPendingBytes,

@@ -8,6 +8,7 @@ import picocli.CommandLine.Command;
     description = "Append to, read, inspect and take over logs.",
     subcommands = {
       AppendCommand.class,
+      ImportCommand.class,
       ReadCommand.class,
       ListCommand.class,
       TopCommand.class,

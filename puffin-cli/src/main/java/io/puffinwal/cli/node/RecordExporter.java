@@ -30,6 +30,7 @@ final class RecordExporter {
    * One line of an export.
    *
    * @param sequence null if no given directory has a metadata entry that lists the segment
+   * @param payloadBase64 null in the only line of a log without records, which has its end sequence
    * @param index the record's offset in the segment
    * @param committed false if these disks do not prove a commit; it may still have been
    *     acknowledged
@@ -42,12 +43,13 @@ final class RecordExporter {
       int segmentOrdinal,
       long index,
       boolean committed,
-      byte[] payloadBase64) {}
+      byte @Nullable [] payloadBase64) {}
 
   private final Map<LogName, Map<QuorumLogId, List<Replica>>> replicasByName = new TreeMap<>();
   private final Map<LogName, List<ReplicaState>> metadataStatesByName = new HashMap<>();
   private final Set<String> problems = new LinkedHashSet<>();
   private final Consumer<ExportedRecord> output;
+  private long exportedCount;
 
   RecordExporter(List<OfflineStore> stores, String prefix, Consumer<ExportedRecord> output) {
     this.output = output;
@@ -121,6 +123,8 @@ final class RecordExporter {
             ReplicaAgreement.compareEntries(name, entry, decodeEntry(name, state), replicasById);
       }
     }
+    long initialCount = exportedCount;
+    int initialProblemCount = problems.size();
     Map<QuorumLogId, Segment> segmentsById = new HashMap<>();
     entry.segments().forEach(segment -> segmentsById.put(segment.getId(name), segment));
     segmentsById.keySet().forEach(id -> replicasById.putIfAbsent(id, List.of()));
@@ -139,6 +143,29 @@ final class RecordExporter {
       problems.add(
           "The directories hold two histories of log=%s: %s. Export each history's directories separately."
               .formatted(name, contradiction));
+    } else if (exportedCount == initialCount && problems.size() == initialProblemCount) {
+      exportEndSequence(name, entry, replicasById);
+    }
+  }
+
+  /** Lets an import continue the sequences of a log whose records are all truncated. */
+  private void exportEndSequence(
+      LogName name, MetadataEntry entry, Map<QuorumLogId, List<Replica>> replicasById) {
+    Segment segment = entry.findOpenSegment();
+    if (segment != null) {
+      long index = entry.getKnownEndSequence() - segment.startSequence();
+      for (Replica replica : replicasById.getOrDefault(segment.getId(name), List.of())) {
+        index = Math.max(index, replica.log().getState().commit().end());
+      }
+      output.accept(
+          new ExportedRecord(
+              name.toString(),
+              segment.startSequence() + index,
+              segment.epoch(),
+              segment.ordinal(),
+              index,
+              true,
+              null));
     }
   }
 
@@ -208,6 +235,7 @@ final class RecordExporter {
       }
       for (byte[] payload : records.copyPayloads()) {
         if (index < endIndex) {
+          exportedCount++;
           output.accept(
               new ExportedRecord(
                   id.name().toString(),

@@ -1,5 +1,6 @@
 package io.puffinwal.cli.node;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.puffinwal.protocol.LogName;
@@ -97,7 +98,8 @@ class RecordExporterTest {
   private static List<Byte> exportPayloads(List<String> expectedProblems, OfflineStore... stores) {
     List<Byte> payloads = new ArrayList<>();
     var exporter =
-        new RecordExporter(List.of(stores), "", record -> payloads.add(record.payloadBase64()[0]));
+        new RecordExporter(
+            List.of(stores), "", record -> payloads.add(requireNonNull(record.payloadBase64())[0]));
     assertThat(exporter.exportRecords())
         .zipSatisfy(
             expectedProblems, (problem, expected) -> assertThat(problem).contains(expected));

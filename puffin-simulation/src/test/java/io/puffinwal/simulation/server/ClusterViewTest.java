@@ -25,6 +25,7 @@ import io.puffinwal.simulation.runtime.SimulatedProcess;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -52,6 +53,7 @@ class ClusterViewTest extends MetadataFixture {
             "",
             Duration.ofMinutes(1),
             Duration.ofDays(1),
+            Map.of(),
             1,
             1,
             1 << 20,

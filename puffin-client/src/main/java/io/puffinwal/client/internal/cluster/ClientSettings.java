@@ -3,6 +3,7 @@ package io.puffinwal.client.internal.cluster;
 import io.puffinwal.client.PlacementPolicy;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 
 /** The validated values of a client builder, which documents them. An empty zone means none. */
@@ -12,6 +13,7 @@ public record ClientSettings(
     String zone,
     Duration operationTimeout,
     Duration outcomeRetention,
+    Map<String, Long> firstSequences,
     int maxInFlightAppendsPerLog,
     int maxPendingAppendsPerLog,
     long maxPendingBytes,

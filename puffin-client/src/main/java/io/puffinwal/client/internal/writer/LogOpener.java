@@ -292,6 +292,15 @@ final class LogOpener {
         commitEntry(entry, entryEnd, commit);
         return;
       }
+      if (donor.entry().length == 0) {
+        // A new log starts like one that was deleted at its first sequence.
+        long sequence =
+            cluster
+                .getSettings()
+                .firstSequences()
+                .getOrDefault(metadataLogId.name().toString(), 0L);
+        entry = entry.deleteLog(sequence).confirmTruncation(sequence);
+      }
       // Deleting now lets the new entry drop the segments, even if every writer is short-lived.
       SegmentCleaner cleaner = new SegmentCleaner(cluster, metadataLogId.name());
       if (commit.equals(donor.position())) {

@@ -1,0 +1,89 @@
+package io.puffinwal.cli.log;
+
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
+import com.fasterxml.jackson.core.JacksonException;
+import com.fasterxml.jackson.databind.MappingIterator;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.puffinwal.client.LogWriter;
+import io.puffinwal.console.CommandException;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Reads the output of {@code node export} line by line. */
+final class ExportFile implements AutoCloseable {
+  /** A line without a payload states the end sequence of a log that has no records. */
+  @SuppressWarnings("ArrayRecordComponent") // Never compared.
+  @JsonIgnoreProperties(ignoreUnknown = true)
+  record Line(@Nullable String log, @Nullable Long sequence, byte @Nullable [] payloadBase64) {}
+
+  /** The sequences [start, end) of one log. */
+  record Range(long start, long end) {}
+
+  private final Path path;
+  private final MappingIterator<Line> lines;
+  private long lineNumber;
+
+  ExportFile(Path path) throws IOException {
+    this.path = path;
+    lines = new ObjectMapper().readerFor(Line.class).readValues(path.toFile());
+  }
+
+  /** Validates the whole file, and returns the logs in its order. */
+  static Map<String, Range> readRanges(Path path) throws IOException {
+    Map<String, Range> ranges = new LinkedHashMap<>();
+    try (ExportFile file = new ExportFile(path)) {
+      String previousName = null;
+      for (Line line = file.readLine(); line != null; line = file.readLine()) {
+        if (line.log == null || line.sequence == null || line.sequence < 0) {
+          throw file.createLineFailure("it needs a log and a sequence");
+        }
+        Range range = ranges.get(line.log);
+        if (range != null && (range.end != line.sequence || !line.log.equals(previousName))) {
+          throw file.createLineFailure(
+              "the records of log=%s are not consecutive: sequence=%d expectedSequence=%d"
+                  .formatted(line.log, line.sequence, range.end));
+        }
+        if (line.payloadBase64 != null && line.payloadBase64.length > LogWriter.MAX_PAYLOAD_BYTES) {
+          throw file.createLineFailure(
+              "the payload exceeds maxBytes=" + LogWriter.MAX_PAYLOAD_BYTES);
+        }
+        long end = line.sequence + (line.payloadBase64 == null ? 0 : 1);
+        ranges.put(line.log, new Range(range == null ? line.sequence : range.start, end));
+        previousName = line.log;
+      }
+    }
+    return ranges;
+  }
+
+  /** Returns the payload of the next record. */
+  byte[] readPayload() throws IOException {
+    for (Line line = readLine(); line != null; line = readLine()) {
+      if (line.payloadBase64 != null) {
+        return line.payloadBase64;
+      }
+    }
+    throw new CommandException("the file changed during the import, or is a pipe: path=" + path);
+  }
+
+  private @Nullable Line readLine() throws IOException {
+    lineNumber++;
+    try {
+      return lines.hasNextValue() ? lines.nextValue() : null;
+    } catch (JacksonException e) {
+      throw createLineFailure(e.getOriginalMessage());
+    }
+  }
+
+  private CommandException createLineFailure(String reason) {
+    return new CommandException(
+        "record %d of %s is invalid: %s".formatted(lineNumber, path, reason));
+  }
+
+  @Override
+  public void close() throws IOException {
+    lines.close();
+  }
+}

@@ -1,0 +1,125 @@
+package io.puffinwal.cli.log;
+
+import io.puffinwal.cli.log.ExportFile.Range;
+import io.puffinwal.client.LogNotFoundException;
+import io.puffinwal.client.LogRange;
+import io.puffinwal.client.LogReader;
+import io.puffinwal.client.LogWriter;
+import io.puffinwal.client.PuffinClient;
+import io.puffinwal.client.RecordIterator;
+import io.puffinwal.console.ClientOptions;
+import io.puffinwal.console.CommandException;
+import io.puffinwal.console.ExitCodes;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "import",
+    description = {
+      "Create the logs of a 'node export' file, with their sequences.",
+      "Stops at an existing log that is not a prefix of the export. Repeating it continues an interrupted import."
+    },
+    footer = {"%nExample:", "  puffin log import records.jsonl"})
+final class ImportCommand implements Callable<Integer> {
+  @Parameters(paramLabel = "FILE", description = "The output of 'node export'.")
+  private Path path;
+
+  @Mixin private ClientOptions clientOptions;
+
+  @Override
+  public Integer call() throws IOException {
+    Map<String, Range> ranges = ExportFile.readRanges(path);
+    Map<String, Long> firstSequences = new HashMap<>();
+    ranges.forEach((name, range) -> firstSequences.put(name, range.start()));
+    try (PuffinClient client =
+            clientOptions.createClientBuilder().setFirstSequences(firstSequences).build();
+        ExportFile file = new ExportFile(path)) {
+      for (Map.Entry<String, Range> log : ranges.entrySet()) {
+        importLog(client, log.getKey(), log.getValue(), file);
+      }
+    }
+    long recordCount =
+        ranges.values().stream().mapToLong(range -> range.end() - range.start()).sum();
+    clientOptions.printResult(
+        new TreeMap<>(Map.of("logCount", (long) ranges.size(), "recordCount", recordCount)),
+        () -> "Imported %d logs with %d records.".formatted(ranges.size(), recordCount));
+    return ExitCodes.SUCCESS;
+  }
+
+  private void importLog(PuffinClient client, String name, Range range, ExportFile file)
+      throws IOException {
+    Long existingEnd = verifyExistingRecords(client.openReader(name), range, file);
+    if (existingEnd != null && existingEnd == range.end()) {
+      return;
+    }
+    long sequence = existingEnd == null ? range.start() : existingEnd;
+    try (LogWriter writer = client.openWriter(name).join()) {
+      if (writer.getSettledEndSequence() != sequence) {
+        throw new CommandException(
+            "log=%s continues at sequence=%d, but expectedSequence=%d. It was deleted earlier, or an append was pending; in that case repeat the import."
+                .formatted(name, writer.getSettledEndSequence(), sequence));
+      }
+      for (; sequence < range.end(); sequence++) {
+        byte[] payload = file.readPayload();
+        waitForCluster(writer.waitForCapacity(payload.length));
+        var _ = writer.appendRecord(payload);
+      }
+      waitForCluster(writer.waitForCommit());
+    }
+  }
+
+  private void waitForCluster(CompletableFuture<Void> future) {
+    try {
+      future.orTimeout(clientOptions.getTimeout().toNanos(), TimeUnit.NANOSECONDS).join();
+    } catch (CompletionException e) {
+      throw e.getCause() instanceof TimeoutException
+          ? new CommandException(
+              "no append committed within --timeout. Check 'cluster health', then repeat the import.")
+          : e;
+    }
+  }
+
+  /**
+   * Returns the log's end after consuming its records from {@code file}, or null if it is absent.
+   */
+  private static @Nullable Long verifyExistingRecords(
+      LogReader reader, Range range, ExportFile file) throws IOException {
+    LogRange existing;
+    try {
+      existing = reader.getRange().join();
+    } catch (CompletionException e) {
+      if (e.getCause() instanceof LogNotFoundException) {
+        return null;
+      }
+      throw e;
+    }
+    long end = existing.endSequenceExclusive();
+    boolean isPrefix = existing.startSequenceInclusive() == range.start() && end <= range.end();
+    if (isPrefix) {
+      try (RecordIterator records = reader.iterateRecords(range.start(), end)) {
+        while (isPrefix && records.hasNext()) {
+          isPrefix = Arrays.equals(records.next().payload(), file.readPayload());
+        }
+      }
+    }
+    if (!isPrefix) {
+      throw new CommandException(
+          "log=%s exists with other records than the export. It and the logs after it were not changed."
+              .formatted(reader.getName()));
+    }
+    return end;
+  }
+}
