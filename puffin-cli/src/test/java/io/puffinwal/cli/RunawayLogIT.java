@@ -66,6 +66,22 @@ class RunawayLogIT extends CommandClusterFixture {
     }
   }
 
+  @Test
+  void healthNamesTheNodeThatLacksARule() throws Exception {
+    startCluster();
+    writeRules(BROAD_RULE);
+    waitForNodeOutput("accessRuleCount=2");
+    Path file = directory.resolve("cluster/b1.yaml");
+
+    Files.writeString(file, baseConfigByFile.get(file) + OPERATOR_RULE);
+    runner
+        .waitForOutput("cluster health", "ACCESS_RULES_DIFFER.*\\[a1, c1] and \\[b1]")
+        .assertExitCode(1);
+
+    Files.writeString(file, baseConfigByFile.get(file) + OPERATOR_RULE + NARROW_RULE + BROAD_RULE);
+    runner.runSuccessfully("cluster health --wait 2m");
+  }
+
   private void checkTop() throws Exception {
     runner.waitForOutput(
         "log top -n 1",

@@ -18,6 +18,11 @@ public interface AccessPolicy {
   /** Returns the rights of {@code principal}, which is null on a plaintext connection. */
   Rights getRights(@Nullable String principal);
 
+  /** Returns a value that two policies share only if they grant the same rights. */
+  default String getDigest() {
+    return "";
+  }
+
   /** Returns true only if {@code principal} keeps every right that {@code previous} gave it. */
   default boolean retainsRights(AccessPolicy previous, @Nullable String principal) {
     return equals(previous);

@@ -22,4 +22,11 @@ public record AccessRule(String principal, Level right, String logPrefix) {
       return this == other || this == ADMIN || other == READ;
     }
   }
+
+  /** Returns true if this rule grants everything that {@code other} does. */
+  boolean includesRule(AccessRule other) {
+    return principal.equals(other.principal)
+        && right.includesLevel(other.right)
+        && other.logPrefix.startsWith(logPrefix);
+  }
 }

@@ -7,7 +7,10 @@ import io.puffinwal.runtime.transport.TlsSettings;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.UUID;
 import java.util.function.BiPredicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,10 +21,17 @@ import org.jspecify.annotations.Nullable;
 public final class RuleAccessPolicy implements AccessPolicy {
   private final TlsSettings tls;
   private final List<AccessRule> rules;
+  private final String digest;
 
   public RuleAccessPolicy(TlsSettings tls, List<AccessRule> rules) {
     this.tls = tls;
     this.rules = List.copyOf(rules);
+    digest = computeDigest();
+  }
+
+  @Override
+  public String getDigest() {
+    return digest;
   }
 
   @Override
@@ -59,12 +69,25 @@ public final class RuleAccessPolicy implements AccessPolicy {
   }
 
   private boolean coversRule(AccessRule other) {
-    return rules.stream()
-        .anyMatch(
-            rule ->
-                rule.principal().equals(other.principal())
-                    && rule.right().includesLevel(other.right())
-                    && other.logPrefix().startsWith(rule.logPrefix()));
+    return rules.stream().anyMatch(rule -> rule.includesRule(other));
+  }
+
+  /** Ignores the order of the rules, and each rule that another one includes. */
+  private String computeDigest() {
+    Map<String, List<AccessRule>> rulesByPrincipal =
+        rules.stream().collect(Collectors.groupingBy(AccessRule::principal));
+    List<String> grants =
+        rules.stream()
+            .filter(
+                rule ->
+                    rulesByPrincipal.getOrDefault(rule.principal(), List.of()).stream()
+                        .noneMatch(other -> !other.equals(rule) && other.includesRule(rule)))
+            .map(rule -> String.join("\0", rule.principal(), rule.right().name(), rule.logPrefix()))
+            .distinct()
+            .sorted()
+            .toList();
+    String text = tls.nodePrincipalPrefix() + "\0" + String.join("\0", grants);
+    return UUID.nameUUIDFromBytes(text.getBytes(StandardCharsets.UTF_8)).toString();
   }
 
   private byte[][] collectPrefixes(@Nullable String principal, AccessRule.Level level) {

@@ -30,6 +30,8 @@ public record HealthCause(Kind kind, String description) {
     TLS_FILES_UNUSABLE,
     /** A node runs on its previous access rules and limits. */
     CONFIG_FILE_UNUSABLE,
+    /** Some principal has a right on one node that it lacks on another. */
+    ACCESS_RULES_DIFFER,
     SECURITY_WARNING,
     ZONES_SHARE_MACHINE,
     RECORDS_DAMAGED

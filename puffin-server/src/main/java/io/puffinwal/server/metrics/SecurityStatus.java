@@ -63,7 +63,8 @@ public final class SecurityStatus {
     return new SecurityFindings(
         tlsFileErrors,
         Stream.ofNullable(configFileError).toList(),
-        warnings.stream().distinct().toList());
+        warnings.stream().distinct().toList(),
+        "");
   }
 
   void collectMetrics(SnapshotBuilder builder) {

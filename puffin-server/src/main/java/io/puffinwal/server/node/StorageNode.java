@@ -262,7 +262,7 @@ public final class StorageNode {
             environment.metadataStore(),
             environment.keptCopies(),
             environment.network().getMachineId(),
-            () -> securityFindings.get()));
+            () -> securityFindings.get().withAccessDigest(accessPolicy.getDigest())));
     isActiveController =
         ControlPlane.start(
             loop,
