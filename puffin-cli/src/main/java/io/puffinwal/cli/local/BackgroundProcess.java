@@ -4,8 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.puffinwal.console.CommandException;
 import io.puffinwal.console.Polling;
+import io.puffinwal.runtime.InputFiles;
 import java.io.File;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
@@ -122,8 +124,9 @@ public final class BackgroundProcess {
   }
 
   private String readLogTail() {
-    try {
-      List<String> lines = new String(Files.readAllBytes(logFile), UTF_8).lines().toList();
+    try (InputStream input = Files.newInputStream(logFile)) {
+      input.skipNBytes(Math.max(0, Files.size(logFile) - InputFiles.MAX_FILE_BYTES));
+      List<String> lines = new String(input.readAllBytes(), UTF_8).lines().toList();
       return String.join(
           "\n", lines.subList(Math.max(0, lines.size() - LOG_TAIL_LINE_COUNT), lines.size()));
     } catch (IOException e) {

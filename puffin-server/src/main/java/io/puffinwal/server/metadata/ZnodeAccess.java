@@ -3,9 +3,10 @@ package io.puffinwal.server.metadata;
 import static io.puffinwal.server.metadata.ZooKeeperMetadataStore.EMPTY_VALUE;
 import static io.puffinwal.server.metadata.ZooKeeperMetadataStore.ROOT_PATH;
 
+import io.puffinwal.runtime.InputFiles;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
@@ -59,7 +60,10 @@ final class ZnodeAccess {
     }
     try {
       List<String> secrets =
-          Files.readString(secretFile)
+          StandardCharsets.UTF_8
+              .newDecoder()
+              .decode(ByteBuffer.wrap(InputFiles.readBytes(secretFile)))
+              .toString()
               .replace("\uFEFF", "")
               .lines()
               .map(String::strip)

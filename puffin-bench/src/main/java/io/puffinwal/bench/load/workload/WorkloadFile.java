@@ -1,5 +1,7 @@
 package io.puffinwal.bench.load.workload;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import com.fasterxml.jackson.core.JsonGenerator;
@@ -23,9 +25,10 @@ import com.fasterxml.jackson.databind.module.SimpleModule;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
 import io.puffinwal.protocol.text.Units;
+import io.puffinwal.runtime.InputFiles;
 import java.io.IOException;
 import java.math.BigDecimal;
-import java.nio.file.Files;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -54,7 +57,9 @@ public final class WorkloadFile {
   /** Returns the defaults overridden by the keys in {@code file}, without checking ranges. */
   public static Workload readWorkload(Path file) {
     try {
-      return YAML.readValue(Files.readString(file), Workload.class);
+      return YAML.readValue(
+          UTF_8.newDecoder().decode(ByteBuffer.wrap(InputFiles.readBytes(file))).toString(),
+          Workload.class);
     } catch (JsonProcessingException exception) {
       int line = exception.getLocation() == null ? 1 : exception.getLocation().getLineNr();
       throw new WorkloadException(

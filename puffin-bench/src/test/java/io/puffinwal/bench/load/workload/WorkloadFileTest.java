@@ -36,6 +36,12 @@ class WorkloadFileTest {
   }
 
   @Test
+  void refusesEndlessFile() {
+    assertThatThrownBy(() -> WorkloadFile.readWorkload(Path.of("/dev/zero")))
+        .hasMessageContaining("/dev/zero is too large");
+  }
+
+  @Test
   void readsFileWithByteOrderMarkAndCrlf() throws IOException {
     Workload workload = loadWorkload("\uFEFFlogs: 1_000\r\ntruncation:\r\n  retention: 1.5s\r\n");
 
