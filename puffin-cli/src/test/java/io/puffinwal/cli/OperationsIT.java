@@ -37,7 +37,14 @@ class OperationsIT extends CommandClusterFixture {
         .containsPattern("! +b1 +b +\\S+ +UNREACHABLE");
     assertThat(runner.runSuccessfully("node inspect --directory cluster/data/b1").stdout())
         .contains("intact");
-    runner.runCommand("node format --config cluster/b1.yaml").assertExitCode(1);
+    assertThat(runner.runSuccessfully("node format --config cluster/b1.yaml").stdout())
+        .contains("already formatted");
+    Files.writeString(
+        directory.resolve("cluster/other.yaml"),
+        Files.readString(node.configFile()).replace("nodeId: b1", "nodeId: b2"));
+    assertThat(
+            runner.runCommand("node format --config cluster/other.yaml").assertExitCode(1).stderr())
+        .contains("belongs to node b1");
     DataDirectories.deleteContents(node.dataDirectory());
     assertThat(runner.runCommand("node start --config cluster/b1.yaml").assertExitCode(1).stderr())
         .contains("node format");

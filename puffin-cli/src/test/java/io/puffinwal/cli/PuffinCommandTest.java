@@ -2,12 +2,16 @@ package io.puffinwal.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.puffinwal.server.access.CertificateAuthority;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.io.RandomAccessFile;
 import java.io.StringWriter;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -54,6 +58,40 @@ class PuffinCommandTest {
         .contains(expectedMessage)
         .doesNotContain("\tat ");
     assertThat(stdout.toString()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "zone: a | 0 | is valid: nodeId=a1",
+        "zone: [a] | 2 | node.yaml:7: zone",
+        "advertisedAddress: localhost:7400 | 2 | does not name host=localhost",
+        "zookeeper.secretFile: absent | 2 | Cannot read ZooKeeper secret file",
+        "zookeeper.secretFile: huge | 2 | huge is too large",
+        "zookeeper.tls: {keyStoreFile: huge, trustStoreFile: ca.crt} | 2 | huge is too large"
+      })
+  void checksConfigurationAndItsFiles(
+      String lastLine, int expectedExitCode, String expectedOutput, @TempDir Path directory)
+      throws IOException {
+    CertificateAuthority.openOrCreate(directory).issueNodeCertificate("a1", List.of("127.0.0.1"));
+    try (var huge = new RandomAccessFile(directory.resolve("huge").toFile(), "rw")) {
+      huge.setLength(3L << 30);
+    }
+    String text =
+        """
+        nodeId: a1
+        storage: {directory: data, capacity: 1GiB}
+        zookeeper.connectString: 127.0.0.1:2181
+        tls.certificateFile: puffin-node-a1.pem
+        tls.privateKeyFile: puffin-node-a1.pem
+        tls.trustedCertificatesFile: ca.crt
+        """;
+    Path file = Files.writeString(directory.resolve("node.yaml"), text + lastLine);
+
+    assertThat(executeCommand("node check --config " + file)).isEqualTo(expectedExitCode);
+    assertThat(stdout.toString() + stderr).contains(expectedOutput);
+    assertThat(directory.resolve("data")).doesNotExist();
   }
 
   @ParameterizedTest

@@ -7,6 +7,7 @@ import picocli.CommandLine.Command;
     name = "node",
     description = "Format, run, add and remove storage nodes.",
     subcommands = {
+      CheckCommand.class,
       FormatCommand.class,
       StartCommand.class,
       InspectCommand.class,

@@ -22,7 +22,7 @@ public final class TlsContexts {
   @SuppressWarnings("NullAway.Init") // addValidator applies the current material.
   private volatile Snapshot snapshot;
 
-  TlsContexts(TlsSettings settings) {
+  public TlsContexts(TlsSettings settings) {
     files = new TlsFiles(settings);
     // The first validator runs last, so it receives only material that all others have accepted.
     files.addValidator(material -> snapshot = createSnapshot(material));

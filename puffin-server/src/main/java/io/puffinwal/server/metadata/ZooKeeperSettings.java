@@ -55,6 +55,14 @@ public record ZooKeeperSettings(
     this(connectString, tls, null);
   }
 
+  /** Throws IllegalArgumentException if the secret file or a TLS file is unusable. */
+  public void checkFiles() {
+    ZnodeAccess.load(secretFile);
+    if (tls != null) {
+      tls.loadFiles();
+    }
+  }
+
   public static ZooKeeperSettings ofPlaintext(String connectString) {
     return new ZooKeeperSettings(connectString, null);
   }

@@ -1,14 +1,13 @@
 package io.puffinwal.server.process;
 
 import io.prometheus.metrics.model.snapshots.MetricSnapshot;
-import io.puffinwal.runtime.transport.Addresses;
 import io.puffinwal.runtime.transport.NettyRuntime;
 import io.puffinwal.runtime.transport.TlsContexts;
-import io.puffinwal.runtime.transport.TlsMaterial;
 import io.puffinwal.runtime.transport.TlsSettings;
 import io.puffinwal.server.access.AccessPolicy;
 import io.puffinwal.server.access.AccessRule;
 import io.puffinwal.server.access.RuleAccessPolicy;
+import io.puffinwal.server.config.ConfigFiles;
 import io.puffinwal.server.config.ConfigReloader;
 import io.puffinwal.server.config.NodeConfig;
 import io.puffinwal.server.config.TruncationGuard;
@@ -134,7 +133,7 @@ public final class NodeServer implements AutoCloseable {
   private synchronized void startComponents(WarmUpWorkload workload) throws IOException {
     TlsContexts tls = runtime.getTlsContexts();
     if (tls != null) {
-      tls.getFiles().addValidator(material -> validateNodeCertificate(tls.getSettings(), material));
+      ConfigFiles.requireNodeCertificate(config, tls.getFiles());
     }
     resources.push(
         AdminServer.start(
@@ -227,16 +226,6 @@ public final class NodeServer implements AutoCloseable {
   private void applyRules(StorageNode node, ConfigReloader.Rules reloaded) {
     node.setAccessPolicy(createAccessPolicy(reloaded.accessRules()));
     node.setRetentionLimits(reloaded.limits());
-  }
-
-  private void validateNodeCertificate(TlsSettings settings, TlsMaterial material) {
-    String principal = TlsMaterial.getPrincipal(material.getCertificate());
-    if (!settings.isNodePrincipal(principal)) {
-      throw new IllegalArgumentException(
-          "it is not a node's: its common name '%s' must start with tls.nodePrincipalPrefix '%s'"
-              .formatted(principal, settings.nodePrincipalPrefix()));
-    }
-    material.validateForServer(Addresses.parse(config.node().advertisedAddress()).getHostString());
   }
 
   private JournalStore openStore() throws IOException {

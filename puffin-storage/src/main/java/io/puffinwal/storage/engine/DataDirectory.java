@@ -4,6 +4,7 @@ import io.puffinwal.runtime.EventLoop;
 import io.puffinwal.storage.InspectionReport;
 import io.puffinwal.storage.StoreSettings;
 import io.puffinwal.storage.disk.FileDisk;
+import io.puffinwal.storage.disk.RetryingReader;
 import io.puffinwal.storage.journal.ManifestFiles;
 import io.puffinwal.storage.journal.NodeMetadataFiles;
 import java.io.IOException;
@@ -44,6 +45,13 @@ public final class DataDirectory {
     requireFormatted(directory);
     try (FileDisk disk = FileDisk.openReadOnly(directory)) {
       return Inspector.inspectDisk(disk);
+    }
+  }
+
+  /** Returns the id of the node that {@code directory} was formatted for. */
+  public static String readNodeId(Path directory) throws IOException {
+    try (FileDisk disk = FileDisk.openReadOnly(directory)) {
+      return new ManifestFiles(new RetryingReader(disk)).getManifest().nodeId();
     }
   }
 
