@@ -30,12 +30,17 @@ public final class ReplicaState {
   private static final int HAS_OWNER = 2;
   private static final int HAS_ENTRY = 4;
 
+  /** Formats 1 and 2 never set it. */
+  private static final int HAS_TRUNCATION = 8;
+
   private final long promisedEpoch;
   private final long ownerId;
   private final long positionEpoch;
   private final long positionEnd;
+  private final long truncationIndex;
   private final long commitEpoch;
   private final long commitEnd;
+  private final long committedTruncationIndex;
   private final long trimIndex;
   private final boolean isDeleted;
   private final byte[] entry;
@@ -52,8 +57,10 @@ public final class ReplicaState {
     this.ownerId = ownerId;
     positionEpoch = position.epoch();
     positionEnd = position.end();
+    truncationIndex = position.truncationIndex();
     commitEpoch = commit.epoch();
     commitEnd = commit.end();
+    committedTruncationIndex = commit.truncationIndex();
     this.trimIndex = trimIndex;
     this.isDeleted = isDeleted;
     this.entry = entry;
@@ -69,7 +76,7 @@ public final class ReplicaState {
   }
 
   public Position position() {
-    return new Position(positionEpoch, positionEnd);
+    return new Position(positionEpoch, positionEnd, truncationIndex);
   }
 
   /** R5: returns true if the replica acknowledges its position: it has promised no later ballot. */
@@ -79,7 +86,7 @@ public final class ReplicaState {
 
   /** Returns the greatest position known to be committed. */
   public Position commit() {
-    return new Position(commitEpoch, commitEnd);
+    return new Position(commitEpoch, commitEnd, committedTruncationIndex);
   }
 
   /** Returns the index below which records are discarded; see also {@link RecoveryEnds}. */
@@ -108,11 +115,17 @@ public final class ReplicaState {
     return new ReplicaState(
         Wire.readVarLong(in),
         (flags & HAS_OWNER) != 0 ? in.readLong() : NO_OWNER,
-        Position.decode(in),
-        Position.decode(in),
+        readPosition(in, flags),
+        readPosition(in, flags),
         Wire.readVarLong(in),
         false,
         (flags & HAS_ENTRY) != 0 ? Wire.readBytes(in) : NO_ENTRY);
+  }
+
+  private static Position readPosition(ByteBuf in, int flags) {
+    return (flags & HAS_TRUNCATION) != 0
+        ? Position.decode(in)
+        : new Position(Wire.readVarLong(in), Wire.readVarLong(in));
   }
 
   public void encode(ByteBuf out) {
@@ -120,13 +133,22 @@ public final class ReplicaState {
       out.writeByte(DELETED);
       return;
     }
-    out.writeByte((ownerId != NO_OWNER ? HAS_OWNER : 0) | (entry.length > 0 ? HAS_ENTRY : 0));
+    boolean hasTruncation =
+        Math.max(truncationIndex, committedTruncationIndex) != Position.NO_TRUNCATION;
+    out.writeByte(
+        (ownerId != NO_OWNER ? HAS_OWNER : 0)
+            | (hasTruncation ? HAS_TRUNCATION : 0)
+            | (entry.length > 0 ? HAS_ENTRY : 0));
     Wire.writeVarLong(out, promisedEpoch);
     if (ownerId != NO_OWNER) {
       out.writeLong(ownerId);
     }
-    position().encode(out);
-    commit().encode(out);
+    if (hasTruncation) {
+      position().encode(out);
+      commit().encode(out);
+    } else {
+      Wire.writeVarLongs(out, positionEpoch, positionEnd, commitEpoch, commitEnd);
+    }
     Wire.writeVarLong(out, trimIndex);
     if (entry.length > 0) {
       Wire.writeBytes(out, entry);
@@ -166,6 +188,8 @@ public final class ReplicaState {
         && ownerId == state.ownerId
         && positionEpoch == state.positionEpoch
         && positionEnd == state.positionEnd
+        && truncationIndex == state.truncationIndex
+        && committedTruncationIndex == state.committedTruncationIndex
         && commitEpoch == state.commitEpoch
         && commitEnd == state.commitEnd
         && trimIndex == state.trimIndex

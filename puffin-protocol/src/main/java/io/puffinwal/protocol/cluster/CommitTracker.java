@@ -12,7 +12,8 @@ public final class CommitTracker {
   private static final int GENERATION = 1;
   private static final int EPOCH = 2;
   private static final int END = 3;
-  private static final int FIELD_COUNT = 4;
+  private static final int TRUNCATION_INDEX = 4;
+  private static final int FIELD_COUNT = 5;
 
   /** One row of fields per zone, in one array because every acknowledgement reads all of them. */
   private final long[] fields;
@@ -32,6 +33,9 @@ public final class CommitTracker {
   private CommitTracker(int zoneCount, boolean requiresEqualEnds) {
     this.requiresEqualEnds = requiresEqualEnds;
     fields = new long[zoneCount * FIELD_COUNT];
+    for (int row = 0; row < fields.length; row += FIELD_COUNT) {
+      fields[row + TRUNCATION_INDEX] = Position.NO_TRUNCATION;
+    }
   }
 
   /** Records a response. One from an earlier member of the zone, or a reordered one, is ignored. */
@@ -43,10 +47,15 @@ public final class CommitTracker {
             && !acknowledged.isAfter(getAcknowledged(zoneIndex)))) {
       return;
     }
+    Position position =
+        memberId == fields[row + MEMBER_ID]
+            ? Position.max(getAcknowledged(zoneIndex), acknowledged)
+            : acknowledged;
     fields[row + MEMBER_ID] = memberId;
     fields[row + GENERATION] = generation;
-    fields[row + EPOCH] = acknowledged.epoch();
-    fields[row + END] = acknowledged.end();
+    fields[row + EPOCH] = position.epoch();
+    fields[row + END] = position.end();
+    fields[row + TRUNCATION_INDEX] = position.truncationIndex();
   }
 
   /** Returns a mask of the zones whose voters acknowledge fewer than {@code end} records. */
@@ -67,26 +76,31 @@ public final class CommitTracker {
     }
     long commitEpoch = 0;
     long commitEnd = 0;
+    long truncationIndex = Position.NO_TRUNCATION;
     for (int candidateZone = 0; candidateZone < zoneCount; candidateZone++) {
       Position candidate = getAcknowledged(candidateZone);
       int voteCount = 0;
+      int truncationVoteCount = 0;
       for (int zoneIndex = 0; zoneIndex < zoneCount; zoneIndex++) {
         int row = zoneIndex * FIELD_COUNT;
-        if ((voteMask & (1 << zoneIndex)) != 0
-            && fields[row + EPOCH] == candidate.epoch()
-            && (requiresEqualEnds
-                ? fields[row + END] == candidate.end()
-                : fields[row + END] >= candidate.end())) {
-          voteCount++;
+        if ((voteMask & (1 << zoneIndex)) != 0 && fields[row + EPOCH] == candidate.epoch()) {
+          long end = fields[row + END];
+          voteCount +=
+              end == candidate.end() || (!requiresEqualEnds && end > candidate.end()) ? 1 : 0;
+          truncationVoteCount +=
+              fields[row + TRUNCATION_INDEX] >= candidate.truncationIndex() ? 1 : 0;
         }
       }
+      if (truncationVoteCount >= membership.getQuorumSize()) {
+        truncationIndex = Math.max(truncationIndex, candidate.truncationIndex());
+      }
       if (voteCount >= membership.getQuorumSize()
-          && candidate.isAfter(new Position(commitEpoch, commitEnd))) {
+          && candidate.withoutTruncation().isAfter(new Position(commitEpoch, commitEnd))) {
         commitEpoch = candidate.epoch();
         commitEnd = candidate.end();
       }
     }
-    return new Position(commitEpoch, commitEnd);
+    return new Position(commitEpoch, commitEnd, truncationIndex);
   }
 
   private int getZoneCount() {
@@ -104,6 +118,6 @@ public final class CommitTracker {
 
   private Position getAcknowledged(int zoneIndex) {
     int row = zoneIndex * FIELD_COUNT;
-    return new Position(fields[row + EPOCH], fields[row + END]);
+    return new Position(fields[row + EPOCH], fields[row + END], fields[row + TRUNCATION_INDEX]);
   }
 }

@@ -17,11 +17,41 @@ import io.puffinwal.protocol.cluster.TombstoneGenerations;
  * @param commit the greatest position that the sender knows to be committed; at most the new
  *     position
  * @param confirmedTombstoneGeneration see {@link TombstoneGenerations}; ignored for a metadata log
+ * @param truncationIndex see {@link Position}
  */
 public record Append(
     @Field(1) QuorumLogId id,
     @Field(2) long epoch,
     @Field(3) Position commit,
     @Field(4) long confirmedTombstoneGeneration,
-    @Field(5) RecordBatch records)
-    implements QuorumLogRequest {}
+    @Field(5) RecordBatch records,
+    @Field(value = 6, isFixed = true) long truncationIndex)
+    implements QuorumLogRequest {
+  /** Creates an append that truncates nothing. */
+  public Append(
+      QuorumLogId id,
+      long epoch,
+      Position commit,
+      long confirmedTombstoneGeneration,
+      RecordBatch records) {
+    this(id, epoch, commit, confirmedTombstoneGeneration, records, Position.NO_TRUNCATION);
+  }
+
+  /** R14: returns the creating epoch's truncation, which proves the records below it committed. */
+  public static Append createTruncation(
+      QuorumLogId id, long confirmedTombstoneGeneration, long truncationIndex) {
+    long end = Math.max(0, truncationIndex);
+    return new Append(
+        id,
+        id.epoch(),
+        end == 0 ? Position.ZERO : new Position(id.epoch(), end),
+        confirmedTombstoneGeneration,
+        RecordBatch.createEmpty(end),
+        truncationIndex);
+  }
+
+  /** Returns the position that a replica includes once it has accepted this append. */
+  public Position getPosition() {
+    return new Position(epoch, records.getEndIndex(), truncationIndex);
+  }
+}

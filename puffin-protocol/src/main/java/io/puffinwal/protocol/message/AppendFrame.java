@@ -13,8 +13,8 @@ import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Live appends and commit positions for the segments of one stream, which is one writer's sequence
- * of frames for one partition. The same bytes go to every voter. Answered by {@link FrameAck}.
+ * Live appends and truncations for the segments of one stream, which is one writer's sequence of
+ * frames for one partition. The same bytes go to every voter. Answered by {@link FrameAck}.
  *
  * <pre>
  * frame = recordBytes:u32  partition:u32  streamId:u64  sequence:u64  committedStart:u64
@@ -23,9 +23,10 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  *
  * <p>An entry abbreviates an {@link Append} of the creating epoch of the segment that {@link
- * BindSlots} has bound to its slot or, without records, a {@link Commit}. The commit watermark
- * states that every entry of the frames [committedStart, committedEnd) is committed. A frame
- * without entries carries only the watermark, and is not acknowledged.
+ * BindSlots} has bound to its slot. An entry without records is a truncation (R14), whose
+ * firstIndex is the truncation index and may be negative. The commit watermark states that every
+ * entry of the frames [committedStart, committedEnd) is committed. A frame without entries carries
+ * only the watermark, and is not acknowledged.
  *
  * <p>The frame's checksum omits the records, so a receiver must check {@link #areRecordsIntact}
  * before it uses them. A view of the frame, valid only while that is handled. Not thread-safe.
@@ -125,6 +126,11 @@ public final class AppendFrame implements Message {
         .writeLong(firstIndex);
   }
 
+  /** Writes an entry that truncates the log of {@code slot}. */
+  public static void writeTruncation(ByteBuf out, int slot, long truncationIndex) {
+    writeEntry(out, slot, truncationIndex, truncationIndex, 0, 0);
+  }
+
   /**
    * Fills the {@link #HEADER_BYTES} at {@code frameOffset}. They are followed by {@code
    * recordBytes} of records, and then by entries up to the writer index.
@@ -184,8 +190,7 @@ public final class AppendFrame implements Message {
               | recordCount
               | (int) getEntryWord(index, 1)
               | (recordBytes - (long) recordCount * RecordBatch.RECORD_HEADER_BYTES)
-              | getFirstIndex(index)
-              | getCommitEnd(index)
+              | (recordCount == 0 ? 0 : getFirstIndex(index) | getCommitEnd(index))
               | (Limits.MAX_RECORD_COUNT - getFirstIndex(index) - recordCount);
       recordOffsets[index] = (int) recordOffset;
       recordOffset += recordBytes;
@@ -218,7 +223,7 @@ public final class AppendFrame implements Message {
     return (int) (getEntryWord(entryIndex, 0) >> 32);
   }
 
-  /** Returns 0 for a commit position. */
+  /** Returns 0 for a truncation. */
   public int getRecordCount(int entryIndex) {
     return (int) getEntryWord(entryIndex, 0);
   }
@@ -338,12 +343,14 @@ public final class AppendFrame implements Message {
   }
 
   /** Returns the request that the entry abbreviates if its slot is bound to {@code id}. */
-  public QuorumLogRequest expandEntry(int entryIndex, QuorumLogId id) {
+  public Append expandEntry(int entryIndex, QuorumLogId id) {
+    if (getRecordCount(entryIndex) == 0) {
+      return Append.createTruncation(
+          id, header.confirmedTombstoneGeneration(), getFirstIndex(entryIndex));
+    }
     long commitEnd = getCommitEnd(entryIndex);
     Position commit = commitEnd == 0 ? Position.ZERO : new Position(id.epoch(), commitEnd);
-    if (getRecordCount(entryIndex) == 0) {
-      return new Commit(id, commit);
-    }
+
     int offset = recordOffsets[entryIndex];
     ByteBuf data =
         Unpooled.wrappedBuffer(fields.slice(offset, recordOffsets[entryIndex + 1] - offset));

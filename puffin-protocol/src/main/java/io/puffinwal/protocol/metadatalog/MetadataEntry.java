@@ -19,7 +19,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param epoch the epoch that wrote the entry
  * @param epochStartSequence the end that this epoch's open settled
- * @param committedTruncationPoint a truncation point that was committed before this entry
+ * @param truncationPoint a lower bound; the open segment's position may raise it (R14)
+ * @param committedTruncationPoint a truncation point that was committed before this entry. It
+ *     includes the truncation of every marker that has closed a segment
  * @param retainedSequence the first record that nodes keep (R26). It is below {@code
  *     truncationPoint} while a consumer may need the records between them
  * @param history the epochs before {@code epoch}
@@ -149,7 +151,11 @@ public record MetadataEntry(
 
   /** Records that a truncation point of {@code sequence} is known to be committed. */
   public MetadataEntry confirmTruncation(long sequence) {
-    return replace(truncationPoint, sequence, isDeleted, segments);
+    return replace(
+        Math.max(truncationPoint, sequence),
+        Math.max(committedTruncationPoint, sequence),
+        isDeleted,
+        segments);
   }
 
   /** Removes the segments that match {@code hasTombstone}. */

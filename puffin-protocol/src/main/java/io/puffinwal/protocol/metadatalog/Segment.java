@@ -36,16 +36,24 @@ public record Segment(
   }
 
   /**
-   * Returns a true commit position that covers the segment's records below {@code truncationPoint}.
-   * Only an open segment's creator can have moved the truncation point into it.
+   * Returns the commit position that a committed {@code truncationPoint} implies. For a closed
+   * segment, it must be at least the committed truncation point of the entry that lists it.
    */
   public Position getCommit(long truncationPoint) {
+    long index = truncationPoint - startSequence;
     if (isClosed()) {
-      return new Position(closingEpoch, endSequence - startSequence);
+      long recordCount = endSequence - startSequence;
+      return new Position(
+          closingEpoch,
+          recordCount,
+          truncationPoint == 0 ? Position.NO_TRUNCATION : Math.min(index, recordCount));
     }
-    return truncationPoint > startSequence
-        ? new Position(epoch, truncationPoint - startSequence)
-        : Position.ZERO;
+    return index > 0 ? Position.ofTruncation(epoch, index) : Position.ZERO;
+  }
+
+  /** Converts a {@link Position#truncationIndex} of this segment to a sequence. */
+  public long getTruncationPoint(long truncationIndex) {
+    return startSequence + Math.max(-startSequence, truncationIndex);
   }
 
   /** Returns true if the segment may be deleted once an entry with these values is committed. */

@@ -30,7 +30,8 @@ class AppendFrameTest {
     assertThat(frame.areRecordsIntact(0, ID.getStableHash() + 1)).isFalse();
     assertThat(frame.expandEntry(0, ID))
         .isEqualTo(new Append(ID, 2, new Position(2, 9), 5, RECORDS));
-    assertThat(frame.expandEntry(1, ID)).isEqualTo(new Commit(ID, new Position(2, 12)));
+    assertThat(frame.expandEntry(1, ID))
+        .isEqualTo(new Append(ID, 2, Position.ZERO, 5, RecordBatch.createEmpty(0), -12));
   }
 
   @Test
@@ -69,7 +70,7 @@ class AppendFrameTest {
         out -> {
           out.writeZero(AppendFrame.HEADER_BYTES).writeBytes(RECORDS.data().duplicate());
           AppendFrame.writeEntry(out, 6, firstIndex - 1, firstIndex, recordCount, recordBytes);
-          AppendFrame.writeEntry(out, 7, 12, 12, 0, 0);
+          AppendFrame.writeTruncation(out, 7, -12);
           AppendFrame.finishFrame(out, 0, RECORDS.getSizeBytes(), HEADER);
         });
   }

@@ -191,9 +191,10 @@ final class MetadataEntryTest {
     MetadataEntry entry =
         MetadataEntry.NONE.startEpoch(3, OWNER_ID, 0, 0).startEpoch(9, OWNER_ID, 10, 0);
 
-    assertThat(entry.segments().get(0).getCommit(4)).isEqualTo(new Position(9, 10));
+    assertThat(entry.segments().get(0).getCommit(4)).isEqualTo(new Position(9, 10, 4));
+    assertThat(entry.segments().get(0).getCommit(12)).isEqualTo(new Position(9, 10, 10));
     assertThat(entry.segments().get(1).getCommit(4)).isEqualTo(Position.ZERO);
-    assertThat(entry.segments().get(1).getCommit(12)).isEqualTo(new Position(9, 2));
+    assertThat(entry.segments().get(1).getCommit(12)).isEqualTo(new Position(9, 2, 2));
   }
 
   @Test

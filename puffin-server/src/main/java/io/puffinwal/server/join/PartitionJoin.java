@@ -322,14 +322,18 @@ final class PartitionJoin {
       long startIndex = Replica.findMissingIndex(replica, merged.commit().end());
       long endIndex = merged.position().end();
       boolean keepsOwnPosition =
-          isOwnSource && merged.position().equals(ReplicaTable.getStateOrEmpty(replica).position());
+          isOwnSource
+              && !merged
+                  .position()
+                  .withoutTruncation()
+                  .isAfter(ReplicaTable.getStateOrEmpty(replica).position());
       if (id.isMetadataLog() || keepsOwnPosition || startIndex >= endIndex) {
         storeState(id, merged, NO_RECORDS);
       } else if (tail.firstIndex() <= startIndex && tail.getEndIndex() >= endIndex) {
         storeState(id, merged, tail.slice(startIndex, endIndex));
       } else {
         fetchCount++;
-        fetchTail(id, startIndex, merged.position());
+        fetchTail(id, startIndex, merged.position().withoutTruncation());
       }
     }
 
@@ -349,7 +353,7 @@ final class PartitionJoin {
     private void fetchTail(QuorumLogId id, long startIndex, Position position) {
       List<JoinSource> donors =
           completeSources.stream()
-              .filter(source -> getSourceState(source, id).position().equals(position))
+              .filter(source -> !position.isAfter(getSourceState(source, id).position()))
               .toList();
       List<JoinSource> holders = new ArrayList<>(donors);
       completeSources.stream()

@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -80,15 +81,20 @@ final class OrphanCollector {
 
   private void requestMetadataLog(LogName name, List<Replica> segments) {
     ClusterState state = context.cluster().getState();
-    QuorumLogId metadataLogId = state.getMetadataLogId(name);
-    List<Member> members = state.getMembership(metadataLogId.partition()).members();
+
+    requestState(
+        state.getMetadataLogId(name), metadataLog -> applyMetadataLog(metadataLog, segments));
+  }
+
+  /** Passes one voter's state of {@code id} to {@code onState}, if that voter answers. */
+  private void requestState(QuorumLogId id, Consumer<ReplicaState> onState) {
+    List<Member> members = context.cluster().getState().getMembership(id.partition()).members();
     // A random zone in each cycle, because any one may be down.
     String nodeId = members.get(context.loop().getRandom().nextInt(members.size())).nodeId();
     if (nodeId.equals(context.table().getNodeId())) {
       // Like a peer, this node answers only as a voter: any other state may be from a damaged disk.
-      if (context.table().getPartition(metadataLogId.partition()).isVoter()) {
-        applyMetadataLog(
-            ReplicaTable.getStateOrEmpty(context.table().findReplica(metadataLogId)), segments);
+      if (context.table().getPartition(id.partition()).isVoter()) {
+        onState.accept(ReplicaTable.getStateOrEmpty(context.table().findReplica(id)));
       }
       return;
     }
@@ -96,11 +102,11 @@ final class OrphanCollector {
         .peers()
         .getChannel(nodeId, TrafficClass.BULK)
         .request(
-            new GetStatus(metadataLogId, 0),
+            new GetStatus(id, Long.MAX_VALUE),
             NodePool.PEER_REQUEST_TIMEOUT,
             message -> {
               if (message instanceof StatusResponse response) {
-                applyMetadataLog(response.state(), segments);
+                onState.accept(response.state());
               }
             });
   }
@@ -111,6 +117,22 @@ final class OrphanCollector {
       return;
     }
     boolean isCommitted = metadataLog.commit().equals(metadataLog.position());
+    applyEntry(entry, isCommitted, segments);
+    Segment open = entry.findOpenSegment();
+    if (open != null) {
+      // R14: the entry does not show the truncations since it was written.
+      requestState(
+          open.getId(segments.getFirst().getId().name()),
+          state ->
+              applyEntry(
+                  entry.confirmTruncation(
+                      open.getTruncationPoint(state.commit().truncationIndex())),
+                  isCommitted,
+                  segments));
+    }
+  }
+
+  private void applyEntry(MetadataEntry entry, boolean isCommitted, List<Replica> segments) {
     for (Replica replica : segments) {
       QuorumLogId id = replica.getId();
       if (!replica.isRemoved()) {
@@ -125,7 +147,7 @@ final class OrphanCollector {
    */
   private static ReplicaState applyEntry(
       QuorumLogId id, ReplicaState own, MetadataEntry entry, boolean isCommitted) {
-    long truncationPoint = isCommitted ? entry.truncationPoint() : 0;
+    long truncationPoint = isCommitted ? entry.truncationPoint() : entry.committedTruncationPoint();
     long retainedSequence = isCommitted ? entry.retainedSequence() : 0;
     for (Segment segment : entry.segments()) {
       if (segment.getId(id.name()).equals(id)) {

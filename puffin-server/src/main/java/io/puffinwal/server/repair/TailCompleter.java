@@ -243,7 +243,13 @@ final class TailCompleter {
         return;
       }
       Append append =
-          new Append(replica.getId(), state.position().epoch(), state.commit(), 0, tail);
+          new Append(
+              replica.getId(),
+              state.position().epoch(),
+              state.commit(),
+              0,
+              tail,
+              state.position().truncationIndex());
       outstandingCount++;
       channel.request(
           new Relay(table.getNodeId(), table.getTombstoneGeneration(), append),
@@ -262,7 +268,7 @@ final class TailCompleter {
         isSealed |= isFenced;
         isRetryable |= !isFenced;
         if ((isFenced || response.result() == Result.OK || response.result() == Result.GAP)
-            && !response.acknowledged().isAfter(state.position())) {
+            && !response.acknowledged().withoutTruncation().isAfter(state.position())) {
           possibleGrantCount++;
         }
         if (response.result() == Result.DELETED && partition.isVoter()) {
@@ -313,7 +319,9 @@ final class TailCompleter {
       return !replica.isRemoved()
           && !id.name().isRegister()
           && state.position().isAfter(commit)
-          && (state.position().end() > commit.end() || state.position().epoch() > id.epoch());
+          && (state.position().end() > commit.end()
+              || state.position().truncationIndex() > commit.truncationIndex()
+              || state.position().epoch() > id.epoch());
     }
   }
 }

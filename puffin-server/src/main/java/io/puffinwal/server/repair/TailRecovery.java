@@ -41,7 +41,10 @@ final class TailRecovery {
   private final Seal seal;
   private final Runnable onMarkerWritten;
 
-  /** The grants of the voters whose positions are at most {@link #position}. */
+  /** The greatest of {@link #position} and the grants; only its truncation index may differ. */
+  private Position tail;
+
+  /** The grants of the voters that have no later records than this one. */
   private final List<Grant> grants = new ArrayList<>();
 
   /** {@code promise} is the greatest that any voter has reported, and is below the maximum. */
@@ -53,6 +56,7 @@ final class TailRecovery {
     partition = replica.getPartition();
     id = replica.getId();
     position = replica.getState().position();
+    tail = position;
     memberId = partition.getMemberId();
     seal =
         id.isMetadataLog()
@@ -89,7 +93,8 @@ final class TailRecovery {
   private void handleResponse(int zoneIndex, Message message) {
     if (message instanceof StatusResponse response
         && response.result() == Result.OK
-        && !response.state().position().isAfter(position)) {
+        && !response.state().position().withoutTruncation().isAfter(position)) {
+      tail = Position.max(tail, response.state().position());
       // The peer's state may rest on an expired tombstone.
       table.raiseTombstoneGeneration(response.tombstoneGeneration());
       addGrant(new Grant(zoneIndex, response.memberId(), response.generation()));
@@ -110,7 +115,9 @@ final class TailRecovery {
     // An entry's checksum covers its index, so a damaged entry must not get a new one.
     if (voteCount >= membership.getQuorumSize()
         && replica.getState().getEntryBatch().isIntact(id)) {
-      Append marker = new Append(id, seal.epoch(), Position.ZERO, 0, createMarkerRecords());
+      Append marker =
+          new Append(
+              id, seal.epoch(), Position.ZERO, 0, createMarkerRecords(), tail.truncationIndex());
       table.update(
           id,
           own -> ReplicaRules.applyAppend(own, marker, replica.getLog()::findMissingIndex).state());

@@ -40,8 +40,11 @@ public final class ConflictRules {
 
   /** Every position after a committed one includes the committed records. */
   private static boolean omitsCommit(ReplicaState state, Position commit) {
-    return (state.position().isAfter(commit) && state.position().end() < commit.end())
-        || (state.commit().isAfter(commit) && state.commit().end() < commit.end());
+    return omitsCommit(state.position(), commit) || omitsCommit(state.commit(), commit);
+  }
+
+  static boolean omitsCommit(Position position, Position commit) {
+    return position.epoch() > commit.epoch() && position.end() < commit.end();
   }
 
   private static boolean areEntriesContradictory(

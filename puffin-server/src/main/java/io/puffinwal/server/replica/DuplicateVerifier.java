@@ -4,7 +4,6 @@ import io.puffinwal.protocol.Limits;
 import io.puffinwal.protocol.Position;
 import io.puffinwal.protocol.RecordBatch;
 import io.puffinwal.protocol.ReplicaState;
-import io.puffinwal.protocol.message.Append;
 import io.puffinwal.protocol.message.AppendFrame;
 import io.puffinwal.protocol.message.AppendResponse;
 import io.puffinwal.protocol.message.Result;
@@ -37,8 +36,8 @@ final class DuplicateVerifier {
     return frame.getFirstIndex(entry) < end
             && !state.isDeleted()
             && state.promisedEpoch() == replica.getId().epoch()
-            && frame.expandEntry(entry, replica.getId()) instanceof Append append
-        ? append.records().slice(0, end)
+            && frame.getRecordCount(entry) > 0
+        ? frame.expandEntry(entry, replica.getId()).records().slice(0, end)
         : null;
   }
 

@@ -1,5 +1,6 @@
 package io.puffinwal.server.replica;
 
+import io.puffinwal.protocol.Position;
 import io.puffinwal.protocol.QuorumLogId;
 import io.puffinwal.protocol.RecordBatch;
 import io.puffinwal.protocol.ReplicaState;
@@ -143,6 +144,9 @@ final class FrameService {
         }
         Replica replica = entry < intactEnd ? findReplica(resolved.getHandles()[entry]) : null;
         executeEntry(frame, entry, replica, admission, ack);
+        if (frame.getRecordCount(entry) == 0) {
+          resolved.truncationEntries.add(entry);
+        }
       }
     }
   }
@@ -198,10 +202,27 @@ final class FrameService {
     while ((frame = streams.pollFrameBelow(stream, header.committedEnd())) != null) {
       if (frame.sequence >= header.committedStart() && partition.isVoter()) {
         frame.commitEntries(observedHandles);
+        commitTruncations(frame);
       }
     }
     for (int index = 0; index < observedHandles.size(); index++) {
       Objects.requireNonNull(findReplica(observedHandles.getLong(index))).reportProgress();
+    }
+  }
+
+  private void commitTruncations(ResolvedFrame frame) {
+    for (int index = 0; index < frame.truncationEntries.size(); index++) {
+      int entry = frame.truncationEntries.getInt(index);
+      Replica replica = findReplica(frame.getHandles()[entry]);
+      if (replica != null) {
+        QuorumLogId id = replica.getId();
+        Position commit = Position.ofTruncation(id.epoch(), frame.getEndIndex(entry));
+        table.store(
+            id,
+            replica,
+            ReplicaRules.applyCommit(id, replica.getState(), commit),
+            RecordBatch.createEmpty(0));
+      }
     }
   }
 

@@ -288,6 +288,7 @@ public final class PartitionDigests {
     }
     long fields = Wire.mixBits(Math.max(0, commit.epoch() - id.epoch())) - Wire.mixBits(0);
     fields += state.trimIndex();
+    fields += Wire.mixBits(commit.truncationIndex()) - Wire.mixBits(Position.NO_TRUNCATION);
     if (state.entry().length >= Long.BYTES && commit.equals(state.position())) {
       // The record's length and checksum reveal two entries at one position (R22).
       fields += ByteBuffer.wrap(state.entry()).getLong(0);
@@ -296,9 +297,10 @@ public final class PartitionDigests {
     return (stableHash | 1) * commit.end() + (fields == 0 ? 0 : Wire.mixBits(stableHash + fields));
   }
 
-  /** An uncommitted epoch marker counts as one record. */
+  /** An uncommitted epoch marker or truncation counts as one record. */
   private static long countUncommitted(QuorumLogId id, ReplicaState state) {
     boolean hasMarker = state.position().epoch() > Math.max(id.epoch(), state.commit().epoch());
-    return state.position().end() - state.commit().end() + (hasMarker ? 1 : 0);
+    boolean hasTruncation = state.position().truncationIndex() > state.commit().truncationIndex();
+    return state.position().end() - state.commit().end() + (hasMarker || hasTruncation ? 1 : 0);
   }
 }

@@ -62,7 +62,7 @@ public final class ReplicaRules {
     }
     QuorumLogId id = append.id();
     RecordBatch records = append.records();
-    Position position = new Position(append.epoch(), records.getEndIndex());
+    Position position = append.getPosition();
     byte[] entry = id.isMetadataLog() ? ByteBufUtil.getBytes(records.data()) : initial.entry();
     ReplicaState state =
         position.equals(append.commit())
@@ -88,6 +88,8 @@ public final class ReplicaRules {
         return new Transition(Result.GAP, state);
       }
     }
+    position =
+        Position.max(state.position(), position).truncateBelow(state.commit().truncationIndex());
     if (position.end() < state.commit().end()) {
       return new Transition(Result.FENCED, state);
     }
@@ -134,11 +136,13 @@ public final class ReplicaRules {
     boolean isOwnerContested =
         left.promisedEpoch() == right.promisedEpoch() && left.ownerId() != right.ownerId();
     Position commit = mergeCommits(left.commit(), right.commit());
-    boolean isContradicted = contradictsPosition(commit, donor.position());
+    Position position =
+        Position.max(left.position(), right.position()).truncateBelow(commit.truncationIndex());
+    boolean isContradicted = contradictsPosition(commit, position);
     return new ReplicaState(
         promiser.promisedEpoch(),
         isOwnerContested ? ReplicaState.NO_OWNER : promiser.ownerId(),
-        isContradicted ? left.position() : donor.position(),
+        isContradicted ? left.position() : position,
         isContradicted ? left.commit() : commit,
         isContradicted ? left.trimIndex() : Math.max(left.trimIndex(), right.trimIndex()),
         false,
@@ -150,16 +154,19 @@ public final class ReplicaRules {
    * epoch of a committed position, so the replica promises it as well; a stale epoch therefore
    * cannot overwrite a committed prefix that arrived by repair.
    */
-  private static ReplicaState skipToCommit(ReplicaState state, Position commit, byte[] entry) {
+  private static ReplicaState skipToCommit(ReplicaState state, Position newCommit, byte[] entry) {
+    Position commit = Position.mergeCommits(state.commit(), newCommit);
+    Position position =
+        Position.max(state.position(), commit).truncateBelow(commit.truncationIndex());
     if (state.isDeleted()
-        || !commit.isAfter(state.commit())
-        || commit.end() < state.commit().end()) {
+        || commit.equals(state.commit())
+        || commit.end() < state.commit().end()
+        || contradictsPosition(commit, position)) {
       return state;
     }
-    if (commit.isAfter(state.position())) {
-      return raisePromise(state, commit.epoch()).withPosition(commit, entry).withCommit(commit);
-    }
-    return contradictsPosition(commit, state.position()) ? state : state.withCommit(commit);
+    return raisePromise(state, commit.epoch())
+        .withPosition(position, commit.isAfter(state.position()) ? entry : state.entry())
+        .withCommit(commit);
   }
 
   /**
@@ -177,7 +184,10 @@ public final class ReplicaRules {
    * below its commit position, and a join cannot finish without those above it.
    */
   private static Position mergeCommits(Position left, Position right) {
-    return new Position(Math.max(left.epoch(), right.epoch()), Math.max(left.end(), right.end()));
+    return new Position(
+        Math.max(left.epoch(), right.epoch()),
+        Math.max(left.end(), right.end()),
+        Math.max(left.truncationIndex(), right.truncationIndex()));
   }
 
   private static ReplicaState raisePromise(ReplicaState state, long epoch) {

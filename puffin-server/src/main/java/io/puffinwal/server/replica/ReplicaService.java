@@ -13,7 +13,6 @@ import io.puffinwal.protocol.message.Failure;
 import io.puffinwal.protocol.message.FetchTail;
 import io.puffinwal.protocol.message.GetStatus;
 import io.puffinwal.protocol.message.MessageType;
-import io.puffinwal.protocol.message.QuorumLogRequest;
 import io.puffinwal.protocol.message.Relay;
 import io.puffinwal.protocol.message.Result;
 import io.puffinwal.protocol.message.Seal;
@@ -78,22 +77,17 @@ public final class ReplicaService {
       AppendFrame frame, int entry, @Nullable Replica replica, Result admission) {
     try {
       if (replica != null) {
-        QuorumLogRequest request = frame.expandEntry(entry, replica.getId());
-        if (request instanceof Append append) {
-          AppendResponse response = executeAppend(replica, append, admission, /* isLive= */ true);
-          return response.result() == Result.OK ? null : response;
-        }
-        executeCommit(replica, (Commit) request);
+        Append append = frame.expandEntry(entry, replica.getId());
+        AppendResponse response = executeAppend(replica, append, admission, /* isLive= */ true);
+        return response.result() == Result.OK ? null : response;
       }
     } catch (InvalidRequestException e) {
       // Validation precedes every change. The retransmission of this one append gets the failure.
       metrics.recordFailure(Failure.Code.INVALID_REQUEST);
     }
-    return frame.getRecordCount(entry) == 0
-        ? null
-        : createRefusal(
-            admission == Result.OK ? Result.GAP : admission,
-            table.getPartition(frame.getHeader().partition()));
+    return createRefusal(
+        admission == Result.OK ? Result.GAP : admission,
+        table.getPartition(frame.getHeader().partition()));
   }
 
   private void handleRelay(Session session, long requestId, Relay relay) {
@@ -234,13 +228,7 @@ public final class ReplicaService {
 
   private void handleCommit(Session session, long requestId, Commit commit) {
     Replica replica = table.findReplica(commit.id());
-    if (replica != null) {
-      executeCommit(replica, commit);
-    }
-  }
-
-  private void executeCommit(Replica replica, Commit commit) {
-    if (replica.getPartition().isVoter()) {
+    if (replica != null && replica.getPartition().isVoter()) {
       ReplicaState previous = replica.getState();
       RequestValidator.validateCommit(commit, previous, commit.commit());
       ReplicaState state = ReplicaRules.applyCommit(commit.id(), previous, commit.commit());
@@ -271,7 +259,8 @@ public final class ReplicaService {
           // A trim may overtake frames. Skipping their records (R6) would take them off the live
           // path.
           boolean isSkipNeedless =
-              trim.commit().isAfter(state.position()) && trim.trimIndex() <= state.commit().end();
+              trim.commit().withoutTruncation().isAfter(state.position())
+                  && trim.trimIndex() <= state.commit().end();
           ReplicaState committed =
               isSkipNeedless ? state : ReplicaRules.applyCommit(trim.id(), state, trim.commit());
           return createTransition(ReplicaRules.applyTrim(committed, trim.trimIndex()));

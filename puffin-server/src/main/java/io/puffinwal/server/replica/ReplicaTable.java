@@ -418,6 +418,7 @@ public final class ReplicaTable {
 
   private static boolean differsOnlyInCommit(ReplicaState previous, ReplicaState state) {
     return state.position().equals(previous.position())
+        && state.commit().truncationIndex() == previous.commit().truncationIndex()
         && state.promisedEpoch() == previous.promisedEpoch()
         && state.ownerId() == previous.ownerId()
         && state.trimIndex() == previous.trimIndex()

@@ -35,17 +35,26 @@ final class RequestValidator {
         append);
     check(!id.isMetadataLog() || records.count() == 1, "a metadata log takes one record", append);
     check(records.getEndIndex() <= Limits.MAX_RECORD_COUNT, "index is too large", append);
+    validateTruncation(append, append.getPosition());
     check(records.isIntact(id), "record checksum mismatch", append);
   }
 
   static void validateCommit(QuorumLogRequest request, ReplicaState state, Position commit) {
     check(commit.end() <= Limits.MAX_RECORD_COUNT, "commit is too large", request);
-    boolean isInsideLog = !commit.isAfter(state.position());
+    validateTruncation(request, commit);
     check(
-        !commit.isAfter(state.commit())
-            || (commit.end() >= state.commit().end()
-                && (!isInsideLog || commit.end() <= state.position().end())),
+        !commit.withoutTruncation().isAfter(state.commit())
+            || !(ConflictRules.omitsCommit(commit, state.commit())
+                || ConflictRules.omitsCommit(state.position(), commit)),
         "commit contradicts the replica's log",
+        request);
+  }
+
+  private static void validateTruncation(QuorumLogRequest request, Position position) {
+    check(
+        position.truncationIndex()
+            <= (request.id().isMetadataLog() ? Position.NO_TRUNCATION : position.end()),
+        "truncationIndex is beyond the end",
         request);
   }
 

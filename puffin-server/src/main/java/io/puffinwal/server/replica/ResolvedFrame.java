@@ -2,6 +2,8 @@ package io.puffinwal.server.replica;
 
 import io.puffinwal.protocol.message.AppendFrame;
 import io.puffinwal.storage.LiveLogs;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.LongList;
 
 /**
@@ -14,6 +16,10 @@ import it.unimi.dsi.fastutil.longs.LongList;
 final class ResolvedFrame {
   final AppendStream stream;
   final long sequence;
+
+  /** The entries without records, whose end is a truncation index. */
+  final IntList truncationEntries = new IntArrayList(0);
+
   private final LiveLogs logs;
   private final PartitionDigests digests;
 
@@ -69,6 +75,10 @@ final class ResolvedFrame {
 
   long[] getHandles() {
     return handles;
+  }
+
+  long getEndIndex(int entry) {
+    return endIndexes[entry];
   }
 
   boolean hasSubscribers() {

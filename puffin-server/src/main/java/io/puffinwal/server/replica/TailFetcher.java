@@ -160,7 +160,8 @@ final class TailFetcher {
               append.epoch(),
               append.commit(),
               append.confirmedTombstoneGeneration(),
-              records));
+              records,
+              append.truncationIndex()));
     }
   }
 }

@@ -442,7 +442,14 @@ public final class DiskHistory {
       oracle.require(
           records.count() == 0
               && (state.position().equals(previous.position())
-                  || appends.stream().anyMatch(append -> state.position().equals(append.commit()))),
+                  || appends.stream()
+                      .anyMatch(
+                          append ->
+                              !state
+                                  .position()
+                                  .isAfter(
+                                      Position.mergeCommits(
+                                          previous.position(), append.commit())))),
           Invariant.PROMISE,
           host,
           "stores",

@@ -28,7 +28,13 @@ final class FrameChecker {
 
   private record FrameKey(long streamId, long sequence) {}
 
-  private record Entry(int slot, int recordCount, long endIndex) {}
+  private record Entry(int slot, int recordCount, long endIndex) {
+    Position getPosition(QuorumLogId id) {
+      return recordCount == 0
+          ? Position.ofTruncation(id.epoch(), endIndex)
+          : new Position(id.epoch(), endIndex);
+    }
+  }
 
   /** A node process, and the member and generation under which it acknowledges a stream. */
   private record Voter(SimulatedProcess process, long streamId, long memberId, long generation) {}
@@ -100,9 +106,7 @@ final class FrameChecker {
           if (id == null) {
             checked.clear(sequence);
           } else {
-            oracle
-                .getQuorumLog(id)
-                .checkCommit(new Position(id.epoch(), entry.endIndex), delivery.sender());
+            oracle.getQuorumLog(id).checkCommit(entry.getPosition(id), delivery.sender());
           }
         }
       }
@@ -177,15 +181,15 @@ final class FrameChecker {
       Entry entry = history.entries.get(index);
       AppendResponse response = refusalByEntry.get(index);
       oracle.require(
-          entry.recordCount == 0 || response != null || acceptable.get(index),
+          response != null || acceptable.get(index),
           Invariant.PROMISE,
           process,
           "accepts an entry that is unbound or below its promise:",
           entry,
           ack);
       QuorumLogId id = idBySlot.get(new SlotKey(ack.streamId(), entry.slot));
-      if (id != null && entry.recordCount > 0) {
-        Position end = new Position(id.epoch(), entry.endIndex);
+      if (id != null) {
+        Position end = entry.getPosition(id);
         messages.checkAppendResponse(
             process.getHost(),
             id,

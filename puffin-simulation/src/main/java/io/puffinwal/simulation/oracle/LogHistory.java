@@ -30,13 +30,15 @@ public final class LogHistory {
    */
   public record Bounds(long epoch, long startSequence, long endSequence, long deletedEpoch) {}
 
-  private record Owner(long settledEnd, List<AppendHistory> appends) {}
+  private record Owner(long settledStart, long settledEnd, List<AppendHistory> appends) {}
 
   private final Oracle oracle;
   private final String name;
   private final NavigableMap<Long, Owner> ownerByEpoch = new TreeMap<>();
   private final List<AppendHistory> committedAppends = new ArrayList<>();
   private final List<AppendHistory> acceptedAppends = new ArrayList<>();
+  private final NavigableMap<Long, Long> requestedStartByEpoch = new TreeMap<>();
+  private long committedStart;
   private long provenEpoch;
   private long provenStart;
   private long requestedStart;
@@ -113,7 +115,8 @@ public final class LogHistory {
         name,
         epoch,
         settledEnd);
-    ownerByEpoch.putIfAbsent(epoch, new Owner(settledEnd, new ArrayList<>()));
+    ownerByEpoch.putIfAbsent(epoch, new Owner(startSequence, settledEnd, new ArrayList<>()));
+    checkTruncationSource(committedStart);
   }
 
   /** Returns the sequence that the next append of the writer at {@code epoch} must get. */
@@ -270,7 +273,8 @@ public final class LogHistory {
   }
 
   /** Records a call that may discard the records below {@code startSequence}. */
-  public void addTruncationRequest(long startSequence) {
+  public void addTruncationRequest(long epoch, long startSequence) {
+    requestedStartByEpoch.merge(epoch, startSequence, Math::max);
     requestedStart = Math.max(requestedStart, startSequence);
   }
 
@@ -285,12 +289,42 @@ public final class LogHistory {
         "requested",
         requestedStart);
     provenStart = Math.max(provenStart, startSequence);
+    addCommittedStart(startSequence);
+  }
+
+  /** Returns the greatest truncation point that any process has treated as committed. */
+  long getCommittedStart() {
+    return committedStart;
+  }
+
+  void addCommittedStart(long startSequence) {
+    if (startSequence > committedStart) {
+      committedStart = startSequence;
+      checkTruncationSource(startSequence);
+    }
+  }
+
+  /**
+   * R14: an open that reported a lower start has excluded the truncations of all earlier epochs.
+   */
+  private void checkTruncationSource(long startSequence) {
+    for (Map.Entry<Long, Owner> owner : ownerByEpoch.entrySet()) {
+      oracle.require(
+          owner.getValue().settledStart >= startSequence
+              || requestedStartByEpoch.tailMap(owner.getKey()).values().stream()
+                  .anyMatch(requested -> requested >= startSequence),
+          Invariant.TRUNCATION,
+          "An earlier epoch's truncation is committed although this epoch's open omitted it:",
+          name,
+          owner.getKey(),
+          startSequence);
+    }
   }
 
   /** Records a call of the writer at {@code epoch} that may delete the log. */
   public void addDeletionRequest(long epoch) {
     deleteRequestEpoch = Math.max(deleteRequestEpoch, epoch);
-    addTruncationRequest(getNextSequence(epoch));
+    addTruncationRequest(epoch, getNextSequence(epoch));
   }
 
   /** Records that the writer at {@code epoch} has deleted the log. */

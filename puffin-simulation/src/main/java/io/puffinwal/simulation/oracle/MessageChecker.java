@@ -265,6 +265,7 @@ final class MessageChecker implements SimulatedNetwork.Observer {
     if (segment == null) {
       return;
     }
+    oracle.getQuorumLog(segment.getId(append.id().name())).startSequence = segment.startSequence();
     Seal seal = new Seal(append.id(), append.epoch(), segment.ownerId(), 0);
     Seal winner = metadataLog.winningSeal;
     if (winner == null || winner.epoch() < seal.epoch()) {

@@ -26,7 +26,7 @@ record ObservedLiveLogs(DiskHistory history, LogStore store) implements LiveLogs
         store.getLiveLogs().appendEntries(frame, handles, startEntry, endEntry, committedCounts);
     for (int entry = startEntry; entry < storedEnd; entry++) {
       StoredLog log = Objects.requireNonNull(findLog(handles[entry]));
-      Append append = (Append) frame.expandEntry(entry, log.getId());
+      Append append = frame.expandEntry(entry, log.getId());
       states.computeIfPresent(
           log, (_, previous) -> history.addLiveAppend(append, previous, store.getWriteOffset()));
     }

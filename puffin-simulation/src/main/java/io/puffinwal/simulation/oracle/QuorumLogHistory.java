@@ -7,6 +7,7 @@ import io.puffinwal.protocol.ReplicaState;
 import io.puffinwal.protocol.cluster.ClusterState;
 import io.puffinwal.protocol.cluster.Member;
 import io.puffinwal.protocol.message.Seal;
+import io.puffinwal.protocol.metadatalog.MetadataEntryCodec;
 import io.puffinwal.simulation.runtime.Violation.Invariant;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -34,6 +35,13 @@ final class QuorumLogHistory {
   private final Map<Long, Long> firstOwnerByEpoch = new HashMap<>();
   private final Map<String, Position> maxPositionByNodeId = new HashMap<>();
   private Position commit = Position.ZERO;
+
+  /** For each epoch and zone, the greatest truncation index that was durable under that promise. */
+  private final Map<Long, Map<Integer, Long>> acknowledgedTruncationsByEpoch = new HashMap<>();
+
+  /** A segment's first sequence, as the latest entry that was sent lists it. */
+  long startSequence;
+
   boolean isDeleted;
   boolean hasExpiredTombstone;
 
@@ -70,6 +78,9 @@ final class QuorumLogHistory {
         acknowledgingZonesByPosition.merge(
             state.position(), 1 << zoneIndex, (left, right) -> left | right);
       }
+      acknowledgedTruncationsByEpoch
+          .computeIfAbsent(state.promisedEpoch(), _ -> new HashMap<>())
+          .merge(zoneIndex, state.position().truncationIndex(), Math::max);
       long[] limits =
           acknowledgedLimitsByEpoch.computeIfAbsent(
               state.promisedEpoch(), epoch -> new long[oracle.zoneCount]);
@@ -93,6 +104,40 @@ final class QuorumLogHistory {
   }
 
   private void checkCommit(Position position, Object source, boolean mayDiverge) {
+    checkCommittedEnd(position.withoutTruncation(), source, mayDiverge);
+    if (position.truncationIndex() != Position.NO_TRUNCATION && !mayDiverge) {
+      checkCommittedTruncation(position.truncationIndex(), source);
+    }
+    byte[] entry = entryByPosition.get(position);
+    if (entry != null && entry.length > 0 && !id.name().isRegister()) {
+      byte[] payload = Arrays.copyOfRange(entry, RecordBatch.RECORD_HEADER_BYTES, entry.length);
+      getLog().addCommittedStart(MetadataEntryCodec.decode(payload).truncationPoint());
+    }
+  }
+
+  /** R14: a majority has acknowledged it in one epoch, or the log has committed a greater one. */
+  private void checkCommittedTruncation(long index, Object source) {
+    if (startSequence + index > getLog().getCommittedStart()) {
+      oracle.require(
+          acknowledgedTruncationsByEpoch.values().stream()
+              .anyMatch(
+                  byZone ->
+                      byZone.values().stream().filter(held -> held >= index).count()
+                          >= oracle.quorumSize),
+          Invariant.QUORUM_COMMIT,
+          source,
+          "treats a truncation as committed that no majority acknowledged:",
+          id,
+          index);
+      getLog().addCommittedStart(startSequence + index);
+    }
+  }
+
+  private LogHistory getLog() {
+    return oracle.getLog(id.name().toString());
+  }
+
+  private void checkCommittedEnd(Position position, Object source, boolean mayDiverge) {
     // The empty prefix of a new segment is committed by its metadata entry.
     if (position.end() == 0 && position.epoch() <= id.epoch()) {
       return;

@@ -26,10 +26,7 @@ public record Delivery(
   /** Returns the message's type or, for an abbreviation of appends, their type. */
   public MessageType getProtocolType() {
     return switch (message) {
-      case AppendFrame frame ->
-          frame.getRecordOffset(frame.getEntryCount()) > frame.getRecordOffset(0)
-              ? MessageType.APPEND
-              : MessageType.COMMIT;
+      case AppendFrame frame -> frame.getEntryCount() > 0 ? MessageType.APPEND : MessageType.COMMIT;
       case FetchTail _ -> MessageType.APPEND;
       case FrameAck _ -> MessageType.APPEND_RESPONSE;
       default -> message.getType();

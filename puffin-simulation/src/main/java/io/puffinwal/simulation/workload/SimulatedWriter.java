@@ -159,7 +159,7 @@ public final class SimulatedWriter {
   }
 
   public Operation<Long> truncateLog(long startSequence) {
-    log.addTruncationRequest(startSequence);
+    log.addTruncationRequest(getEpoch(), startSequence);
     return client.trackCall(
         "truncate " + this + " below " + startSequence,
         writer.truncateLog(startSequence),

@@ -43,7 +43,7 @@ class OwnershipScenarioTest extends Scenario {
   @RepeatedTest(SEED_COUNT)
   void doesNotShareAQueryThatPrecedesTheCall() {
     HeldMessages votes =
-        holdMessages(matchReceiver(writer.getClient()).and(matchType(MessageType.STATUS_RESPONSE)));
+        holdMessages(matchReceiver(writer.getClient()).and(matchType(MessageType.APPEND_RESPONSE)));
     Operation<Long> earlierCall = writer.verifyOwnership();
     waitUntil(() -> votes.getCount() >= 3);
     openWriter();
@@ -56,9 +56,33 @@ class OwnershipScenarioTest extends Scenario {
   }
 
   @RepeatedTest(SEED_COUNT)
+  void countsNoEarlierAcknowledgementOfASealedReplica() {
+    waitForValue(writer.verifyOwnership());
+    suspendRepair();
+    SimulatedClient successor = startClient();
+    waitForValue(successor.getRange(log));
+    disconnect(successor, ZONE_A);
+    HeldMessages markers =
+        holdMessages(matchSender(successor).and(matchSegmentRequests(MessageType.APPEND)));
+    successor.openWriter(log, 0);
+    waitUntil(() -> markers.getCount() > 0);
+    HeldMessages requests =
+        holdMessages(
+            matchSender(writer.getClient())
+                .and(matchType(MessageType.APPEND))
+                .and(matchReceiverZones(ZONE_B, ZONE_C)));
+    Operation<Long> call = writer.verifyOwnership();
+    runMillis(20);
+
+    requests.release();
+
+    assertThat(waitForFailure(call)).isInstanceOf(FencedException.class);
+  }
+
+  @RepeatedTest(SEED_COUNT)
   void concurrentCallsShareTwoQueries() {
     HeldMessages requests =
-        recordMessages(matchSender(writer.getClient()).and(matchType(MessageType.GET_STATUS)));
+        recordMessages(matchSender(writer.getClient()).and(matchType(MessageType.APPEND)));
 
     Stream.generate(writer::verifyOwnership).limit(16).toList().forEach(this::waitForValue);
 

@@ -236,15 +236,36 @@ class FrameServiceTest {
 
   @Test
   void appliesCommitPositionsOfEntries() {
-    sendFrame(
-        writer,
-        1,
-        new Entry(0, 1, RecordBatch.createEmpty(1)),
-        new Entry(1, 1, createRecord(SECOND_ID, 1)));
+    sendFrame(writer, 1, new Entry(1, 1, createRecord(SECOND_ID, 1)));
 
     assertAck(writer, 0, 2);
-    assertThat(getState(FIRST_ID).commit()).isEqualTo(new Position(1, 1));
     assertThat(getState(SECOND_ID).commit()).isEqualTo(new Position(1, 1));
+  }
+
+  @Test
+  void storesTruncationsAndCommitsThemWithTheWatermark() {
+    sendFrame(writer, 1, createTruncation(0, 1), createTruncation(1, -7), createEntry(1, 1));
+
+    assertAck(writer, 0, 2);
+    assertThat(getState(FIRST_ID).position()).isEqualTo(new Position(1, 1, 1));
+    assertThat(getState(FIRST_ID).commit()).isEqualTo(new Position(1, 1));
+    assertThat(getState(SECOND_ID).position()).isEqualTo(new Position(1, 2, -7));
+
+    sendFrame(
+        writer,
+        new AppendFrame.Header(0, STREAM_ID, 2, 0, 2, ANY_TOMBSTONE_GENERATION),
+        createEntry(0, 1));
+
+    assertAck(writer, 0, 3);
+    assertThat(getState(FIRST_ID).commit()).isEqualTo(new Position(1, 1, 1));
+    assertThat(getState(SECOND_ID).commit()).isEqualTo(new Position(1, 2, -7));
+  }
+
+  @Test
+  void refusesTruncationOfUnboundSlot() {
+    sendFrame(writer, 1, createTruncation(9, 0));
+
+    assertAck(writer, 0, 2, Result.GAP);
   }
 
   @Test
@@ -272,7 +293,7 @@ class FrameServiceTest {
   }
 
   @Test
-  void refusesRecordsButAppliesTheirCommitPositionWhenFull() {
+  void refusesRecordsButAppliesTheirCommitPositionAndTruncationsWhenFull() {
     long index = 1;
     do {
       RecordBatch records = RecordBatch.create(SECOND_ID, index, List.of(new byte[256 << 10]));
@@ -285,6 +306,11 @@ class FrameServiceTest {
     assertAck(writer, index, index + 1, Result.FULL);
     assertThat(getState(FIRST_ID).position()).isEqualTo(new Position(1, 1));
     assertThat(getState(FIRST_ID).commit()).isEqualTo(new Position(1, 1));
+
+    sendFrame(writer, index + 1, createTruncation(0, 1));
+
+    assertAck(writer, index + 1, index + 2);
+    assertThat(getState(FIRST_ID).position()).isEqualTo(new Position(1, 1, 1));
   }
 
   @Test
@@ -409,6 +435,10 @@ class FrameServiceTest {
 
   private static Entry createEntry(int slot, long index) {
     return new Entry(slot, 0, createRecord(ID_BY_SLOT.get(slot), index));
+  }
+
+  private static Entry createTruncation(int slot, long index) {
+    return new Entry(slot, index, RecordBatch.createEmpty(index));
   }
 
   private static RecordBatch createRecord(QuorumLogId id, long index) {

@@ -73,6 +73,8 @@ final class IndexedLog extends ExtentList implements StoredLog {
   private long positionEnd;
   private long commitEpoch;
   private long commitEnd;
+  private long truncationIndex = Position.NO_TRUNCATION;
+  private long committedTruncationIndex = Position.NO_TRUNCATION;
   private long trimIndex;
   private boolean isDeleted;
   private byte[] entry = ReplicaState.EMPTY.entry();
@@ -98,8 +100,11 @@ final class IndexedLog extends ExtentList implements StoredLog {
     return new ReplicaState(
         promisedEpoch,
         ownerId,
-        new Position(positionEpoch, liveEnd),
-        new Position(liveCommitEnd > commitEnd ? positionEpoch : commitEpoch, liveCommitEnd),
+        new Position(positionEpoch, liveEnd, truncationIndex),
+        new Position(
+            liveCommitEnd > commitEnd ? positionEpoch : commitEpoch,
+            liveCommitEnd,
+            committedTruncationIndex),
         trimIndex,
         isDeleted,
         entry);
@@ -114,6 +119,8 @@ final class IndexedLog extends ExtentList implements StoredLog {
     positionEnd = state.position().end();
     commitEpoch = state.commit().epoch();
     commitEnd = state.commit().end();
+    truncationIndex = state.position().truncationIndex();
+    committedTruncationIndex = state.commit().truncationIndex();
     trimIndex = state.trimIndex();
     isDeleted = state.isDeleted();
     updateLiveRow();

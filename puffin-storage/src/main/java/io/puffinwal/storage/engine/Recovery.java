@@ -236,8 +236,10 @@ record Recovery(
         return;
       }
       Position commit =
-          commitEnd > state.commit().end() ? new Position(epoch, commitEnd) : state.commit();
-      Position position = new Position(epoch, chunk.endIndex());
+          commitEnd > state.commit().end()
+              ? new Position(epoch, commitEnd, state.commit().truncationIndex())
+              : state.commit();
+      Position position = new Position(epoch, chunk.endIndex(), state.position().truncationIndex());
       log.setState(
           new ReplicaState(
               epoch, state.ownerId(), position, commit, state.trimIndex(), false, state.entry()));

@@ -49,9 +49,17 @@ public abstract class AppendCall extends QuorumCall<AppendResponse> {
   /** Called while the position is uncommitted and the zones in {@code zoneMask} lack records. */
   protected void handleGaps(int zoneMask) {}
 
+  /** A segment's replica may have further records or a further truncation of the same epoch. */
+  protected boolean isAcknowledged(Vote<AppendResponse> vote) {
+    Position acknowledged = vote.response().acknowledged();
+    return id.isMetadataLog()
+        ? acknowledged.equals(position)
+        : acknowledged.epoch() == position.epoch() && !position.isAfter(acknowledged);
+  }
+
   @Override
   protected final void evaluateVotes(List<Vote<AppendResponse>> votes) {
-    if (isQuorum(votes, vote -> vote.response().acknowledged().equals(position))) {
+    if (isQuorum(votes, this::isAcknowledged)) {
       finish();
       route.broadcast(new Commit(id, position));
       onCommit.run();

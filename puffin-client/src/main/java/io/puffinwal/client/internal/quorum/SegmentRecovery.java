@@ -108,7 +108,7 @@ public final class SegmentRecovery extends QuorumCall<StatusResponse> {
       return;
     }
     List<Position> positions = new ArrayList<>(votes.size());
-    Position minCommit = new Position(Long.MAX_VALUE, 0);
+    Position greatest = Position.ZERO;
     for (Vote<StatusResponse> vote : votes) {
       ReplicaState state = vote.response().state();
       if (state.isDeleted()
@@ -118,8 +118,8 @@ public final class SegmentRecovery extends QuorumCall<StatusResponse> {
         return;
       }
       positions.add(state.position());
-      minCommit = minCommit.isAfter(state.commit()) ? state.commit() : minCommit;
-      commit = Position.max(commit, state.commit());
+      greatest = Position.max(greatest, state.position());
+      commit = Position.mergeCommits(commit, state.commit());
     }
     if (votes.size() < route.getQuorumSize()) {
       return;
@@ -127,10 +127,9 @@ public final class SegmentRecovery extends QuorumCall<StatusResponse> {
     Collections.sort(positions);
     // The empty prefix of a segment is committed by its metadata entry.
     Position settled = Position.max(commit, new Position(id.epoch(), 0));
-    boolean isSettled =
-        Position.max(positions.get(votes.size() - 1), new Position(id.epoch(), 0)).equals(settled);
+    boolean isSettled = !greatest.isAfter(settled);
     if (isSettled && votes.size() == route.getZoneCount() && markerCall == null) {
-      if (commit.isAfter(minCommit)) {
+      if (votes.stream().anyMatch(vote -> commit.isAfter(vote.response().state().commit()))) {
         // No marker carries the commit position, and the seal prevents a relay.
         route.broadcast(new Commit(id, commit));
       }
@@ -143,7 +142,7 @@ public final class SegmentRecovery extends QuorumCall<StatusResponse> {
       shortestEnd = Math.min(shortestEnd, positions.get(index).end());
     }
     if (markerCall == null) {
-      chooseTail(votes, isSettled);
+      chooseTail(votes, isSettled, Math.max(greatest.truncationIndex(), commit.truncationIndex()));
     }
   }
 
@@ -166,7 +165,8 @@ public final class SegmentRecovery extends QuorumCall<StatusResponse> {
     }
   }
 
-  private void chooseTail(List<Vote<StatusResponse>> votes, boolean isSettled) {
+  private void chooseTail(
+      List<Vote<StatusResponse>> votes, boolean isSettled, long truncationIndex) {
     if (shortestEnd < commit.end()) {
       scope.reportBlocked();
       scope.recordProblem(
@@ -186,7 +186,8 @@ public final class SegmentRecovery extends QuorumCall<StatusResponse> {
         && Integer.bitCount(route.getResponsiveZones()) == route.getZoneCount()) {
       waitForUnanimity();
     } else {
-      markerCall = new MarkerCall(new Position(seal.epoch(), shortestEnd), holderZones);
+      markerCall =
+          new MarkerCall(new Position(seal.epoch(), shortestEnd, truncationIndex), holderZones);
       markerCall.start();
     }
   }
@@ -244,7 +245,8 @@ public final class SegmentRecovery extends QuorumCall<StatusResponse> {
               marker.epoch(),
               markerCommit,
               lease.getConfirmedTombstoneGeneration(),
-              RecordBatch.createEmpty(marker.end()));
+              RecordBatch.createEmpty(marker.end()),
+              marker.truncationIndex());
       return (fetchingZones & (1 << zoneIndex)) == 0 ? append : new FetchTail(holderNodeId, append);
     }
 

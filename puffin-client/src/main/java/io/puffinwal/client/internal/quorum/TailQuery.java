@@ -16,8 +16,6 @@ import io.puffinwal.protocol.message.Result;
 import io.puffinwal.protocol.message.StatusResponse;
 import io.puffinwal.runtime.Backoff;
 import io.puffinwal.runtime.rpc.NodeChannel;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -36,11 +34,17 @@ public final class TailQuery extends QuorumCall<StatusResponse> {
    *
    * @param commit a committed position
    * @param isExact whether {@code commit} includes everything acknowledged before the query began
+   * @param maxTruncationIndex no truncation above it was acknowledged before the query began
    * @param isBlocked whether a higher promise delays the completion of the tail (R25)
    * @param state the replica state at {@code commit} if a metadata log's tail is exact; otherwise
    *     the one with the greatest position
    */
-  public record Tail(Position commit, boolean isExact, boolean isBlocked, ReplicaState state) {}
+  public record Tail(
+      Position commit,
+      boolean isExact,
+      long maxTruncationIndex,
+      boolean isBlocked,
+      ReplicaState state) {}
 
   /** Receives the progress of a query. */
   public interface Listener {
@@ -111,30 +115,29 @@ public final class TailQuery extends QuorumCall<StatusResponse> {
           (first, next) -> first.memberId() == next.memberId() ? first : next);
       tracker.recordAcknowledgement(
           vote.zoneIndex(), vote.memberId(), vote.generation(), vote.response().acknowledged());
-      commit = Position.max(commit, vote.response().state().commit());
+      commit = Position.mergeCommits(commit, vote.response().state().commit());
     }
-    commit = Position.max(commit, tracker.computeCommit(route.getMembership()));
+    commit = Position.mergeCommits(commit, tracker.computeCommit(route.getMembership()));
     if (votes.size() < route.getQuorumSize()) {
       return;
     }
-    Vote<StatusResponse> greatest =
-        Collections.max(votes, Comparator.comparing(vote -> vote.response().state().position()));
-    if (listener.handleTail(computeTail(votes, greatest.response().state()))) {
+    if (listener.handleTail(computeTail(votes))) {
       finish();
     } else {
-      schedulePoll(greatest.zoneIndex());
+      schedulePoll(votes);
     }
   }
 
-  private Tail computeTail(List<Vote<StatusResponse>> votes, ReplicaState greatest) {
+  private Tail computeTail(List<Vote<StatusResponse>> votes) {
     if (isQuorum(votes, this::isFirstPositionCommitted)) {
       for (Vote<StatusResponse> vote : votes) {
         ReplicaState state = vote.response().state();
         if (!request.id().isMetadataLog() || state.position().equals(commit)) {
-          return new Tail(commit, true, false, state);
+          return new Tail(commit, true, commit.truncationIndex(), false, state);
         }
       }
     }
+    ReplicaState greatest = StatusCall.selectDonor(votes);
     long promise = StatusCall.getMaxPromise(votes);
     boolean isBlocked = pollCount >= BLOCKED_POLL_COUNT && promise > greatest.position().epoch();
     if (isBlocked) {
@@ -143,17 +146,35 @@ public final class TailQuery extends QuorumCall<StatusResponse> {
           "the nodes have yet to recover the tail after an unfinished open: quorumLog=%s promisedEpoch=%d"
               .formatted(request.id(), promise));
     }
-    return new Tail(commit, false, isBlocked, greatest);
+    return new Tail(commit, false, computeMaxTruncationIndex(votes), isBlocked, greatest);
+  }
+
+  /** Each quorum has seen every acknowledged truncation, so the lowest bound of any one holds. */
+  private long computeMaxTruncationIndex(List<Vote<StatusResponse>> votes) {
+    return votes.stream()
+        .map(this::getFirstPosition)
+        .mapToLong(
+            first -> first.isAfter(commit) ? first.truncationIndex() : Position.NO_TRUNCATION)
+        .sorted()
+        .skip(route.getQuorumSize() - 1)
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private Position getFirstPosition(Vote<StatusResponse> vote) {
+    return requireNonNull(firstVoteByZone.get(vote.zoneIndex())).response().state().position();
   }
 
   private boolean isFirstPositionCommitted(Vote<StatusResponse> vote) {
-    Position first =
-        requireNonNull(firstVoteByZone.get(vote.zoneIndex())).response().state().position();
-    return !first.isAfter(commit) || (!request.id().isMetadataLog() && first.end() <= commit.end());
+    Position first = getFirstPosition(vote);
+    return !first.isAfter(commit)
+        || (!request.id().isMetadataLog()
+            && first.end() <= commit.end()
+            && first.truncationIndex() <= commit.truncationIndex());
   }
 
   /** The first poll gives a live writer one round trip; the later ones complete the tail (R7). */
-  private void schedulePoll(int holderZoneIndex) {
+  private void schedulePoll(List<Vote<StatusResponse>> votes) {
     if (isPollScheduled) {
       return;
     }
@@ -162,11 +183,17 @@ public final class TailQuery extends QuorumCall<StatusResponse> {
         cluster.getLoop(),
         () -> {
           isPollScheduled = false;
-          NodeChannel holder = route.getChannel(holderZoneIndex);
-          if (pollCount++ > 0 && holder != null && isActive()) {
-            holder.send(0, new CompleteTail(request.id()));
+          if (pollCount++ > 0 && isActive()) {
+            votes.forEach(this::requestRelay);
           }
           repeatRequests(-1);
         });
+  }
+
+  private void requestRelay(Vote<StatusResponse> vote) {
+    NodeChannel holder = route.getChannel(vote.zoneIndex());
+    if (holder != null && vote.response().state().position().isAfter(commit)) {
+      holder.send(0, new CompleteTail(request.id()));
+    }
   }
 }

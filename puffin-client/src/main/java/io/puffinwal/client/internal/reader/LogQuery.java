@@ -23,14 +23,15 @@ public final class LogQuery {
    * What the caller needs.
    *
    * @param needsProof whether the metadata entry must be committed
-   * @param readSequence the first record that the caller reads
+   * @param readSequence the first record that the caller reads, or Long.MAX_VALUE if the truncation
+   *     point is irrelevant
    * @param sufficientEnd an end at or above this one need not be exact
    * @param sufficientEndIfBlocked the same, for a tail that an unfinished open blocks
    */
   public record Goal(
       boolean needsProof, long readSequence, long sufficientEnd, long sufficientEndIfBlocked) {
     /** The committed metadata entry alone. */
-    public static final Goal ENTRY = new Goal(true, 0, 0, 0);
+    public static final Goal ENTRY = new Goal(true, Long.MAX_VALUE, 0, 0);
 
     /** The exact range. */
     static final Goal RANGE = new Goal(true, 0, Long.MAX_VALUE, Long.MAX_VALUE);
@@ -108,7 +109,8 @@ public final class LogQuery {
 
   private void queryEnd(LogView view) {
     Segment segment = view.entry().findOpenSegment();
-    if (segment == null || view.endSequence() >= goal.sufficientEnd) {
+    if (segment == null
+        || (goal.readSequence == Long.MAX_VALUE && view.endSequence() >= goal.sufficientEnd)) {
       onView.accept(view);
     } else {
       querySegment(view, segment);
@@ -121,10 +123,14 @@ public final class LogQuery {
           @Override
           public boolean handleTail(TailQuery.Tail tail) {
             LogView result =
-                view.withEnd(segment.startSequence() + tail.commit().end(), tail.isExact());
+                view.withStart(segment.getTruncationPoint(tail.commit().truncationIndex()))
+                    .withEnd(segment.startSequence() + tail.commit().end(), tail.isExact());
             long sufficientEnd =
                 tail.isBlocked() ? goal.sufficientEndIfBlocked : goal.sufficientEnd;
-            if (!tail.isExact() && result.endSequence() < sufficientEnd) {
+            boolean mayBeTruncated =
+                segment.getTruncationPoint(tail.maxTruncationIndex())
+                    > Math.max(goal.readSequence, result.startSequence());
+            if (mayBeTruncated || (!tail.isExact() && result.endSequence() < sufficientEnd)) {
               return false;
             }
             onView.accept(result);

@@ -54,6 +54,17 @@ public record LogView(
         : null;
   }
 
+  LogView withStart(long start) {
+    return new LogView(
+        entry,
+        metadataLogCommit,
+        isDeleted,
+        Math.max(startSequence, start),
+        Math.max(endSequence, start),
+        isEndExact,
+        confirmedTombstoneGeneration);
+  }
+
   LogView withEnd(long end, boolean isExact) {
     return new LogView(
         entry,
@@ -99,7 +110,7 @@ public record LogView(
         newEntry,
         position,
         newEntry.isDeleted(),
-        newEntry.truncationPoint(),
+        Math.max(startSequence, newEntry.truncationPoint()),
         Math.max(endSequence, newEntry.getKnownEndSequence()),
         false,
         confirmedTombstoneGeneration);

@@ -333,7 +333,7 @@ public final class ReadService {
     queryLog(
         scope,
         name,
-        new LogQuery.Goal(true, 0, sufficientEnd, sufficientEnd),
+        new LogQuery.Goal(true, Long.MAX_VALUE, sufficientEnd, sufficientEnd),
         view -> {
           MetadataEntry entry = view.entry();
           EpochHistory.Range range =

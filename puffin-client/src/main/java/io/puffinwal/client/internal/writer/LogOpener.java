@@ -339,6 +339,8 @@ final class LogOpener {
             commitEntry(
                 cleaner
                     .removeDeleted(entry)
+                    .confirmTruncation(
+                        segment == null ? 0 : segment.getTruncationPoint(end.truncationIndex()))
                     .startEpoch(epoch, ownerId, startSequence + end.end(), end.epoch(), partition)
                     .expireOutcomes(now, cluster.getSettings().outcomeRetention()),
                 entryEnd,
@@ -355,7 +357,7 @@ final class LogOpener {
       } else {
         recoverTail(
             sealSegment(segment, tombstoneGeneration),
-            segment.getCommit(entry.truncationPoint()),
+            segment.getCommit(entry.committedTruncationPoint()),
             onSettled.andThen(end -> settledEnds.put(id, end)));
       }
     }

@@ -59,13 +59,14 @@ final class OwnedLog implements LoopGate.PendingCall {
 
   private final TombstoneGenerationLease lease;
   private final MetadataLogWriter metadataLog;
+  private final TruncationWriter truncations;
   private final AppendQueue queue;
   private final Consumer<OwnedLog> onTerminated;
   private final CompletableFuture<PuffinException> termination = new ClientFuture<>();
   private final List<Scope> operations = new ArrayList<>(0);
-  private volatile long startSequence;
+
   private SegmentAppender appender;
-  private @Nullable OwnershipVerifier verifier;
+
   private @Nullable PuffinException stopCause;
   private long countedLeaseGeneration;
   private boolean isRolling;
@@ -95,7 +96,7 @@ final class OwnedLog implements LoopGate.PendingCall {
             this::handleRenewedTombstoneGeneration);
     countLease();
     metadataLog = new MetadataLogWriter(cluster, scope, log, lease);
-    startSequence = log.entry().truncationPoint();
+    truncations = new TruncationWriter(cluster, log.entry().truncationPoint());
     appender = startAppender();
   }
 
@@ -104,9 +105,14 @@ final class OwnedLog implements LoopGate.PendingCall {
     return queue;
   }
 
+  /** Thread-safe. */
+  boolean hasPendingTruncation() {
+    return truncations.hasPendingTruncation();
+  }
+
   /** Returns the committed truncation point. Thread-safe. */
   long getStartSequence() {
-    return startSequence;
+    return truncations.getCommittedPoint();
   }
 
   /** Thread-safe. */
@@ -133,9 +139,8 @@ final class OwnedLog implements LoopGate.PendingCall {
 
   /** R26. Repeats the last truncation; the next maintenance retries a failure. */
   private void releaseRecords() {
-    MetadataEntry entry = metadataLog.getCommittedEntry();
-    if (entry.retainedSequence() < entry.truncationPoint()) {
-      commitTruncation(entry.truncationPoint(), () -> {});
+    if (metadataLog.getCommittedEntry().retainedSequence() < truncations.getCommittedPoint()) {
+      releaseRecords(truncations.getCommittedPoint(), () -> {});
     }
   }
 
@@ -159,9 +164,15 @@ final class OwnedLog implements LoopGate.PendingCall {
     }
     isRolling = true;
     appender.drain(
-        () ->
-            metadataLog.updateEntry(
-                entry -> entry.rollSegment(queue.getCommittedEnd(), partition), this::finishRoll));
+        () -> {
+          long truncationPoint = truncations.leaveSegment();
+          metadataLog.updateEntry(
+              entry ->
+                  entry
+                      .truncateBelow(truncationPoint)
+                      .rollSegment(queue.getCommittedEnd(), partition),
+              this::finishRoll);
+        });
   }
 
   /** R14. */
@@ -173,12 +184,13 @@ final class OwnedLog implements LoopGate.PendingCall {
     } else {
       Scope operation = startOperation("truncateLog", future::completeExceptionally);
       hasRecentTruncation = true;
-      commitTruncation(sequence, () -> completeOperation(operation, future));
+      truncations.truncateBelow(
+          sequence, () -> releaseRecords(sequence, () -> completeOperation(operation, future)));
     }
   }
 
-  /** R26: truncates below {@code sequence}, and releases as much of that as the consumers allow. */
-  private void commitTruncation(long sequence, Runnable onCommit) {
+  /** R26: releases as much below the truncation point {@code sequence} as the consumers allow. */
+  private void releaseRecords(long sequence, Runnable onCommit) {
     context
         .retention()
         .findReleaseLimit(
@@ -219,7 +231,9 @@ final class OwnedLog implements LoopGate.PendingCall {
                 endSequence,
                 operation,
                 () -> commitDeletion(endSequence, cause, operation, future));
-    queue.waitForCommit(endSequence, failure -> cluster.getLoop().execute(commit));
+    queue.waitForCommit(
+        endSequence,
+        failure -> cluster.getLoop().execute(() -> truncations.waitForTruncations(commit)));
   }
 
   void verifyOwnership(CompletableFuture<Void> future) {
@@ -227,11 +241,9 @@ final class OwnedLog implements LoopGate.PendingCall {
       future.completeExceptionally(stopCause);
       return;
     }
-    if (verifier == null) {
-      verifier = new OwnershipVerifier(scope, context.verifications(), lease);
-    }
+
     Scope operation = startOperation("verifyOwnership", future::completeExceptionally);
-    verifier.verifyOwnership(operation, () -> completeOperation(operation, future));
+    truncations.truncateBelow(0, () -> completeOperation(operation, future));
   }
 
   /** Stops at once. Sent appends become unknown. */
@@ -284,12 +296,13 @@ final class OwnedLog implements LoopGate.PendingCall {
       return;
     }
     isDeleting = true;
+    truncations.leaveSegment();
     appender.close();
     metadataLog.updateEntry(
         entry -> entry.deleteLog(endSequence),
         () -> {
           operation.end();
-          startSequence = endSequence;
+          truncations.confirmTruncation(endSequence);
           terminate(cause);
           future.complete(null);
         });
@@ -297,10 +310,11 @@ final class OwnedLog implements LoopGate.PendingCall {
 
   private SegmentAppender startAppender() {
     Segment segment = requireNonNull(metadataLog.getCommittedEntry().findOpenSegment());
-    return context
-        .scheduler()
-        .startAppender(
-            new OpenSegment(segment.getId(name), segment.startSequence(), queue, scope, lease));
+    OpenSegment open =
+        new OpenSegment(segment.getId(name), segment.startSequence(), queue, scope, lease);
+    SegmentAppender started = context.scheduler().startAppender(open);
+    truncations.enterSegment(open);
+    return started;
   }
 
   private void finishRoll() {
@@ -333,7 +347,7 @@ final class OwnedLog implements LoopGate.PendingCall {
 
   private void completeOperation(Scope operation, CompletableFuture<Void> future) {
     operation.end();
-    startSequence = metadataLog.getCommittedEntry().truncationPoint();
+
     future.complete(null);
   }
 

@@ -81,7 +81,6 @@ public final class WriteService implements Watcher {
             new AdmissionQueue(this::waitForMemory),
             new TruncationBatcher(cluster.getLoop(), gate),
             new OperationQueue(cluster.getLoop(), controlPermits),
-            new OperationQueue(cluster.getLoop(), controlPermits),
             new RetentionService(cluster, reads),
             placement);
     cluster.addWatcher(this);

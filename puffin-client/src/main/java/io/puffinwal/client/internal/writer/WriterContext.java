@@ -17,6 +17,5 @@ record WriterContext(
     AdmissionQueue memoryWaiters,
     TruncationBatcher truncationBatcher,
     OperationQueue truncations,
-    OperationQueue verifications,
     RetentionService retention,
     Placement placement) {}

@@ -84,9 +84,12 @@ public final class WriterHandle implements LogWriter {
     return ReplayIterator.startReplay(name, replayRecords(startSequenceInclusive));
   }
 
-  /** Returns null once the writer has stopped, after which the log may be deleted or truncated. */
+  /**
+   * Returns null during a truncation and once the writer has stopped, when it may not know the
+   * start.
+   */
   private @Nullable LogView findSettledView() {
-    return queue.isStopped()
+    return queue.isStopped() || log.hasPendingTruncation()
         ? null
         : new LogView(
             openedEntry,
