@@ -12,6 +12,7 @@ import io.puffinwal.protocol.message.Cancel;
 import io.puffinwal.protocol.message.Failure;
 import io.puffinwal.protocol.message.GetClusterState;
 import io.puffinwal.protocol.message.IdentifyPeer;
+import io.puffinwal.protocol.message.Ping;
 import io.puffinwal.protocol.message.Read;
 import io.puffinwal.protocol.message.Records;
 import io.puffinwal.protocol.message.StateNotice;
@@ -101,7 +102,11 @@ class SessionBudgetTest {
   void expiresQueuedReads() {
     RawClient reader = connectClient("reader");
     sendReads(reader, 20);
-    cluster.runFor(Duration.ofSeconds(61));
+    for (int count = 0; count < 2; count++) {
+      cluster.runFor(Duration.ofSeconds(20));
+      reader.sendRequest(0, new Ping());
+    }
+    cluster.runFor(Duration.ofSeconds(21));
 
     assertFailure(reader, "expired in the node's queue");
     reader.drainResponses();
