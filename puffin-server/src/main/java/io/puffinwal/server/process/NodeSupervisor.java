@@ -1,5 +1,7 @@
 package io.puffinwal.server.process;
 
+import static java.util.Objects.requireNonNull;
+
 import io.puffinwal.runtime.Backoff;
 import io.puffinwal.server.config.ConfigException;
 import io.puffinwal.server.config.NodeConfig;
@@ -12,6 +14,7 @@ import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -26,7 +29,9 @@ public final class NodeSupervisor {
 
   private final Supplier<NodeConfig> configLoader;
   private final Backoff backoff = new Backoff(Duration.ofMillis(200), MAX_RESTART_DELAY);
-  private volatile NodeServer server;
+
+  /** Null between two incarnations, so that the next one can use the memory of the previous one. */
+  private volatile @Nullable NodeServer server;
 
   private NodeSupervisor(Supplier<NodeConfig> configLoader, NodeServer server) {
     this.configLoader = configLoader;
@@ -54,7 +59,7 @@ public final class NodeSupervisor {
   /** After a fatal error nothing is left to record, and closing could block on a failed disk. */
   private void stopServer(AsyncLogStream log) {
     NodeServer current = server;
-    if (!current.isTerminated()) {
+    if (current != null && !current.isTerminated()) {
       current.close();
       log.drainQueue();
     }
@@ -63,14 +68,15 @@ public final class NodeSupervisor {
   private Optional<Throwable> restartUntilTermination() throws IOException {
     while (true) {
       long startNanos = System.nanoTime();
-      Optional<Throwable> failure = server.awaitTermination();
+      Optional<Throwable> failure = requireNonNull(server).awaitTermination();
       if (failure
           .filter(cause -> cause instanceof NodeRestartException || cause instanceof IOException)
           .isEmpty()) {
         return failure;
       }
       LOGGER.warn("The node restarts in this process. {}", failure.get().getMessage());
-      server.close();
+      requireNonNull(server).close();
+      server = null;
       if (System.nanoTime() - startNanos > MAX_RESTART_DELAY.toNanos()) {
         backoff.resetDelay();
       }
