@@ -157,7 +157,7 @@ final class FileMonitor {
         .reportFailure(
             new IOException(
                 ("A file of the data directory was changed while in use: file=%s change=%s. "
-                        + "Check the mount and other programs, then start the node to repair it.")
+                        + "Check the mount and other programs. The next start repairs it.")
                     .formatted(fileName, change)));
   }
 
