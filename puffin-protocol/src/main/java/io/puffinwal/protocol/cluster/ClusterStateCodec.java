@@ -4,15 +4,10 @@ import io.netty.buffer.ByteBuf;
 import io.puffinwal.protocol.MalformedDataException;
 import io.puffinwal.protocol.Wire;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.UUID;
-import java.util.function.BiConsumer;
-import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
@@ -22,10 +17,6 @@ public final class ClusterStateCodec {
   private static final int FORMAT_VERSION = 3;
   private static final int FIRST_FORMAT_VERSION_WITH_CONSUMERS = 3;
   private static final int OLDEST_FORMAT_VERSION = 1;
-  private static final Member.State[] MEMBER_STATES = Member.State.values();
-
-  /** Shares a byte with the barrier mask, which has at most seven zones. */
-  private static final int CONFLICT_FLAG = 0x80;
 
   private ClusterStateCodec() {}
 
@@ -38,11 +29,7 @@ public final class ClusterStateCodec {
     Wire.writeString(out, state.controllerNodeId());
     Wire.writeList(out, state.zones(), (zone, buffer) -> Wire.writeString(buffer, zone));
     Wire.writeList(out, state.nodes().values(), NodeInfo::encode);
-    BiConsumer<String, ByteBuf> nodeEncoder = createNodeEncoder(state);
-    Wire.writeList(
-        out,
-        state.partitions(),
-        (membership, buffer) -> encodeMembership(membership, nodeEncoder, buffer));
+    Wire.writeList(out, state.partitions(), new MembershipCodec.Encoder(state)::encodeMembership);
     state.consumers().encode(out);
   }
 
@@ -62,13 +49,13 @@ public final class ClusterStateCodec {
         out,
         IntStream.range(0, nodes.size()).filter(isNodeSelected).mapToObj(nodes::get).toList(),
         NodeInfo::encode);
-    BiConsumer<String, ByteBuf> nodeEncoder = createNodeEncoder(state);
+    var encoder = new MembershipCodec.Encoder(state);
     Wire.writeList(
         out,
         IntStream.range(0, state.partitions().size()).filter(isPartitionSelected).boxed().toList(),
         (partition, buffer) -> {
           Wire.writeVarLong(buffer, partition);
-          encodeMembership(state.getMembership(partition), nodeEncoder, buffer);
+          encoder.encodeMembership(state.getMembership(partition), buffer);
         });
   }
 
@@ -87,12 +74,11 @@ public final class ClusterStateCodec {
                 .formatted(node.id(), node.zone()));
       }
     }
-    Function<ByteBuf, String> nodeDecoder = createNodeDecoder(List.copyOf(nodes.values()));
+    var decoder =
+        new MembershipCodec.Decoder(FORMAT_VERSION, base.zones(), List.copyOf(nodes.values()));
     List<Membership> partitions = new ArrayList<>(base.partitions());
     for (int count = Wire.readVarInt(in); count > 0; count--) {
-      partitions.set(
-          Wire.readVarInt(in),
-          decodeMembership(in, FORMAT_VERSION, base.zones().size(), nodeDecoder));
+      partitions.set(Wire.readVarInt(in), decoder.decodeMembership(in));
     }
     return new ClusterState(
         base.clusterId(),
@@ -137,10 +123,9 @@ public final class ClusterStateCodec {
     String controllerNodeId = Wire.readString(in);
     List<String> zones = Wire.readList(in, Wire::readString);
     List<NodeInfo> nodeList = Wire.readList(in, buffer -> NodeInfo.decode(buffer, formatVersion));
-    Function<ByteBuf, String> nodeDecoder = createNodeDecoder(nodeList);
     List<Membership> partitions =
         Wire.readList(
-            in, buffer -> decodeMembership(buffer, formatVersion, zones.size(), nodeDecoder));
+            in, new MembershipCodec.Decoder(formatVersion, zones, nodeList)::decodeMembership);
     SortedMap<String, NodeInfo> nodes = new TreeMap<>();
     for (NodeInfo node : nodeList) {
       if (!zones.contains(node.zone()) || nodes.put(node.id(), node) != null) {
@@ -165,87 +150,5 @@ public final class ClusterStateCodec {
         formatVersion < FIRST_FORMAT_VERSION_WITH_CONSUMERS
             ? ConsumerRegistry.UNMIGRATED
             : ConsumerRegistry.decode(in));
-  }
-
-  private static BiConsumer<String, ByteBuf> createNodeEncoder(ClusterState state) {
-    Map<String, Integer> indexByNodeId = new HashMap<>();
-    state.nodes().keySet().forEach(nodeId -> indexByNodeId.put(nodeId, indexByNodeId.size()));
-    return (nodeId, out) ->
-        Wire.writeVarLong(out, Objects.requireNonNull(indexByNodeId.get(nodeId), nodeId));
-  }
-
-  private static Function<ByteBuf, String> createNodeDecoder(List<NodeInfo> nodes) {
-    return in -> nodes.get(Wire.readVarInt(in)).id();
-  }
-
-  private static void encodeMembership(
-      Membership membership, BiConsumer<String, ByteBuf> nodeEncoder, ByteBuf out) {
-    Wire.writeVarLong(out, membership.generation());
-    for (Member member : membership.members()) {
-      nodeEncoder.accept(member.nodeId(), out);
-      Wire.writeVarLong(out, member.memberId());
-      Wire.writeEnum(out, member.state());
-      nodeEncoder.accept(member.targetNodeId(), out);
-    }
-    Wire.writeList(out, membership.formerNodeIds(), nodeEncoder);
-    out.writeByte(membership.commitZoneMask());
-    out.writeByte(membership.barrierZoneMask() | (membership.hasConflict() ? CONFLICT_FLAG : 0));
-  }
-
-  private static Membership decodeMembership(
-      ByteBuf in, int formatVersion, int zoneCount, Function<ByteBuf, String> nodeDecoder) {
-    long generation = Wire.readVarLong(in);
-    List<Member> members = new ArrayList<>();
-    for (int zoneIndex = 0; zoneIndex < zoneCount; zoneIndex++) {
-      members.add(
-          new Member(
-              nodeDecoder.apply(in),
-              Wire.readVarLong(in),
-              Wire.readEnum(in, MEMBER_STATES),
-              nodeDecoder.apply(in)));
-    }
-    List<String> formerNodeIds = Wire.readList(in, nodeDecoder);
-    if (formatVersion == OLDEST_FORMAT_VERSION) {
-      return migrateMembership(generation, members, formerNodeIds);
-    }
-    int commitZoneMask = in.readUnsignedByte();
-    int barrierByte = in.readUnsignedByte();
-    Membership membership =
-        new Membership(
-            generation,
-            members,
-            formerNodeIds,
-            commitZoneMask,
-            barrierByte & ~CONFLICT_FLAG,
-            (barrierByte & CONFLICT_FLAG) != 0);
-    int voterZoneMask = membership.selectZones(Member::isVoter);
-    if (membership.commitZoneMask() >> zoneCount != 0
-        || (voterZoneMask & ~membership.commitZoneMask()) != 0
-        || (membership.barrierZoneMask() & ~voterZoneMask) != 0) {
-      throw new MalformedDataException("Zone masks do not match the members: " + membership);
-    }
-    return membership;
-  }
-
-  /**
-   * Format 1 has no barriers, and does not record whether a removed member has restarted. Every
-   * zone is therefore in the commit set, and no removed member is continuous.
-   */
-  private static Membership migrateMembership(
-      long generation, List<Member> members, List<String> formerNodeIds) {
-    return new Membership(
-        generation,
-        members.stream()
-            .map(
-                member ->
-                    member.state() == Member.State.REMOVED
-                        ? new Member(
-                            member.nodeId(),
-                            member.memberId(),
-                            Member.State.RESTARTED,
-                            member.targetNodeId())
-                        : member)
-            .toList(),
-        formerNodeIds);
   }
 }

@@ -3,20 +3,20 @@ package io.puffinwal.protocol.cluster;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The immutable membership of one partition.
  *
- * @param generation raised by every change of a member
+ * @param generation raised by every change of a member, every proposal, and every start of a node
+ *     of the commit set
  * @param members one per zone, in the order of {@link ClusterState#zones}
  * @param formerNodeIds nodes of earlier members that may still hold records (R19)
- * @param commitZoneMask the commit set, with one bit per zone index: the zones that may have been
- *     in a quorum since the last barrier. It includes every voter. Whatever has reached a quorum is
- *     in the state of a quorum of these zones, unless their disks have lost it (R21)
+ * @param commitSet includes every voter. Whatever has reached a quorum is in the state of a quorum
+ *     of its nodes, unless their disks have lost it (R21)
  * @param barrierZoneMask the voters that have finished their part of a barrier at this generation
  * @param hasConflict true if replicas contradict each other, which stops the partition (R22)
  */
@@ -24,7 +24,7 @@ public record Membership(
     long generation,
     List<Member> members,
     List<String> formerNodeIds,
-    int commitZoneMask,
+    CommitSet commitSet,
     int barrierZoneMask,
     boolean hasConflict) {
   public Membership {
@@ -32,9 +32,9 @@ public record Membership(
     formerNodeIds = List.copyOf(formerNodeIds);
   }
 
-  /** Creates a membership whose commit set has every zone, which is safe after any history. */
+  /** Creates a membership whose commit set is the last voters of all zones. */
   public Membership(long generation, List<Member> members, List<String> formerNodeIds) {
-    this(generation, members, formerNodeIds, (1 << members.size()) - 1, 0, false);
+    this(generation, members, formerNodeIds, createCommitSet(members, -1), 0, false);
   }
 
   /** Returns the membership of a new, empty partition. Each node joins when it first starts. */
@@ -43,9 +43,21 @@ public record Membership(
         0,
         nodeIdByZone.stream().map(id -> new Member(id, 0, Member.State.REMOVED, id)).toList(),
         List.of(),
-        0,
+        CommitSet.createInstalled(List.of()),
         0,
         false);
+  }
+
+  /** Returns the commit set of the last voters of the zones in {@code zoneMask}. */
+  static CommitSet createCommitSet(List<Member> members, int zoneMask) {
+    List<CommitSet.Entry> entries = new ArrayList<>();
+    for (int zoneIndex = 0; zoneIndex < members.size(); zoneIndex++) {
+      Member member = members.get(zoneIndex);
+      if ((zoneMask & (1 << zoneIndex)) != 0) {
+        entries.add(new CommitSet.Entry(zoneIndex, member.nodeId(), member.isContinuous()));
+      }
+    }
+    return CommitSet.createInstalled(entries);
   }
 
   public int getQuorumSize() {
@@ -71,77 +83,111 @@ public record Membership(
     return zoneMask;
   }
 
-  public List<Member> listMembers(int zoneMask) {
-    return IntStream.range(0, members.size())
-        .filter(zoneIndex -> (zoneMask & (1 << zoneIndex)) != 0)
-        .mapToObj(members::get)
-        .toList();
-  }
-
+  /** Returns true if the zone's current or last voter is in the commit set. */
   public boolean isInCommitSet(int zoneIndex) {
-    return (commitZoneMask & (1 << zoneIndex)) != 0;
+    return commitSet.containsNode(members.get(zoneIndex).nodeId());
   }
 
   /**
-   * R21: returns true if the members in {@code readZoneMask} together know everything that has
-   * reached a quorum. Every quorum of the commit set must have a continuous member among them, or
-   * no unread member that has state: only a minority of disks is faulty, so one of a quorum is
-   * current.
+   * R21: returns true if the nodes that pass {@code hasAnswered} together know everything that has
+   * reached a quorum, and no other history can complete a join or barrier without one of them.
    */
-  public boolean hasSufficientSources(int readZoneMask) {
-    return findUncoveredZones(readZoneMask) == 0;
+  public boolean hasSufficientSources(Predicate<String> hasAnswered) {
+    return findUncoveredEntries(hasAnswered, true) == 0;
   }
 
-  /** Returns a mask of the zones of all quorums that fail {@link #hasSufficientSources}. */
-  public int findUncoveredZones(int readZoneMask) {
-    int uncoveredZoneMask = 0;
-    int intactZoneMask = selectZones(member -> !member.isLost());
-    int trustedZoneMask = readZoneMask & selectZones(Member::isContinuous);
-    for (int subset = commitZoneMask; subset != 0; subset = (subset - 1) & commitZoneMask) {
-      if (Integer.bitCount(subset) == getQuorumSize() && (subset & trustedZoneMask) == 0) {
-        int requiredZoneMask = subset & intactZoneMask;
-        if (requiredZoneMask == 0 || (requiredZoneMask & ~readZoneMask) != 0) {
-          uncoveredZoneMask |= subset;
-        }
-      }
-    }
-    return uncoveredZoneMask;
+  /** Like {@link #hasSufficientSources}, for a read that changes no membership. */
+  public boolean coversAllQuorums(Predicate<String> hasAnswered) {
+    return findUncoveredEntries(hasAnswered, false) == 0;
+  }
+
+  /** Returns the nodes of all quorums and sets that fail {@link #hasSufficientSources}. */
+  public List<String> listUncoveredNodes(Predicate<String> hasAnswered) {
+    return commitSet.listEntries(findUncoveredEntries(hasAnswered, true)).stream()
+        .map(CommitSet.Entry::nodeId)
+        .toList();
   }
 
   /** R22: returns true if a whole quorum of the commit set is lost, so no join can succeed. */
   public boolean isStateLost() {
-    return !hasSufficientSources(commitZoneMask);
+    return !hasSufficientSources(nodeId -> true);
   }
 
-  /** Returns true if the voters are a quorum and the commit set also has a vacant zone. */
+  /** Returns true if the node is a last voter whose state is lost (R20). */
+  public boolean isLostMember(String nodeId) {
+    return members.stream().anyMatch(member -> member.isLost() && member.nodeId().equals(nodeId));
+  }
+
+  /** Returns true once a quorum of zones has joined. Until then, joins need no proposal. */
+  public boolean isInitialized() {
+    return commitSet.countInstalledZones() >= getQuorumSize();
+  }
+
+  /**
+   * R21: returns true if the zone is vacant and its target node may join at this generation. The
+   * target set must name that node, the voters, and all nodes of the other vacant zones.
+   */
+  public boolean canJoin(int zoneIndex) {
+    Member member = members.get(zoneIndex);
+    if (member.isVoter() || !isInitialized()) {
+      return !member.isVoter();
+    }
+    long requiredMask =
+        commitSet.selectEntries(
+            entry ->
+                entry.zoneIndex() == zoneIndex
+                    ? entry.nodeId().equals(member.targetNodeId())
+                    : isVoter(entry) || !members.get(entry.zoneIndex()).isVoter());
+    return commitSet.containsNode(member.targetNodeId())
+        && (requiredMask & ~commitSet.getTargetMask()) == 0;
+  }
+
+  /**
+   * R21: returns true if the voters are a quorum, and are to pass a barrier at this generation. Its
+   * pending set names them and no vacant zone.
+   */
   public boolean needsBarrier() {
-    int voterZoneMask = selectZones(Member::isVoter);
-    return voterZoneMask != commitZoneMask && Integer.bitCount(voterZoneMask) >= getQuorumSize();
+    return commitSet.hasPendingSet()
+        && countVoters() >= getQuorumSize()
+        && (commitSet.selectEntries(this::isVoter) & ~commitSet.getTargetMask()) == 0
+        && commitSet.countZones(commitSet.getTargetMask()) == countVoters();
+  }
+
+  /** R21: names the set that the next join or barrier installs. */
+  public Membership proposeSet(Map<String, Integer> zoneIndexByNodeId) {
+    return createSuccessor(members, commitSet.addPendingSet(zoneIndexByNodeId));
   }
 
   /**
    * R21: records that the zone's voter has durably merged sufficient sources at this generation.
-   * Once every voter has, each knows all earlier commits, and the commit set shrinks to the voters.
+   * Once every voter has, each knows all earlier commits, and the target set is installed. That
+   * changes no voter and permits no further change, so the generation stays.
    */
   public Membership completeBarrier(int zoneIndex) {
     if (!needsBarrier() || !members.get(zoneIndex).isVoter()) {
       return this;
     }
     int finishedZoneMask = barrierZoneMask | (1 << zoneIndex);
-    return finishedZoneMask == selectZones(Member::isVoter)
-        ? new Membership(generation, members, formerNodeIds, finishedZoneMask, 0, hasConflict)
-        : new Membership(
-            generation, members, formerNodeIds, commitZoneMask, finishedZoneMask, hasConflict);
+    if (finishedZoneMask != selectZones(Member::isVoter)) {
+      return new Membership(
+          generation, members, formerNodeIds, commitSet, finishedZoneMask, hasConflict);
+    }
+    List<CommitSet.Entry> entries =
+        commitSet.listTargetEntries().stream()
+            .map(entry -> new CommitSet.Entry(entry.zoneIndex(), entry.nodeId(), true))
+            .toList();
+    return new Membership(
+        generation, members, formerNodeIds, CommitSet.createInstalled(entries), 0, hasConflict);
   }
 
   /** Returns true if the node is a member, is about to join or holds history. */
   public boolean involvesNode(String nodeId) {
-    for (Member member : members) {
-      if (member.nodeId().equals(nodeId) || member.targetNodeId().equals(nodeId)) {
-        return true;
-      }
-    }
-    return formerNodeIds.contains(nodeId);
+    return isMemberOrTarget(nodeId) || formerNodeIds.contains(nodeId);
+  }
+
+  /** Returns true if the node is a member, is about to join or is in the commit set. */
+  public boolean namesNode(String nodeId) {
+    return isMemberOrTarget(nodeId) || commitSet.containsNode(nodeId);
   }
 
   /** Vacates the zone, if it has a voter, and names the node that is to join. */
@@ -149,7 +195,36 @@ public record Membership(
     Member member = members.get(zoneIndex);
     Member.State state = member.isVoter() ? Member.State.REMOVED : member.state();
     return replaceMember(
-        zoneIndex, new Member(member.nodeId(), member.memberId(), state, targetNodeId));
+        zoneIndex, new Member(member.nodeId(), member.memberId(), state, targetNodeId), commitSet);
+  }
+
+  /**
+   * R21: records a start or shutdown of a node of the zone. The generation rises even if the node
+   * had restarted before, so that no change uses answers from both sides of the start.
+   */
+  public Membership restartNode(int zoneIndex, String nodeId, boolean isLost) {
+    Membership result = this;
+    if (members.get(zoneIndex).nodeId().equals(nodeId)) {
+      result = isLost ? markLost(zoneIndex) : markRestarted(zoneIndex);
+    }
+    return commitSet.containsNode(nodeId)
+        ? createSuccessor(result.members, commitSet.withContinuity(nodeId, false))
+        : result;
+  }
+
+  /** Adds the last voters that are outside the commit set, as nodes that may have voted. */
+  public Membership includeLastVoters() {
+    return createSuccessor(members, commitSet.addEntries(createCommitSet(members, -1).entries()));
+  }
+
+  /**
+   * Removes the nodes that match {@code filter} and are not last voters from the commit set. Only
+   * an operator can know that they have not voted.
+   */
+  public Membership abandonStandbys(Predicate<String> filter) {
+    CommitSet reduced =
+        commitSet.removeEntries(entry -> !isLastVoter(entry) && filter.test(entry.nodeId()));
+    return reduced.equals(commitSet) ? this : createSuccessor(members, reduced);
   }
 
   /** Vacates the zone and ends its last voter's continuity. A lost member stays lost (R21). */
@@ -177,14 +252,14 @@ public record Membership(
     Set<String> formerIds = new LinkedHashSet<>(formerNodeIds);
     formerIds.add(previous.nodeId());
     formerIds.remove(nodeId);
-    return new Membership(
-            generation,
-            members,
-            List.copyOf(formerIds),
-            commitZoneMask | (1 << zoneIndex),
-            0,
-            hasConflict)
-        .replaceMember(zoneIndex, new Member(nodeId, generation + 1, Member.State.VOTER, nodeId));
+    List<Member> newMembers = new ArrayList<>(members);
+    newMembers.set(zoneIndex, new Member(nodeId, generation + 1, Member.State.VOTER, nodeId));
+    List<CommitSet.Entry> entries =
+        new ArrayList<>(isInitialized() ? commitSet.listTargetEntries() : commitSet.entries());
+    entries.removeIf(entry -> entry.nodeId().equals(nodeId));
+    entries.add(new CommitSet.Entry(zoneIndex, nodeId, true));
+    return createSuccessor(newMembers, CommitSet.createInstalled(entries))
+        .withFormerNodeIds(List.copyOf(formerIds));
   }
 
   public Membership removeFormerNode(String nodeId) {
@@ -209,12 +284,11 @@ public record Membership(
 
   /** Discards an unfinished barrier, which belongs to one generation. */
   public Membership withGeneration(long newGeneration) {
-    return new Membership(newGeneration, members, formerNodeIds, commitZoneMask, 0, hasConflict);
+    return new Membership(newGeneration, members, formerNodeIds, commitSet, 0, hasConflict);
   }
 
   public Membership withFormerNodeIds(List<String> nodeIds) {
-    return new Membership(
-        generation, members, nodeIds, commitZoneMask, barrierZoneMask, hasConflict);
+    return new Membership(generation, members, nodeIds, commitSet, barrierZoneMask, hasConflict);
   }
 
   /** The generated method links for milliseconds at the first fault, and then runs interpreted. */
@@ -223,7 +297,7 @@ public record Membership(
     return this == other
         || (other instanceof Membership membership
             && generation == membership.generation
-            && commitZoneMask == membership.commitZoneMask
+            && commitSet.equals(membership.commitSet)
             && barrierZoneMask == membership.barrierZoneMask
             && hasConflict == membership.hasConflict
             && members.equals(membership.members)
@@ -238,7 +312,7 @@ public record Membership(
   /** Mixes every field into {@code initialHash}. The result is part of the wire protocol. */
   long addToHash(long initialHash) {
     long hash = mixHash(initialHash, generation);
-    hash = mixHash(hash, commitZoneMask << 9 | barrierZoneMask << 1 | (hasConflict ? 1 : 0));
+    hash = commitSet.addToHash(mixHash(hash, barrierZoneMask << 1 | (hasConflict ? 1 : 0)));
     for (int zoneIndex = 0; zoneIndex < members.size(); zoneIndex++) {
       hash = members.get(zoneIndex).addToHash(hash);
     }
@@ -249,22 +323,62 @@ public record Membership(
     return Long.rotateLeft((hash ^ value) * 0x9E3779B97F4A7C15L, 29);
   }
 
+  /**
+   * A quorum of voters intersects every other quorum and is in every set. Otherwise every quorum of
+   * the commit set needs a continuous source or no unread node that has state: only a minority of
+   * zones is faulty, so one node of a quorum is current.
+   */
+  private long findUncoveredEntries(Predicate<String> hasAnswered, boolean needsWitnesses) {
+    long answeredMask = commitSet.selectEntries(entry -> hasAnswered.test(entry.nodeId()));
+    if (Long.bitCount(answeredMask & commitSet.selectEntries(this::isVoter)) >= getQuorumSize()) {
+      return 0;
+    }
+    long lostMask =
+        commitSet.selectEntries(entry -> !entry.isContinuous() && isLostMember(entry.nodeId()));
+    return commitSet.findUncoveredEntries(answeredMask, lostMask, getQuorumSize())
+        | (needsWitnesses
+            ? commitSet.findUnwitnessedEntries(answeredMask | lostMask, getQuorumSize())
+            : 0);
+  }
+
+  private boolean isMemberOrTarget(String nodeId) {
+    for (Member member : members) {
+      if (member.nodeId().equals(nodeId) || member.targetNodeId().equals(nodeId)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean isLastVoter(CommitSet.Entry entry) {
+    return members.get(entry.zoneIndex()).nodeId().equals(entry.nodeId());
+  }
+
+  private boolean isVoter(CommitSet.Entry entry) {
+    return isLastVoter(entry) && members.get(entry.zoneIndex()).isVoter();
+  }
+
   private Membership withConflict(boolean newHasConflict) {
-    return new Membership(
-        generation + 1, members, formerNodeIds, commitZoneMask, 0, newHasConflict);
+    return new Membership(generation + 1, members, formerNodeIds, commitSet, 0, newHasConflict);
   }
 
   private Membership changeState(int zoneIndex, Member.State state) {
     Member member = members.get(zoneIndex);
     return replaceMember(
-        zoneIndex, new Member(member.nodeId(), member.memberId(), state, member.targetNodeId()));
+        zoneIndex,
+        new Member(member.nodeId(), member.memberId(), state, member.targetNodeId()),
+        commitSet.withContinuity(member.nodeId(), false));
   }
 
-  private Membership replaceMember(int zoneIndex, Member member) {
+  private Membership replaceMember(int zoneIndex, Member member, CommitSet newCommitSet) {
     List<Member> newMembers = new ArrayList<>(members);
     Member previous = newMembers.set(zoneIndex, member);
-    return previous.equals(member)
+    return previous.equals(member) && newCommitSet.equals(commitSet)
         ? this
-        : new Membership(generation + 1, newMembers, formerNodeIds, commitZoneMask, 0, hasConflict);
+        : createSuccessor(newMembers, newCommitSet);
+  }
+
+  private Membership createSuccessor(List<Member> newMembers, CommitSet newCommitSet) {
+    return new Membership(generation + 1, newMembers, formerNodeIds, newCommitSet, 0, hasConflict);
   }
 }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
@@ -36,20 +37,26 @@ class ClusterStateChecksumTest {
     assertThat(createVariants())
         .hasSize(
             Membership.class.getRecordComponents().length
-                + Member.class.getRecordComponents().length)
+                + Member.class.getRecordComponents().length
+                + CommitSet.class.getRecordComponents().length)
         .allSatisfy(variant -> assertThat(createVariants()).filteredOn(variant::equals).hasSize(1));
   }
 
   /** Returns a membership, and for each field a copy that differs only in it. */
   private static List<Membership> createVariants() {
     List<Member> members = List.of(new Member("a1", 1, VOTER, "a1"));
+    CommitSet commitSet = Membership.createCommitSet(members, 1);
     return List.of(
         new Membership(1, members, List.of()),
         new Membership(2, members, List.of()),
         new Membership(1, members, List.of("a2")),
-        new Membership(1, members, List.of(), 0, 0, false),
-        new Membership(1, members, List.of(), 1, 1, false),
-        new Membership(1, members, List.of(), 1, 0, true),
+        new Membership(1, members, List.of(), Membership.createCommitSet(members, 0), 0, false),
+        new Membership(1, members, List.of(), commitSet.withContinuity("a1", false), 0, false),
+        new Membership(
+            1, members, List.of(), new CommitSet(commitSet.entries(), 0, List.of()), 0, false),
+        new Membership(1, members, List.of(), commitSet.addPendingSet(Map.of("a1", 0)), 0, false),
+        new Membership(1, members, List.of(), commitSet, 1, false),
+        new Membership(1, members, List.of(), commitSet, 0, true),
         new Membership(1, List.of(new Member("a2", 1, VOTER, "a1")), List.of()),
         new Membership(1, List.of(new Member("a1", 2, VOTER, "a1")), List.of()),
         new Membership(1, List.of(new Member("a1", 1, REMOVED, "a1")), List.of()),

@@ -6,6 +6,10 @@ import io.netty.buffer.Unpooled;
 import io.puffinwal.protocol.Wire;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 
 class MembershipTest {
@@ -17,39 +21,107 @@ class MembershipTest {
           + "0000026231016203623a31010000026331016303633a310100000105000100000102010102030202"
           + "00";
 
+  /**
+   * The same nodes in format 2, during an outage of zone c. The first partition has passed its
+   * barrier, and in the second only zone a has.
+   */
+  private static final String FORMAT_2_HEX =
+      "020000000000000001000000000000000109020261310301610162016303026131016103613a3101"
+          + "0000026231016203623a31010000026331016303633a310100000204000100000102000102030102"
+          + "00030004000100000102000102030102000701";
+
   private static final Membership FULL =
       Membership.createInitial(List.of("a1", "b1", "c1"))
           .completeJoin(0)
           .completeJoin(1)
           .completeJoin(2);
 
+  private static final Membership IN_BARRIER =
+      FULL.removeVoter(2, "c1").proposeSet(createSet("a1", "a2", "b1", "b2"));
+
+  private static final Membership WITH_STANDBYS = IN_BARRIER.completeBarrier(0).completeBarrier(1);
+
   @Test
   void needsEveryMemberOfAQuorumWithoutAContinuousSource() {
-    assertThat(FULL.removeVoter(0, "a1").hasSufficientSources(0b101)).isTrue();
-    assertThat(FULL.markRestarted(0).hasSufficientSources(0b110)).isTrue();
-    assertThat(FULL.markRestarted(0).findUncoveredZones(0b101)).isEqualTo(0b011);
-    assertThat(FULL.markRestarted(0).markRestarted(1).markLost(2).hasSufficientSources(0b011))
+    assertThat(FULL.removeVoter(0, "a1").hasSufficientSources(matchNodes("a1", "c1"))).isTrue();
+    assertThat(FULL.markRestarted(0).hasSufficientSources(matchNodes("b1", "c1"))).isTrue();
+    assertThat(FULL.markRestarted(0).listUncoveredNodes(matchNodes("a1", "c1")))
+        .containsExactly("a1", "b1");
+    assertThat(
+            FULL.markRestarted(0)
+                .markRestarted(1)
+                .markLost(2)
+                .hasSufficientSources(matchNodes("a1", "b1")))
         .isTrue();
     assertThat(FULL.markLost(0).markLost(1).isStateLost()).isTrue();
   }
 
   @Test
-  void shrinksTheCommitSetOnceEveryVoterHasPassedTheBarrier() {
-    Membership halfway = FULL.removeVoter(2, "c1").completeBarrier(0).completeBarrier(0);
-    assertThat(halfway.commitZoneMask()).isEqualTo(0b111);
+  void installsTheTargetSetOnceEveryVoterHasPassedTheBarrier() {
+    Membership halfway = IN_BARRIER.completeBarrier(0).completeBarrier(0);
+    assertThat(halfway.isInCommitSet(2)).isTrue();
 
-    Membership passed = halfway.completeBarrier(1);
-    assertThat(passed.commitZoneMask()).isEqualTo(0b011);
-    assertThat(passed.markLost(0).hasSufficientSources(0b010)).isTrue();
-    assertThat(passed.completeJoin(2).commitZoneMask()).isEqualTo(0b111);
+    assertThat(WITH_STANDBYS.commitSet().listNodeIds()).containsExactly("a1", "a2", "b1", "b2");
+    assertThat(WITH_STANDBYS.needsBarrier()).isFalse();
+    assertThat(WITH_STANDBYS.markLost(0).hasSufficientSources(matchNodes("b1", "b2"))).isTrue();
   }
 
   @Test
-  void discardsAnUnfinishedBarrierWhenAMemberChanges() {
-    Membership halfway = FULL.removeVoter(2, "c1").completeBarrier(0);
+  void discardsAnUnfinishedBarrierWhenANodeOfTheCommitSetStarts() {
+    Membership restarted = IN_BARRIER.completeBarrier(0).restartNode(0, "a2", false);
 
-    assertThat(halfway.completeJoin(2).removeVoter(2, "c1").completeBarrier(1).commitZoneMask())
-        .isEqualTo(0b111);
+    assertThat(restarted.completeBarrier(1).isInCommitSet(2)).isTrue();
+    assertThat(restarted.restartNode(0, "a2", false).generation())
+        .isGreaterThan(restarted.generation());
+  }
+
+  @Test
+  void needsAWitnessInBothRemainingZones() {
+    Membership readmitting = WITH_STANDBYS.proposeSet(createSet("a1", "b1", "c1"));
+
+    assertThat(WITH_STANDBYS.canJoin(2)).isFalse();
+    assertThat(readmitting.canJoin(2)).isTrue();
+    assertThat(readmitting.coversAllQuorums(matchNodes("a1", "a2", "c1"))).isTrue();
+    assertThat(readmitting.hasSufficientSources(matchNodes("a1", "a2", "c1"))).isFalse();
+    assertThat(readmitting.hasSufficientSources(matchNodes("a1", "a2", "b2", "c1"))).isTrue();
+    assertThat(readmitting.completeJoin(2).commitSet().listNodeIds())
+        .containsExactly("a1", "b1", "c1");
+  }
+
+  @Test
+  void letsNoJoinDropTheNodesOfAnotherVacantZone() {
+    Membership vacant = FULL.removeVoter(0, "a2").removeVoter(1, "b2");
+
+    assertThat(vacant.proposeSet(createSet("a2", "b2", "c1")).canJoin(0)).isFalse();
+    assertThat(vacant.proposeSet(createSet("a2", "b1", "c1")).canJoin(0)).isTrue();
+  }
+
+  @Test
+  void mergesPendingSetsBeyondTheLimitIntoAStricterOne() {
+    Membership membership = FULL.removeVoter(0, "a2").removeVoter(1, "b2");
+    for (String nodeIds : List.of("a1 b2", "a2 b1", "a2 b2", "a3 b1", "a3 b2")) {
+      membership = membership.proposeSet(createSet((nodeIds + " c1").split(" ")));
+    }
+
+    assertThat(membership.commitSet().pendingMasks()).hasSize(CommitSet.MAX_PENDING_SET_COUNT);
+    assertThat(membership.hasSufficientSources(matchNodes("a1", "a2", "a3", "c1"))).isFalse();
+    assertThat(membership.isStateLost()).isFalse();
+  }
+
+  @Test
+  void keepsTheReducedCommitSetOfFormat2() {
+    ClusterState state = decodeState(HexFormat.of().parseHex(FORMAT_2_HEX));
+
+    assertThat(state.getMembership(0).commitSet().listNodeIds()).containsExactly("a1", "b1");
+    assertThat(
+            state
+                .getMembership(0)
+                .markRestarted(0)
+                .markRestarted(1)
+                .listUncoveredNodes(matchNodes("a1", "b1")))
+        .isEmpty();
+    assertThat(state.getMembership(0).canJoin(2)).isFalse();
+    assertThat(state.getMembership(1)).isEqualTo(FULL.removeVoter(2, "c1"));
   }
 
   @Test
@@ -61,13 +133,25 @@ class MembershipTest {
 
   @Test
   void encodesBarriersAndConflicts() {
-    Membership halfway = FULL.markRestarted(2).completeBarrier(1);
+    Membership halfway = FULL.markRestarted(2).proposeSet(createSet("a1", "b1")).completeBarrier(1);
     ClusterState state =
         decodeState(HexFormat.of().parseHex(FORMAT_1_HEX))
             .withPartitions(List.of(halfway, halfway.completeBarrier(0), FULL.markConflict()));
 
     assertThat(decodeState(Wire.encode(out -> ClusterStateCodec.encode(state, out))))
         .isEqualTo(state);
+  }
+
+  private static Predicate<String> matchNodes(String... nodeIds) {
+    return Set.of(nodeIds)::contains;
+  }
+
+  private static Map<String, Integer> createSet(String... nodeIds) {
+    Map<String, Integer> zoneIndexByNodeId = new TreeMap<>();
+    for (String nodeId : nodeIds) {
+      zoneIndexByNodeId.put(nodeId, nodeId.charAt(0) - 'a');
+    }
+    return zoneIndexByNodeId;
   }
 
   private static ClusterState decodeState(byte[] bytes) {

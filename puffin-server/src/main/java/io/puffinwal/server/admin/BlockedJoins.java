@@ -1,10 +1,10 @@
 package io.puffinwal.server.admin;
 
-import io.puffinwal.protocol.cluster.Member;
 import io.puffinwal.protocol.cluster.Membership;
+import io.puffinwal.protocol.cluster.NodeInfo;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.IntUnaryOperator;
+import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
@@ -36,7 +36,7 @@ final class BlockedJoins {
                         && !membership.hasConflict()
                         && !membership.isStateLost())
             .stream()
-            .filter(partition -> findUncoveredZones(partition) != 0)
+            .filter(partition -> !listUncoveredNodes(partition).isEmpty())
             .toList();
     if (!waiting.isEmpty()) {
       causes.add(new HealthCause(HealthCause.Kind.SOURCE_MISSING, describeWait(waiting)));
@@ -52,7 +52,9 @@ final class BlockedJoins {
   }
 
   private String describeLoss(List<Integer> partitions) {
-    List<String> nodeIds = listUncoveredNodes(partitions, _ -> -1, Member::isLost);
+    List<String> nodeIds =
+        listUncoveredNodes(
+            partitions, (partition, nodeId) -> getMembership(partition).isLostMember(nodeId));
     return ("The disks of a majority of zones (nodes %s) were empty, rolled back or damaged. "
             + "Acknowledged records may be lost, so these stay unavailable: %s. Only if those nodes "
             + "run on their latest, intact disks again, start all other nodes and run '%s'.")
@@ -66,16 +68,18 @@ final class BlockedJoins {
    * A disk that is known to have lost state is never proposed as a replacement for a missing one.
    */
   private String describeWait(List<Integer> partitions) {
-    IntUnaryOperator selectAvailableZones =
-        partition ->
-            unavailable.selectAvailableZones(partition, poll.state().getMembership(partition));
     List<String> unavailableIds =
         listUncoveredNodes(
-            partitions, selectAvailableZones.andThen(mask -> ~mask), member -> !member.isLost());
-    List<String> restartedIds =
-        listUncoveredNodes(partitions, selectAvailableZones, member -> !member.isLost());
+            partitions,
+            (partition, nodeId) ->
+                !isAvailable(partition, nodeId) && !getMembership(partition).isLostMember(nodeId));
+    List<String> survivorIds =
+        listUncoveredNodes(
+            partitions,
+            (partition, nodeId) ->
+                isAvailable(partition, nodeId) && !getMembership(partition).isLostMember(nodeId));
     String description =
-        "Joins of %s are waiting for the state on %s, which may be the only copy of acknowledged records."
+        "Joins of %s are waiting for the state on %s, which may hold the only copy of acknowledged records or of the latest membership."
             .formatted(
                 HealthEvaluator.describePartitions(partitions), String.join(", ", unavailableIds));
     List<String> missingIds = unavailableIds.stream().filter(poll.failures()::containsKey).toList();
@@ -88,12 +92,12 @@ final class BlockedJoins {
       description +=
           " Fix the read errors on the disk of %s.".formatted(String.join(", ", unreadableIds));
     }
-    if (TrustPlan.fromPoll(poll, restartedIds).partitionCount() == 0) {
+    if (!hasReachableMajority() || TrustPlan.fromPoll(poll, survivorIds).partitionCount() == 0) {
       return description;
     }
     return description
-        + " If that is impossible, and the disks of the restarted nodes %s were not restored, replaced or damaged, run '%s'."
-            .formatted(String.join(", ", restartedIds), formatCommand(restartedIds));
+        + " If that is impossible, and the disks of %s were not restored, replaced or damaged, run '%s', which declares the awaited state gone."
+            .formatted(String.join(", ", survivorIds), formatCommand(survivorIds));
   }
 
   private List<Integer> selectPartitions(Predicate<Membership> filter) {
@@ -103,25 +107,38 @@ final class BlockedJoins {
         .toList();
   }
 
+  /** Without a majority of zones, giving up a node's state resumes nothing. */
+  private boolean hasReachableMajority() {
+    return poll.state().nodes().values().stream()
+            .filter(node -> poll.reports().containsKey(node.id()))
+            .map(NodeInfo::zone)
+            .distinct()
+            .count()
+        > poll.state().zones().size() / 2;
+  }
+
   private List<String> listUncoveredNodes(
-      List<Integer> partitions, IntUnaryOperator selectZones, Predicate<Member> filter) {
+      List<Integer> partitions, BiPredicate<Integer, String> filter) {
     return partitions.stream()
         .flatMap(
             partition ->
-                poll
-                    .state()
-                    .getMembership(partition)
-                    .listMembers(findUncoveredZones(partition) & selectZones.applyAsInt(partition))
-                    .stream())
-        .filter(filter)
-        .map(Member::nodeId)
+                listUncoveredNodes(partition).stream()
+                    .filter(nodeId -> filter.test(partition, nodeId)))
         .distinct()
         .sorted()
         .toList();
   }
 
-  private int findUncoveredZones(int partition) {
-    return unavailable.findUncoveredZones(partition, poll.state().getMembership(partition));
+  private List<String> listUncoveredNodes(int partition) {
+    return unavailable.listUncoveredNodes(partition, getMembership(partition));
+  }
+
+  private boolean isAvailable(int partition, String nodeId) {
+    return unavailable.selectAvailableNodes(partition, getMembership(partition)).test(nodeId);
+  }
+
+  private Membership getMembership(int partition) {
+    return poll.state().getMembership(partition);
   }
 
   private static String formatCommand(List<String> nodeIds) {

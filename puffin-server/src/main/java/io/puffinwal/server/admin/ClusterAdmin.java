@@ -162,10 +162,7 @@ public final class ClusterAdmin implements AutoCloseable {
     ClusterState state = getClusterState();
     NodeInfo node = state.nodes().get(nodeId);
     return (node != null && node.mode() == NodeInfo.Mode.ACTIVE)
-        || state.partitions().stream()
-            .flatMap(membership -> membership.members().stream())
-            .anyMatch(
-                member -> member.nodeId().equals(nodeId) || member.targetNodeId().equals(nodeId));
+        || state.partitions().stream().anyMatch(membership -> membership.namesNode(nodeId));
   }
 
   private void changeNode(ChangeNode change) {

@@ -106,9 +106,11 @@ public record ClusterPoll(
         state.partitions().stream().map(membership -> membership.members().get(zoneIndex)).toList();
     return computeProgress(
         (int) members.stream().filter(member -> member.targetNodeId().equals(nodeId)).count(),
-        members.stream()
+        state.partitions().stream()
             .filter(
-                member -> member.nodeId().equals(nodeId) && !member.targetNodeId().equals(nodeId))
+                membership ->
+                    membership.namesNode(nodeId)
+                        && !membership.members().get(zoneIndex).targetNodeId().equals(nodeId))
             .count(),
         membership -> membership.formerNodeIds().contains(nodeId),
         List.of());

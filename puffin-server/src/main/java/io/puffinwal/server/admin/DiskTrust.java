@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 
 /** The effect of {@link TrustDisks} on the cluster state. Pure and idempotent functions. */
 final class DiskTrust {
@@ -22,7 +23,7 @@ final class DiskTrust {
       partitions.add(
           trustDisks(
               membership,
-              unavailable.selectAvailableZones(partitions.size(), membership),
+              unavailable.selectAvailableNodes(partitions.size(), membership),
               request));
     }
     SortedMap<String, NodeInfo> nodes = new TreeMap<>(state.nodes());
@@ -66,12 +67,15 @@ final class DiskTrust {
   }
 
   /**
-   * Makes the trusted members sources, and marks the unavailable members that joins wait for as
-   * lost. Returns {@code membership} if its joins are not blocked, or if some quorum has neither a
-   * trusted nor a continuous source. A disk that was found empty, old or damaged never replaces a
-   * missing member: it is trusted only while all others answer, and joins then read all of them.
+   * Makes the trusted members sources, drops the unavailable standbys and joiners, and marks the
+   * unavailable members that joins then still wait for as lost. Returns {@code membership} if its
+   * joins are not blocked, or if some quorum has neither a trusted nor a continuous source. A disk
+   * that was found empty, old or damaged never replaces a missing member: it is trusted only while
+   * all others answer, and joins then read all of them.
    */
-  static Membership trustDisks(Membership membership, int availableZoneMask, TrustDisks request) {
+  static Membership trustDisks(
+      Membership membership, Predicate<String> isAvailable, TrustDisks request) {
+    int availableZoneMask = membership.selectZones(member -> isAvailable.test(member.nodeId()));
     int trustedZoneMask =
         availableZoneMask
             & membership.selectZones(
@@ -82,18 +86,23 @@ final class DiskTrust {
     boolean isApplicable =
         membership.hasConflict()
             ? (membership.selectZones(member -> !member.isLost()) & ~trustedZoneMask) == 0
-            : !membership.hasSufficientSources(availableZoneMask);
+            : !membership.hasSufficientSources(isAvailable);
     if (!isApplicable) {
       return membership;
     }
     int currentZoneMask =
-        trustedZoneMask | (availableZoneMask & membership.selectZones(Member::isContinuous));
-    if (Integer.bitCount(membership.commitZoneMask() & ~currentZoneMask)
-        >= membership.getQuorumSize()) {
+        trustedZoneMask
+            | (availableZoneMask
+                & membership.selectZones(
+                    member -> membership.commitSet().isContinuous(member.nodeId())));
+    int commitZoneMask =
+        membership.selectZones(member -> membership.commitSet().containsNode(member.nodeId()));
+    if (Integer.bitCount(commitZoneMask & ~currentZoneMask) >= membership.getQuorumSize()) {
       return membership;
     }
-    int uncoveredZoneMask = membership.findUncoveredZones(availableZoneMask);
-    Membership result = membership.clearConflict();
+    Membership result = membership.clearConflict().abandonStandbys(isAvailable.negate());
+    List<String> uncoveredIds = result.listUncoveredNodes(isAvailable);
+    int uncoveredZoneMask = result.selectZones(member -> uncoveredIds.contains(member.nodeId()));
     for (int zoneIndex = 0; zoneIndex < membership.members().size(); zoneIndex++) {
       int zoneBit = (1 << zoneIndex) & uncoveredZoneMask;
       if ((zoneBit & trustedZoneMask) != 0) {
@@ -109,8 +118,6 @@ final class DiskTrust {
         membership.members().stream()
             .anyMatch(
                 member -> !member.isLost() && request.missingNodeIds().contains(member.nodeId()));
-    return isMemberMissing
-        ? membership
-        : new Membership(result.generation(), result.members(), result.formerNodeIds());
+    return isMemberMissing ? membership : result.includeLastVoters();
   }
 }

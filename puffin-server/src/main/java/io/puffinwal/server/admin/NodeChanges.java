@@ -79,8 +79,9 @@ final class NodeChanges {
     List<Membership> partitions = new ArrayList<>();
     for (int partition = 0; partition < state.partitions().size(); partition++) {
       Membership membership = state.getMembership(partition);
-      if (membership.involvesNode(nodeId)
-          && !membership.members().equals(poll.state().getMembership(partition).members())) {
+      if (membership.namesNode(nodeId)
+          || (membership.involvesNode(nodeId)
+              && !membership.members().equals(poll.state().getMembership(partition).members()))) {
         throw new ClusterOperationException(
             "Partition %d, which involves node %s, changed during the check. Try again."
                 .formatted(partition, nodeId));

@@ -37,10 +37,15 @@ public record TrustPlan(
       Membership before = poll.state().getMembership(partition);
       Membership after =
           DiskTrust.trustDisks(
-              before, unavailable.selectAvailableZones(partition, before), request);
+              before, unavailable.selectAvailableNodes(partition, before), request);
       partitionCount += after.equals(before) ? 0 : 1;
       remainingCount +=
-          after.hasConflict() || unavailable.findUncoveredZones(partition, after) != 0 ? 1 : 0;
+          after.hasConflict() || !unavailable.listUncoveredNodes(partition, after).isEmpty()
+              ? 1
+              : 0;
+      before.commitSet().listNodeIds().stream()
+          .filter(nodeId -> !after.commitSet().containsNode(nodeId))
+          .forEach(abandonedNodeIds::add);
       for (Member member : after.members()) {
         if (!before.members().contains(member)) {
           (member.isLost() ? abandonedNodeIds : reinstatedNodeIds).add(member.nodeId());

@@ -4,7 +4,9 @@ import io.puffinwal.protocol.cluster.Membership;
 import io.puffinwal.protocol.message.TrustDisks;
 import io.puffinwal.protocol.message.TrustDisks.UnreadableSource;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /** The members whose state joins cannot read: on missing nodes, or behind read errors. */
 record UnavailableSources(Set<String> missingNodeIds, Set<UnreadableSource> unreadableSources) {
@@ -25,21 +27,18 @@ record UnavailableSources(Set<String> missingNodeIds, Set<UnreadableSource> unre
   }
 
   /**
-   * Returns a mask of the zones whose members are available. Read errors count only if no missing
-   * node blocks the partition, so that a member with read errors can be trusted instead of one.
+   * Returns the test for an available node. Read errors count only if no missing node blocks the
+   * partition, so that a member with read errors can be trusted instead of one.
    */
-  int selectAvailableZones(int partition, Membership membership) {
-    int reachableZoneMask =
-        membership.selectZones(member -> !missingNodeIds.contains(member.nodeId()));
-    int unreadableZoneMask =
-        membership.selectZones(
-            member -> unreadableSources.contains(new UnreadableSource(member.nodeId(), partition)));
-    return membership.hasSufficientSources(reachableZoneMask)
-        ? reachableZoneMask & ~unreadableZoneMask
-        : reachableZoneMask;
+  Predicate<String> selectAvailableNodes(int partition, Membership membership) {
+    Predicate<String> isReachable = nodeId -> !missingNodeIds.contains(nodeId);
+    return membership.hasSufficientSources(isReachable)
+        ? isReachable.and(
+            nodeId -> !unreadableSources.contains(new UnreadableSource(nodeId, partition)))
+        : isReachable;
   }
 
-  int findUncoveredZones(int partition, Membership membership) {
-    return membership.findUncoveredZones(selectAvailableZones(partition, membership));
+  List<String> listUncoveredNodes(int partition, Membership membership) {
+    return membership.listUncoveredNodes(selectAvailableNodes(partition, membership));
   }
 }

@@ -7,6 +7,7 @@ import io.puffinwal.protocol.message.NodeReport;
 import io.puffinwal.runtime.EventLoop;
 import io.puffinwal.runtime.rpc.NodePool;
 import io.puffinwal.server.metadata.ClusterStateStore;
+import io.puffinwal.server.placement.CommitSetPlanner;
 import io.puffinwal.server.placement.NodeAssessment;
 import io.puffinwal.server.placement.Placement;
 import io.puffinwal.server.report.NodeReporter;
@@ -217,6 +218,9 @@ final class Controller {
             Placement.replaceUnhealthyNodes(state, assessments), assessments);
     if (isBalanceDue) {
       newState = Placement.balancePartitions(newState, assessments);
+    }
+    newState = CommitSetPlanner.proposeSets(newState, assessments);
+    if (isBalanceDue) {
       settledInput = newState.equals(state) ? input : null;
     }
     return newState;

@@ -4,6 +4,7 @@ import io.puffinwal.protocol.LogName;
 import io.puffinwal.protocol.QuorumLogId;
 import io.puffinwal.protocol.RecordBatch;
 import io.puffinwal.protocol.ReplicaState;
+import io.puffinwal.protocol.cluster.CommitSet;
 import io.puffinwal.protocol.cluster.Membership;
 import io.puffinwal.server.replica.DeletedLogTable;
 import io.puffinwal.server.replica.NodeContext;
@@ -67,25 +68,19 @@ final class DeletedLogRepair {
   }
 
   private void readSources(SourceAvailability availability) {
-    for (int zoneIndex = 0; zoneIndex < membership.members().size(); zoneIndex++) {
-      if (zoneIndex != table.getZoneIndex()
-          && membership.isInCommitSet(zoneIndex)
-          && !membership.members().get(zoneIndex).isLost()) {
-        sources.add(
-            new JoinSource(context, availability, zoneIndex, partition, this::evaluateSources));
+    for (CommitSet.Entry entry : membership.commitSet().entries()) {
+      if (!entry.nodeId().equals(table.getNodeId())) {
+        sources.add(new JoinSource(context, availability, entry, partition, this::evaluateSources));
       }
     }
     sources.forEach(source -> source.startRange(previousName, page.getLastName()));
   }
 
   private void evaluateSources() {
-    // A source at a later generation may belong to quorums that this membership does not show.
     List<JoinSource> complete =
         sources.stream()
             .filter(source -> source.getStatus() == JoinSource.Status.COMPLETE)
-            .filter(source -> source.getResponseGeneration() == membership.generation())
             .toList();
-    int readZoneMask = complete.stream().mapToInt(source -> 1 << source.getZoneIndex()).sum();
     // A read error does not put this disk in the faulty minority. The page may hold the only intact
     // copy, so each quorum with this zone needs a continuous source.
     Membership sourceMembership =
@@ -93,14 +88,14 @@ final class DeletedLogRepair {
     // With five zones, two damaged disks would otherwise wait for each other.
     for (JoinSource source : sources) {
       if (source.hasLostPage()) {
-        sourceMembership = sourceMembership.markLost(source.getZoneIndex());
+        sourceMembership = sourceMembership.markLost(source.getEntry().zoneIndex());
       }
     }
     if (page.isCurrent()
         && Objects.equals(page.findPreviousName(), previousName)
         && partition.isJoinSource()
         && partition.getGeneration() == membership.generation()
-        && sourceMembership.hasSufficientSources(readZoneMask)) {
+        && sourceMembership.coversAllQuorums(nodeId -> JoinSource.includesNode(complete, nodeId))) {
       complete.stream()
           .flatMap(source -> source.getStates().keySet().stream())
           .filter(page::coversId)

@@ -129,20 +129,19 @@ public final class JoinService {
     boolean hasPendingPartition = false;
     for (Partition partition : context.table().getPartitions()) {
       PartitionJoin join = joins.get(partition);
-      if (join != null && !join.isCurrent()) {
+      if (join != null && !join.isValidFor(partition.getMembership())) {
         abandon(join);
       }
       if (joins.containsKey(partition) || partition.hasConflict()) {
         continue;
       }
-      if (partition.isJoinTarget()) {
+      if (partition.isJoinTarget()
+          && partition.getMembership().canJoin(context.table().getZoneIndex())) {
         hasPendingPartition = true;
         (isUrgent(partition) ? urgentPartitions : waitingPartitions).add(partition);
       } else if (partition.needsBarrier()) {
         hasPendingPartition = true;
-        if (availability.hasUnresponsiveTarget(partition.getMembership())) {
-          barrierPartitions.add(partition);
-        }
+        barrierPartitions.add(partition);
       }
     }
     if (!hasPendingPartition && joins.isEmpty()) {

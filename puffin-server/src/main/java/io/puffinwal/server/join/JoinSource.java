@@ -6,6 +6,7 @@ import io.puffinwal.protocol.QuorumLogId;
 import io.puffinwal.protocol.RangeCollector;
 import io.puffinwal.protocol.RecordBatch;
 import io.puffinwal.protocol.ReplicaState;
+import io.puffinwal.protocol.cluster.CommitSet;
 import io.puffinwal.protocol.cluster.CommitTracker;
 import io.puffinwal.protocol.cluster.Member;
 import io.puffinwal.protocol.cluster.Membership;
@@ -32,7 +33,10 @@ import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Reads one partition's state from a last voter on another node. */
+/**
+ * Reads one partition's state from another node of the commit set. A node that is not an intact
+ * last voter is only a witness, and answers with no replica (R21).
+ */
 final class JoinSource {
   /** The progress of the read. */
   enum Status {
@@ -46,7 +50,7 @@ final class JoinSource {
   private final NodeContext context;
   private final SourceAvailability availability;
   private final Member member;
-  private final int zoneIndex;
+  private final CommitSet.Entry entry;
   private final int partitionIndex;
   private final long generation;
   private final Lineage.Write generationOrigin;
@@ -54,32 +58,39 @@ final class JoinSource {
   private final Map<QuorumLogId, ReplicaState> states = new LinkedHashMap<>();
   private final Set<QuorumLogId> damagedTailIds = new HashSet<>();
   private Status status = Status.READING;
-  private long responseGeneration;
   private boolean hasLostPage;
   private @Nullable LogName lastName;
 
   JoinSource(
       NodeContext context,
       SourceAvailability availability,
-      int zoneIndex,
+      CommitSet.Entry entry,
       Partition partition,
       Runnable onStatusChange) {
     this.context = context;
     this.availability = availability;
-    this.zoneIndex = zoneIndex;
-    member = partition.getMembership().members().get(zoneIndex);
+    this.entry = entry;
+    member = partition.getMembership().members().get(entry.zoneIndex());
     this.onStatusChange = onStatusChange;
     partitionIndex = partition.getIndex();
     generation = partition.getMembership().generation();
     generationOrigin = context.cluster().getGenerationOrigin(partitionIndex);
   }
 
-  Member getMember() {
-    return member;
+  static boolean includesNode(List<JoinSource> sources, String nodeId) {
+    return sources.stream().anyMatch(source -> source.entry.nodeId().equals(nodeId));
   }
 
-  int getZoneIndex() {
-    return zoneIndex;
+  CommitSet.Entry getEntry() {
+    return entry;
+  }
+
+  boolean hasState() {
+    return member.nodeId().equals(entry.nodeId()) && !member.isLost();
+  }
+
+  boolean isVoter() {
+    return hasState() && member.isVoter();
   }
 
   Status getStatus() {
@@ -93,10 +104,6 @@ final class JoinSource {
   /** Returns true if the read failed at a page of deleted logs whose checksum is wrong. */
   boolean hasLostPage() {
     return hasLostPage;
-  }
-
-  long getResponseGeneration() {
-    return responseGeneration;
   }
 
   /**
@@ -129,7 +136,7 @@ final class JoinSource {
     ReplicaState state = states.get(id);
     if (state != null && state.isPositionAcknowledged()) {
       tracker.recordAcknowledgement(
-          zoneIndex, member.memberId(), responseGeneration, state.position());
+          entry.zoneIndex(), member.memberId(), generation, state.position());
     }
   }
 
@@ -222,7 +229,7 @@ final class JoinSource {
   }
 
   private void requestPage(List<QuorumLogId> after) {
-    availability.recordRequest(member.nodeId());
+    availability.recordRequest(entry.nodeId());
     getChannel()
         .request(
             new JoinRead(
@@ -230,20 +237,19 @@ final class JoinSource {
                 generation,
                 generationOrigin.version(),
                 generationOrigin.writerId(),
-                member.memberId(),
-                member.state(),
                 after),
             NodePool.PEER_REQUEST_TIMEOUT,
             this::handlePage);
   }
 
   private void handlePage(Message response) {
-    if (response instanceof ReplicaPage page && page.result() == Result.OK) {
-      availability.recordSuccess(member.nodeId());
+    if (response instanceof ReplicaPage page
+        && page.result() == Result.OK
+        && page.isValidFor(partitionIndex)) {
+      availability.recordSuccess(entry.nodeId());
       if (status != Status.READING) {
         return;
       }
-      responseGeneration = Math.max(responseGeneration, page.generation());
       context.table().raiseTombstoneGeneration(page.tombstoneGeneration());
       damagedTailIds.addAll(page.damagedTailIds());
       page.replicas().forEach(summary -> states.put(summary.id(), summary.state()));
@@ -261,6 +267,6 @@ final class JoinSource {
   }
 
   private NodeChannel getChannel() {
-    return context.peers().getChannel(member.nodeId(), TrafficClass.CONTROL);
+    return context.peers().getChannel(entry.nodeId(), TrafficClass.CONTROL);
   }
 }

@@ -5,6 +5,7 @@ import io.puffinwal.protocol.QuorumLogId;
 import io.puffinwal.protocol.RangeCollector;
 import io.puffinwal.protocol.RecordBatch;
 import io.puffinwal.protocol.ReplicaState;
+import io.puffinwal.protocol.cluster.CommitSet;
 import io.puffinwal.protocol.cluster.Member;
 import io.puffinwal.protocol.cluster.Membership;
 import io.puffinwal.runtime.RequestScope;
@@ -23,8 +24,8 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One attempt to copy a partition's state at one generation. It reads the last voters, merges their
- * states into this node's replicas, and reports when the result is durable.
+ * One attempt to copy a partition's state at one generation. It asks the commit set, merges the
+ * last voters' states into this node's replicas, and reports when the result is durable.
  *
  * <p>If this node holds the last voter, its own replicas are one of the sources and only advance,
  * so they remain a valid source when the attempt is abandoned. Otherwise their state may come from
@@ -81,16 +82,6 @@ final class PartitionJoin {
     return partition;
   }
 
-  /**
-   * A smaller commit set needs fewer sources, but only for reads that follow its barrier. An
-   * attempt that still waits for sources therefore starts again.
-   */
-  boolean isCurrent() {
-    Membership current = partition.getMembership();
-    return isValidFor(current)
-        && (merge != null || current.commitZoneMask() == membership.commitZoneMask());
-  }
-
   /** Returns true if what this attempt has copied entitles the node to join {@code current}. */
   boolean isValidFor(Membership current) {
     return !scope.isClosed()
@@ -112,12 +103,11 @@ final class PartitionJoin {
   }
 
   void start() {
-    for (int zoneIndex = 0; zoneIndex < membership.members().size(); zoneIndex++) {
-      Member member = membership.members().get(zoneIndex);
-      if (membership.isInCommitSet(zoneIndex)
-          && (isBarrier ? member.isVoter() : !member.isLost())
-          && !member.nodeId().equals(table.getNodeId())) {
-        sources.add(startSource(zoneIndex));
+    for (CommitSet.Entry entry : membership.commitSet().entries()) {
+      Member member = membership.members().get(entry.zoneIndex());
+      if (!entry.nodeId().equals(table.getNodeId())
+          && (!isBarrier || (member.isVoter() && member.nodeId().equals(entry.nodeId())))) {
+        sources.add(startSource(entry));
       }
     }
     if (sources.isEmpty()) {
@@ -137,14 +127,14 @@ final class PartitionJoin {
       sources.replaceAll(
           source ->
               source.getStatus() == JoinSource.Status.FAILED
-                  ? startSource(source.getZoneIndex())
+                  ? startSource(source.getEntry())
                   : source);
     }
   }
 
-  private JoinSource startSource(int zoneIndex) {
+  private JoinSource startSource(CommitSet.Entry entry) {
     JoinSource source =
-        new JoinSource(context, availability, zoneIndex, partition, this::evaluateSources);
+        new JoinSource(context, availability, entry, partition, this::evaluateSources);
     source.start();
     return source;
   }
@@ -165,21 +155,20 @@ final class PartitionJoin {
       }
       return;
     }
-    long voterCount = complete.stream().filter(source -> source.getMember().isVoter()).count();
+    long voterCount = complete.stream().filter(JoinSource::isVoter).count();
     if (voterCount >= membership.getQuorumSize()
         || reading.stream()
-            .allMatch(source -> availability.isUnreachable(source.getMember().nodeId()))) {
+            .filter(JoinSource::hasState)
+            .allMatch(source -> availability.isUnreachable(source.getEntry().nodeId()))) {
       merge = new Merge(complete);
       merge.start();
     }
   }
 
   private boolean isSufficient(Membership assumedMembership, List<JoinSource> completeSources) {
-    int readZoneMask = isOwnSource ? 1 << table.getZoneIndex() : 0;
-    for (JoinSource source : completeSources) {
-      readZoneMask |= 1 << source.getZoneIndex();
-    }
-    return assumedMembership.hasSufficientSources(readZoneMask);
+    return assumedMembership.hasSufficientSources(
+        nodeId ->
+            nodeId.equals(table.getNodeId()) || JoinSource.includesNode(completeSources, nodeId));
   }
 
   private List<JoinSource> selectSources(JoinSource.Status status) {
@@ -397,7 +386,7 @@ final class PartitionJoin {
           !donors.isEmpty() && donors.stream().allMatch(donor -> donor.hasDamagedTail(id));
       for (JoinSource donor : donors) {
         if (isDamaged) {
-          sourceMembership = sourceMembership.markLost(donor.getZoneIndex());
+          sourceMembership = sourceMembership.markLost(donor.getEntry().zoneIndex());
           donor.dropTail(id);
         } else {
           donor.discard();

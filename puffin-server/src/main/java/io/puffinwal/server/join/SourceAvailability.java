@@ -1,6 +1,7 @@
 package io.puffinwal.server.join;
 
 import io.puffinwal.protocol.cluster.Membership;
+import io.puffinwal.protocol.cluster.NodeInfo;
 import io.puffinwal.protocol.message.TrafficClass;
 import io.puffinwal.runtime.rpc.NodeChannel;
 import io.puffinwal.server.replica.NodeContext;
@@ -37,13 +38,15 @@ final class SourceAvailability {
 
   boolean isUnreachable(String nodeId) {
     Long sinceNanos = silentSinceNanos.get(nodeId);
-    return sinceNanos != null && context.loop().getNanoTime() - sinceNanos >= timeoutNanos;
+    NodeInfo node = context.cluster().getState().nodes().get(nodeId);
+    return node == null
+        || node.condition() == NodeInfo.Condition.DOWN
+        || (sinceNanos != null && context.loop().getNanoTime() - sinceNanos >= timeoutNanos);
   }
 
   /** Returns false if a join could only occupy a slot until its requests fail. */
   boolean hasResponsiveSources(Membership membership) {
-    return membership.hasSufficientSources(
-        membership.selectZones(member -> isResponsive(member.nodeId())));
+    return membership.hasSufficientSources(this::isResponsive);
   }
 
   /** Returns true if enough voters respond for the partition to commit. */
@@ -51,14 +54,6 @@ final class SourceAvailability {
     return Integer.bitCount(
             membership.selectZones(member -> member.isVoter() && isResponsive(member.nodeId())))
         >= membership.getQuorumSize();
-  }
-
-  /** Returns true if the commit set has a vacancy that no running node is about to fill. */
-  boolean hasUnresponsiveTarget(Membership membership) {
-    return (membership.commitZoneMask()
-            & membership.selectZones(
-                member -> !member.isVoter() && !isResponsive(member.targetNodeId())))
-        != 0;
   }
 
   private boolean isResponsive(String nodeId) {

@@ -2,8 +2,6 @@ package io.puffinwal.server.lifecycle;
 
 import io.puffinwal.protocol.cluster.ClusterState;
 import io.puffinwal.protocol.cluster.ClusterStateCodec;
-import io.puffinwal.protocol.cluster.Member;
-import io.puffinwal.protocol.cluster.Membership;
 import io.puffinwal.protocol.cluster.NodeInfo;
 import io.puffinwal.protocol.message.MessageType;
 import io.puffinwal.protocol.message.NodeMetadata;
@@ -23,8 +21,6 @@ import io.puffinwal.server.session.Dispatcher;
 import io.puffinwal.storage.DiskMark;
 import io.puffinwal.storage.LogStore;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -399,18 +395,10 @@ public final class NodeStartup {
 
   private ClusterState vacateVoters(ClusterState state, boolean isLost) {
     int zoneIndex = state.getZoneIndex(nodeId);
-    List<Membership> partitions = new ArrayList<>();
-    for (Membership membership : state.partitions()) {
-      Member member = membership.members().get(zoneIndex);
-      if (!member.nodeId().equals(nodeId)) {
-        partitions.add(membership);
-      } else if (isLost) {
-        partitions.add(membership.markLost(zoneIndex));
-      } else {
-        partitions.add(membership.markRestarted(zoneIndex));
-      }
-    }
-    return state.withPartitions(partitions);
+    return state.withPartitions(
+        state.partitions().stream()
+            .map(membership -> membership.restartNode(zoneIndex, nodeId, isLost))
+            .toList());
   }
 
   private void announceShutdown(StoredClusterState known, int attemptCount, Runnable onComplete) {

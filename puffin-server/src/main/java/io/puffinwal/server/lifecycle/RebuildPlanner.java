@@ -1,6 +1,7 @@
 package io.puffinwal.server.lifecycle;
 
 import io.puffinwal.protocol.cluster.ClusterState;
+import io.puffinwal.protocol.cluster.CommitSet;
 import io.puffinwal.protocol.cluster.Member;
 import io.puffinwal.protocol.cluster.Membership;
 import io.puffinwal.protocol.cluster.NodeInfo;
@@ -190,8 +191,8 @@ final class RebuildPlanner {
     }
     List<String> nodeIds =
         unproven.stream()
-            .flatMap(membership -> membership.members().stream())
-            .map(Member::nodeId)
+            .flatMap(
+                membership -> membership.includeLastVoters().commitSet().listNodeIds().stream())
             .toList();
     throw new ClusterOperationException(
         "The nodes that answered cannot prove the latest membership of %d partitions; nothing was changed. Start these nodes: %s.%s"
@@ -232,18 +233,15 @@ final class RebuildPlanner {
    * throughout is certain not to have forgotten it.
    */
   private boolean isProven(Membership membership) {
-    var sources = new Membership(membership.generation(), membership.members(), List.of());
-    for (int zoneIndex = 0; zoneIndex < membership.members().size(); zoneIndex++) {
-      String nodeId = membership.members().get(zoneIndex).nodeId();
-      if (hasStatus(nodeId, Status.EMPTY)) {
-        sources = sources.markLost(zoneIndex);
-      } else if (!hasStatus(nodeId, Status.SERVING)) {
-        sources = sources.markRestarted(zoneIndex);
+    Membership sources = membership.includeLastVoters();
+    for (CommitSet.Entry entry : sources.commitSet().entries()) {
+      String nodeId = entry.nodeId();
+      if (!hasStatus(nodeId, Status.SERVING)) {
+        sources = sources.restartNode(entry.zoneIndex(), nodeId, hasStatus(nodeId, Status.EMPTY));
       }
     }
-    int reachedZoneMask = selectReachedZones(membership);
-    return Integer.bitCount(reachedZoneMask) == membership.members().size()
-        || sources.hasSufficientSources(reachedZoneMask);
+    return sources.commitSet().listNodeIds().stream().allMatch(this::isReached)
+        || sources.coversAllQuorums(this::isReached);
   }
 
   /**
@@ -299,21 +297,14 @@ final class RebuildPlanner {
    * its last voter may be stale. It rejoins like a restarted disk.
    */
   private Membership createMembership(Membership latest, long counterGap) {
-    Membership membership = latest;
-    int commitZoneMask = latest.commitZoneMask();
-    for (int zoneIndex = 0; zoneIndex < latest.members().size(); zoneIndex++) {
-      Member member = latest.members().get(zoneIndex);
-      if (!keepsServing(member.nodeId()) || !keepsServing(member.targetNodeId())) {
-        membership = membership.markRestarted(zoneIndex);
-        commitZoneMask |= 1 << zoneIndex;
+    Membership membership = latest.includeLastVoters();
+    for (CommitSet.Entry entry : membership.commitSet().entries()) {
+      Member member = latest.members().get(entry.zoneIndex());
+      if (!keepsServing(entry.nodeId())
+          || (member.nodeId().equals(entry.nodeId()) && !keepsServing(member.targetNodeId()))) {
+        membership = membership.restartNode(entry.zoneIndex(), entry.nodeId(), false);
       }
     }
-    return new Membership(
-        latest.generation() + counterGap,
-        membership.members(),
-        membership.formerNodeIds(),
-        commitZoneMask,
-        0,
-        latest.hasConflict());
+    return membership.withGeneration(latest.generation() + counterGap);
   }
 }

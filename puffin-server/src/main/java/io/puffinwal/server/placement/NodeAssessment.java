@@ -8,6 +8,7 @@ import io.puffinwal.protocol.cluster.NodeInfo;
  * @param condition the observed condition
  * @param isSuspect true if the node may be worse than its condition and severity, or is not known
  *     yet
+ * @param isSilent true if the node has not answered recently
  * @param isEvictable true if the node is unhealthy and its partitions may be given to substitutes
  * @param isInBackoff true if the node has recovered too recently to receive partitions back
  * @param hasFreeSpace true if the node has room for other nodes' records
@@ -17,6 +18,7 @@ import io.puffinwal.protocol.cluster.NodeInfo;
 public record NodeAssessment(
     NodeInfo.Condition condition,
     boolean isSuspect,
+    boolean isSilent,
     boolean isEvictable,
     boolean isInBackoff,
     boolean hasFreeSpace,
@@ -25,7 +27,7 @@ public record NodeAssessment(
     long writtenBytesPerSecond) {
   /** A node about which there is no observation. */
   public static final NodeAssessment UNKNOWN =
-      new NodeAssessment(NodeInfo.Condition.HEALTHY, true, false, false, false, false, 0, 0);
+      new NodeAssessment(NodeInfo.Condition.HEALTHY, true, true, false, false, false, false, 0, 0);
 
   public boolean isHealthy() {
     return condition == NodeInfo.Condition.HEALTHY && !isSuspect;
@@ -36,7 +38,15 @@ public record NodeAssessment(
    */
   public NodeAssessment withoutRate() {
     return new NodeAssessment(
-        condition, isSuspect, isEvictable, isInBackoff, hasFreeSpace, isLagging, severity, 0);
+        condition,
+        isSuspect,
+        isSilent,
+        isEvictable,
+        isInBackoff,
+        hasFreeSpace,
+        isLagging,
+        severity,
+        0);
   }
 
   /** Returns true if the node can be expected to answer, even if slowly. */

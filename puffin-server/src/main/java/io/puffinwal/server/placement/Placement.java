@@ -17,8 +17,8 @@ import java.util.function.Predicate;
  * their argument if nothing moves. A move only vacates a zone and names the node that is to join.
  *
  * <p>A voter that still answers is removed only while every other zone of the partition has a voter
- * that is healthy or no slower. One that is down is removed only if the other zones can serve the
- * join.
+ * that is healthy or no slower. One that is down is removed only if a substitute can join, or the
+ * other zones have a quorum.
  */
 public final class Placement {
   /** The most partitions that one call of {@link #balancePartitions} moves in one zone. */
@@ -26,14 +26,22 @@ public final class Placement {
 
   private Placement() {}
 
-  /** Gives all partitions of evictable nodes to substitutes at once. */
+  /**
+   * Gives all partitions of evictable nodes to substitutes at once, and those of any node that is
+   * down if they have no quorum without it.
+   */
   public static ClusterState replaceUnhealthyNodes(
       ClusterState state, Map<String, NodeAssessment> assessments) {
     return planZones(
         state,
         assessments,
-        NodeAssessment::isEvictable,
-        plan -> plan.listNodes().forEach(node -> evictNode(plan, node)));
+        assessment -> assessment.isEvictable() || assessment.isDown(),
+        plan -> {
+          for (ZonePlan.Node node : plan.listNodes()) {
+            restoreQuorums(plan, node);
+            evictNode(plan, node);
+          }
+        });
   }
 
   /**
@@ -122,6 +130,19 @@ public final class Placement {
       }
     }
     return partitions.equals(state.partitions()) ? state : state.withPartitions(partitions);
+  }
+
+  /** No limit on substitution applies, because these partitions commit nothing until they move. */
+  private static void restoreQuorums(ZonePlan plan, ZonePlan.Node node) {
+    if (!node.assessment.isDown() || plan.listNodes().stream().noneMatch(ZonePlan.Node::canVote)) {
+      return;
+    }
+    for (int partition : node.listPartitions()) {
+      if (plan.needsSubstituteForQuorum(partition)) {
+        plan.findCheapestNode(partition, ZonePlan.Node::canVote)
+            .ifPresent(target -> plan.movePartition(partition, target));
+      }
+    }
   }
 
   private static void evictNode(ZonePlan plan, ZonePlan.Node node) {

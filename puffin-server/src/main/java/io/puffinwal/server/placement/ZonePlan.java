@@ -54,6 +54,11 @@ final class ZonePlan {
       return info.mode() == NodeInfo.Mode.DRAINING;
     }
 
+    /** Returns true if the node may be given a partition that has no quorum otherwise. */
+    boolean canVote() {
+      return !isDraining() && !assessment.isSilent();
+    }
+
     /** Returns true if the node may be given a partition. */
     boolean isAvailable() {
       return !isDraining()
@@ -136,6 +141,18 @@ final class ZonePlan {
         >= partitions.get(partition).getQuorumSize();
   }
 
+  /**
+   * Returns true if the other zones' nodes that are up, voting or about to join, are no quorum, and
+   * a join has sufficient sources (R21).
+   */
+  boolean needsSubstituteForQuorum(int partition) {
+    Membership membership = partitions.get(partition);
+    return countOtherZones(partition, member -> !getAssessment(member.targetNodeId()).isDown())
+            < membership.getQuorumSize()
+        && membership.isInitialized()
+        && membership.hasSufficientSources(nodeId -> !getAssessment(nodeId).isSilent());
+  }
+
   /** Removes the zone's voter, if there is one. The partition stays assigned to its node. */
   void vacateZone(int partition) {
     partitions.set(
@@ -157,13 +174,22 @@ final class ZonePlan {
 
   /** Returns the available node that passes {@code filter} and has the least cost, if any. */
   Optional<Node> findSubstitute(int partition, Predicate<Node> filter) {
-    return listNodes().stream()
-        .filter(
+    return findCheapestNode(
+        partition,
+        filter.and(
             node ->
-                node.isAvailable() && node.partitions.cardinality() < MAX_SHARE_FACTOR * evenShare)
+                node.isAvailable()
+                    && node.partitions.cardinality() < MAX_SHARE_FACTOR * evenShare));
+  }
+
+  Optional<Node> findCheapestNode(int partition, Predicate<Node> filter) {
+    return listNodes().stream()
         .filter(filter)
+        .filter(
+            node -> partitions.get(partition).commitSet().canNameNode(zoneIndex, node.info.id()))
         .min(
-            Comparator.comparing((Node node) -> node.assessment.isInBackoff())
+            Comparator.comparing((Node node) -> !node.isAvailable())
+                .thenComparing(node -> node.assessment.isInBackoff())
                 .thenComparing(node -> !node.assessment.hasFreeSpace())
                 .thenComparing(node -> !holdsHistory(node, partition))
                 .thenComparingDouble(this::computeCost));

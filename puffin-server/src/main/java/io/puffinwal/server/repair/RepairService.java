@@ -1,6 +1,5 @@
 package io.puffinwal.server.repair;
 
-import io.puffinwal.protocol.cluster.Membership;
 import io.puffinwal.protocol.message.CheckRanges;
 import io.puffinwal.protocol.message.CompleteTail;
 import io.puffinwal.protocol.message.MessageType;
@@ -88,9 +87,7 @@ public final class RepairService {
         voterCount++;
         // A new partition's first voter needs no source, but serves nothing until a quorum has
         // joined.
-        Membership membership = partition.getMembership();
-        joiningCount +=
-            Integer.bitCount(membership.commitZoneMask()) < membership.getQuorumSize() ? 1 : 0;
+        joiningCount += partition.getMembership().isInitialized() ? 0 : 1;
       } else if (partition.isJoinTarget()) {
         joiningCount++;
       } else if (partition.getMembership().involvesNode(context.table().getNodeId())) {

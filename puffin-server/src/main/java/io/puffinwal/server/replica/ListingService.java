@@ -79,15 +79,17 @@ public final class ListingService {
           () -> handleJoinRead(session, requestId, request));
       return;
     }
-    BooleanSupplier isSource =
+    BooleanSupplier isCurrent =
         () ->
-            cluster.includesWrite(
-                    new Lineage.Write(request.stateWriterId(), request.stateVersion()))
-                && partition.isJoinSource()
-                && partition.getMemberId() == request.memberId()
-                && partition.getZoneMember().state() == request.memberState();
-    new Listing(session, requestId, partition, isSource, "", _ -> true)
-        .respondAfter(request.after().isEmpty() ? null : request.after().getFirst());
+            partition.getGeneration() == request.generation()
+                && cluster.includesWrite(
+                    new Lineage.Write(request.stateWriterId(), request.stateVersion()));
+    var listing = new Listing(session, requestId, partition, isCurrent, "", _ -> true);
+    if (partition.isJoinSource() || !isCurrent.getAsBoolean()) {
+      listing.respondAfter(request.after().isEmpty() ? null : request.after().getFirst());
+    } else {
+      listing.sendPage(Result.OK, List.of(), false);
+    }
   }
 
   private void resumeDeferredReads() {

@@ -7,6 +7,8 @@ import io.puffinwal.protocol.cluster.Membership;
 import io.puffinwal.protocol.message.TrustDisks;
 import io.puffinwal.protocol.message.TrustDisks.UnreadableSource;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 class DiskTrustTest {
@@ -53,7 +55,11 @@ class DiskTrustTest {
   void leavesPartitionsThatAreNotBlocked() {
     assertUnchanged(FULL, A_WITHOUT_B);
     assertUnchanged(
-        FULL.removeVoter(1, "b1").completeBarrier(0).completeBarrier(2).markRestarted(0),
+        FULL.removeVoter(1, "b1")
+            .proposeSet(Map.of("a1", 0, "c1", 2))
+            .completeBarrier(0)
+            .completeBarrier(2)
+            .markRestarted(0),
         A_WITHOUT_B);
   }
 
@@ -90,13 +96,18 @@ class DiskTrustTest {
   @Test
   void readsAnExcludedMemberTogetherWithLostDisks() {
     Membership lost =
-        FULL.markRestarted(2).completeBarrier(0).completeBarrier(1).markLost(0).markLost(1);
+        FULL.markRestarted(2)
+            .proposeSet(Map.of("a1", 0, "b1", 1))
+            .completeBarrier(0)
+            .completeBarrier(1)
+            .markLost(0)
+            .markLost(1);
 
     Membership result =
         trustDisks(lost, new TrustDisks(List.of("a1", "b1"), List.of(), List.of(), true));
 
-    assertThat(result.hasSufficientSources(0b011)).isFalse();
-    assertThat(result.hasSufficientSources(0b111)).isTrue();
+    assertThat(result.hasSufficientSources(Set.of("a1", "b1")::contains)).isFalse();
+    assertThat(result.hasSufficientSources(_ -> true)).isTrue();
   }
 
   private static void assertUnchanged(Membership membership, TrustDisks request) {
@@ -106,7 +117,7 @@ class DiskTrustTest {
   private static Membership trustDisks(Membership membership, TrustDisks request) {
     return DiskTrust.trustDisks(
         membership,
-        UnavailableSources.fromRequest(request).selectAvailableZones(0, membership),
+        UnavailableSources.fromRequest(request).selectAvailableNodes(0, membership),
         request);
   }
 }

@@ -107,7 +107,8 @@ class PlacementTest {
   void keepsPartitionsOfFullNodeIfSubstitutesAreNearlyFull() {
     createCluster(3, 2, 16);
     assessments.put(
-        "a2", new NodeAssessment(Condition.HEALTHY, false, false, false, false, false, 0, 0));
+        "a2",
+        new NodeAssessment(Condition.HEALTHY, false, false, false, false, false, false, 0, 0));
     setEvictable("a1", Condition.FULL);
     assertThat(Placement.replaceUnhealthyNodes(state, assessments)).isSameAs(state);
   }
@@ -177,11 +178,13 @@ class PlacementTest {
   private void setWriteRate(String nodeId, long bytesPerSecond) {
     assessments.put(
         nodeId,
-        new NodeAssessment(Condition.HEALTHY, false, false, false, true, false, 0, bytesPerSecond));
+        new NodeAssessment(
+            Condition.HEALTHY, false, false, false, false, true, false, 0, bytesPerSecond));
   }
 
   private void setEvictable(String nodeId, Condition condition) {
-    assessments.put(nodeId, new NodeAssessment(condition, false, true, false, true, false, 0, 0));
+    assessments.put(
+        nodeId, new NodeAssessment(condition, false, false, true, false, true, false, 0, 0));
   }
 
   private void replaceNodes() {

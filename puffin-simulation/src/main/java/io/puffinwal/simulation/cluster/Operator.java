@@ -88,9 +88,7 @@ public final class Operator {
         || cluster.getState().partitions().stream()
             .allMatch(
                 membership ->
-                    membership.hasSufficientSources(
-                        membership.selectZones(
-                            member -> !destroyedIds.contains(member.nodeId()))))) {
+                    membership.hasSufficientSources(nodeId -> !destroyedIds.contains(nodeId)))) {
       return;
     }
     trustDisks(

@@ -23,6 +23,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
@@ -282,9 +283,15 @@ public final class SimulatedCluster {
     changeState(
         state -> {
           List<Membership> partitions = new ArrayList<>(state.partitions());
-          partitions.set(
-              partition,
-              partitions.get(partition).removeVoter(target.getHost().zoneIndex(), target.getId()));
+          int zoneIndex = target.getHost().zoneIndex();
+          Membership moved = partitions.get(partition).removeVoter(zoneIndex, target.getId());
+          // As in a move by the controller, the same write proposes the join.
+          Map<String, Integer> targetSet = new TreeMap<>(Map.of(target.getId(), zoneIndex));
+          moved.commitSet().entries().stream()
+              .filter(entry -> entry.zoneIndex() != zoneIndex)
+              .forEach(entry -> targetSet.put(entry.nodeId(), entry.zoneIndex()));
+          boolean isProposed = target.isUp() && moved.isInitialized() && !moved.canJoin(zoneIndex);
+          partitions.set(partition, isProposed ? moved.proposeSet(targetSet) : moved);
           return state.withPartitions(partitions);
         });
   }

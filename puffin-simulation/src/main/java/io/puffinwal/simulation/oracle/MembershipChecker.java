@@ -189,7 +189,7 @@ final class MembershipChecker {
       boolean isJoin = !isSameMember;
       oracle.require(
           isJoin
-              ? !before.isVoter()
+              ? previous.canJoin(zoneIndex)
                   && after.memberId() > previous.generation()
                   && after.memberId() <= next.generation()
               : before.state() == after.state()
@@ -285,7 +285,7 @@ final class MembershipChecker {
   }
 
   private static String describeMembership(Membership membership) {
-    return "generation=%d %s former=%s commitZoneMask=%d"
+    return "generation=%d %s former=%s %s"
         .formatted(
             membership.generation(),
             membership.members().stream()
@@ -299,6 +299,6 @@ final class MembershipChecker {
                                 member.targetNodeId()))
                 .toList(),
             membership.formerNodeIds(),
-            membership.commitZoneMask());
+            membership.commitSet());
   }
 }

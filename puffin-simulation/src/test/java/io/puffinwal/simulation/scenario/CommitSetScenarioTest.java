@@ -14,7 +14,6 @@ import io.puffinwal.storage.StoredLog;
 import io.puffinwal.storage.disk.MemoryDisk;
 import java.time.Duration;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.Tag;
 
@@ -109,19 +108,6 @@ class CommitSetScenarioTest extends Scenario {
     node.shutDown(() -> {});
     waitUntil(() -> !node.isUp());
     node.start();
-
-    assertThat(openWriter().getSettledEndSequence()).isEqualTo(RECORD_COUNT);
-  }
-
-  @RepeatedTest(SEED_COUNT)
-  void returningZoneJoinsFromOneSurvivor() {
-    startCluster(1);
-    getVoter(ZONE_C).losePower();
-    waitForCommitSet(ZONE_A, ZONE_B);
-    commitWithoutZones(openWriter());
-
-    isolateZone(ZONE_A);
-    getVoter(ZONE_C).start();
 
     assertThat(openWriter().getSettledEndSequence()).isEqualTo(RECORD_COUNT);
   }
@@ -263,10 +249,5 @@ class CommitSetScenarioTest extends Scenario {
     SimulatedClient client = startClient();
     disconnect(client, zoneIndexes);
     return waitForValue(client.openWriter(log, 0));
-  }
-
-  private void waitForCommitSet(int... zoneIndexes) {
-    int expectedZoneMask = IntStream.of(zoneIndexes).map(zoneIndex -> 1 << zoneIndex).sum();
-    waitUntil(() -> cluster.getState().getMembership(0).commitZoneMask() == expectedZoneMask);
   }
 }

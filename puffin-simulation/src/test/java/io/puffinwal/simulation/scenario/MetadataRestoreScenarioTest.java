@@ -34,10 +34,16 @@ class MetadataRestoreScenarioTest extends Scenario {
     SimulatedWriter writer = openWriterThrough(joiner);
     long acknowledgedCount = appendWithoutZone(writer, ZONE_B);
 
-    dropMessages(
-        matchType(MessageType.REPLICA_PAGE)
-            .and(delivery -> delivery.sender().getHost().equals(zoneAHost)));
+    Runnable allowZoneAPages =
+        dropMessages(
+            matchType(MessageType.REPLICA_PAGE)
+                .and(delivery -> delivery.sender().getHost().equals(zoneAHost)));
     restoreMetadata.run();
+    // The joiner's pending set may have been installed, so zones B and C are not sufficient.
+    runMillis(10_000);
+    assertThat(cluster.getOracle().listHeadStates().getFirst().getMembership(0).countVoters())
+        .isEqualTo(2);
+    allowZoneAPages.run();
     waitForStoredVoter(formerVoter);
 
     assertThat(openWithoutZone(ZONE_A).getSettledEndSequence())

@@ -270,8 +270,7 @@ class RestartScenarioTest extends Scenario {
         boolean isJoinPermitted =
             unreachableNodes.isEmpty()
                 || membership.hasSufficientSources(
-                    membership.selectZones(
-                        member -> !unreachableNodes.contains(cluster.getNode(member.nodeId()))));
+                    nodeId -> !unreachableNodes.contains(cluster.getNode(nodeId)));
         outageMillis[partition] =
             voterCount >= membership.getQuorumSize()
                 ? 0

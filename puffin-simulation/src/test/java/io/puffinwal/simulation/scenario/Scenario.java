@@ -3,6 +3,7 @@ package io.puffinwal.simulation.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.puffinwal.protocol.cluster.Member;
+import io.puffinwal.protocol.cluster.Membership;
 import io.puffinwal.protocol.message.MessageType;
 import io.puffinwal.simulation.ProgressChecker;
 import io.puffinwal.simulation.cluster.ClusterSettings;
@@ -23,6 +24,7 @@ import io.puffinwal.storage.StoreSettings;
 import io.puffinwal.storage.StoredLog;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
@@ -143,6 +145,19 @@ abstract class Scenario {
 
   Member getMember(int zoneIndex) {
     return cluster.getState().getMembership(0).members().get(zoneIndex);
+  }
+
+  /** Waits until the commit set of partition 0 has the last voters of exactly these zones. */
+  void waitForCommitSet(int... zoneIndexes) {
+    waitUntil(
+        () -> {
+          Membership membership = cluster.getState().getMembership(0);
+          return Arrays.equals(
+              IntStream.range(0, membership.members().size())
+                  .filter(membership::isInCommitSet)
+                  .toArray(),
+              zoneIndexes);
+        });
   }
 
   SimulatedNode getSpare(int zoneIndex) {

@@ -37,8 +37,8 @@ class ClientMemoryTest {
 
   @Test
   void storesRecordsOfClonesThatDrawTheSameRandomNumbers() {
-    PuffinClient first = startClone("first");
-    PuffinClient second = startClone("second");
+    PuffinClient first = startClone("first", 1);
+    PuffinClient second = startClone("second", 1);
     waitForValue(waitForValue(first.openWriter("first")).appendRecord(PAYLOAD));
     byte[] payload = {1, 2, 3};
     waitForValue(waitForValue(second.openWriter("second")).appendRecord(payload));
@@ -49,7 +49,7 @@ class ClientMemoryTest {
 
   @Test
   void neverStoresRecordThatChangedAfterItsChecksum() {
-    PuffinClient client = startClone("writer");
+    PuffinClient client = startClone("writer", 1);
     LogWriter writer = waitForValue(client.openWriter("ledger"));
     waitForValue(writer.appendRecord(new byte[] {1}));
 
@@ -58,7 +58,9 @@ class ClientMemoryTest {
     cluster.waitUntil(append::isDone, Duration.ofSeconds(10));
 
     assertThatThrownBy(append::join).hasCauseInstanceOf(OutcomeUnknownException.class);
-    assertThat(waitForValue(client.openWriter("ledger")).getSettledEndSequence()).isEqualTo(1);
+    // R2: an opener with the writer's random numbers would have its owner id, and count as a retry.
+    PuffinClient successor = startClone("successor", 2);
+    assertThat(waitForValue(successor.openWriter("ledger")).getSettledEndSequence()).isEqualTo(1);
   }
 
   private static boolean tryCorruptPayload(ByteBuf buffer) {
@@ -73,8 +75,11 @@ class ClientMemoryTest {
     return offset >= 0;
   }
 
-  /** Starts a client whose every random draw returns the same number as any other clone's. */
-  private PuffinClient startClone(String hostName) {
+  /**
+   * Starts a client whose every random draw returns the same number as any other's with {@code
+   * seed}.
+   */
+  private PuffinClient startClone(String hostName, long seed) {
     SimulatedProcess process = cluster.createProcess(hostName);
     Network network = cluster.createNetwork(process);
     EventLoop loop =
@@ -84,7 +89,7 @@ class ClientMemoryTest {
                 new Class<?>[] {EventLoop.class},
                 (_, method, arguments) ->
                     method.getName().equals("getRandom")
-                        ? new SplittableRandom(1)
+                        ? new SplittableRandom(seed)
                         : method.invoke(process, arguments));
     return PuffinClient.createBuilder(String.join(",", cluster.listEndpoints()))
         .build(

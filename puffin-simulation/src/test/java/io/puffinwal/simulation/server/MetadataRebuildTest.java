@@ -8,6 +8,7 @@ import io.puffinwal.client.LogWriter;
 import io.puffinwal.client.PuffinClient;
 import io.puffinwal.protocol.cluster.Member;
 import io.puffinwal.protocol.cluster.NodeInfo;
+import io.puffinwal.protocol.message.TrustDisks;
 import io.puffinwal.server.access.AccessPolicy;
 import io.puffinwal.server.lifecycle.MetadataRebuild;
 import io.puffinwal.server.lifecycle.RebuildPlan;
@@ -206,8 +207,11 @@ class MetadataRebuildTest {
     startCluster(1, 1);
     killNodes(List.of("a0"));
     cluster.runFor(SETTLING_DURATION);
+    cluster.getNode("a0").start();
+    cluster.waitUntil(
+        () -> ScriptedCluster.streamMembers(cluster.getState()).allMatch(Member::isVoter), TIMEOUT);
+    // c0 has witnessed the join of a0, but has not stored its completion.
     killNodes(List.of("c0"));
-    startNodes(List.of("a0"));
     appendToAllLogs();
     killNodes(nodeIds);
     cluster.getNode("b0").wipeDisk();
@@ -513,6 +517,7 @@ class MetadataRebuildTest {
       cluster.machines.moveVoter(partition, addedNode);
     }
     nodeIds = List.of("a0", "b0", "b1", "c0");
+    declareGone("b0", "a0");
     cluster.waitUntil(
         () ->
             cluster.getState().partitions().stream()
@@ -530,6 +535,19 @@ class MetadataRebuildTest {
     startCluster(1, 2);
     cluster.machines.replaceMetadata(Map.of());
     return prepareRebuild(false, Duration.ZERO);
+  }
+
+  /** R21: no node joins without the knowledge of a whole zone of the commit set, except so. */
+  private void declareGone(String missingId, String trustedId) {
+    cluster
+        .machines
+        .getOperator()
+        .createAdminClient()
+        .trustDisks(
+            new TrustDisks(List.of(trustedId), List.of(missingId), List.of(), false),
+            _ -> {},
+            _ -> {});
+    cluster.runFor(SETTLING_DURATION);
   }
 
   private void killNodes(List<String> killedIds) {
