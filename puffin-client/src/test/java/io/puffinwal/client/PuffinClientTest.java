@@ -208,7 +208,7 @@ final class PuffinClientTest {
       cluster.setResponseFilter(
           response -> {
             responses.countDown();
-            return new AppendResponse(Result.OK, 1, 2, 1, new Position(1, 1), false);
+            return new AppendResponse(Result.OK, 1, Long.MAX_VALUE, 1, new Position(1, 1), false);
           });
       CompletableFuture<Long> append = writer.appendRecord(PAYLOAD);
       responses.await();

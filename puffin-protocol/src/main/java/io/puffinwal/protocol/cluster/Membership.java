@@ -27,6 +27,10 @@ public record Membership(
     CommitSet commitSet,
     int barrierZoneMask,
     boolean hasConflict) {
+  private static final int ZONE_BITS = 7;
+  private static final int CHANGE_COUNT_MASK = 0xFF;
+  private static final int JOIN_SHIFT = ZONE_BITS + Integer.bitCount(CHANGE_COUNT_MASK);
+
   public Membership {
     members = List.copyOf(members);
     formerNodeIds = List.copyOf(formerNodeIds);
@@ -68,10 +72,39 @@ public record Membership(
     return (int) members.stream().filter(Member::isVoter).count();
   }
 
-  /** R17: returns true if a response from the zone counts toward a quorum of this membership. */
+  /**
+   * R17: returns what a response says about its node's membership. A restored metadata store
+   * assigns generations again, so the number alone does not show which voters the node has removed.
+   * The value increases along one history. From the high bits down it holds the generation of the
+   * last join, the number of changes since, and a mask of the vacant zones. Every 256 changes count
+   * as a join.
+   */
+  public long getResponseGeneration() {
+    long joinGeneration = 0;
+    int vacantZoneMask = 0;
+    for (int zoneIndex = 0; zoneIndex < members.size(); zoneIndex++) {
+      joinGeneration = Math.max(joinGeneration, members.get(zoneIndex).memberId());
+      vacantZoneMask |= members.get(zoneIndex).isVoter() ? 0 : 1 << zoneIndex;
+    }
+    long changeCount = (generation - joinGeneration) & CHANGE_COUNT_MASK;
+    return (generation - changeCount) << JOIN_SHIFT | changeCount << ZONE_BITS | vacantZoneMask;
+  }
+
+  /**
+   * R17: returns true if a response from the zone counts toward a quorum of this membership. It
+   * must precede the last join, or follow that join and know of no further vacancy.
+   */
   public boolean isVote(int zoneIndex, long memberId, long responseGeneration) {
     Member member = members.get(zoneIndex);
-    return member.isVoter() && member.memberId() == memberId && responseGeneration <= generation;
+    if (!member.isVoter() || member.memberId() != memberId) {
+      return false;
+    }
+    long own = getResponseGeneration();
+    long responseJoin = responseGeneration >>> JOIN_SHIFT;
+    return responseJoin == own >>> JOIN_SHIFT
+        ? (responseGeneration & ~own & ((1 << ZONE_BITS) - 1)) == 0
+        : responseJoin + (responseGeneration >>> ZONE_BITS & CHANGE_COUNT_MASK)
+            < own >>> JOIN_SHIFT;
   }
 
   /** Returns a mask with the bit of each zone index whose member matches {@code filter}. */

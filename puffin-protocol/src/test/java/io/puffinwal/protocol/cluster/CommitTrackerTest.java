@@ -14,29 +14,31 @@ class CommitTrackerTest {
           .completeJoin(1)
           .completeJoin(2);
 
+  private final long generation = membership.getResponseGeneration();
   private final CommitTracker tracker = new CommitTracker(3);
 
   @Test
   void commitsWhatAMajorityAcknowledges() {
-    tracker.recordAcknowledgement(0, 1, 3, new Position(1, 9));
+    tracker.recordAcknowledgement(0, 1, generation, new Position(1, 9));
     assertThat(tracker.computeCommit(membership)).isEqualTo(Position.ZERO);
 
-    tracker.recordAcknowledgement(2, 3, 3, new Position(1, 4));
+    tracker.recordAcknowledgement(2, 3, generation, new Position(1, 4));
     assertThat(tracker.computeCommit(membership)).isEqualTo(new Position(1, 4));
   }
 
   @Test
   void neverCombinesEpochs() {
-    tracker.recordAcknowledgement(0, 1, 3, new Position(1, 9));
-    tracker.recordAcknowledgement(1, 2, 3, new Position(2, 9));
+    tracker.recordAcknowledgement(0, 1, generation, new Position(1, 9));
+    tracker.recordAcknowledgement(1, 2, generation, new Position(2, 9));
 
     assertThat(tracker.computeCommit(membership)).isEqualTo(Position.ZERO);
   }
 
   @Test
   void countsALaterGenerationOnlyInAMembershipThatHasReachedIt() {
-    tracker.recordAcknowledgement(0, 1, 3, new Position(1, 9));
-    tracker.recordAcknowledgement(1, 2, 4, new Position(1, 9));
+    tracker.recordAcknowledgement(0, 1, generation, new Position(1, 9));
+    tracker.recordAcknowledgement(
+        1, 2, membership.removeVoter(2, "d").getResponseGeneration(), new Position(1, 9));
 
     assertThat(tracker.computeCommit(membership)).isEqualTo(Position.ZERO);
     assertThat(tracker.computeCommit(membership.removeVoter(2, "d"))).isEqualTo(new Position(1, 9));
@@ -46,8 +48,8 @@ class CommitTrackerTest {
 
   @Test
   void ignoresAReorderedAcknowledgement() {
-    tracker.recordAcknowledgement(0, 1, 3, new Position(1, 9));
-    tracker.recordAcknowledgement(0, 1, 3, new Position(1, 2));
+    tracker.recordAcknowledgement(0, 1, generation, new Position(1, 9));
+    tracker.recordAcknowledgement(0, 1, generation, new Position(1, 2));
 
     assertThat(tracker.findZonesBehind(membership, 10)).isEqualTo(0b111);
     assertThat(tracker.findZonesBehind(membership, 9)).isEqualTo(0b110);

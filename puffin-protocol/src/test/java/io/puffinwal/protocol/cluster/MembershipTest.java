@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.Unpooled;
 import io.puffinwal.protocol.Wire;
+import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -106,6 +107,32 @@ class MembershipTest {
     assertThat(membership.commitSet().pendingMasks()).hasSize(CommitSet.MAX_PENDING_SET_COUNT);
     assertThat(membership.hasSufficientSources(matchNodes("a1", "a2", "a3", "c1"))).isFalse();
     assertThat(membership.isStateLost()).isFalse();
+  }
+
+  @Test
+  void countsNoResponseOfAForkThatHasRemovedOrReplacedAVoter() {
+    Membership lost = FULL.removeVoter(2, "c1").removeVoter(2, "c2").removeVoter(2, "c1");
+    Membership removed = FULL.removeVoter(1, "b2");
+
+    assertThat(lost.isVote(0, 1, FULL.getResponseGeneration())).isTrue();
+    assertThat(lost.isVote(0, 1, removed.getResponseGeneration())).isFalse();
+    assertThat(lost.isVote(0, 1, removed.completeJoin(1).getResponseGeneration())).isFalse();
+  }
+
+  @Test
+  void countsEveryAncestorAndNoResponseThatOutlivesALostJoin() {
+    List<Membership> history = new ArrayList<>(List.of(FULL.removeVoter(2, "c1")));
+    for (int index = 0; index < 600; index++) {
+      history.add(history.get(index).removeVoter(2, "c" + (2 + index % 2)));
+    }
+    Membership last = history.get(600);
+
+    assertThat(history).extracting(Membership::getResponseGeneration).isSorted();
+    assertThat(history)
+        .allMatch(ancestor -> last.isVote(0, 1, ancestor.getResponseGeneration()))
+        .allMatch(ancestor -> last.completeJoin(2).isVote(0, 1, ancestor.getResponseGeneration()));
+    assertThat(history.get(5).completeJoin(2).isVote(0, 1, history.get(6).getResponseGeneration()))
+        .isFalse();
   }
 
   @Test

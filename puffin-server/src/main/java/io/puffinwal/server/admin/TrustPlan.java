@@ -43,9 +43,10 @@ public record TrustPlan(
           after.hasConflict() || !unavailable.listUncoveredNodes(partition, after).isEmpty()
               ? 1
               : 0;
-      before.commitSet().listNodeIds().stream()
-          .filter(nodeId -> !after.commitSet().containsNode(nodeId))
-          .forEach(abandonedNodeIds::add);
+      abandonedNodeIds.addAll(
+          before.commitSet().listNodeIds().stream()
+              .filter(nodeId -> !after.commitSet().containsNode(nodeId))
+              .toList());
       for (Member member : after.members()) {
         if (!before.members().contains(member)) {
           (member.isLost() ? abandonedNodeIds : reinstatedNodeIds).add(member.nodeId());

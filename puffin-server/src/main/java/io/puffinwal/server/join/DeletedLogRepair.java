@@ -94,7 +94,7 @@ final class DeletedLogRepair {
     if (page.isCurrent()
         && Objects.equals(page.findPreviousName(), previousName)
         && partition.isJoinSource()
-        && partition.getGeneration() == membership.generation()
+        && partition.getMembership().generation() == membership.generation()
         && sourceMembership.coversAllQuorums(nodeId -> JoinSource.includesNode(complete, nodeId))) {
       complete.stream()
           .flatMap(source -> source.getStates().keySet().stream())

@@ -124,7 +124,7 @@ final class JoinSource {
         return null;
       }
       merged = ReplicaRules.mergeSources(merged, sourceState);
-      source.recordAcknowledgement(id, tracker);
+      source.recordAcknowledgement(id, membership, tracker);
     }
     // Commit notices lag, so most tails are committed although no source knows it. Proving that
     // here leaves them to background repair, and the join fetches only records still in flight.
@@ -132,11 +132,14 @@ final class JoinSource {
   }
 
   /** Records what the source has acknowledged of {@code id} (R5), as it would tell a reader. */
-  private void recordAcknowledgement(QuorumLogId id, CommitTracker tracker) {
+  private void recordAcknowledgement(QuorumLogId id, Membership membership, CommitTracker tracker) {
     ReplicaState state = states.get(id);
     if (state != null && state.isPositionAcknowledged()) {
       tracker.recordAcknowledgement(
-          entry.zoneIndex(), member.memberId(), generation, state.position());
+          entry.zoneIndex(),
+          member.memberId(),
+          membership.getResponseGeneration(),
+          state.position());
     }
   }
 

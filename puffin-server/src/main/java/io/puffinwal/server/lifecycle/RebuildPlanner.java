@@ -27,6 +27,9 @@ final class RebuildPlanner {
    */
   private static final long MIN_COUNTER_GAP = 1 << 20;
 
+  /** A response holds 48 bits of a generation, which then last for over 1,000 rebuilds. */
+  private static final long MAX_GENERATION_GAP = 1L << 38;
+
   /** The answer of one node. */
   record NodeCopy(
       Status status, boolean refusesStore, long incarnation, @Nullable StoredClusterState stored) {
@@ -305,6 +308,7 @@ final class RebuildPlanner {
         membership = membership.restartNode(entry.zoneIndex(), entry.nodeId(), false);
       }
     }
-    return membership.withGeneration(latest.generation() + counterGap);
+    return membership.withGeneration(
+        latest.generation() + MIN_COUNTER_GAP + counterGap % MAX_GENERATION_GAP);
   }
 }

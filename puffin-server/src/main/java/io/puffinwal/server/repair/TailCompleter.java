@@ -280,7 +280,7 @@ final class TailCompleter {
       ClusterState confirmed = context.cluster().getConfirmedState().findState();
       isRetryable |=
           confirmed == null
-              || confirmed.getMembership(partition.getIndex()).generation() < generation;
+              || confirmed.getMembership(partition.getIndex()).getResponseGeneration() < generation;
       Position commit =
           confirmed == null
               ? Position.ZERO

@@ -72,7 +72,7 @@ public final class ListingService {
    */
   private void handleJoinRead(Session session, long requestId, JoinRead request) {
     Partition partition = table.getPartition(request.partition());
-    if (partition.getGeneration() < request.generation()
+    if (partition.getMembership().generation() < request.generation()
         || cluster.getState().version() < request.stateVersion()) {
       deferredReads.put(
           new Joiner(session.getId(), request.partition()),
@@ -81,7 +81,7 @@ public final class ListingService {
     }
     BooleanSupplier isCurrent =
         () ->
-            partition.getGeneration() == request.generation()
+            partition.getMembership().generation() == request.generation()
                 && cluster.includesWrite(
                     new Lineage.Write(request.stateWriterId(), request.stateVersion()));
     var listing = new Listing(session, requestId, partition, isCurrent, "", _ -> true);

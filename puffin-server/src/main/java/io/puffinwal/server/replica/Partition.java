@@ -108,7 +108,7 @@ public final class Partition {
     return memberId;
   }
 
-  /** Returns the generation for responses (R17). */
+  /** Returns {@link Membership#getResponseGeneration}, for responses (R17). */
   public long getGeneration() {
     return generation;
   }
@@ -165,7 +165,7 @@ public final class Partition {
     boolean wasVoter = isVoter;
     isVoter = member.isVoter() && member.nodeId().equals(nodeId);
     memberId = member.memberId();
-    generation = newMembership.generation();
+    generation = newMembership.getResponseGeneration();
     if (wasVoter && !isVoter) {
       // An acknowledgement belongs to one member; a later member on this node must not repeat it.
       replicas.values().forEach(replica -> replica.earlierAcknowledged = Position.ZERO);

@@ -10,6 +10,7 @@ import io.puffinwal.simulation.workload.Operation;
 import io.puffinwal.simulation.workload.SimulatedClient;
 import io.puffinwal.simulation.workload.SimulatedWriter;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.Tag;
 
@@ -54,14 +55,24 @@ class MetadataRestoreScenarioTest extends Scenario {
   @RepeatedTest(SEED_COUNT)
   void generationKnownOnlyToANonMemberLosesNoRecord() {
     startCluster(2);
+    replaceVoterAfterLostGeneration(getSpare(ZONE_C));
+  }
+
+  /** Nodes of two zones confirm the lost generation, so the client receives it. */
+  @RepeatedTest(SEED_COUNT)
+  void generationConfirmedByNonMembersLosesNoRecord() {
+    startCluster(2);
+    replaceVoterAfterLostGeneration(getSpare(ZONE_B), getSpare(ZONE_C));
+  }
+
+  private void replaceVoterAfterLostGeneration(SimulatedNode... nonMembers) {
     suspendRepair();
-    SimulatedNode nonMember = getSpare(ZONE_C);
     SimulatedNode replacedVoter = getVoter(ZONE_A);
     SimulatedNode substitute = getSpare(ZONE_A);
-    Runnable restoreMetadata = restrictNewStatesTo(nonMember);
+    Runnable restoreMetadata = restrictNewStatesTo(nonMembers);
     cluster.changeState(
         state -> state.withPartitions(List.of(state.getMembership(0).withGeneration(100))));
-    SimulatedWriter writer = openWriterThrough(nonMember);
+    SimulatedWriter writer = openWriterThrough(nonMembers[0]);
     dropMessages(matchReceiver(writer.getClient()).and(matchType(MessageType.STATE_NOTICE)));
 
     restoreMetadata.run();
@@ -103,25 +114,27 @@ class MetadataRestoreScenarioTest extends Scenario {
     waitUntil(() -> cluster.getState().tombstoneGeneration() >= generation);
   }
 
-  /** Returns a task that restores the present content, which {@code node} then cannot read. */
-  private Runnable restrictNewStatesTo(SimulatedNode node) {
+  /** Returns a task that restores the present content, which {@code nodes} then cannot read. */
+  private Runnable restrictNewStatesTo(SimulatedNode... nodes) {
+    List<Host> hosts = Stream.of(nodes).map(SimulatedNode::getHost).toList();
     var backup = cluster.getMetadata().copyValues();
-    Runnable endOutage = cluster.getMetadata().addOutage(host -> !host.equals(node.getHost()));
-    isolateFromPeers(node);
+    Runnable endOutage = cluster.getMetadata().addOutage(host -> !hosts.contains(host));
+    isolateFromPeers(nodes);
     return () -> {
-      cluster.getMetadata().addOutage(node.getHost()::equals);
+      cluster.getMetadata().addOutage(hosts::contains);
       cluster.restoreMetadata(backup);
       endOutage.run();
     };
   }
 
-  /** Only clients still reach {@code node}. */
-  private void isolateFromPeers(SimulatedNode node) {
-    Host host = node.getHost();
+  /** Only clients still reach {@code nodes}, which also reach each other. */
+  private void isolateFromPeers(SimulatedNode... nodes) {
+    List<Host> hosts = Stream.of(nodes).map(SimulatedNode::getHost).toList();
     network.addPartition(
         (source, destination) ->
-            (source.equals(host) && !isClient(destination))
-                || (destination.equals(host) && !isClient(source)));
+            hosts.contains(source) != hosts.contains(destination)
+                && !isClient(source)
+                && !isClient(destination));
   }
 
   private boolean isClient(Host host) {

@@ -252,7 +252,7 @@ public abstract class QuorumCall<R extends Message> extends CallList.Call {
    * repeats it.
    */
   private void checkGeneration() {
-    if (maxVoteGeneration > route.getMembership().generation()) {
+    if (maxVoteGeneration > route.getMembership().getResponseGeneration()) {
       cluster.suspectStaleState();
     }
   }

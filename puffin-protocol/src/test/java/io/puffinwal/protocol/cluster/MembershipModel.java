@@ -1,0 +1,394 @@
+package io.puffinwal.protocol.cluster;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs {@link Membership} through random joins, barriers and proposals (R17, R18, R21). The
+ * metadata store may return to any state ever written, a client may count votes by any such state,
+ * and each disk of a minority of zones may be emptied or rolled back by itself.
+ *
+ * <p>An operation adds its bit to a replica and returns the replica's bits. Invariant: of any two
+ * operations that reach a quorum, one has seen the other.
+ */
+final class MembershipModel {
+  /** A cluster state. States form a tree, so they are compared by identity. */
+  private static final class State {
+    final @Nullable State parent;
+    final Membership membership;
+
+    State(@Nullable State parent, Membership membership) {
+      this.parent = parent;
+      this.membership = membership;
+    }
+
+    boolean descendsFrom(State other) {
+      State ancestor = this;
+      while (ancestor != null && ancestor != other) {
+        ancestor = ancestor.parent;
+      }
+      return ancestor != null;
+    }
+  }
+
+  private record Disk(State state, long operationBits) {}
+
+  private record Response(int zoneIndex, long memberId, long generation, long operationBits) {}
+
+  private static final class Node {
+    final String id;
+    final int zoneIndex;
+    final List<Disk> snapshots = new ArrayList<>();
+    Disk disk;
+    int incarnation;
+    boolean isRunning = true;
+    boolean isDiskEmpty;
+
+    Node(String id, int zoneIndex, Disk disk) {
+      this.id = id;
+      this.zoneIndex = zoneIndex;
+      this.disk = disk;
+      snapshots.add(disk);
+    }
+
+    /** R23: returns true if the node now holds {@code state} or a descendant. */
+    boolean storeState(State state) {
+      if (isRunning && state.descendsFrom(disk.state)) {
+        disk = new Disk(state, disk.operationBits);
+      }
+      return isRunning && disk.state.descendsFrom(state);
+    }
+
+    Member getZoneMember() {
+      return disk.state.membership.members().get(zoneIndex);
+    }
+
+    long getSourceBits() {
+      Member member = getZoneMember();
+      return member.nodeId().equals(id) && !member.isLost() ? disk.operationBits : 0;
+    }
+
+    boolean isVoter() {
+      return isRunning && getZoneMember().isVoter() && getZoneMember().nodeId().equals(id);
+    }
+  }
+
+  private final SplittableRandom random;
+  private final int zoneCount;
+  private final List<Node> nodes = new ArrayList<>();
+  private final List<State> states = new ArrayList<>();
+  private final List<Runnable> delayedEvents = new ArrayList<>();
+  private final long[] seenBits = new long[Long.SIZE];
+  private final int delayPercent;
+  private final int forkPercent;
+  private List<Node> reachableNodes = nodes;
+  private State latest;
+  private long committedBits;
+  private int operationCount;
+  private int standbyJoinCount;
+  private boolean isViolated;
+
+  MembershipModel(long seed, int zoneCount, int nodesPerZone) {
+    random = new SplittableRandom(seed).split();
+    this.zoneCount = zoneCount;
+    delayPercent = pickElement(List.of(0, 2, 6, 15));
+    forkPercent = pickElement(List.of(0, 5, 15, 25));
+    List<Member> members =
+        IntStream.range(0, zoneCount)
+            .mapToObj(zone -> new Member(zone + ".0", 1, Member.State.VOTER, zone + ".0"))
+            .toList();
+    latest = new State(null, new Membership(1, members, List.of()));
+    states.add(latest);
+    for (int index = 0; index < zoneCount * nodesPerZone; index++) {
+      int zoneIndex = index % zoneCount;
+      nodes.add(new Node(zoneIndex + "." + index / zoneCount, zoneIndex, new Disk(latest, 0)));
+    }
+  }
+
+  boolean isViolated() {
+    return isViolated;
+  }
+
+  /** Returns the joins of a node other than the last voter while only a quorum of zones voted. */
+  int getStandbyJoinCount() {
+    return standbyJoinCount;
+  }
+
+  /** Each phase has its own reachable nodes and may start with a fault. */
+  MembershipModel runPhases() {
+    int reachablePercent = 70 + random.nextInt(31);
+    Set<Integer> downZones = new HashSet<>();
+    for (int phase = 0; phase < 12 && !isViolated; phase++) {
+      if (drawPercent(30)) {
+        downZones.clear();
+        random.ints(zoneCount / 2, 0, zoneCount + 1).forEach(downZones::add);
+      }
+      reachableNodes =
+          nodes.stream()
+              .filter(node -> !downZones.contains(node.zoneIndex) && drawPercent(reachablePercent))
+              .toList();
+      if (!reachableNodes.isEmpty()) {
+        injectFaults();
+        for (int stepCount = random.nextInt(8 * zoneCount); stepCount >= 0; stepCount--) {
+          runStep();
+        }
+      }
+    }
+    return this;
+  }
+
+  private void injectFaults() {
+    boolean isRollback = drawPercent(35);
+    int age = random.nextInt(1 << random.nextInt(5));
+    for (Node node : nodes) {
+      if (isRollback && node.zoneIndex < zoneCount / 2 && drawPercent(70)) {
+        node.isDiskEmpty |= drawPercent(10);
+        node.disk =
+            node.snapshots.get(node.isDiskEmpty ? 0 : Math.max(0, node.snapshots.size() - 1 - age));
+        node.isRunning = false;
+      }
+      node.isRunning &= !drawPercent(3);
+    }
+    if (drawPercent(50)) {
+      switchHistory();
+    }
+  }
+
+  private void switchHistory() {
+    latest = drawPercent(70) ? pickElement(reachableNodes).disk.state : pickRecentState();
+  }
+
+  private void runStep() {
+    if (drawPercent(25)) {
+      nodes.forEach(node -> node.snapshots.add(node.disk));
+    }
+    if (drawPercent(forkPercent)) {
+      switchHistory();
+    }
+    reachableNodes.stream().filter(node -> !node.isRunning).forEach(this::startNode);
+    Node node = pickElement(reachableNodes);
+    Membership membership = latest.membership;
+    List<Node> silentVoters =
+        nodes.stream()
+            .filter(other -> isVoter(membership, other) && !reachableNodes.contains(other))
+            .toList();
+    if (!delayedEvents.isEmpty() && drawPercent(15)) {
+      delayedEvents.remove(random.nextInt(delayedEvents.size())).run();
+    } else if (drawPercent(5)) {
+      node.storeState(latest);
+    } else if (drawPercent(8) || (!silentVoters.isEmpty() && drawPercent(85))) {
+      Node removed = silentVoters.isEmpty() ? node : pickElement(silentVoters);
+      writeState(latest, membership.removeVoter(removed.zoneIndex, removed.id));
+    } else if (!membership.members().get(node.zoneIndex).isVoter() && drawPercent(85)) {
+      startJoin(node);
+    } else if (membership.countVoters() >= membership.getQuorumSize() && drawPercent(50)) {
+      startBarrier();
+    }
+    if (drawPercent(30)) {
+      startOperation();
+    }
+  }
+
+  private void startNode(Node node) {
+    if (latest.descendsFrom(node.disk.state)) {
+      writeState(latest, latest.membership.restartNode(node.zoneIndex, node.id, node.isDiskEmpty));
+      node.incarnation++;
+      node.isRunning = true;
+      node.isDiskEmpty = false;
+      node.storeState(latest);
+    }
+  }
+
+  private void startJoin(Node joiner) {
+    Membership membership = latest.membership.removeVoter(joiner.zoneIndex, joiner.id);
+    if (!membership.canJoin(joiner.zoneIndex) || drawPercent(20)) {
+      Map<String, Integer> target = drawTargetSet(membership, true);
+      target.put(joiner.id, joiner.zoneIndex);
+      membership = membership.proposeSet(target);
+    }
+    if (!membership.equals(latest.membership)) {
+      writeState(latest, membership);
+    }
+    if (membership.canJoin(joiner.zoneIndex)) {
+      startRead(joiner);
+    }
+  }
+
+  private void startBarrier() {
+    if (!latest.membership.needsBarrier() || drawPercent(20)) {
+      writeState(latest, latest.membership.proposeSet(drawTargetSet(latest.membership, false)));
+    }
+    Membership membership = latest.membership;
+    if (membership.needsBarrier()) {
+      reachableNodes.stream().filter(node -> isVoter(membership, node)).forEach(this::startRead);
+    }
+  }
+
+  /** Some of the sets permit no change. */
+  private Map<String, Integer> drawTargetSet(Membership membership, boolean isJoin) {
+    int standbyPercent = pickElement(List.of(0, 30, 100));
+    Map<String, Integer> target = new TreeMap<>();
+    for (Node node : nodes) {
+      boolean isNamed =
+          membership.members().get(node.zoneIndex).isVoter()
+              ? isVoter(membership, node)
+                  || (reachableNodes.contains(node) && drawPercent(standbyPercent))
+              : isJoin && membership.commitSet().containsNode(node.id) && drawPercent(80);
+      if (isNamed) {
+        target.put(node.id, node.zoneIndex);
+      }
+    }
+    return target;
+  }
+
+  /** Asks a nearly minimal set of nodes, which leaves the most nodes unaware of the change. */
+  private void startRead(Node reader) {
+    State state = latest;
+    Set<String> askedIds = new HashSet<>();
+    reachableNodes.stream().filter(node -> node.isRunning).forEach(node -> askedIds.add(node.id));
+    for (int attempt = 0; attempt < 2 * nodes.size(); attempt++) {
+      String omittedId = pickElement(reachableNodes).id;
+      if (state.membership.hasSufficientSources(
+          id -> id.equals(reader.id) || (askedIds.contains(id) && !id.equals(omittedId)))) {
+        askedIds.remove(omittedId);
+      }
+    }
+    if (!answersAt(reader, state)) {
+      return;
+    }
+    int incarnation = reader.incarnation;
+    Set<String> answeredIds = new HashSet<>();
+    long[] mergedBits = {0};
+    for (Node source : nodes) {
+      if (source == reader || askedIds.contains(source.id)) {
+        scheduleEvent(
+            () -> {
+              if (!state.membership.hasSufficientSources(answeredIds::contains)
+                  && answersAt(source, state)) {
+                answeredIds.add(source.id);
+                mergedBits[0] |= source.getSourceBits();
+                if (state.membership.hasSufficientSources(answeredIds::contains)) {
+                  scheduleEvent(() -> completeChange(reader, incarnation, state, mergedBits[0]));
+                }
+              }
+            });
+      }
+    }
+  }
+
+  private static boolean answersAt(Node node, State state) {
+    return node.storeState(state)
+        && node.disk.state.membership.generation() == state.membership.generation();
+  }
+
+  /** The compare-and-set may outlive its process, or succeed on a fork. */
+  private void completeChange(Node node, int incarnation, State state, long mergedBits) {
+    if (node.incarnation != incarnation || !answersAt(node, state)) {
+      return;
+    }
+    node.disk = new Disk(node.disk.state, node.getSourceBits() | mergedBits);
+    scheduleEvent(
+        () -> {
+          boolean isCurrent =
+              latest.descendsFrom(state)
+                  && latest.membership.generation() == state.membership.generation();
+          if (!isCurrent && !drawPercent(4 * forkPercent)) {
+            return;
+          }
+          State base = isCurrent ? latest : state;
+          if (isVoter(base.membership, node)) {
+            writeState(base, base.membership.completeBarrier(node.zoneIndex));
+            return;
+          }
+          State joined = writeState(base, base.membership.completeJoin(node.zoneIndex));
+          standbyJoinCount +=
+              joined.membership.commitSet().countInstalledZones() == zoneCount / 2 + 1
+                      && !base.membership.members().get(node.zoneIndex).nodeId().equals(node.id)
+                  ? 1
+                  : 0;
+          scheduleEvent(() -> node.storeState(joined));
+          startOperation();
+        });
+  }
+
+  private void startOperation() {
+    List<Node> voters = new ArrayList<>(nodes.stream().filter(Node::isVoter).toList());
+    if (operationCount == Long.SIZE || voters.size() <= zoneCount / 2) {
+      return;
+    }
+    int operation = operationCount++;
+    List<Response> responses = new ArrayList<>();
+    for (int count = 0; count <= zoneCount / 2; count++) {
+      Node node = voters.remove(random.nextInt(voters.size()));
+      scheduleEvent(
+          () -> {
+            if (node.isVoter()) {
+              node.disk = new Disk(node.disk.state, node.disk.operationBits | 1L << operation);
+              responses.add(
+                  new Response(
+                      node.zoneIndex,
+                      node.getZoneMember().memberId(),
+                      node.disk.state.membership.getResponseGeneration(),
+                      node.disk.operationBits));
+              checkInvariant(operation, responses);
+            }
+          });
+    }
+  }
+
+  private void checkInvariant(int operation, List<Response> responses) {
+    if (responses.stream().map(Response::zoneIndex).distinct().count() <= zoneCount / 2
+        || states.stream().noneMatch(state -> areVotes(state.membership, responses))) {
+      return;
+    }
+    responses.forEach(response -> seenBits[operation] |= response.operationBits);
+    for (long bits = committedBits & ~seenBits[operation]; bits != 0; bits &= bits - 1) {
+      isViolated |= (seenBits[Long.numberOfTrailingZeros(bits)] >> operation & 1) == 0;
+    }
+    committedBits |= 1L << operation;
+  }
+
+  private static boolean areVotes(Membership membership, List<Response> responses) {
+    return responses.stream()
+        .allMatch(vote -> membership.isVote(vote.zoneIndex, vote.memberId, vote.generation));
+  }
+
+  private static boolean isVoter(Membership membership, Node node) {
+    Member member = membership.members().get(node.zoneIndex);
+    return member.isVoter() && member.nodeId().equals(node.id);
+  }
+
+  private State writeState(State parent, Membership membership) {
+    latest = new State(parent, membership);
+    states.add(latest);
+    return latest;
+  }
+
+  private void scheduleEvent(Runnable event) {
+    if (drawPercent(delayPercent)) {
+      delayedEvents.add(event);
+    } else {
+      event.run();
+    }
+  }
+
+  private State pickRecentState() {
+    int age = random.nextInt(Math.min(states.size(), 1 << random.nextInt(6)));
+    return states.get(states.size() - 1 - age);
+  }
+
+  private <T> T pickElement(List<T> elements) {
+    return elements.get(random.nextInt(elements.size()));
+  }
+
+  private boolean drawPercent(int percent) {
+    return random.nextInt(100) < percent;
+  }
+}

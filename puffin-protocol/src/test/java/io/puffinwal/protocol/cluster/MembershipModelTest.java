@@ -1,0 +1,24 @@
+package io.puffinwal.protocol.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+@Tag("slow")
+class MembershipModelTest {
+  private static final int SEED_COUNT = Integer.getInteger("seedCount", 10_000);
+
+  @ParameterizedTest
+  @CsvSource({"3,1", "3,2", "3,3", "5,2", "7,2"})
+  void anyTwoQuorumsIntersectAcrossForksAndRollbacks(int zoneCount, int nodesPerZone) {
+    long standbyJoinCount = 0;
+    for (long seed = 0; seed < SEED_COUNT; seed++) {
+      MembershipModel model = new MembershipModel(seed, zoneCount, nodesPerZone).runPhases();
+      assertThat(model.isViolated()).as("seed=%d", seed).isFalse();
+      standbyJoinCount += model.getStandbyJoinCount();
+    }
+    assertThat(standbyJoinCount > 0).isEqualTo(nodesPerZone > 1);
+  }
+}
