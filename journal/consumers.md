@@ -1,3 +1,5 @@
+Superseded by [consumer-holds](consumer-holds.md).
+
 # Consumers that miss nothing
 
 ## Problem

@@ -277,6 +277,20 @@ tests:
           - {labels: '{alertname="PuffinLogAtLimit"}', value: 1}
           - {labels: '{alertname="PuffinStorageAlmostFull"}', value: 1}
           - {labels: '{alertname="PuffinStorageFull"}', value: 1}
+  - name: one consumer stops, and another lags briefly
+    interval: 15s
+    input_series:
+      - *up_a1
+      - *member_a1
+      - {series: 'puffin_storage_capacity_bytes{job="puffin",instance="a1"}', values: 1000x80}
+      - {series: 'puffin_consumer_held_bytes{job="puffin",instance="a1",consumer="feed"}', values: 0x7 0+5x72}
+      - {series: 'puffin_consumer_held_bytes{job="puffin",instance="a1",consumer="audit"}', values: 0x7 150x1 0x70}
+    promql_expr_test:
+      - {expr: *ever_fired, eval_time: 7m, exp_samples: []}
+      - expr: *firing
+        eval_time: 9m
+        exp_samples:
+          - {labels: '{alertname="PuffinConsumerHoldsSpace"}', value: 1}
   - name: the scrub finds damage that is not repaired
     interval: 15s
     input_series:

@@ -136,6 +136,15 @@ groups:
         annotations:
           summary: Retained records fill {{ $value | humanizePercentage }} of {{ $labels.instance }}.
           action: Truncate logs, raise storage.capacity or add nodes.
+      - alert: PuffinConsumerHoldsSpace
+        expr: >-
+          max by (consumer) (puffin_consumer_held_bytes
+          / ignoring (consumer) group_left puffin_storage_capacity_bytes) > 0.1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: Consumer {{ $labels.consumer }} holds {{ $value | humanizePercentage }} of a node's capacity.
+          action: Restart the consumer, or remove it with `puffin consumer drop`.
       - alert: PuffinStorageFull
         expr: puffin_storage_full == 1
         for: 1m

@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * An immutable log name: 1 to 255 bytes of UTF-8 without control characters. The name of a register
- * (R26) starts with {@link #REGISTER_SEPARATOR} and may contain it, so no log can have that name.
+ * of format 2 starts with {@link #REGISTER_SEPARATOR} and may contain it, so no log can have that
+ * name.
  */
 public final class LogName implements Comparable<LogName> {
   public static final char REGISTER_SEPARATOR = 0x1f;

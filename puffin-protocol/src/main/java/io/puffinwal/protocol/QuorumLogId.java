@@ -13,8 +13,8 @@ public record QuorumLogId(LogName name, int partition, long epoch, int ordinal)
     implements Comparable<QuorumLogId> {
   public static QuorumLogId ofMetadataLog(LogName name, int partitionCount) {
     int partition =
-        ConsumerName.isRegistration(name)
-            ? ConsumerName.REGISTRY_PARTITION
+        Format2Register.isRegistration(name)
+            ? Format2Register.REGISTRY_PARTITION
             : Math.floorMod(name.getStableHash(), partitionCount);
     return new QuorumLogId(name, partition, 0, 0);
   }

@@ -33,6 +33,8 @@ public final class ReplicaState {
   /** Formats 1 and 2 never set it. */
   private static final int HAS_TRUNCATION = 8;
 
+  private static final int HAS_CURSORS = 16;
+
   private final long promisedEpoch;
   private final long ownerId;
   private final long positionEpoch;
@@ -44,6 +46,7 @@ public final class ReplicaState {
   private final long trimIndex;
   private final boolean isDeleted;
   private final byte[] entry;
+  private final Cursors cursors;
 
   public ReplicaState(
       long promisedEpoch,
@@ -53,6 +56,18 @@ public final class ReplicaState {
       long trimIndex,
       boolean isDeleted,
       byte[] entry) {
+    this(promisedEpoch, ownerId, position, commit, trimIndex, isDeleted, entry, Cursors.NONE);
+  }
+
+  public ReplicaState(
+      long promisedEpoch,
+      long ownerId,
+      Position position,
+      Position commit,
+      long trimIndex,
+      boolean isDeleted,
+      byte[] entry,
+      Cursors cursors) {
     this.promisedEpoch = promisedEpoch;
     this.ownerId = ownerId;
     positionEpoch = position.epoch();
@@ -64,6 +79,7 @@ public final class ReplicaState {
     this.trimIndex = trimIndex;
     this.isDeleted = isDeleted;
     this.entry = entry;
+    this.cursors = cursors;
   }
 
   public long promisedEpoch() {
@@ -107,6 +123,11 @@ public final class ReplicaState {
     return entry;
   }
 
+  /** R26: returns the cursors of a metadata log's consumers, which no promise fences. */
+  public Cursors cursors() {
+    return cursors;
+  }
+
   public static ReplicaState decode(ByteBuf in) {
     int flags = in.readUnsignedByte();
     if ((flags & DELETED) != 0) {
@@ -119,7 +140,8 @@ public final class ReplicaState {
         readPosition(in, flags),
         Wire.readVarLong(in),
         false,
-        (flags & HAS_ENTRY) != 0 ? Wire.readBytes(in) : NO_ENTRY);
+        (flags & HAS_ENTRY) != 0 ? Wire.readBytes(in) : NO_ENTRY,
+        (flags & HAS_CURSORS) != 0 ? Cursors.decode(in) : Cursors.NONE);
   }
 
   private static Position readPosition(ByteBuf in, int flags) {
@@ -138,7 +160,8 @@ public final class ReplicaState {
     out.writeByte(
         (ownerId != NO_OWNER ? HAS_OWNER : 0)
             | (hasTruncation ? HAS_TRUNCATION : 0)
-            | (entry.length > 0 ? HAS_ENTRY : 0));
+            | (entry.length > 0 ? HAS_ENTRY : 0)
+            | (cursors.isEmpty() ? 0 : HAS_CURSORS));
     Wire.writeVarLong(out, promisedEpoch);
     if (ownerId != NO_OWNER) {
       out.writeLong(ownerId);
@@ -153,6 +176,9 @@ public final class ReplicaState {
     if (entry.length > 0) {
       Wire.writeBytes(out, entry);
     }
+    if (!cursors.isEmpty()) {
+      cursors.encode(out);
+    }
   }
 
   /** Returns a metadata log's entry as a batch of one record, or an empty batch if it has none. */
@@ -163,22 +189,30 @@ public final class ReplicaState {
   }
 
   public ReplicaState withPromise(long epoch, long newOwnerId) {
-    return new ReplicaState(epoch, newOwnerId, position(), commit(), trimIndex, isDeleted, entry);
+    return new ReplicaState(
+        epoch, newOwnerId, position(), commit(), trimIndex, isDeleted, entry, cursors);
   }
 
   public ReplicaState withPosition(Position newPosition, byte[] newEntry) {
     return new ReplicaState(
-        promisedEpoch, ownerId, newPosition, commit(), trimIndex, isDeleted, newEntry);
+        promisedEpoch, ownerId, newPosition, commit(), trimIndex, isDeleted, newEntry, cursors);
   }
 
   public ReplicaState withCommit(Position newCommit) {
     return new ReplicaState(
-        promisedEpoch, ownerId, position(), newCommit, trimIndex, isDeleted, entry);
+        promisedEpoch, ownerId, position(), newCommit, trimIndex, isDeleted, entry, cursors);
   }
 
   public ReplicaState withTrimIndex(long newTrimIndex) {
     return new ReplicaState(
-        promisedEpoch, ownerId, position(), commit(), newTrimIndex, isDeleted, entry);
+        promisedEpoch, ownerId, position(), commit(), newTrimIndex, isDeleted, entry, cursors);
+  }
+
+  public ReplicaState withCursors(Cursors newCursors) {
+    return newCursors.equals(cursors)
+        ? this
+        : new ReplicaState(
+            promisedEpoch, ownerId, position(), commit(), trimIndex, isDeleted, entry, newCursors);
   }
 
   @Override
@@ -194,7 +228,8 @@ public final class ReplicaState {
         && commitEnd == state.commitEnd
         && trimIndex == state.trimIndex
         && isDeleted == state.isDeleted
-        && Arrays.equals(entry, state.entry);
+        && Arrays.equals(entry, state.entry)
+        && cursors.equals(state.cursors);
   }
 
   @Override

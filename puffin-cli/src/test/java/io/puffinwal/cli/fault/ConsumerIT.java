@@ -97,7 +97,7 @@ class ConsumerIT extends ClusterFixture {
   }
 
   @Test
-  void needsTheConsumeRightAndNeverFences() throws Exception {
+  void belongsToItsPrincipalAndNeverFences() throws Exception {
     LocalCluster local =
         closeAfterTest(LocalCluster.create(directory, createSpec(1).withTls(true)));
     local.start();
@@ -107,6 +107,8 @@ class ConsumerIT extends ClusterFixture {
           """
             - {principal: owner, right: write, logPrefix: ledger/0}
             - {principal: feed, right: consume, logPrefix: ledger/}
+            - {principal: other, right: consume, logPrefix: ledger/}
+            - {principal: operator, right: admin, logPrefix: ledger/}
           """;
       Files.writeString(
           node.configFile(),
@@ -125,6 +127,11 @@ class ConsumerIT extends ClusterFixture {
     assertRefused(feed.openConsumer("all", ""), "lacks the right CONSUME");
     assertRefused(feed.openWriter("ledger/0"), "lacks the right WRITE");
     assertRefused(feed.openConsumer("feed", "ledger/1"), "registeredLogPrefix=ledger/");
+    PuffinClient other = connectPrincipal(local, "other");
+    assertRefused(other.openConsumer("feed", "ledger/"), "owner=feed principal=other");
+    assertRefused(other.dropConsumer("feed"), "owner=feed principal=other");
+    other.openConsumer("obsolete", "ledger/").join().close();
+    connectPrincipal(local, "operator").dropConsumer("obsolete").join();
     assertThat(owner.listConsumers().join()).containsExactly(new ConsumerInfo("feed", "ledger/"));
 
     LogConsumer consumer = feed.openConsumer("feed", "ledger/").join();

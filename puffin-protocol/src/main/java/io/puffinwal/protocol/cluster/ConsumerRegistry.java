@@ -2,12 +2,14 @@ package io.puffinwal.protocol.cluster;
 
 import io.netty.buffer.ByteBuf;
 import io.puffinwal.protocol.ConsumerName;
+import io.puffinwal.protocol.LogName;
 import io.puffinwal.protocol.Wire;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * R26: the consumers of a cluster. Immutable.
@@ -32,6 +34,44 @@ public record ConsumerRegistry(
         List.copyOf(
             droppedIds.subList(
                 Math.max(0, droppedIds.size() - MAX_DROPPED_ID_COUNT), droppedIds.size()));
+  }
+
+  public @Nullable ConsumerRegistration findById(long consumerId) {
+    return registrations.stream()
+        .filter(consumer -> consumer.ids().contains(consumerId))
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** Format 2 and forked histories can have several, with different prefixes. */
+  public List<ConsumerRegistration> listByName(String name) {
+    return registrations.stream().filter(consumer -> consumer.name().name().equals(name)).toList();
+  }
+
+  public List<ConsumerRegistration> listByLog(LogName log) {
+    String logName = log.toString();
+    return registrations.stream()
+        .filter(consumer -> logName.startsWith(consumer.name().logPrefix()))
+        .toList();
+  }
+
+  /** Adds {@code consumer}, or replaces its earlier revision. */
+  public ConsumerRegistry putConsumer(ConsumerRegistration consumer) {
+    return new ConsumerRegistry(
+        Stream.concat(streamOthers(consumer), Stream.of(consumer)).toList(),
+        droppedIds,
+        isMigrated);
+  }
+
+  public ConsumerRegistry dropConsumer(ConsumerRegistration consumer) {
+    return new ConsumerRegistry(
+        streamOthers(consumer).toList(),
+        Stream.concat(droppedIds.stream(), consumer.ids().stream()).toList(),
+        isMigrated);
+  }
+
+  private Stream<ConsumerRegistration> streamOthers(ConsumerRegistration consumer) {
+    return registrations.stream().filter(other -> other.getId() != consumer.getId());
   }
 
   /** Returns the consumers of both histories that neither has dropped. */

@@ -38,6 +38,15 @@ public enum MessageType {
   DECLARE_LOAD(27, Right.WRITE_ANY),
   NODE_LOAD(28, Right.NONE),
 
+  // Codes 80-89: consumers. The handlers check the rights to each consumer and log.
+  CHANGE_CONSUMER(80, Right.CONNECT),
+  STORE_CURSORS(81, Right.CONNECT),
+  STORE_CURSORS_RESPONSE(82, Right.NONE),
+  GET_RELEASE_LIMITS(83, Right.PEER),
+  RELEASE_LIMITS(84, Right.NONE),
+  WATCH_LOGS(85, Right.CONNECT),
+  CHANGED_LOGS(86, Right.NONE),
+
   IDENTIFY_PEER(60, Right.PEER),
   CONFIRM_STATE(70, Right.PEER),
   JOIN_READ(30, Right.PEER),
@@ -80,6 +89,7 @@ public enum MessageType {
     NONE,
     CONNECT,
     READ,
+    CONSUME,
     WRITE,
     /** WRITE on at least one prefix. */
     WRITE_ANY,

@@ -4,10 +4,10 @@ import io.puffinwal.protocol.Position;
 import io.puffinwal.protocol.QuorumLogId;
 
 /**
- * R14: discards a segment's records below {@code trimIndex}, after the metadata log has committed
- * that truncation. Answered by {@link StatusResponse}.
+ * R14: tells a closed segment how far it is truncated. Its nodes then release those records by R26.
+ * Answered by {@link StatusResponse}.
  *
- * @param commit a committed position whose end is at least {@code trimIndex}
+ * @param commit the segment's final position, with a committed truncation index
  */
-public record Trim(@Field(1) QuorumLogId id, @Field(2) Position commit, @Field(3) long trimIndex)
+public record Trim(@Field(1) QuorumLogId id, @Field(2) Position commit)
     implements QuorumLogRequest {}

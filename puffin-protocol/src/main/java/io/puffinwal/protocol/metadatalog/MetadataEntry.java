@@ -22,8 +22,8 @@ import org.jspecify.annotations.Nullable;
  * @param truncationPoint a lower bound; the open segment's position may raise it (R14)
  * @param committedTruncationPoint a truncation point that was committed before this entry. It
  *     includes the truncation of every marker that has closed a segment
- * @param retainedSequence the first record that nodes keep (R26). It is below {@code
- *     truncationPoint} while a consumer may need the records between them
+ * @param retainedSequence the records below it are released, and their segments may be deleted
+ *     (R26). Nodes may have released later ones too
  * @param history the epochs before {@code epoch}
  */
 public record MetadataEntry(

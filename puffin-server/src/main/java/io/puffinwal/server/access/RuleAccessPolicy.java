@@ -1,6 +1,7 @@
 package io.puffinwal.server.access;
 
 import io.puffinwal.protocol.ConsumerName;
+import io.puffinwal.protocol.Format2Register;
 import io.puffinwal.protocol.LogName;
 import io.puffinwal.protocol.message.MessageType;
 import io.puffinwal.runtime.transport.TlsSettings;
@@ -9,8 +10,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
-import java.util.function.BiPredicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,10 +51,8 @@ public final class RuleAccessPolicy implements AccessPolicy {
               (name != null && name.isRegister())
                   ? mayReadRegister(readPrefixes, writePrefixes, name)
                   : matchesPrefix(readPrefixes, name);
-          case WRITE ->
-              (name != null && name.isRegister())
-                  ? matchesConsumer(consumePrefixes, name, String::startsWith)
-                  : matchesPrefix(writePrefixes, name);
+          case CONSUME -> matchesPrefix(consumePrefixes, name);
+          case WRITE -> (name == null || !name.isRegister()) && matchesPrefix(writePrefixes, name);
           case WRITE_ANY -> writePrefixes.length > 0;
           case ADMIN -> matchesPrefix(adminPrefixes, name);
           case PEER, NONE -> false;
@@ -97,30 +96,18 @@ public final class RuleAccessPolicy implements AccessPolicy {
         .toArray(byte[][]::new);
   }
 
-  /**
-   * R26: no rule may hide a registration from an owner, which would then release its records. An
-   * owner also needs the cursors of each consumer that may follow its logs.
-   */
+  /** The cursors of format 2 also matter to the owner of any log that their consumer follows. */
   private static boolean mayReadRegister(
       byte[][] readPrefixes, byte[][] writePrefixes, LogName register) {
-    return ConsumerName.isRegistration(register)
-        || matchesConsumer(readPrefixes, register, String::startsWith)
-        || matchesConsumer(
-            writePrefixes,
-            register,
-            (consumerPrefix, rulePrefix) -> rulePrefix.startsWith(consumerPrefix));
+    ConsumerName consumer = Format2Register.parseName(register);
+    return consumer != null
+        && (decodePrefixes(readPrefixes).anyMatch(consumer.logPrefix()::startsWith)
+            || decodePrefixes(writePrefixes)
+                .anyMatch(prefix -> prefix.startsWith(consumer.logPrefix())));
   }
 
-  /** {@code condition} receives the consumer's log prefix and that of a rule. */
-  private static boolean matchesConsumer(
-      byte[][] prefixes, LogName register, BiPredicate<String, String> condition) {
-    ConsumerName consumer = ConsumerName.parseRegister(register);
-    return consumer != null
-        && Arrays.stream(prefixes)
-            .anyMatch(
-                prefix ->
-                    condition.test(
-                        consumer.logPrefix(), new String(prefix, StandardCharsets.UTF_8)));
+  private static Stream<String> decodePrefixes(byte[][] prefixes) {
+    return Arrays.stream(prefixes).map(prefix -> new String(prefix, StandardCharsets.UTF_8));
   }
 
   /** A null {@code name} stands for the whole cluster, which only the empty prefix covers. */

@@ -122,6 +122,11 @@ public final class BatchingClusterStateStore implements ClusterStateStore {
   }
 
   @Override
+  public Lineage.Write getLastWrite() {
+    return publisher.getPublished().lineage().getLastWrite();
+  }
+
+  @Override
   public boolean includesWrite(Lineage.Write write) {
     return publisher.getPublished().lineage().includesWrite(write);
   }

@@ -16,6 +16,9 @@ public interface ClusterStateStore {
   /** Returns the write of the first state in which this node saw the partition's generation. */
   Lineage.Write getGenerationOrigin(int partition);
 
+  /** Returns the write that created {@link #getState}, which identifies it across forks. */
+  Lineage.Write getLastWrite();
+
   /** Returns false if {@code write} is later than {@link #getState} or belongs to a fork of it. */
   boolean includesWrite(Lineage.Write write);
 

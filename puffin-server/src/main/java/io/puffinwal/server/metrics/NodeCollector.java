@@ -6,6 +6,7 @@ import io.puffinwal.protocol.cluster.NodeInfo;
 import io.puffinwal.runtime.transport.NettyRuntime;
 import io.puffinwal.runtime.transport.TransportStatistics;
 import io.puffinwal.server.config.ConfigReloader;
+import io.puffinwal.server.hold.HeldSpace;
 import io.puffinwal.server.metadata.ZooKeeperMetadataStore;
 import io.puffinwal.server.node.NodeGauges;
 import io.puffinwal.server.node.StorageNode;
@@ -60,6 +61,18 @@ public final class NodeCollector {
       collectQueues(builder, gauges);
       builder.addGauge(
           "logs_at_limit", "Logs refused for their retained bytes", gauges.refusedLogCount());
+      builder.addGauges(
+          "consumer_held_bytes",
+          "Truncated records that the consumer has not committed",
+          "consumer",
+          gauges.heldSpaceByConsumer(),
+          HeldSpace::sizeBytes);
+      builder.addGauges(
+          "consumer_held_records",
+          "Their number",
+          "consumer",
+          gauges.heldSpaceByConsumer(),
+          HeldSpace::recordCount);
       collectRepair(builder, gauges.repair());
       collectCluster(builder, gauges);
     }

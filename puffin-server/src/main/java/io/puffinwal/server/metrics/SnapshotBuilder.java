@@ -7,9 +7,12 @@ import io.prometheus.metrics.model.snapshots.GaugeSnapshot.GaugeDataPointSnapsho
 import io.prometheus.metrics.model.snapshots.Labels;
 import io.prometheus.metrics.model.snapshots.MetricSnapshot;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.function.ToDoubleFunction;
+import java.util.stream.Collectors;
 
 /** Collects the values of one scrape. Names get the prefix {@code puffin_}. Not thread-safe. */
 final class SnapshotBuilder {
@@ -37,21 +40,32 @@ final class SnapshotBuilder {
         GaugeSnapshot.builder().name(PREFIX + name).help(help).dataPoint(point.build()).build());
   }
 
-  /** Adds a gauge with one series per constant of an enum, which bounds the label's values. */
-  <T extends Enum<T>> void addGauges(
-      String name, String help, String label, T[] constants, ToDoubleFunction<T> getValue) {
+  /** Adds a gauge with one series per key of {@code values}, whose number must be bounded. */
+  <T> void addGauges(
+      String name, String help, String label, Map<String, T> values, ToDoubleFunction<T> getValue) {
     GaugeSnapshot.Builder builder = GaugeSnapshot.builder().name(PREFIX + name).help(help);
-    for (T constant : constants) {
-      builder.dataPoint(
-          GaugeDataPointSnapshot.builder()
-              .labels(Labels.of(label, formatLabel(constant)))
-              .value(getValue.applyAsDouble(constant))
-              .build());
-    }
+    values.forEach(
+        (key, value) ->
+            builder.dataPoint(
+                GaugeDataPointSnapshot.builder()
+                    .labels(Labels.of(label, key))
+                    .value(getValue.applyAsDouble(value))
+                    .build()));
     snapshots.add(builder.build());
   }
 
-  /** Adds a counter; the exposition format appends {@code _total} to its name. */
+  /** Adds a gauge with one series per constant of an enum, which bounds the label's values. */
+  <T extends Enum<T>> void addGauges(
+      String name, String help, String label, T[] constants, ToDoubleFunction<T> getValue) {
+    addGauges(
+        name,
+        help,
+        label,
+        Arrays.stream(constants)
+            .collect(Collectors.toMap(SnapshotBuilder::formatLabel, constant -> constant)),
+        getValue);
+  }
+
   void addCounter(String name, String help, double value) {
     snapshots.add(
         CounterSnapshot.builder()

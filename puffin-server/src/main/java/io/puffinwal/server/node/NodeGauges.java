@@ -4,8 +4,10 @@ import io.puffinwal.protocol.cluster.ClusterState;
 import io.puffinwal.protocol.cluster.Member;
 import io.puffinwal.protocol.cluster.Membership;
 import io.puffinwal.protocol.cluster.NodeInfo;
+import io.puffinwal.server.hold.HeldSpace;
 import io.puffinwal.server.replica.RepairStatus;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /**
@@ -24,7 +26,8 @@ public record NodeGauges(
     int sessionCount,
     int waitingResponseCount,
     long journalBacklogBytes,
-    int refusedLogCount) {
+    int refusedLogCount,
+    Map<String, HeldSpace> heldSpaceByConsumer) {
   /**
    * Counts the partitions that lack a majority of voters. Where {@code localNodeId} votes, its
    * unresponsive peers do not count: the controller removes no voter while a majority is down.

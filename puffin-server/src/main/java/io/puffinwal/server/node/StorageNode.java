@@ -14,6 +14,10 @@ import io.puffinwal.runtime.rpc.NodeChannel;
 import io.puffinwal.runtime.rpc.NodePool;
 import io.puffinwal.server.access.AccessPolicy;
 import io.puffinwal.server.controller.ControlPlane;
+import io.puffinwal.server.hold.CursorService;
+import io.puffinwal.server.hold.RecordReleaser;
+import io.puffinwal.server.hold.RegistryMigration;
+import io.puffinwal.server.hold.RegistryService;
 import io.puffinwal.server.join.JoinService;
 import io.puffinwal.server.lifecycle.NodeStartup;
 import io.puffinwal.server.metadata.ClusterStateStore;
@@ -63,7 +67,8 @@ public final class StorageNode {
       SessionManager sessions,
       RepairService repair,
       JoinService joins,
-      LimitEnforcer limits) {}
+      LimitEnforcer limits,
+      RecordReleaser releaser) {}
 
   private final NodeEnvironment environment;
   private final SessionLimits sessionLimits;
@@ -201,7 +206,8 @@ public final class StorageNode {
         services.sessions.getSessionCount(),
         durability.getWaiterCount(),
         durability.getBacklogBytes(),
-        services.limits.getRefusedLogCount());
+        services.limits.getRefusedLogCount(),
+        services.releaser.listHeldSpace());
   }
 
   private void startServices(ClusterStateStore cluster) {
@@ -247,12 +253,19 @@ public final class StorageNode {
     SubscriptionService subscriptions = new SubscriptionService(context, reads);
     subscriptions.registerHandlers(dispatcher);
     table.setObserver(subscriptions);
+    new RegistryService(cluster).registerHandlers(dispatcher);
+    RegistryMigration.start(context);
+    CursorService cursors = new CursorService(context);
+    cursors.registerHandlers(dispatcher);
+    RecordReleaser releaser = new RecordReleaser(context, cursors);
+    releaser.start();
+
     RepairService repair = new RepairService(context, settings.repair());
     repair.start(dispatcher);
     JoinService joins =
         new JoinService(
             context, loads::listLoadedPartitions, settings.joinSourceTimeout(), () -> isWarmingUp);
-    services = new Services(context, sessions, repair, joins, limits);
+    services = new Services(context, sessions, repair, joins, limits, releaser);
     joins.start();
     dispatcher.register(
         MessageType.CHECK_NODE,

@@ -25,6 +25,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -34,7 +35,21 @@ public final class SubscriptionService implements ReplicaTable.Observer {
   /** A subscription that is further behind is replaying, and must not delay the tailing ones. */
   private static final int MAX_TAILING_LAG_RECORDS = 4096;
 
+  /**
+   * A read's end is fixed when it is submitted. Further subscriptions of a connection therefore
+   * wait unsubmitted, and each later pushes all that has committed meanwhile.
+   */
+  private static final int MAX_SESSION_READ_COUNT = 64;
+
+  /** The subscriptions of one connection. */
+  private static final class SessionSubscriptions {
+    final Map<Long, Subscription> byRequestId = new LinkedHashMap<>();
+    final SequencedSet<Subscription> waiting = new LinkedHashSet<>();
+    int readCount;
+  }
+
   private static final class Subscription {
+    final SessionSubscriptions siblings;
     final Session session;
     final long requestId;
     final QuorumLogId id;
@@ -43,8 +58,15 @@ public final class SubscriptionService implements ReplicaTable.Observer {
     long confirmedTombstoneGeneration;
     long creditBytes;
     boolean isReading;
+    boolean hasReadSlot;
 
-    Subscription(Session session, long requestId, Subscribe request, RequestScope scope) {
+    Subscription(
+        SessionSubscriptions siblings,
+        Session session,
+        long requestId,
+        Subscribe request,
+        RequestScope scope) {
+      this.siblings = siblings;
       this.scope = scope;
       this.session = session;
       this.requestId = requestId;
@@ -77,11 +99,11 @@ public final class SubscriptionService implements ReplicaTable.Observer {
   private final ReplicaTable table;
   private final ReadService reads;
   private final IsolationMonitor isolation;
+  private final LogWatchService watches;
 
   private final Map<QuorumLogId, LogSubscriptions> subscriptionsByLog = new HashMap<>();
 
-  private final Map<Session, Map<Long, Subscription>> subscriptionsBySession =
-      new LinkedHashMap<>();
+  private final Map<Session, SessionSubscriptions> subscriptionsBySession = new LinkedHashMap<>();
 
   private boolean isScanRunning;
   private boolean isScanRequested;
@@ -91,11 +113,13 @@ public final class SubscriptionService implements ReplicaTable.Observer {
     loop = context.loop();
     table = context.table();
     isolation = new IsolationMonitor(context, this::requestAdmissionScan);
+    watches = new LogWatchService(context, isolation);
   }
 
   public void registerHandlers(Dispatcher dispatcher) {
     dispatcher.register(MessageType.SUBSCRIBE, Subscribe.class, this::handleSubscribe);
     dispatcher.register(MessageType.GRANT_CREDIT, GrantCredit.class, this::handleGrantCredit);
+    watches.registerHandlers(dispatcher);
   }
 
   @Override
@@ -113,10 +137,10 @@ public final class SubscriptionService implements ReplicaTable.Observer {
     if (scope == null) {
       return;
     }
-    Subscription subscription = new Subscription(session, requestId, request, scope);
-    subscriptionsBySession
-        .computeIfAbsent(session, this::registerSession)
-        .put(requestId, subscription);
+    SessionSubscriptions siblings =
+        subscriptionsBySession.computeIfAbsent(session, this::registerSession);
+    Subscription subscription = new Subscription(siblings, session, requestId, request, scope);
+    siblings.byRequestId.put(requestId, subscription);
     LogSubscriptions subscriptions =
         subscriptionsByLog.computeIfAbsent(request.id(), id -> new LogSubscriptions());
     subscriptions.members.add(subscription);
@@ -126,10 +150,10 @@ public final class SubscriptionService implements ReplicaTable.Observer {
     pushRecords(subscription, table.findReplica(request.id()));
   }
 
-  private Map<Long, Subscription> registerSession(Session session) {
+  private SessionSubscriptions registerSession(Session session) {
     // The scopes of its subscriptions have closed by then.
     session.addCloseListener(() -> subscriptionsBySession.remove(session));
-    return new LinkedHashMap<>();
+    return new SessionSubscriptions();
   }
 
   private void handleGrantCredit(Session session, long requestId, GrantCredit grant) {
@@ -179,19 +203,25 @@ public final class SubscriptionService implements ReplicaTable.Observer {
       return;
     }
     subscription.isReading = true;
+    boolean isTailing = commitEnd - subscription.nextIndex <= MAX_TAILING_LAG_RECORDS;
+    if (isTailing && subscription.siblings.readCount == MAX_SESSION_READ_COUNT) {
+      subscription.siblings.waiting.add(subscription);
+      return;
+    }
+    subscription.hasReadSlot = isTailing;
+    subscription.siblings.readCount += isTailing ? 1 : 0;
     int maxBytes = (int) Math.min(subscription.creditBytes, Integer.MAX_VALUE);
     reads.submitRead(
         subscription.session,
         new Read(subscription.id, subscription.nextIndex, commitEnd, maxBytes),
-        commitEnd - subscription.nextIndex > MAX_TAILING_LAG_RECORDS
-            ? SchedulingGroup.BULK
-            : SchedulingGroup.TAIL,
+        isTailing ? SchedulingGroup.TAIL : SchedulingGroup.BULK,
         subscription.scope,
         response -> handleRecords(subscription, response));
   }
 
   private void handleRecords(Subscription subscription, Records response) {
     subscription.isReading = false;
+    releaseReadSlot(subscription);
     if (response.result() != Result.OK) {
       end(subscription, response);
       return;
@@ -213,8 +243,11 @@ public final class SubscriptionService implements ReplicaTable.Observer {
 
   private void startAdmissionScan() {
     isScanRequested = false;
+    watches.endInadmissibleWatches();
     List<Subscription> subscriptions = new ArrayList<>();
-    subscriptionsBySession.values().forEach(byId -> subscriptions.addAll(byId.values()));
+    subscriptionsBySession
+        .values()
+        .forEach(siblings -> subscriptions.addAll(siblings.byRequestId.values()));
     continueAdmissionScan(subscriptions.iterator());
   }
 
@@ -253,13 +286,30 @@ public final class SubscriptionService implements ReplicaTable.Observer {
   }
 
   private @Nullable Subscription findSubscription(Session session, long requestId) {
-    Map<Long, Subscription> subscriptions = subscriptionsBySession.get(session);
-    return subscriptions == null ? null : subscriptions.get(requestId);
+    SessionSubscriptions subscriptions = subscriptionsBySession.get(session);
+    return subscriptions == null ? null : subscriptions.byRequestId.get(requestId);
+  }
+
+  private void releaseReadSlot(Subscription subscription) {
+    if (!subscription.hasReadSlot) {
+      return;
+    }
+    subscription.hasReadSlot = false;
+    SessionSubscriptions siblings = subscription.siblings;
+    siblings.readCount--;
+    while (siblings.readCount < MAX_SESSION_READ_COUNT
+        && !siblings.waiting.isEmpty()
+        && !subscription.session.isClosed()) {
+      Subscription next = siblings.waiting.removeFirst();
+      next.isReading = false;
+      pushRecords(next, table.findReplica(next.id));
+    }
   }
 
   private void remove(Subscription subscription) {
-    Objects.requireNonNull(subscriptionsBySession.get(subscription.session))
-        .remove(subscription.requestId);
+    subscription.siblings.byRequestId.remove(subscription.requestId);
+    subscription.siblings.waiting.remove(subscription);
+    releaseReadSlot(subscription);
     LogSubscriptions remaining = Objects.requireNonNull(subscriptionsByLog.get(subscription.id));
     remaining.members.remove(subscription);
     remaining.snapshot = null;

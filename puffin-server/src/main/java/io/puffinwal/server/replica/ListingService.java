@@ -1,6 +1,5 @@
 package io.puffinwal.server.replica;
 
-import io.puffinwal.protocol.ConsumerName;
 import io.puffinwal.protocol.LogName;
 import io.puffinwal.protocol.QuorumLogId;
 import io.puffinwal.protocol.message.JoinRead;
@@ -111,7 +110,7 @@ public final class ListingService {
             partition,
             partition::isVoter,
             request.prefix(),
-            id -> isListed(id, request.prefix(), session))
+            id -> isListed(id, session))
         .respondAfter(findAfterId(request));
   }
 
@@ -124,16 +123,15 @@ public final class ListingService {
     try {
       return name.isEmpty()
           ? null
-          : new QuorumLogId(
-              LogName.ofLogOrRegister(name), request.partition(), 0, isFirstPage ? -1 : 0);
+          : new QuorumLogId(LogName.of(name), request.partition(), 0, isFirstPage ? -1 : 0);
     } catch (IllegalArgumentException e) {
       throw new InvalidRequestException("Invalid afterName or prefix: " + e.getMessage());
     }
   }
 
-  private static boolean isListed(QuorumLogId id, String prefix, Session session) {
+  private static boolean isListed(QuorumLogId id, Session session) {
     return id.isMetadataLog()
-        && id.name().isRegister() == prefix.equals(ConsumerName.REGISTRY_PREFIX)
+        && !id.name().isRegister()
         && session.getRights().isAllowed(MessageType.Right.READ, id.name());
   }
 
@@ -145,9 +143,6 @@ public final class ListingService {
     private final BooleanSupplier isAdmitted;
     private final byte[] prefix;
     private final Predicate<QuorumLogId> filter;
-
-    /** R26: the registry omits committed drops, so they add nothing to the cost of a truncation. */
-    private final boolean omitsDeleted;
 
     Listing(
         Session session,
@@ -162,7 +157,6 @@ public final class ListingService {
       this.isAdmitted = isAdmitted;
       this.prefix = prefix.getBytes(StandardCharsets.UTF_8);
       this.filter = filter;
-      omitsDeleted = prefix.equals(ConsumerName.REGISTRY_PREFIX);
     }
 
     /**
@@ -171,7 +165,7 @@ public final class ListingService {
      */
     void respondAfter(@Nullable QuorumLogId afterId) {
       DeletedLogTable deletedLogs = table.getDeletedLogs();
-      DeletedLogTable.Page page = omitsDeleted ? null : findNextPage(afterId);
+      DeletedLogTable.Page page = findNextPage(afterId);
       if (!isAdmitted.getAsBoolean()) {
         sendPage(Result.NOT_VOTER, List.of(), false);
       } else if (page == null || deletedLogs.isLoaded(page)) {
@@ -209,10 +203,6 @@ public final class ListingService {
               .takeWhile(replica -> lastId == null || replica.getId().compareTo(lastId) <= 0)
               .takeWhile(replica -> replica.getId().name().startsWith(prefix))
               .filter(replica -> filter.test(replica.getId()))
-              .filter(
-                  replica ->
-                      !omitsDeleted
-                          || !DeletedLogEvictor.isEvictable(replica.getId(), replica.getState()))
               .iterator();
       List<Replica> residents = Partition.takePage(replicas, MAX_PAGE_REPLICA_COUNT);
       NavigableMap<QuorumLogId, ReplicaSummary> summaries = new TreeMap<>();

@@ -287,7 +287,7 @@ public final class PartitionDigests {
       return 0;
     }
     long fields = Wire.mixBits(Math.max(0, commit.epoch() - id.epoch())) - Wire.mixBits(0);
-    fields += state.trimIndex();
+    fields += state.trimIndex() + state.cursors().computeDigest();
     fields += Wire.mixBits(commit.truncationIndex()) - Wire.mixBits(Position.NO_TRUNCATION);
     if (state.entry().length >= Long.BYTES && commit.equals(state.position())) {
       // The record's length and checksum reveal two entries at one position (R22).

@@ -118,6 +118,7 @@ public final class ReplicaRules {
         peer.commit().equals(peer.position())
             ? skipToCommit(state, peer.commit(), peer.entry())
             : applyCommit(id, state, peer.commit());
+    committed = committed.withCursors(state.cursors().mergeWith(peer.cursors()));
     return id.isMetadataLog() && peer.trimIndex() > committed.trimIndex()
         ? committed.withTrimIndex(peer.trimIndex())
         : applyTrim(committed, peer.trimIndex());
@@ -146,7 +147,8 @@ public final class ReplicaRules {
         isContradicted ? left.commit() : commit,
         isContradicted ? left.trimIndex() : Math.max(left.trimIndex(), right.trimIndex()),
         false,
-        isContradicted ? left.entry() : donor.entry());
+        isContradicted ? left.entry() : donor.entry(),
+        left.cursors().mergeWith(right.cursors()));
   }
 
   /**

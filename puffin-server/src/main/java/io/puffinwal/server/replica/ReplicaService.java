@@ -256,14 +256,7 @@ public final class ReplicaService {
         Long.MAX_VALUE,
         state -> {
           RequestValidator.validateCommit(trim, state, trim.commit());
-          // A trim may overtake frames. Skipping their records (R6) would take them off the live
-          // path.
-          boolean isSkipNeedless =
-              trim.commit().withoutTruncation().isAfter(state.position())
-                  && trim.trimIndex() <= state.commit().end();
-          ReplicaState committed =
-              isSkipNeedless ? state : ReplicaRules.applyCommit(trim.id(), state, trim.commit());
-          return createTransition(ReplicaRules.applyTrim(committed, trim.trimIndex()));
+          return createTransition(ReplicaRules.applyCommit(trim.id(), state, trim.commit()));
         });
   }
 

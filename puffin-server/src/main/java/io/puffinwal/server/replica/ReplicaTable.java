@@ -56,6 +56,8 @@ public final class ReplicaTable {
   private @Nullable SegmentListener segmentListener;
   private Consumer<Replica> metadataLogListener = _ -> {};
   private Consumer<Replica> removalListener = _ -> {};
+  private Consumer<Replica> entryListener = _ -> {};
+  private Consumer<Replica> truncationListener = _ -> {};
   private long tombstoneGeneration;
   private long missingRecordCount;
 
@@ -91,6 +93,16 @@ public final class ReplicaTable {
 
   public void setSegmentListener(SegmentListener listener) {
     segmentListener = listener;
+  }
+
+  /** Sets the listener for each metadata log whose position or commit position has changed. */
+  public void setEntryListener(Consumer<Replica> listener) {
+    entryListener = listener;
+  }
+
+  /** Sets the listener for each segment whose committed truncation index may have risen. */
+  public void setTruncationListener(Consumer<Replica> listener) {
+    truncationListener = listener;
   }
 
   void setRemovalListener(Consumer<Replica> listener) {
@@ -329,6 +341,12 @@ public final class ReplicaTable {
     replica.getPartition().getDigests().recordTransition(id, previous, state);
     if (id.isMetadataLog()) {
       metadataLogListener.accept(replica);
+      if (!state.position().equals(previous.position())
+          || !state.commit().equals(previous.commit())) {
+        entryListener.accept(replica);
+      }
+    } else if (state.commit().truncationIndex() > previous.commit().truncationIndex()) {
+      truncationListener.accept(replica);
     }
     if (replica.isObserved() && (state.isDeleted() || state.commit().isAfter(previous.commit()))) {
       replica.reportProgress();
@@ -352,6 +370,7 @@ public final class ReplicaTable {
       store.write(replica.getLog(), state, records);
       updateMissingCount(replica);
       metadataLogListener.accept(replica);
+      truncationListener.accept(replica);
     }
   }
 
@@ -422,6 +441,7 @@ public final class ReplicaTable {
         && state.promisedEpoch() == previous.promisedEpoch()
         && state.ownerId() == previous.ownerId()
         && state.trimIndex() == previous.trimIndex()
+        && state.cursors().equals(previous.cursors())
         && state.isDeleted() == previous.isDeleted();
   }
 

@@ -1,6 +1,5 @@
 package io.puffinwal.server.session;
 
-import io.puffinwal.protocol.ConsumerName;
 import io.puffinwal.protocol.LogName;
 import io.puffinwal.protocol.QuorumLogId;
 import io.puffinwal.protocol.message.Failure;
@@ -109,15 +108,7 @@ public final class Dispatcher {
   }
 
   private static String describeRight(MessageType.Right right, @Nullable LogName name) {
-    ConsumerName consumer = name == null ? null : ConsumerName.parseRegister(name);
-    if (consumer == null) {
-      return right + (name == null ? "" : " for log=" + name);
-    }
-    return "%s for consumer=%s logPrefix=%s"
-        .formatted(
-            right == MessageType.Right.WRITE ? "CONSUME" : right,
-            consumer.name(),
-            consumer.logPrefix());
+    return right + (name == null ? "" : " for log=" + name);
   }
 
   private void callHandler(

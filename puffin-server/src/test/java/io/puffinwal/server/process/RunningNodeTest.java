@@ -8,6 +8,7 @@ import io.puffinwal.protocol.Position;
 import io.puffinwal.protocol.QuorumLogId;
 import io.puffinwal.protocol.RecordBatch;
 import io.puffinwal.protocol.message.Append;
+import io.puffinwal.protocol.message.ChangeConsumer;
 import io.puffinwal.protocol.message.Delete;
 import io.puffinwal.protocol.message.Failure;
 import io.puffinwal.protocol.message.GetStatus;
@@ -16,7 +17,9 @@ import io.puffinwal.protocol.message.Message;
 import io.puffinwal.protocol.message.Relay;
 import io.puffinwal.protocol.message.Seal;
 import io.puffinwal.protocol.message.StartRebalance;
+import io.puffinwal.protocol.message.StateNotice;
 import io.puffinwal.protocol.message.StatusResponse;
+import io.puffinwal.protocol.message.StoreCursors;
 import io.puffinwal.protocol.message.TrafficClass;
 import io.puffinwal.protocol.message.Trim;
 import io.puffinwal.runtime.rpc.ChannelListener;
@@ -62,6 +65,9 @@ class RunningNodeTest {
   static void startCluster(@TempDir Path directory) throws Exception {
     cluster = new TlsTestCluster(directory);
     cluster.startAllNodes();
+    // Some series exist only for a registered consumer.
+    assertThat(sendRequest("warehouse", createConsumerChange(ChangeConsumer.Operation.OPEN)))
+        .isInstanceOf(StateNotice.class);
   }
 
   @AfterAll
@@ -87,7 +93,7 @@ class RunningNodeTest {
     return List.of(
         new Seal(LEDGER_LOG, 9, 7, 0),
         APPEND,
-        new Trim(LEDGER_LOG, new Position(1, 1), 1),
+        new Trim(LEDGER_LOG, new Position(1, 1, 1)),
         new Delete(LEDGER_LOG));
   }
 
@@ -98,6 +104,27 @@ class RunningNodeTest {
     assertDenied("ledger", new GetStatus(otherLog, 0), "lacks the right READ for log=payroll/7");
     assertDenied("ledger", new Relay("a1", 0, APPEND), "lacks the right PEER");
     assertDenied("ledger", new StartRebalance(), "lacks the right ADMIN");
+  }
+
+  @Test
+  void refusesAConsumersRequestsFromOtherPrincipals() throws Exception {
+    assertDenied(
+        "auditor", createConsumerChange(ChangeConsumer.Operation.OPEN), "lacks the right CONSUME");
+    assertDenied(
+        "ledger",
+        createConsumerChange(ChangeConsumer.Operation.START_DROP),
+        "lacks the right CONSUME");
+    assertDenied(
+        "mirror", createConsumerChange(ChangeConsumer.Operation.START_DROP), "owner=warehouse");
+    assertDenied(
+        "mirror",
+        new StoreCursors(
+            LEDGER_LOG.partition(), 1, List.of(new StoreCursors.Cursor(LEDGER_LOG.name(), 5))),
+        "owner=warehouse");
+  }
+
+  private static ChangeConsumer createConsumerChange(ChangeConsumer.Operation operation) {
+    return new ChangeConsumer(operation, 0, 1, 0, "feed", "ledger/");
   }
 
   @Test

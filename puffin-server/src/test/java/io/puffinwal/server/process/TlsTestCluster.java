@@ -143,6 +143,8 @@ final class TlsTestCluster implements AutoCloseable {
       access:
         - {principal: ledger, right: write, logPrefix: ledger/}
         - {principal: auditor, right: read, logPrefix: ledger/}
+        - {principal: warehouse, right: consume, logPrefix: ledger/}
+        - {principal: mirror, right: consume, logPrefix: ledger/}
       """
         .formatted(nodeId, getHost(nodeId), zooKeeper.getConnectString());
   }

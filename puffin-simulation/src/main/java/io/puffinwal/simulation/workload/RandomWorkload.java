@@ -96,8 +96,7 @@ public final class RandomWorkload {
       return random.nextInt(20, action.maxWeight);
     }
     if (action == Action.USE_CONSUMER) {
-      // A consumer has 33 quorum logs, which make a seed several times slower.
-      return random.drawChance(0.15) ? random.nextInt(4, action.maxWeight) : 0;
+      return random.drawChance(0.4) ? random.nextInt(4, action.maxWeight) : 0;
     }
     return random.drawChance(0.25) ? 0 : (int) random.drawLogUniform(1, action.maxWeight);
   }

@@ -5,22 +5,22 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.puffinwal.client.ConsumerCursor;
 import io.puffinwal.client.ConsumerNotFoundException;
 import io.puffinwal.client.LogPage;
-import io.puffinwal.client.LogRecord;
 import io.puffinwal.client.TruncatedException;
 import io.puffinwal.client.UnavailableException;
+import io.puffinwal.protocol.message.ChangeConsumer;
 import io.puffinwal.protocol.message.MessageType;
 import io.puffinwal.simulation.oracle.AppendHistory;
-import io.puffinwal.simulation.oracle.ConsumerHistory;
 import io.puffinwal.simulation.workload.Operation;
 import io.puffinwal.simulation.workload.SimulatedClient;
 import io.puffinwal.simulation.workload.SimulatedConsumer;
 import io.puffinwal.simulation.workload.SimulatedWriter;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.RepeatedTest;
 
-/** R26: what owners retain for consumers, and when they release it. */
-class ConsumerScenarioTest extends Scenario {
+/** R26: opens, commits and drops of consumers. */
+class ConsumerScenarioTest extends ConsumerScenario {
   @RepeatedTest(SEED_COUNT)
   void restartedConsumerResumesAtItsCursorAfterTruncationsByTwoOwners() {
     startCluster(1);
@@ -49,41 +49,6 @@ class ConsumerScenarioTest extends Scenario {
     waitForValue(second.commitPages(pages));
     second.close();
     waitUntilReleased(held);
-  }
-
-  @RepeatedTest(SEED_COUNT)
-  void truncationDoesNotUseARegistryReadThatStartedBeforeIt() {
-    startCluster(1);
-    SimulatedWriter writer = openWriter();
-    commitRecords(writer, 6);
-    HeldMessages emptyRegistry =
-        holdMessages(matchType(MessageType.REPLICA_PAGE).and(matchReceiver(writer.getClient())));
-    writer.truncateLog(2);
-    waitUntil(() -> emptyRegistry.getCount() == 3);
-    openConsumer(startClient()).close();
-    Operation<Long> truncation = writer.truncateLog(5);
-    runMillis(60);
-    emptyRegistry.release();
-    waitForValue(truncation);
-    runMillis(1000);
-
-    SimulatedConsumer consumer = openConsumer(startClient());
-    assertThat(listSequences(pollUntil(consumer, 6))).containsExactly(2L, 3L, 4L, 5L);
-    consumer.close();
-  }
-
-  @RepeatedTest(SEED_COUNT)
-  void truncationSucceedsWithoutTheRegistryAndReleasesLater() {
-    startCluster(1);
-    SimulatedWriter writer = openWriter();
-    AppendHistory append = commitRecords(writer, 3).getFirst();
-    Runnable heal = dropMessages(matchType(MessageType.LIST_METADATA_LOGS));
-    waitForValue(writer.truncateLog(2));
-    runMillis(15_000);
-    assertThat(cluster.listNodes()).allMatch(node -> storesRecord(node, append));
-
-    heal.run();
-    waitUntilReleased(append);
   }
 
   @RepeatedTest(SEED_COUNT)
@@ -129,12 +94,14 @@ class ConsumerScenarioTest extends Scenario {
     SimulatedClient staleClient = startClient();
     SimulatedConsumer stale = openConsumer(staleClient);
     List<LogPage> pages = pollUntil(stale, 3);
-    dropMessages(matchType(MessageType.GET_STATUS).and(matchSender(staleClient)));
+    dropMessages(matchType(MessageType.GET_CLUSTER_DELTA).and(matchSender(staleClient)));
     waitForValue(startClient().dropConsumer(getFeed()));
     openConsumer(startClient()).close();
 
-    assertThat(waitForFailure(stale.commitPages(pages)))
-        .isInstanceOf(ConsumerNotFoundException.class);
+    Operation<Integer> commit = stale.commitPages(pages);
+    runMillis(1000);
+    network.heal();
+    assertThat(waitForFailure(commit)).isInstanceOf(ConsumerNotFoundException.class);
     assertThat(waitForValue(startClient().listConsumerCursors(getFeed())))
         .containsExactly(new ConsumerCursor("feed", "ledger", 0, 0, 3));
   }
@@ -146,7 +113,7 @@ class ConsumerScenarioTest extends Scenario {
     SimulatedClient client = startClient();
     SimulatedConsumer consumer = openConsumer(client);
     List<LogPage> pages = pollUntil(consumer, 3);
-    dropMessages(matchType(MessageType.GET_STATUS).and(matchSender(client)));
+
     waitForValue(startClient().dropConsumer(getFeed()));
 
     assertThat(waitForFailure(consumer.commitPages(pages)))
@@ -168,6 +135,86 @@ class ConsumerScenarioTest extends Scenario {
   }
 
   @RepeatedTest(SEED_COUNT)
+  void failedDropCannotTakeEffectAfterALaterOpen() {
+    startCluster(1);
+    openConsumer(startClient()).close();
+    HeldMessages lastStep =
+        holdMessages(
+            delivery ->
+                delivery.message() instanceof ChangeConsumer change
+                    && change.operation() == ChangeConsumer.Operation.FINISH_DROP);
+    dropMessages(matchType(MessageType.CANCEL));
+    assertThat(waitForFailure(startClient().dropConsumer(getFeed())))
+        .isInstanceOf(UnavailableException.class);
+
+    SimulatedConsumer consumer = openConsumer(startClient());
+    lastStep.release();
+    commitRecords(openWriter(), 3);
+
+    waitForValue(consumer.commitPages(pollUntil(consumer, 3)));
+    assertThat(cluster.getState().consumers().registrations()).hasSize(1);
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void findsNewLogsWithoutListingAgain() {
+    startCluster(createSettings(1).withPartitionCount(4));
+    SimulatedConsumer consumer = openConsumer(startClient());
+    runMillis(1000);
+    HeldMessages listings = recordMessages(matchType(MessageType.LIST_METADATA_LOGS));
+
+    for (int count = 1; count <= 3; count++) {
+      SimulatedWriter writer = openWriter();
+      commitRecords(writer, 1);
+      waitForValue(consumer.commitPages(pollUntil(consumer, count)));
+      waitForValue(writer.deleteLog());
+      runMillis(5000);
+    }
+
+    assertThat(listings.getCount()).isZero();
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void concurrentInstancesCommitWithOneRequestPerVoter() {
+    startCluster(1);
+    commitRecords(openWriter(), 3);
+    List<SimulatedConsumer> instances =
+        Stream.generate(() -> openConsumer(startClient())).limit(4).toList();
+    List<List<LogPage>> pages = instances.stream().map(instance -> pollUntil(instance, 3)).toList();
+    HeldMessages requests =
+        recordMessages(matchType(MessageType.STORE_CURSORS).or(matchType(MessageType.SEAL)));
+
+    IntStream.range(0, 4)
+        .mapToObj(index -> instances.get(index).commitPages(pages.get(index)))
+        .toList()
+        .forEach(this::waitForValue);
+    runMillis(1000);
+
+    assertThat(requests.getCount()).isEqualTo(4 * 3);
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void cursorSurvivesTheLossOfOneOfItsTwoCopies() {
+    startCluster(1);
+    commitRecords(openWriter(), 3);
+    SimulatedClient client = startClient();
+    SimulatedConsumer consumer = openConsumer(client);
+    List<LogPage> pages = pollUntil(consumer, 3);
+    suspendRepair();
+    disconnect(client, ZONE_C);
+    waitForValue(consumer.commitPages(pages));
+    killClient(client);
+
+    getVoter(ZONE_A).wipeDisk();
+    getVoter(ZONE_A).start();
+    runMillis(1000);
+    waitUntil(cluster::hasAllVoters);
+    getVoter(ZONE_B).losePower();
+
+    assertThat(waitForValue(startClient().listConsumerCursors(getFeed())))
+        .containsExactly(new ConsumerCursor("feed", "ledger", 3, 0, 3));
+  }
+
+  @RepeatedTest(SEED_COUNT)
   void closeFinishesPendingCommits() {
     startCluster(1);
     commitRecords(openWriter(), 3);
@@ -179,39 +226,5 @@ class ConsumerScenarioTest extends Scenario {
     waitForValue(commit);
     assertThat(waitForValue(startClient().listConsumerCursors(getFeed())))
         .containsExactly(new ConsumerCursor("feed", "ledger", 3, 0, 3));
-  }
-
-  private ConsumerHistory getFeed() {
-    return cluster.getOracle().getConsumer("feed", "ledger");
-  }
-
-  private SimulatedConsumer openConsumer(SimulatedClient client) {
-    return waitForValue(client.openConsumer(getFeed(), consumer -> {}));
-  }
-
-  private List<LogPage> pollUntil(SimulatedConsumer consumer, long endSequence) {
-    List<LogPage> pages = new ArrayList<>();
-    while (consumer.getHistory().getNextSequence(log) < endSequence) {
-      List<LogPage> polled = waitForValue(consumer.pollPages());
-      assertThat(polled).isNotEmpty();
-      pages.addAll(polled);
-    }
-    return pages;
-  }
-
-  private static List<Long> listSequences(List<LogPage> pages) {
-    return pages.stream()
-        .flatMap(page -> page.records().stream())
-        .map(LogRecord::sequence)
-        .toList();
-  }
-
-  private Throwable waitForFailure(Operation<?> operation) {
-    waitUntil(operation::isDone);
-    return operation.getFailure();
-  }
-
-  private void waitUntilReleased(AppendHistory append) {
-    waitUntil(() -> cluster.listNodes().stream().noneMatch(node -> storesRecord(node, append)));
   }
 }

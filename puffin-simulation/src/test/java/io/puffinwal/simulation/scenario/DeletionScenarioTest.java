@@ -174,8 +174,8 @@ class DeletionScenarioTest extends Scenario {
   @RepeatedTest(SEED_COUNT)
   void segmentThatATrimRecreatesAfterTombstoneExpiryIsCollected() {
     startCluster(1);
+    AppendHistory append = commitRecords(openWriter(), 4).getLast();
     SimulatedWriter writer = openWriter();
-    AppendHistory append = commitRecords(writer, 4).getLast();
     HeldMessages trims =
         holdMessages(matchSender(writer.getClient()).and(matchType(MessageType.TRIM)));
     waitForValue(writer.truncateLog(2));

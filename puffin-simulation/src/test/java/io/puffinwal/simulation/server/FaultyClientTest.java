@@ -2,12 +2,10 @@ package io.puffinwal.simulation.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.puffinwal.protocol.Limits;
 import io.puffinwal.protocol.LogName;
 import io.puffinwal.protocol.Position;
 import io.puffinwal.protocol.QuorumLogId;
 import io.puffinwal.protocol.RecordBatch;
-import io.puffinwal.protocol.ReplicaState;
 import io.puffinwal.protocol.message.Append;
 import io.puffinwal.protocol.message.AppendResponse;
 import io.puffinwal.protocol.message.Commit;
@@ -75,7 +73,7 @@ class FaultyClientTest {
     for (int ordinal = 0; ordinal < 100; ordinal++) {
       for (long end : LARGE_VALUES) {
         QuorumLogId id = new QuorumLogId(NAME, 0, 1, ordinal);
-        writer.sendRequest(2, new Trim(id, new Position(1, end), 1));
+        writer.sendRequest(2, new Trim(id, new Position(1, end, 1)));
         writer.sendRequest(0, new Commit(id, new Position(1, end)));
         writer.sendRequest(4, new GetNodeReport());
         assertThat(((NodeReport) writer.getLastResponse()).missingRecordCount()).isPositive();
@@ -84,27 +82,10 @@ class FaultyClientTest {
   }
 
   @Test
-  void trimAtIndexZeroDoesNotSkipToAHugeCommitPosition() {
-    RawClient writer = new RawClient(startCluster(1).getNode("a0"), "writer");
-    for (long end : LARGE_VALUES) {
-      writer.sendRequest(2, new Trim(SEGMENT_ID, new Position(1, end), 0));
-
-      if (end > Limits.MAX_RECORD_COUNT) {
-        assertFailure(writer, Failure.Code.INVALID_REQUEST);
-      } else {
-        assertThat(((StatusResponse) writer.getLastResponse()).state())
-            .isEqualTo(ReplicaState.EMPTY);
-      }
-      writer.sendRequest(4, new GetNodeReport());
-      assertThat(((NodeReport) writer.getLastResponse()).missingRecordCount()).isZero();
-    }
-  }
-
-  @Test
   void refusesIndexesThatPeersCannotDecode() {
     RawClient writer = new RawClient(startCluster(1).getNode("a0"), "writer");
 
-    writer.sendRequest(2, new Trim(SEGMENT_ID, new Position(1, Long.MAX_VALUE), Long.MAX_VALUE));
+    writer.sendRequest(2, new Trim(SEGMENT_ID, new Position(1, Long.MAX_VALUE, Long.MAX_VALUE)));
 
     assertFailure(writer, Failure.Code.INVALID_REQUEST);
   }
@@ -286,7 +267,7 @@ class FaultyClientTest {
     return switch (random.nextInt(20)) {
       case 0 -> new Seal(id, generateValue(random), random.nextInt(3), ANY_TOMBSTONE_GENERATION);
       case 1, 2 -> new Commit(id, commit);
-      case 3, 4 -> new Trim(id, commit, generateValue(random));
+      case 3, 4 -> new Trim(id, commit.truncateBelow(generateValue(random)));
       case 5 ->
           random.nextInt(10) == 0 ? new Delete(id) : new GetStatus(id, ANY_TOMBSTONE_GENERATION);
       case 6 -> new CompleteTail(id);

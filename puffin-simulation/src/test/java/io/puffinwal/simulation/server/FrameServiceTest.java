@@ -19,7 +19,6 @@ import io.puffinwal.protocol.message.GetStatus;
 import io.puffinwal.protocol.message.Result;
 import io.puffinwal.protocol.message.Seal;
 import io.puffinwal.protocol.message.StatusResponse;
-import io.puffinwal.protocol.message.Trim;
 import io.puffinwal.server.access.AccessPolicy;
 import io.puffinwal.server.replica.NodeMetrics;
 import java.time.Duration;
@@ -109,19 +108,6 @@ class FrameServiceTest {
     assertAck(writer, 2, 3);
     assertThat(getState(FIRST_ID).position().end()).isEqualTo(1);
     assertThat(getState(SECOND_ID).position().end()).isEqualTo(4);
-  }
-
-  @Test
-  void skipsForTrimOnlyIfTrimIndexIsNotCommitted() {
-    sendFrame(writer, 1, new Entry(0, 1, createRecord(FIRST_ID, 1)));
-
-    writer.sendRequest(2, new Trim(FIRST_ID, new Position(1, 9), 1));
-    assertThat(getState(FIRST_ID).trimIndex()).isEqualTo(1);
-    assertThat(getState(FIRST_ID).position().end()).isEqualTo(2);
-
-    writer.sendRequest(4, new Trim(FIRST_ID, new Position(1, 9), 5));
-    assertThat(getState(FIRST_ID).trimIndex()).isEqualTo(5);
-    assertThat(getState(FIRST_ID).position().end()).isEqualTo(9);
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.puffinwal.storage.engine;
 
+import io.puffinwal.protocol.Cursors;
 import io.puffinwal.protocol.Position;
 import io.puffinwal.protocol.QuorumLogId;
 import io.puffinwal.protocol.ReplicaState;
@@ -78,6 +79,7 @@ final class IndexedLog extends ExtentList implements StoredLog {
   private long trimIndex;
   private boolean isDeleted;
   private byte[] entry = ReplicaState.EMPTY.entry();
+  private Cursors cursors = Cursors.NONE;
 
   IndexedLog(QuorumLogId id) {
     this.id = id;
@@ -107,7 +109,8 @@ final class IndexedLog extends ExtentList implements StoredLog {
             committedTruncationIndex),
         trimIndex,
         isDeleted,
-        entry);
+        entry,
+        cursors);
   }
 
   @SuppressWarnings("ReferenceEquality")
@@ -127,6 +130,9 @@ final class IndexedLog extends ExtentList implements StoredLog {
     // Even an unchanged reference would mark this object for the collector to scan.
     if (entry != state.entry()) {
       entry = state.entry();
+    }
+    if (cursors != state.cursors()) {
+      cursors = state.cursors();
     }
   }
 

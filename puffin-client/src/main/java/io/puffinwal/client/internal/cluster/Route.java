@@ -127,4 +127,15 @@ public final class Route {
       }
     }
   }
+
+  /** Returns the first responsive voter's channel, counting zones from {@code firstZoneIndex}. */
+  public @Nullable NodeChannel findResponsiveChannel(int firstZoneIndex) {
+    for (int step = 0; step < getZoneCount(); step++) {
+      NodeChannel channel = getChannel(Math.floorMod(firstZoneIndex + step, getZoneCount()));
+      if (channel != null && channel.isResponsive()) {
+        return channel;
+      }
+    }
+    return null;
+  }
 }

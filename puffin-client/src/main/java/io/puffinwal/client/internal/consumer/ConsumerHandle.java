@@ -2,6 +2,7 @@ package io.puffinwal.client.internal.consumer;
 
 import io.puffinwal.client.ClosedException;
 import io.puffinwal.client.ConsumerInfo;
+import io.puffinwal.client.ConsumerNotFoundException;
 import io.puffinwal.client.LogConsumer;
 import io.puffinwal.client.LogPage;
 import io.puffinwal.client.PuffinException;
@@ -11,9 +12,11 @@ import io.puffinwal.client.internal.cluster.ClientSettings;
 import io.puffinwal.client.internal.cluster.ClusterView;
 import io.puffinwal.client.internal.cluster.LoopGate;
 import io.puffinwal.client.internal.cluster.Scope;
+import io.puffinwal.client.internal.cluster.Watcher;
 import io.puffinwal.client.internal.reader.LogQuery;
 import io.puffinwal.client.internal.reader.ReadService;
 import io.puffinwal.protocol.LogName;
+import io.puffinwal.protocol.cluster.ConsumerRegistration;
 import io.puffinwal.runtime.EventLoop;
 import java.time.Duration;
 import java.util.LinkedHashMap;
@@ -29,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  * A running consumer. The methods of {@link LogConsumer} are thread-safe, and the others run on its
  * event loop.
  */
-final class ConsumerHandle implements LogConsumer, LoopGate.PendingCall {
+final class ConsumerHandle implements LogConsumer, LoopGate.PendingCall, Watcher {
   private static final Duration MAX_WAIT = Duration.ofDays(1);
 
   /** The buffer is as large as the read-ahead of this many replays. */
@@ -48,7 +51,8 @@ final class ConsumerHandle implements LogConsumer, LoopGate.PendingCall {
   private final Scope readScope = scope.createChild();
 
   private final ClientFuture<Void> termination = new ClientFuture<>();
-  private final CursorStore cursors;
+  private final long consumerId;
+  private final CursorWriter cursors;
   private final PageBuffer buffer;
   private final PrefixFollower follower;
   private final Set<Scope> operations = new LinkedHashSet<>();
@@ -59,37 +63,44 @@ final class ConsumerHandle implements LogConsumer, LoopGate.PendingCall {
   private @Nullable Poll poll;
   private @Nullable PuffinException stopCause;
 
-  ConsumerHandle(RegisterReader reader, LoopGate gate, Registration consumer) {
+  ConsumerHandle(
+      CursorReader reader,
+      LoopGate gate,
+      ConsumerRegistration consumer,
+      Map<LogName, Long> format2Cursors) {
     this.gate = gate;
     cluster = reader.cluster();
     reads = reader.reads();
     info = new ConsumerInfo(consumer.name().name(), consumer.name().logPrefix());
-    cursors = new CursorStore(cluster, scope, consumer);
+    consumerId = consumer.getId();
+    cursors = new CursorWriter(cluster, scope, consumerId);
     ClientSettings settings = cluster.getSettings();
     long bufferBytes =
         Math.min(settings.totalReadAheadBytes(), READ_AHEAD_MULTIPLIER * settings.readAheadBytes());
     buffer = new PageBuffer(bufferBytes, () -> gate.tryExecute(this::deliverPages));
-    follower = new PrefixFollower(reader, gate, readScope, consumer, cursors, buffer);
+    follower =
+        new PrefixFollower(reader, gate, readScope, consumer, format2Cursors, cursors, buffer);
   }
 
-  /** Finishes the open {@code operation}. */
-  void start(Scope operation, CompletableFuture<LogConsumer> future) {
+  /** Starts to read, and completes the open's {@code future}. */
+  void start(CompletableFuture<LogConsumer> future) {
     gate.registerCall(this);
-    trackOperation(operation);
-    var unused =
-        future.whenComplete(
-            (consumer, failure) -> {
-              if (!equals(consumer)) {
-                close();
-              }
-            });
-    cursors.loadCursors(
-        operation,
-        () -> {
-          operation.end();
-          follower.startListing();
-          future.complete(this);
-        });
+    cluster.addWatcher(this);
+    follower.start();
+    handleStateChange();
+    if (!future.complete(this)) {
+      startClose();
+    }
+  }
+
+  @Override
+  public void handleTick() {}
+
+  @Override
+  public void handleStateChange() {
+    if (cluster.getState().consumers().findById(consumerId) == null) {
+      scope.fail(new ConsumerNotFoundException(info.name()));
+    }
   }
 
   @Override
@@ -212,7 +223,7 @@ final class ConsumerHandle implements LogConsumer, LoopGate.PendingCall {
    */
   private void validateSequence(
       LogName log, long sequence, Runnable onValid, Consumer<RuntimeException> onInvalid) {
-    if (sequence <= follower.findReadEnd(log)) {
+    if (sequence <= follower.getReadEnd(log)) {
       onValid.run();
       return;
     }
@@ -257,6 +268,7 @@ final class ConsumerHandle implements LogConsumer, LoopGate.PendingCall {
     stopReading(cause);
     List.copyOf(operations).forEach(operation -> operation.fail(cause));
     termination.complete(null);
+    cluster.removeWatcher(this);
     gate.unregisterCall(this);
   }
 }

@@ -4,238 +4,169 @@ import io.puffinwal.client.ConsumerCursor;
 import io.puffinwal.client.ConsumerInfo;
 import io.puffinwal.client.ConsumerNotFoundException;
 import io.puffinwal.client.LogConsumer;
-import io.puffinwal.client.LogNotFoundException;
-import io.puffinwal.client.RequestRefusedException;
 import io.puffinwal.client.internal.cluster.ClusterView;
 import io.puffinwal.client.internal.cluster.LoopGate;
 import io.puffinwal.client.internal.cluster.Scope;
 import io.puffinwal.client.internal.reader.LogQuery;
-import io.puffinwal.client.internal.reader.LogView;
 import io.puffinwal.client.internal.reader.ReadService;
 import io.puffinwal.protocol.ConsumerName;
 import io.puffinwal.protocol.LogName;
-import io.puffinwal.protocol.metadatalog.RegisterValue;
+import io.puffinwal.protocol.cluster.ConsumerRegistration;
+import io.puffinwal.protocol.cluster.ConsumerRegistry;
+import io.puffinwal.protocol.metadatalog.MetadataEntryCodec;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Runs the client's calls that open, describe and drop consumers. Not thread-safe. */
 public final class ConsumerService {
   private final ClusterView cluster;
   private final LoopGate gate;
   private final ReadService reads;
-  private final RegisterReader reader;
+  private final CursorReader reader;
 
   public ConsumerService(ClusterView cluster, LoopGate gate, ReadService reads) {
     this.cluster = cluster;
     this.gate = gate;
     this.reads = reads;
-    reader = new RegisterReader(cluster, reads);
+    reader = new CursorReader(cluster, reads);
   }
 
   public void openConsumer(ConsumerName name, CompletableFuture<LogConsumer> future) {
     Scope scope = startOperation("openConsumer", name.logPrefix() + "*", future);
-    reader.findConsumers(
-        scope,
-        other -> other.name().equals(name.name()),
-        found -> {
-          if (!found.isEmpty() && found.stream().noneMatch(other -> other.name().equals(name))) {
-            scope.fail(
-                new RequestRefusedException(
-                    "Consumer is registered with another prefix: consumer=%s logPrefix=%s registeredLogPrefix=%s. Drop it, or use another name."
-                        .formatted(
-                            name.name(), name.logPrefix(), found.get(0).name().logPrefix())));
-            return;
-          }
-          new RegisterUpdate(
-                  cluster,
-                  scope,
-                  name.getRegistrationName(),
-                  (value, epoch) ->
-                      value.consumerId() == 0 ? new RegisterValue(epoch, Map.of()) : value,
-                  (value, epoch) ->
-                      new ConsumerHandle(reader, gate, new Registration(name, value.consumerId()))
-                          .start(scope, future))
-              .startAbove(0);
-        });
-  }
-
-  public void listConsumers(CompletableFuture<List<ConsumerInfo>> future) {
-    Scope scope = startOperation("listConsumers", "*", future);
-    reader.findConsumers(
-        scope,
-        name -> true,
-        found -> {
-          scope.end();
-          future.complete(
-              found.stream()
-                  .map(
-                      consumer ->
-                          new ConsumerInfo(consumer.name().name(), consumer.name().logPrefix()))
-                  .toList());
-        });
+    new RegistryChange(cluster, scope, name.name())
+        .openConsumer(
+            name,
+            consumer ->
+                reader.readFormat2Cursors(
+                    scope,
+                    consumer,
+                    null,
+                    format2Cursors -> {
+                      scope.end();
+                      new ConsumerHandle(reader, gate, consumer, format2Cursors).start(future);
+                    }));
   }
 
   public void dropConsumer(String name, CompletableFuture<Void> future) {
     Scope scope = startOperation("dropConsumer", "*", future);
-    visitRegistrations(
+    new RegistryChange(cluster, scope, name)
+        .dropConsumer(
+            () -> {
+              scope.end();
+              future.complete(null);
+            });
+  }
+
+  public void listConsumers(CompletableFuture<List<ConsumerInfo>> future) {
+    Scope scope = startOperation("listConsumers", "*", future);
+    readRegistry(
         scope,
-        name,
-        (consumer, onDone) ->
-            new RegisterUpdate(
-                    cluster,
-                    scope,
-                    consumer.name().getRegistrationName(),
-                    (value, epoch) -> RegisterValue.EMPTY,
-                    (value, epoch) -> clearShards(scope, consumer.name(), epoch, onDone))
-                .startAbove(0),
-        () -> {
+        null,
+        registry -> {
           scope.end();
-          future.complete(null);
+          future.complete(
+              registry.registrations().stream()
+                  .map(
+                      consumer ->
+                          new ConsumerInfo(consumer.name().name(), consumer.name().logPrefix()))
+                  .sorted(Comparator.comparing(ConsumerInfo::name))
+                  .toList());
         });
   }
 
   public void listConsumerCursors(String name, CompletableFuture<List<ConsumerCursor>> future) {
     Scope scope = startOperation("listConsumerCursors", "*", future);
-    List<ConsumerCursor> results = new ArrayList<>();
-    visitRegistrations(
+    readRegistry(
         scope,
-        name,
-        (consumer, onDone) -> {
-          Map<LogName, Long> cursors = new HashMap<>();
+        null,
+        registry -> {
+          List<ConsumerRegistration> consumers = registry.listByName(name);
+          if (consumers.isEmpty()) {
+            scope.fail(new ConsumerNotFoundException(name));
+            return;
+          }
+          List<ConsumerCursor> results = new ArrayList<>();
           var countdown =
-              new Countdown(
-                  ConsumerName.SHARD_COUNT,
-                  () -> queryLogs(scope, consumer, cursors, results, onDone));
-          for (int index = 0; index < ConsumerName.SHARD_COUNT; index++) {
-            reader.readCursors(
+              new Countdown(consumers.size(), () -> completeCursors(scope, results, future));
+          for (ConsumerRegistration consumer : consumers) {
+            reader.readFormat2Cursors(
                 scope,
                 consumer,
-                index,
-                shard -> {
-                  cursors.putAll(shard);
-                  countdown.finishStep();
-                });
+                null,
+                format2Cursors -> queryLogs(scope, consumer, format2Cursors, results, countdown));
           }
-        },
-        () -> completeCursors(scope, results, future));
+        });
   }
 
   public void listLogCursors(LogName log, CompletableFuture<List<ConsumerCursor>> future) {
     Scope scope = startOperation("listLogCursors", log, future);
-    reader.findConsumers(
-        scope,
-        name -> name.followsLog(log),
-        found -> {
-          Map<Registration, Map<LogName, Long>> shards = new LinkedHashMap<>();
-          var countdown = new Countdown(found.size(), () -> queryLog(scope, log, shards, future));
-          for (Registration consumer : found) {
-            reader.readCursors(
-                scope,
-                consumer,
-                ConsumerName.getShardIndex(log),
-                cursors -> {
-                  shards.put(consumer, cursors);
-                  countdown.finishStep();
-                });
-          }
-        });
-  }
-
-  /**
-   * Follows the read of the cursors, so the retained sequence covers one that a deletion removed.
-   */
-  private void queryLog(
-      Scope scope,
-      LogName log,
-      Map<Registration, Map<LogName, Long>> shards,
-      CompletableFuture<List<ConsumerCursor>> future) {
-    reads.queryLog(
+    readRegistry(
         scope,
         log,
-        LogQuery.Goal.END,
-        view -> {
-          if (view.isDeleted()) {
-            scope.fail(new LogNotFoundException(log.toString()));
-            return;
-          }
-          List<ConsumerCursor> results = new ArrayList<>();
-          shards.forEach(
-              (consumer, cursors) -> results.add(createCursor(consumer, log, cursors, view)));
-          completeCursors(scope, results, future);
-        });
-  }
-
-  /** Racing first opens with different prefixes can register {@code name} more than once. */
-  private void visitRegistrations(
-      Scope scope, String name, BiConsumer<Registration, Runnable> visitor, Runnable onDone) {
-    reader.findConsumers(
-        scope,
-        other -> other.name().equals(name),
-        found -> {
-          if (found.isEmpty()) {
-            scope.fail(new ConsumerNotFoundException(name));
-          } else {
-            var countdown = new Countdown(found.size(), onDone);
-            found.forEach(consumer -> visitor.accept(consumer, countdown::finishStep));
-          }
-        });
-  }
-
-  /** Keeps the cursors of a registration that has followed the drop at {@code dropEpoch}. */
-  private void clearShards(Scope scope, ConsumerName name, long dropEpoch, Runnable onDone) {
-    var countdown = new Countdown(ConsumerName.SHARD_COUNT, onDone);
-    for (int index = 0; index < ConsumerName.SHARD_COUNT; index++) {
-      new RegisterUpdate(
-              cluster,
-              scope,
-              name.getShardName(index),
-              (value, epoch) -> value.consumerId() > dropEpoch ? value : RegisterValue.EMPTY,
-              (value, epoch) -> countdown.finishStep())
-          .startAbove(0);
-    }
-  }
-
-  private void queryLogs(
-      Scope scope,
-      Registration consumer,
-      Map<LogName, Long> cursors,
-      List<ConsumerCursor> results,
-      Runnable onDone) {
-    reads.listLogNames(
-        scope,
-        consumer.name().logPrefix(),
-        logs -> {
-          var countdown = new Countdown(logs.size(), onDone);
-          for (LogName log : logs) {
-            reads.queryLog(
+        registry ->
+            reader.listLogCursors(
                 scope,
                 log,
-                LogQuery.Goal.END,
-                view -> {
-                  cluster.getOperations().restartTimeout(scope);
-                  if (!view.isDeleted()) {
-                    results.add(createCursor(consumer, log, cursors, view));
-                  }
-                  countdown.finishStep();
-                });
-          }
-        });
+                registry.listByLog(log),
+                results -> completeCursors(scope, results, future)));
   }
 
-  private static ConsumerCursor createCursor(
-      Registration consumer, LogName log, Map<LogName, Long> cursors, LogView view) {
-    return new ConsumerCursor(
-        consumer.name().name(),
-        log.toString(),
-        Math.max(cursors.getOrDefault(log, 0L), view.entry().retainedSequence()),
-        view.entry().truncationPoint(),
-        view.endSequence());
+  /** Asks the partition of {@code log}, or else the first. */
+  private void readRegistry(
+      Scope scope, @Nullable LogName log, Consumer<ConsumerRegistry> onRegistry) {
+    cluster.runWhenReady(
+        scope,
+        () ->
+            CursorCall.refreshRegistry(
+                cluster,
+                scope,
+                log == null ? 0 : cluster.getState().getMetadataLogId(log).partition(),
+                () -> onRegistry.accept(cluster.getState().consumers())));
+  }
+
+  /** Finishes one step of {@code countdown} when {@code results} has the cursors of all logs. */
+  private void queryLogs(
+      Scope scope,
+      ConsumerRegistration consumer,
+      Map<LogName, Long> format2Cursors,
+      List<ConsumerCursor> results,
+      Countdown countdown) {
+    reads.listMetadataLogs(
+        scope,
+        consumer.name().logPrefix(),
+        (log, state) -> {
+          cluster.getOperations().restartTimeout(scope);
+          if (state.entry().length == 0 || MetadataEntryCodec.isDeletionRecord(state.entry())) {
+            return;
+          }
+          long cursor =
+              Math.max(
+                  state.cursors().getSequence(consumer.ids()),
+                  format2Cursors.getOrDefault(log, 0L));
+          countdown.addStep();
+          reads.queryLog(
+              scope,
+              log,
+              LogQuery.Goal.END,
+              view ->
+                  reader.describeCursor(
+                      scope,
+                      consumer,
+                      log,
+                      view,
+                      cursor,
+                      result -> {
+                        cluster.getOperations().restartTimeout(scope);
+                        results.addAll(view.isDeleted() ? List.of() : List.of(result));
+                        countdown.finishStep();
+                      }));
+        },
+        countdown::finishStep);
   }
 
   private static void completeCursors(

@@ -1,6 +1,6 @@
 package io.puffinwal.client.internal.consumer;
 
-/** Runs a task when all of a known number of steps have finished. Not thread-safe. */
+/** Runs a task when all steps have finished. Not thread-safe. */
 final class Countdown {
   private final Runnable onFinished;
   private int remainingCount;
@@ -10,6 +10,11 @@ final class Countdown {
     this.onFinished = onFinished;
     remainingCount = stepCount + 1;
     finishStep();
+  }
+
+  /** Adds a step while another is unfinished. */
+  void addStep() {
+    remainingCount++;
   }
 
   void finishStep() {

@@ -1,12 +1,7 @@
 package io.puffinwal.client.internal.consumer;
 
-import static java.util.Objects.requireNonNull;
-
 import io.puffinwal.client.ClosedException;
-import io.puffinwal.client.ConsumerNotFoundException;
 import io.puffinwal.client.LogNotFoundException;
-import io.puffinwal.client.LogPage;
-import io.puffinwal.client.LogRecord;
 import io.puffinwal.client.PuffinException;
 import io.puffinwal.client.TruncatedException;
 import io.puffinwal.client.UnavailableException;
@@ -14,220 +9,225 @@ import io.puffinwal.client.internal.cluster.ClusterView;
 import io.puffinwal.client.internal.cluster.LoopGate;
 import io.puffinwal.client.internal.cluster.Scope;
 import io.puffinwal.client.internal.quorum.EntryDecoder;
-import io.puffinwal.client.internal.reader.RetainedSubscriber;
 import io.puffinwal.protocol.LogName;
 import io.puffinwal.protocol.ReplicaState;
+import io.puffinwal.protocol.cluster.ConsumerRegistration;
+import io.puffinwal.protocol.message.WatchLogs;
 import io.puffinwal.protocol.metadatalog.MetadataEntry;
+import io.puffinwal.protocol.metadatalog.MetadataEntryCodec;
+import io.puffinwal.runtime.Backoff;
+import java.time.Duration;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.Flow;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps one tail running for each log of a consumer. It lists the prefix periodically, and starts a
- * tail for each log that is new or whose tail has ended. Runs on the consumer's event loop, except
- * for the subscribers.
+ * Keeps one tail running for each log of a consumer that is not deleted. Runs on the consumer's
+ * event loop.
  */
-final class PrefixFollower {
-  /**
-   * The delay between listings grows with their size, which bounds their share of a node's time.
-   */
-  private static final long LISTING_DELAY_NANOS = 1_000_000_000;
-
-  private static final long LISTING_DELAY_NANOS_PER_LOG = 250_000;
-
+final class PrefixFollower implements PartitionWatch.Listener {
   private final ClusterView cluster;
   private final LoopGate gate;
-  private final RegisterReader reader;
+  private final CursorReader reader;
   private final Scope scope;
-  private final Registration consumer;
-  private final CursorStore cursors;
+  private final ConsumerRegistration consumer;
+  private final Map<LogName, Long> format2Cursors;
+  private final CursorWriter cursorWriter;
   private final PageBuffer buffer;
-  private final Map<LogName, Tail> tails = new LinkedHashMap<>();
+  private final Map<LogName, FollowedLog> logs = new LinkedHashMap<>();
+  private final Set<FollowedLog> unconfirmedLogs = new LinkedHashSet<>();
+  private boolean isConfirming;
 
   PrefixFollower(
-      RegisterReader reader,
+      CursorReader reader,
       LoopGate gate,
       Scope scope,
-      Registration consumer,
-      CursorStore cursors,
+      ConsumerRegistration consumer,
+      Map<LogName, Long> format2Cursors,
+      CursorWriter cursorWriter,
       PageBuffer buffer) {
     this.reader = reader;
     this.gate = gate;
     this.scope = scope;
     this.consumer = consumer;
-    this.cursors = cursors;
+    this.format2Cursors = format2Cursors;
+    this.cursorWriter = cursorWriter;
     this.buffer = buffer;
     cluster = reader.cluster();
-    scope.addEndListener(() -> tails.values().forEach(Tail::cancel));
+    scope.addEndListener(() -> logs.values().forEach(FollowedLog::cancelTail));
   }
 
-  void startListing() {
-    if (!scope.isEnded()) {
-      new Listing().start();
+  void start() {
+    for (int partition = 0; partition < cluster.getState().partitions().size(); partition++) {
+      var request = new WatchLogs(partition, consumer.name().logPrefix());
+      new PartitionWatch(cluster, reader.reads(), scope, request, this).start();
     }
   }
 
-  /**
-   * Returns the sequence after the records read from {@code log}, or -1 if that is deleted or
-   * unknown.
-   */
-  long findReadEnd(LogName log) {
-    Tail tail = tails.get(log);
-    return tail == null ? -1 : tail.nextSequence;
+  /** Returns the sequence after the records that were read from {@code log}, or 0. */
+  long getReadEnd(LogName log) {
+    FollowedLog followed = logs.get(log);
+    return followed == null ? 0 : followed.getNextSequence();
   }
 
-  /** The next listing recovers from the other failures. */
-  private void stopIfPermanent(Throwable cause) {
-    if (!(cause instanceof UnavailableException
-        || cause instanceof TruncatedException
-        || cause instanceof LogNotFoundException)) {
-      scope.fail(
-          cause instanceof PuffinException failure
-              ? failure
-              : new ClosedException("Consumer stopped after an internal error: " + cause));
+  @Override
+  public void handleListedLog(LogName log, ReplicaState metadataLog) {
+    if (logs.containsKey(log)) {
+      handleChangedLog(log);
+    } else if (!isAbsent(metadataLog)) {
+      addLog(log).resumeAt(metadataLog);
     }
   }
 
-  /** A listing that times out still starts the tails of the partitions that have answered. */
-  private final class Listing {
-    private final Scope operation = startOperation();
-    private final Map<LogName, Long> retainedSequences = new LinkedHashMap<>();
-    private long logCount;
+  @Override
+  public void handleChangedLog(LogName log) {
+    FollowedLog followed = logs.get(log);
+    if (followed == null) {
+      addLog(log).readMetadataLog();
+    } else if (followed.isIdle) {
+      followed.readMetadataLog();
+    } else {
+      followed.hasChanged = true;
+    }
+  }
 
-    void start() {
-      operation.addEndListener(() -> gate.tryExecute(this::confirmRegistration));
-      reader
-          .reads()
-          .listMetadataLogs(
-              operation, consumer.name().logPrefix(), this::handleLog, operation::end);
+  private FollowedLog addLog(LogName log) {
+    FollowedLog followed = new FollowedLog(log);
+    logs.put(log, followed);
+    return followed;
+  }
+
+  /** An uncommitted deletion counts too: the consumer has committed every record before it. */
+  private static boolean isAbsent(ReplicaState metadataLog) {
+    return metadataLog.entry().length == 0
+        || MetadataEntryCodec.isDeletionRecord(metadataLog.entry());
+  }
+
+  /** R26: a dropped consumer must fail, and not skip to a sequence that its drop has released. */
+  private void confirmRegistration() {
+    if (isConfirming || unconfirmedLogs.isEmpty()) {
+      return;
+    }
+    isConfirming = true;
+    List<FollowedLog> confirmedLogs = List.copyOf(unconfirmedLogs);
+    unconfirmedLogs.clear();
+    CursorCall.spreadRegistry(
+        cluster,
+        scope,
+        0,
+        () -> {
+          isConfirming = false;
+          if (cluster.getState().consumers().findById(consumer.getId()) != null) {
+            confirmedLogs.forEach(FollowedLog::startTail);
+            confirmRegistration();
+          }
+        });
+  }
+
+  /** A log that has a tail or is about to get one, unless it is idle. */
+  private final class FollowedLog {
+    private final LogName name;
+    private final Backoff backoff = new Backoff(Duration.ofMillis(1), Duration.ofSeconds(1));
+    private @Nullable LogTail tail;
+    private long startSequence;
+    private boolean hasFailed;
+
+    /** Whether the metadata log may have changed since its last read started. */
+    boolean hasChanged;
+
+    /** Whether it waits for a change after an unproven deletion, which must not repeat records. */
+    boolean isIdle;
+
+    FollowedLog(LogName name) {
+      this.name = name;
     }
 
-    private Scope startOperation() {
-      return cluster
-          .getOperations()
-          .startOperation(
-              "Following logs",
-              consumer.name().logPrefix() + "*",
-              PrefixFollower.this::stopIfPermanent);
+    long getNextSequence() {
+      return Math.max(startSequence, tail == null ? 0 : tail.getNextSequence());
     }
 
-    private void handleLog(LogName log, ReplicaState state) {
-      logCount++;
-      cluster.getOperations().restartTimeout(operation);
-      Tail tail = tails.get(log);
-      MetadataEntry entry =
-          tail == null || tail.isEnded
-              ? EntryDecoder.decodeOrFail(state.getEntryBatch(), cluster, operation)
-              : null;
-      if (entry != null && !entry.isDeleted()) {
-        retainedSequences.put(log, entry.retainedSequence());
-      } else if (entry != null && state.commit().equals(state.position())) {
-        // The log may have been created again since its partition was listed.
-        if (tail != null && tail.nextSequence <= entry.retainedSequence()) {
-          tails.remove(log);
+    void cancelTail() {
+      if (tail != null) {
+        tail.cancel();
+      }
+    }
+
+    void readMetadataLog() {
+      hasChanged = false;
+      isIdle = false;
+      reader.readMetadataLog(scope, name, this::resumeAt);
+    }
+
+    void resumeAt(ReplicaState metadataLog) {
+      if (isAbsent(metadataLog)) {
+        if (hasChanged) {
+          readMetadataLog();
+        } else if (tail == null || metadataLog.commit().equals(metadataLog.position())) {
+          logs.remove(name);
+        } else {
+          isIdle = true;
         }
-        cursors.removeCursor(log, entry.retainedSequence());
+        return;
+      }
+      MetadataEntry entry = EntryDecoder.decodeOrFail(metadataLog.getEntryBatch(), cluster, scope);
+      if (entry == null) {
+        return;
+      }
+      long cursor = metadataLog.cursors().getSequence(consumer.ids());
+      long format2Cursor = format2Cursors.getOrDefault(name, 0L);
+      if (format2Cursor > cursor) {
+        cursorWriter.queueCursor(name, format2Cursor);
+      }
+      startSequence = Math.max(getNextSequence(), Math.max(cursor, format2Cursor));
+      if (hasFailed) {
+        reader.findStoredSequence(scope, name, entry, startSequence, this::skipTo);
+      } else {
+        skipTo(entry.retainedSequence());
       }
     }
 
-    /** R26: a dropped consumer must fail, and not skip to a sequence that its drop has released. */
-    private void confirmRegistration() {
-      Scope confirmation = startOperation();
-      confirmation.addEndListener(
-          () ->
-              cluster
-                  .getLoop()
-                  .schedule(
-                      LISTING_DELAY_NANOS + LISTING_DELAY_NANOS_PER_LOG * logCount,
-                      PrefixFollower.this::startListing));
-      reader.readValue(
-          confirmation,
-          consumer.name().getRegistrationName(),
-          value -> {
-            confirmation.end();
-            if (value.consumerId() != consumer.consumerId()) {
-              scope.fail(new ConsumerNotFoundException(consumer.name().name()));
-            } else if (!scope.isEnded()) {
-              retainedSequences.forEach(this::startTail);
-            }
-          });
+    private void skipTo(long storedSequence) {
+      if (storedSequence > startSequence) {
+        startSequence = storedSequence;
+        unconfirmedLogs.add(this);
+        confirmRegistration();
+      } else {
+        startTail();
+      }
     }
 
-    private void startTail(LogName log, long retainedSequence) {
-      Tail previous = tails.get(log);
-      long sequence =
-          Math.max(
-              retainedSequence, previous == null ? cursors.getCursor(log) : previous.nextSequence);
-      Tail tail = new Tail(log.toString(), sequence);
-      tails.put(log, tail);
+    void startTail() {
+      long sequence = startSequence;
+      var newTail =
+          new LogTail(
+              name.toString(),
+              sequence,
+              buffer,
+              cause -> gate.tryExecute(() -> handleTailEnd(cause)));
+      tail = newTail;
       // One task per tail lets the earlier ones start, so that the client adds reader threads.
-      gate.tryExecute(() -> reader.reads().openReader(log).tailRecords(sequence).subscribe(tail));
-    }
-  }
-
-  private final class Tail implements RetainedSubscriber {
-    private final String logName;
-    private volatile Flow.@Nullable Subscription subscription;
-    private volatile boolean isCancelled;
-
-    /** Written only by the stream's event loop. */
-    volatile long nextSequence;
-
-    boolean isEnded;
-
-    Tail(String logName, long startSequence) {
-      this.logName = logName;
-      nextSequence = startSequence;
-    }
-
-    void cancel() {
-      isCancelled = true;
-      Flow.Subscription current = subscription;
-      if (current != null) {
-        current.cancel();
-      }
-    }
-
-    @Override
-    public void onSubscribe(Flow.Subscription newSubscription) {
-      subscription = newSubscription;
-      if (isCancelled) {
-        newSubscription.cancel();
-      }
-    }
-
-    @Override
-    public boolean hasSpace() {
-      return buffer.hasSpace();
-    }
-
-    @Override
-    public void handleBacklog() {
-      buffer.addBacklog(requireNonNull(subscription));
-    }
-
-    @Override
-    public void onNext(List<LogRecord> records) {
-      LogPage page = new LogPage(logName, records);
-      nextSequence = page.getEndSequence();
-      buffer.addPage(requireNonNull(subscription), page);
-    }
-
-    @Override
-    public void onError(Throwable cause) {
-      buffer.removeStream(requireNonNull(subscription));
       gate.tryExecute(
-          () -> {
-            isEnded = true;
-            stopIfPermanent(cause);
-          });
+          () -> reader.reads().openReader(name).tailRecords(sequence).subscribe(newTail));
     }
 
-    @Override
-    public void onComplete() {
-      onError(new IllegalStateException("A tail completed: log=" + logName));
+    private void handleTailEnd(Throwable cause) {
+      if (cause instanceof UnavailableException
+          || cause instanceof TruncatedException
+          || cause instanceof LogNotFoundException) {
+        hasFailed = true;
+        if (getNextSequence() > startSequence) {
+          backoff.resetDelay();
+        }
+        backoff.scheduleRetry(cluster.getLoop(), this::readMetadataLog);
+      } else {
+        scope.fail(
+            cause instanceof PuffinException failure
+                ? failure
+                : new ClosedException("Consumer stopped after an internal error: " + cause));
+      }
     }
   }
 }

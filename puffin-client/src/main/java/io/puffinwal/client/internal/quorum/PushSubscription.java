@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * One subscription to one voter of a quorum log. It ends at the first irregularity, and its owner
  * then subscribes again. Not thread-safe.
  */
-public final class PushSubscription implements StreamTable.Handler {
+public final class PushSubscription implements StreamTable.Handler, SubscriptionTable.Subscription {
   /** Why a subscription has ended. */
   public enum EndCause {
     /**
@@ -143,7 +143,12 @@ public final class PushSubscription implements StreamTable.Handler {
     }
   }
 
-  void end(EndCause cause) {
+  @Override
+  public void handleChannelLoss() {
+    end(EndCause.NODE_UNAVAILABLE);
+  }
+
+  private void end(EndCause cause) {
     if (!isEnded) {
       cancel();
       listener.handleEnd(cause);

@@ -13,15 +13,20 @@ import java.util.Set;
  * ping at a time, however many subscriptions it has. Not thread-safe.
  */
 public final class SubscriptionTable implements Watcher {
-  private final Map<NodeChannel, Set<PushSubscription>> subscriptionsByChannel =
-      new LinkedHashMap<>();
+  /** A request that a node answers with pushes. */
+  public interface Subscription {
+    /** Called if its connection is silent or was lost. It must then remove itself. */
+    void handleChannelLoss();
+  }
 
-  void addSubscription(NodeChannel channel, PushSubscription subscription) {
+  private final Map<NodeChannel, Set<Subscription>> subscriptionsByChannel = new LinkedHashMap<>();
+
+  public void addSubscription(NodeChannel channel, Subscription subscription) {
     subscriptionsByChannel.computeIfAbsent(channel, key -> new LinkedHashSet<>()).add(subscription);
   }
 
-  void removeSubscription(NodeChannel channel, PushSubscription subscription) {
-    Set<PushSubscription> subscriptions = subscriptionsByChannel.get(channel);
+  public void removeSubscription(NodeChannel channel, Subscription subscription) {
+    Set<Subscription> subscriptions = subscriptionsByChannel.get(channel);
     if (subscriptions != null && subscriptions.remove(subscription) && subscriptions.isEmpty()) {
       subscriptionsByChannel.remove(channel);
     }
@@ -44,9 +49,9 @@ public final class SubscriptionTable implements Watcher {
   }
 
   private void endSubscriptions(NodeChannel channel) {
-    for (PushSubscription subscription :
+    for (Subscription subscription :
         List.copyOf(subscriptionsByChannel.getOrDefault(channel, Set.of()))) {
-      subscription.end(PushSubscription.EndCause.NODE_UNAVAILABLE);
+      subscription.handleChannelLoss();
     }
   }
 }

@@ -5,6 +5,7 @@ import io.puffinwal.protocol.message.Message;
 import io.puffinwal.protocol.message.ReplicaPage;
 import io.puffinwal.protocol.message.Result;
 import io.puffinwal.protocol.message.StatusResponse;
+import io.puffinwal.protocol.message.StoreCursorsResponse;
 
 /** A response from one zone, with the fields that decide whether it counts in a quorum (R17). */
 public record Vote<R extends Message>(
@@ -18,6 +19,10 @@ public record Vote<R extends Message>(
     if (response instanceof AppendResponse append) {
       return new Vote<>(
           zoneIndex, append.result(), append.memberId(), append.generation(), response);
+    }
+    if (response instanceof StoreCursorsResponse stored) {
+      return new Vote<>(
+          zoneIndex, stored.result(), stored.memberId(), stored.generation(), response);
     }
     ReplicaPage page = (ReplicaPage) response;
     return new Vote<>(zoneIndex, page.result(), page.memberId(), page.generation(), response);

@@ -6,7 +6,6 @@ import io.puffinwal.client.internal.cluster.Scope;
 import io.puffinwal.client.internal.quorum.QuorumCall;
 import io.puffinwal.client.internal.quorum.TailQuery;
 import io.puffinwal.client.internal.quorum.Vote;
-import io.puffinwal.protocol.ConsumerName;
 import io.puffinwal.protocol.LogName;
 import io.puffinwal.protocol.ReplicaState;
 import io.puffinwal.protocol.message.ListMetadataLogs;
@@ -22,7 +21,7 @@ import java.util.function.BiConsumer;
 /**
  * Lists metadata logs, each with the latest state among a quorum of its voters. Not thread-safe.
  */
-final class LogLister {
+public final class LogLister {
   private final ClusterView cluster;
   private final Scope scope;
   private final OperationQueue queue;
@@ -46,13 +45,19 @@ final class LogLister {
     this.onEnd = onEnd;
   }
 
+  /** Returns the later state of a metadata log, with the cursors of both. */
+  public static ReplicaState mergeStates(ReplicaState left, ReplicaState right) {
+    ReplicaState later = right.position().isAfter(left.position()) ? right : left;
+    return later.withCursors(left.cursors().mergeWith(right.cursors()));
+  }
+
+  void startPartition(int partition) {
+    requestPage(new ListMetadataLogs(partition, prefix, ""));
+  }
+
   void start() {
-    if (prefix.equals(ConsumerName.REGISTRY_PREFIX)) {
-      requestPage(new ListMetadataLogs(ConsumerName.REGISTRY_PARTITION, prefix, ""));
-      return;
-    }
     for (int partition = 0; partition < cluster.getState().partitions().size(); partition++) {
-      requestPage(new ListMetadataLogs(partition, prefix, ""));
+      startPartition(partition);
     }
   }
 
@@ -69,10 +74,7 @@ final class LogLister {
     for (Vote<ReplicaPage> vote : votes) {
       List<ReplicaSummary> replicas = vote.response().replicas();
       for (ReplicaSummary replica : replicas) {
-        stateByName.merge(
-            replica.id().name(),
-            replica.state(),
-            (left, right) -> right.position().isAfter(left.position()) ? right : left);
+        stateByName.merge(replica.id().name(), replica.state(), LogLister::mergeStates);
       }
       if (vote.response().hasMore()) {
         LogName pageEnd = replicas.get(replicas.size() - 1).id().name();

@@ -142,8 +142,12 @@ final class PagePrefetcher {
 
   /** Drops all pages. */
   void reset() {
-    List<Page> dropped = List.copyOf(pages);
-    pages.clear();
+    dropPages(0);
+  }
+
+  private void dropPages(int firstIndex) {
+    List<Page> dropped = List.copyOf(pages.subList(firstIndex, pages.size()));
+    pages.subList(firstIndex, pages.size()).clear();
     for (Page page : dropped) {
       releaseReadAhead(page);
       if (page.operation != null) {
@@ -185,7 +189,7 @@ final class PagePrefetcher {
         new PageRequest(name, page.segment, page.start, page.end, pageBytes, recordBytes, group),
         requester != null ? requester : service.getScheduler().getArrivalRequester(),
         records -> handleRecords(page, records),
-        () -> handleDiscardedRecords(true));
+        () -> handleDiscardedPage(page));
   }
 
   private void handleRecords(Page page, List<LogRecord> records) {
@@ -206,6 +210,13 @@ final class PagePrefetcher {
     }
     page.end = receivedEnd;
     stream.advance();
+  }
+
+  /** Nodes release segments in any order, so the pages before {@code page} may still arrive. */
+  private void handleDiscardedPage(Page page) {
+    int index = pages.indexOf(page);
+    dropPages(Math.max(0, index));
+    handleDiscardedRecords(index <= 0);
   }
 
   private void handleDiscardedRecords(boolean isBlocking) {

@@ -66,7 +66,7 @@ public final class ReadService {
     cluster.addWatcher(tailRenewer);
   }
 
-  SubscriptionTable getSubscriptions() {
+  public SubscriptionTable getSubscriptions() {
     return subscriptions;
   }
 
@@ -151,6 +151,21 @@ public final class ReadService {
     var queue = new OperationQueue(cluster.getLoop(), queryPermits);
     cluster.runWhenReady(
         scope, new LogLister(cluster, scope, queue, prefix, onState, onEnd)::start);
+  }
+
+  /** Like {@link #listMetadataLogs}, for one partition. */
+  public void listPartition(
+      Scope scope,
+      int partition,
+      String prefix,
+      BiConsumer<LogName, ReplicaState> onState,
+      Runnable onEnd) {
+    new LogLister(cluster, scope, streamQueries, prefix, onState, onEnd).startPartition(partition);
+  }
+
+  /** Runs {@code query} with a permit, which it keeps until {@code scope} ends. */
+  public void submitQuery(Scope scope, Runnable query) {
+    callQueries.submit(scope, query);
   }
 
   /** Thread-safe. */

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.puffinwal.client.LogRecord;
 import io.puffinwal.client.PuffinException;
+import io.puffinwal.client.TruncatedException;
 import io.puffinwal.client.UnavailableException;
 import io.puffinwal.client.internal.cluster.ApplicationCalls;
 import io.puffinwal.client.internal.cluster.LoopGate;
@@ -189,7 +190,12 @@ final class RecordStream implements Flow.Subscription, LoopGate.PendingCall {
 
   /** Finds out why records that the view lists are gone. */
   void handleDiscardedRecords() {
-    refreshView();
+    if (retainedSubscriber == null) {
+      refreshView();
+    } else {
+      // The truncation point does not say where the held records start, so the consumer finds that.
+      fail(new TruncatedException(name.toString(), nextSequence, nextSequence + 1));
+    }
   }
 
   /** Queries the log again, unless a query is running. */

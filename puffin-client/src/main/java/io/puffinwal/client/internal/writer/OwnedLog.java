@@ -14,17 +14,15 @@ import io.puffinwal.client.internal.cluster.Counters;
 import io.puffinwal.client.internal.cluster.LoopGate;
 import io.puffinwal.client.internal.cluster.Route;
 import io.puffinwal.client.internal.cluster.Scope;
+import io.puffinwal.client.internal.consumer.DeletionWait;
 import io.puffinwal.client.internal.quorum.QuorumBackoff;
 import io.puffinwal.client.internal.quorum.TombstoneGenerationLease;
 import io.puffinwal.client.internal.reader.LogQuery;
-import io.puffinwal.protocol.ConsumerName;
 import io.puffinwal.protocol.LogName;
 import io.puffinwal.protocol.QuorumLogId;
 import io.puffinwal.protocol.metadatalog.EpochHistory;
-import io.puffinwal.protocol.metadatalog.MetadataEntry;
 import io.puffinwal.protocol.metadatalog.Segment;
 import io.puffinwal.runtime.Backoff;
-import io.puffinwal.runtime.rpc.NodeChannel;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -60,6 +58,7 @@ final class OwnedLog implements LoopGate.PendingCall {
   private final TombstoneGenerationLease lease;
   private final MetadataLogWriter metadataLog;
   private final TruncationWriter truncations;
+  private final ReleaseTracker releases;
   private final AppendQueue queue;
   private final Consumer<OwnedLog> onTerminated;
   private final CompletableFuture<PuffinException> termination = new ClientFuture<>();
@@ -71,9 +70,7 @@ final class OwnedLog implements LoopGate.PendingCall {
   private long countedLeaseGeneration;
   private boolean isRolling;
   private boolean isDeleting;
-
-  /** Whether a truncation has tried to release records since the last maintenance. */
-  private boolean hasRecentTruncation;
+  private boolean hasResumedRelease;
 
   /** Cleared by {@link WriteService} when it has stopped counting this writer. */
   boolean isCounted = true;
@@ -97,6 +94,9 @@ final class OwnedLog implements LoopGate.PendingCall {
     countLease();
     metadataLog = new MetadataLogWriter(cluster, scope, log, lease);
     truncations = new TruncationWriter(cluster, log.entry().truncationPoint());
+    releases =
+        new ReleaseTracker(
+            cluster, scope, name, metadataLog::getCommittedEntry, this::commitRelease);
     appender = startAppender();
   }
 
@@ -120,28 +120,27 @@ final class OwnedLog implements LoopGate.PendingCall {
     return termination;
   }
 
-  /**
-   * Renews a lease below {@code minTombstoneGeneration}, retries the cleanup of segments and
-   * releases the records that consumers no longer need.
-   */
+  /** Renews a lease below {@code minTombstoneGeneration}, and resumes the cleanup of segments. */
   void runMaintenance(long minTombstoneGeneration) {
     if (!scope.isEnded()) {
       if (lease.getConfirmedTombstoneGeneration() < minTombstoneGeneration) {
         lease.renew();
       }
       metadataLog.resumeCleanup();
-      if (!hasRecentTruncation) {
-        releaseRecords();
+      if (!hasResumedRelease) {
+        hasResumedRelease = true;
+        releases.handleTruncation(truncations.getCommittedPoint());
       }
-      hasRecentTruncation = false;
     }
   }
 
-  /** R26. Repeats the last truncation; the next maintenance retries a failure. */
-  private void releaseRecords() {
-    if (metadataLog.getCommittedEntry().retainedSequence() < truncations.getCommittedPoint()) {
-      releaseRecords(truncations.getCommittedPoint(), () -> {});
-    }
+  /** R26: lets the segments below {@code sequence}, which nodes have released, be deleted. */
+  private void commitRelease(long sequence) {
+    long truncationPoint = truncations.getCommittedPoint();
+    metadataLog.queueUpdate(
+        context.truncations(),
+        entry -> entry.truncateBelow(truncationPoint).releaseBelow(sequence),
+        () -> {});
   }
 
   /** Rolls if the placement prefers another partition and the metadata log can commit that. */
@@ -183,32 +182,13 @@ final class OwnedLog implements LoopGate.PendingCall {
       future.complete(null);
     } else {
       Scope operation = startOperation("truncateLog", future::completeExceptionally);
-      hasRecentTruncation = true;
       truncations.truncateBelow(
-          sequence, () -> releaseRecords(sequence, () -> completeOperation(operation, future)));
+          sequence,
+          () -> {
+            releases.handleTruncation(truncations.getCommittedPoint());
+            completeOperation(operation, future);
+          });
     }
-  }
-
-  /** R26: releases as much below the truncation point {@code sequence} as the consumers allow. */
-  private void releaseRecords(long sequence, Runnable onCommit) {
-    context
-        .retention()
-        .findReleaseLimit(
-            scope,
-            name,
-            sequence,
-            limit -> {
-              MetadataEntry committed = metadataLog.getCommittedEntry();
-              if (sequence <= committed.truncationPoint()
-                  && limit.sequence() <= committed.retainedSequence()) {
-                onCommit.run();
-              } else {
-                metadataLog.queueUpdate(
-                    context.truncations(),
-                    entry -> entry.truncateBelow(sequence).releaseBelow(limit.sequence()),
-                    onCommit);
-              }
-            });
   }
 
   /** R14. The handle has stopped accepting appends at {@code endSequence}. */
@@ -226,11 +206,14 @@ final class OwnedLog implements LoopGate.PendingCall {
             });
     queue.notifyCapacityWaiters();
     Runnable commit =
-        () ->
-            waitForConsumers(
-                endSequence,
+        new DeletionWait(
+                cluster,
+                context.reads(),
                 operation,
-                () -> commitDeletion(endSequence, cause, operation, future));
+                name,
+                endSequence,
+                () -> commitDeletion(endSequence, cause, operation, future))
+            ::start;
     queue.waitForCommit(
         endSequence,
         failure -> cluster.getLoop().execute(() -> truncations.waitForTruncations(commit)));
@@ -260,34 +243,6 @@ final class OwnedLog implements LoopGate.PendingCall {
     queue.failAppends(epoch, stopCause, /* areSentAbsent= */ false);
     onTerminated.accept(this);
     termination.complete(stopCause);
-  }
-
-  /** R26: a deleted log has no owner that could release its records later. */
-  private void waitForConsumers(long endSequence, Scope operation, Runnable onPassed) {
-    context
-        .retention()
-        .findReleaseLimit(
-            operation,
-            name,
-            endSequence,
-            limit -> {
-              if (Math.max(limit.sequence(), metadataLog.getCommittedEntry().retainedSequence())
-                  == endSequence) {
-                onPassed.run();
-                return;
-              }
-              operation.recordProblem(
-                  limit.consumerName() == null
-                      ? "the consumer registry has no quorum: partition="
-                          + ConsumerName.REGISTRY_PARTITION
-                      : "a consumer has not committed all records: consumer=%s cursor=%d endSequence=%d. Let it catch up, or drop it."
-                          .formatted(limit.consumerName(), limit.sequence(), endSequence));
-              cluster
-                  .getLoop()
-                  .schedule(
-                      NodeChannel.TICK.toNanos(),
-                      () -> waitForConsumers(endSequence, operation, onPassed));
-            });
   }
 
   private void commitDeletion(

@@ -1,12 +1,10 @@
 package io.puffinwal.client.internal.writer;
 
 import io.puffinwal.client.internal.cluster.ClusterView;
-import io.puffinwal.client.internal.cluster.Route;
 import io.puffinwal.client.internal.cluster.Scope;
 import io.puffinwal.client.internal.quorum.StatusCall;
 import io.puffinwal.protocol.LogName;
 import io.puffinwal.protocol.message.Delete;
-import io.puffinwal.protocol.message.Trim;
 import io.puffinwal.protocol.metadatalog.MetadataEntry;
 import io.puffinwal.protocol.metadatalog.Segment;
 import java.util.HashMap;
@@ -14,8 +12,8 @@ import java.util.HashSet;
 import java.util.Map;
 
 /**
- * R14 and R15: frees the records and segments that a committed entry no longer needs. Its requests
- * are valid forever, so they outlive the writer until the operation timeout. Not thread-safe.
+ * R14 and R15: deletes the segments that a committed entry no longer needs. Its requests are valid
+ * forever, so they outlive the writer until the operation timeout. Not thread-safe.
  */
 final class SegmentCleaner {
   /** Bounds the burst when one truncation makes thousands of segments obsolete. */
@@ -28,7 +26,7 @@ final class SegmentCleaner {
   private Map<Segment, Boolean> isDeletedBySegment = Map.of();
 
   private int runningDeletionCount;
-  private long trimmedSequence;
+
   private boolean isPassDue = true;
 
   SegmentCleaner(ClusterView cluster, LogName name) {
@@ -58,58 +56,15 @@ final class SegmentCleaner {
     }
   }
 
-  /** Trims and deletes what {@code committedEntry} allows and is not done or in progress. */
+  /** Deletes what {@code committedEntry} allows and is not done or in progress. */
   void cleanSegments(MetadataEntry committedEntry) {
     isPassDue = false;
     deleteSegments(committedEntry);
-    trimSegment(committedEntry);
   }
 
   /** Returns true before the first {@link #cleanSegments}, and if that has left work undone. */
   boolean isPassDue() {
     return isPassDue;
-  }
-
-  /** Trims the segment that contains the retained sequence. */
-  private void trimSegment(MetadataEntry committedEntry) {
-    long sequence = committedEntry.retainedSequence();
-    if (sequence <= trimmedSequence) {
-      return;
-    }
-    trimmedSequence = sequence;
-    Segment segment = committedEntry.findSegment(sequence);
-    if (segment != null && sequence > segment.startSequence()) {
-      sendTrim(
-          new Trim(
-              segment.getId(name),
-              segment.getCommit(sequence),
-              sequence - segment.startSequence()));
-    }
-  }
-
-  /**
-   * Voters copy each other's trim indexes (R19), so a trim needs no response while all of them are
-   * responsive. If every copy is lost nevertheless, the next truncation or the nodes' scan of the
-   * entries applies it.
-   */
-  private void sendTrim(Trim trim) {
-    Route route = cluster.getControlRoute(trim.id().partition());
-    if (Integer.bitCount(route.getResponsiveZones() & route.getWritableZones())
-        == route.getZoneCount()) {
-      route.broadcast(trim);
-    } else {
-      Scope scope =
-          cluster
-              .getOperations()
-              .startOperation(
-                  "Trim",
-                  name,
-                  failure -> {
-                    trimmedSequence = 0;
-                    isPassDue = true;
-                  });
-      new StatusCall(cluster, scope, trim, votes -> scope.end()).start();
-    }
   }
 
   private void deleteSegment(Segment segment, MetadataEntry committedEntry) {

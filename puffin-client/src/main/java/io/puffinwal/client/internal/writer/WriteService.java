@@ -10,7 +10,6 @@ import io.puffinwal.client.internal.cluster.LoopGate;
 import io.puffinwal.client.internal.cluster.OperationQueue;
 import io.puffinwal.client.internal.cluster.Scope;
 import io.puffinwal.client.internal.cluster.Watcher;
-import io.puffinwal.client.internal.consumer.RetentionService;
 import io.puffinwal.client.internal.placement.AffinityPlacement;
 import io.puffinwal.client.internal.placement.HashPlacement;
 import io.puffinwal.client.internal.placement.LagMonitor;
@@ -81,7 +80,6 @@ public final class WriteService implements Watcher {
             new AdmissionQueue(this::waitForMemory),
             new TruncationBatcher(cluster.getLoop(), gate),
             new OperationQueue(cluster.getLoop(), controlPermits),
-            new RetentionService(cluster, reads),
             placement);
     cluster.addWatcher(this);
     cluster.addWatcher(context.truncationBatcher());

@@ -4,7 +4,6 @@ import io.puffinwal.client.internal.append.AppendScheduler;
 import io.puffinwal.client.internal.cluster.ClusterView;
 import io.puffinwal.client.internal.cluster.LoopGate;
 import io.puffinwal.client.internal.cluster.OperationQueue;
-import io.puffinwal.client.internal.consumer.RetentionService;
 import io.puffinwal.client.internal.placement.Placement;
 import io.puffinwal.client.internal.reader.ReadService;
 
@@ -17,5 +16,4 @@ record WriterContext(
     AdmissionQueue memoryWaiters,
     TruncationBatcher truncationBatcher,
     OperationQueue truncations,
-    RetentionService retention,
     Placement placement) {}

@@ -1,0 +1,44 @@
+package io.puffinwal.protocol;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.buffer.Unpooled;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+
+class CursorsTest {
+  @Test
+  void mergeTakesEachMaximumInAnyOrder() {
+    var random = new Random(1);
+    for (int trial = 0; trial < 200; trial++) {
+      Map<Long, Long> expected = new HashMap<>();
+      Cursors[] replicas = {Cursors.NONE, Cursors.NONE};
+      for (int count = random.nextInt(12); count > 0; count--) {
+        long consumerId = random.nextLong(1, 8);
+        long sequence = random.nextLong(100);
+        expected.merge(consumerId, sequence, Math::max);
+        int index = random.nextInt(2);
+        replicas[index] = replicas[index].mergeWith(Cursors.of(consumerId, sequence));
+      }
+
+      Cursors merged = replicas[0].mergeWith(replicas[1]);
+
+      assertThat(merged).isEqualTo(replicas[1].mergeWith(replicas[0]));
+      expected.forEach(
+          (id, sequence) -> assertThat(merged.getSequence(List.of(id))).isEqualTo(sequence));
+      assertThat(Wire.decode(Unpooled.wrappedBuffer(Wire.encode(merged::encode)), Cursors::decode))
+          .isEqualTo(merged);
+    }
+  }
+
+  @Test
+  void removesOnlyTheCursorsOfDroppedConsumers() {
+    Cursors cursors = Cursors.of(1, 10).mergeWith(Cursors.of(2, 20));
+
+    assertThat(cursors.getSequence(List.of(1L, 2L))).isEqualTo(20);
+    assertThat(cursors.removeIf(id -> id == 2)).isEqualTo(Cursors.of(1, 10));
+  }
+}

@@ -1,0 +1,210 @@
+package io.puffinwal.server.hold;
+
+import io.puffinwal.protocol.Cursors;
+import io.puffinwal.protocol.LogName;
+import io.puffinwal.protocol.QuorumLogId;
+import io.puffinwal.protocol.cluster.ClusterState;
+import io.puffinwal.protocol.cluster.ConsumerRegistration;
+import io.puffinwal.protocol.message.Failure;
+import io.puffinwal.protocol.message.GetReleaseLimits;
+import io.puffinwal.protocol.message.Message;
+import io.puffinwal.protocol.message.MessageType;
+import io.puffinwal.protocol.message.ReleaseLimits;
+import io.puffinwal.protocol.message.Result;
+import io.puffinwal.protocol.message.StoreCursors;
+import io.puffinwal.protocol.message.StoreCursorsResponse;
+import io.puffinwal.protocol.metadatalog.MetadataEntry;
+import io.puffinwal.protocol.metadatalog.Segment;
+import io.puffinwal.runtime.RequestScope;
+import io.puffinwal.runtime.SchedulingGroup;
+import io.puffinwal.server.metadata.Lineage;
+import io.puffinwal.server.replica.MetadataEntries;
+import io.puffinwal.server.replica.NodeContext;
+import io.puffinwal.server.replica.Partition;
+import io.puffinwal.server.replica.Replica;
+import io.puffinwal.server.replica.ReplicaTable;
+import io.puffinwal.server.session.Dispatcher;
+import io.puffinwal.server.session.InvalidRequestException;
+import io.puffinwal.server.session.Session;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * R26: stores cursors in this node's metadata logs, and tells the nodes of their segments how far
+ * those allow a release. Not thread-safe.
+ */
+public final class CursorService {
+  private static final ReleaseLimits.Limit UNKNOWN_LIMIT = new ReleaseLimits.Limit(0, 0);
+
+  private final NodeContext context;
+  private final ReplicaTable table;
+
+  public CursorService(NodeContext context) {
+    this.context = context;
+    table = context.table();
+  }
+
+  public void registerHandlers(Dispatcher dispatcher) {
+    dispatcher.register(MessageType.STORE_CURSORS, StoreCursors.class, this::handleStoreCursors);
+    dispatcher.register(
+        MessageType.GET_RELEASE_LIMITS,
+        GetReleaseLimits.class,
+        (session, requestId, request) -> session.respond(requestId, computeLimits(request)));
+  }
+
+  Message computeLimits(GetReleaseLimits request) {
+    Lineage.Write write = context.cluster().getLastWrite();
+    if (!write.equals(new Lineage.Write(request.writerId(), request.stateVersion()))) {
+      return Failure.ofUnavailable("the node holds another state: version=" + write.version());
+    }
+    Map<LogName, @Nullable MetadataEntry> entries = new HashMap<>();
+    return new ReleaseLimits(
+        request.segmentIds().stream().map(id -> computeLimit(id, entries)).toList());
+  }
+
+  /** A segment's start is the same in every entry that lists it, committed or not. */
+  private ReleaseLimits.Limit computeLimit(
+      QuorumLogId segmentId, Map<LogName, @Nullable MetadataEntry> entries) {
+    ClusterState state = context.cluster().getState();
+    Replica metadataLog = table.findReplica(state.getMetadataLogId(segmentId.name()));
+    if (metadataLog == null || !metadataLog.getPartition().isServing()) {
+      return UNKNOWN_LIMIT;
+    }
+    MetadataEntry entry =
+        entries.computeIfAbsent(
+            segmentId.name(), _ -> MetadataEntries.decodeEntry(metadataLog.getState()));
+    for (Segment segment : entry == null ? List.<Segment>of() : entry.segments()) {
+      if (segment.epoch() == segmentId.epoch() && segment.ordinal() == segmentId.ordinal()) {
+        Cursors cursors = metadataLog.getState().cursors();
+        long minSequence = Long.MAX_VALUE;
+        long consumerId = 0;
+        for (ConsumerRegistration consumer : state.consumers().listByLog(segmentId.name())) {
+          long sequence = cursors.getSequence(consumer.ids());
+          consumerId = sequence < minSequence ? consumer.getId() : consumerId;
+          minSequence = Math.min(minSequence, sequence);
+        }
+        return new ReleaseLimits.Limit(
+            Math.max(0, minSequence - segment.startSequence()), consumerId);
+      }
+    }
+    return UNKNOWN_LIMIT;
+  }
+
+  private void handleStoreCursors(Session session, long requestId, StoreCursors request) {
+    Partition partition = table.getPartition(request.partition());
+    ConsumerRegistration consumer =
+        context.cluster().getState().consumers().findById(request.consumerId());
+    if (consumer == null) {
+      Result result = request.cursors().isEmpty() ? Result.OK : Result.NOT_STORED;
+      session.respond(requestId, createResponse(partition, result));
+      return;
+    }
+    Failure refusal = ConsumerAccess.checkUse(session, consumer);
+    if (refusal != null) {
+      session.respond(requestId, refusal);
+      return;
+    }
+    validateCursors(request, consumer);
+    RequestScope scope = session.openRequest(requestId);
+    if (scope != null) {
+      var write = new CursorWrite(session, requestId, request, scope);
+      context.loop().executeInGroup(SchedulingGroup.TAIL, write::start);
+    }
+  }
+
+  private void validateCursors(StoreCursors request, ConsumerRegistration consumer) {
+    ClusterState state = context.cluster().getState();
+    for (StoreCursors.Cursor cursor : request.cursors()) {
+      if (request.cursors().size() > StoreCursors.MAX_CURSOR_COUNT
+          || cursor.log().isRegister()
+          || !consumer.name().followsLog(cursor.log())
+          || state.getMetadataLogId(cursor.log()).partition() != request.partition()) {
+        throw new InvalidRequestException(
+            "Cursors must be at most %d, under logPrefix=%s and in partition=%d: cursorCount=%d log=%s"
+                .formatted(
+                    StoreCursors.MAX_CURSOR_COUNT,
+                    consumer.name().logPrefix(),
+                    request.partition(),
+                    request.cursors().size(),
+                    cursor.log()));
+      }
+    }
+  }
+
+  private StoreCursorsResponse createResponse(Partition partition, Result result) {
+    return new StoreCursorsResponse(
+        partition.isServing() ? result : Result.NOT_VOTER,
+        partition.getMemberId(),
+        partition.getGeneration(),
+        context.cluster().getState().version());
+  }
+
+  /** One request, which may wait for pages of deleted logs (R24). */
+  private final class CursorWrite {
+    private final Session session;
+    private final long requestId;
+    private final StoreCursors request;
+    private final RequestScope scope;
+    private final Partition partition;
+    private final long memberId;
+    private final Set<Long> droppedIds;
+    private Result result = Result.OK;
+    private int pendingCount;
+
+    CursorWrite(Session session, long requestId, StoreCursors request, RequestScope scope) {
+      this.session = session;
+      this.requestId = requestId;
+      this.request = request;
+      this.scope = scope;
+      partition = table.getPartition(request.partition());
+      memberId = partition.getMemberId();
+      droppedIds = new HashSet<>(context.cluster().getState().consumers().droppedIds());
+    }
+
+    void start() {
+      pendingCount = request.cursors().size() + 1;
+      for (StoreCursors.Cursor cursor : request.cursors()) {
+        var id = new QuorumLogId(cursor.log(), request.partition(), 0, 0);
+        table.loadState(
+            id,
+            () -> {
+              storeCursor(id, cursor.sequence());
+              finishStep();
+            });
+      }
+      finishStep();
+    }
+
+    /** A cursor creates no replica, so a consumer cannot fill the heap. */
+    private void storeCursor(QuorumLogId id, long sequence) {
+      if (!partition.isServing()
+          || partition.getMemberId() != memberId
+          || !table.isStateLoaded(id)
+          || table.getState(id).entry().length == 0) {
+        result = Result.NOT_STORED;
+        return;
+      }
+      table.restoreIfEvicted(id);
+      table.update(
+          id,
+          state ->
+              state.withCursors(
+                  state
+                      .cursors()
+                      .mergeWith(Cursors.of(request.consumerId(), sequence))
+                      .removeIf(droppedIds::contains)));
+    }
+
+    private void finishStep() {
+      if (--pendingCount == 0) {
+        StoreCursorsResponse response = createResponse(partition, result);
+        scope.close();
+        context.durability().runWhenDurable(() -> session.respond(requestId, response));
+      }
+    }
+  }
+}

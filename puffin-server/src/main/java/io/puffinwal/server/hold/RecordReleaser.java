@@ -1,0 +1,271 @@
+package io.puffinwal.server.hold;
+
+import static java.util.Objects.requireNonNull;
+
+import io.puffinwal.protocol.QuorumLogId;
+import io.puffinwal.protocol.ReplicaState;
+import io.puffinwal.protocol.cluster.ClusterState;
+import io.puffinwal.protocol.cluster.Member;
+import io.puffinwal.protocol.cluster.Membership;
+import io.puffinwal.protocol.message.GetReleaseLimits;
+import io.puffinwal.protocol.message.Message;
+import io.puffinwal.protocol.message.ReleaseLimits;
+import io.puffinwal.protocol.message.TrafficClass;
+import io.puffinwal.runtime.SchedulingGroup;
+import io.puffinwal.runtime.rpc.NodeChannel;
+import io.puffinwal.runtime.rpc.NodePool;
+import io.puffinwal.server.metadata.Lineage;
+import io.puffinwal.server.replica.NodeContext;
+import io.puffinwal.server.replica.Partition;
+import io.puffinwal.server.replica.Replica;
+import io.puffinwal.server.replica.ReplicaRules;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedSet;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * R26: trims this node's segments to the lesser of their committed truncation index and their log's
+ * cursors. See journal/consumer-holds.md. Not thread-safe.
+ *
+ * <p>This node's cluster state may lack a consumer. A round therefore takes the truncations that
+ * are known when it starts, and applies one only after a quorum of its partition's voters has
+ * answered that it holds the same state. That costs one request per peer, not per log.
+ */
+public final class RecordReleaser {
+  private static final Duration ROUND_INTERVAL = Duration.ofMillis(100);
+
+  /**
+   * Bounds the time for which a round occupies the event loop. Further rounds follow at once for
+   * new truncations, but held segments take turns at this number per interval.
+   */
+  private static final int MAX_ROUND_SEGMENT_COUNT = 256;
+
+  private final NodeContext context;
+  private final CursorService cursors;
+  private final SequencedSet<Replica> truncatedSegments = new LinkedHashSet<>();
+  private final SequencedSet<Replica> heldSegments = new LinkedHashSet<>();
+  private final HeldSpaceTable heldSpace = new HeldSpaceTable();
+  private boolean isRoundScheduled;
+
+  public RecordReleaser(NodeContext context, CursorService cursors) {
+    this.context = context;
+    this.cursors = cursors;
+  }
+
+  public void start() {
+    context.table().setTruncationListener(this::handleTruncation);
+    for (Partition partition : context.table().getPartitions()) {
+      partition.getReplicasAfter(null).forEach(this::handleTruncation);
+    }
+  }
+
+  /** Returns what each consumer holds on this node, as of each segment's last round. */
+  public Map<String, HeldSpace> listHeldSpace() {
+    return heldSpace.listTotals(context.cluster().getState().consumers());
+  }
+
+  private static boolean hasTruncatedRecords(Replica segment) {
+    ReplicaState state = segment.getState();
+    return !segment.isRemoved() && state.commit().truncationIndex() > state.trimIndex();
+  }
+
+  private void handleTruncation(Replica segment) {
+    if (hasTruncatedRecords(segment)) {
+      heldSegments.remove(segment);
+      truncatedSegments.add(segment);
+      scheduleRounds();
+    }
+  }
+
+  private void scheduleRounds() {
+    if (!isRoundScheduled && !(truncatedSegments.isEmpty() && heldSegments.isEmpty())) {
+      isRoundScheduled = true;
+      context.loop().schedule(ROUND_INTERVAL.toNanos(), this::startRounds);
+    }
+  }
+
+  private void startRounds() {
+    int roundCount = Math.ceilDiv(truncatedSegments.size(), MAX_ROUND_SEGMENT_COUNT);
+    for (int index = 0; index < roundCount; index++) {
+      context.loop().executeInGroup(SchedulingGroup.TAIL, () -> startRound(truncatedSegments));
+    }
+    context
+        .loop()
+        .executeInGroup(
+            SchedulingGroup.TAIL,
+            () -> {
+              startRound(heldSegments);
+              isRoundScheduled = false;
+              scheduleRounds();
+            });
+  }
+
+  private void startRound(SequencedSet<Replica> queue) {
+    Round round = new Round();
+    for (int count = Math.min(queue.size(), MAX_ROUND_SEGMENT_COUNT); count > 0; count--) {
+      Replica segment = queue.removeFirst();
+      if (hasTruncatedRecords(segment)) {
+        round.addSegment(segment);
+      } else {
+        heldSpace.removeSegment(segment);
+      }
+    }
+    round.sendRequests();
+  }
+
+  /** One segment in a round. */
+  private static final class Release {
+    final Replica segment;
+    final long truncationIndex;
+
+    /** Null until a voter of the metadata log has answered, if the log has a consumer. */
+    ReleaseLimits.@Nullable Limit limit;
+
+    Release(Replica segment) {
+      this.segment = segment;
+      truncationIndex = segment.getState().commit().truncationIndex();
+    }
+  }
+
+  private final class Round {
+    private final ClusterState state = context.cluster().getState();
+    private final Lineage.Write write = context.cluster().getLastWrite();
+    private final Map<Integer, List<Release>> releasesByPartition = new LinkedHashMap<>();
+
+    /** For each node that is asked, the segments whose limits it supplies. */
+    private final Map<String, List<Release>> releasesByNodeId = new LinkedHashMap<>();
+
+    private final Set<String> agreeingNodeIds = new HashSet<>();
+
+    /** Random, because a voter may lack a cursor until anti-entropy has copied it. */
+    private final int zoneOffset = context.loop().getRandom().nextInt(state.zones().size());
+
+    private int pendingRequestCount;
+
+    void addSegment(Replica segment) {
+      QuorumLogId id = segment.getId();
+      Release release = new Release(segment);
+      boolean hasConsumer = !state.consumers().listByLog(id.name()).isEmpty();
+      List<String> sourceIds =
+          hasConsumer
+              ? listResponsiveVoters(state.getMetadataLogId(id.name()).partition())
+              : List.of();
+      if (!state.consumers().isMigrated()
+          || (hasConsumer && sourceIds.isEmpty())
+          || !(releasesByPartition.containsKey(id.partition())
+              || tryAddPartition(id.partition()))) {
+        heldSegments.add(segment);
+        return;
+      }
+      requireNonNull(releasesByPartition.get(id.partition())).add(release);
+      if (hasConsumer) {
+        addNode(sourceIds.get(zoneOffset % sourceIds.size())).add(release);
+      } else {
+        release.limit = new ReleaseLimits.Limit(Long.MAX_VALUE, 0);
+      }
+    }
+
+    private boolean tryAddPartition(int partition) {
+      List<String> voterIds = listResponsiveVoters(partition);
+      if (voterIds.size() < state.getMembership(partition).getQuorumSize()) {
+        return false;
+      }
+      voterIds.forEach(this::addNode);
+      releasesByPartition.put(partition, new ArrayList<>());
+      return true;
+    }
+
+    private List<Release> addNode(String nodeId) {
+      return releasesByNodeId.computeIfAbsent(nodeId, _ -> new ArrayList<>());
+    }
+
+    private List<String> listResponsiveVoters(int partition) {
+      return state.getMembership(partition).members().stream()
+          .filter(Member::isVoter)
+          .map(Member::nodeId)
+          .filter(nodeId -> isOwnNode(nodeId) || getChannel(nodeId).isResponsive())
+          .toList();
+    }
+
+    private boolean isOwnNode(String nodeId) {
+      return nodeId.equals(context.table().getNodeId());
+    }
+
+    private NodeChannel getChannel(String nodeId) {
+      return context.peers().getChannel(nodeId, TrafficClass.CONTROL);
+    }
+
+    void sendRequests() {
+      pendingRequestCount = releasesByNodeId.size();
+      releasesByNodeId.forEach(
+          (nodeId, releases) -> {
+            var request =
+                new GetReleaseLimits(
+                    write.version(),
+                    write.writerId(),
+                    releases.stream().map(release -> release.segment.getId()).toList());
+            if (isOwnNode(nodeId)) {
+              handleResponse(nodeId, releases, cursors.computeLimits(request));
+            } else {
+              getChannel(nodeId)
+                  .request(
+                      request,
+                      NodePool.PEER_REQUEST_TIMEOUT,
+                      response -> handleResponse(nodeId, releases, response));
+            }
+          });
+    }
+
+    private void handleResponse(String nodeId, List<Release> releases, Message response) {
+      if (response instanceof ReleaseLimits limits && limits.limits().size() == releases.size()) {
+        agreeingNodeIds.add(nodeId);
+        for (int index = 0; index < releases.size(); index++) {
+          releases.get(index).limit = limits.limits().get(index);
+        }
+        releasesByPartition.forEach(this::applyReleases);
+      }
+      if (--pendingRequestCount == 0) {
+        releasesByPartition.values().stream()
+            .flatMap(List::stream)
+            .forEach(release -> heldSegments.add(release.segment));
+        scheduleRounds();
+      }
+    }
+
+    private void applyReleases(int partition, List<Release> releases) {
+      Membership membership = state.getMembership(partition);
+      int agreeingZoneMask =
+          membership.selectZones(
+              member -> member.isVoter() && agreeingNodeIds.contains(member.nodeId()));
+      if (Integer.bitCount(agreeingZoneMask) >= membership.getQuorumSize()) {
+        releases.removeIf(this::tryTrimSegment);
+      }
+    }
+
+    private boolean tryTrimSegment(Release release) {
+      Replica segment = release.segment;
+      if (release.limit == null) {
+        return false;
+      }
+      if (hasTruncatedRecords(segment)) {
+        long index = Math.min(release.truncationIndex, release.limit.index());
+        context.table().update(segment.getId(), own -> ReplicaRules.applyTrim(own, index));
+      }
+      if (hasTruncatedRecords(segment)) {
+        heldSpace.putSegment(segment, release.limit.consumerId());
+        heldSegments.add(segment);
+        scheduleRounds();
+      } else {
+        heldSpace.removeSegment(segment);
+      }
+      return true;
+    }
+  }
+}

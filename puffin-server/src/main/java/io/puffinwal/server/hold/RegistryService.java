@@ -1,0 +1,152 @@
+package io.puffinwal.server.hold;
+
+import io.puffinwal.protocol.ConsumerName;
+import io.puffinwal.protocol.Wire;
+import io.puffinwal.protocol.cluster.ClusterState;
+import io.puffinwal.protocol.cluster.ConsumerRegistration;
+import io.puffinwal.protocol.cluster.ConsumerRegistry;
+import io.puffinwal.protocol.message.ChangeConsumer;
+import io.puffinwal.protocol.message.Failure;
+import io.puffinwal.protocol.message.Message;
+import io.puffinwal.protocol.message.MessageType;
+import io.puffinwal.protocol.message.StateNotice;
+import io.puffinwal.runtime.RequestScope;
+import io.puffinwal.server.metadata.ClusterStateStore;
+import io.puffinwal.server.session.Dispatcher;
+import io.puffinwal.server.session.InvalidRequestException;
+import io.puffinwal.server.session.Session;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** R26: executes {@link ChangeConsumer} requests on the cluster state. Not thread-safe. */
+public final class RegistryService {
+  /** With the largest memberships, the state must still fit in one value of the metadata store. */
+  private static final int MAX_REGISTRY_BYTES = 128 << 10;
+
+  /** Bounds the requests that wait for the metadata store. */
+  private static final int MAX_PENDING_COUNT = 256;
+
+  private static final Failure OUTDATED =
+      Failure.ofUnavailable("the node has another version of the consumer's registration");
+
+  private final ClusterStateStore cluster;
+  private int pendingCount;
+
+  public RegistryService(ClusterStateStore cluster) {
+    this.cluster = cluster;
+  }
+
+  public void registerHandlers(Dispatcher dispatcher) {
+    dispatcher.register(MessageType.CHANGE_CONSUMER, ChangeConsumer.class, this::handleChange);
+  }
+
+  private void handleChange(Session session, long requestId, ChangeConsumer request) {
+    Change change = new Change(session, request);
+    ClusterState state = cluster.getState();
+    if (change.applyTo(state).consumers().equals(state.consumers())) {
+      // An open of a registered consumer does not wait for the metadata store.
+      session.respond(requestId, change.createResponse());
+    } else if (pendingCount == MAX_PENDING_COUNT) {
+      session.respond(
+          requestId, Failure.ofUnavailable(pendingCount + " changes are waiting for ZooKeeper"));
+    } else {
+      RequestScope scope = session.openRequest(requestId);
+      if (scope != null) {
+        pendingCount++;
+        cluster.update(
+            current -> scope.isClosed() ? current : change.applyTo(current),
+            () -> {
+              pendingCount--;
+              if (!scope.isClosed()) {
+                scope.close();
+                session.respond(requestId, change.createResponse());
+              }
+            });
+      }
+    }
+  }
+
+  private final class Change {
+    private final Session session;
+    private final ChangeConsumer request;
+    private final ConsumerName name;
+    private @Nullable Failure refusal;
+
+    Change(Session session, ChangeConsumer request) {
+      this.session = session;
+      this.request = request;
+      try {
+        name = ConsumerName.of(request.name(), request.logPrefix());
+      } catch (IllegalArgumentException e) {
+        throw new InvalidRequestException(String.valueOf(e.getMessage()));
+      }
+    }
+
+    Message createResponse() {
+      return refusal != null ? refusal : new StateNotice(cluster.getState().version());
+    }
+
+    ClusterState applyTo(ClusterState state) {
+      ConsumerRegistry registry = state.consumers();
+      ConsumerRegistration existing = registry.findById(request.consumerId());
+      refusal = OUTDATED;
+      if (state.version() < request.stateVersion()
+          || !registry.isMigrated()
+          || (existing != null && !existing.name().equals(name))) {
+        return state;
+      }
+      ConsumerRegistry changed =
+          request.operation() == ChangeConsumer.Operation.OPEN
+              ? openConsumer(registry, existing)
+              : advanceDrop(registry, existing);
+      return refusal == null ? state.withConsumers(changed) : state;
+    }
+
+    private ConsumerRegistry openConsumer(
+        ConsumerRegistry registry, @Nullable ConsumerRegistration existing) {
+      String principal = Objects.requireNonNullElse(session.getPrincipal(), "");
+      if (existing != null) {
+        String owner = existing.principal().isEmpty() ? principal : existing.principal();
+        ConsumerRegistration opened =
+            owner.equals(existing.principal()) && !existing.isDropping()
+                ? existing
+                : existing.createRevision(owner, /* newIsDropping= */ false);
+        refusal = ConsumerAccess.checkUse(session, opened);
+        return opened.equals(existing) ? registry : registry.putConsumer(opened);
+      }
+      if (request.consumerId() == 0
+          || registry.droppedIds().contains(request.consumerId())
+          || !registry.listByName(name.name()).isEmpty()) {
+        return registry;
+      }
+      var created =
+          new ConsumerRegistration(List.of(request.consumerId()), name, principal, 0, false, 0);
+      ConsumerRegistry changed = registry.putConsumer(created);
+      refusal = ConsumerAccess.checkUse(session, created);
+      if (refusal == null && Wire.encode(changed::encode).length > MAX_REGISTRY_BYTES) {
+        refusal =
+            new Failure(
+                Failure.Code.INVALID_REQUEST,
+                "Too many consumers: consumerCount=%d limitBytes=%d. Drop the obsolete ones."
+                    .formatted(registry.registrations().size(), MAX_REGISTRY_BYTES));
+      }
+      return changed;
+    }
+
+    private ConsumerRegistry advanceDrop(
+        ConsumerRegistry registry, @Nullable ConsumerRegistration existing) {
+      boolean isFinishing = request.operation() == ChangeConsumer.Operation.FINISH_DROP;
+      if (existing == null
+          || existing.revision() != request.revision()
+          || existing.isDropping() != isFinishing) {
+        return registry;
+      }
+      refusal = ConsumerAccess.checkDrop(session, existing);
+      return isFinishing
+          ? registry.dropConsumer(existing)
+          : registry.putConsumer(
+              existing.createRevision(existing.principal(), /* newIsDropping= */ true));
+    }
+  }
+}

@@ -1,0 +1,122 @@
+package io.puffinwal.simulation.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.puffinwal.client.ConsumerCursor;
+import io.puffinwal.protocol.ConsumerName;
+import io.puffinwal.protocol.Format2Register;
+import io.puffinwal.protocol.LogName;
+import io.puffinwal.protocol.Position;
+import io.puffinwal.protocol.QuorumLogId;
+import io.puffinwal.protocol.RecordBatch;
+import io.puffinwal.protocol.cluster.ConsumerRegistration;
+import io.puffinwal.protocol.cluster.ConsumerRegistry;
+import io.puffinwal.protocol.message.Append;
+import io.puffinwal.protocol.message.AppendResponse;
+import io.puffinwal.protocol.message.MessageType;
+import io.puffinwal.protocol.message.TrafficClass;
+import io.puffinwal.runtime.rpc.ChannelListener;
+import io.puffinwal.runtime.rpc.NodePool;
+import io.puffinwal.simulation.cluster.SimulatedNode;
+import io.puffinwal.simulation.oracle.AppendHistory;
+import io.puffinwal.simulation.runtime.Host;
+import io.puffinwal.simulation.runtime.SimulatedProcess;
+import io.puffinwal.simulation.workload.SimulatedConsumer;
+import io.puffinwal.simulation.workload.SimulatedWriter;
+import java.util.HexFormat;
+import java.util.List;
+import org.junit.jupiter.api.RepeatedTest;
+
+/** Registrations and cursors of format 2. */
+class ConsumerMigrationScenarioTest extends ConsumerScenario {
+  // Values that version 0.2.0 encoded, for the consumer id 7.
+  private static final String REGISTRATION = "42000700";
+  private static final String DROPPED_REGISTRATION = "42010000";
+
+  /** Has the cursors 300 in the log "ledge" and 2 in "ledger". */
+  private static final String SHARD = "4200070200056c65646765ac0205017202";
+
+  @RepeatedTest(SEED_COUNT)
+  void holdsRecordsThroughoutAndResumesAtTheOldCursor() {
+    startCluster(1);
+    SimulatedWriter writer = openWriter();
+    List<AppendHistory> appends = commitRecords(writer, 6);
+    int shardIndex = Format2Register.getShardIndex(LogName.of("ledger"));
+    storeRegister("|r|ledger|feed", REGISTRATION, ZONE_B, ZONE_C);
+    storeRegister("|" + shardIndex + "|ledger|feed", SHARD, ZONE_A, ZONE_B);
+    storeRegister("|r|ledger|dropped", DROPPED_REGISTRATION, ZONE_A, ZONE_B, ZONE_C);
+    dropMessages(matchType(MessageType.RELEASE_LIMITS));
+    waitForValue(writer.truncateLog(6));
+    runMillis(1000);
+    killClient(writer.getClient());
+    cluster.listNodes().forEach(SimulatedNode::crash);
+    network.heal();
+    cluster.changeState(state -> state.withConsumers(ConsumerRegistry.UNMIGRATED));
+    runMillis(1000);
+
+    cluster.listNodes().forEach(SimulatedNode::start);
+    waitUntil(() -> cluster.getState().consumers().isMigrated());
+    runMillis(5000);
+
+    assertThat(cluster.getState().consumers().registrations())
+        .map(ConsumerRegistration::name)
+        .containsExactly(new ConsumerName("feed", "ledger"));
+    assertThat(cluster.listNodes()).allMatch(node -> storesRecord(node, appends.getFirst()));
+    assertThat(waitForValue(startClient().listConsumerCursors(getFeed())))
+        .containsExactly(new ConsumerCursor("feed", "ledger", 2, 6, 6));
+    SimulatedConsumer consumer = openConsumer(startClient());
+    assertThat(listSequences(pollUntil(consumer, 6))).containsExactly(2L, 3L, 4L, 5L);
+    waitUntilReleased(appends.get(1));
+    assertThat(cluster.listNodes()).allMatch(node -> storesRecord(node, appends.get(2)));
+    consumer.close();
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void releasesNothingBeforeTheMigration() {
+    startCluster(1);
+    SimulatedWriter writer = openWriter();
+    AppendHistory append = commitRecords(writer, 3).getFirst();
+    long endNanos = scheduler.getNowNanos() + 5_000_000_000L;
+    cluster.listNodes().forEach(node -> discardWrites(node, endNanos));
+    cluster.changeState(state -> state.withConsumers(ConsumerRegistry.UNMIGRATED));
+    runMillis(500);
+
+    waitForValue(writer.truncateLog(3));
+    runMillis(2000);
+
+    assertThat(cluster.getState().consumers().isMigrated()).isFalse();
+    assertThat(cluster.listNodes()).allMatch(node -> storesRecord(node, append));
+    waitUntilReleased(append);
+  }
+
+  private void discardWrites(SimulatedNode node, long endNanos) {
+    if (scheduler.getNowNanos() < endNanos) {
+      cluster
+          .getMetadata()
+          .interceptNextWrite(node.getProcess(), write -> discardWrites(node, endNanos));
+    }
+  }
+
+  private void storeRegister(String name, String hexValue, int... zoneIndexes) {
+    QuorumLogId id =
+        cluster
+            .getState()
+            .getMetadataLogId(
+                LogName.ofLogOrRegister(name.replace('|', LogName.REGISTER_SEPARATOR)));
+    RecordBatch record = RecordBatch.create(id, 0, List.of(HexFormat.of().parseHex(hexValue)));
+    SimulatedProcess process = cluster.createProcess(new Host("release-0.2", ZONE_A, false));
+    NodePool nodes =
+        new NodePool(
+            process, network.createEndpoint(process), cluster.getState(), new ChannelListener() {});
+    for (int zoneIndex : zoneIndexes) {
+      nodes
+          .getChannel(getMember(zoneIndex).nodeId(), TrafficClass.CONTROL)
+          .request(
+              new Append(id, 7, Position.ZERO, 0, record),
+              TIMEOUT,
+              response -> assertThat(response).isInstanceOf(AppendResponse.class));
+    }
+    runMillis(50);
+    nodes.close();
+  }
+}
