@@ -67,8 +67,7 @@ public final class ProgressChecker {
     SimulatedClient client =
         cluster.startClient(0, builder -> builder.setOperationTimeout(TIMEOUT.dividedBy(2)));
     if (!mayBeFull) {
-      waitUntilResolved(
-          () -> cluster.hasAllVoters() ? null : "A partition lacks voters: " + cluster.getState());
+      waitForAllVoters();
       checkSurvivingWriters(client);
     }
     List<SimulatedWriter> owners =
@@ -91,6 +90,11 @@ public final class ProgressChecker {
     convergence.checkRecordsAreReadable();
     oracle.listLogs().forEach(log -> checkReplay(client, log));
     client.close();
+  }
+
+  void waitForAllVoters() {
+    waitUntilResolved(
+        () -> cluster.hasAllVoters() ? null : "A partition lacks voters: " + cluster.getState());
   }
 
   /** Either way, the owners must then release every truncated record, also on full disks. */

@@ -67,7 +67,7 @@ public final class Simulation {
     simulation.cluster.getNetwork().addObserver(faults);
     Violation violation = null;
     try {
-      simulation.runRounds(faults);
+      simulation.runRounds(faults, forcedFaults.contains(Fault.OUTAGE_SEQUENCE));
     } catch (Violation e) {
       violation = e;
     } catch (RuntimeException e) {
@@ -76,7 +76,7 @@ public final class Simulation {
     return simulation.createReport(seed, violation, faults);
   }
 
-  private void runRounds(FaultInjector faults) {
+  private void runRounds(FaultInjector faults, boolean isSequenceForced) {
     List<LogHistory> logs =
         IntStream.range(0, random.pickInt(1, 1, 2, 3))
             .mapToObj(index -> cluster.getOracle().getLog("log" + index))
@@ -94,6 +94,15 @@ public final class Simulation {
             profile.getPayloadBudgetBytes());
     ProgressChecker progress = new ProgressChecker(cluster, profile == SeedProfile.FULL_DISKS);
     int roundCount = random.pickInt(1, 1, 1, 2);
+    // A full node is not healthy.
+    if (profile != SeedProfile.FULL_DISKS && (isSequenceForced || random.drawChance(0.15))) {
+      progress.waitForAllVoters();
+      workload.start();
+      faults.runOutageSequence();
+      workload.stop();
+      progress.checkProgress();
+      roundCount--;
+    }
     for (int round = 0; round < roundCount; round++) {
       workload.start();
       scheduler.runFor(Duration.ofNanos(random.drawNanos(1, 300)));

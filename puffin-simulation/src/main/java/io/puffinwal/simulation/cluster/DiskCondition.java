@@ -100,6 +100,13 @@ public final class DiskCondition {
     return hasUnreportedLoss;
   }
 
+  /**
+   * Returns true if the running node has all that it acknowledged, or has found that it has not.
+   */
+  public boolean isLossImpossibleOrReported() {
+    return !hasUnreportedLoss && !hasLatentDamage && !hasChangedFiles;
+  }
+
   void markRejoined() {
     hasUnreportedLoss = false;
   }

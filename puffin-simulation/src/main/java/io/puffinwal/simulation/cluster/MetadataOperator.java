@@ -33,6 +33,16 @@ final class MetadataOperator {
 
   void handleRestore() {
     isMetadataVerified = false;
+    restartRebuilds();
+  }
+
+  void startRebuilds() {
+    if (currentProcess == null) {
+      restartRebuilds();
+    }
+  }
+
+  private void restartRebuilds() {
     if (currentProcess != null) {
       cluster.getNetwork().killProcess(currentProcess, false);
     }

@@ -253,6 +253,11 @@ public final class SimulatedCluster {
     nodes.forEach(SimulatedNode::handleMetadataRestore);
   }
 
+  /** Makes the operator repeat the rebuild from now on, although nothing may be lost. */
+  public void startMetadataRebuilds() {
+    metadataOperator.startRebuilds();
+  }
+
   /** Returns false from {@link #restoreMetadata} until the operator has completed the rebuild. */
   public boolean isMetadataVerified() {
     return metadataOperator.isMetadataVerified();

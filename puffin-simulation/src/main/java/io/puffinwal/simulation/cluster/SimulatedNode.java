@@ -45,6 +45,7 @@ public final class SimulatedNode {
   private @Nullable Instance instance;
   private int injectedWriteFailureCount;
   private boolean isRetired;
+  private boolean isStartAllowed = true;
 
   SimulatedNode(SimulatedCluster cluster, String id, Host host, String address) {
     this.cluster = cluster;
@@ -53,8 +54,8 @@ public final class SimulatedNode {
     this.address = address;
     scheduler = cluster.getScheduler();
     disk = new MemoryDisk(scheduler.getRandom().split(), cluster.getSettings().blockBytes());
-    keptCopies = new SimulatedKeptCopies(disk);
     history = cluster.getOracle().addDisk(id, host);
+    keptCopies = new SimulatedKeptCopies(disk, history);
     diskCondition = new DiskCondition(cluster, id, host, disk, history);
     restoreDiskLatency();
     diskCondition.formatDisk();
@@ -125,7 +126,7 @@ public final class SimulatedNode {
 
   /** Opens the store, checks its content and starts the node, unless it is up or retired. */
   public void start() {
-    if (instance != null || isRetired) {
+    if (instance != null || isRetired || !isStartAllowed) {
       return;
     }
     scheduler.writeTrace(host, "starts at", address);
@@ -201,6 +202,11 @@ public final class SimulatedNode {
     if (running != null) {
       running.process.execute(() -> running.node.setRetentionLimits(cluster.retentionLimits));
     }
+  }
+
+  /** While that is false, neither {@link #start} nor the supervisor starts the node. */
+  public void setStartAllowed(boolean isAllowed) {
+    isStartAllowed = isAllowed;
   }
 
   public void retire() {
@@ -280,7 +286,8 @@ public final class SimulatedNode {
     }
     Oracle oracle = cluster.getOracle();
     if (isRetired
-        || oracle.listHeadStates().stream().noneMatch(state -> state.nodes().containsKey(id))) {
+        || !(oracle.listHeadStates().getFirst().nodes().containsKey(id)
+            || cluster.getState().nodes().containsKey(id))) {
       oracle.countPath(RarePath.SUPERSEDED_PROCESS_STOPPED);
       isRetired = true;
     } else if (cause instanceof IOException && diskCondition.hasChangedFiles()) {

@@ -36,6 +36,11 @@ final class DataLossFaults {
     return lastLossNanos;
   }
 
+  /** Returns true if a loss of the state of {@code node} would leave a majority of zones intact. */
+  boolean mayLoseState(SimulatedNode node) {
+    return lastLossNanos < 0 || unreliableZones.contains(node.getHost().zoneIndex());
+  }
+
   /** Latent damage may stay unnoticed, so its zone does not become reliable again. */
   void chooseUnreliableZones() {
     int zoneCount = cluster.getSettings().zoneCount();

@@ -41,6 +41,10 @@ public enum Fault {
    */
   DELAYED_METADATA_ENTRIES(Scope.NODE),
   METADATA_OUTAGE(Scope.NODE),
+  /** A drain, an undrain, a removal or another command that states nothing about disks. */
+  OPERATOR_COMMAND(Scope.NODE),
+  /** The operator does not wait for the missing nodes. No data is lost later in that round. */
+  TRUSTED_DISKS(Scope.NODE),
   CLIENT_CRASH(Scope.CLIENT),
   CLIENT_CLOSE(Scope.CLIENT),
   CLIENT_PAUSE(Scope.CLIENT),
@@ -88,7 +92,9 @@ public enum Fault {
   /** Restores a backup of the metadata store of any age. */
   RESTORED_METADATA(Scope.METADATA),
   /** {@link #ROLLED_BACK_ZONE}, where the zone's ZooKeeper server then forms a stale quorum. */
-  ROLLED_BACK_ZONE_AND_METADATA(Scope.METADATA);
+  ROLLED_BACK_ZONE_AND_METADATA(Scope.METADATA),
+  /** The first round of the seed is an {@link OutageSequence}. */
+  OUTAGE_SEQUENCE(Scope.ROUND);
 
   /** What a fault affects. */
   enum Scope {
@@ -98,7 +104,9 @@ public enum Fault {
     /** Durable data, in a minority of zones. */
     DATA,
     /** The content of the metadata store. */
-    METADATA
+    METADATA,
+    /** The fault replaces all others for one round. */
+    ROUND
   }
 
   final Scope scope;

@@ -66,6 +66,7 @@ public final class FaultInjector implements SimulatedNetwork.Observer {
   private final DataLossFaults dataLossFaults;
   private final MetadataFaults metadataLossFaults;
   private final NetworkFaults networkFaults;
+  private final OperatorFaults operatorFaults;
   private final Runnable startClient;
   private final int[] weights;
   private final double maxGapMillis;
@@ -73,6 +74,7 @@ public final class FaultInjector implements SimulatedNetwork.Observer {
   private final Map<MessageType, Fault> armedFaults = new EnumMap<>(MessageType.class);
   private final Map<Fault, Long> countByFault = new EnumMap<>(Fault.class);
   private EventLoop.@Nullable Timer nextInjection;
+  private boolean hasTrustedDisks;
 
   /**
    * Draws the faults of one seed.
@@ -88,6 +90,7 @@ public final class FaultInjector implements SimulatedNetwork.Observer {
     timer = new FaultTimer(scheduler, random);
     nodeFaults = new NodeFaults(cluster, random, timer);
     networkFaults = new NetworkFaults(cluster, random, timer);
+    operatorFaults = new OperatorFaults(cluster, random);
     dataLossFaults = new DataLossFaults(cluster, random, timer);
     metadataLossFaults = new MetadataFaults(cluster, random, timer, dataLossFaults);
     double enabledFraction = random.nextDouble(0.1, 0.7);
@@ -95,7 +98,11 @@ public final class FaultInjector implements SimulatedNetwork.Observer {
         Arrays.stream(Fault.values())
             .mapToInt(
                 fault ->
-                    forcedFaults.contains(fault) ? MAX_WEIGHT : drawWeight(fault, enabledFraction))
+                    fault.scope == Fault.Scope.ROUND
+                        ? 0
+                        : forcedFaults.contains(fault)
+                            ? MAX_WEIGHT
+                            : drawWeight(fault, enabledFraction))
             .toArray();
     maxGapMillis = random.pickInt(200, 500, 1500);
     metadataFaults =
@@ -110,12 +117,18 @@ public final class FaultInjector implements SimulatedNetwork.Observer {
     return countByFault;
   }
 
-  public void start() {
+  /** Runs an {@link OutageSequence}, which ends its own faults. */
+  public void runOutageSequence() {
+    countByFault.merge(Fault.OUTAGE_SEQUENCE, 1L, Long::sum);
+    new OutageSequence(cluster, operatorFaults).runSteps();
+  }
 
+  public void start() {
     cluster.getNetwork().clearAliases();
     cluster.getNetwork().setProfile(cluster.getSettings().network());
     cluster.getMetadata().setFaults(metadataFaults);
     dataLossFaults.chooseUnreliableZones();
+    hasTrustedDisks = false;
     scheduleInjection();
   }
 
@@ -206,14 +219,30 @@ public final class FaultInjector implements SimulatedNetwork.Observer {
       isInjected =
           switch (fault.scope) {
             case DATA ->
-                metadataLossFaults.allowsDataLoss() && dataLossFaults.injectFault(fault, node);
-            case METADATA -> metadataLossFaults.injectFault(fault, node);
+                !hasTrustedDisks
+                    && metadataLossFaults.allowsDataLoss()
+                    && dataLossFaults.injectFault(fault, node);
+            case METADATA -> !hasTrustedDisks && metadataLossFaults.injectFault(fault, node);
             default ->
-                networkFaults.injectFault(fault, node.getHost())
+                injectOperatorFault(fault, node)
+                    || networkFaults.injectFault(fault, node.getHost())
                     || nodeFaults.injectFault(fault, node);
           };
     }
     countByFault.merge(fault, isInjected ? 1L : 0L, Long::sum);
+  }
+
+  /** Returns false if {@code fault} is no command. */
+  private boolean injectOperatorFault(Fault fault, SimulatedNode node) {
+    if (fault == Fault.OPERATOR_COMMAND) {
+      operatorFaults.runRandomCommand(node);
+    } else if (fault == Fault.TRUSTED_DISKS
+        && cluster.isMetadataVerified()
+        && dataLossFaults.getLastLossNanos() < scheduler.getNowNanos()) {
+      hasTrustedDisks = true;
+      operatorFaults.trustDisks(dataLossFaults::mayLoseState);
+    }
+    return fault == Fault.OPERATOR_COMMAND || fault == Fault.TRUSTED_DISKS;
   }
 
   private <T> T pickTarget(List<T> targets, Function<T, Host> getHost, List<Host> suspects) {

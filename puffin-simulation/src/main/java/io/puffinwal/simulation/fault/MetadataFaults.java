@@ -1,6 +1,6 @@
 package io.puffinwal.simulation.fault;
 
-import io.puffinwal.protocol.cluster.Member;
+import io.puffinwal.protocol.cluster.Membership;
 import io.puffinwal.server.metadata.MetadataStore.VersionedValue;
 import io.puffinwal.simulation.cluster.SimulatedCluster;
 import io.puffinwal.simulation.cluster.SimulatedNode;
@@ -12,19 +12,19 @@ import java.util.Map;
 /**
  * Restores or erases the metadata store.
  *
- * <p>A restore that undoes a join is never combined with a loss of data after its backup. Together
- * they can leave a quorum whose disks and metadata all agree on the old membership, which no
- * protocol can tell from a cluster in which nothing has happened since.
+ * <p>A backup from before a majority of zones first joined every partition is never combined with a
+ * loss of data. Together they can look like a cluster that has never run.
  */
 final class MetadataFaults {
-  private record Backup(Map<String, VersionedValue> values, List<Long> memberIds, long timeNanos) {}
+  private record Backup(
+      Map<String, VersionedValue> values, boolean isInitialized, long timeNanos) {}
 
   private final SimulatedCluster cluster;
   private final RandomSource random;
   private final FaultTimer timer;
   private final DataLossFaults dataLossFaults;
   private final List<Backup> backups = new ArrayList<>();
-  private boolean hasUndoneJoin;
+  private boolean hasUndoneFirstJoins;
 
   MetadataFaults(
       SimulatedCluster cluster,
@@ -37,19 +37,19 @@ final class MetadataFaults {
     this.dataLossFaults = dataLossFaults;
   }
 
-  /** Returns false while the nodes' disks are the only record of a join. */
+  /** Returns false while the nodes' disks are the only record of the first joins. */
   boolean allowsDataLoss() {
-    return !hasUndoneJoin || cluster.isMetadataVerified();
+    return !hasUndoneFirstJoins || cluster.isMetadataVerified();
   }
 
   /** Applies {@code fault}. Returns false if that is not possible now. */
   boolean injectFault(Fault fault, SimulatedNode node) {
-    if (!canRestore()) {
+    if (!canRestore(cluster)) {
       return false;
     }
     switch (fault) {
       case LOST_METADATA -> {
-        hasUndoneJoin = false;
+        hasUndoneFirstJoins = false;
         restoreValues(Map.of());
       }
       case RESTORED_METADATA -> {
@@ -69,7 +69,7 @@ final class MetadataFaults {
    * Returns true once nodes in a majority of zones serve with the cluster's first state, with its
    * last rebuilt one, or with a later one. Until then no disks hold what a rebuild has to exceed.
    */
-  private boolean canRestore() {
+  static boolean canRestore(SimulatedCluster cluster) {
     long zoneCount =
         cluster.listNodes().stream()
             .filter(node -> node.getServedVersion() >= cluster.getOracle().getRebuiltVersion())
@@ -83,23 +83,24 @@ final class MetadataFaults {
     backups.add(
         new Backup(
             cluster.getMetadata().copyValues(),
-            listMemberIds(),
+            cluster.getOracle().listHeadStates().getFirst().partitions().stream()
+                .allMatch(Membership::isInitialized),
             cluster.getScheduler().getNowNanos()));
     return backups.getLast();
   }
 
   private void restoreRandomBackup() {
     Backup backup = random.nextBoolean() ? backups.getLast() : random.pickElement(backups);
-    boolean undoesJoin = !backup.memberIds.equals(listMemberIds());
-    if (canRestore() && !(undoesJoin && dataLossFaults.getLastLossNanos() >= backup.timeNanos)) {
-      hasUndoneJoin = undoesJoin;
+    if (canRestore(cluster)
+        && (backup.isInitialized || dataLossFaults.getLastLossNanos() < backup.timeNanos)) {
+      hasUndoneFirstJoins = !backup.isInitialized;
       restoreValues(backup.values);
     }
   }
 
   private void restoreWithZone(Backup backup) {
-    if (canRestore() && backup.memberIds.equals(listMemberIds())) {
-      hasUndoneJoin = false;
+    if (canRestore(cluster) && backup.isInitialized) {
+      hasUndoneFirstJoins = false;
       cluster.restoreMetadata(backup.values);
     }
   }
@@ -116,12 +117,5 @@ final class MetadataFaults {
       timer.scheduleRecovery(cluster.getMetadata().addOutage(host -> true));
     }
     cluster.restoreMetadata(values);
-  }
-
-  private List<Long> listMemberIds() {
-    return cluster.getOracle().listHeadStates().getFirst().partitions().stream()
-        .flatMap(membership -> membership.members().stream())
-        .map(Member::memberId)
-        .toList();
   }
 }

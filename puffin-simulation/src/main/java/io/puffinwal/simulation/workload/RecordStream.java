@@ -61,7 +61,7 @@ public final class RecordStream implements Flow.Subscriber<List<LogRecord>> {
     return failure;
   }
 
-  /** Makes the stream a part of a fenced writer's open, which precedes later truncations. */
+  /** For a writer's own replay, which follows only its open and its acknowledged truncations. */
   void ignoreTruncationsAbove(long startSequence) {
     before =
         new LogHistory.Bounds(
