@@ -1,3 +1,5 @@
+Superseded by [truncation-in-segment](truncation-in-segment.md).
+
 # Batching truncations
 
 ## Problem

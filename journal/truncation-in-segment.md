@@ -52,6 +52,8 @@ Formats 1 and 2 need no rewrite. Their states lack the flag for the new field, a
   ownership (4 of 2,000 seeds). A truncation now counts only acceptances.
 - The nodes may delete the segment as soon as the owner's deletion commits. A `verifyOwnership` in flight then met the tombstone and reported a
   takeover. A deletion now leaves the segment first, like a roll.
+- The orphan collector applied the open segment's truncation to that segment itself, from an old entry. That claimed records as committed in their creating epoch
+  although only a later marker had committed them (1 of 3,000 seeds).
 - A writer's own replay uses the start that it knows. A reader can prove a truncation before its writer does, so the replay queries while one is pending.
 
 The oracle now checks that a truncation index which any process treats as committed was acknowledged by a majority in one epoch, and that no

@@ -62,6 +62,8 @@ public enum MessageType {
   BIND_SLOTS(120, Right.WRITE_ANY),
   APPEND_FRAME(121, Right.WRITE_ANY),
   FRAME_ACK(122, Right.NONE),
+  RENEW_LEASES(123, Right.WRITE_ANY),
+  OPEN_SEGMENTS(124, Right.NONE),
 
   // Codes 40-59: node reports and administration.
   REPORT_SLOW_NODE(40, Right.WRITE_ANY),

@@ -171,7 +171,7 @@ public final class SubscriptionService implements ReplicaTable.Observer {
   private void pushRecords(Subscription subscription, @Nullable Replica replica) {
     if (subscription.isReading
         || subscription.scope.isClosed()
-        || endIfInadmissible(subscription)) {
+        || endIfInadmissible(subscription, Long.MAX_VALUE)) {
       return;
     }
     ReplicaState state = ReplicaTable.getStateOrEmpty(replica);
@@ -199,7 +199,9 @@ public final class SubscriptionService implements ReplicaTable.Observer {
   }
 
   private void readCommittedRecords(Subscription subscription, long commitEnd) {
-    if (subscription.creditBytes <= 0) {
+    // R15: only a push can be wrong, so an idle subscription outlives its tombstone generation.
+    if (subscription.creditBytes <= 0
+        || endIfInadmissible(subscription, subscription.confirmedTombstoneGeneration)) {
       return;
     }
     subscription.isReading = true;
@@ -255,7 +257,7 @@ public final class SubscriptionService implements ReplicaTable.Observer {
     while (subscriptions.hasNext()) {
       Subscription subscription = subscriptions.next();
       if (!subscription.scope.isClosed()) {
-        endIfInadmissible(subscription);
+        endIfInadmissible(subscription, Long.MAX_VALUE);
       }
       if (loop.shouldYield()) {
         loop.executeInGroup(
@@ -269,11 +271,11 @@ public final class SubscriptionService implements ReplicaTable.Observer {
     }
   }
 
-  private boolean endIfInadmissible(Subscription subscription) {
+  private boolean endIfInadmissible(Subscription subscription, long confirmedTombstoneGeneration) {
     Result admission =
         isolation.isIsolated(subscription.id.partition())
             ? Result.NOT_VOTER
-            : table.checkAdmission(subscription.id, subscription.confirmedTombstoneGeneration);
+            : table.checkAdmission(subscription.id, confirmedTombstoneGeneration);
     if (admission != Result.OK) {
       end(subscription, new Records(admission, RecordBatch.createEmpty(0)));
     }

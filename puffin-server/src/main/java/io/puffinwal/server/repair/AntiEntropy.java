@@ -32,12 +32,14 @@ import java.util.Map;
  */
 final class AntiEntropy {
   private final NodeContext context;
+  private final OrphanCollector orphanCollector;
   private final List<PartitionSynchronizer> synchronizers = new ArrayList<>();
   private final Map<String, PeerSynchronizer> peers = new LinkedHashMap<>();
   private final BitSet synchronizedPartitions = new BitSet();
   private long round;
 
-  AntiEntropy(NodeContext context) {
+  AntiEntropy(NodeContext context, OrphanCollector orphanCollector) {
+    this.orphanCollector = orphanCollector;
     this.context = context;
     for (Partition partition : context.table().getPartitions()) {
       synchronizers.add(new PartitionSynchronizer(context, partition));
@@ -58,11 +60,9 @@ final class AntiEntropy {
     return round + 1;
   }
 
-  /**
-   * Returns true if every zone has a voter that has this node's changes before {@code endRound}.
-   */
-  boolean isSynchronized(Partition partition, long endRound) {
-    return synchronizers.get(partition.getIndex()).isSynchronized(endRound);
+  /** Returns true if all current voters have this node's changes before {@code endRound}. */
+  boolean areVotersSynchronized(Partition partition, long endRound) {
+    return synchronizers.get(partition.getIndex()).areVotersSynchronized(endRound);
   }
 
   /** Counts the partitions in which every zone has a voter that is not suspected to be behind. */
@@ -106,7 +106,8 @@ final class AntiEntropy {
   }
 
   private void updateStatus(Partition partition) {
-    synchronizedPartitions.set(partition.getIndex(), isSynchronized(partition, 0));
+    synchronizedPartitions.set(
+        partition.getIndex(), synchronizers.get(partition.getIndex()).isSynchronized());
   }
 
   private void handleDigests(Session session, long requestId, CompareDigests request) {
@@ -180,6 +181,9 @@ final class AntiEntropy {
             : table.checkConsistency(peer.id(), replica.getState(), peer.state())) {
           // A tombstone is copied only over a segment, or peers would restore each other's forever.
           table.update(peer.id(), own -> ReplicaRules.applyPeerState(peer.id(), own, peer.state()));
+          if (replica == null) {
+            orphanCollector.checkSegment(peer.id());
+          }
         }
       }
     }

@@ -63,6 +63,17 @@ final class OrphanCollector {
     segmentsByName.forEach(this::requestMetadataLog);
   }
 
+  /**
+   * Checks a segment that only a peer had, before its records are copied. That peer may have been
+   * removed while this node deleted the segment and forgot its tombstone.
+   */
+  void checkSegment(QuorumLogId id) {
+    Replica replica = context.table().findReplica(id);
+    if (replica != null) {
+      requestMetadataLog(id.name(), List.of(replica));
+    }
+  }
+
   /** Adds the partition's segments after the cursor. Returns false if a limit stops it. */
   private boolean collectSegments(Partition partition, Map<LogName, List<Replica>> segmentsByName) {
 
@@ -119,16 +130,21 @@ final class OrphanCollector {
     boolean isCommitted = metadataLog.commit().equals(metadataLog.position());
     applyEntry(entry, isCommitted, segments);
     Segment open = entry.findOpenSegment();
-    if (open != null) {
-      // R14: the entry does not show the truncations since it was written.
+    if (open == null) {
+      return;
+    }
+    // R14: the entry does not show the truncations since it was written. They apply only to the
+    // closed segments, because a later epoch may have committed the open one's records.
+    QuorumLogId openId = open.getId(segments.getFirst().getId().name());
+    List<Replica> others =
+        segments.stream().filter(replica -> !replica.getId().equals(openId)).toList();
+    if (!others.isEmpty()) {
       requestState(
-          open.getId(segments.getFirst().getId().name()),
-          state ->
-              applyEntry(
-                  entry.confirmTruncation(
-                      open.getTruncationPoint(state.commit().truncationIndex())),
-                  isCommitted,
-                  segments));
+          openId,
+          state -> {
+            long truncationPoint = open.getTruncationPoint(state.commit().truncationIndex());
+            applyEntry(entry.confirmTruncation(truncationPoint), isCommitted, others);
+          });
     }
   }
 

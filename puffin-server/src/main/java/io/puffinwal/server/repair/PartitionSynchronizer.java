@@ -53,14 +53,22 @@ final class PartitionSynchronizer {
     return (int) comparisons.stream().filter(VoterComparison::isVoterComplete).count();
   }
 
-  /** Returns true if every zone has a voter that has this node's changes before {@code round}. */
-  boolean isSynchronized(long round) {
+  /** Returns true if every zone has a voter that is not suspected to be behind. */
+  boolean isSynchronized() {
+    return areVotersSynchronized(0)
+        && comparisons.size() == partition.getMembership().members().size() - 1;
+  }
+
+  /**
+   * Returns true if this node votes, and every other voter has its changes before {@code round}.
+   */
+  boolean areVotersSynchronized(long round) {
     for (VoterComparison comparison : comparisons) {
       if (!comparison.isSynchronized(round)) {
         return false;
       }
     }
-    return comparisons.size() == partition.getMembership().members().size() - 1;
+    return partition.isVoter();
   }
 
   /** Returns true if the comparisons may have changed. */

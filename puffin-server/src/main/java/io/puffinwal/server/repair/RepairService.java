@@ -32,12 +32,13 @@ public final class RepairService {
     this.context = context;
     this.settings = settings;
     tailCompleter = new TailCompleter(context, settings.recoveryDelay());
-    antiEntropy = new AntiEntropy(context);
+    orphanCollector = new OrphanCollector(context);
+    antiEntropy = new AntiEntropy(context, orphanCollector);
     List<PartitionSynchronizer> synchronizers = antiEntropy.getSynchronizers();
     backfiller = new Backfiller(context, settings, synchronizers);
     historyReleaser = new HistoryReleaser(context);
     tombstoneCollector = new TombstoneCollector(context, antiEntropy);
-    orphanCollector = new OrphanCollector(context);
+
     sliceCount = Math.min(MAX_SLICE_COUNT, synchronizers.size());
   }
 

@@ -87,9 +87,9 @@ final class TombstoneCollector {
       if (tombstone == null) {
         batches.removeFirst();
       } else if (!tombstone.isRemoved()) {
-        // Waiting for the peers is not needed for safety; it keeps them from leaking the segment,
-        // or from recreating it here.
-        if (antiEntropy.isSynchronized(tombstone.getPartition(), batch.round)) {
+        // Waiting for the voters is not needed for safety; it keeps them from leaking the segment,
+        // or from recreating it here. If a removed voter brings it back, it is an orphan.
+        if (antiEntropy.areVotersSynchronized(tombstone.getPartition(), batch.round)) {
           context.table().remove(tombstone);
         } else {
           postponedTombstonesByRound

@@ -3,7 +3,6 @@ package io.puffinwal.server.replica;
 import io.puffinwal.protocol.Position;
 import io.puffinwal.protocol.QuorumLogId;
 import io.puffinwal.protocol.RecordBatch;
-import io.puffinwal.protocol.ReplicaState;
 import io.puffinwal.protocol.message.AppendFrame;
 import io.puffinwal.protocol.message.AppendResponse;
 import io.puffinwal.protocol.message.BindSlots;
@@ -75,28 +74,13 @@ final class FrameService {
     for (BindSlots.Binding binding : request.bindings()) {
       QuorumLogId id = binding.id();
       if (stream.findHandle(binding.slot()) == LiveLogs.NO_HANDLE
-          && id.partition() == request.partition()
-          && !id.isMetadataLog()
-          && session.getRights().isAllowed(MessageType.Right.WRITE, id.name())) {
-        Replica replica = findOrCreateReplica(binding);
+          && RequestValidator.mayWriteSegment(session, request.partition(), id)) {
+        Replica replica = table.findOrCreateSegment(id, binding.confirmedTombstoneGeneration());
         if (replica != null) {
           streams.bindSlot(stream, binding.slot(), replica);
         }
       }
     }
-  }
-
-  /** A new replica gets the state that an append with a gap would leave: only the promise. */
-  private @Nullable Replica findOrCreateReplica(BindSlots.Binding binding) {
-    QuorumLogId id = binding.id();
-    Replica replica = table.findReplica(id);
-    if (replica != null
-        || store.isFull()
-        || table.checkAdmission(id, binding.confirmedTombstoneGeneration()) != Result.OK) {
-      return replica;
-    }
-    ReplicaState state = ReplicaState.EMPTY.withPromise(id.epoch(), ReplicaState.NO_OWNER);
-    return table.store(id, null, state, RecordBatch.createEmpty(0));
   }
 
   private void handleFrame(Session session, long requestId, AppendFrame frame) {

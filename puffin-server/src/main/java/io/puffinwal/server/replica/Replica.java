@@ -4,6 +4,7 @@ import io.puffinwal.protocol.Position;
 import io.puffinwal.protocol.ReplicaState;
 import io.puffinwal.protocol.message.ReplicaSummary;
 import io.puffinwal.storage.StoredLog;
+import java.util.BitSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +29,13 @@ public final class Replica extends ReplicaIndex.Entry {
   int boundSlot;
 
   long exceededLimitBytes;
+
+  /**
+   * The bitmap in which {@link LeaseService} reports this segment as open, at {@link #leaseIndex}.
+   */
+  private @Nullable BitSet leaseBitmap;
+
+  private int leaseIndex;
 
   Replica(StoredLog log, Partition partition) {
     super(log.getId());
@@ -71,6 +79,24 @@ public final class Replica extends ReplicaIndex.Entry {
   public void setProgressListener(@Nullable Consumer<Replica> listener) {
     progressListener = listener;
     log.setObserved(isObserved());
+  }
+
+  /** Sets the bit, in place of any earlier one, for as long as this segment is open. */
+  void setLeaseBit(BitSet bitmap, int index) {
+    if (leaseBitmap != null) {
+      leaseBitmap.clear(leaseIndex);
+    }
+    leaseBitmap = bitmap;
+    leaseIndex = index;
+    bitmap.set(index);
+    updateLeaseBit(getState());
+  }
+
+  void updateLeaseBit(ReplicaState state) {
+    if (leaseBitmap != null && (state.isDeleted() || state.promisedEpoch() > getId().epoch())) {
+      leaseBitmap.clear(leaseIndex);
+      leaseBitmap = null;
+    }
   }
 
   boolean isObserved() {

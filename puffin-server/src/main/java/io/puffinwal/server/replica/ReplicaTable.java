@@ -161,6 +161,18 @@ public final class ReplicaTable {
     return replicasById.find(id);
   }
 
+  /** A new replica gets the state that an append with a gap would leave: only the promise. */
+  @Nullable Replica findOrCreateSegment(QuorumLogId id, long confirmedTombstoneGeneration) {
+    Replica replica = findReplica(id);
+    if (replica != null
+        || store.isFull()
+        || checkAdmission(id, confirmedTombstoneGeneration) != Result.OK) {
+      return replica;
+    }
+    ReplicaState state = ReplicaState.EMPTY.withPromise(id.epoch(), ReplicaState.NO_OWNER);
+    return store(id, null, state, RecordBatch.createEmpty(0));
+  }
+
   public DeletedLogTable getDeletedLogs() {
     return deletedLogs;
   }
@@ -338,6 +350,7 @@ public final class ReplicaTable {
         newTombstones.add(replica);
       }
     }
+    replica.updateLeaseBit(state);
     replica.getPartition().getDigests().recordTransition(id, previous, state);
     if (id.isMetadataLog()) {
       metadataLogListener.accept(replica);

@@ -7,9 +7,11 @@ import io.puffinwal.protocol.RecordBatch;
 import io.puffinwal.protocol.ReplicaState;
 import io.puffinwal.protocol.message.Append;
 import io.puffinwal.protocol.message.Message;
+import io.puffinwal.protocol.message.MessageType;
 import io.puffinwal.protocol.message.QuorumLogRequest;
 import io.puffinwal.protocol.message.Seal;
 import io.puffinwal.server.session.InvalidRequestException;
+import io.puffinwal.server.session.Session;
 
 /** Refuses requests that no correct client sends, before they can break a replica's invariants. */
 final class RequestValidator {
@@ -77,6 +79,15 @@ final class RequestValidator {
         !id.isMetadataLog() || id.equals(QuorumLogId.ofMetadataLog(id.name(), partitionCount)),
         "not the metadata log of this name",
         request);
+  }
+
+  /**
+   * Returns true if {@code id} is a segment of {@code partition} whose log the session may write.
+   */
+  static boolean mayWriteSegment(Session session, int partition, QuorumLogId id) {
+    return id.partition() == partition
+        && !id.isMetadataLog()
+        && session.getRights().isAllowed(MessageType.Right.WRITE, id.name());
   }
 
   static void validateSegment(QuorumLogRequest request) {

@@ -415,6 +415,7 @@ public final class DiskHistory {
                   .min()
                   .orElseThrow();
       log.isDeleted = true;
+      log.maxLeaseGeneration = Math.min(log.maxLeaseGeneration, oracle.maxUsedTombstoneGeneration);
       oracle.require(!log.id.isMetadataLog(), Invariant.TOMBSTONE, host, "deletes", log.id);
       return;
     }

@@ -39,6 +39,10 @@ public final class LogHistory {
   private final List<AppendHistory> acceptedAppends = new ArrayList<>();
   private final NavigableMap<Long, Long> requestedStartByEpoch = new TreeMap<>();
   private long committedStart;
+
+  /** The greatest truncation point that a majority has acknowledged in a segment. */
+  long acknowledgedStart;
+
   private long provenEpoch;
   private long provenStart;
   private long requestedStart;

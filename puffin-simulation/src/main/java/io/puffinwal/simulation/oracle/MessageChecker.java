@@ -28,6 +28,7 @@ import io.puffinwal.protocol.message.ProbeNode;
 import io.puffinwal.protocol.message.QuorumLogRequest;
 import io.puffinwal.protocol.message.Records;
 import io.puffinwal.protocol.message.Relay;
+import io.puffinwal.protocol.message.RenewLeases;
 import io.puffinwal.protocol.message.Result;
 import io.puffinwal.protocol.message.Seal;
 import io.puffinwal.protocol.message.StateNotice;
@@ -116,6 +117,14 @@ final class MessageChecker implements SimulatedNetwork.Observer {
           delivery,
           delivery.requestId(),
           request instanceof FetchTail fetch ? fetch.marker() : request);
+    } else if (message instanceof RenewLeases request) {
+      for (RenewLeases.Addition addition : request.additions()) {
+        observeRequest(
+            delivery,
+            0,
+            Append.createTruncation(
+                addition.id(), request.confirmedTombstoneGeneration(), Position.NO_TRUNCATION));
+      }
     } else if (message instanceof BindSlots request) {
       frames.observeBindings(delivery, request);
     } else if (message instanceof AppendFrame frame) {
@@ -146,6 +155,9 @@ final class MessageChecker implements SimulatedNetwork.Observer {
       case Append append -> {
         log.checkCommit(append.commit(), delivery.sender());
         log.checkWriter(append.epoch(), delivery.sender());
+        if (append.epoch() == append.id().epoch()) {
+          log.checkLease(append.confirmedTombstoneGeneration(), delivery.sender());
+        }
         if (append.id().isMetadataLog()) {
           observeEntry(log, append);
         } else if (append.epoch() > append.id().epoch()
@@ -170,6 +182,7 @@ final class MessageChecker implements SimulatedNetwork.Observer {
   public void observeHandled(Delivery delivery) {
     if (delivery.message() instanceof QuorumLogRequest
         || delivery.message() instanceof BindSlots
+        || delivery.message() instanceof RenewLeases
         || delivery.message() instanceof AppendFrame
         || delivery.message() instanceof Relay) {
       DiskHistory disk = oracle.getDisk(delivery.receiver().getHost());

@@ -10,6 +10,7 @@ import io.puffinwal.protocol.message.Seal;
 import io.puffinwal.protocol.metadatalog.MetadataEntryCodec;
 import io.puffinwal.simulation.runtime.Violation.Invariant;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -48,6 +49,9 @@ final class QuorumLogHistory {
   /** The tombstone generation in which the first tombstone was written. */
   long deletionTombstoneGeneration;
 
+  /** The greatest generation that any process could know when the first tombstone was written. */
+  long maxLeaseGeneration = Long.MAX_VALUE;
+
   /**
    * For a metadata log, the greatest seal whose opener has proceeded as if a quorum had granted it.
    */
@@ -78,13 +82,27 @@ final class QuorumLogHistory {
         acknowledgingZonesByPosition.merge(
             state.position(), 1 << zoneIndex, (left, right) -> left | right);
       }
-      acknowledgedTruncationsByEpoch
-          .computeIfAbsent(state.promisedEpoch(), _ -> new HashMap<>())
-          .merge(zoneIndex, state.position().truncationIndex(), Math::max);
+      addAcknowledgedTruncation(zoneIndex, state.position());
       long[] limits =
           acknowledgedLimitsByEpoch.computeIfAbsent(
               state.promisedEpoch(), epoch -> new long[oracle.zoneCount]);
       limits[zoneIndex] = Math.max(limits[zoneIndex], state.position().end() + 1);
+    }
+  }
+
+  private void addAcknowledgedTruncation(int zoneIndex, Position position) {
+    if (position.truncationIndex() != Position.NO_TRUNCATION) {
+      Map<Integer, Long> indexByZone =
+          acknowledgedTruncationsByEpoch.computeIfAbsent(position.epoch(), _ -> new HashMap<>());
+      indexByZone.merge(zoneIndex, position.truncationIndex(), Math::max);
+      indexByZone.values().stream()
+          .sorted(Comparator.reverseOrder())
+          .skip(oracle.quorumSize - 1)
+          .findFirst()
+          .ifPresent(
+              index ->
+                  getLog().acknowledgedStart =
+                      Math.max(getLog().acknowledgedStart, startSequence + index));
     }
   }
 
@@ -115,15 +133,13 @@ final class QuorumLogHistory {
     }
   }
 
-  /** R14: a majority has acknowledged it in one epoch, or the log has committed a greater one. */
+  /**
+   * R14: a majority has acknowledged it in one epoch of any segment, or an entry has committed it.
+   */
   private void checkCommittedTruncation(long index, Object source) {
     if (startSequence + index > getLog().getCommittedStart()) {
       oracle.require(
-          acknowledgedTruncationsByEpoch.values().stream()
-              .anyMatch(
-                  byZone ->
-                      byZone.values().stream().filter(held -> held >= index).count()
-                          >= oracle.quorumSize),
+          startSequence + index <= getLog().acknowledgedStart,
           Invariant.QUORUM_COMMIT,
           source,
           "treats a truncation as committed that no majority acknowledged:",
@@ -211,6 +227,17 @@ final class QuorumLogHistory {
       holderCount += position.isAfter(held) ? 0 : 1;
     }
     return holderCount;
+  }
+
+  /** R15: no renewal raises a writer's lease beyond the generation of its segment's deletion. */
+  void checkLease(long confirmedTombstoneGeneration, Object source) {
+    oracle.require(
+        confirmedTombstoneGeneration <= maxLeaseGeneration,
+        Invariant.TOMBSTONE,
+        source,
+        "has renewed the lease of a deleted segment:",
+        id,
+        confirmedTombstoneGeneration);
   }
 
   /** Returns true if another opener has sent a seal for the same epoch. */

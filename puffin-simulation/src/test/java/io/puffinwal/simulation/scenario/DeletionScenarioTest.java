@@ -33,7 +33,7 @@ import org.junit.jupiter.api.Tag;
 class DeletionScenarioTest extends Scenario {
   @RepeatedTest(SEED_COUNT)
   void writerThatWakesAfterItsTombstoneHasExpiredIsFenced() {
-    startCluster(1);
+    startClusterWithShortGenerations();
     SimulatedWriter oldWriter = openWriter();
     // Its next append has index 0, which a replica without the segment would accept.
     HeldMessages oldAppends =
@@ -53,8 +53,33 @@ class DeletionScenarioTest extends Scenario {
   }
 
   @RepeatedTest(SEED_COUNT)
-  void openerThatWakesAfterTheTombstoneHasExpiredIsFenced() {
+  void tombstonesExpireDuringAZoneOutageAndTheReturningZoneRevivesNoWriter() {
     startCluster(1);
+    SimulatedWriter oldWriter = openWriter();
+    AppendHistory deleted = commitRecords(oldWriter, 2).getLast();
+    runMillis(200);
+    oldWriter.getClient().getProcess().pause();
+    Runnable reconnectZone = isolateZone(ZONE_C);
+    SimulatedWriter successor = openWriter();
+    commitRecords(successor, 1);
+    waitForValue(successor.truncateLog(3));
+
+    waitUntil(() -> findReplica(getVoter(ZONE_A), deleted) == null);
+    waitUntil(() -> findReplica(getVoter(ZONE_B), deleted) == null);
+    assertThat(storesRecord(getVoter(ZONE_C), deleted)).isTrue();
+    reconnectZone.run();
+    waitUntil(cluster::hasAllVoters);
+    waitUntil(() -> cluster.listNodes().stream().noneMatch(node -> storesRecord(node, deleted)));
+    oldWriter.getClient().getProcess().resume();
+    AppendHistory stale = sendRecords(oldWriter, 1).getFirst();
+
+    waitUntil(oldWriter::isFenced);
+    assertThat(stale.isAcknowledged()).isFalse();
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void openerThatWakesAfterTheTombstoneHasExpiredIsFenced() {
+    startClusterWithShortGenerations();
     commitRecords(openWriter(), 3);
     SimulatedClient opener =
         cluster.startClient(ZONE_A, builder -> builder.setOperationTimeout(Duration.ofHours(1)));
@@ -74,7 +99,7 @@ class DeletionScenarioTest extends Scenario {
 
   @RepeatedTest(SEED_COUNT)
   void readerThatWakesAfterTheTombstoneHasExpiredDoesNotReportAnEmptyLog() {
-    startCluster(1);
+    startClusterWithShortGenerations();
     commitRecords(openWriter(), 3);
     SimulatedClient reader =
         cluster.startClient(ZONE_A, builder -> builder.setOperationTimeout(Duration.ofHours(1)));
@@ -173,7 +198,7 @@ class DeletionScenarioTest extends Scenario {
 
   @RepeatedTest(SEED_COUNT)
   void segmentThatATrimRecreatesAfterTombstoneExpiryIsCollected() {
-    startCluster(1);
+    startClusterWithShortGenerations();
     AppendHistory append = commitRecords(openWriter(), 4).getLast();
     SimulatedWriter writer = openWriter();
     HeldMessages trims =
@@ -282,11 +307,16 @@ class DeletionScenarioTest extends Scenario {
     return replica == null ? Position.ZERO : replica.getState().commit();
   }
 
+  /** Tombstones then expire before the nodes close a paused client's connections. */
+  private void startClusterWithShortGenerations() {
+    startCluster(createSettings(1).withTombstoneGenerationInterval(Duration.ofMillis(1500)));
+  }
+
   private void deleteEarlierSegmentsAndWaitForExpiry() {
     SimulatedWriter successor = openWriter();
     commitRecords(successor, 1);
     waitForValue(successor.truncateLog(successor.getCommittedEndSequence()));
-    runMillis(60_000);
+    runMillis(9_000);
     assertThat(countPath(RarePath.TOMBSTONE_EXPIRED)).isGreaterThanOrEqualTo(3);
     assertThat(cluster.listNodes())
         .flatMap(node -> node.getStore().listLogs())

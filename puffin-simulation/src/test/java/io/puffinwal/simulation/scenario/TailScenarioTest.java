@@ -63,6 +63,9 @@ class TailScenarioTest extends Scenario {
     getVoter(ZONE_A).getProcess().resume();
     long tombstoneGeneration = cluster.getState().tombstoneGeneration();
     waitUntil(() -> cluster.getState().tombstoneGeneration() >= tombstoneGeneration + 2);
+    // The first record after the generation has expired is read, not pushed.
+    measureDelivery();
+    runMillis(200);
 
     HeldMessages pushes =
         recordMessages(

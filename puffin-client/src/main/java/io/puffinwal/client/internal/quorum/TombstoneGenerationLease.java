@@ -7,8 +7,9 @@ import io.puffinwal.protocol.cluster.TombstoneGenerations;
 import io.puffinwal.protocol.message.GetStatus;
 
 /**
- * R15: the tombstone generation at which the owner of a log last confirmed with the metadata log
- * that no later epoch exists. See {@link TombstoneGenerations}. Not thread-safe.
+ * R15: the tombstone generation at which the owner of a log last confirmed that its segment is
+ * current, with that segment's quorum or with the metadata log. See {@link TombstoneGenerations}.
+ * Not thread-safe.
  */
 public final class TombstoneGenerationLease {
   private final ClusterView cluster;
@@ -39,10 +40,7 @@ public final class TombstoneGenerationLease {
     return confirmedTombstoneGeneration;
   }
 
-  /**
-   * Records a metadata log operation that succeeded and was started when {@code
-   * tombstoneGeneration} was known.
-   */
+  /** Records a confirmation that was requested when {@code tombstoneGeneration} was known. */
   public void confirm(long tombstoneGeneration) {
     if (tombstoneGeneration > confirmedTombstoneGeneration) {
       confirmedTombstoneGeneration = tombstoneGeneration;
@@ -51,34 +49,25 @@ public final class TombstoneGenerationLease {
   }
 
   /**
-   * Confirms the latest known tombstone generation, unless it is confirmed or a renewal is running.
+   * Asks the metadata log, unless the latest known generation is confirmed or it is being asked.
    */
   public void renew() {
-    if (!isRenewing && cluster.getState().tombstoneGeneration() > confirmedTombstoneGeneration) {
-      isRenewing = true;
-      verifyEpoch(scope, () -> isRenewing = false);
-    }
-  }
-
-  /**
-   * Runs {@code onVerified} once a quorum, asked after this call, has promised no later epoch.
-   * {@code query} is a child of the lease's scope.
-   */
-  public void verifyEpoch(Scope query, Runnable onVerified) {
     long tombstoneGeneration = cluster.getState().tombstoneGeneration();
+    if (isRenewing || tombstoneGeneration <= confirmedTombstoneGeneration) {
+      return;
+    }
+    isRenewing = true;
     new StatusCall(
             cluster,
-            query,
+            scope,
             new GetStatus(metadataLogId, tombstoneGeneration),
             votes -> {
               long promise = StatusCall.getMaxPromise(votes);
+              isRenewing = false;
               if (promise > epoch) {
                 scope.fail(AppendCall.createFencedException(metadataLogId, epoch, promise));
               } else {
-                onVerified.run();
-                if (!scope.isEnded()) {
-                  confirm(tombstoneGeneration);
-                }
+                confirm(tombstoneGeneration);
               }
             })
         .start();

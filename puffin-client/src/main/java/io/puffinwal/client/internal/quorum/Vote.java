@@ -2,6 +2,7 @@ package io.puffinwal.client.internal.quorum;
 
 import io.puffinwal.protocol.message.AppendResponse;
 import io.puffinwal.protocol.message.Message;
+import io.puffinwal.protocol.message.OpenSegments;
 import io.puffinwal.protocol.message.ReplicaPage;
 import io.puffinwal.protocol.message.Result;
 import io.puffinwal.protocol.message.StatusResponse;
@@ -23,6 +24,9 @@ public record Vote<R extends Message>(
     if (response instanceof StoreCursorsResponse stored) {
       return new Vote<>(
           zoneIndex, stored.result(), stored.memberId(), stored.generation(), response);
+    }
+    if (response instanceof OpenSegments open) {
+      return new Vote<>(zoneIndex, open.result(), open.memberId(), open.generation(), response);
     }
     ReplicaPage page = (ReplicaPage) response;
     return new Vote<>(zoneIndex, page.result(), page.memberId(), page.generation(), response);

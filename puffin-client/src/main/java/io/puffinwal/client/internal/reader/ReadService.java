@@ -50,7 +50,7 @@ public final class ReadService {
   private final SharedReadState shared;
   private final PageScheduler scheduler;
   private final SubscriptionTable subscriptions = new SubscriptionTable();
-  private final TailRenewer tailRenewer;
+
   private final Set<RecordStream> streams = new LinkedHashSet<>();
   private volatile int streamCount;
 
@@ -61,17 +61,12 @@ public final class ReadService {
     callQueries = new OperationQueue(cluster.getLoop(), queryPermits);
     streamQueries = new OperationQueue(cluster.getLoop(), queryPermits);
     scheduler = new PageScheduler(cluster);
-    tailRenewer = new TailRenewer(cluster);
+
     cluster.addWatcher(subscriptions);
-    cluster.addWatcher(tailRenewer);
   }
 
   public SubscriptionTable getSubscriptions() {
     return subscriptions;
-  }
-
-  TailRenewer getTailRenewer() {
-    return tailRenewer;
   }
 
   /** Returns a reader on one of the client's reader loops. Thread-safe. */

@@ -29,6 +29,9 @@ final class TailFollower {
   /** Subscriptions that last this long reset the backoff. */
   private static final int STABLE_TICKS = 20;
 
+  /** Spreads the renewals of busy tails, and the returns of tails that have left their zone. */
+  private static final int MAX_RENEWAL_DELAY_TICKS = 100;
+
   /** The share of the read-ahead that a node may push; a process may tail thousands of logs. */
   private static final int CREDIT_DIVISOR = 8;
 
@@ -43,9 +46,14 @@ final class TailFollower {
   private @Nullable PushSubscription segmentSubscription;
   private int zoneOffset;
   private long lastRetryTick;
+
+  /** When a push is to renew the outdated tombstone generation, or 0. */
+  private long renewalTick;
+
   private int usedCreditBytes;
   private long subscribedTombstoneGeneration;
   private EventLoop.@Nullable Timer retryTimer;
+  private EventLoop.@Nullable Timer returnTimer;
 
   TailFollower(ReadService service, LogName name, Scope scope, RecordStream stream) {
     this.service = service;
@@ -82,7 +90,7 @@ final class TailFollower {
     if (retryTimer != null) {
       return;
     }
-    service.getTailRenewer().addFollower(this);
+
     LogView view = stream.getView();
     Segment segment = view.entry().findOpenSegment();
     subscribeToMetadataLog(view);
@@ -121,29 +129,63 @@ final class TailFollower {
   }
 
   void close() {
-    service.getTailRenewer().removeFollower(this);
+
     if (retryTimer != null) {
       retryTimer.cancel();
+    }
+    if (returnTimer != null) {
+      returnTimer.cancel();
     }
     cancelSubscriptions();
   }
 
-  void renewTombstoneGeneration() {
+  /** R15. An idle tail lets its generation expire, and queries again when a record commits. */
+  private void renewTombstoneGeneration() {
     if (stream.getView().confirmedTombstoneGeneration()
-        < cluster.getState().tombstoneGeneration()) {
+        >= cluster.getState().tombstoneGeneration()) {
+      renewalTick = 0;
+    } else if (renewalTick == 0) {
+      renewalTick = cluster.getTick() + drawRenewalDelayTicks();
+    } else if (cluster.getTick() >= renewalTick && !scope.isEnded()) {
       stream.refreshView();
-      if (zoneOffset != 0) {
-        // The preferred zone may have recovered since the stream left it.
-        zoneOffset = 0;
-        cancelSubscriptions();
-        scheduleRetry();
-      }
     }
+  }
+
+  /** Returns to the preferred zone once its voter is responsive. Sends nothing until then. */
+  private void scheduleReturn() {
+    returnTimer =
+        cluster
+            .getLoop()
+            .schedule(
+                (MAX_RENEWAL_DELAY_TICKS + drawRenewalDelayTicks()) * NodeChannel.TICK.toNanos(),
+                this::tryReturn);
+  }
+
+  private void tryReturn() {
+    Segment segment = stream.getView().entry().findOpenSegment();
+    if (segment != null
+        && (cluster.getControlRoute(segment.partition()).getResponsiveZones()
+                & 1 << cluster.getPreferredZoneIndex(segment.getId(name)))
+            == 0) {
+      scheduleReturn();
+      return;
+    }
+    returnTimer = null;
+    zoneOffset = 0;
+    cancelSubscriptions();
+    scheduleRetry();
+  }
+
+  private int drawRenewalDelayTicks() {
+    return 1 + cluster.getLoop().getRandom().nextInt(MAX_RENEWAL_DELAY_TICKS);
   }
 
   private void handleSubscriptionEnd(PushSubscription.EndCause cause) {
     if (cause != PushSubscription.EndCause.VIEW_OUTDATED && retryTimer == null) {
       zoneOffset++;
+      if (returnTimer == null) {
+        scheduleReturn();
+      }
     }
     // An untried voter continues at the next sequence without a query, usually from its cache.
     boolean hasUntriedVoter = zoneOffset < cluster.getState().zones().size();
@@ -258,6 +300,7 @@ final class TailFollower {
       usedCreditBytes += records.getSizeBytes();
       stream.addRecords(service.convertRecords(segment, records));
       stream.advance();
+      renewTombstoneGeneration();
     }
 
     @Override

@@ -20,6 +20,7 @@ import io.puffinwal.client.internal.quorum.TombstoneGenerationLease;
 import io.puffinwal.client.internal.reader.LogQuery;
 import io.puffinwal.protocol.LogName;
 import io.puffinwal.protocol.QuorumLogId;
+import io.puffinwal.protocol.cluster.TombstoneGenerations;
 import io.puffinwal.protocol.metadatalog.EpochHistory;
 import io.puffinwal.protocol.metadatalog.Segment;
 import io.puffinwal.runtime.Backoff;
@@ -65,6 +66,7 @@ final class OwnedLog implements LoopGate.PendingCall {
   private final List<Scope> operations = new ArrayList<>(0);
 
   private SegmentAppender appender;
+  private LeaseRenewer.@Nullable Registration leaseRegistration;
 
   private @Nullable PuffinException stopCause;
   private long countedLeaseGeneration;
@@ -120,10 +122,11 @@ final class OwnedLog implements LoopGate.PendingCall {
     return termination;
   }
 
-  /** Renews a lease below {@code minTombstoneGeneration}, and resumes the cleanup of segments. */
-  void runMaintenance(long minTombstoneGeneration) {
+  /** Renews a lease that has expired, and resumes the cleanup of segments. */
+  void runMaintenance() {
     if (!scope.isEnded()) {
-      if (lease.getConfirmedTombstoneGeneration() < minTombstoneGeneration) {
+      if (TombstoneGenerations.isExpired(
+          lease.getConfirmedTombstoneGeneration(), cluster.getState().tombstoneGeneration())) {
         lease.renew();
       }
       metadataLog.resumeCleanup();
@@ -164,6 +167,7 @@ final class OwnedLog implements LoopGate.PendingCall {
     isRolling = true;
     appender.drain(
         () -> {
+          cancelLeaseRegistration();
           long truncationPoint = truncations.leaveSegment();
           metadataLog.updateEntry(
               entry ->
@@ -251,6 +255,7 @@ final class OwnedLog implements LoopGate.PendingCall {
       return;
     }
     isDeleting = true;
+    cancelLeaseRegistration();
     truncations.leaveSegment();
     appender.close();
     metadataLog.updateEntry(
@@ -268,8 +273,19 @@ final class OwnedLog implements LoopGate.PendingCall {
     OpenSegment open =
         new OpenSegment(segment.getId(name), segment.startSequence(), queue, scope, lease);
     SegmentAppender started = context.scheduler().startAppender(open);
+    leaseRegistration =
+        context
+            .leaseRenewers()
+            .computeIfAbsent(segment.partition(), partition -> new LeaseRenewer(cluster, partition))
+            .addSegment(open);
     truncations.enterSegment(open);
     return started;
+  }
+
+  private void cancelLeaseRegistration() {
+    if (leaseRegistration != null) {
+      leaseRegistration.cancel();
+    }
   }
 
   private void finishRoll() {
@@ -351,6 +367,7 @@ final class OwnedLog implements LoopGate.PendingCall {
     stopCause = cause;
     cluster.getLeaseCounts().removeLease(countedLeaseGeneration);
     scope.end();
+    cancelLeaseRegistration();
     appender.close();
     stopQueue(cause);
     List.copyOf(operations).forEach(operation -> operation.fail(cause));

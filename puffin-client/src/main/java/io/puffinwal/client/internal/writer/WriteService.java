@@ -18,6 +18,7 @@ import io.puffinwal.client.internal.reader.ReadService;
 import io.puffinwal.protocol.LogName;
 import io.puffinwal.runtime.AsyncSemaphore;
 import java.util.ArrayDeque;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -30,10 +31,7 @@ public final class WriteService implements Watcher {
   /** Half of these opens and truncations run at once. At 30 ms each, that is 34,000 per second. */
   private static final int CONTROL_PERMIT_COUNT = 2048;
 
-  /**
-   * Each writer's maintenance runs about this often, which spreads the renewals of a tombstone
-   * generation.
-   */
+  /** Each writer's maintenance runs about this often. */
   private static final int MAINTENANCE_PERIOD_TICKS = 200;
 
   /** Limits the rolls to 2,000 per second, because each one costs as much as many appends. */
@@ -56,7 +54,6 @@ public final class WriteService implements Watcher {
   private int maintenanceCredit;
   private int terminatedCount;
   private long tombstoneGeneration;
-  private long renewalStartTick;
 
   public WriteService(ClusterView cluster, LoopGate gate, ReadService reads) {
     this.cluster = cluster;
@@ -80,6 +77,7 @@ public final class WriteService implements Watcher {
             new AdmissionQueue(this::waitForMemory),
             new TruncationBatcher(cluster.getLoop(), gate),
             new OperationQueue(cluster.getLoop(), controlPermits),
+            new LinkedHashMap<>(),
             placement);
     cluster.addWatcher(this);
     cluster.addWatcher(context.truncationBatcher());
@@ -136,7 +134,7 @@ public final class WriteService implements Watcher {
     if (logs.isEmpty()) {
       return;
     }
-    long minTombstoneGeneration = updateMinTombstoneGeneration();
+
     maintenanceCredit += logs.size();
     for (;
         maintenanceCredit >= MAINTENANCE_PERIOD_TICKS;
@@ -147,23 +145,19 @@ public final class WriteService implements Watcher {
         continue;
       }
       logs.addLast(log);
-      log.runMaintenance(minTombstoneGeneration);
+      log.runMaintenance();
       if (logsToMove.isEmpty()) {
         log.moveIfMisplaced();
       }
     }
   }
 
-  /**
-   * Returns the generation below which leases are renewed. A lease outlasts the next generation and
-   * every truncation renews it for free, so the explicit renewals start one period late.
-   */
-  private long updateMinTombstoneGeneration() {
+  @Override
+  public void handleStateChange() {
     if (tombstoneGeneration != cluster.getState().tombstoneGeneration()) {
       tombstoneGeneration = cluster.getState().tombstoneGeneration();
-      renewalStartTick = cluster.getTick() + MAINTENANCE_PERIOD_TICKS;
+      context.leaseRenewers().values().forEach(LeaseRenewer::renewLeases);
     }
-    return cluster.getTick() < renewalStartTick ? tombstoneGeneration - 1 : tombstoneGeneration;
   }
 
   private CompletableFuture<Void> waitForMemory(int payloadBytes) {

@@ -6,6 +6,7 @@ import io.puffinwal.client.internal.cluster.LoopGate;
 import io.puffinwal.client.internal.cluster.OperationQueue;
 import io.puffinwal.client.internal.placement.Placement;
 import io.puffinwal.client.internal.reader.ReadService;
+import java.util.Map;
 
 /** What the writers of one event loop share. */
 record WriterContext(
@@ -16,4 +17,5 @@ record WriterContext(
     AdmissionQueue memoryWaiters,
     TruncationBatcher truncationBatcher,
     OperationQueue truncations,
+    Map<Integer, LeaseRenewer> leaseRenewers,
     Placement placement) {}
