@@ -8,7 +8,6 @@ import io.puffinwal.protocol.Position;
 import io.puffinwal.protocol.QuorumLogId;
 import io.puffinwal.protocol.RecordBatch;
 import java.nio.ByteBuffer;
-import java.util.concurrent.Executor;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -45,9 +44,6 @@ public final class AppendFrame implements Message {
   private static final int CONFIRMED_TOMBSTONE_GENERATION = 40;
   private static final int RECORDS = 48;
 
-  /** Copying fewer bytes takes less time than waking a receive thread. */
-  private static final int MIN_RETAINED_BYTES = 16 << 10;
-
   /** The request id, which is 0, and the type. */
   private static final int PREFIX_BYTES = 2;
 
@@ -68,18 +64,8 @@ public final class AppendFrame implements Message {
       long committedEnd,
       long confirmedTombstoneGeneration) {}
 
-  /**
-   * All records of a frame. They are valid until the holder releases {@code receiveBuffer}.
-   *
-   * @param crc the CRC32C of {@code bytes}
-   * @param receiveThread has {@code bytes} in its cache; call it on the thread that handles the
-   *     frame
-   */
-  public record RetainedRecords(
-      ByteBuffer bytes, int crc, ByteBuf receiveBuffer, Executor receiveThread) {}
-
   private final ByteBuffer fields;
-  private final ByteBuf receiveBuffer;
+
   private final Header header;
   private final int entriesOffset;
 
@@ -95,11 +81,8 @@ public final class AppendFrame implements Message {
   /** By position, the identity hash that makes a record's checksum valid. */
   private long @Nullable [] identityHashes;
 
-  /** Null unless another thread has the records in its cache, and is to copy them. */
-  private @Nullable RetainedRecords retainedRecords;
-
   private AppendFrame(ByteBuf receiveBuffer, int recordBytes, int entryCount) {
-    this.receiveBuffer = receiveBuffer;
+
     fields = receiveBuffer.nioBuffer().slice();
     header =
         new Header(
@@ -276,35 +259,6 @@ public final class AppendFrame implements Message {
     int recordBytes = recordOffsets[entryIndex + 1] - recordOffsets[entryIndex];
     // An entry without records must have no bytes.
     return (difference | (recordBytes & ((end - start - 1) >> 31))) == 0;
-  }
-
-  /**
-   * Reads all records, so that {@link #areRecordsIntact} need not, and extends the validity of this
-   * view until the caller releases the returned buffer. Another thread may then take the frame.
-   */
-  public ByteBuf retainWithChecksums(Executor currentThread) {
-    computeChecksums();
-    int recordBytes = entriesOffset - RECORDS;
-    if (recordBytes >= MIN_RETAINED_BYTES) {
-      ByteBuffer records = fields.slice(RECORDS, recordBytes);
-      CRC32C crc = new CRC32C();
-      crc.update(records);
-      retainedRecords =
-          new RetainedRecords(records.rewind(), (int) crc.getValue(), receiveBuffer, currentThread);
-    }
-    return receiveBuffer.retain();
-  }
-
-  /**
-   * Retains the records again if {@link #retainWithChecksums} has read them, and {@code
-   * recordBytes} is the size of all of them. Returns null if the caller must copy them itself.
-   */
-  public @Nullable RetainedRecords tryRetainRecords(int recordBytes) {
-    if (retainedRecords == null || recordBytes != entriesOffset - RECORDS) {
-      return null;
-    }
-    receiveBuffer.retain();
-    return retainedRecords;
   }
 
   private long[] computeChecksums() {

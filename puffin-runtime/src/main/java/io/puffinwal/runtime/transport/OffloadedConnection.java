@@ -6,7 +6,6 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
 import io.puffinwal.protocol.RecordBatch;
-import io.puffinwal.protocol.message.AppendFrame;
 import io.puffinwal.protocol.message.Frames;
 import io.puffinwal.protocol.message.Message;
 import io.puffinwal.protocol.message.Records;
@@ -205,8 +204,7 @@ final class OffloadedConnection implements Connection {
         Records copy =
             new Records(records.result(), new RecordBatch(batch.firstIndex(), batch.count(), data));
         submitDelivery(data, () -> deliverMessage(requestId, copy));
-      } else if (message instanceof AppendFrame frame) {
-        submitFrame(requestId, frame);
+
       } else {
         ByteBuf frame = encodeFrame(requestId, message);
         submitDelivery(
@@ -239,18 +237,6 @@ final class OffloadedConnection implements Connection {
               isCloseReported = true;
               listener.handleClose(cause);
             }
-          });
-    }
-
-    private void submitFrame(long requestId, AppendFrame frame) {
-      ByteBuf buffer = frame.retainWithChecksums(thread::submitTask);
-      // The reader holds one reference. A further one is an earlier frame's, which was charged.
-      int sizeBytes = buffer.refCnt() > 2 ? frame.getBuffer().capacity() : buffer.capacity();
-      thread.submitToOwner(
-          sizeBytes,
-          () -> {
-            deliverMessage(requestId, frame);
-            buffer.release();
           });
     }
 

@@ -72,7 +72,7 @@ public final class NodeServer implements AutoCloseable {
             ProcessResources.readLimits(), config.store(), config.cacheBytes());
     runtime = NettyRuntime.start("puffin-node", config.tls(), this::handleFatalError);
     // With fewer than four cores, a further thread only competes with the loop and the journal.
-    runtime.setReceiveThreadCount(Math.min(2, Runtime.getRuntime().availableProcessors() / 4));
+
   }
 
   /**

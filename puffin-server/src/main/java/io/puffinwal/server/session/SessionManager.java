@@ -1,6 +1,5 @@
 package io.puffinwal.server.session;
 
-import io.puffinwal.protocol.message.AppendFrame;
 import io.puffinwal.protocol.message.ClusterStateResponse;
 import io.puffinwal.protocol.message.Failure;
 import io.puffinwal.protocol.message.Frames;
@@ -49,7 +48,7 @@ public final class SessionManager {
   private final Predicate<TrafficClass> isOverloaded;
   private final Set<ServerSession> sessions = new LinkedHashSet<>();
   private final ArrayDeque<ServerSession> pausedSessions = new ArrayDeque<>();
-  private final ReceiveRateMeter receiveRate;
+
   private AccessPolicy accessPolicy;
   private long lastSessionId;
 
@@ -69,7 +68,7 @@ public final class SessionManager {
     this.dispatcher = dispatcher;
     this.budget = budget;
     this.isOverloaded = isOverloaded;
-    receiveRate = new ReceiveRateMeter(loop::getNanoTime, this::offloadAppendSockets);
+
     dispatcher.register(
         MessageType.CANCEL,
         (session, requestId, request) -> ((ServerSession) session).cancelRequest(requestId));
@@ -127,14 +126,6 @@ public final class SessionManager {
     for (ServerSession session : sessions) {
       if (session.trafficClass.isAppend()) {
         session.announceState();
-      }
-    }
-  }
-
-  private void offloadAppendSockets() {
-    for (ServerSession session : sessions) {
-      if (session.trafficClass.isAppend() && !session.isClosed) {
-        session.connection = session.account.offloadSocket();
       }
     }
   }
@@ -210,9 +201,6 @@ public final class SessionManager {
       } else {
         account.recordRequest();
         dispatcher.dispatch(this, requestId, message);
-        if (message instanceof AppendFrame frame) {
-          receiveRate.recordFrame(frame.getBuffer().capacity(), getPrincipal() != null);
-        }
       }
       recordActivity();
       if (!isPaused && mustPause()) {

@@ -78,14 +78,6 @@ public interface Disk extends AutoCloseable {
       String fileName, long offset, ByteBuffer[] buffers, IoClass ioClass, Completion completion);
 
   /**
-   * Runs {@code task}, on any thread, before the {@link IoClass#JOURNAL} write that follows this
-   * call. If it throws, that write does not happen.
-   */
-  default void runBeforeJournalWrite(Runnable task) {
-    task.run();
-  }
-
-  /**
    * Runs {@code task} on another thread, where it may call {@link #readBlocking}, {@link
    * #getUsableBytes} and {@link #allocatePage}. Its exception is thrown on the event loop.
    */

@@ -77,7 +77,7 @@ public final class FileDisk implements Disk {
       new BufferPreallocator(task -> submit(bufferAllocator, task::run, _ -> {}));
   private final ByteBuffer zeros = DirectIo.allocateAlignedBuffer(ZERO_FILL_BYTES);
   private final WriteTimer journalTimer = new WriteTimer(System::nanoTime);
-  private Runnable journalPreparation = () -> {};
+
   private volatile boolean isClosed;
 
   private FileDisk(
@@ -185,11 +185,6 @@ public final class FileDisk implements Disk {
   }
 
   @Override
-  public void runBeforeJournalWrite(Runnable task) {
-    journalPreparation = task;
-  }
-
-  @Override
   public void write(
       String fileName, long offset, ByteBuffer[] buffers, IoClass ioClass, Completion completion) {
     if (ioClass != IoClass.JOURNAL) {
@@ -197,11 +192,9 @@ public final class FileDisk implements Disk {
       return;
     }
 
-    Runnable preparation = journalPreparation;
     submit(
         journalWriter,
         () -> {
-          preparation.run();
           journalTimer.startWrite();
           files.writeFully(fileName, offset, buffers);
           journalTimer.finishWrite();

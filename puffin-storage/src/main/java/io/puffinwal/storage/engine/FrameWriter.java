@@ -101,12 +101,7 @@ final class FrameWriter implements LiveLogs {
     frameOffset = stream.getEndOffset() - startOffset;
     int storedEnd = indexEntries(frame, handles, startEntry, endEntry, committedCounts);
     int length = frame.getRecordOffset(storedEnd) - startOffset;
-    AppendFrame.RetainedRecords records = frame.tryRetainRecords(length);
-    if (records == null) {
-      stream.appendBytes(Unpooled.wrappedBuffer(frame.getBuffer()), startOffset, length);
-    } else {
-      stream.appendRecords(records);
-    }
+    stream.appendBytes(Unpooled.wrappedBuffer(frame.getBuffer()), startOffset, length);
     // Index nodes go to the journal too, so they are written only after the frame's records.
     for (IndexedLog log : foldCandidates) {
       updater.foldIndexIfDue(log);
@@ -165,7 +160,7 @@ final class FrameWriter implements LiveLogs {
     int offset = frame.getRecordOffset(entry);
     int entryBytes = frame.getRecordOffset(entry + 1) - offset;
     if (entryBytes <= LogUpdater.MAX_CHUNK_BYTES) {
-      // Reads no record header, which may be in the cache of another core.
+
       addChunk(page, base, remainingCount, frameOffset + offset, entryBytes);
       return committedCount;
     }

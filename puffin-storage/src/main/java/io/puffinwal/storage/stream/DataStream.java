@@ -2,7 +2,6 @@ package io.puffinwal.storage.stream;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
-import io.puffinwal.protocol.message.AppendFrame.RetainedRecords;
 import io.puffinwal.storage.disk.Disk;
 import io.puffinwal.storage.disk.Disk.Read;
 import java.nio.ByteBuffer;
@@ -35,9 +34,7 @@ public final class DataStream {
   private final ArrayDeque<Flush> flushes = new ArrayDeque<>();
 
   /** Covers the sources of appends, which unlike the pages are in the processor's cache. */
-  private final CombinedCrc appendedCrc = new CombinedCrc();
-
-  private final PendingCopies pendingCopies = new PendingCopies();
+  private final CRC32C appendedCrc = new CRC32C();
 
   private long nextFileNumber;
   private long releasedBytes;
@@ -100,24 +97,17 @@ public final class DataStream {
   public long appendBytes(ByteBuf source, int sourceIndex, int length) {
     long offset = getEndOffset();
     if (getId() == StreamId.JOURNAL) {
-      appendedCrc.addBytes(source.nioBuffer(sourceIndex, length));
+      appendedCrc.update(source.nioBuffer(sourceIndex, length));
     }
     buffer.appendBytes(source, sourceIndex, length);
     return offset;
   }
 
-  /** Appends {@code records} to the journal without reading them, and releases them later. */
-  public void appendRecords(RetainedRecords records) {
-    long offset = getEndOffset();
-    int length = records.bytes().capacity();
-    appendedCrc.addRange(records.crc(), length);
-    buffer.reserveBytes(length);
-    pendingCopies.startCopy(records, offset, buffer.sliceRange(offset, offset + length));
-  }
-
   /** Returns the CRC32C of the journal's appends since the previous call, except those of zeros. */
   public int takeAppendedCrc() {
-    return appendedCrc.takeCrc();
+    int crc = (int) appendedCrc.getValue();
+    appendedCrc.reset();
+    return crc;
   }
 
   /** Appends at most one block of zeros. */
@@ -215,9 +205,7 @@ public final class DataStream {
         getId() == StreamId.JOURNAL ? fileBytes : Math.min(fileBytes, MAX_ARCHIVE_WRITE_BYTES);
     long end = Math.min(flushes.getLast().endOffset(), (start | (maxBytes - 1)) + 1);
     isWriting = true;
-    if (getId() == StreamId.JOURNAL) {
-      disk.runBeforeJournalWrite(() -> pendingCopies.finishCopiesBelow(end));
-    }
+
     disk.write(
         fileName,
         start % fileBytes,
@@ -258,9 +246,7 @@ public final class DataStream {
       int destinationOffset,
       boolean isCacheAllowed,
       List<Read> reads) {
-    if (offset + length > getDurableOffset()) {
-      pendingCopies.finishCopiesBelow(offset + length);
-    }
+
     while (true) {
       long bufferedOffset = isCacheAllowed ? buffer.getStartOffset() : getDurableOffset();
       int diskLength = Math.clamp(bufferedOffset - offset, 0, length);

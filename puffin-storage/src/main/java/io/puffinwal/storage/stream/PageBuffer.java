@@ -93,16 +93,6 @@ public final class PageBuffer {
     getPage(offset).nettyView().setBytes(getIndexInPage(offset), source, 0, source.writerIndex());
   }
 
-  /** Appends {@code length} arbitrary bytes. */
-  void reserveBytes(int length) {
-    long newEndOffset = endOffset + length;
-    while (lastPageEndOffset < newEndOffset) {
-      endOffset = lastPageEndOffset;
-      addPage();
-    }
-    endOffset = newEndOffset;
-  }
-
   /**
    * Returns false unless the buffer holds the whole range. The destination range is then unchanged
    * or zero.

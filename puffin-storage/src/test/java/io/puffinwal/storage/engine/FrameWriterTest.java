@@ -14,13 +14,11 @@ import io.puffinwal.protocol.message.Message;
 import io.puffinwal.storage.LiveLogs;
 import io.puffinwal.storage.StoreSettings;
 import io.puffinwal.storage.StoredLog;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.Callable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -53,48 +51,6 @@ class FrameWriterTest {
     for (StoredLog log : fixture.store.listLogs()) {
       assertThat(fixture.countReadableRecords(log)).isEqualTo(log.getState().position().end());
     }
-  }
-
-  /** The receive thread copies only every other frame. Small frames are copied at once. */
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void copiesFramesOfReceiveThreadBeforeTheyAreReadOrWritten(boolean readsBeforeWrite)
-      throws Exception {
-    StoreFixture fixture = new StoreFixture(1, SETTINGS, 80_000);
-    StoredLog log = fixture.getOrCreateLog(0);
-    fixture.appendRecords(log, 1);
-    LiveLogs liveLogs = fixture.store.getLiveLogs();
-    long[] handles = {liveLogs.getHandle(log)};
-    // The frames stay in the open batch behind this write.
-    fixture.isStalled = (method, _) -> method.equals("write");
-    fixture.loop.runFor(Duration.ofMillis(10));
-    List<ByteBuf> receiveBuffers = new ArrayList<>();
-    List<Runnable> copies = new ArrayList<>();
-    for (int frameCount = 0; frameCount < 200; frameCount++) {
-      AppendFrame frame = createFrame(fixture, new StoredLog[] {log});
-      receiveBuffers.add(frame.retainWithChecksums(copies::add));
-      assertThat(liveLogs.appendEntries(frame, handles, 0, 1, new long[1])).isOne();
-      receiveBuffers.getLast().release(2);
-    }
-    long expectedCount = log.getState().position().end();
-    assertThat(copies).hasSizeBetween(4, 196);
-    assertThat(receiveBuffers).filteredOn(buffer -> buffer.refCnt() == 1).hasSameSizeAs(copies);
-    for (int index = 0; index < copies.size(); index += 2) {
-      copies.get(index).run();
-    }
-
-    if (readsBeforeWrite) {
-      assertThat(fixture.countReadableRecords(log)).isEqualTo(expectedCount);
-    }
-    fixture.isStalled = (_, _) -> false;
-    for (Callable<Object> call : fixture.stalledCalls) {
-      call.call();
-    }
-    fixture.waitUntilDurable();
-    fixture.restartAfterPowerLoss();
-
-    assertThat(receiveBuffers).allMatch(buffer -> buffer.refCnt() == 0);
-    assertThat(fixture.countReadableRecords(fixture.getOrCreateLog(0))).isEqualTo(expectedCount);
   }
 
   @Test
