@@ -82,6 +82,19 @@ class RunawayLogIT extends CommandClusterFixture {
     runner.runSuccessfully("cluster health --wait 2m");
   }
 
+  @Test
+  void healthGivesNoVerdictToACallerWithoutRights() throws Exception {
+    startCluster();
+
+    var result =
+        runner.runCommand(
+            "cluster health --tls-certificate %1$s --tls-key %1$s"
+                .formatted(ledgerTls.certificateFile()));
+
+    assertThat(result.assertExitCode(1).stdout()).isEmpty();
+    assertThat(result.stderr()).contains("principal=ledger has no rights");
+  }
+
   private void checkTop() throws Exception {
     runner.waitForOutput(
         "log top -n 1",

@@ -18,17 +18,39 @@ public record HealthSummary(boolean healthy, List<HealthCause> causes, List<Heal
     return new HealthSummary(report.isHealthy(), report.causes(), report.warnings());
   }
 
-  /** Returns the first healthy result, or the last result once {@code timeout} has passed. */
+  /**
+   * Returns the first healthy result, or the last result once {@code timeout} has passed.
+   *
+   * @throws ClusterOperationException if the nodes refuse the caller, which is no verdict on them
+   */
   public static HealthSummary waitUntilHealthy(ClusterAdmin admin, Duration timeout) {
     var lastSummary = new AtomicReference<HealthSummary>();
+    var lastRefusal = new AtomicReference<ClusterOperationException.Refused>();
     Polling.waitUntil(
-        () -> lastSummary.updateAndGet(_ -> checkHealth(admin)).healthy(), timeout, POLL_INTERVAL);
+        () -> {
+          try {
+            lastRefusal.set(null);
+            return lastSummary.updateAndGet(_ -> checkHealth(admin)).healthy();
+          } catch (ClusterOperationException.Refused e) {
+            // A reload of the rules or certificates may end it.
+            lastRefusal.set(e);
+            return false;
+          }
+        },
+        timeout,
+        POLL_INTERVAL);
+    ClusterOperationException refusal = lastRefusal.get();
+    if (refusal != null) {
+      throw refusal;
+    }
     return Objects.requireNonNull(lastSummary.get());
   }
 
   private static HealthSummary checkHealth(ClusterAdmin admin) {
     try {
       return fromReport(admin.checkHealth());
+    } catch (ClusterOperationException.Refused e) {
+      throw e;
     } catch (ClusterOperationException e) {
       var cause =
           new HealthCause(HealthCause.Kind.NODE_UNREACHABLE, String.valueOf(e.getMessage()));

@@ -183,7 +183,7 @@ public final class ClusterAdmin implements AutoCloseable {
         return result.join();
       }
       if (failure.code() != Failure.Code.UNAVAILABLE) {
-        throw new ClusterOperationException(failure.description());
+        throw new ClusterOperationException.Refused(failure.description());
       }
       if (System.nanoTime() - deadlineNanos >= 0) {
         String advice =
