@@ -110,9 +110,11 @@ final class MessageGenerator {
       return RecordBatch.create(
           generateId(), generateNumber(), Collections.nCopies(random.nextInt(3), new byte[4]));
     } else if (target.isEnum()) {
-      return target.getEnumConstants()[random.nextInt(target.getEnumConstants().length)];
+      List<?> constants = List.of(target.getEnumConstants());
+      return constants.get(random.nextInt(constants.size()));
     } else if (target.isInterface()) {
-      return generateMessage(MessageType.values()[random.nextInt(MessageType.values().length)]);
+      List<MessageType> types = List.of(MessageType.values());
+      return generateMessage(types.get(random.nextInt(types.size())));
     } else if (!target.isRecord()) {
       throw new InstantiationException("No generator for " + target);
     }
