@@ -1,3 +1,5 @@
+Superseded in part by [one-replication-path](one-replication-path.md): the third copy is no longer deferred.
+
 # Hedging, quorum-first sending and the read window
 
 ## Problem

@@ -12,6 +12,7 @@ import io.puffinwal.protocol.message.AppendFrame;
 import io.puffinwal.protocol.message.AppendResponse;
 import io.puffinwal.protocol.message.BindSlots;
 import io.puffinwal.protocol.message.ClusterStateResponse;
+import io.puffinwal.protocol.message.Failure;
 import io.puffinwal.protocol.message.FrameAck;
 import io.puffinwal.protocol.message.Frames;
 import io.puffinwal.protocol.message.Hello;
@@ -145,12 +146,17 @@ final class StubCluster implements AutoCloseable {
 
   private record Ownership(QuorumLogId id, long epoch) {}
 
+  /** The frames of a stream that one member has accepted in a row. */
+  private record AcceptedRange(long memberId, long start, long end) {}
+
   private record Slot(long streamId, int slot) {}
 
   private final class StubSession implements ConnectionListener {
     private final String nodeId;
     private final Connection connection;
     private final Map<Slot, QuorumLogId> idBySlot = new HashMap<>();
+
+    private final Map<Long, AcceptedRange> rangeByStreamId = new HashMap<>();
 
     StubSession(String nodeId, Connection connection) {
       this.nodeId = nodeId;
@@ -183,14 +189,19 @@ final class StubCluster implements AutoCloseable {
       List<FrameAck.Refusal> refusals = new ArrayList<>();
       long sequence = frame.getHeader().sequence();
       long endSequence = sequence + 1;
-      long memberId = 0;
-      long generation = 0;
+      long memberId = 1;
+      long generation = 1;
       boolean isDropped = false;
       for (int index = 0; index < frame.getEntryCount(); index++) {
         Message append =
             frame.expandEntry(index, idBySlot.get(new Slot(streamId, frame.getSlot(index))));
         requestListener.accept(append);
-        if (createResponse(append) instanceof AppendResponse response) {
+        Message answer = createResponse(append);
+        if (answer instanceof Failure) {
+          // A node that denies a binding refuses its entries as unbound.
+          answer = new AppendResponse(Result.GAP, 1, 1, 0, Position.ZERO, false);
+        }
+        if (answer instanceof AppendResponse response) {
           memberId = response.memberId();
           generation = response.generation();
           endSequence += Math.max(0, response.acknowledged().end() - frame.getEndIndex(index));
@@ -201,11 +212,19 @@ final class StubCluster implements AutoCloseable {
           isDropped = true;
         }
       }
+      AcceptedRange range = rangeByStreamId.remove(streamId);
+      long start =
+          range != null && range.memberId == memberId && range.end == sequence
+              ? range.start
+              : sequence;
+      if (refusals.isEmpty()) {
+        rangeByStreamId.put(streamId, new AcceptedRange(memberId, start, sequence + 1));
+      }
       if (!isDropped) {
         connection.send(
             0,
             new FrameAck(
-                streamId, memberId, generation, sequence, endSequence, 0, 0, false, refusals));
+                streamId, memberId, generation, start, endSequence, 0, 0, false, refusals));
       }
     }
 

@@ -1,11 +1,15 @@
 package io.puffinwal.runtime;
 
-/** Repeats a task with a fixed delay until it is cancelled. */
+/**
+ * Repeats a task until it is cancelled. The delay starts when a run ends, so a run that takes
+ * longer than the period still leaves time for other work.
+ */
 final class PeriodicTimer implements EventLoop.Timer {
   private final EventLoop loop;
   private final long periodNanos;
   private final Runnable task;
   private EventLoop.Timer nextRun;
+  private boolean isCancelled;
 
   PeriodicTimer(EventLoop loop, long periodNanos, Runnable task) {
     this.loop = loop;
@@ -15,12 +19,15 @@ final class PeriodicTimer implements EventLoop.Timer {
   }
 
   private void runTask() {
-    nextRun = loop.schedule(periodNanos, this::runTask);
     task.run();
+    if (!isCancelled) {
+      nextRun = loop.schedule(periodNanos, this::runTask);
+    }
   }
 
   @Override
   public void cancel() {
+    isCancelled = true;
     nextRun.cancel();
   }
 }

@@ -20,9 +20,12 @@ import io.puffinwal.runtime.EventLoop;
 import io.puffinwal.runtime.Network;
 import io.puffinwal.runtime.RequestScope;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -63,7 +66,11 @@ public final class NodeChannel {
   private static final long OFFLOAD_WRITE_NANOS = Duration.ofMillis(100).toNanos();
 
   private record PendingRequest(
-      long requestId, boolean isCancellable, long deadlineTick, Consumer<Message> callback) {}
+      long requestId, boolean isCancellable, Consumer<Message> callback) {}
+
+  private record Timeout(long tickCount, boolean waitsForEarlierRequests) {}
+
+  private record SentRequest(long requestId, long tick) {}
 
   private final EventLoop loop;
   private final Network network;
@@ -73,8 +80,11 @@ public final class NodeChannel {
   private final Backoff reconnectBackoff = new Backoff(TICK, TICK.multipliedBy(5));
   private LongObjectMap<PendingRequest> pendingRequests = new LongObjectHashMap<>();
 
-  /** No pending request expires before this tick. */
-  private long minDeadlineTick;
+  /** In the order of their deadlines. An answered request stays until it is the first. */
+  private final Map<Timeout, ArrayDeque<SentRequest>> requestsByTimeout = new LinkedHashMap<>();
+
+  private long maxAnsweredRequestId;
+  private long lastAnswerTick;
 
   private @Nullable Session session;
   private @Nullable Failure lastFailure;
@@ -144,14 +154,37 @@ public final class NodeChannel {
    * response or with a {@link Failure}.
    */
   public void request(Message message, Duration timeout, Consumer<Message> callback) {
+    sendRequest(message, timeout, /* waitsForEarlierRequests= */ false, callback);
+  }
+
+  /**
+   * Like {@link #request(Message, Duration, Consumer)}, but the timeout starts again whenever the
+   * node answers an earlier request, until it has answered a later one. A retry of a request that
+   * is only queued there would add to that queue, and its first response would be wasted.
+   */
+  public void requestInOrder(Message message, Duration timeout, Consumer<Message> callback) {
+    sendRequest(message, timeout, /* waitsForEarlierRequests= */ true, callback);
+  }
+
+  public int countPendingRequests() {
+    return pendingRequests.size();
+  }
+
+  private void sendRequest(
+      Message message,
+      Duration timeout,
+      boolean waitsForEarlierRequests,
+      Consumer<Message> callback) {
     long requestId = nextRequestId;
     nextRequestId += 2;
     if (send(requestId, message)) {
-      long deadlineTick = tick + 1 + timeout.toNanos() / TICK.toNanos();
-      minDeadlineTick = Math.min(minDeadlineTick, deadlineTick);
       pendingRequests.put(
-          requestId,
-          new PendingRequest(requestId, message instanceof Read, deadlineTick, callback));
+          requestId, new PendingRequest(requestId, message instanceof Read, callback));
+      requestsByTimeout
+          .computeIfAbsent(
+              new Timeout(1 + timeout.toNanos() / TICK.toNanos(), waitsForEarlierRequests),
+              key -> new ArrayDeque<>())
+          .add(new SentRequest(requestId, tick));
     } else {
       Failure failure = lastFailure != null ? lastFailure : createFailure("send queue is full");
       loop.execute(() -> callback.accept(failure));
@@ -231,20 +264,10 @@ public final class NodeChannel {
     } else if (lastFailure != null) {
       connect();
     }
-    if (pendingRequests.isEmpty() || tick < minDeadlineTick) {
-      return;
-    }
     List<PendingRequest> expired = new ArrayList<>();
-    minDeadlineTick = Long.MAX_VALUE;
-    for (PendingRequest request : pendingRequests.values()) {
-      if (request.deadlineTick <= tick) {
-        expired.add(request);
-      } else {
-        minDeadlineTick = Math.min(minDeadlineTick, request.deadlineTick);
-      }
-    }
-    expired.sort(Comparator.comparingLong(PendingRequest::requestId));
-    expired.forEach(request -> pendingRequests.remove(request.requestId));
+    requestsByTimeout.forEach(
+        (timeout, requests) -> removeExpiredRequests(timeout, requests, expired));
+    requestsByTimeout.values().removeIf(ArrayDeque::isEmpty);
     if (!expired.isEmpty()) {
       Failure failure = createFailure("request timed out");
       for (PendingRequest request : expired) {
@@ -252,6 +275,21 @@ public final class NodeChannel {
           session.connection.send(request.requestId, new Cancel());
         }
         request.callback.accept(failure);
+      }
+    }
+  }
+
+  private void removeExpiredRequests(
+      Timeout timeout, ArrayDeque<SentRequest> requests, List<PendingRequest> expired) {
+    for (; !requests.isEmpty(); requests.remove()) {
+      SentRequest first = requests.element();
+      if (pendingRequests.containsKey(first.requestId)) {
+        boolean isQueued =
+            timeout.waitsForEarlierRequests && maxAnsweredRequestId < first.requestId;
+        if (tick - Math.max(first.tick, isQueued ? lastAnswerTick : 0) < timeout.tickCount) {
+          return;
+        }
+        expired.add(pendingRequests.remove(first.requestId));
       }
     }
   }
@@ -379,6 +417,8 @@ public final class NodeChannel {
         listener.handleStreamMessage(NodeChannel.this, requestId, message);
         return;
       }
+      maxAnsweredRequestId = Math.max(maxAnsweredRequestId, requestId);
+      lastAnswerTick = tick;
       PendingRequest request = pendingRequests.remove(requestId);
       if (request != null) {
         request.callback.accept(message);

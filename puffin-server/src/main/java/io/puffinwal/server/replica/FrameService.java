@@ -68,7 +68,7 @@ final class FrameService {
     dispatcher.register(MessageType.APPEND_FRAME, AppendFrame.class, this::handleFrame);
   }
 
-  /** Skips a binding that is not allowed. The writer's retransmission then learns the cause. */
+  /** Skips a binding that is not allowed. The writer learns the cause from an empty append. */
   private void handleBindSlots(Session session, long requestId, BindSlots request) {
     AppendStream stream = streams.getStream(session, request.streamId(), request.partition());
     for (BindSlots.Binding binding : request.bindings()) {
@@ -144,11 +144,14 @@ final class FrameService {
     int slot = frame.getSlot(entry);
     RecordBatch duplicates =
         replica == null ? null : DuplicateVerifier.findDuplicates(frame, entry, replica);
+    // A full node creates no replica for a binding.
+    boolean isFull = replica == null && admission == Result.OK && store.isFull();
     // An entry whose duplicates cannot be compared is refused like a corrupt one.
     boolean isVerifiable =
         replica == null || duplicates == null || verifier.canVerify(replica, duplicates);
     AppendResponse refusal =
-        requests.executeEntry(frame, entry, isVerifiable ? replica : null, admission);
+        requests.executeEntry(
+            frame, entry, isVerifiable ? replica : null, isFull ? Result.FULL : admission);
     if (refusal != null) {
       ack.addRefusal(new FrameAck.Refusal(entry, slot, refusal));
     } else if (replica != null && duplicates != null) {

@@ -16,17 +16,15 @@ import io.puffinwal.simulation.workload.SimulatedClient;
 import io.puffinwal.simulation.workload.SimulatedWriter;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.Tag;
 
-/** Hedging and quorum-first sending. Durations are simulated time. */
+/** What each voter is sent while it is late, refuses or returns. Durations are simulated time. */
 @Tag("slow")
 class SendPolicyScenarioTest extends Scenario {
   private final List<FrameAck.Refusal> refusals = new ArrayList<>();
@@ -92,79 +90,52 @@ class SendPolicyScenarioTest extends Scenario {
         .isBetween(timelySequences.size() + 1, timelySequences.size() * 9 / 8);
   }
 
+  /** The lost frame commits after later ones, so its log announces its own commit position. */
   @RepeatedTest(SEED_COUNT)
-  void defersTheThirdCopyOnACongestedLinkAndSendsItLater() {
-    List<Long> sequences = recordFrames(matchSender(client));
-    network.setSendDelay(client.getProcess().getHost(), Duration.ofMillis(30));
-
-    appendForMillis(300);
-
-    assertThat(sequences).hasSizeLessThan(Set.copyOf(sequences).size() * 9 / 4);
-    network.setSendDelay(client.getProcess().getHost(), Duration.ZERO);
-    runMillis(300);
-    assertThat(sequences).hasSize(3 * Set.copyOf(sequences).size());
-    assertThat(refusals).isEmpty();
-  }
-
-  /** The lost frames detach those in flight, so each log announces its own commit position. */
-  @RepeatedTest(SEED_COUNT)
-  void commitOfDetachedRecordsDoesNotOvertakeDeferredFrames() {
-    List<Long> overtakenEnds = new ArrayList<>();
-    Map<SimulatedConnection, Long> sentEndByConnection = new HashMap<>();
-    dropMessages(
-        delivery -> {
-          if (delivery.message() instanceof AppendFrame frame && frame.getEntryCount() > 0) {
-            sentEndByConnection.put(
-                delivery.connection(), frame.getEndIndex(frame.getEntryCount() - 1));
-          } else if (delivery.message() instanceof Append tail && tail.records().count() > 0) {
-            // A voter that has rejoined gets the uncommitted records in this form.
-            sentEndByConnection.put(delivery.connection(), tail.records().getEndIndex());
-          } else if (delivery.message() instanceof Commit commit
-              && commit.commit().end()
-                  > sentEndByConnection.getOrDefault(delivery.connection(), Long.MAX_VALUE)) {
-            overtakenEnds.add(commit.commit().end());
-          }
-          return false;
-        });
-    HeldMessages commits = recordMessages(delivery -> delivery.message() instanceof Commit);
-    getVoter(ZONE_C).getProcess().pause();
-    appendForMillis(400);
+  void lostFrameDelaysNoOtherLogAndIsAnnouncedAfterItsRecords() {
+    SimulatedWriter other = waitForValue(client.openWriter(cluster.getOracle().getLog("other"), 0));
+    commitRecords(other, 1);
+    runMillis(100);
+    suspendRepair();
     Runnable stopDropping =
         dropMessages(
             matchSender(client)
-                .and(matchReceiverZones(ZONE_B))
-                .and(delivery -> delivery.message() instanceof AppendFrame));
-    appendForMillis(6);
+                .and(matchReceiverZones(ZONE_B, ZONE_C))
+                .and(
+                    delivery ->
+                        delivery.message() instanceof AppendFrame frame
+                            && frame.getEntryCount() > 0
+                            && frame.getSlot(0) == 0));
+    AppendHistory lost = sendRecords(writer, 1).getFirst();
+    runMillis(5);
+    commitRecords(other, 1);
+    assertThat(lost.isAcknowledged()).isFalse();
+
     stopDropping.run();
-    getVoter(ZONE_B).getProcess().pause();
-    appendForMillis(220);
-    getVoter(ZONE_B).getProcess().resume();
-    appendForMillis(50);
-    getVoter(ZONE_C).getProcess().resume();
-    appendForMillis(500);
-
-    assertThat(commits.getCount()).isPositive();
-    assertThat(overtakenEnds).isEmpty();
+    waitUntil(lost::isAcknowledged);
+    runMillis(20);
+    assertThat(findReplica(getVoter(ZONE_A), lost).getState().commit().end())
+        .isEqualTo(lost.getIndex() + 1);
+    assertThat(countPath(RarePath.REPLICA_SKIPPED)).isZero();
   }
 
-  @RepeatedTest(SEED_COUNT)
-  void defersTheFramesOfTheSlowestVoter() {
-    network.setSendDelay(getVoter(ZONE_C).getHost(), Duration.ofMillis(20));
-    appendForMillis(100);
-    List<Long> fastSequences = recordFrames(matchReceiverZones(ZONE_A));
-    List<Long> slowSequences = recordFrames(matchReceiverZones(ZONE_C));
-    network.setSendDelay(client.getProcess().getHost(), Duration.ofMillis(30));
-
-    appendForMillis(300);
-
-    assertThat(slowSequences).hasSizeLessThan(fastSequences.size() / 2);
-  }
-
-  /** The records exceed the send queue of a connection. */
   @RepeatedTest(1)
-  void stalledVoterReceivesEveryFrame() {
+  void stalledVoterReceivesEveryFrameThatFitsItsSendQueue() {
+    appendLargeRecordsDuringPause(75);
+
+    assertThat(countPath(RarePath.REPLICA_SKIPPED)).isZero();
+  }
+
+  @RepeatedTest(1)
+  void stalledVoterSkipsOnceWithoutARefusalBeyondItsSendQueue() {
+    appendLargeRecordsDuringPause(150);
+
+    assertThat(countPath(RarePath.REPLICA_SKIPPED)).isOne();
+  }
+
+  private void appendLargeRecordsDuringPause(int recordCount) {
     getVoter(ZONE_C).getProcess().pause();
-    for (int count = 0; count < 150; count++) {
+    for (int count = 0; count < recordCount; count++) {
       writer.appendRecord(100_000);
       runMillis(3);
     }
@@ -173,10 +144,8 @@ class SendPolicyScenarioTest extends Scenario {
 
     assertThat(writer.getPendingCount()).isLessThan(5);
     assertThat(refusals).isEmpty();
-    assertThat(countPath(RarePath.REPLICA_SKIPPED)).isZero();
   }
 
-  /** A latency that keeps fluctuating looks like a congested link most of the time. */
   @RepeatedTest(SEED_COUNT)
   void sendsTheThirdCopyBeforeThePeersRepairIt() {
     appendWithFluctuatingDelay(12_000);
@@ -185,7 +154,7 @@ class SendPolicyScenarioTest extends Scenario {
   }
 
   @RepeatedTest(SEED_COUNT)
-  void resendsTheTailToARestartedVoterWhoseFramesAreDeferred() {
+  void restartedVoterCatchesUpWithABusyLog() {
     SimulatedNode voter = getVoter(ZONE_B);
     voter.crash();
     appendWithFluctuatingDelay(1000);

@@ -9,7 +9,10 @@ import io.netty.buffer.Unpooled;
 import io.puffinwal.client.LogRecord;
 import io.puffinwal.client.LogWriter;
 import io.puffinwal.client.OutcomeUnknownException;
+import io.puffinwal.client.PlacementPolicy;
 import io.puffinwal.client.PuffinClient;
+import io.puffinwal.protocol.LogName;
+import io.puffinwal.protocol.QuorumLogId;
 import io.puffinwal.protocol.message.TrafficClass;
 import io.puffinwal.runtime.Connection;
 import io.puffinwal.runtime.ConnectionListener;
@@ -25,6 +28,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Clients whose memory is a copy of another's, or changes by itself. */
@@ -39,12 +43,23 @@ class ClientMemoryTest {
   void storesRecordsOfClonesThatDrawTheSameRandomNumbers() {
     PuffinClient first = startClone("first", 1);
     PuffinClient second = startClone("second", 1);
-    waitForValue(waitForValue(first.openWriter("first")).appendRecord(PAYLOAD));
     byte[] payload = {1, 2, 3};
-    waitForValue(waitForValue(second.openWriter("second")).appendRecord(payload));
+    String otherName =
+        IntStream.iterate(0, index -> index + 1)
+            .mapToObj(index -> "other" + index)
+            .filter(name -> getPartition(name) == getPartition("ledger"))
+            .findFirst()
+            .orElseThrow();
+    waitForValue(waitForValue(first.openWriter("ledger")).appendRecord(PAYLOAD));
+    waitForValue(waitForValue(second.openWriter(otherName)).appendRecord(payload));
 
-    assertThat(readPayloads(first, "first")).containsExactly(PAYLOAD);
-    assertThat(readPayloads(first, "second")).containsExactly(payload);
+    assertThat(readPayloads(first, "ledger")).containsExactly(PAYLOAD);
+    assertThat(readPayloads(first, otherName)).containsExactly(payload);
+  }
+
+  private static int getPartition(String logName) {
+    return QuorumLogId.ofMetadataLog(LogName.of(logName), ScriptedCluster.PARTITION_COUNT)
+        .partition();
   }
 
   @Test
@@ -75,13 +90,11 @@ class ClientMemoryTest {
     return offset >= 0;
   }
 
-  /**
-   * Starts a client whose every random draw returns the same number as any other's with {@code
-   * seed}.
-   */
+  /** Starts a client that draws the same random numbers as any other with {@code seed}. */
   private PuffinClient startClone(String hostName, long seed) {
     SimulatedProcess process = cluster.createProcess(hostName);
     Network network = cluster.createNetwork(process);
+    SplittableRandom random = new SplittableRandom(seed);
     EventLoop loop =
         (EventLoop)
             Proxy.newProxyInstance(
@@ -89,9 +102,10 @@ class ClientMemoryTest {
                 new Class<?>[] {EventLoop.class},
                 (_, method, arguments) ->
                     method.getName().equals("getRandom")
-                        ? new SplittableRandom(seed)
+                        ? random
                         : method.invoke(process, arguments));
     return PuffinClient.createBuilder(String.join(",", cluster.listEndpoints()))
+        .setPlacementPolicy(PlacementPolicy.HASH)
         .build(
             loop,
             new Network() {

@@ -26,12 +26,13 @@ import org.jspecify.annotations.Nullable;
  * methods that say so may be called outside the event loop.
  *
  * <pre>
- * committed | detached | in frames | backlog
- *      committedEnd             sentEnd    acceptedEnd
+ * committed | in frames | backlog
+ *    committedEnd    framedEnd   acceptedEnd
  * </pre>
  *
  * <p>Invariant: at every allocation, an accepted append without an outcome is in exactly one of
- * these places, and no byte of the backlog has been sent. No application code runs under the lock.
+ * these places. Of the backlog, only the records below {@code returnedEnd} have ever been sent. No
+ * application code runs under the lock.
  */
 public final class AppendQueue implements Frame.Source {
   /** A log with more bytes in flight uses the bulk connections. */
@@ -50,6 +51,8 @@ public final class AppendQueue implements Frame.Source {
   private long acceptedPayloadBytes;
   private int backlogCount;
   private long backlogPayloadBytes;
+  private long returnedEnd;
+  private long lastLocation;
   private int slot;
   private long segmentHash;
   private long segmentStart;
@@ -153,13 +156,22 @@ public final class AppendQueue implements Frame.Source {
   }
 
   /** Returns true if an uncommitted append is, or has been, in a frame. */
-  public synchronized boolean hasRecordsInFlight() {
+  public boolean hasRecordsInFlight() {
     return getSentEnd() > commits.getCommittedEnd();
   }
 
   /** R13: commits the sent appends below {@code endSequence}, after the appender has closed. */
   public void commitAppends(long endSequence) {
-    commits.commitDetached(endSequence);
+    if (endSequence > getSentEnd()) {
+      throw new IllegalStateException(
+          "Commit exceeds the sent records: log=%s endSequence=%d sentEnd=%d"
+              .formatted(commits.getName(), endSequence, getSentEnd()));
+    }
+    while (commits.getCommittedEnd() < endSequence) {
+      PendingAppend append = removeFirstAppend();
+      commits.commitRecord(append.payloadBytes, append.callback);
+    }
+    commits.notifyObservers();
   }
 
   /**
@@ -169,7 +181,7 @@ public final class AppendQueue implements Frame.Source {
    * @param areSentAbsent whether R13 has shown that the sent ones are absent
    */
   public void failAppends(long epoch, PuffinException cause, boolean areSentAbsent) {
-    commits.failAppends(backlog, epoch, cause, areSentAbsent);
+    commits.failAppends(backlog, epoch, cause, areSentAbsent ? 0 : getSentEnd());
   }
 
   /** Calls back with null once the appends below {@code endSequence} commit, or with a failure. */
@@ -191,7 +203,7 @@ public final class AppendQueue implements Frame.Source {
     }
   }
 
-  // A frame calls these five methods while this queue's lock is held.
+  // A frame calls these six methods while this queue's lock is held.
 
   @Override
   public CommitQueue getCommits() {
@@ -216,6 +228,38 @@ public final class AppendQueue implements Frame.Source {
   @Override
   public long getTombstoneGeneration() {
     return tombstoneGeneration;
+  }
+
+  @Override
+  public long swapLastLocation(long location) {
+    long previous = lastLocation;
+    lastLocation = location;
+    return previous;
+  }
+
+  /** Returns the location of the last uncommitted record that is in a frame, or -1. */
+  synchronized long findLastLocation() {
+    return getFramedEnd() > commits.getCommittedEnd() ? lastLocation : -1;
+  }
+
+  /** Takes back the record at {@link #findLastLocation}. Allocates nothing. */
+  synchronized void addReturned(PendingAppend append, long previousLocation) {
+    returnedEnd = getSentEnd();
+    lastLocation = previousLocation;
+    backlog.addFirst(append);
+    backlogCount++;
+    backlogPayloadBytes += append.payloadBytes;
+  }
+
+  /** Returns false if the backlog's first record no longer matches its checksum. */
+  synchronized boolean isFirstRecordIntact() {
+    PendingAppend append = requireNonNull(backlog.getFirst());
+    return append.crc == computeCrc(append.payload, 0, append.payloadBytes);
+  }
+
+  /** Returns the sequence after the last record that has ever been in a frame. */
+  synchronized long getSentEnd() {
+    return Math.max(returnedEnd, getFramedEnd());
   }
 
   /** The new listener must check for a backlog, whose start was reported to its predecessor. */
@@ -269,22 +313,19 @@ public final class AppendQueue implements Frame.Source {
   }
 
   /**
-   * Moves the backlog into frames as far as the window permits, and returns the moved bytes.
+   * Moves the backlog below {@code maxEnd} into frames as far as the window permits, and returns
+   * the moved bytes.
    *
    * @param permitsDirect whether application threads may use {@code frames} once it is empty
    */
-  synchronized int sendBacklog(FrameBuilder frames, boolean permitsDirect) {
+  synchronized int sendBacklog(FrameBuilder frames, long maxEnd, boolean permitsDirect) {
     long previousInFlightBytes = getInFlightBytes();
-    long endSequence = findSendableEnd();
+    long endSequence = findSendableEnd(maxEnd);
     PendingAppendList sentAppends = new PendingAppendList();
-    while (getSentEnd() < endSequence) {
+    while (getFramedEnd() < endSequence) {
       int count = frames.addRecords(this, requireNonNull(backlog.getFirst()), endSequence);
       for (; count > 0; count--) {
-        PendingAppend append = requireNonNull(backlog.getFirst());
-        backlog.removeFirst();
-        backlogCount--;
-        backlogPayloadBytes -= append.payloadBytes;
-        sentAppends.addLast(append);
+        sentAppends.addLast(removeFirstAppend());
       }
     }
     context.backlogPool().releaseEntries(sentAppends);
@@ -296,9 +337,17 @@ public final class AppendQueue implements Frame.Source {
     return (int) (getInFlightBytes() - previousInFlightBytes);
   }
 
+  private synchronized PendingAppend removeFirstAppend() {
+    PendingAppend append = requireNonNull(backlog.getFirst());
+    backlog.removeFirst();
+    backlogCount--;
+    backlogPayloadBytes -= append.payloadBytes;
+    return append;
+  }
+
   /** Returns the end of the backlog's records that are within the window and the tail's limit. */
-  private long findSendableEnd() {
-    long windowEnd = commits.getCommittedEnd() + maxInFlightCount;
+  private long findSendableEnd(long maxEnd) {
+    long windowEnd = Math.min(maxEnd, commits.getCommittedEnd() + maxInFlightCount);
     long byteCount = getInFlightBytes();
     for (PendingAppend append = backlog.getFirst(); append != null; append = append.next) {
       byteCount += RecordBatch.RECORD_HEADER_BYTES + append.payloadBytes;
@@ -377,7 +426,7 @@ public final class AppendQueue implements Frame.Source {
         : new QueueFullException(name, "maxPendingBytesPerIoThread", budget.getLimitBytes());
   }
 
-  private long getSentEnd() {
+  private long getFramedEnd() {
     return acceptedEnd - backlogCount;
   }
 
@@ -396,9 +445,8 @@ public final class AppendQueue implements Frame.Source {
     return payloadBytes + (countPendingAppends() - backlogCount) * RecordBatch.RECORD_HEADER_BYTES;
   }
 
-  /** Returns true if an uncommitted append is in a frame, and not yet detached. */
-  synchronized boolean hasRecordsInFrames() {
-    return getSentEnd() > Math.max(commits.getCommittedEnd(), commits.getDetachedEnd());
+  boolean hasRecordsInFrames() {
+    return findLastLocation() >= 0;
   }
 
   synchronized boolean hasBacklog() {

@@ -1,7 +1,5 @@
 package io.puffinwal.client.internal.append;
 
-import static java.util.Objects.requireNonNull;
-
 import io.puffinwal.client.internal.cluster.ClusterView;
 import io.puffinwal.client.internal.cluster.Route;
 import io.puffinwal.client.internal.cluster.Watcher;
@@ -19,8 +17,6 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.function.Consumer;
-import java.util.function.ToIntFunction;
 
 /** Flushes the streams of one event loop, and passes events to them. Not thread-safe. */
 public final class AppendScheduler implements Watcher, SegmentAppender.Scheduler {
@@ -43,8 +39,6 @@ public final class AppendScheduler implements Watcher, SegmentAppender.Scheduler
 
   /** The active streams that may have something to send at the next flush. */
   private final Set<AppendStream> flushedStreams = new LinkedHashSet<>();
-
-  private final Map<Retransmitter, Runnable> onFinishedByRetransmitter = new LinkedHashMap<>();
 
   private long tombstoneGeneration;
 
@@ -77,12 +71,12 @@ public final class AppendScheduler implements Watcher, SegmentAppender.Scheduler
 
   /** Starts to send the segment's queue. The queue's earlier appenders must be closed. */
   public SegmentAppender startAppender(OpenSegment segment) {
-    return new SegmentAppender(this, cluster, segment);
+    return new SegmentAppender(this, context, segment);
   }
 
   /** Releases all buffers, after every appender has closed. */
   public void close() {
-    activeStreams.forEach(AppendStream::discardFrames);
+    activeStreams.forEach(AppendStream::stopFrames);
     activeStreams.clear();
     // A flush that is already requested would supply them with new buffers.
     flushedStreams.clear();
@@ -114,16 +108,6 @@ public final class AppendScheduler implements Watcher, SegmentAppender.Scheduler
   }
 
   @Override
-  public void watchRetransmitter(Retransmitter retransmitter, Runnable onFinished) {
-    onFinishedByRetransmitter.put(retransmitter, onFinished);
-  }
-
-  @Override
-  public void unwatchRetransmitter(Retransmitter retransmitter) {
-    onFinishedByRetransmitter.remove(retransmitter);
-  }
-
-  @Override
   public void handleTick() {
     trigger.handleTick();
     context.backlogPool().trimMemory();
@@ -131,20 +115,13 @@ public final class AppendScheduler implements Watcher, SegmentAppender.Scheduler
     // A cancelled reservation or a raised limit frees memory without a commit.
     context.budget().notifyWaitingQueues();
     lagMonitor.checkSamples();
-    activeStreams.removeIf(
-        stream -> stream.handleTick(lagMonitor) && !backlogs.hasWaitingLogs(stream));
-    flushedStreams.retainAll(activeStreams);
-    Set<AppendStream> stalledStreams = new LinkedHashSet<>();
-    forEachRetransmitter(
-        retransmitter -> {
-          if (retransmitter.isFinished()) {
-            requireNonNull(onFinishedByRetransmitter.get(retransmitter)).run();
-          } else {
-            stalledStreams.add(retransmitter.getStream());
-            retransmitter.handleTick();
-          }
-        });
-    stalledStreams.forEach(stream -> stream.offerLagSamples(lagMonitor));
+    // A callback may activate a stream.
+    for (AppendStream stream : List.copyOf(activeStreams)) {
+      if (stream.handleTick(lagMonitor) && !backlogs.hasWaitingLogs(stream)) {
+        activeStreams.remove(stream);
+        flushedStreams.remove(stream);
+      }
+    }
     resumeBacklogs();
   }
 
@@ -155,45 +132,18 @@ public final class AppendScheduler implements Watcher, SegmentAppender.Scheduler
     if (haveLeasesAged && cluster.getLeaseCounts().hasExpiredLease(tombstoneGeneration)) {
       streamById.values().forEach(stream -> stream.getSlots().checkLeases());
     }
-    resetVoters(AppendStream::handleStateChange);
-    forEachRetransmitter(Retransmitter::advanceCommit);
+    List.copyOf(streamById.values()).forEach(AppendStream::handleStateChange);
   }
 
   @Override
   public void handleReconnect(NodeChannel channel) {
-    resetVoters(
-        stream -> {
-          int zoneIndex = stream.getRoute().findZoneIndex(channel);
-          return zoneIndex < 0 ? 0 : 1 << zoneIndex;
-        });
-  }
-
-  /** Sends the uncommitted records to the zones that {@code findZones} returns for each stream. */
-  private void resetVoters(ToIntFunction<AppendStream> findZones) {
-    Map<AppendStream, Integer> zonesByStream = new HashMap<>();
-    for (AppendStream stream : List.copyOf(streamById.values())) {
-      int zoneMask = findZones.applyAsInt(stream);
-      stream.resetVoters(zoneMask);
-      zonesByStream.put(stream, zoneMask);
-    }
-    forEachRetransmitter(
-        retransmitter -> {
-          int zoneMask = zonesByStream.getOrDefault(retransmitter.getStream(), 0);
-          if (zoneMask != 0) {
-            retransmitter.resetVoters(zoneMask);
-          }
-        });
-  }
-
-  private void forEachRetransmitter(Consumer<Retransmitter> action) {
-    List.copyOf(onFinishedByRetransmitter.keySet()).forEach(action);
+    streamById.values().forEach(stream -> stream.handleReconnect(channel));
   }
 
   private void handleAck(NodeChannel channel, FrameAck ack) {
     AppendStream stream = streamById.get(ack.streamId());
-    int zoneIndex = stream == null ? -1 : stream.findZoneIndex(channel);
-    if (stream != null && zoneIndex >= 0) {
-      stream.handleAck(zoneIndex, ack);
+    if (stream != null) {
+      stream.handleAck(channel, ack);
       // The next frame carries the watermark, which by itself would double the socket writes.
       if (!trigger.isFlushRequested() || !flushedStreams.contains(stream)) {
         stream.getSender().sendWatermark(/* isForAllVoters= */ false);

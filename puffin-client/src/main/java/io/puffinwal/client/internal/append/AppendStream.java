@@ -5,50 +5,48 @@ import static java.util.Objects.requireNonNull;
 import io.puffinwal.client.internal.cluster.ClusterView;
 import io.puffinwal.client.internal.cluster.Route;
 import io.puffinwal.client.internal.placement.LagMonitor;
-import io.puffinwal.protocol.Position;
-import io.puffinwal.protocol.QuorumLogId;
 import io.puffinwal.protocol.cluster.Member;
 import io.puffinwal.protocol.cluster.Membership;
-import io.puffinwal.protocol.message.Commit;
 import io.puffinwal.protocol.message.Failure;
 import io.puffinwal.protocol.message.FrameAck;
 import io.puffinwal.protocol.message.Result;
 import io.puffinwal.protocol.message.TrafficClass;
 import io.puffinwal.runtime.rpc.NodeChannel;
-import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
-import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.function.IntPredicate;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * R5 and R17 for whole frames: the frames in flight on one route. A frame commits when it is the
- * oldest and a quorum has acknowledged it. The records of a log that is refused or closed are
- * <em>detached</em>: they move to its queue, where it commits or retransmits them by itself, so it
- * delays no other log. Only a lost frame detaches all logs. Not thread-safe.
+ * R5 and R17 for the frames of one route. A record commits when a quorum has acknowledged it and it
+ * is the oldest of its log, so a log that is refused delays no other. If refusals leave a record
+ * without a quorum, its log takes back all its records in flight, and sends them in new frames.
+ *
+ * <p>Every {@code int} named after zones is a mask with one bit per zone. Not thread-safe.
  */
 final class AppendStream {
-  /** A stream has stalled when this many ticks in a row have seen no commit. */
+  /** A stream has stalled when the same frame has been the oldest for this many ticks. */
   private static final int STALL_TICKS = 3;
 
   private final AppendContext context;
   private final ClusterView cluster;
   private final Route route;
   private final SlotTable slots = new SlotTable();
-  private final DetachedFrames detachedFrames = new DetachedFrames(slots);
-  private final List<VoterProgress> voters = new ArrayList<>();
+  private final List<Voter> voters = new ArrayList<>();
   private final FrameBuilder builder;
+  private final FrameWindow window;
   private final StreamSender sender;
-  private final SendPolicy policy;
+  private final FrameHedger hedger;
   private Membership membership;
 
   /** The zones whose bits in the frames are votes in {@link #membership}. */
   private int votingZones;
 
-  private @Nullable Frame firstFrame;
-  private @Nullable Frame lastFrame;
-  private long frameMemoryBytes;
+  /** The frame whose callbacks are running, which must not be recycled meanwhile. */
+  private @Nullable Frame settlingFrame;
+
+  private long stalledSequence = -1;
   private int stalledTicks;
 
   AppendStream(AppendContext context, Route route, long streamId) {
@@ -56,27 +54,17 @@ final class AppendStream {
     this.route = route;
     cluster = context.cluster();
     membership = route.getMembership();
-    membership.members().forEach(member -> voters.add(new VoterProgress(context.sendBudget())));
+    membership.members().forEach(member -> voters.add(new Voter()));
     builder =
         new FrameBuilder(
             cluster.getLoop(), context.trigger(), context.sendBudget(), cluster::allocateBuffer);
-    sender = new StreamSender(cluster, context.sendBudget(), route, streamId, slots, voters);
-    policy = new SendPolicy(cluster, route, voters, sender);
+    window = new FrameWindow(context, builder);
+    sender = new StreamSender(cluster, route, streamId, slots, window, voters);
+    hedger = new FrameHedger(cluster, route, voters, sender);
   }
 
   Route getRoute() {
     return route;
-  }
-
-  /** Returns the index of the zone whose voter {@code channel} leads to, or -1. */
-  int findZoneIndex(NodeChannel channel) {
-    for (int zoneIndex = 0; zoneIndex < voters.size(); zoneIndex++) {
-      NodeChannel routeChannel = route.getChannel(zoneIndex);
-      if (routeChannel != null && routeChannel.getNodeId().equals(channel.getNodeId())) {
-        return zoneIndex;
-      }
-    }
-    return -1;
   }
 
   SlotTable getSlots() {
@@ -93,152 +81,319 @@ final class AppendStream {
 
   /** Returns true if further records must wait in their logs until an acknowledgement arrives. */
   boolean isCongested() {
-    return route.isCongested() || context.sendBudget().areFramesExhausted(frameMemoryBytes);
+    return route.isCongested() || window.isMemoryExhausted();
   }
 
   /** Sends the builder's frames, and the watermark if a reader waits for it. */
   void sendFrames() {
-    int frameCount = 0;
-    for (Frame frame = takeFrames(); frame != null; frame = frame.next) {
-      context.trigger().recordSent(frame.getRecordCount());
-      sender.addFrame(frame);
-      frameCount++;
-    }
-    policy.sendDueFrames(firstFrame, frameCount);
+    sender.sendFrames();
+    hedger.hedgeLateVoters(window.findFirstFrame());
     sender.sendWatermark(/* isForAllVoters= */ false);
   }
 
-  void handleAck(int zoneIndex, FrameAck ack) {
-    sender.checkAck(ack);
-    VoterProgress voter = voters.get(zoneIndex);
-    long previousEnd = voter.answeredEnd;
-    voter.answeredEnd = Math.max(previousEnd, ack.endSequence());
-    if (ack.hasSubscribers()) {
-      voter.subscribedEnd = voter.answeredEnd;
+  /**
+   * Moves the records in flight of {@code queue}, which is paused, back to its backlog. Takes time
+   * in proportion to their number. If it throws, a further call continues.
+   *
+   * @param pool null if the records are never sent again
+   */
+  void returnRecords(AppendQueue queue, @Nullable PendingAppendPool pool) {
+    for (long location = queue.findLastLocation();
+        location >= 0;
+        location = queue.findLastLocation()) {
+      Frame frame = requireNonNull(window.findFrame(Frame.getSequence(location)));
+      frame.returnRecord(Frame.getRecordIndex(location), queue, pool);
+      if (!frame.hasPendingRecords() && !frame.equals(settlingFrame)) {
+        window.removeFrame(frame);
+      }
     }
-    IntSet refusedSlots =
-        ack.refusals().isEmpty() ? IntSet.of() : detachRefusedLogs(zoneIndex, ack);
+  }
+
+  /** Prepares {@link #returnRecords} for a client that has stopped, without using a connection. */
+  void stopFrames() {
+    builder.withdrawFrames();
+    window.takeFrames();
+  }
+
+  void handleAck(NodeChannel channel, FrameAck ack) {
+    int zoneIndex = route.findZoneIndex(channel.getNodeId());
+    if (ack.endSequence() > window.getEndSequence()) {
+      // Stops the client: nothing that such a node says can be trusted.
+      throw new IllegalStateException(
+          "Acknowledgement exceeds the sent frames: endSequence=%d ack=%s"
+              .formatted(window.getEndSequence(), ack));
+    }
+    if (zoneIndex < 0) {
+      return;
+    }
+    Voter voter = voters.get(zoneIndex);
+    // The late frames of a previous connection are refused because their slots have moved.
+    boolean isCurrent = channel.equals(sender.findChannel(zoneIndex));
+    boolean isVoting =
+        ack.refusals().isEmpty() || ack.refusals().get(0).response().result() != Result.NOT_VOTER;
+    if (isCurrent && !isVoting) {
+      voter.state = Voter.State.PROBE;
+      voter.resendTick = cluster.getTick();
+      voter.boundSlots.clear();
+      cluster.suspectStaleState();
+    } else if (isCurrent && voter.state == Voter.State.PROBE) {
+      sender.rewindVoter(zoneIndex);
+    }
+    long newStart = ack.endSequence() > voter.answeredEnd ? voter.answeredEnd : 0;
+    long start = Math.max(Math.max(ack.startSequence(), newStart), window.getStartSequence());
+    if (isVoting && (isCurrent || ack.refusals().isEmpty())) {
+      voter.answeredEnd = Math.max(voter.answeredEnd, ack.endSequence());
+      voter.subscribedEnd = ack.hasSubscribers() ? voter.answeredEnd : voter.subscribedEnd;
+    }
     if (ack.memberId() >= voter.memberId) {
       if (ack.memberId() != voter.memberId || ack.generation() > voter.generation) {
         setVoterIdentity(zoneIndex, ack.memberId(), ack.generation());
       }
-      markFrames(zoneIndex, ack);
-      commitFrames(zoneIndex, ack);
+      recordAnswers(zoneIndex, start, ack, isCurrent && isVoting);
     }
-    if (!ack.refusals().isEmpty()
-        || detachedFrames.hasFramesFrom(Math.min(previousEnd, ack.endSequence() - 1))
-        || isFirstFrameBelow(ack.startSequence())) {
-      handleIrregularAck(zoneIndex, ack, previousEnd, refusedSlots);
-    }
-  }
-
-  /** Moves the records in flight whose slots match {@code isDetachedSlot} to their logs' queues. */
-  void detachLogs(IntPredicate isDetachedSlot) {
-    if (firstFrame == null) {
-      return;
-    }
-    long startSequence = firstFrame.sequence;
-    boolean hasQuorum = false;
-    for (Frame frame = firstFrame; frame != null; frame = frame.next) {
-      detachedFrames.detachRecords(frame, isDetachedSlot, voters, cluster.getTick());
-      hasQuorum |= hasQuorum(frame);
-    }
-    if (hasQuorum) {
-      // A task, because the caller may be one of the segments.
-      cluster.getLoop().execute(() -> detachedFrames.advanceCommits(startSequence, Long.MAX_VALUE));
-    }
-  }
-
-  /**
-   * Detaches all records for a client that has stopped: uses no connection and copies no payload.
-   * If it throws, a further call continues.
-   */
-  void discardFrames() {
-    builder.withdrawFrames();
-    for (int zoneIndex = 0; zoneIndex < voters.size(); zoneIndex++) {
-      voters.get(zoneIndex).deferredFrames.clearEntries();
-    }
-    takeFrames();
-    for (Frame frame = firstFrame; frame != null; frame = firstFrame) {
-      for (int index = 0; index < frame.getRecordCount(); index++) {
-        if (frame.isPending(index)) {
-          frame.detachRecord(index, /* keepsPayload= */ false);
-        }
-      }
-      removeFirstFrame(frame);
-    }
+    settleOldestFrames();
+    repairVoter(zoneIndex);
+    sender.sendMissingFrames();
   }
 
   /** Returns true if the stream needs no tick or flush until it is used again. */
   boolean handleTick(LagMonitor lagMonitor) {
+    // A voter that has fallen silent is no longer awaited.
+    settleOldestFrames();
+    Frame firstFrame = window.findFirstFrame();
     boolean isIdle = builder.trimMemory() && firstFrame == null;
-    if (firstFrame != null && ++stalledTicks >= STALL_TICKS) {
+    stalledTicks = window.getStartSequence() == stalledSequence ? stalledTicks + 1 : 1;
+    stalledSequence = firstFrame == null ? -1 : firstFrame.sequence;
+    if (firstFrame != null && stalledTicks >= STALL_TICKS) {
       handleStall(firstFrame);
     }
-    policy.handleTick(firstFrame, isIdle);
-    policy.sendDueFrames(firstFrame, 0);
-    if (isIdle) {
-      sender.sendBacklogs(route.getConnectedZones());
+    for (int zoneIndex = 0; zoneIndex < voters.size(); zoneIndex++) {
+      repairVoter(zoneIndex);
     }
+    hedger.handleTick(isIdle);
+    sender.sendMissingFrames();
+    hedger.hedgeLateVoters(window.findFirstFrame());
     sender.sendWatermark(/* isForAllVoters= */ true);
-    detachedFrames.removeExpiredFrames(cluster.getTick());
     if (!isIdle) {
       offerLagSamples(lagMonitor);
       return false;
     }
     // A record may have been added just before the builder's frames were withdrawn.
     sendFrames();
-    return firstFrame == null
-        && detachedFrames.isEmpty()
-        && voters.stream().allMatch(voter -> voter.deferredFrames.isEmpty());
+    return window.findFirstFrame() == null;
   }
 
-  /**
-   * R17: counts the acknowledgements that were ahead of the old state. Returns a mask of the zones
-   * whose member has changed.
-   */
-  int handleStateChange() {
+  /** R17: counts the acknowledgements that were ahead of the old state, and starts new voters. */
+  void handleStateChange() {
     Membership previous = membership;
     membership = route.getMembership();
-    int changedZones = 0;
     for (int zoneIndex = 0; zoneIndex < voters.size(); zoneIndex++) {
       Member member = membership.members().get(zoneIndex);
-      VoterProgress voter = voters.get(zoneIndex);
+      Voter voter = voters.get(zoneIndex);
       boolean isChanged = !member.equals(previous.members().get(zoneIndex));
-      changedZones |= isChanged ? 1 << zoneIndex : 0;
       if (isChanged && member.memberId() != voter.memberId) {
         setVoterIdentity(zoneIndex, member.memberId(), 0);
       } else {
         setVoterIdentity(zoneIndex, voter.memberId, voter.generation);
       }
+      if (isChanged) {
+        sender.switchChannel(zoneIndex, 0);
+      }
     }
-    commitFrames(0, null);
-    return changedZones;
+    settleOldestFrames();
   }
 
-  /** Resends the frames in flight to the voters in {@code zoneMask}, which may have none. */
-  void resetVoters(int zoneMask) {
-    for (int zones = zoneMask; zones != 0; zones &= zones - 1) {
-      VoterProgress voter = voters.get(Integer.numberOfTrailingZeros(zones));
-      voter.boundSlots.clear();
-      voter.deferredFrames.clearEntries();
-      if (firstFrame != null) {
-        voter.answeredEnd = Math.min(voter.answeredEnd, firstFrame.sequence);
-      }
-      sender.switchChannel(Integer.numberOfTrailingZeros(zones), 0, firstFrame);
+  /** Sends the frames in flight on the new connection, if it is one of the route's. */
+  void handleReconnect(NodeChannel channel) {
+    int zoneIndex = route.findZoneIndex(channel);
+    if (zoneIndex >= 0) {
+      sender.switchChannel(zoneIndex, 0);
     }
+  }
+
+  /** Applies {@code ack} to its frames from {@code startSequence} on. */
+  private void recordAnswers(
+      int zoneIndex, long startSequence, FrameAck ack, boolean areRefusalsCurrent) {
+    long lastSequence = ack.endSequence() - 1;
+    for (long sequence = startSequence; sequence <= lastSequence; sequence++) {
+      Frame frame = window.findFrame(sequence);
+      if (frame != null && (sequence < lastSequence || ack.refusals().isEmpty())) {
+        if (frame.acknowledgedZones == 0) {
+          frame.firstAckNanos = cluster.getLoop().getNanoTime();
+        }
+        frame.acknowledgedZones |= 1 << zoneIndex;
+        settleFrame(frame, zoneIndex, ack);
+      }
+    }
+    if (areRefusalsCurrent) {
+      ack.refusals().forEach(refusal -> handleRefusal(zoneIndex, lastSequence, refusal));
+    }
+    Frame refusedFrame = ack.refusals().isEmpty() ? null : window.findFrame(lastSequence);
+    if (refusedFrame != null) {
+      refusedFrame.acceptEntries(zoneIndex, ack.refusals());
+      refusedFrame.refusingZones |= areRefusalsCurrent ? 1 << zoneIndex : 0;
+      settleFrame(refusedFrame, zoneIndex, ack);
+    }
+  }
+
+  private void handleRefusal(int zoneIndex, long sequence, FrameAck.Refusal refusal) {
+    Voter voter = voters.get(zoneIndex);
+    SlotTable.Handler handler = slots.findHandler(refusal.slot());
+    if (handler != null) {
+      voter.hasGap |= refusal.response().result() == Result.GAP && sequence >= voter.resendEnd;
+      // A refusal that reports a promise has found the slot's replica.
+      if (refusal.response().promisedEpoch() == 0) {
+        voter.boundSlots.clear(refusal.slot());
+      }
+      handler.handleRefusal(zoneIndex, refusal.response());
+    }
+  }
+
+  /** A frame that commits or returns records may unblock the same logs' records in the next one. */
+  private void settleOldestFrames() {
+    for (Frame frame = window.findFirstFrame();
+        frame != null && settleFrame(frame, 0, null);
+        frame = window.findFirstFrame()) {}
+  }
+
+  /**
+   * Commits or returns the records whose outcome the answers so far decide. Returns true if the
+   * frame has left the window.
+   */
+  private boolean settleFrame(Frame frame, int zoneIndex, @Nullable FrameAck ack) {
+    if (frame.refusingZones == 0 && !route.isQuorum(frame.acknowledgedZones & votingZones)) {
+      return false;
+    }
+    long receivedNanos = cluster.getLoop().getNanoTime();
+    boolean isSample = !frame.isMeasured && ack != null && frame.refusingZones == 0;
+    if (isSample) {
+      recordRoundTrip(receivedNanos - frame.sentNanos, receivedNanos);
+    }
+    // First, so that an append from a callback finds the trigger open.
+    window.finishRoundTrip(frame);
+    int awaitedZones =
+        frame.refusingZones == 0 ? -1 : findReplicatingZones() & ~frame.refusingZones;
+    settlingFrame = frame;
+    for (int start = 0, end; start < frame.getRecordCount(); start = end) {
+      end = frame.findRunEnd(start);
+      int acceptingZones = frame.getAcceptingZones(start);
+      if (!frame.isPending(start)) {
+        continue;
+      }
+      if (route.isQuorum(acceptingZones & votingZones)) {
+        frame.commitRun(start, end);
+      } else if ((frame.refusingZones & ~acceptingZones) != 0
+          && !route.isQuorum(acceptingZones | awaitedZones)) {
+        requireNonNull(slots.findHandler(frame.getSlot(start))).retryRecords();
+      }
+    }
+    settlingFrame = null;
+    sender.announceCommits(frame);
+    if (isSample) {
+      cluster
+          .getCounters()
+          .getAppendTimings()
+          .recordFrame(
+              frame.getRecordCount(),
+              frame.acceptedNanos,
+              frame.sentNanos,
+              frame.writtenNanosByZone[zoneIndex],
+              requireNonNull(ack).queueMicros(),
+              ack.diskMicros(),
+              receivedNanos,
+              cluster.getLoop().getNanoTime());
+    }
+    boolean isSettled = !frame.hasPendingRecords();
+    if (isSettled) {
+      window.removeFrame(frame);
+    }
+    context.budget().notifyWaitingQueues();
+    return isSettled;
+  }
+
+  private void recordRoundTrip(long latencyNanos, long nowNanos) {
+    context.trigger().recordRoundTrip(latencyNanos);
+    if (route.getTrafficClass() == TrafficClass.APPEND) {
+      cluster.getReadWindow().recordCommit(latencyNanos, nowNanos);
+    }
+  }
+
+  /** Returns the zones whose answer to every frame can be expected soon. */
+  private int findReplicatingZones() {
+    int zones = route.getResponsiveZones();
+    for (int zoneIndex = 0; zoneIndex < voters.size(); zoneIndex++) {
+      zones &= voters.get(zoneIndex).state == Voter.State.REPLICATE ? -1 : ~(1 << zoneIndex);
+    }
+    return zones;
+  }
+
+  /**
+   * Starts over for a voter that has a gap, or has answered a later frame but not the oldest. It
+   * first has to work through the previous retransmission, so that these never accumulate.
+   */
+  private void repairVoter(int zoneIndex) {
+    Voter voter = voters.get(zoneIndex);
+    Frame first = window.findFirstFrame();
+    boolean hasLostFrame =
+        first != null
+            && first.sequence < voter.answeredEnd
+            && ((first.acknowledgedZones | first.refusingZones) >> zoneIndex & 1) == 0;
+    long elapsedTicks = cluster.getTick() - voter.resendTick;
+    if ((voter.hasGap || hasLostFrame)
+        && voter.state == Voter.State.REPLICATE
+        && elapsedTicks
+            > (voter.answeredEnd > voter.resendEnd ? 0 : StreamSender.RESEND_TIMEOUT_TICKS)) {
+      sender.rewindVoter(zoneIndex);
+    }
+  }
+
+  /** Slow voters need nothing, so the frames stay in flight, but not in other streams' memory. */
+  private void handleStall(Frame oldestFrame) {
+    cluster.suspectStaleState();
+    if (window.isMemoryExhausted()) {
+      window.compactFrames();
+    }
+    int failedZones = 0;
+    for (int zoneIndex = 0; zoneIndex < voters.size(); zoneIndex++) {
+      NodeChannel channel = route.getChannel(zoneIndex);
+      Failure failure = channel == null ? null : channel.getLastFailure();
+      if (failure != null && ClusterView.isPermanent(failure)) {
+        failedZones |= 1 << zoneIndex;
+        if (route.intersectsEveryQuorum(failedZones)) {
+          failWriters(failure.description());
+          return;
+        }
+      } else if (stalledTicks % StreamSender.RESEND_TIMEOUT_TICKS == STALL_TICKS
+          && voters.get(zoneIndex).state == Voter.State.REPLICATE
+          && ((oldestFrame.acknowledgedZones & votingZones) >> zoneIndex & 1) == 0) {
+        sender.probeVoter(zoneIndex);
+      }
+    }
+  }
+
+  /** Fails the writers that have records in flight. Each one takes its records back. */
+  private void failWriters(String problem) {
+    Set<SlotTable.Handler> handlers = new LinkedHashSet<>();
+    for (Frame frame : window) {
+      for (int index = 0; index < frame.getRecordCount(); index++) {
+        if (frame.isPending(index)) {
+          handlers.add(requireNonNull(slots.findHandler(frame.getSlot(index))));
+        }
+      }
+    }
+    handlers.forEach(handler -> handler.failWriter(problem));
   }
 
   /** Offers a sample for each voter that trails the others. */
-  void offerLagSamples(LagMonitor monitor) {
+  private void offerLagSamples(LagMonitor monitor) {
     // Without a spare voter the quorum follows the slowest one, so compare with the fastest.
     boolean hasSpareVoter = Integer.bitCount(route.getResponsiveZones()) > route.getQuorumSize();
     long[] ends = voters.stream().mapToLong(voter -> voter.answeredEnd).sorted().toArray();
     long expectedEnd = ends[ends.length - (hasSpareVoter ? route.getQuorumSize() : 1)];
     for (int zoneIndex = 0; zoneIndex < voters.size(); zoneIndex++) {
       NodeChannel channel = route.getChannel(zoneIndex);
-      VoterProgress voter = voters.get(zoneIndex);
-      if (channel != null && voter.answeredEnd < expectedEnd && !policy.isDeferring(zoneIndex)) {
+      Voter voter = voters.get(zoneIndex);
+      if (channel != null && voter.answeredEnd < expectedEnd) {
         monitor.offerSample(
             channel.getNodeId(),
             () -> voter.answeredEnd >= expectedEnd || route.findZoneIndex(channel) < 0);
@@ -246,186 +401,15 @@ final class AppendStream {
     }
   }
 
-  /** Moves all records in flight to their logs' queues. */
-  private void detachFrames() {
-    sender.sendBacklogs(route.getConnectedZones());
-    sender.restartWatermark(requireNonNull(lastFrame).sequence + 1);
-    detachLogs(slot -> true);
-    for (Frame frame = firstFrame; frame != null; frame = firstFrame) {
-      context.trigger().recordSettled(frame.getRecordCount());
-      removeFirstFrame(frame);
-    }
-  }
-
-  /** Returns the refused slots. */
-  private IntSet detachRefusedLogs(int zoneIndex, FrameAck ack) {
-    IntSet refusedSlots = new IntOpenHashSet();
-    ack.refusals().forEach(refusal -> refusedSlots.add(refusal.slot()));
-    for (Frame frame = firstFrame; frame != null; frame = frame.next) {
-      if (frame.sequence == ack.endSequence() - 1) {
-        frame.refusingZones |= 1 << zoneIndex;
-        detachLogs(refusedSlots::contains);
-      }
-    }
-    return refusedSlots;
-  }
-
-  /**
-   * Slow voters need nothing, so frames stay in flight. Repeating the last one reveals a lost frame
-   * or acknowledgement. The logs take over after a loss, a permanent failure or two probes, and
-   * when other streams need the memory.
-   */
-  private void handleStall(Frame oldestFrame) {
-    int missingZones = ~(oldestFrame.acknowledgedZones & votingZones);
-    boolean canWait =
-        stalledTicks < 2 * Retransmitter.MAX_PROBE_TICKS
-            && !context.sendBudget().areFramesExhausted(frameMemoryBytes);
-    for (int zoneIndex = 0; zoneIndex < voters.size(); zoneIndex++) {
-      NodeChannel channel = route.getChannel(zoneIndex);
-      Failure failure = channel == null ? null : channel.getLastFailure();
-      canWait &= failure == null || !ClusterView.isPermanent(failure);
-      canWait &=
-          (missingZones >> zoneIndex & 1) == 0
-              || voters.get(zoneIndex).answeredEnd <= oldestFrame.sequence;
-    }
-    if (!canWait) {
-      detachFrames();
-    } else if (stalledTicks % Retransmitter.MAX_PROBE_TICKS == STALL_TICKS) {
-      sender.repeatFrame(missingZones, requireNonNull(lastFrame));
-    }
-    cluster.suspectStaleState();
-  }
-
-  /** Announces the commit of a frame's pending records; a watermark would include refused ones. */
-  private void announceRecords(Frame frame) {
-    sender.restartWatermark(frame.sequence + 1);
-    IntSet announcedSlots = new IntOpenHashSet();
-    for (int index = frame.getRecordCount() - 1; index >= 0; index--) {
-      if (frame.isPending(index) && announcedSlots.add(frame.getSlot(index))) {
-        QuorumLogId id =
-            requireNonNull(slots.findHandler(frame.getSlot(index))).createBinding().id();
-        sender.sendCommit(new Commit(id, new Position(id.epoch(), frame.getEndIndex(index))));
-      }
-    }
-  }
-
   private void setVoterIdentity(int zoneIndex, long memberId, long generation) {
-    VoterProgress voter = voters.get(zoneIndex);
-    int zoneBit = 1 << zoneIndex;
+    Voter voter = voters.get(zoneIndex);
     if (memberId != voter.memberId) {
-      for (Frame frame = firstFrame; frame != null; frame = frame.next) {
-        frame.acknowledgedZones &= ~zoneBit;
-      }
+      window.forEach(frame -> frame.clearAnswers(zoneIndex));
     }
     voter.memberId = memberId;
     voter.generation = generation;
+    int zoneBit = 1 << zoneIndex;
     boolean isVote = membership.isVote(zoneIndex, memberId, generation);
     votingZones = isVote ? votingZones | zoneBit : votingZones & ~zoneBit;
-  }
-
-  private void markFrames(int zoneIndex, FrameAck ack) {
-    long nowNanos = cluster.getLoop().getNanoTime();
-    for (Frame frame = firstFrame;
-        frame != null && frame.sequence < ack.endSequence();
-        frame = frame.next) {
-      frame.firstAckNanos = frame.acknowledgedZones == 0 ? nowNanos : frame.firstAckNanos;
-      frame.acknowledgedZones |= frame.sequence >= ack.startSequence() ? 1 << zoneIndex : 0;
-    }
-  }
-
-  private void commitFrames(int zoneIndex, @Nullable FrameAck ack) {
-    long receivedNanos = cluster.getLoop().getNanoTime();
-    for (Frame frame = firstFrame; frame != null && hasQuorum(frame); frame = firstFrame) {
-      if (route.isQuorum(frame.acknowledgedZones & votingZones & ~frame.refusingZones)) {
-        sender.advanceWatermark();
-      } else {
-        announceRecords(frame);
-      }
-      context.trigger().recordRoundTrip(receivedNanos - frame.sentNanos);
-      policy.recordCommitLatency(receivedNanos - frame.sentNanos);
-      if (route.getTrafficClass() == TrafficClass.APPEND) {
-        cluster.getReadWindow().recordCommit(receivedNanos - frame.sentNanos, receivedNanos);
-      }
-      // First, so that an append from a callback finds the trigger open.
-      context.trigger().recordSettled(frame.getRecordCount());
-      frame.commitRecords();
-      if (ack != null) {
-        cluster
-            .getCounters()
-            .getAppendTimings()
-            .recordFrame(
-                frame.getRecordCount(),
-                frame.acceptedNanos,
-                frame.sentNanos,
-                frame.writtenNanosByZone[zoneIndex],
-                ack.queueMicros(),
-                ack.diskMicros(),
-                receivedNanos,
-                cluster.getLoop().getNanoTime());
-      }
-      removeFirstFrame(frame);
-      context.budget().notifyWaitingQueues();
-    }
-  }
-
-  /** Handles a refusal, a missing frame or a detached frame. */
-  private void handleIrregularAck(
-      int zoneIndex, FrameAck ack, long previousEnd, IntSet refusedSlots) {
-    for (Frame frame = firstFrame; frame != null; frame = frame.next) {
-      if (hasQuorum(frame)) {
-        detachFrames();
-        break;
-      }
-    }
-    long startSequence =
-        Math.max(ack.startSequence(), Math.min(previousEnd, ack.endSequence() - 1));
-    if (startSequence < ack.endSequence()) {
-      detachedFrames.handleAck(zoneIndex, startSequence, ack, refusedSlots);
-    }
-    for (FrameAck.Refusal refusal : ack.refusals()) {
-      if (refusal.response().result() == Result.GAP) {
-        // Retransmissions use the route's channel, and later frames must not overtake them.
-        voters.get(zoneIndex).channelIndex = 0;
-      }
-      if (refusal.response().promisedEpoch() == 0) {
-        // A refusal that reports a promise has found the slot's replica.
-        voters.get(zoneIndex).boundSlots.clear(refusal.slot());
-      }
-      SlotTable.Handler handler = slots.findHandler(refusal.slot());
-      if (handler != null) {
-        handler.handleRefusal(zoneIndex, refusal.response());
-      }
-    }
-  }
-
-  private boolean hasQuorum(Frame frame) {
-    return route.isQuorum(frame.acknowledgedZones & votingZones);
-  }
-
-  private boolean isFirstFrameBelow(long sequence) {
-    return firstFrame != null && firstFrame.sequence < sequence;
-  }
-
-  /** Appends the builder's frames to those in flight, and returns the first of them. */
-  private @Nullable Frame takeFrames() {
-    Frame first = builder.takeFrames();
-    if (lastFrame == null) {
-      firstFrame = first;
-    } else {
-      lastFrame.next = first;
-    }
-    for (Frame frame = first; frame != null; frame = frame.next) {
-      frameMemoryBytes += frame.getCapacityBytes();
-      lastFrame = frame;
-    }
-    return first;
-  }
-
-  private void removeFirstFrame(Frame frame) {
-    firstFrame = frame.next;
-    lastFrame = firstFrame == null ? null : lastFrame;
-    frameMemoryBytes -= frame.getCapacityBytes();
-    stalledTicks = 0;
-    builder.recycleFrame(frame);
   }
 }

@@ -16,7 +16,7 @@ final class BacklogScheduler {
 
   /** A log that waits to send. */
   interface Sender {
-    /** Sends retransmissions and the backlog. Returns the bytes that it has added to frames. */
+    /** Sends the backlog. Returns the bytes that it has added to frames. */
     int sendRecords();
   }
 

@@ -1,7 +1,5 @@
 package io.puffinwal.client.internal.append;
 
-import static java.util.Objects.requireNonNull;
-
 import io.puffinwal.client.AppendCallback;
 import io.puffinwal.client.AppendRejectedException;
 import io.puffinwal.client.OutcomeUnknownException;
@@ -19,8 +17,8 @@ import org.jspecify.annotations.Nullable;
  * Reports the outcomes of one log's appends, in sequence order. Only the methods that say so may be
  * called outside the event loop.
  *
- * <p>Invariants: detached appends precede those that are still in frames. A position advances
- * before the callback that it concerns, and the committed end before the released bytes.
+ * <p>Invariant: a position advances before the callback that it concerns, and the committed end
+ * before the released bytes.
  */
 final class CommitQueue {
   private static final AtomicLongFieldUpdater<CommitQueue> COMMITTED_END =
@@ -34,10 +32,10 @@ final class CommitQueue {
   private final MemoryBudget budget;
   private final Counters counters;
   private final Runnable observer;
-  private final PendingAppendList detachedAppends = new PendingAppendList();
+
   private volatile long committedEnd;
   private volatile long releasedPayloadBytes;
-  private long detachedEnd;
+
   private boolean isObserved;
   private @Nullable PriorityQueue<CommitWaiter> waiters;
   private @Nullable PuffinException firstFailure;
@@ -65,60 +63,18 @@ final class CommitQueue {
     return releasedPayloadBytes;
   }
 
-  @Nullable PendingAppend getFirstDetached() {
-    return detachedAppends.getFirst();
-  }
-
-  /** Returns the sequence after the last append that was detached. */
-  long getDetachedEnd() {
-    return detachedEnd;
-  }
-
-  void addDetached(PendingAppend append) {
-    detachedAppends.addLast(append);
-    detachedEnd = append.sequence + 1;
-    isObserved = true;
-  }
-
-  /**
-   * Returns true if the next commit needs {@link #commitPredecessors} and {@link #notifyObservers}.
-   */
-  boolean isObserved() {
-    return isObserved;
-  }
-
   /** Runs the observer after the next commit. */
   void observeNextCommit() {
     isObserved = true;
   }
 
-  /** Commits the oldest pending appends, which are in a frame. The caller runs their callbacks. */
-  void commitRecords(long endSequence, int recordCount, int payloadBytes) {
-    COMMITTED_END.lazySet(this, endSequence);
-    countCommits(recordCount, payloadBytes);
-    releaseMemory(recordCount, payloadBytes);
-  }
-
-  /** Commits all detached appends, because the append {@code sequence} in a frame has a quorum. */
-  void commitPredecessors(long sequence) {
-    committedEnd = sequence;
-    reportDetachedCommits();
-  }
-
-  /** Commits the detached appends below {@code endSequence}. */
-  void commitDetached(long endSequence) {
-    if (endSequence <= committedEnd) {
-      return;
-    }
-    if (endSequence > detachedEnd) {
-      throw new IllegalStateException(
-          "Commit exceeds the sent records: log=%s endSequence=%d detachedEnd=%d"
-              .formatted(name, endSequence, detachedEnd));
-    }
-    committedEnd = endSequence;
-    reportDetachedCommits();
-    notifyObservers();
-    budget.notifyWaitingQueues();
+  /** Commits the oldest pending append. The caller then calls {@link #notifyObservers}. */
+  void commitRecord(int payloadBytes, AppendCallback callback) {
+    long sequence = committedEnd;
+    COMMITTED_END.lazySet(this, sequence + 1);
+    counters.add(Counters.Name.COMMITTED_APPENDS, 1);
+    counters.add(Counters.Name.COMMITTED_PAYLOAD_BYTES, payloadBytes);
+    reportOutcome(sequence, payloadBytes, callback, null);
   }
 
   /** Calls back with null once the appends below {@code endSequence} commit, or with a failure. */
@@ -139,23 +95,22 @@ final class CommitQueue {
   }
 
   /**
-   * Fails the uncommitted detached appends, then {@code unsentAppends}. If it throws, a further
-   * call continues.
+   * Fails {@code appends}. Those below {@code unknownEnd} may have been stored. If it throws, a
+   * further call continues.
    */
-  void failAppends(
-      PendingAppendList unsentAppends, long epoch, PuffinException cause, boolean areSentAbsent) {
-    reportDetachedCommits();
+  void failAppends(PendingAppendList appends, long epoch, PuffinException cause, long unknownEnd) {
     completeWaiters();
     AppendRejectedException rejection = new AppendRejectedException(cause);
-    for (PendingAppend sent = getFirstDetached(); sent != null; sent = getFirstDetached()) {
-      failFirstAppend(
-          detachedAppends,
-          areSentAbsent
-              ? rejection
-              : new OutcomeUnknownException(name.toString(), epoch, sent.sequence, cause));
-    }
-    while (unsentAppends.getFirst() != null) {
-      failFirstAppend(unsentAppends, rejection);
+    for (PendingAppend append = appends.getFirst(); append != null; append = appends.getFirst()) {
+      boolean isUnknown = append.sequence < unknownEnd;
+      PuffinException failure =
+          isUnknown
+              ? new OutcomeUnknownException(name.toString(), epoch, append.sequence, cause)
+              : rejection;
+      firstFailure = firstFailure == null ? failure : firstFailure;
+      counters.add(isUnknown ? Counters.Name.UNKNOWN_APPENDS : Counters.Name.REJECTED_APPENDS, 1);
+      appends.removeFirst();
+      reportOutcome(append.sequence, append.payloadBytes, append.callback, failure);
     }
     while (waiters != null && !waiters.isEmpty()) {
       waiters.remove().callback.accept(firstFailure);
@@ -163,29 +118,12 @@ final class CommitQueue {
     budget.notifyWaitingQueues();
   }
 
-  private void failFirstAppend(PendingAppendList appends, PuffinException failure) {
-    PendingAppend append = requireNonNull(appends.getFirst());
-    firstFailure = firstFailure == null ? failure : firstFailure;
-    boolean isUnknown = failure instanceof OutcomeUnknownException;
-    counters.add(isUnknown ? Counters.Name.UNKNOWN_APPENDS : Counters.Name.REJECTED_APPENDS, 1);
-    appends.removeFirst();
-    reportOutcome(append, failure);
-  }
-
-  private void reportDetachedCommits() {
-    for (PendingAppend append = getFirstDetached();
-        append != null && append.sequence < committedEnd;
-        append = getFirstDetached()) {
-      detachedAppends.removeFirst();
-      countCommits(1, append.payloadBytes);
-      reportOutcome(append, null);
-    }
-  }
-
   void notifyObservers() {
-    completeWaiters();
-    isObserved = getFirstDetached() != null || (waiters != null && !waiters.isEmpty());
-    observer.run();
+    if (isObserved) {
+      completeWaiters();
+      isObserved = waiters != null && !waiters.isEmpty();
+      observer.run();
+    }
   }
 
   private void completeWaiters() {
@@ -194,22 +132,10 @@ final class CommitQueue {
     }
   }
 
-  private void countCommits(int recordCount, int payloadBytes) {
-    counters.add(Counters.Name.COMMITTED_APPENDS, recordCount);
-    counters.add(Counters.Name.COMMITTED_PAYLOAD_BYTES, payloadBytes);
-  }
-
-  private void releaseMemory(int recordCount, int payloadBytes) {
+  private void reportOutcome(
+      long sequence, int payloadBytes, AppendCallback callback, @Nullable PuffinException failure) {
     RELEASED_PAYLOAD_BYTES.lazySet(this, releasedPayloadBytes + payloadBytes);
-    budget.release(payloadBytes + recordCount * MemoryBudget.OVERHEAD_BYTES_PER_APPEND);
-  }
-
-  private void reportOutcome(PendingAppend append, @Nullable PuffinException failure) {
-    releaseMemory(1, append.payloadBytes);
-    runCallback(append.sequence, append.callback, failure);
-  }
-
-  void runCallback(long sequence, AppendCallback callback, @Nullable PuffinException failure) {
+    budget.release(payloadBytes + MemoryBudget.OVERHEAD_BYTES_PER_APPEND);
     try {
       callback.handleOutcome(sequence, failure);
     } catch (Throwable thrown) {

@@ -1,21 +1,26 @@
 package io.puffinwal.client.internal.append;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.puffinwal.client.AppendCallback;
 import io.puffinwal.protocol.Limits;
 import io.puffinwal.protocol.RecordBatch;
 import io.puffinwal.protocol.message.AppendFrame;
+import io.puffinwal.protocol.message.FrameAck;
+import it.unimi.dsi.fastutil.ints.IntLongBiConsumer;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One {@link AppendFrame} and the callbacks of its records. A {@link FrameBuilder} fills it under
  * its lock; afterwards it belongs to the event loop, which reuses it with another buffer.
  *
- * <p>Invariant: a record is detached, or below {@code settledCount} and committed, or has had no
- * outcome and is in no queue. This holds at every allocation.
+ * <p>A record is <em>pending</em> until it commits or returns to its log's queue. Its bytes stay in
+ * the frame either way, so every transmission of a frame has the same entries.
  */
 final class Frame {
   /** The log that adds its next record. */
@@ -29,6 +34,16 @@ final class Frame {
     long getSegmentStart();
 
     long getTombstoneGeneration();
+
+    /** Stores the new record's {@link #toLocation location}, and returns its predecessor's. */
+    long swapLastLocation(long location);
+  }
+
+  private enum RecordState {
+    PENDING,
+    COMMITTED,
+    /** Returned, or committed and announced to the voters. */
+    FINISHED
   }
 
   /** The capacity that a frame needs besides the payload of its only record. */
@@ -36,50 +51,64 @@ final class Frame {
       AppendFrame.HEADER_BYTES + RecordBatch.RECORD_HEADER_BYTES + AppendFrame.ENTRY_BYTES;
 
   private static final byte[] NO_PAYLOAD = new byte[0];
+  private static final int RECORD_INDEX_BITS = 16;
 
   @Nullable Frame next;
   long sequence;
 
-  /** The zones that have every record that is not detached. */
+  /** The zones that have every record. */
   int acknowledgedZones;
 
-  /** The zones that have refused a record, which is then detached. */
+  /** The zones that have refused a record of the frame's latest transmission. */
   int refusingZones;
+
+  /** Whether the frame's round trip has ended, with a quorum or without. */
+  boolean isMeasured;
 
   long acceptedNanos;
   long sentNanos;
   long firstAckNanos;
   final long[] writtenNanosByZone = new long[Limits.MAX_ZONE_COUNT];
 
-  private final CommitQueue[] queues;
-  private final AppendCallback[] callbacks;
-  private final long[] sequences;
-  private final long[] indexes;
-  private final int[] slots;
-  private final int[] crcs;
+  // One element per record.
+  private CommitQueue[] queues = {};
+  private AppendCallback[] callbacks = {};
+  private RecordState[] states = {};
+  private long[] sequences = {};
+  private long[] indexes = {};
+  private long[] previousLocations = {};
+  private int[] slots = {};
+  private int[] uncommittedCounts = {};
 
-  /** Negative for a detached record. */
-  private final int[] uncommittedCounts;
+  /** The zones that have the record, and have refused another one. */
+  private int[] acceptingZones = {};
 
   /** The start of each record, and the end of the last. */
-  private final int[] offsets;
+  private int[] offsets = {AppendFrame.HEADER_BYTES};
 
   private ByteBuf buffer = Unpooled.EMPTY_BUFFER;
   private ByteBuffer view = buffer.nioBuffer();
+  private boolean isCompact;
   private int recordCount;
-  private int settledCount;
+  private int committedCount;
+  private int returnedCount;
   private long tombstoneGeneration;
 
   Frame(int maxRecordCount) {
-    queues = new CommitQueue[maxRecordCount];
-    callbacks = new AppendCallback[maxRecordCount];
-    sequences = new long[maxRecordCount];
-    indexes = new long[maxRecordCount];
-    slots = new int[maxRecordCount];
-    crcs = new int[maxRecordCount];
-    uncommittedCounts = new int[maxRecordCount];
-    offsets = new int[maxRecordCount + 1];
-    offsets[0] = AppendFrame.HEADER_BYTES;
+    resizeArrays(maxRecordCount);
+  }
+
+  /** Returns the number that identifies a record among those of the stream. */
+  private long toLocation(int recordIndex) {
+    return sequence << RECORD_INDEX_BITS | recordIndex;
+  }
+
+  static long getSequence(long location) {
+    return location >>> RECORD_INDEX_BITS;
+  }
+
+  static int getRecordIndex(long location) {
+    return (int) location & ((1 << RECORD_INDEX_BITS) - 1);
   }
 
   /** Takes over the caller's reference to {@code newBuffer}. */
@@ -94,18 +123,45 @@ final class Frame {
     Arrays.fill(queues, 0, recordCount, null);
     Arrays.fill(callbacks, 0, recordCount, null);
     recordCount = 0;
-    settledCount = 0;
+    committedCount = 0;
+    returnedCount = 0;
     acknowledgedZones = 0;
     refusingZones = 0;
+    isMeasured = false;
+    isCompact = false;
     buffer.release();
+  }
+
+  /** Moves a sent frame to the heap, where it takes only the memory that its records need. */
+  void compactMemory() {
+    resizeArrays(recordCount);
+    ByteBuf copy = Unpooled.wrappedBuffer(ByteBufUtil.getBytes(buffer));
+    view = copy.nioBuffer();
+    buffer.release();
+    buffer = copy;
+    isCompact = true;
+  }
+
+  private void resizeArrays(int maxRecordCount) {
+    queues = Arrays.copyOf(queues, maxRecordCount);
+    callbacks = Arrays.copyOf(callbacks, maxRecordCount);
+    states = Arrays.copyOf(states, maxRecordCount);
+    sequences = Arrays.copyOf(sequences, maxRecordCount);
+    indexes = Arrays.copyOf(indexes, maxRecordCount);
+    previousLocations = Arrays.copyOf(previousLocations, maxRecordCount);
+    slots = Arrays.copyOf(slots, maxRecordCount);
+    uncommittedCounts = Arrays.copyOf(uncommittedCounts, maxRecordCount);
+    acceptingZones = Arrays.copyOf(acceptingZones, maxRecordCount);
+    offsets = Arrays.copyOf(offsets, maxRecordCount + 1);
   }
 
   int getMaxRecordCount() {
     return queues.length;
   }
 
+  /** Returns the size of the buffer that {@link SendBudget} counts, or 0 for a compact frame. */
   int getCapacityBytes() {
-    return view.capacity();
+    return isCompact ? 0 : view.capacity();
   }
 
   int getSizeBytes() {
@@ -118,11 +174,6 @@ final class Frame {
 
   int getSlot(int recordIndex) {
     return slots[recordIndex];
-  }
-
-  /** Returns the segment's index after the record. */
-  long getEndIndex(int recordIndex) {
-    return indexes[recordIndex] + 1;
   }
 
   /** Returns the index after the run of one slot's records that starts at {@code startIndex}. */
@@ -160,8 +211,10 @@ final class Frame {
     sequences[count] = recordSequence;
     indexes[count] = index;
     slots[count] = source.getSlot();
-    crcs[count] = crc;
-    uncommittedCounts[count] = (int) (recordSequence - source.getCommits().getCommittedEnd());
+    states[count] = RecordState.PENDING;
+    acceptingZones[count] = 0;
+    previousLocations[count] = source.swapLastLocation(toLocation(count));
+
     tombstoneGeneration = Math.min(tombstoneGeneration, source.getTombstoneGeneration());
     recordCount = count + 1;
   }
@@ -172,19 +225,15 @@ final class Frame {
 
   /** Adds one entry for each run of records of one log, and the header. */
   void encodeFrame(AppendFrame.Header header) {
-    buffer.writerIndex(offsets[recordCount]);
-    for (int first = 0; first < recordCount; ) {
-      int end = findRunEnd(first);
-      AppendFrame.writeEntry(
-          buffer,
-          slots[first],
-          indexes[end - 1] - uncommittedCounts[end - 1],
-          indexes[first],
-          end - first,
-          offsets[end] - offsets[first]);
-      first = end;
-    }
-    AppendFrame.finishFrame(buffer, 0, offsets[recordCount] - AppendFrame.HEADER_BYTES, header);
+    encodeEntries(buffer.writerIndex(offsets[recordCount]), header);
+  }
+
+  /**
+   * Encodes the frame again into {@code out}. The entries have the current commit positions, so a
+   * voter that has missed the earlier frames skips them (R6) instead of reporting a gap.
+   */
+  void encodeCopy(ByteBuf out, AppendFrame.Header header) {
+    encodeEntries(out.writeBytes(buffer, 0, offsets[recordCount]), header);
   }
 
   /** Returns the result of {@link #encodeFrame}. */
@@ -192,78 +241,107 @@ final class Frame {
     return buffer;
   }
 
-  /** Reports every pending record as committed. */
-  void commitRecords() {
-    while (settledCount < recordCount) {
-      commitUnobservedRecords(findObservedRecord());
-      if (settledCount < recordCount) {
-        commitObservedRun();
+  private void encodeEntries(ByteBuf out, AppendFrame.Header header) {
+    for (int first = 0, end; first < recordCount; first = end) {
+      end = findRunEnd(first);
+      // A returned record may have been committed by a later epoch, which this one cannot announce.
+      if (isPending(first)) {
+        uncommittedCounts[first] = (int) (sequences[first] - queues[first].getCommittedEnd());
+      }
+      AppendFrame.writeEntry(
+          out,
+          slots[first],
+          indexes[first] - uncommittedCounts[first],
+          indexes[first],
+          end - first,
+          offsets[end] - offsets[first]);
+    }
+    AppendFrame.finishFrame(out, 0, offsets[recordCount] - AppendFrame.HEADER_BYTES, header);
+  }
+
+  boolean isPending(int recordIndex) {
+    return states[recordIndex] == RecordState.PENDING;
+  }
+
+  boolean hasPendingRecords() {
+    return committedCount + returnedCount < recordCount;
+  }
+
+  boolean areAllRecordsCommitted() {
+    return committedCount == recordCount;
+  }
+
+  /** Returns the zones that have acknowledged the record. */
+  int getAcceptingZones(int recordIndex) {
+    return acknowledgedZones | acceptingZones[recordIndex];
+  }
+
+  /** Records that the zone has every entry except {@code refusals}. */
+  void acceptEntries(int zoneIndex, List<FrameAck.Refusal> refusals) {
+    BitSet refusedEntries = new BitSet();
+    refusals.forEach(refusal -> refusedEntries.set(refusal.entryIndex()));
+    for (int index = 0, entry = -1; index < recordCount; index++) {
+      entry += index == 0 || slots[index] != slots[index - 1] ? 1 : 0;
+      acceptingZones[index] |= refusedEntries.get(entry) ? 0 : 1 << zoneIndex;
+    }
+  }
+
+  /** Forgets the answers of the zone's previous member. */
+  void clearAnswers(int zoneIndex) {
+    acknowledgedZones &= ~(1 << zoneIndex);
+    refusingZones &= ~(1 << zoneIndex);
+    for (int index = 0; index < recordCount; index++) {
+      acceptingZones[index] &= ~(1 << zoneIndex);
+    }
+  }
+
+  /**
+   * Commits the records from {@code startIndex} to the end of their run, if they are the oldest
+   * uncommitted ones of their log. A callback may return any record.
+   */
+  void commitRun(int startIndex, int endIndex) {
+    CommitQueue queue = queues[startIndex];
+    if (sequences[startIndex] == queue.getCommittedEnd()) {
+      for (int index = startIndex; index < endIndex && isPending(index); index++) {
+        states[index] = RecordState.COMMITTED;
+        committedCount++;
+        queue.commitRecord(getPayloadBytes(index), callbacks[index]);
+      }
+      queue.notifyObservers();
+    }
+  }
+
+  /** Passes the slot and end index of each run that has committed since the last call. */
+  void announceCommits(IntLongBiConsumer announcer) {
+    for (int first = 0, end; first < recordCount; first = end) {
+      end = findRunEnd(first);
+      if (states[end - 1] == RecordState.COMMITTED) {
+        states[end - 1] = RecordState.FINISHED;
+        announcer.accept(slots[first], indexes[end - 1] + 1);
       }
     }
   }
 
-  boolean isDetached(int recordIndex) {
-    return uncommittedCounts[recordIndex] < 0;
-  }
-
-  /** Returns true if the record has neither had its outcome nor been detached. */
-  boolean isPending(int recordIndex) {
-    return recordIndex >= settledCount && !isDetached(recordIndex);
-  }
-
-  /** Moves a pending record to its log's queue. The encoded frame keeps it. */
-  void detachRecord(int index, boolean keepsPayload) {
-    byte[] payload = keepsPayload ? new byte[getPayloadBytes(index)] : NO_PAYLOAD;
-    view.get(offsets[index] + RecordBatch.RECORD_HEADER_BYTES, payload);
-    PendingAppend append =
-        new PendingAppend(sequences[index], getPayloadBytes(index), payload, callbacks[index]);
-    append.crc = crcs[index];
-    queues[index].addDetached(append);
-    uncommittedCounts[index] = -1;
-  }
-
-  /** This short loop also lets the CPU overlap the cache misses of the logs. */
-  private int findObservedRecord() {
-    int index = settledCount;
-    while (index < recordCount && !queues[index].isObserved() && !isDetached(index)) {
-      index++;
+  /**
+   * Moves a pending record to the front of its log's backlog. The record keeps its checksum.
+   *
+   * @param pool null if the record is never sent again, and so needs no payload
+   */
+  void returnRecord(int index, AppendQueue queue, @Nullable PendingAppendPool pool) {
+    int length = getPayloadBytes(index);
+    PendingAppend append;
+    if (pool == null) {
+      append = new PendingAppend(sequences[index], length, NO_PAYLOAD, callbacks[index]);
+    } else {
+      append = pool.acquireEntry(sequences[index], length, callbacks[index]);
+      view.get(offsets[index] + RecordBatch.RECORD_HEADER_BYTES, append.payload, 0, length);
+      append.crc =
+          view.getInt(offsets[index] + 4)
+              ^ RecordBatch.hashIdentity(queue.getSegmentHash(), indexes[index]);
     }
-    return index;
-  }
-
-  /** Has no branch that a fault takes, so no fault invalidates its compiled code. */
-  private void commitUnobservedRecords(int endIndex) {
-    while (settledCount < endIndex) {
-      commitRun();
-    }
-  }
-
-  /** Skips a detached record. A log's detached records precede its pending ones. */
-  private void commitObservedRun() {
-    if (isDetached(settledCount)) {
-      settledCount++;
-      return;
-    }
-    CommitQueue queue = queues[settledCount];
-    queue.commitPredecessors(sequences[settledCount]);
-    commitRun();
-    queue.notifyObservers();
-  }
-
-  /** Commits the next record and the adjacent ones of the same log. */
-  private void commitRun() {
-    int startIndex = settledCount;
-    int endIndex = findRunEnd(startIndex);
-    int count = endIndex - startIndex;
-    CommitQueue queue = queues[startIndex];
-    queue.commitRecords(
-        sequences[startIndex] + count,
-        count,
-        offsets[endIndex] - offsets[startIndex] - count * RecordBatch.RECORD_HEADER_BYTES);
-    while (settledCount < endIndex) {
-      int index = settledCount++;
-      queue.runCallback(sequences[index], callbacks[index], null);
-    }
+    queue.addReturned(append, previousLocations[index]);
+    states[index] = RecordState.FINISHED;
+    returnedCount++;
   }
 
   private int getPayloadBytes(int index) {

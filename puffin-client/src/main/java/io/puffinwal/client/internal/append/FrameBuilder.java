@@ -36,6 +36,7 @@ final class FrameBuilder {
   private final ArrayDeque<Frame> emptyFrames = new ArrayDeque<>();
   private @Nullable Frame firstFrame;
   private @Nullable Frame openFrame;
+  private long nextSequence;
 
   FrameBuilder(
       EventLoop loop, FlushTrigger trigger, SendBudget budget, IntFunction<ByteBuf> allocator) {
@@ -151,7 +152,7 @@ final class FrameBuilder {
     }
   }
 
-  /** Takes back a frame whose records are committed or detached. */
+  /** Takes back a frame whose records are committed or returned. */
   void recycleFrame(Frame frame) {
     frame.next = null;
     releaseBuffer(frame);
@@ -205,6 +206,7 @@ final class FrameBuilder {
       return null;
     }
     frame.acceptedNanos = loop.getNanoTime();
+    frame.sequence = nextSequence++;
     emptyFrames.removeFirst();
     if (openFrame == null) {
       firstFrame = frame;

@@ -3,7 +3,7 @@ package io.puffinwal.client.internal.append;
 import io.puffinwal.client.AppendCallback;
 import org.jspecify.annotations.Nullable;
 
-/** An accepted append whose payload is on the heap: not sent yet, or detached from its frame. */
+/** An accepted append whose payload is on the heap: not sent yet, or returned from its frame. */
 final class PendingAppend {
   static final AppendCallback NO_CALLBACK = (sequence, failure) -> {};
 
@@ -13,7 +13,7 @@ final class PendingAppend {
   /** The CRC32C of the payload that the application passed. It is never computed again. */
   int crc;
 
-  /** May exceed {@link #payloadBytes} in the backlog, and is empty once the client has stopped. */
+  /** May exceed {@link #payloadBytes} , and is empty if the record is never sent again. */
   final byte[] payload;
 
   AppendCallback callback;

@@ -4,13 +4,19 @@ import static java.util.Objects.requireNonNull;
 
 import org.jspecify.annotations.Nullable;
 
-/** A FIFO queue that never allocates, so that an error cannot lose an element. Not thread-safe. */
+/** A queue that never allocates, so that an error cannot lose an element. Not thread-safe. */
 final class PendingAppendList {
   private @Nullable PendingAppend first;
   private @Nullable PendingAppend last;
 
   @Nullable PendingAppend getFirst() {
     return first;
+  }
+
+  void addFirst(PendingAppend append) {
+    append.next = first;
+    last = first == null ? append : last;
+    first = append;
   }
 
   void addLast(PendingAppend append) {

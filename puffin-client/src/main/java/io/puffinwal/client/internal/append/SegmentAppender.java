@@ -1,10 +1,13 @@
 package io.puffinwal.client.internal.append;
 
+import io.puffinwal.client.RequestRefusedException;
 import io.puffinwal.client.internal.cluster.ClusterView;
+import io.puffinwal.client.internal.cluster.Counters;
+import io.puffinwal.client.internal.quorum.AppendCall;
+import io.puffinwal.protocol.QuorumLogId;
 import io.puffinwal.protocol.cluster.TombstoneGenerations;
 import io.puffinwal.protocol.message.AppendResponse;
 import io.puffinwal.protocol.message.BindSlots;
-import io.puffinwal.protocol.message.Result;
 import io.puffinwal.protocol.message.TrafficClass;
 import org.jspecify.annotations.Nullable;
 
@@ -21,32 +24,32 @@ public final class SegmentAppender
 
     /** Calls {@code sender} in a flush in which {@code stream} is not congested. */
     void scheduleSend(AppendStream stream, BacklogScheduler.Sender sender);
-
-    /** Passes ticks and changes of voters to {@code retransmitter} until it has finished. */
-    void watchRetransmitter(Retransmitter retransmitter, Runnable onFinished);
-
-    void unwatchRetransmitter(Retransmitter retransmitter);
   }
 
   /** A log returns to the live connections after this long without bulk traffic. */
   private static final int BULK_TICKS = 20;
 
   private final Scheduler scheduler;
+  private final AppendContext context;
   private final ClusterView cluster;
   private final OpenSegment segment;
   private final AppendQueue queue;
   private AppendStream stream;
   private int slot;
-  private @Nullable Retransmitter retransmitter;
+
+  /** Null unless the segment has been refused since its last commit. */
+  private @Nullable SegmentRetry retry;
+
   private @Nullable Runnable onDrained;
   private long bulkEndTick;
   private boolean hasCommitted;
   private boolean isSendRequested;
   private boolean isClosed;
 
-  SegmentAppender(Scheduler scheduler, ClusterView cluster, OpenSegment segment) {
+  SegmentAppender(Scheduler scheduler, AppendContext context, OpenSegment segment) {
     this.scheduler = scheduler;
-    this.cluster = cluster;
+    this.context = context;
+    cluster = context.cluster();
     this.segment = segment;
     queue = segment.queue();
     stream = scheduler.selectStream(getPartition(), TrafficClass.APPEND);
@@ -72,11 +75,9 @@ public final class SegmentAppender
   public void close() {
     if (!isClosed) {
       queue.pauseSending();
-      if (queue.hasRecordsInFlight()) {
-        stream.sendFrames();
-        stream.detachLogs(candidate -> candidate == slot);
-      }
+      returnRecords(null);
       isClosed = true;
+      stopRetry();
       leaveStream();
     }
   }
@@ -85,15 +86,14 @@ public final class SegmentAppender
   public void abort() {
     isClosed = true;
     queue.pauseSending();
-    stream.discardFrames();
+    stream.stopFrames();
+    stream.returnRecords(queue, null);
   }
 
   /** Resumes after the confirmed tombstone generation has advanced. */
   public void handleRenewedLease() {
     bindQueue();
-    if (retransmitter != null) {
-      retransmitter.handleRenewedLease();
-    }
+
     handleQueueChange();
   }
 
@@ -104,29 +104,59 @@ public final class SegmentAppender
   }
 
   @Override
-  public void handleDetachedRecords() {
-    startRetransmitter();
-  }
-
-  @Override
-  public void recordAcknowledgement(int zoneIndex, long memberId, long generation, long endIndex) {
-    if (retransmitter != null) {
-      retransmitter.recordAcknowledgement(zoneIndex, memberId, generation, endIndex);
-    }
-  }
-
-  @Override
-  public void advanceCommit() {
-    if (retransmitter != null) {
-      retransmitter.advanceCommit();
-    }
-  }
-
-  @Override
   public void handleRefusal(int zoneIndex, AppendResponse response) {
-    if (response.result() != Result.GAP || queue.hasRecordsInFlight()) {
-      startRetransmitter().handleResponse(zoneIndex, response);
+    QuorumLogId id = segment.id();
+    switch (response.result()) {
+      case FENCED, DELETED ->
+          segment
+              .scope()
+              .fail(AppendCall.createFencedException(id, id.epoch(), response.promisedEpoch()));
+      case CONFLICT -> failWriter(SegmentRetry.describeConflict(id));
+      case EXPIRED_ERA -> {
+        cluster.suspectStaleState();
+        segment.lease().renew();
+      }
+      default -> {
+        if (queue.hasRecordsInFlight()) {
+          getOrCreateRetry().recordRefusal(zoneIndex, response);
+        }
+      }
     }
+  }
+
+  @Override
+  public void retryRecords() {
+    queue.pauseSending();
+    returnRecords(context.backlogPool());
+    cluster.getCounters().add(Counters.Name.RETRANSMISSIONS, 1);
+    if (queue.isFirstRecordIntact()) {
+      getOrCreateRetry().scheduleRetry(stream.getRoute());
+    } else {
+      failWriter(
+          "Record has changed in the client's memory since it was appended: log=%s sequence=%d"
+              .formatted(segment.id().name(), queue.getCommittedEnd()));
+    }
+  }
+
+  @Override
+  public void failWriter(String problem) {
+    segment.scope().fail(new RequestRefusedException(problem));
+  }
+
+  private void returnRecords(@Nullable PendingAppendPool pool) {
+    if (queue.hasRecordsInFrames()) {
+      // Some may still be in the builder.
+      stream.getSender().sendFrames();
+      stream.returnRecords(queue, pool);
+    }
+  }
+
+  private SegmentRetry getOrCreateRetry() {
+    if (retry == null) {
+      retry = new SegmentRetry(cluster, segment, this::requestSend);
+      queue.getCommits().observeNextCommit();
+    }
+    return retry;
   }
 
   @Override
@@ -155,15 +185,19 @@ public final class SegmentAppender
       hasCommitted = true;
       stream.getSender().expediteWatermark();
     }
-    if (onDrained == null) {
-      if (queue.hasBacklog()) {
-        requestSend();
-      }
-    } else if (queue.hasRecordsInFlight()) {
-      queue.getCommits().observeNextCommit();
-    } else {
+    if (retry != null && retry.hasProgressed()) {
+      stopRetry();
+    }
+    if (onDrained != null && !queue.hasRecordsInFlight()) {
       close();
       onDrained.run();
+      return;
+    }
+    if (onDrained != null) {
+      queue.getCommits().observeNextCommit();
+    }
+    if (queue.hasBacklog()) {
+      requestSend();
     }
   }
 
@@ -185,12 +219,13 @@ public final class SegmentAppender
       segment.lease().renew();
       return 0;
     }
-    if (retransmitter != null) {
-      retransmitter.sendRetransmissions();
-    }
     // While there is a backlog, no application thread adds to a frame, so the stream may change.
-    if (onDrained != null || !queue.hasBacklog()) {
+    if (!queue.hasBacklog()) {
       return 0;
+    }
+    long maxEnd = retry == null ? Long.MAX_VALUE : retry.getSendableEnd();
+    if (onDrained != null) {
+      maxEnd = Math.min(maxEnd, queue.getSentEnd());
     }
     bulkEndTick = queue.exceedsLiveBytes() ? cluster.getTick() + BULK_TICKS : bulkEndTick;
     boolean isBulk = cluster.getTick() < bulkEndTick;
@@ -199,12 +234,13 @@ public final class SegmentAppender
       changeStream(trafficClass);
       return 0;
     }
-    return queue.sendBacklog(stream.getBuilder(), /* permitsDirect= */ !isBulk);
+    return queue.sendBacklog(
+        stream.getBuilder(), maxEnd, /* permitsDirect= */ !isBulk && maxEnd == Long.MAX_VALUE);
   }
 
   /** Waits until nothing is in flight, because two connections would reorder the records. */
   private void changeStream(TrafficClass trafficClass) {
-    if (queue.hasRecordsInFlight()) {
+    if (queue.hasRecordsInFrames()) {
       queue.getCommits().observeNextCommit();
       return;
     }
@@ -216,24 +252,15 @@ public final class SegmentAppender
   }
 
   private void leaveStream() {
-    stopRetransmitter();
+    stream.getSender().expediteWatermark();
     stream.getSender().sendWatermark(/* isForAllVoters= */ true);
     stream.getSlots().removeHandler(slot);
   }
 
-  private Retransmitter startRetransmitter() {
-    if (retransmitter == null) {
-      retransmitter = new Retransmitter(cluster, segment, stream, slot, this::requestSend);
-      scheduler.watchRetransmitter(retransmitter, this::stopRetransmitter);
-    }
-    return retransmitter;
-  }
-
-  private void stopRetransmitter() {
-    if (retransmitter != null) {
-      scheduler.unwatchRetransmitter(retransmitter);
-      retransmitter.close();
-      retransmitter = null;
+  private void stopRetry() {
+    if (retry != null) {
+      retry.cancel();
+      retry = null;
     }
   }
 }

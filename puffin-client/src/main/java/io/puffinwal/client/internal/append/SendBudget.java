@@ -9,7 +9,6 @@ final class SendBudget {
 
   private final MemoryBudget pendingBudget;
   private long frameBytes;
-  private long deferredBytes;
 
   SendBudget(MemoryBudget pendingBudget) {
     this.pendingBudget = pendingBudget;
@@ -32,14 +31,5 @@ final class SendBudget {
   /** No acknowledgement releases an empty frame, so empty frames must not exhaust the limit. */
   boolean permitsEmptyFrame() {
     return frameBytes < pendingBudget.getLimitBytes() / 2;
-  }
-
-  /** {@code byteCount} is negative for a frame that is no longer deferred. */
-  void addDeferredBytes(int byteCount) {
-    deferredBytes += byteCount;
-  }
-
-  boolean isDeferralExhausted() {
-    return deferredBytes > pendingBudget.getLimitBytes() / 4;
   }
 }

@@ -11,16 +11,14 @@ final class SlotTable {
   interface Handler {
     BindSlots.Binding createBinding();
 
-    /** Reports that records of the segment have moved from frames to its queue. */
-    void handleDetachedRecords();
-
-    /** Records that the member has the records below {@code endIndex}, without any other effect. */
-    void recordAcknowledgement(int zoneIndex, long memberId, long generation, long endIndex);
-
-    /** Commits the detached records that a quorum has acknowledged. */
-    void advanceCommit();
-
+    /** Handles a voter's refusal of an entry, which the other voters may still commit. */
     void handleRefusal(int zoneIndex, AppendResponse response);
+
+    /** Takes the records in flight back, because refusals leave one of them without a quorum. */
+    void retryRecords();
+
+    /** Stops the writer, because no retry can succeed. */
+    void failWriter(String problem);
 
     /** Stops sending if the confirmed tombstone generation has expired. */
     void checkLease();

@@ -5,14 +5,13 @@ import static java.util.Objects.requireNonNull;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.puffinwal.client.internal.cluster.ClusterView;
+import io.puffinwal.client.internal.cluster.Counters;
 import io.puffinwal.client.internal.cluster.Route;
-import io.puffinwal.protocol.Wire;
+import io.puffinwal.protocol.Position;
+import io.puffinwal.protocol.QuorumLogId;
 import io.puffinwal.protocol.message.AppendFrame;
 import io.puffinwal.protocol.message.BindSlots;
 import io.puffinwal.protocol.message.Commit;
-import io.puffinwal.protocol.message.FrameAck;
-import io.puffinwal.protocol.message.Frames;
-import io.puffinwal.runtime.EventLoop;
 import io.puffinwal.runtime.rpc.NodeChannel;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -22,18 +21,16 @@ import org.jspecify.annotations.Nullable;
 
 /** Sends one stream's frames, slot bindings and commit watermark to its voters. Not thread-safe. */
 final class StreamSender {
-  /** After 500 ms, a voter's peers would make it skip the records (R6) and copy them. */
-  private static final int MAX_DEFERRAL_TICKS = 7;
+  /** A retransmission or probe without an answer is repeated after this long. */
+  static final int RESEND_TIMEOUT_TICKS = 20;
 
   private final ClusterView cluster;
-  private final EventLoop loop;
-  private final SendBudget budget;
   private final Route route;
   private final long streamId;
   private final SlotTable slots;
-  private final List<VoterProgress> voters;
+  private final FrameWindow window;
+  private final List<Voter> voters;
   private final ByteBuf watermarkFrame = Unpooled.buffer(AppendFrame.HEADER_BYTES);
-  private long nextSequence;
 
   // Every record of the frames [committedStart, committedEnd) is committed.
   private long committedStart;
@@ -41,215 +38,110 @@ final class StreamSender {
 
   StreamSender(
       ClusterView cluster,
-      SendBudget budget,
       Route route,
       long streamId,
       SlotTable slots,
-      List<VoterProgress> voters) {
+      FrameWindow window,
+      List<Voter> voters) {
     this.cluster = cluster;
-    loop = cluster.getLoop();
-    this.budget = budget;
     this.route = route;
     this.streamId = streamId;
     this.slots = slots;
+    this.window = window;
     this.voters = voters;
   }
 
-  /** Numbers and encodes {@code frame}, and queues the same buffer for every voter. */
-  void addFrame(Frame frame) {
-    frame.sequence = nextSequence;
-    frame.sentNanos = loop.getNanoTime();
-    // Also for a disconnected zone, which may complete the quorum after it reconnects.
-    Arrays.fill(frame.writtenNanosByZone, frame.sentNanos);
-    frame.encodeFrame(createHeader(frame.getTombstoneGeneration()));
-    nextSequence++;
-    // A disconnected voter gets the uncommitted records when it reconnects.
-    for (int zones = route.getConnectedZones(); zones != 0; zones &= zones - 1) {
-      int zoneIndex = Integer.numberOfTrailingZeros(zones);
-      deferFrame(zoneIndex, frame, committedEnd, startWriteTiming(zoneIndex, frame));
+  /** Encodes the builder's frames, and sends each voter what it lacks and its queue can take. */
+  void sendFrames() {
+    long newStart = window.getEndSequence();
+    window.takeFrames();
+    for (long sequence = newStart; sequence < window.getEndSequence(); sequence++) {
+      Frame frame = requireNonNull(window.findFrame(sequence));
+      frame.sentNanos = cluster.getLoop().getNanoTime();
+      // Also for a disconnected zone, which may complete the quorum after it reconnects.
+      Arrays.fill(frame.writtenNanosByZone, frame.sentNanos);
+      frame.encodeFrame(createHeader(sequence, frame.getTombstoneGeneration()));
+    }
+    sendMissingFrames(newStart);
+  }
+
+  /** Like {@link #sendFrames}, without those of the builder. */
+  void sendMissingFrames() {
+    sendMissingFrames(window.getEndSequence());
+  }
+
+  private void sendMissingFrames(long newStart) {
+    for (int zoneIndex = 0; zoneIndex < voters.size(); zoneIndex++) {
+      Voter voter = voters.get(zoneIndex);
+      NodeChannel channel = findChannel(zoneIndex);
+      if (channel == null || channel.getLastFailure() != null) {
+        voter.state = Voter.State.SKIP;
+        voter.nextSequence = 0;
+        voter.boundSlots.clear();
+      } else if (voter.state == Voter.State.PROBE) {
+        if (voter.resendTick < cluster.getTick()) {
+          voter.resendTick = cluster.getTick() + RESEND_TIMEOUT_TICKS;
+          probeVoter(zoneIndex);
+        }
+      } else if (voter.state == Voter.State.REPLICATE || Route.hasQueueSpace(channel)) {
+        replicateFrames(zoneIndex, channel, newStart);
+      }
+    }
+  }
+
+  private void replicateFrames(int zoneIndex, NodeChannel channel, long newStart) {
+    Voter voter = voters.get(zoneIndex);
+    voter.state = Voter.State.REPLICATE;
+    voter.nextSequence = Math.max(voter.nextSequence, window.getStartSequence());
+    for (; voter.nextSequence < window.getEndSequence(); voter.nextSequence++) {
+      Frame frame = window.findFrame(voter.nextSequence);
+      if (frame != null
+          && (frame.acknowledgedZones >> zoneIndex & 1) == 0
+          && !trySendFrame(zoneIndex, channel, frame, frame.sequence >= newStart)) {
+        voter.state = Voter.State.SKIP;
+        return;
+      }
     }
   }
 
   /**
-   * Sends up to {@code frameCount} of the voter's oldest frames and all overdue ones, as far as its
-   * send queue has space. While the memory for deferred frames is exhausted, it sends or drops
-   * more; the voter then skips them (R6).
+   * Repeats the last frame, whose acknowledgement reveals any earlier loss. Resending everything on
+   * a timeout would multiply the load on a connection that is merely slow (journal/overload.md).
    */
-  void sendDeferredFrames(int zoneIndex, int frameCount) {
-    VoterProgress voter = voters.get(zoneIndex);
+  void probeVoter(int zoneIndex) {
     NodeChannel channel = findChannel(zoneIndex);
-    if (channel == null || channel.getLastFailure() != null) {
-      voter.deferredFrames.clearEntries();
-      voter.boundSlots.clear();
-      return;
-    }
-    for (int count = 0; !voter.deferredFrames.isEmpty(); count++) {
-      DeferredFrames.Entry entry = voter.deferredFrames.getFirstEntry();
-      boolean isDue =
-          count < frameCount
-              || (cluster.getTick() - entry.tick() >= MAX_DEFERRAL_TICKS && channel.isResponsive());
-      if ((!isDue || channel.getQueuedBytes() > channel.getQueueLimitBytes() / 2)
-          && !budget.isDeferralExhausted()) {
-        return;
-      }
-      if (trySendEntry(channel, entry)) {
-        voter.announcedEnd = Math.max(voter.announcedEnd, entry.committedEnd());
-        voter.deferredFrames.removeFirstEntry();
-      } else {
-        dropSettledFrames(voter);
-        return;
-      }
+    Frame frame = window.findLastFrame();
+    if (frame == null) {
+      voters.get(zoneIndex).resendTick = -1;
+    } else if (channel != null && channel.isResponsive() && Route.hasQueueSpace(channel)) {
+      trySendFrame(zoneIndex, channel, frame, /* isNew= */ false);
     }
   }
 
-  /** Sends the deferred frames of the responsive voters in {@code zoneMask}. */
-  void sendBacklogs(int zoneMask) {
-    int readyZones = zoneMask & route.getWritableZones() & route.getResponsiveZones();
-    for (int zones = readyZones; zones != 0; zones &= zones - 1) {
-      sendDeferredFrames(Integer.numberOfTrailingZeros(zones), Integer.MAX_VALUE);
+  /** Makes the next send start over with the frames in flight that the voter has not accepted. */
+  void rewindVoter(int zoneIndex) {
+    Voter voter = voters.get(zoneIndex);
+    if (window.getStartSequence() < voter.nextSequence) {
+      cluster.getCounters().add(Counters.Name.RETRANSMISSIONS, 1);
     }
+    voter.state = Voter.State.REPLICATE;
+    voter.hasGap = false;
+    voter.nextSequence = 0;
+    voter.answeredEnd = Math.min(voter.answeredEnd, window.getStartSequence());
+    voter.resendTick = cluster.getTick();
+    voter.resendEnd = window.getEndSequence();
+    window.forEach(frame -> frame.refusingZones &= ~(1 << zoneIndex));
   }
 
   /**
-   * Sends {@code commit} to each voter after its deferred frames. If it overtook them, the voter
-   * would skip their records (R6) and copy them from its peers.
+   * Continues on the voter's connection {@code channelIndex}, which knows nothing of the stream.
    */
-  void sendCommit(Commit commit) {
-    ByteBuf encoded = Unpooled.wrappedBuffer(Wire.encode(out -> Frames.writeFrame(out, 0, commit)));
-    for (int zones = route.getConnectedZones(); zones != 0; zones &= zones - 1) {
-      int zoneIndex = Integer.numberOfTrailingZeros(zones);
-      DeferredFrames deferredFrames = voters.get(zoneIndex).deferredFrames;
-      if (deferredFrames.isEmpty()) {
-        requireNonNull(findChannel(zoneIndex)).sendNotice(encoded);
-      } else {
-        deferredFrames.addEntry(
-            new DeferredFrames.Entry(List.of(), encoded, -1, 0, cluster.getTick(), null));
-      }
-    }
-  }
-
-  /** Returns a mask of the zones that can be sent a message which follows all frames so far. */
-  int findCurrentZones() {
-    int zoneMask = route.getWritableZones() & route.getResponsiveZones();
-    for (int zoneIndex = 0; zoneIndex < voters.size(); zoneIndex++) {
-      zoneMask &= voters.get(zoneIndex).deferredFrames.isEmpty() ? -1 : ~(1 << zoneIndex);
-    }
-    return zoneMask;
-  }
-
-  /**
-   * Continues on the voter's connection {@code channelIndex}. Later frames may overtake the
-   * previous connection's, so the unanswered ones and their bindings are sent again.
-   */
-  void switchChannel(int zoneIndex, int channelIndex, @Nullable Frame firstFrame) {
-    VoterProgress voter = voters.get(zoneIndex);
-    sendDeferredFrames(zoneIndex, Integer.MAX_VALUE);
-    voter.channelIndex = channelIndex;
-    voter.announcedEnd = committedStart;
-    voter.boundSlots.clear();
-    for (Frame frame = firstFrame; frame != null; frame = frame.next) {
-      if (frame.sequence >= voter.answeredEnd) {
-        deferFrame(zoneIndex, frame, committedStart, () -> {});
-      }
-    }
-    sendDeferredFrames(zoneIndex, Integer.MAX_VALUE);
-  }
-
-  /** Stops the client if a node claims frames that do not exist; nothing it says can be trusted. */
-  void checkAck(FrameAck ack) {
-    if (ack.endSequence() > nextSequence) {
-      throw new IllegalStateException(
-          "Acknowledgement exceeds the sent frames: nextSequence=%d ack=%s"
-              .formatted(nextSequence, ack));
-    }
-  }
-
-  /** Extends the watermark over the oldest frame in flight. */
-  void advanceWatermark() {
-    committedEnd++;
-  }
-
-  /**
-   * Excludes the uncommitted frames below {@code startSequence}, whose logs announce their own
-   * commits.
-   */
-  void restartWatermark(long startSequence) {
+  void switchChannel(int zoneIndex, int channelIndex) {
     sendWatermark(/* isForAllVoters= */ true);
-    committedStart = startSequence;
-    committedEnd = startSequence;
-    voters.forEach(voter -> voter.announcedEnd = startSequence);
-  }
-
-  /** Sends {@code frame} again to those voters in {@code zoneMask} that have no backlog. */
-  void repeatFrame(int zoneMask, Frame frame) {
-    for (int zones = zoneMask & findCurrentZones(); zones != 0; zones &= zones - 1) {
-      int zoneIndex = Integer.numberOfTrailingZeros(zones);
-      deferFrame(zoneIndex, frame, committedStart, () -> {});
-      sendDeferredFrames(zoneIndex, 1);
-    }
-  }
-
-  /** Treats every voter as having a subscriber for the committed frames. */
-  void expediteWatermark() {
-    voters.forEach(voter -> voter.subscribedEnd = Math.max(voter.subscribedEnd, committedEnd));
-  }
-
-  /** R5: sends the watermark by itself to the voters that lack it, or only where it is awaited. */
-  void sendWatermark(boolean isForAllVoters) {
-    for (int zones = findUnannouncedZones(isForAllVoters); zones != 0; zones &= zones - 1) {
-      int zoneIndex = Integer.numberOfTrailingZeros(zones);
-      voters.get(zoneIndex).announcedEnd = committedEnd;
-      watermarkFrame.writerIndex(AppendFrame.HEADER_BYTES);
-      AppendFrame.finishFrame(watermarkFrame, 0, 0, createHeader(0));
-      requireNonNull(findChannel(zoneIndex)).sendNotice(watermarkFrame);
-    }
-  }
-
-  private boolean trySendEntry(NodeChannel channel, DeferredFrames.Entry entry) {
-    Runnable onWritten = entry.onWritten();
-    if (onWritten == null) {
-      channel.sendNotice(entry.encoded());
-      return true;
-    }
-    return (entry.bindings().isEmpty()
-            || channel.send(0, new BindSlots(streamId, route.getPartition(), entry.bindings())))
-        && channel.sendSharedFrames(entry.encoded(), onWritten);
-  }
-
-  /**
-   * Drops all committed or detached frames at once, because a voter's cost is per log and gap,
-   * whatever the gap's length. Dropping a frame in flight would free no memory.
-   */
-  private void dropSettledFrames(VoterProgress voter) {
-    while (!voter.deferredFrames.isEmpty()
-        && voter.deferredFrames.getFirstEntry().sequence() < committedEnd) {
-      DeferredFrames.Entry entry = voter.deferredFrames.getFirstEntry();
-      entry.bindings().forEach(binding -> voter.boundSlots.clear(binding.slot()));
-      voter.deferredFrames.removeFirstEntry();
-    }
-  }
-
-  private int findUnannouncedZones(boolean isForAllVoters) {
-    int zoneMask = 0;
-    for (int zoneIndex = 0; zoneIndex < voters.size(); zoneIndex++) {
-      VoterProgress voter = voters.get(zoneIndex);
-      long requiredEnd =
-          isForAllVoters ? committedEnd : Math.min(committedEnd, voter.subscribedEnd);
-      // A watermark has no effect on the frames that it overtakes.
-      zoneMask |=
-          voter.announcedEnd < requiredEnd && voter.deferredFrames.isEmpty() ? 1 << zoneIndex : 0;
-    }
-    return zoneMask & route.getConnectedZones();
-  }
-
-  private AppendFrame.Header createHeader(long tombstoneGeneration) {
-    return new AppendFrame.Header(
-        route.getPartition(),
-        streamId,
-        nextSequence,
-        committedStart,
-        committedEnd,
-        tombstoneGeneration);
+    voters.get(zoneIndex).channelIndex = channelIndex;
+    voters.get(zoneIndex).boundSlots.clear();
+    rewindVoter(zoneIndex);
+    sendMissingFrames();
   }
 
   /** Returns the channel that carries the voter's frames, or null if the zone is vacant. */
@@ -261,49 +153,119 @@ final class StreamSender {
         : cluster.getHedgeChannel(channel.getNodeId(), channelIndex);
   }
 
-  private void deferFrame(int zoneIndex, Frame frame, long announcedEnd, Runnable onWritten) {
-    VoterProgress voter = voters.get(zoneIndex);
-    List<BindSlots.Binding> bindings =
-        areSlotsBound(voter.boundSlots, frame) ? List.of() : bindSlots(voter.boundSlots, frame);
-    voter.deferredFrames.addEntry(
-        new DeferredFrames.Entry(
-            bindings,
-            frame.getEncoded(),
-            frame.sequence,
-            announcedEnd,
-            cluster.getTick(),
-            onWritten));
+  /**
+   * R5: announces the records of {@code frame} that have just committed. The watermark covers only
+   * whole frames, so it restarts after any other, whose logs are announced one by one.
+   */
+  void announceCommits(Frame frame) {
+    if (!frame.areAllRecordsCommitted() || frame.sequence < committedEnd) {
+      frame.announceCommits(this::sendCommit);
+      return;
+    }
+    if (frame.sequence > committedEnd) {
+      sendWatermark(/* isForAllVoters= */ true);
+      committedStart = frame.sequence;
+    }
+    committedEnd = frame.sequence + 1;
+  }
+
+  /** Treats every voter as having a subscriber for the frames so far. */
+  void expediteWatermark() {
+    voters.forEach(voter -> voter.subscribedEnd = window.getEndSequence());
+  }
+
+  /** Sends the watermark by itself to the voters that lack it, or only where it is awaited. */
+  void sendWatermark(boolean isForAllVoters) {
+    for (int zoneIndex = 0; zoneIndex < voters.size(); zoneIndex++) {
+      Voter voter = voters.get(zoneIndex);
+      long requiredEnd =
+          isForAllVoters ? committedEnd : Math.min(committedEnd, voter.subscribedEnd);
+      NodeChannel channel = voter.announcedEnd < requiredEnd ? findCurrentChannel(zoneIndex) : null;
+      if (channel != null) {
+        voter.announcedEnd = committedEnd;
+        watermarkFrame.writerIndex(AppendFrame.HEADER_BYTES);
+        AppendFrame.finishFrame(watermarkFrame, 0, 0, createHeader(window.getEndSequence(), 0));
+        channel.sendNotice(watermarkFrame);
+      }
+    }
+  }
+
+  private void sendCommit(int slot, long endIndex) {
+    SlotTable.Handler handler = slots.findHandler(slot);
+    for (int zoneIndex = 0; handler != null && zoneIndex < voters.size(); zoneIndex++) {
+      NodeChannel channel = findCurrentChannel(zoneIndex);
+      if (channel != null) {
+        QuorumLogId id = handler.createBinding().id();
+        channel.send(0, new Commit(id, new Position(id.epoch(), endIndex)));
+      }
+    }
+  }
+
+  /**
+   * Returns the voter's channel if a message on it follows all frames. A commit position that
+   * overtook them would make the voter skip their records (R6).
+   */
+  private @Nullable NodeChannel findCurrentChannel(int zoneIndex) {
+    Voter voter = voters.get(zoneIndex);
+    return voter.state == Voter.State.REPLICATE && voter.nextSequence == window.getEndSequence()
+        ? findChannel(zoneIndex)
+        : null;
+  }
+
+  /** All voters share the buffer of a new frame. Returns false if the send queue is full. */
+  private boolean trySendFrame(int zoneIndex, NodeChannel channel, Frame frame, boolean isNew) {
+    Voter voter = voters.get(zoneIndex);
+    if (channel.getQueuedBytes() > channel.getQueueLimitBytes()) {
+      return false;
+    }
+    bindSlots(channel, voter.boundSlots, frame);
+    boolean isSent;
+    if (isNew) {
+      isSent = channel.sendSharedFrames(frame.getEncoded(), startWriteTiming(zoneIndex, frame));
+    } else {
+      ByteBuf copy = cluster.allocateBuffer(frame.getSizeBytes());
+      frame.encodeCopy(copy, createHeader(frame.sequence, frame.getTombstoneGeneration()));
+      isSent = channel.sendSharedFrames(copy, startWriteTiming(zoneIndex, frame));
+      copy.release();
+    }
+    voter.announcedEnd = isSent ? committedEnd : voter.announcedEnd;
+    return isSent;
+  }
+
+  private AppendFrame.Header createHeader(long sequence, long tombstoneGeneration) {
+    return new AppendFrame.Header(
+        route.getPartition(),
+        streamId,
+        sequence,
+        committedStart,
+        committedEnd,
+        tombstoneGeneration);
   }
 
   private Runnable startWriteTiming(int zoneIndex, Frame frame) {
     long sequence = frame.sequence;
     return () -> {
       if (frame.sequence == sequence) {
-        frame.writtenNanosByZone[zoneIndex] = loop.getNanoTime();
+        frame.writtenNanosByZone[zoneIndex] = cluster.getLoop().getNanoTime();
       }
     };
   }
 
-  private static boolean areSlotsBound(BitSet boundSlots, Frame frame) {
-    boolean areBound = true;
-    for (int index = 0; index < frame.getRecordCount(); index = frame.findRunEnd(index)) {
-      areBound &= boundSlots.get(frame.getSlot(index));
-    }
-    return areBound;
-  }
-
   /** Binds on first use, so that an idle log costs nothing, also after a reconnect. */
-  private List<BindSlots.Binding> bindSlots(BitSet boundSlots, Frame frame) {
-    List<BindSlots.Binding> bindings = new ArrayList<>();
+  private void bindSlots(NodeChannel channel, BitSet boundSlots, Frame frame) {
+    List<BindSlots.Binding> bindings = null;
     for (int index = 0; index < frame.getRecordCount(); index++) {
       int slot = frame.getSlot(index);
       // A repeated frame may have records of a segment that has closed.
       SlotTable.Handler handler = boundSlots.get(slot) ? null : slots.findHandler(slot);
       if (handler != null) {
         boundSlots.set(slot);
+        bindings = bindings == null ? new ArrayList<>() : bindings;
         bindings.add(handler.createBinding());
       }
     }
-    return bindings;
+    if (bindings != null) {
+      channel.send(0, new BindSlots(streamId, route.getPartition(), bindings));
+    }
   }
 }

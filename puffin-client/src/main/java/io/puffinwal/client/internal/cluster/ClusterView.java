@@ -56,8 +56,6 @@ public final class ClusterView implements ChannelListener {
   /** Version checks use this many nodes, evenly spaced in the node list. */
   private static final int PINGED_NODE_COUNT = 9;
 
-  private record WaitingTask(Scope scope, Runnable body) {}
-
   private final EventLoop loop;
   private final Network network;
   private final ClientSettings settings;
@@ -66,7 +64,7 @@ public final class ClusterView implements ChannelListener {
   private final OperationTable operations;
   private final Counters counters = new Counters();
   private final StreamTable streams = new StreamTable();
-  private final CallList calls = new CallList();
+  private final CallScheduler calls = new CallScheduler(this);
   private final LeaseCounts leaseCounts = new LeaseCounts();
   private final Set<Watcher> watchers = new LinkedHashSet<>();
   private final IntObjectMap<Route> controlRoutes = new IntObjectHashMap<>();
@@ -74,7 +72,11 @@ public final class ClusterView implements ChannelListener {
   private final IntObjectMap<Route> bulkAppendRoutes = new IntObjectHashMap<>();
   private final Map<String, Long> newerVersionByNodeId = new LinkedHashMap<>();
   private final Set<String> disconnectedChannelKeys = new HashSet<>();
-  private final List<WaitingTask> waitingTasks = new ArrayList<>();
+  private final Set<Runnable> waitingTasks = new LinkedHashSet<>();
+
+  /** The first state normally arrives within a tick, so these count as blocked only at the next. */
+  private final List<Scope> newlyWaitingScopes = new ArrayList<>();
+
   private BiConsumer<NodeChannel, FrameAck> frameAckHandler = (channel, ack) -> {};
   private EventLoop.@Nullable Timer ticker;
   private @Nullable EndpointProbe endpointProbe;
@@ -108,8 +110,7 @@ public final class ClusterView implements ChannelListener {
     this.loop = loop;
     this.network = network;
     this.settings = settings;
-    operations =
-        new OperationTable(loop, settings.operationTimeout(), this::listUnresponsiveNodeIds);
+    operations = new OperationTable(loop, settings.operationTimeout(), this::describeConnectivity);
     watchers.add(calls);
   }
 
@@ -151,7 +152,7 @@ public final class ClusterView implements ChannelListener {
     return counters;
   }
 
-  public CallList getCalls() {
+  public CallScheduler getCalls() {
     return calls;
   }
 
@@ -193,7 +194,17 @@ public final class ClusterView implements ChannelListener {
    */
   public void runWhenReady(Scope scope, Runnable body) {
     if (state == null) {
-      waitingTasks.add(new WaitingTask(scope, body));
+      if (!scope.isEnded()) {
+        Runnable task =
+            () -> {
+              if (!scope.isEnded()) {
+                runWhenReady(scope, body);
+              }
+            };
+        waitingTasks.add(task);
+        scope.addRootResource(() -> waitingTasks.remove(task));
+        newlyWaitingScopes.add(scope);
+      }
     } else if (settings.zone().isEmpty() || state.zones().contains(settings.zone())) {
       body.run();
     } else {
@@ -306,14 +317,20 @@ public final class ClusterView implements ChannelListener {
     return route;
   }
 
-  private List<String> listUnresponsiveNodeIds() {
-    return pool == null
-        ? List.of()
-        : pool.listChannels().stream()
+  /** Returns a cause for the timeout of an operation that has seen no problem of its own. */
+  private String describeConnectivity() {
+    if (pool == null) {
+      return endpointProbe == null ? "" : "Last problem: " + endpointProbe.describeProblem();
+    }
+    List<String> nodeIds =
+        pool.listChannels().stream()
             .filter(channel -> !channel.isResponsive())
             .map(NodeChannel::getNodeId)
             .distinct()
             .toList();
+    return nodeIds.isEmpty()
+        ? ""
+        : "Check that a majority of zones is reachable: unresponsiveNodes=" + nodeIds;
   }
 
   private void advanceTick() {
@@ -324,12 +341,9 @@ public final class ClusterView implements ChannelListener {
       stopEndpointProbe();
       applyState(sharedState);
     }
-    if (endpointProbe != null && !waitingTasks.isEmpty()) {
-      String problem = endpointProbe.describeProblem();
-      waitingTasks.removeIf(task -> task.scope.isEnded());
-      waitingTasks.forEach(task -> task.scope.recordProblem(problem));
-      waitingTasks.forEach(task -> task.scope.reportBlocked());
-    }
+
+    newlyWaitingScopes.forEach(Scope::reportBlocked);
+    newlyWaitingScopes.clear();
     if (endpointProbe != null) {
       endpointProbe.advanceTick();
     }
@@ -406,15 +420,18 @@ public final class ClusterView implements ChannelListener {
     pool = currentPool;
     currentPool.raiseQueueBudget(settings.maxPendingBytes() / 8);
     currentPool.updateState(newState);
-    controlRoutes.values().forEach(route -> route.update(newState, currentPool));
+    for (Route route : controlRoutes.values()) {
+      if (route.update(newState, currentPool)) {
+        calls.handleRouteChange(route);
+      }
+    }
     appendRoutes.values().forEach(route -> route.update(newState, currentPool));
     bulkAppendRoutes.values().forEach(route -> route.update(newState, currentPool));
     notifyWatchers(Watcher::handleStateChange);
-    List<WaitingTask> tasks = List.copyOf(waitingTasks);
+    List<Runnable> tasks = List.copyOf(waitingTasks);
     waitingTasks.clear();
-    tasks.stream()
-        .filter(task -> !task.scope.isEnded())
-        .forEach(task -> runWhenReady(task.scope, task.body));
+    newlyWaitingScopes.clear();
+    tasks.forEach(Runnable::run);
   }
 
   private void startEndpointProbe() {

@@ -4,43 +4,66 @@ import io.puffinwal.client.PuffinException;
 import io.puffinwal.client.UnavailableException;
 import io.puffinwal.protocol.text.Units;
 import io.puffinwal.runtime.EventLoop;
+import io.puffinwal.runtime.SchedulingGroup;
 import io.puffinwal.runtime.rpc.NodeChannel;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The pending operations of one event loop. Each fails at the first tick after its timeout has
- * elapsed, with a message that lists the observed causes. Not thread-safe.
+ * The pending operations of one event loop. An operation's timeout starts again whenever an older
+ * one succeeds, so a backlog that drains only makes its callers wait. A timeout's message lists the
+ * observed causes. Not thread-safe.
  */
 public final class OperationTable {
   /** A delay inside the client counts as a cause if it exceeds this fraction of the timeout. */
   private static final int SIGNIFICANT_DELAY_DIVISOR = 4;
 
-  private record Operation(
-      String action, Object subject, long startNanos, long startLoopDelayNanos) {}
+  /** An element of a list from old to new, whose deadlines therefore never decrease. */
+  private static final class Operation {
+    final Scope scope;
+    final String action;
+    final Object subject;
+
+    long startLoopDelayNanos;
+
+    /** The start, or a later success of an older operation that its predecessors have passed on. */
+    long progressNanos;
+
+    @Nullable Operation previous;
+    @Nullable Operation next;
+
+    Operation(Scope scope, String action, Object subject) {
+      this.scope = scope;
+      this.action = action;
+      this.subject = subject;
+    }
+  }
 
   private final EventLoop loop;
   private final Duration timeout;
-  private final Supplier<List<String>> unresponsiveNodeIds;
+  private final Supplier<String> connectivityProblem;
 
-  /** In the order of their deadlines, because all operations have the same timeout. */
-  private final Map<Scope, Operation> operations = new LinkedHashMap<>();
+  private final Map<Scope, Operation> operationByScope = new HashMap<>();
+  private @Nullable Operation oldest;
+  private @Nullable Operation newest;
+  private boolean isExpiring;
 
   private long lastTickNanos;
 
   /** The total lateness of all ticks so far. */
   private long loopDelayNanos;
 
-  OperationTable(EventLoop loop, Duration timeout, Supplier<List<String>> unresponsiveNodeIds) {
+  OperationTable(EventLoop loop, Duration timeout, Supplier<String> connectivityProblem) {
     this.loop = loop;
     this.timeout = timeout;
-    this.unresponsiveNodeIds = unresponsiveNodeIds;
+    this.connectivityProblem = connectivityProblem;
     lastTickNanos = loop.getNanoTime();
   }
 
@@ -50,8 +73,15 @@ public final class OperationTable {
    */
   public Scope startOperation(String action, Object subject, Consumer<PuffinException> onFailure) {
     Scope scope = new Scope(onFailure);
-    addOperation(scope, action, subject);
-    scope.addEndListener(() -> operations.remove(scope));
+    Operation operation = new Operation(scope, action, subject);
+    operationByScope.put(scope, operation);
+    linkOperation(operation);
+    scope.addEndListener(
+        () -> {
+          operationByScope.remove(scope);
+          unlinkOperation(
+              operation, scope.hasFailed() ? operation.progressNanos : loop.getNanoTime());
+        });
     return scope;
   }
 
@@ -59,10 +89,10 @@ public final class OperationTable {
    * Restarts the timeout of the operation that {@code scope} belongs to, which has made progress.
    */
   public void restartTimeout(Scope scope) {
-    Scope root = scope.getRoot();
-    Operation operation = operations.remove(root);
+    Operation operation = operationByScope.get(scope.getRoot());
     if (operation != null) {
-      addOperation(root, operation.action, operation.subject);
+      unlinkOperation(operation, operation.progressNanos);
+      linkOperation(operation);
     }
   }
 
@@ -70,32 +100,75 @@ public final class OperationTable {
     long nowNanos = loop.getNanoTime();
     loopDelayNanos = getLoopDelayNanos(nowNanos);
     lastTickNanos = nowNanos;
-    List<String> nodeIds = null;
-    while (!operations.isEmpty()) {
-      Map.Entry<Scope, Operation> oldest = operations.entrySet().iterator().next();
-      if (nowNanos - oldest.getValue().startNanos < timeout.toNanos()) {
-        return;
-      }
-      nodeIds = nodeIds == null ? unresponsiveNodeIds.get() : nodeIds;
-      oldest.getKey().fail(createTimeout(oldest.getKey(), oldest.getValue(), nodeIds));
-    }
+    scheduleExpiry();
   }
 
   void failAll(PuffinException cause) {
-    List.copyOf(operations.keySet()).forEach(scope -> scope.fail(cause));
+    List<Scope> scopes = new ArrayList<>();
+    for (Operation operation = oldest; operation != null; operation = operation.next) {
+      scopes.add(operation.scope);
+    }
+    scopes.forEach(scope -> scope.fail(cause));
   }
 
-  private void addOperation(Scope scope, String action, Object subject) {
-    long nowNanos = loop.getNanoTime();
-    operations.put(scope, new Operation(action, subject, nowNanos, getLoopDelayNanos(nowNanos)));
+  private void scheduleExpiry() {
+    if (!isExpiring && findExpiredOperation() != null) {
+      isExpiring = true;
+      loop.executeInGroup(SchedulingGroup.RECOVERY, this::expireOperations);
+    }
+  }
+
+  private void expireOperations() {
+    isExpiring = false;
+    String problem = connectivityProblem.get();
+    for (Operation expired = findExpiredOperation();
+        expired != null;
+        expired = loop.shouldYield() ? null : findExpiredOperation()) {
+      expired.scope.fail(createTimeout(expired, problem));
+    }
+    scheduleExpiry();
+  }
+
+  private @Nullable Operation findExpiredOperation() {
+    return oldest != null && lastTickNanos - oldest.progressNanos >= timeout.toNanos()
+        ? oldest
+        : null;
+  }
+
+  private void linkOperation(Operation operation) {
+    operation.progressNanos = loop.getNanoTime();
+    operation.startLoopDelayNanos = getLoopDelayNanos(operation.progressNanos);
+    operation.previous = newest;
+    if (newest == null) {
+      oldest = operation;
+    } else {
+      newest.next = operation;
+    }
+    newest = operation;
+  }
+
+  private void unlinkOperation(Operation operation, long progressNanos) {
+    if (operation.previous == null) {
+      oldest = operation.next;
+    } else {
+      operation.previous.next = operation.next;
+    }
+    if (operation.next == null) {
+      newest = operation.previous;
+    } else {
+      operation.next.previous = operation.previous;
+      operation.next.progressNanos = Math.max(operation.next.progressNanos, progressNanos);
+    }
+    operation.previous = null;
+    operation.next = null;
   }
 
   private long getLoopDelayNanos(long nowNanos) {
     return loopDelayNanos + Math.max(0, nowNanos - lastTickNanos - NodeChannel.TICK.toNanos());
   }
 
-  private UnavailableException createTimeout(
-      Scope scope, Operation operation, List<String> nodeIds) {
+  private UnavailableException createTimeout(Operation operation, String problem) {
+    Scope scope = operation.scope;
     List<String> causes = new ArrayList<>();
     long significantNanos = timeout.toNanos() / SIGNIFICANT_DELAY_DIVISOR;
     long delayNanos = loopDelayNanos - operation.startLoopDelayNanos;
@@ -112,8 +185,8 @@ public final class OperationTable {
     }
     if (!scope.getLastProblem().isEmpty()) {
       causes.add("Last problem: " + scope.getLastProblem());
-    } else if (!nodeIds.isEmpty()) {
-      causes.add("Check that a majority of zones is reachable: unresponsiveNodes=" + nodeIds);
+    } else if (!problem.isEmpty()) {
+      causes.add(problem);
     } else if (causes.isEmpty()) {
       causes.add("No node is known to be unreachable; the nodes may be overloaded.");
     }

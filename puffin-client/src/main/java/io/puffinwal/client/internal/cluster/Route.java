@@ -7,6 +7,7 @@ import io.puffinwal.protocol.message.Message;
 import io.puffinwal.protocol.message.TrafficClass;
 import io.puffinwal.runtime.rpc.NodeChannel;
 import io.puffinwal.runtime.rpc.NodePool;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,13 +28,18 @@ public final class Route {
     update(state, pool);
   }
 
-  void update(ClusterState state, NodePool pool) {
+  /** Returns true if the membership or a channel has changed. */
+  boolean update(ClusterState state, NodePool pool) {
+    boolean isChanged = !membership.equals(state.getMembership(partition));
     membership = state.getMembership(partition);
     for (int zoneIndex = 0; zoneIndex < channels.length; zoneIndex++) {
       Member member = membership.members().get(zoneIndex);
-      channels[zoneIndex] =
+      NodeChannel channel =
           member.isVoter() ? pool.getChannel(member.nodeId(), trafficClass) : null;
+      isChanged |= !Objects.equals(channel, channels[zoneIndex]);
+      channels[zoneIndex] = channel;
     }
+    return isChanged;
   }
 
   public int getPartition() {
@@ -71,6 +77,17 @@ public final class Route {
     return -1;
   }
 
+  /** Returns the index of the zone whose voter is {@code nodeId}, or -1. */
+  public int findZoneIndex(String nodeId) {
+    for (int zoneIndex = 0; zoneIndex < channels.length; zoneIndex++) {
+      NodeChannel channel = channels[zoneIndex];
+      if (channel != null && channel.getNodeId().equals(nodeId)) {
+        return zoneIndex;
+      }
+    }
+    return -1;
+  }
+
   /** Returns a mask with one bit for each zone that has a responsive voter. */
   public int getResponsiveZones() {
     int zoneMask = 0;
@@ -81,12 +98,7 @@ public final class Route {
     return zoneMask;
   }
 
-  /** Returns a mask of the zones that have a voter whose channel has not failed. */
-  public int getConnectedZones() {
-    return selectConnectedZones(/* requiresSpace= */ false);
-  }
-
-  /** Returns a mask of the connected zones whose send queues are at most a quarter full. */
+  /** Returns a mask of the connected zones whose send queues have space. */
   public int getWritableZones() {
     return selectConnectedZones(/* requiresSpace= */ true);
   }
@@ -94,7 +106,13 @@ public final class Route {
   /** Returns true if long send queues, and not just missing voters, prevent a quorum. */
   public boolean isCongested() {
     int writableZones = getWritableZones();
-    return !isQuorum(writableZones) && writableZones != getConnectedZones();
+    return !isQuorum(writableZones)
+        && writableZones != selectConnectedZones(/* requiresSpace= */ false);
+  }
+
+  /** Returns true if the channel's send queue is at most a quarter full. */
+  public static boolean hasQueueSpace(NodeChannel channel) {
+    return channel.getQueuedBytes() <= channel.getQueueLimitBytes() / 4;
   }
 
   private int selectConnectedZones(boolean requiresSpace) {
@@ -103,11 +121,15 @@ public final class Route {
       NodeChannel channel = channels[zoneIndex];
       if (channel != null
           && channel.getLastFailure() == null
-          && (!requiresSpace || channel.getQueuedBytes() <= channel.getQueueLimitBytes() / 4)) {
+          && (!requiresSpace || hasQueueSpace(channel))) {
         zoneMask |= 1 << zoneIndex;
       }
     }
     return zoneMask;
+  }
+
+  public boolean hasResponsiveQuorum() {
+    return isQuorum(getResponsiveZones());
   }
 
   public boolean isQuorum(int zoneMask) {

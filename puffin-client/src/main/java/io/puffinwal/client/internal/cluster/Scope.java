@@ -23,6 +23,10 @@ public final class Scope {
   private long queueWaitStartNanos;
   private long queueWaitNanos;
   private boolean isEnded;
+  private boolean hasFailed;
+
+  /** Belongs to {@link CallScheduler}; 0 until this root scope has made a call. */
+  long firstCallOrdinal;
 
   /** Creates a scope without a timeout. {@code onFailure} is called at most once. */
   public Scope(Consumer<PuffinException> onFailure) {
@@ -65,6 +69,7 @@ public final class Scope {
   /** Ends the scope and reports {@code cause}. Does nothing if it has ended. */
   public void fail(PuffinException cause) {
     if (!isEnded()) {
+      hasFailed = true;
       end();
       onFailure.accept(cause);
     }
@@ -113,13 +118,24 @@ public final class Scope {
    * must not have ended yet.
    */
   public RequestScope addResource(Runnable release) {
+    RequestScope holder = addRootResource(release);
+    addEndListener(holder::close);
+    return holder;
+  }
+
+  /**
+   * Like {@link #addResource}, but only the root's end releases it. Closing it frees its memory.
+   */
+  public RequestScope addRootResource(Runnable release) {
     Scope root = getRoot();
     if (root.resources == null) {
       root.resources = new RequestScope();
     }
-    RequestScope holder = root.resources.openChild(release);
-    addEndListener(holder::close);
-    return holder;
+    return root.resources.openChild(release);
+  }
+
+  boolean hasFailed() {
+    return hasFailed;
   }
 
   Scope getRoot() {

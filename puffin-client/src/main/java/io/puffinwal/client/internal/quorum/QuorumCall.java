@@ -1,7 +1,7 @@
 package io.puffinwal.client.internal.quorum;
 
 import io.puffinwal.client.RequestRefusedException;
-import io.puffinwal.client.internal.cluster.CallList;
+import io.puffinwal.client.internal.cluster.CallScheduler;
 import io.puffinwal.client.internal.cluster.ClusterView;
 import io.puffinwal.client.internal.cluster.Route;
 import io.puffinwal.client.internal.cluster.Scope;
@@ -9,10 +9,12 @@ import io.puffinwal.protocol.cluster.Member;
 import io.puffinwal.protocol.message.Failure;
 import io.puffinwal.protocol.message.Message;
 import io.puffinwal.protocol.message.Result;
+import io.puffinwal.runtime.RequestScope;
 import io.puffinwal.runtime.rpc.NodeChannel;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -22,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param <R> the expected response
  */
-public abstract class QuorumCall<R extends Message> extends CallList.Call {
+public abstract class QuorumCall<R extends Message> extends CallScheduler.Call {
   static final Duration INITIAL_TIMEOUT = Duration.ofMillis(400);
   private static final int MAX_TIMEOUT_DOUBLINGS = 4;
 
@@ -36,8 +38,18 @@ public abstract class QuorumCall<R extends Message> extends CallList.Call {
     /** The member that a request is in flight to, or -1. */
     long pendingMemberId = -1;
 
+    /** The queue of the channel that the call waits for. */
+    @Nullable Set<CallScheduler.Call> waitQueue;
+
     boolean isOutdated;
     int failureCount;
+
+    void stopWaiting() {
+      if (waitQueue != null) {
+        waitQueue.remove(QuorumCall.this);
+        waitQueue = null;
+      }
+    }
   }
 
   protected final ClusterView cluster;
@@ -45,6 +57,8 @@ public abstract class QuorumCall<R extends Message> extends CallList.Call {
   protected final Route route;
   private final Class<R> responseClass;
   private final List<Slot> slots;
+  private @Nullable RequestScope registration;
+  private long evaluatedStateVersion;
   private long maxVoteGeneration;
   private int refusingZones;
   private int failingZones;
@@ -74,23 +88,27 @@ public abstract class QuorumCall<R extends Message> extends CallList.Call {
    */
   protected void handleExpiredTombstoneGeneration() {}
 
-  /** Called at each tick while the call is active, before it repeats requests. */
-  protected void handleDelay() {}
+  /**
+   * Called at the call's first tick, before it repeats requests. Returns true to be called at every
+   * further tick, except while the call waits for a quorum to become responsive.
+   */
+  protected boolean handleDelay() {
+    return false;
+  }
 
   /** Returns false if {@code response} is damaged and must be requested again. */
   protected boolean isIntact(R response) {
     return true;
   }
 
-  /** Sends the requests. While a quorum is responsive, the others get theirs once they are too. */
+  /** Sends the requests. A voter that is not responsive gets its own once it is. */
   public final void start() {
-    cluster.getCalls().addCall(this);
-    int responsiveZones = route.getResponsiveZones();
-    if (route.isQuorum(responsiveZones)) {
-      sendRequests(responsiveZones);
-    } else {
-      scope.reportBlocked();
-      sendRequests(-1);
+    if (isActive()) {
+      registration = scope.addRootResource(this::finish);
+      evaluatedStateVersion = cluster.getState().version();
+      cluster.getCalls().addCall(route, scope, this);
+      cluster.getCalls().waitForTick(this);
+      sendRequests(-1, /* isResumed= */ false);
     }
   }
 
@@ -101,8 +119,15 @@ public abstract class QuorumCall<R extends Message> extends CallList.Call {
 
   /** Stops the call. */
   public final void finish() {
+    if (isFinished) {
+      return;
+    }
     isFinished = true;
-    cluster.getCalls().removeCall(this);
+    cluster.getCalls().removeCall(route, this);
+    slots.forEach(Slot::stopWaiting);
+    if (registration != null) {
+      registration.close();
+    }
   }
 
   /** Asks the zones in {@code zoneMask} again. Their earlier votes remain until they answer. */
@@ -110,7 +135,7 @@ public abstract class QuorumCall<R extends Message> extends CallList.Call {
     for (int zoneIndex = 0; zoneIndex < slots.size(); zoneIndex++) {
       slots.get(zoneIndex).isOutdated |= (zoneMask & (1 << zoneIndex)) != 0;
     }
-    sendRequests(zoneMask);
+    sendRequests(zoneMask, /* isResumed= */ false);
   }
 
   protected final boolean isActive() {
@@ -130,71 +155,77 @@ public abstract class QuorumCall<R extends Message> extends CallList.Call {
   }
 
   @Override
-  public final void handleTick() {
+  protected final void resumeCall(boolean isTick) {
+    if (evaluatedStateVersion != cluster.getState().version()) {
+      evaluatedStateVersion = cluster.getState().version();
+      evaluateCurrentVotes();
+    }
     if (!isActive()) {
       return;
     }
-    checkGeneration();
-    if (!route.isQuorum(route.getResponsiveZones())) {
-      scope.reportBlocked();
-      cluster.suspectStaleState();
-      int voterCount = route.getMembership().countVoters();
-      if (voterCount < route.getQuorumSize()) {
-        scope.recordProblem(
-            "too few voters: partition=%d voterCount=%d quorumSize=%d"
-                .formatted(route.getPartition(), voterCount, route.getQuorumSize()));
-      }
+    boolean needsTick = !isTick || handleDelay();
+    sendRequests(-1, /* isResumed= */ true);
+    boolean isSuspended =
+        !route.hasResponsiveQuorum() && slots.stream().anyMatch(slot -> slot.waitQueue != null);
+    if (isActive() && (checkGeneration() || (needsTick && !isSuspended))) {
+      cluster.getCalls().waitForTick(this);
     }
-    handleDelay();
-    sendRequests(selectZones());
   }
 
-  @Override
-  public final void handleStateChange() {
-    evaluateCurrentVotes();
-    sendRequests(selectZones());
-  }
-
-  /**
-   * A channel probes a silent node by itself, so that node gets no request while a quorum is
-   * responsive.
-   */
-  private int selectZones() {
-    int responsiveZones = route.getResponsiveZones();
-    return route.isQuorum(responsiveZones) ? responsiveZones : -1;
-  }
-
-  private void sendRequests(int zoneMask) {
+  private void sendRequests(int zoneMask, boolean isResumed) {
     for (int zoneIndex = 0; zoneIndex < slots.size() && isActive(); zoneIndex++) {
-      NodeChannel channel = route.getChannel(zoneIndex);
-      if (channel != null && (zoneMask & (1 << zoneIndex)) != 0) {
-        sendRequest(zoneIndex, channel);
+      if ((zoneMask & (1 << zoneIndex)) != 0) {
+        sendRequest(zoneIndex, isResumed);
       }
+    }
+    if (isActive() && !route.hasResponsiveQuorum()) {
+      reportLostQuorum();
     }
   }
 
-  private void sendRequest(int zoneIndex, NodeChannel channel) {
+  private void sendRequest(int zoneIndex, boolean isResumed) {
     Slot slot = slots.get(zoneIndex);
+    NodeChannel channel = route.getChannel(zoneIndex);
     Member member = route.getMembership().members().get(zoneIndex);
     boolean isAnswered =
         slot.vote != null && slot.vote.memberId() >= member.memberId() && !slot.isOutdated;
-    if (isAnswered || member.memberId() == slot.pendingMemberId) {
-      return;
-    }
-    if (channel.getQueuedBytes() > channel.getQueueLimitBytes()) {
+    if (channel == null || isAnswered || member.memberId() == slot.pendingMemberId) {
+      slot.stopWaiting();
+    } else if (isResumed ? CallScheduler.canResume(channel) : CallScheduler.canSend(channel)) {
+      slot.stopWaiting();
+      slot.pendingMemberId = member.memberId();
+      slot.isOutdated = false;
+      channel.requestInOrder(
+          createRequest(zoneIndex),
+          timeout.multipliedBy(1L << Math.min(slot.failureCount, MAX_TIMEOUT_DOUBLINGS)),
+          response -> handleResponse(zoneIndex, member, response));
+    } else {
       // Backpressure is not a failure: that would release this operation's permit, and the
-      // operations that it admits would keep the queue full. The next tick retries.
-      scope.recordProblem(member.nodeId() + ": send queue is full");
+      // operations that it admits would keep the queue full.
+      Set<CallScheduler.Call> waitQueue = cluster.getCalls().waitForChannel(channel, this);
+      if (slot.waitQueue != waitQueue) {
+        slot.stopWaiting();
+        slot.waitQueue = waitQueue;
+      }
+    }
+  }
+
+  private void reportLostQuorum() {
+    scope.reportBlocked();
+    int voterCount = route.getMembership().countVoters();
+    if (voterCount < route.getQuorumSize()) {
+      scope.recordProblem(
+          "too few voters: partition=%d voterCount=%d quorumSize=%d"
+              .formatted(route.getPartition(), voterCount, route.getQuorumSize()));
       return;
     }
-    slot.pendingMemberId = member.memberId();
-    slot.isOutdated = false;
-    channel.request(
-        createRequest(zoneIndex),
-        slot.failureCount == 0
-            ? timeout
-            : timeout.multipliedBy(1L << Math.min(slot.failureCount, MAX_TIMEOUT_DOUBLINGS)),
-        response -> handleResponse(zoneIndex, member, response));
+    for (int zoneIndex = 0; zoneIndex < slots.size(); zoneIndex++) {
+      NodeChannel channel = route.getChannel(zoneIndex);
+      Failure failure = channel == null ? null : channel.getLastFailure();
+      if (failure != null) {
+        scope.recordProblem(failure.description());
+      }
+    }
   }
 
   private void handleResponse(int zoneIndex, Member member, Message response) {
@@ -241,7 +272,9 @@ public abstract class QuorumCall<R extends Message> extends CallList.Call {
     } else if (slot.vote == null || vote.memberId() >= slot.vote.memberId()) {
       slot.vote = vote;
       maxVoteGeneration = Math.max(maxVoteGeneration, vote.generation());
-      checkGeneration();
+      if (checkGeneration()) {
+        cluster.getCalls().waitForTick(this);
+      }
       evaluateCurrentVotes();
     }
   }
@@ -249,17 +282,20 @@ public abstract class QuorumCall<R extends Message> extends CallList.Call {
   /**
    * A vote of a later generation counts only with that state, and is not requested again. One
    * version check may reach a node that is down or has not confirmed the state, so every tick
-   * repeats it.
+   * repeats it. Returns true while such a vote exists.
    */
-  private void checkGeneration() {
-    if (maxVoteGeneration > route.getMembership().getResponseGeneration()) {
+  private boolean checkGeneration() {
+    boolean isBehind = maxVoteGeneration > route.getMembership().getResponseGeneration();
+    if (isBehind) {
       cluster.suspectStaleState();
     }
+    return isBehind;
   }
 
   private void recordProblem(Slot slot, String problem) {
     slot.isOutdated = true;
     scope.recordProblem(problem);
+    cluster.getCalls().waitForTick(this);
   }
 
   /** Calls {@link #evaluateVotes} if the call is active. */

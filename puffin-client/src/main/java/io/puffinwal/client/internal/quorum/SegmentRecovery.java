@@ -266,10 +266,10 @@ public final class SegmentRecovery extends QuorumCall<StatusResponse> {
     }
 
     @Override
-    protected void handleDelay() {
+    protected boolean handleDelay() {
       if (isDelayed && shortestEnd < marker.end()) {
         reportRefusal(RecoveryEpochs.computeNextEpoch(seal.epoch() - 1));
-        return;
+        return false;
       }
       isDelayed = true;
       if ((gapZones & fetchingZones) != 0) {
@@ -279,6 +279,7 @@ public final class SegmentRecovery extends QuorumCall<StatusResponse> {
       fetchingZones |= gapZones;
       repeatRequests(gapZones);
       gapZones = 0;
+      return true;
     }
   }
 }

@@ -15,9 +15,8 @@ final class CommitQueueTest {
   void completesWaitersByTheirOwnEndSequenceInAnyRegistrationOrder() {
     CommitQueue queue =
         new CommitQueue(new MemoryBudget(1 << 20), new Counters(), LogName.of("log"), 0, () -> {});
-    for (int sequence = 0; sequence < 3; sequence++) {
-      queue.addDetached(new PendingAppend(sequence, 0, new byte[0], (unused, failure) -> {}));
-    }
+    PendingAppendList unsent = new PendingAppendList();
+    unsent.addLast(new PendingAppend(2, 0, new byte[0], PendingAppend.NO_CALLBACK));
     List<String> outcomes = new ArrayList<>();
     for (int endSequence : new int[] {3, 1, 2}) {
       queue.waitForCommit(
@@ -25,10 +24,12 @@ final class CommitQueueTest {
           failure -> outcomes.add(endSequence + (failure == null ? " committed" : " failed")));
     }
 
-    queue.commitDetached(2);
+    queue.commitRecord(0, PendingAppend.NO_CALLBACK);
+    queue.commitRecord(0, PendingAppend.NO_CALLBACK);
+    queue.notifyObservers();
     assertThat(outcomes).containsExactly("1 committed", "2 committed");
 
-    queue.failAppends(new PendingAppendList(), 1, new ClosedException("closed"), false);
+    queue.failAppends(unsent, 1, new ClosedException("closed"), 0);
     assertThat(outcomes).containsExactly("1 committed", "2 committed", "3 failed");
   }
 }

@@ -15,8 +15,8 @@ final class OperationTableTest {
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
 
   private final ManualLoop loop = new ManualLoop(new SplittableRandom(1));
-  private final List<String> unresponsiveNodeIds = new ArrayList<>();
-  private final OperationTable table = new OperationTable(loop, TIMEOUT, () -> unresponsiveNodeIds);
+  private String connectivityProblem = "";
+  private final OperationTable table = new OperationTable(loop, TIMEOUT, () -> connectivityProblem);
   private final List<String> messages = new ArrayList<>();
   private final Scope operation =
       table.startOperation("getRange", "log", failure -> messages.add(failure.getMessage()));
@@ -49,9 +49,30 @@ final class OperationTableTest {
 
   @Test
   void namesUnresponsiveNodes() {
-    unresponsiveNodeIds.addAll(List.of("a1", "b1"));
+    connectivityProblem = "unresponsiveNodes=[a1, b1]";
 
     assertThat(waitForTimeoutMessage()).contains("unresponsiveNodes=[a1, b1]");
+  }
+
+  @Test
+  void expiresOnlyAfterOlderOperationsHaveStoppedSucceeding() {
+    List<Scope> backlog = new ArrayList<>();
+    for (int count = 0; count < 5; count++) {
+      backlog.add(table.startOperation("openWriter", count, failure -> messages.add("open")));
+    }
+    loop.schedulePeriodically(NodeChannel.TICK, table::advanceTick);
+
+    for (Scope open : backlog.subList(0, 4)) {
+      loop.runFor(TIMEOUT.minusSeconds(1));
+      open.end();
+    }
+    // Younger operations have not extended the timeout of the oldest.
+    assertThat(messages).singleElement().asString().startsWith("getRange");
+
+    loop.runFor(TIMEOUT.minusSeconds(1));
+    assertThat(messages).hasSize(1);
+    loop.runFor(Duration.ofSeconds(2));
+    assertThat(messages).hasSize(2).endsWith("open");
   }
 
   private String waitForTimeoutMessage() {

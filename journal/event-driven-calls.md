@@ -1,0 +1,31 @@
+# Calls wait for events, and backlogs do not time out
+
+2027-01-08
+
+## Problem
+
+After a 10 s loss of quorum, a writer with 40,000 logs on one I/O thread never acknowledged again in 6 of 14 runs. Every 50 ms tick visited every quorum call and retransmitter, and the timer was set again
+before the tick ran. Once a tick took 50 ms, the loop alternated between a tick and one small socket read, so the calls timed out faster than their responses were read.
+
+40,000 simultaneous opens on starved cores had the same shape. A request that timed out at 400 ms was sent again although it was only queued at the node, whose first response was then dropped. Opens timed out
+after 10 s in the client's own queue, and their callers started them again.
+
+## Decisions
+
+| Work | Now |
+|---|---|
+| A tick visited every call | A call waits for one event: the next tick after a failure, a change of its route, or a channel that can take a request. They are resumed in time slices |
+| Calls sent requests to silent nodes, with retries | They wait for the channel, which probes by itself |
+| After an outage all calls proceeded at once, and all finished last | Up to 2,048 requests per channel are resumed, oldest operation first |
+| A channel scanned all requests when one was due | One FIFO queue per timeout |
+| A queued request timed out | Its timeout starts again while the node answers earlier requests. One that a later response overtakes is lost, and expires as before. Failure detectors keep plain timeouts |
+| A queued operation timed out | Its timeout starts again when an older operation succeeds. The older ones are finite, so every operation still ends |
+| `PeriodicTimer` set the next run first | It does so afterwards, which leaves a whole period for the sockets |
+| Retransmitters | [Deleted](one-replication-path.md) |
+
+## Wrong guesses
+
+- Excluding the time in the client's queue from the timeout is not enough. Calls without a quorum give up their permits, so after an outage no operation is in that queue.
+- Resuming calls in the order in which they began to wait failed in the simulator. The oldest opens were in flight when the quorum was lost, began to wait last, and timed out behind 11,000 younger ones.
+- Reporting an operation as blocked as soon as it waited for the first cluster state released every permit of a starting client. It is reported at the next tick.
+- We suspected Netty of running due timers without polling. It fetches them once per iteration, so timers needed no queue of their own.

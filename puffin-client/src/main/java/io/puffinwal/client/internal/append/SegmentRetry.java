@@ -1,0 +1,137 @@
+package io.puffinwal.client.internal.append;
+
+import io.puffinwal.client.RequestRefusedException;
+import io.puffinwal.client.internal.cluster.ClusterView;
+import io.puffinwal.client.internal.cluster.Route;
+import io.puffinwal.client.internal.quorum.QuorumCall;
+import io.puffinwal.client.internal.quorum.Vote;
+import io.puffinwal.protocol.Position;
+import io.puffinwal.protocol.QuorumLogId;
+import io.puffinwal.protocol.RecordBatch;
+import io.puffinwal.protocol.message.Append;
+import io.puffinwal.protocol.message.AppendResponse;
+import io.puffinwal.protocol.message.Message;
+import io.puffinwal.protocol.message.Result;
+import io.puffinwal.runtime.Backoff;
+import io.puffinwal.runtime.EventLoop;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides when a segment sends its returned records again, until one of them commits. The first
+ * retry is immediate. Each further one waits, and sends a single record. Not thread-safe.
+ */
+final class SegmentRetry {
+  private final ClusterView cluster;
+  private final OpenSegment segment;
+  private final Runnable requestSend;
+  private final long committedEnd;
+  private final Backoff backoff = new Backoff(Duration.ofMillis(100), Duration.ofSeconds(1));
+  private EventLoop.@Nullable Timer timer;
+  private @Nullable RefusalQuery query;
+  private int retryCount;
+
+  // The refusals of the current attempt.
+  private int fullZones;
+  private boolean hasUnexplainedRefusal;
+
+  SegmentRetry(ClusterView cluster, OpenSegment segment, Runnable requestSend) {
+    this.cluster = cluster;
+    this.segment = segment;
+    this.requestSend = requestSend;
+    committedEnd = segment.queue().getCommittedEnd();
+  }
+
+  static String describeConflict(QuorumLogId id) {
+    return "A clone of this process has appended in the same epoch: log=%s epoch=%d. Open writers after a snapshot is restored."
+        .formatted(id.name(), id.epoch());
+  }
+
+  boolean hasProgressed() {
+    return segment.queue().getCommittedEnd() > committedEnd;
+  }
+
+  /** Returns the sequence below which the segment may send now. */
+  long getSendableEnd() {
+    return retryCount <= 1 ? Long.MAX_VALUE : committedEnd + (timer == null ? 1 : 0);
+  }
+
+  void recordRefusal(int zoneIndex, AppendResponse response) {
+    if (response.result() == Result.FULL) {
+      fullZones |= 1 << zoneIndex;
+      segment.queue().setExceededLimitBytes(response.exceededLimitBytes());
+    } else {
+      hasUnexplainedRefusal |= response.promisedEpoch() == 0;
+    }
+  }
+
+  /** Ends the current attempt, whose records have returned to the queue. */
+  void scheduleRetry(Route route) {
+    if (fullZones != 0) {
+      segment.queue().setStorageFull(!route.isQuorum(route.getResponsiveZones() & ~fullZones));
+    }
+    if (++retryCount == 1) {
+      requestSend.run();
+    } else {
+      timer = backoff.scheduleRetry(cluster.getLoop(), this::endDelay);
+      if (hasUnexplainedRefusal && query == null) {
+        query = new RefusalQuery();
+        query.start();
+      }
+    }
+    fullZones = 0;
+    hasUnexplainedRefusal = false;
+  }
+
+  void cancel() {
+    if (timer != null) {
+      timer.cancel();
+    }
+    if (query != null) {
+      query.finish();
+    }
+  }
+
+  private void endDelay() {
+    timer = null;
+    requestSend.run();
+  }
+
+  /**
+   * A binding has no response, so an empty append asks why it is refused. A permanent failure, such
+   * as a missing right, fails the writer.
+   */
+  private final class RefusalQuery extends QuorumCall<AppendResponse> {
+    private final QuorumLogId id = segment.id();
+
+    RefusalQuery() {
+      super(
+          SegmentRetry.this.cluster,
+          segment.scope(),
+          segment.id().partition(),
+          AppendResponse.class);
+    }
+
+    @Override
+    protected Message createRequest(int zoneIndex) {
+      return new Append(
+          id,
+          id.epoch(),
+          Position.ZERO,
+          segment.lease().getConfirmedTombstoneGeneration(),
+          RecordBatch.createEmpty(committedEnd - segment.startSequence() + 1));
+    }
+
+    @Override
+    protected void evaluateVotes(List<Vote<AppendResponse>> votes) {
+      long sentEnd = segment.queue().getSentEnd() - segment.startSequence();
+      if (votes.stream().anyMatch(vote -> vote.response().acknowledged().end() > sentEnd)) {
+        scope.fail(new RequestRefusedException(describeConflict(id)));
+      } else if (votes.size() >= route.getQuorumSize()) {
+        finish();
+        query = null;
+      }
+    }
+  }
+}

@@ -1,0 +1,164 @@
+package io.puffinwal.client.internal.cluster;
+
+import static java.util.Objects.requireNonNull;
+
+import io.puffinwal.protocol.message.Failure;
+import io.puffinwal.runtime.SchedulingGroup;
+import io.puffinwal.runtime.rpc.NodeChannel;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+
+/**
+ * Resumes the quorum calls of one event loop when what they wait for has happened: a tick, a change
+ * of their route, or a channel that can take a request again. A waiting call costs nothing, so the
+ * work of an outage does not grow with the number of logs. Not thread-safe.
+ */
+public final class CallScheduler implements Watcher {
+  /** A request to the voters of one route. */
+  public abstract static class Call {
+    private long ordinal;
+
+    /** The ordinal of the first call of the same operation. */
+    private long operationOrdinal;
+
+    /**
+     * Repeats what has failed. If it cannot use a channel for which {@link #canResume} is false, it
+     * waits for that channel.
+     *
+     * @param isTick whether the call has asked for this tick
+     */
+    protected abstract void resumeCall(boolean isTick);
+  }
+
+  /**
+   * Waiting calls are resumed only up to this many unanswered requests per channel. The later steps
+   * of their operations then do not queue behind the first step of all others.
+   */
+  private static final int MAX_PENDING_REQUEST_COUNT = 2048;
+
+  /** The oldest operation is the next to time out. */
+  private static final Comparator<Call> OLDEST_OPERATION_FIRST =
+      Comparator.<Call>comparingLong(call -> call.operationOrdinal)
+          .thenComparingLong(call -> call.ordinal);
+
+  private final ClusterView cluster;
+  private final Map<Route, Set<Call>> callsByRoute = new LinkedHashMap<>();
+  private final Map<NodeChannel, Set<Call>> waitingCallsByChannel = new LinkedHashMap<>();
+
+  /** In the order of their ticks. */
+  private final Map<Call, Long> dueTickByCall = new LinkedHashMap<>();
+
+  private final Set<Call> reroutedCalls = new LinkedHashSet<>();
+  private long callCount;
+  private boolean isTaskQueued;
+
+  CallScheduler(ClusterView cluster) {
+    this.cluster = cluster;
+  }
+
+  /** Returns true if a request gets a prompt answer: from the node, or the channel's refusal. */
+  public static boolean canSend(NodeChannel channel) {
+    Failure failure = channel.getLastFailure();
+    return failure != null
+        ? ClusterView.isPermanent(failure)
+        : channel.isResponsive() && channel.getQueuedBytes() <= channel.getQueueLimitBytes();
+  }
+
+  /** Like {@link #canSend}, for a call that has waited. */
+  public static boolean canResume(NodeChannel channel) {
+    return canSend(channel) && channel.countPendingRequests() < MAX_PENDING_REQUEST_COUNT;
+  }
+
+  public void addCall(Route route, Scope scope, Call call) {
+    call.ordinal = ++callCount;
+    Scope root = scope.getRoot();
+    root.firstCallOrdinal = root.firstCallOrdinal == 0 ? call.ordinal : root.firstCallOrdinal;
+    call.operationOrdinal = root.firstCallOrdinal;
+    callsByRoute.computeIfAbsent(route, key -> new LinkedHashSet<>()).add(call);
+  }
+
+  /** The caller also ends its waits for channels. */
+  public void removeCall(Route route, Call call) {
+    Set<Call> calls = callsByRoute.get(route);
+    if (calls != null) {
+      calls.remove(call);
+    }
+    dueTickByCall.remove(call);
+    reroutedCalls.remove(call);
+  }
+
+  public void waitForTick(Call call) {
+    dueTickByCall.putIfAbsent(call, cluster.getTick() + 1);
+  }
+
+  /** Returns the queue that the call has entered. Removing it from there ends the wait. */
+  public Set<Call> waitForChannel(NodeChannel channel, Call call) {
+    Set<Call> calls =
+        waitingCallsByChannel.computeIfAbsent(
+            channel, key -> new TreeSet<>(OLDEST_OPERATION_FIRST));
+    calls.add(call);
+    return calls;
+  }
+
+  void handleRouteChange(Route route) {
+    reroutedCalls.addAll(callsByRoute.getOrDefault(route, Set.of()));
+    scheduleTask();
+  }
+
+  @Override
+  public void handleTick() {
+    callsByRoute.values().removeIf(Set::isEmpty);
+    waitingCallsByChannel.values().removeIf(Set::isEmpty);
+    if (callsByRoute.keySet().stream().anyMatch(route -> !route.hasResponsiveQuorum())) {
+      cluster.suspectStaleState();
+    }
+    scheduleTask();
+  }
+
+  private void scheduleTask() {
+    if (!isTaskQueued && !callsByRoute.isEmpty()) {
+      isTaskQueued = true;
+      cluster.getLoop().executeInGroup(SchedulingGroup.RECOVERY, this::resumeCalls);
+    }
+  }
+
+  private void resumeCalls() {
+    isTaskQueued = false;
+    while (resumeNextCalls()) {
+      if (cluster.getLoop().shouldYield()) {
+        scheduleTask();
+        return;
+      }
+    }
+  }
+
+  /** Resumes the first call of each queue. Returns false if none was ready. */
+  private boolean resumeNextCalls() {
+    boolean hasResumed = resumeFirstCall(reroutedCalls, /* isTick= */ false);
+    if (!dueTickByCall.isEmpty() && dueTickByCall.values().iterator().next() <= cluster.getTick()) {
+      hasResumed |= resumeFirstCall(dueTickByCall.keySet(), /* isTick= */ true);
+    }
+    for (NodeChannel channel : List.copyOf(waitingCallsByChannel.keySet())) {
+      hasResumed |=
+          canResume(channel)
+              && resumeFirstCall(
+                  requireNonNull(waitingCallsByChannel.get(channel)), /* isTick= */ false);
+    }
+    return hasResumed;
+  }
+
+  private static boolean resumeFirstCall(Set<Call> calls, boolean isTick) {
+    if (calls.isEmpty()) {
+      return false;
+    }
+    Call call = calls.iterator().next();
+    calls.remove(call);
+    call.resumeCall(isTick);
+    return true;
+  }
+}
