@@ -76,7 +76,7 @@ public final class AppendScheduler implements Watcher, SegmentAppender.Scheduler
 
   /** Releases all buffers, after every appender has closed. */
   public void close() {
-    activeStreams.forEach(AppendStream::stopFrames);
+    activeStreams.forEach(AppendStream::close);
     activeStreams.clear();
     // A flush that is already requested would supply them with new buffers.
     flushedStreams.clear();
@@ -101,9 +101,14 @@ public final class AppendScheduler implements Watcher, SegmentAppender.Scheduler
 
   @Override
   public void scheduleSend(AppendStream stream, BacklogScheduler.Sender sender) {
+    backlogs.addLog(stream, sender);
+    scheduleFlush(stream);
+  }
+
+  @Override
+  public void scheduleFlush(AppendStream stream) {
     activeStreams.add(stream);
     flushedStreams.add(stream);
-    backlogs.addLog(stream, sender);
     trigger.requestFlush();
   }
 

@@ -104,7 +104,7 @@ final class AppendStream {
       Frame frame = requireNonNull(window.findFrame(Frame.getSequence(location)));
       frame.returnRecord(Frame.getRecordIndex(location), queue, pool);
       if (!frame.hasPendingRecords() && !frame.equals(settlingFrame)) {
-        window.removeFrame(frame);
+        window.removeFrame(frame, /* isCommitted= */ false);
       }
     }
   }
@@ -113,6 +113,14 @@ final class AppendStream {
   void stopFrames() {
     builder.withdrawFrames();
     window.takeFrames();
+  }
+
+  /** Releases all buffers, after every segment has closed. */
+  void close() {
+    stopFrames();
+    for (Frame frame = window.findFirstFrame(); frame != null; frame = window.findFirstFrame()) {
+      window.removeFrame(frame, /* isCommitted= */ false);
+    }
   }
 
   void handleAck(NodeChannel channel, FrameAck ack) {
@@ -288,8 +296,13 @@ final class AppendStream {
       }
     }
     settlingFrame = null;
-    sender.announceCommits(frame);
-    if (isSample) {
+    boolean isCommitted =
+        sender.announceCommits(
+            frame,
+            frame.areAllRecordsCommitted()
+                && (frame.getTruncations().isEmpty()
+                    || route.isQuorum(frame.acknowledgedZones & votingZones)));
+    if (isSample && frame.getRecordCount() > 0) {
       cluster
           .getCounters()
           .getAppendTimings()
@@ -305,7 +318,7 @@ final class AppendStream {
     }
     boolean isSettled = !frame.hasPendingRecords();
     if (isSettled) {
-      window.removeFrame(frame);
+      window.removeFrame(frame, isCommitted);
     }
     context.budget().notifyWaitingQueues();
     return isSettled;
@@ -382,6 +395,11 @@ final class AppendStream {
       }
     }
     handlers.forEach(handler -> handler.failWriter(problem));
+    for (Frame frame = window.findFirstFrame();
+        frame != null && !frame.hasPendingRecords();
+        frame = window.findFirstFrame()) {
+      window.removeFrame(frame, /* isCommitted= */ false);
+    }
   }
 
   /** Offers a sample for each voter that trails the others. */

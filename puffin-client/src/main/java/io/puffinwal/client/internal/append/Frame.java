@@ -10,9 +10,11 @@ import io.puffinwal.protocol.message.AppendFrame;
 import io.puffinwal.protocol.message.FrameAck;
 import it.unimi.dsi.fastutil.ints.IntLongBiConsumer;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,6 +40,13 @@ final class Frame {
     /** Stores the new record's {@link #toLocation location}, and returns its predecessor's. */
     long swapLastLocation(long location);
   }
+
+  /**
+   * An entry without records (R14). It is independent of the log's records, and is never returned.
+   *
+   * @param onDone receives true if the watermark commits it
+   */
+  record Truncation(int slot, long index, long tombstoneGeneration, Consumer<Boolean> onDone) {}
 
   private enum RecordState {
     PENDING,
@@ -86,6 +95,7 @@ final class Frame {
   /** The start of each record, and the end of the last. */
   private int[] offsets = {AppendFrame.HEADER_BYTES};
 
+  private final List<Truncation> truncations = new ArrayList<>(0);
   private ByteBuf buffer = Unpooled.EMPTY_BUFFER;
   private ByteBuffer view = buffer.nioBuffer();
   private boolean isCompact;
@@ -122,6 +132,7 @@ final class Frame {
   void releaseBuffer() {
     Arrays.fill(queues, 0, recordCount, null);
     Arrays.fill(callbacks, 0, recordCount, null);
+    truncations.clear();
     recordCount = 0;
     committedCount = 0;
     returnedCount = 0;
@@ -165,7 +176,7 @@ final class Frame {
   }
 
   int getSizeBytes() {
-    return offsets[recordCount] + recordCount * AppendFrame.ENTRY_BYTES;
+    return offsets[recordCount] + (recordCount + truncations.size()) * AppendFrame.ENTRY_BYTES;
   }
 
   int getRecordCount() {
@@ -187,7 +198,8 @@ final class Frame {
 
   boolean hasSpace(int payloadBytes) {
     int requiredBytes = payloadBytes + RecordBatch.RECORD_HEADER_BYTES + AppendFrame.ENTRY_BYTES;
-    return recordCount < queues.length && getSizeBytes() + requiredBytes <= getCapacityBytes();
+    return recordCount + truncations.size() < queues.length
+        && getSizeBytes() + requiredBytes <= getCapacityBytes();
   }
 
   /** Copies the record into the frame. Allocates nothing. */
@@ -217,6 +229,16 @@ final class Frame {
 
     tombstoneGeneration = Math.min(tombstoneGeneration, source.getTombstoneGeneration());
     recordCount = count + 1;
+  }
+
+  /** Needs the space of an empty record. */
+  void addTruncation(Truncation truncation) {
+    truncations.add(truncation);
+    tombstoneGeneration = Math.min(tombstoneGeneration, truncation.tombstoneGeneration);
+  }
+
+  List<Truncation> getTruncations() {
+    return truncations;
   }
 
   long getTombstoneGeneration() {
@@ -255,6 +277,9 @@ final class Frame {
           indexes[first],
           end - first,
           offsets[end] - offsets[first]);
+    }
+    for (Truncation truncation : truncations) {
+      AppendFrame.writeTruncation(out, truncation.slot, truncation.index);
     }
     AppendFrame.finishFrame(out, 0, offsets[recordCount] - AppendFrame.HEADER_BYTES, header);
   }

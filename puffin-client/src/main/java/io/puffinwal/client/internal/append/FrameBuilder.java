@@ -76,6 +76,21 @@ final class FrameBuilder {
     return count;
   }
 
+  /** May allocate a frame. */
+  void addTruncation(Frame.Truncation truncation) {
+    while (!tryAddTruncation(truncation)) {
+      addEmptyFrame(computeNextCapacity(frameBytes, getOpenFrameCapacity()));
+    }
+  }
+
+  private synchronized boolean tryAddTruncation(Frame.Truncation truncation) {
+    Frame frame = findFrame(0);
+    if (frame != null) {
+      frame.addTruncation(truncation);
+    }
+    return frame != null;
+  }
+
   private synchronized int tryAddRecords(
       Frame.Source source, PendingAppend first, long endSequence) {
     int count = 0;

@@ -2,9 +2,10 @@ package io.puffinwal.client.internal.append;
 
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.Iterator;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The frames of one stream that have pending records, oldest first. Not thread-safe. */
+/** The frames of one stream that have pending entries, oldest first. Not thread-safe. */
 final class FrameWindow implements Iterable<Frame> {
   private final AppendContext context;
   private final FrameBuilder builder;
@@ -84,10 +85,19 @@ final class FrameWindow implements Iterable<Frame> {
     }
   }
 
-  void removeFrame(Frame frame) {
+  /** {@code isCommitted} is true if the watermark covers the frame. */
+  void removeFrame(Frame frame, boolean isCommitted) {
     frames.remove(frame.sequence);
     capacityBytes -= frame.getCapacityBytes();
     finishRoundTrip(frame);
+    if (!frame.getTruncations().isEmpty()) {
+      // A task, because the caller may be one of the segments.
+      List<Frame.Truncation> truncations = List.copyOf(frame.getTruncations());
+      context
+          .cluster()
+          .getLoop()
+          .execute(() -> truncations.forEach(each -> each.onDone().accept(isCommitted)));
+    }
     builder.recycleFrame(frame);
   }
 

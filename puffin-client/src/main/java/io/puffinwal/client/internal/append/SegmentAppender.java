@@ -9,6 +9,7 @@ import io.puffinwal.protocol.cluster.TombstoneGenerations;
 import io.puffinwal.protocol.message.AppendResponse;
 import io.puffinwal.protocol.message.BindSlots;
 import io.puffinwal.protocol.message.TrafficClass;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +25,8 @@ public final class SegmentAppender
 
     /** Calls {@code sender} in a flush in which {@code stream} is not congested. */
     void scheduleSend(AppendStream stream, BacklogScheduler.Sender sender);
+
+    void scheduleFlush(AppendStream stream);
   }
 
   /** A log returns to the live connections after this long without bulk traffic. */
@@ -69,6 +72,23 @@ public final class SegmentAppender
     onDrained = callback;
     queue.pauseSending();
     handleQueueChange();
+  }
+
+  /**
+   * R14: sends a truncation with the next frame, once. {@code onDone} runs in a later task, with
+   * true if a quorum has accepted it and the watermark announces that. Otherwise its outcome is
+   * unknown.
+   */
+  public void sendTruncation(long truncationIndex, Consumer<Boolean> onDone) {
+    if (isClosed || isLeaseExpired()) {
+      cluster.getLoop().execute(() -> onDone.accept(false));
+    } else {
+      stream
+          .getBuilder()
+          .addTruncation(
+              new Frame.Truncation(slot, truncationIndex, queue.getTombstoneGeneration(), onDone));
+      scheduler.scheduleFlush(stream);
+    }
   }
 
   /** Announces the last commit, moves the sent records to the queue and ignores all responses. */

@@ -30,6 +30,7 @@ final class StreamSender {
   private final SlotTable slots;
   private final FrameWindow window;
   private final List<Voter> voters;
+  private final List<BindSlots.Binding> newBindings = new ArrayList<>(0);
   private final ByteBuf watermarkFrame = Unpooled.buffer(AppendFrame.HEADER_BYTES);
 
   // Every record of the frames [committedStart, committedEnd) is committed.
@@ -156,17 +157,20 @@ final class StreamSender {
   /**
    * R5: announces the records of {@code frame} that have just committed. The watermark covers only
    * whole frames, so it restarts after any other, whose logs are announced one by one.
+   *
+   * @return true if the watermark covers the frame
    */
-  void announceCommits(Frame frame) {
-    if (!frame.areAllRecordsCommitted() || frame.sequence < committedEnd) {
+  boolean announceCommits(Frame frame, boolean areAllEntriesCommitted) {
+    if (!areAllEntriesCommitted || frame.sequence < committedEnd) {
       frame.announceCommits(this::sendCommit);
-      return;
+      return false;
     }
     if (frame.sequence > committedEnd) {
       sendWatermark(/* isForAllVoters= */ true);
       committedStart = frame.sequence;
     }
     committedEnd = frame.sequence + 1;
+    return true;
   }
 
   /** Treats every voter as having a subscriber for the frames so far. */
@@ -253,19 +257,22 @@ final class StreamSender {
 
   /** Binds on first use, so that an idle log costs nothing, also after a reconnect. */
   private void bindSlots(NodeChannel channel, BitSet boundSlots, Frame frame) {
-    List<BindSlots.Binding> bindings = null;
     for (int index = 0; index < frame.getRecordCount(); index++) {
-      int slot = frame.getSlot(index);
-      // A repeated frame may have records of a segment that has closed.
-      SlotTable.Handler handler = boundSlots.get(slot) ? null : slots.findHandler(slot);
-      if (handler != null) {
-        boundSlots.set(slot);
-        bindings = bindings == null ? new ArrayList<>() : bindings;
-        bindings.add(handler.createBinding());
-      }
+      addBinding(boundSlots, frame.getSlot(index));
     }
-    if (bindings != null) {
-      channel.send(0, new BindSlots(streamId, route.getPartition(), bindings));
+    frame.getTruncations().forEach(truncation -> addBinding(boundSlots, truncation.slot()));
+    if (!newBindings.isEmpty()) {
+      channel.send(0, new BindSlots(streamId, route.getPartition(), List.copyOf(newBindings)));
+      newBindings.clear();
+    }
+  }
+
+  private void addBinding(BitSet boundSlots, int slot) {
+    // A repeated frame may have entries of a segment that has closed.
+    SlotTable.Handler handler = boundSlots.get(slot) ? null : slots.findHandler(slot);
+    if (handler != null) {
+      boundSlots.set(slot);
+      newBindings.add(handler.createBinding());
     }
   }
 }

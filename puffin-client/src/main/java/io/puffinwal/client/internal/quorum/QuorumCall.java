@@ -202,11 +202,8 @@ public abstract class QuorumCall<R extends Message> extends CallScheduler.Call {
     } else {
       // Backpressure is not a failure: that would release this operation's permit, and the
       // operations that it admits would keep the queue full.
-      Set<CallScheduler.Call> waitQueue = cluster.getCalls().waitForChannel(channel, this);
-      if (slot.waitQueue != waitQueue) {
-        slot.stopWaiting();
-        slot.waitQueue = waitQueue;
-      }
+      slot.stopWaiting();
+      slot.waitQueue = cluster.getCalls().waitForChannel(channel, this);
     }
   }
 
