@@ -16,7 +16,7 @@ after 10 s in the client's own queue, and their callers started them again.
 |---|---|
 | A tick visited every call | A call waits for one event: the next tick after a failure, a change of its route, or a channel that can take a request. They are resumed in time slices |
 | Calls sent requests to silent nodes, with retries | They wait for the channel, which probes by itself |
-| After an outage all calls proceeded at once, and all finished last | Up to 2,048 requests per channel are resumed, oldest operation first |
+| After an outage all calls proceeded at once, and all finished last | A channel has at most 2,048 unanswered requests of calls. The others wait in the client, oldest operation first; a refused call goes to the end |
 | A channel scanned all requests when one was due | One FIFO queue per timeout |
 | A queued request timed out | Its timeout starts again while the node answers earlier requests. One that a later response overtakes is lost, and expires as before. Failure detectors keep plain timeouts |
 | A queued operation timed out | Its timeout starts again when an older operation succeeds. The older ones are finite, so every operation still ends |
@@ -28,4 +28,6 @@ after 10 s in the client's own queue, and their callers started them again.
 - Excluding the time in the client's queue from the timeout is not enough. Calls without a quorum give up their permits, so after an outage no operation is in that queue.
 - Resuming calls in the order in which they began to wait failed in the simulator. The oldest opens were in flight when the quorum was lost, began to wait last, and timed out behind 11,000 younger ones.
 - Reporting an operation as blocked as soon as it waited for the first cluster state released every permit of a starting client. It is reported at the next tick.
+- At first only resumed calls observed the limit per channel, because permits seemed to bound new ones. Renewals and truncations have no permit: in the forced livelock 570,000 requests were outstanding, their tombstone
+  generations expired in the queue, and the writer acknowledged nothing for 30 s after its starvation ended.
 - We suspected Netty of running due timers without polling. It fetches them once per iteration, so timers needed no queue of their own.

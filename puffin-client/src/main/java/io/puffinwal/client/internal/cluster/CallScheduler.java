@@ -11,6 +11,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SortedSet;
 import java.util.TreeSet;
 
 /**
@@ -27,8 +28,7 @@ public final class CallScheduler implements Watcher {
     private long operationOrdinal;
 
     /**
-     * Repeats what has failed. If it cannot use a channel for which {@link #canResume} is false, it
-     * waits for that channel.
+     * Repeats what has failed, or waits for the channels for which {@link #canSend} is false.
      *
      * @param isTick whether the call has asked for this tick
      */
@@ -36,8 +36,8 @@ public final class CallScheduler implements Watcher {
   }
 
   /**
-   * Waiting calls are resumed only up to this many unanswered requests per channel. The later steps
-   * of their operations then do not queue behind the first step of all others.
+   * Further calls wait here, where they cost nothing, their requests cannot become outdated, and
+   * the later steps of an operation precede the first steps of younger ones.
    */
   private static final int MAX_PENDING_REQUEST_COUNT = 2048;
 
@@ -48,7 +48,7 @@ public final class CallScheduler implements Watcher {
 
   private final ClusterView cluster;
   private final Map<Route, Set<Call>> callsByRoute = new LinkedHashMap<>();
-  private final Map<NodeChannel, Set<Call>> waitingCallsByChannel = new LinkedHashMap<>();
+  private final Map<NodeChannel, SortedSet<Call>> waitingCallsByChannel = new LinkedHashMap<>();
 
   /** In the order of their ticks. */
   private final Map<Call, Long> dueTickByCall = new LinkedHashMap<>();
@@ -61,25 +61,45 @@ public final class CallScheduler implements Watcher {
     this.cluster = cluster;
   }
 
+  /** Returns true if the channel can take a request, and no call with precedence waits for it. */
+  public boolean canSend(NodeChannel channel, Call call) {
+    SortedSet<Call> calls = waitingCallsByChannel.get(channel);
+    return hasCapacity(channel)
+        && (calls == null
+            || calls.isEmpty()
+            || OLDEST_OPERATION_FIRST.compare(call, calls.first()) <= 0);
+  }
+
   /** Returns true if a request gets a prompt answer: from the node, or the channel's refusal. */
-  public static boolean canSend(NodeChannel channel) {
+  private static boolean hasCapacity(NodeChannel channel) {
     Failure failure = channel.getLastFailure();
     return failure != null
         ? ClusterView.isPermanent(failure)
-        : channel.isResponsive() && channel.getQueuedBytes() <= channel.getQueueLimitBytes();
-  }
-
-  /** Like {@link #canSend}, for a call that has waited. */
-  public static boolean canResume(NodeChannel channel) {
-    return canSend(channel) && channel.countPendingRequests() < MAX_PENDING_REQUEST_COUNT;
+        : channel.isResponsive()
+            && channel.getQueuedBytes() <= channel.getQueueLimitBytes()
+            && channel.countPendingRequests() < MAX_PENDING_REQUEST_COUNT;
   }
 
   public void addCall(Route route, Scope scope, Call call) {
-    call.ordinal = ++callCount;
-    Scope root = scope.getRoot();
-    root.firstCallOrdinal = root.firstCallOrdinal == 0 ? call.ordinal : root.firstCallOrdinal;
-    call.operationOrdinal = root.firstCallOrdinal;
+    resetPrecedence(call);
+    call.operationOrdinal = scope.getRoot().getOperationOrdinal(call.ordinal);
     callsByRoute.computeIfAbsent(route, key -> new LinkedHashSet<>()).add(call);
+  }
+
+  /**
+   * Puts a call that a node has refused behind all others, one of which may have to complete first.
+   * It must not be waiting for a channel.
+   */
+  public void resetPrecedence(Call call) {
+    call.ordinal = ++callCount;
+    call.operationOrdinal = call.ordinal;
+  }
+
+  /** Reports that a request on {@code channel} has ended. */
+  public void handleResponse(NodeChannel channel) {
+    if (waitingCallsByChannel.containsKey(channel)) {
+      scheduleTask();
+    }
   }
 
   /** The caller also ends its waits for channels. */
@@ -145,7 +165,7 @@ public final class CallScheduler implements Watcher {
     }
     for (NodeChannel channel : List.copyOf(waitingCallsByChannel.keySet())) {
       hasResumed |=
-          canResume(channel)
+          hasCapacity(channel)
               && resumeFirstCall(
                   requireNonNull(waitingCallsByChannel.get(channel)), /* isTick= */ false);
     }

@@ -73,6 +73,7 @@ public final class OperationTable {
    */
   public Scope startOperation(String action, Object subject, Consumer<PuffinException> onFailure) {
     Scope scope = new Scope(onFailure);
+    scope.isOperation = true;
     Operation operation = new Operation(scope, action, subject);
     operationByScope.put(scope, operation);
     linkOperation(operation);

@@ -25,8 +25,10 @@ public final class Scope {
   private boolean isEnded;
   private boolean hasFailed;
 
-  /** Belongs to {@link CallScheduler}; 0 until this root scope has made a call. */
-  long firstCallOrdinal;
+  /** Whether this root scope has a timeout, unlike that of a writer. */
+  boolean isOperation;
+
+  private long firstCallOrdinal;
 
   /** Creates a scope without a timeout. {@code onFailure} is called at most once. */
   public Scope(Consumer<PuffinException> onFailure) {
@@ -132,6 +134,12 @@ public final class Scope {
       root.resources = new RequestScope();
     }
     return root.resources.openChild(release);
+  }
+
+  /** Returns the ordinal of an operation's first call. Any other call stands for itself. */
+  long getOperationOrdinal(long callOrdinal) {
+    firstCallOrdinal = isOperation && firstCallOrdinal != 0 ? firstCallOrdinal : callOrdinal;
+    return firstCallOrdinal;
   }
 
   boolean hasFailed() {

@@ -108,7 +108,7 @@ public abstract class QuorumCall<R extends Message> extends CallScheduler.Call {
       evaluatedStateVersion = cluster.getState().version();
       cluster.getCalls().addCall(route, scope, this);
       cluster.getCalls().waitForTick(this);
-      sendRequests(-1, /* isResumed= */ false);
+      sendRequests(-1);
     }
   }
 
@@ -135,7 +135,7 @@ public abstract class QuorumCall<R extends Message> extends CallScheduler.Call {
     for (int zoneIndex = 0; zoneIndex < slots.size(); zoneIndex++) {
       slots.get(zoneIndex).isOutdated |= (zoneMask & (1 << zoneIndex)) != 0;
     }
-    sendRequests(zoneMask, /* isResumed= */ false);
+    sendRequests(zoneMask);
   }
 
   protected final boolean isActive() {
@@ -164,7 +164,7 @@ public abstract class QuorumCall<R extends Message> extends CallScheduler.Call {
       return;
     }
     boolean needsTick = !isTick || handleDelay();
-    sendRequests(-1, /* isResumed= */ true);
+    sendRequests(-1);
     boolean isSuspended =
         !route.hasResponsiveQuorum() && slots.stream().anyMatch(slot -> slot.waitQueue != null);
     if (isActive() && (checkGeneration() || (needsTick && !isSuspended))) {
@@ -172,10 +172,10 @@ public abstract class QuorumCall<R extends Message> extends CallScheduler.Call {
     }
   }
 
-  private void sendRequests(int zoneMask, boolean isResumed) {
+  private void sendRequests(int zoneMask) {
     for (int zoneIndex = 0; zoneIndex < slots.size() && isActive(); zoneIndex++) {
       if ((zoneMask & (1 << zoneIndex)) != 0) {
-        sendRequest(zoneIndex, isResumed);
+        sendRequest(zoneIndex);
       }
     }
     if (isActive() && !route.hasResponsiveQuorum()) {
@@ -183,7 +183,7 @@ public abstract class QuorumCall<R extends Message> extends CallScheduler.Call {
     }
   }
 
-  private void sendRequest(int zoneIndex, boolean isResumed) {
+  private void sendRequest(int zoneIndex) {
     Slot slot = slots.get(zoneIndex);
     NodeChannel channel = route.getChannel(zoneIndex);
     Member member = route.getMembership().members().get(zoneIndex);
@@ -191,14 +191,17 @@ public abstract class QuorumCall<R extends Message> extends CallScheduler.Call {
         slot.vote != null && slot.vote.memberId() >= member.memberId() && !slot.isOutdated;
     if (channel == null || isAnswered || member.memberId() == slot.pendingMemberId) {
       slot.stopWaiting();
-    } else if (isResumed ? CallScheduler.canResume(channel) : CallScheduler.canSend(channel)) {
+    } else if (cluster.getCalls().canSend(channel, this)) {
       slot.stopWaiting();
       slot.pendingMemberId = member.memberId();
       slot.isOutdated = false;
       channel.requestInOrder(
           createRequest(zoneIndex),
           timeout.multipliedBy(1L << Math.min(slot.failureCount, MAX_TIMEOUT_DOUBLINGS)),
-          response -> handleResponse(zoneIndex, member, response));
+          response -> {
+            cluster.getCalls().handleResponse(channel);
+            handleResponse(zoneIndex, member, response);
+          });
     } else {
       // Backpressure is not a failure: that would release this operation's permit, and the
       // operations that it admits would keep the queue full.
@@ -260,12 +263,12 @@ public abstract class QuorumCall<R extends Message> extends CallScheduler.Call {
   private void handleVote(Slot slot, Member member, Vote<R> vote) {
     if (vote.result() == Result.NOT_VOTER || vote.result() == Result.EXPIRED_ERA) {
       cluster.suspectStaleState();
-      recordProblem(slot, member.nodeId() + " answered " + vote.result());
+      recordRefusal(slot, member.nodeId() + " answered " + vote.result());
       if (vote.result() == Result.EXPIRED_ERA) {
         handleExpiredTombstoneGeneration();
       }
     } else if (vote.result() == Result.FULL) {
-      recordProblem(slot, member.nodeId() + " has no space for the recovered tail");
+      recordRefusal(slot, member.nodeId() + " has no space for the recovered tail");
     } else if (slot.vote == null || vote.memberId() >= slot.vote.memberId()) {
       slot.vote = vote;
       maxVoteGeneration = Math.max(maxVoteGeneration, vote.generation());
@@ -287,6 +290,12 @@ public abstract class QuorumCall<R extends Message> extends CallScheduler.Call {
       cluster.suspectStaleState();
     }
     return isBehind;
+  }
+
+  private void recordRefusal(Slot slot, String problem) {
+    slots.forEach(Slot::stopWaiting);
+    cluster.getCalls().resetPrecedence(this);
+    recordProblem(slot, problem);
   }
 
   private void recordProblem(Slot slot, String problem) {
