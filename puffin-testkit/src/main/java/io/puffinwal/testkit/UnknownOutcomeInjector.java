@@ -27,10 +27,11 @@ import java.util.function.BinaryOperator;
  *
  * <ol>
  *   <li>The segment loses its slot, so the nodes refuse its frame entries but not those of other
- *       logs, and the writer retransmits its records as an {@link Append}.
+ *       logs, and the writer sends its records again.
  *   <li>For {@code COMMITTED}, a node stores the first record without acknowledging it.
- *   <li>The node answers with a permanent failure. The writer stops only when a majority has done
- *       so, and a majority or no node then has the record.
+ *   <li>The writer asks for the cause with an empty {@link Append}, and the node answers with a
+ *       permanent failure. The writer stops only when a majority has done so, and a majority or no
+ *       node then has the record.
  * </ol>
  */
 final class UnknownOutcomeInjector {
@@ -45,6 +46,8 @@ final class UnknownOutcomeInjector {
       return new WriterId(id.name(), id.epoch());
     }
   }
+
+  private record SlotKey(long streamId, int slot) {}
 
   private static final class NodeState {
     final Map<LogName, Binding> latestBindingByLog = new HashMap<>();
@@ -79,6 +82,8 @@ final class UnknownOutcomeInjector {
     private final Connection connection;
     private final ConnectionListener session;
 
+    private final Map<SlotKey, QuorumLogId> deniedIdBySlot = new HashMap<>();
+
     Interceptor(NodeState node, Connection connection, ConnectionListener session) {
       this.node = node;
       this.connection = connection;
@@ -91,6 +96,7 @@ final class UnknownOutcomeInjector {
         case BindSlots request -> session.handleMessage(requestId, filterBindings(request));
         case AppendFrame frame -> {
           removeRevokedBindings();
+          interceptEntries(frame);
           session.handleMessage(requestId, frame);
         }
         case Append append -> handleAppend(requestId, append);
@@ -106,6 +112,8 @@ final class UnknownOutcomeInjector {
             && !outcomeByWriter.containsKey(WriterId.ofSegment(id))) {
           allowedBindings.add(binding);
           node.latestBindingByLog.merge(id.name(), binding, BinaryOperator.maxBy(SEGMENT_ORDER));
+        } else {
+          deniedIdBySlot.put(new SlotKey(request.streamId(), binding.slot()), id);
         }
       }
       return new BindSlots(request.streamId(), request.partition(), allowedBindings);
@@ -121,44 +129,51 @@ final class UnknownOutcomeInjector {
       node.revokedBindings.clear();
     }
 
-    private void handleAppend(long requestId, Append append) {
-      QuorumLogId id = append.id();
-      long latestEpoch = latestEpochByLog.merge(id.name(), append.epoch(), Math::max);
-      if (append.epoch() != id.epoch()) {
-        // A metadata entry, or a successor's recovery of the segment.
-        session.handleMessage(requestId, append);
-        return;
-      }
-      WriterId writer = WriterId.ofSegment(id);
-      boolean hasRecords = append.records().count() > 0;
-      if (hasRecords && id.epoch() == latestEpoch) {
-        outcomeByWriter.computeIfAbsent(writer, _ -> scheduledOutcomeByLog.remove(id.name()));
-      }
-      AppendOutcome outcome = outcomeByWriter.get(writer);
-      if (outcome != null && hasRecords) {
-        node.refusedWriters.add(writer);
-        refuseAppend(requestId, append, outcome);
-      } else if (!node.refusedWriters.contains(writer)) {
-        // After a refusal, the response to an empty append would acknowledge the stored record.
-        session.handleMessage(requestId, append);
+    private void interceptEntries(AppendFrame frame) {
+      for (int entry = 0; entry < frame.getEntryCount(); entry++) {
+        QuorumLogId id =
+            deniedIdBySlot.get(new SlotKey(frame.getHeader().streamId(), frame.getSlot(entry)));
+        if (id != null
+            && frame.getRecordCount(entry) > 0
+            && frame.getFirstIndex(entry) == frame.getCommitEnd(entry)) {
+          interceptFirstRecord(frame.expandEntry(entry, id));
+        }
       }
     }
 
-    private void refuseAppend(long requestId, Append append, AppendOutcome outcome) {
-      if (outcome == AppendOutcome.COMMITTED) {
+    private void interceptFirstRecord(Append append) {
+      QuorumLogId id = append.id();
+      WriterId writer = WriterId.ofSegment(id);
+      if (id.epoch() == latestEpochByLog.merge(id.name(), id.epoch(), Math::max)) {
+        outcomeByWriter.computeIfAbsent(writer, _ -> scheduledOutcomeByLog.remove(id.name()));
+      }
+      AppendOutcome outcome = outcomeByWriter.get(writer);
+      if (outcome != null
+          && node.refusedWriters.add(writer)
+          && outcome == AppendOutcome.COMMITTED) {
         long firstIndex = append.records().firstIndex();
         RecordBatch firstRecord = append.records().slice(firstIndex, firstIndex + 1);
         session.handleMessage(
             NO_RESPONSE_REQUEST_ID,
             new Append(
-                append.id(),
+                id,
                 append.epoch(),
                 append.commit(),
                 append.confirmedTombstoneGeneration(),
                 firstRecord));
       }
-      String description = "Injected by TestCluster.forceUnknownOutcome: log=" + append.id().name();
-      connection.send(requestId, new Failure(Failure.Code.INVALID_REQUEST, description));
+    }
+
+    private void handleAppend(long requestId, Append append) {
+      QuorumLogId id = append.id();
+      latestEpochByLog.merge(id.name(), append.epoch(), Math::max);
+      // Other epochs append metadata entries, or recover the segment.
+      if (append.epoch() == id.epoch() && node.refusedWriters.contains(WriterId.ofSegment(id))) {
+        String description = "Injected by TestCluster.forceUnknownOutcome: log=" + id.name();
+        connection.send(requestId, new Failure(Failure.Code.INVALID_REQUEST, description));
+      } else {
+        session.handleMessage(requestId, append);
+      }
     }
 
     @Override

@@ -3,6 +3,7 @@ package io.puffinwal.client.internal.append;
 import io.puffinwal.client.RequestRefusedException;
 import io.puffinwal.client.internal.cluster.ClusterView;
 import io.puffinwal.client.internal.cluster.Route;
+import io.puffinwal.client.internal.quorum.AppendCall;
 import io.puffinwal.client.internal.quorum.QuorumCall;
 import io.puffinwal.client.internal.quorum.Vote;
 import io.puffinwal.protocol.Position;
@@ -126,9 +127,15 @@ final class SegmentRetry {
     @Override
     protected void evaluateVotes(List<Vote<AppendResponse>> votes) {
       long sentEnd = segment.queue().getSentEnd() - segment.startSequence();
-      if (votes.stream().anyMatch(vote -> vote.response().acknowledged().end() > sentEnd)) {
-        scope.fail(new RequestRefusedException(describeConflict(id)));
-      } else if (votes.size() >= route.getQuorumSize()) {
+      for (Vote<AppendResponse> vote : votes) {
+        if (vote.result() == Result.FENCED || vote.result() == Result.DELETED) {
+          scope.fail(
+              AppendCall.createFencedException(id, id.epoch(), vote.response().promisedEpoch()));
+        } else if (vote.response().acknowledged().end() > sentEnd) {
+          scope.fail(new RequestRefusedException(describeConflict(id)));
+        }
+      }
+      if (votes.size() >= route.getQuorumSize()) {
         finish();
         query = null;
       }
