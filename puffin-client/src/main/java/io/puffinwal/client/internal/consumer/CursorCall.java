@@ -79,9 +79,10 @@ final class CursorCall extends QuorumCall<StoreCursorsResponse> {
   }
 
   @Override
-  protected void handleDelay() {
+  protected boolean handleDelay() {
     cluster.suspectStaleState();
     repeatRequests(refusingZones & route.getResponsiveZones());
+    return true;
   }
 
   private boolean isAccepted(Vote<StoreCursorsResponse> vote) {
