@@ -33,13 +33,6 @@ public interface Connection {
   long getQueuedBytes();
 
   /**
-   * Returns the time that the loop has spent in this socket's writes, or 0 if it is not measured.
-   */
-  default long getWriteNanos() {
-    return 0;
-  }
-
-  /**
    * Returns true if TCP has retransmitted repeatedly without an acknowledgement, and doubles its
    * timeout each time. A receiver that is paused or does not read still acknowledges, so this means
    * that packets are lost. It costs a system call.

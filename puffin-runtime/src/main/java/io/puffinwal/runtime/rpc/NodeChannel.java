@@ -59,12 +59,6 @@ public final class NodeChannel {
 
   private static final int UNUSED_TICKS = 20;
 
-  // A socket moves to another thread if its writes exceed both limits within a second. With fewer
-  // bytes or less time, the further wakeups cost more than they save (journal/client-threads.md).
-  private static final int OFFLOAD_WINDOW_TICKS = 20;
-  private static final long OFFLOAD_WINDOW_BYTES = 80 << 20;
-  private static final long OFFLOAD_WRITE_NANOS = Duration.ofMillis(100).toNanos();
-
   private record PendingRequest(
       long requestId, boolean isCancellable, Consumer<Message> callback) {}
 
@@ -228,8 +222,8 @@ public final class NodeChannel {
   /** See {@link Connection#sendSharedFrames}. Returns false if the frames were not queued. */
   public boolean sendSharedFrames(ByteBuf frames, Runnable onWritten) {
     Connection connection = prepareToSend(/* expectsResponse= */ true);
-    if (connection != null && session != null) {
-      session.sendSharedFrames(frames, onWritten);
+    if (connection != null) {
+      connection.sendSharedFrames(frames, onWritten);
     }
     return connection != null;
   }
@@ -336,10 +330,7 @@ public final class NodeChannel {
 
   /** One connection attempt and its lifetime. Events of an abandoned session are ignored. */
   private final class Session implements ConnectionListener {
-    private Connection connection;
-    private long windowStartTick;
-    private long windowStartWriteNanos;
-    private long windowBytes;
+    private final Connection connection;
     private boolean isVerified;
     private boolean hasSubscribed;
     private boolean isAwaitingResponse;
@@ -352,22 +343,6 @@ public final class NodeChannel {
       // Requests follow the hello at once: a node executes none after it refuses the hello.
       connection = network.connect(address, hello.trafficClass(), this);
       connection.send(0, hello);
-    }
-
-    void sendSharedFrames(ByteBuf frames, Runnable onWritten) {
-      if (windowBytes >= OFFLOAD_WINDOW_BYTES
-          && connection.getWriteNanos() - windowStartWriteNanos >= OFFLOAD_WRITE_NANOS
-          && isVerified
-          && getTrafficClass() == TrafficClass.APPEND) {
-        // Repeated for each frame until it succeeds, because only an empty send queue can move.
-        connection = connection.offloadSocket();
-      } else if (tick - windowStartTick >= OFFLOAD_WINDOW_TICKS) {
-        windowStartTick = tick;
-        windowStartWriteNanos = connection.getWriteNanos();
-        windowBytes = 0;
-      }
-      windowBytes += frames.readableBytes();
-      connection.sendSharedFrames(frames, onWritten);
     }
 
     void checkLiveness() {

@@ -61,7 +61,6 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   private boolean isReading;
   private int inFlightBytes;
   private long writtenBytes;
-  private long writeNanos;
 
   NettyConnection(
       IoLoop loop,
@@ -170,11 +169,6 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   @Override
   public long getQueuedBytes() {
     return sendQueue.getSizeBytes() + inFlightBytes;
-  }
-
-  @Override
-  public long getWriteNanos() {
-    return writeNanos;
   }
 
   @Override
@@ -303,9 +297,8 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     inFlightBytes += byteCount;
     statistics.writeCount++;
     statistics.sentBytes += byteCount;
-    long startNanos = System.nanoTime();
     channel.writeAndFlush(chunk, channel.newPromise().addListener(writeListener));
-    writeNanos += System.nanoTime() - startNanos;
+
     return byteCount;
   }
 

@@ -213,7 +213,6 @@ public final class NettyRuntime implements EventLoop, Network, AutoCloseable {
     NettyConnection connection = createConnection(false);
     connection.setListener(listener);
     connection.setTrafficClass(trafficClass);
-    connection.setThreadSelector(this::selectSocketThread);
     resolveAndConnect(connection, address);
     return connection;
   }

@@ -16,7 +16,7 @@ public record ClientSettings(
     Map<String, Long> firstSequences,
     int maxInFlightAppendsPerLog,
     int maxPendingAppendsPerLog,
-    long maxPendingBytes,
+    long maxPendingBytesPerIoThread,
     int readAheadBytes,
     int totalReadAheadBytes,
     PlacementPolicy placementPolicy) {}

@@ -27,14 +27,10 @@ public final class ThreadedClient extends ClientCore {
   private final HeapBackoff heapBackoff = new HeapBackoff();
 
   private ThreadedClient(
-      List<NettyRuntime> runtimes,
-      List<Thread> threads,
-      int initialCount,
-      ClientSettings settings) {
+      List<NettyRuntime> runtimes, List<Thread> threads, ClientSettings settings) {
     super(
         createTransports(runtimes.subList(0, runtimes.size() / 2)),
         createTransports(runtimes.subList(runtimes.size() / 2, runtimes.size())),
-        initialCount,
         settings);
     this.threads = threads;
   }
@@ -46,18 +42,18 @@ public final class ThreadedClient extends ClientCore {
   }
 
   /**
-   * Starts {@code threadCount} threads for writers and as many for readers. All but {@code
-   * initialCount} of each stay idle, without connections, until the client has many logs.
+   * Starts {@code threadCount} threads for writers and as many for readers. Those for readers have
+   * no connections until the first read.
    *
    * @throws IllegalArgumentException if a TLS file is unreadable or invalid
    */
   public static ThreadedClient start(
-      int threadCount, int initialCount, @Nullable TlsSettings tls, ClientSettings settings) {
+      int threadCount, @Nullable TlsSettings tls, ClientSettings settings) {
     // Netty leaves thread locals on the thread that sets it up. On one of the application's
     // threads, they would keep the class loader alive after the client has closed.
     CompletableFuture<ThreadedClient> client =
         CompletableFuture.supplyAsync(
-            () -> startThreads(threadCount, initialCount, tls, settings),
+            () -> startThreads(threadCount, tls, settings),
             task -> new FastThreadLocalThread(task, "puffin-client-start").start());
     try {
       return client.join();
@@ -70,7 +66,7 @@ public final class ThreadedClient extends ClientCore {
   }
 
   private static ThreadedClient startThreads(
-      int threadCount, int initialCount, @Nullable TlsSettings tls, ClientSettings settings) {
+      int threadCount, @Nullable TlsSettings tls, ClientSettings settings) {
     initializeFailureClasses();
     CompletableFuture<ThreadedClient> started = new CompletableFuture<>();
     List<NettyRuntime> runtimes = new ArrayList<>();
@@ -85,13 +81,12 @@ public final class ThreadedClient extends ClientCore {
                 + index % threadCount;
         NettyRuntime runtime = NettyRuntime.start(threadName, tls, onFatalError);
         runtimes.add(runtime);
-        // Writers never change threads, so one that has the busiest logs must use further cores.
-        runtime.setReceiveThreadCount(threadCount - 1);
+
         runtime.execute(ApplicationCalls::markIoThread);
         threads.add(CompletableFuture.supplyAsync(Thread::currentThread, runtime).join());
       }
       watchThreads(runtimes, threads);
-      started.complete(new ThreadedClient(runtimes, threads, initialCount, settings));
+      started.complete(new ThreadedClient(runtimes, threads, settings));
     } catch (RuntimeException | Error e) {
       started.completeExceptionally(e);
       runtimes.forEach(NettyRuntime::close);
