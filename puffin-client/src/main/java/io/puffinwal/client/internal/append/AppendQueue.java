@@ -242,8 +242,8 @@ public final class AppendQueue implements Frame.Source {
     return getFramedEnd() > commits.getCommittedEnd() ? lastLocation : -1;
   }
 
-  /** Takes back the record at {@link #findLastLocation}. Allocates nothing. */
-  synchronized void addReturned(PendingAppend append, long previousLocation) {
+  @Override
+  public synchronized void addReturned(PendingAppend append, long previousLocation) {
     returnedEnd = getSentEnd();
     lastLocation = previousLocation;
     backlog.addFirst(append);

@@ -39,6 +39,9 @@ final class Frame {
 
     /** Stores the new record's {@link #toLocation location}, and returns its predecessor's. */
     long swapLastLocation(long location);
+
+    /** Takes back the last record that it has added, which is pending. Allocates nothing. */
+    void addReturned(PendingAppend append, long previousLocation);
   }
 
   /**
@@ -352,7 +355,7 @@ final class Frame {
    *
    * @param pool null if the record is never sent again, and so needs no payload
    */
-  void returnRecord(int index, AppendQueue queue, @Nullable PendingAppendPool pool) {
+  void returnRecord(int index, Source queue, @Nullable PendingAppendPool pool) {
     int length = getPayloadBytes(index);
     PendingAppend append;
     if (pool == null) {
