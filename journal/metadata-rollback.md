@@ -1,3 +1,5 @@
+Superseded in part by [standbys.md](standbys.md), which closes "Not covered" and the gap that "Confirmed states" left.
+
 Superseded in part by [kept-histories](kept-histories.md) and [in-process-restart](in-process-restart.md).
 
 # A disposable metadata store

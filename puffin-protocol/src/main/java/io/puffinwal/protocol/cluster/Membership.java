@@ -247,7 +247,12 @@ public record Membership(
 
   /** Adds the last voters that are outside the commit set, as nodes that may have voted. */
   public Membership includeLastVoters() {
-    return createSuccessor(members, commitSet.addEntries(createCommitSet(members, -1).entries()));
+    return includeNodes(createCommitSet(members, -1));
+  }
+
+  /** Adds the nodes of {@code other} to the commit set, as nodes that may have voted. */
+  public Membership includeNodes(CommitSet other) {
+    return createSuccessor(members, commitSet.addEntries(other.entries()));
   }
 
   /**

@@ -80,6 +80,10 @@ final class HistoryMerger {
             memberships.stream().mapToLong(Membership::generation).max().orElseThrow(),
             members,
             List.copyOf(formerNodeIds));
+    // A standby or joiner of any history may have voted in a further one that no copy shows.
+    for (Membership membership : memberships) {
+      merged = merged.includeNodes(membership.commitSet());
+    }
     return memberships.stream().anyMatch(Membership::hasConflict) ? merged.markConflict() : merged;
   }
 

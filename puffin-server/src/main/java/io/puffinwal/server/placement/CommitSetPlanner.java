@@ -60,7 +60,7 @@ public final class CommitSetPlanner {
       Member member = membership.members().get(zoneIndex);
       if (!member.isVoter()
           && membership.commitSet().canNameNode(zoneIndex, member.targetNodeId())) {
-        isAwaitingTarget |= !getAssessment(member.targetNodeId()).isDown();
+        isAwaitingTarget |= !isDown(member.targetNodeId());
         if (isAnswering(member.targetNodeId())) {
           joiningZones.add(zoneIndex);
         }
@@ -155,7 +155,7 @@ public final class CommitSetPlanner {
       if (entry.zoneIndex() == zoneIndex
           && !target.containsKey(nodeId)
           && isActive(nodeId)
-          && (isAnswering(nodeId) || (entry.isContinuous() && !getAssessment(nodeId).isDown()))) {
+          && (isAnswering(nodeId) || (entry.isContinuous() && !isDown(nodeId)))) {
         target.put(nodeId, zoneIndex);
         return;
       }
@@ -172,6 +172,13 @@ public final class CommitSetPlanner {
 
   private boolean isActive(String nodeId) {
     return state.getNode(nodeId).mode() == NodeInfo.Mode.ACTIVE;
+  }
+
+  /** A new controller has not observed the silence that its predecessor has published. */
+  private boolean isDown(String nodeId) {
+    return !isAnswering(nodeId)
+        && (getAssessment(nodeId).isDown()
+            || state.getNode(nodeId).condition() == NodeInfo.Condition.DOWN);
   }
 
   private boolean isAnswering(String nodeId) {

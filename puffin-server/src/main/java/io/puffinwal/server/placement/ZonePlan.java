@@ -142,12 +142,12 @@ final class ZonePlan {
   }
 
   /**
-   * Returns true if the other zones' nodes that are up, voting or about to join, are no quorum, and
+   * Returns true if the other zones' nodes that answer, voting or about to join, are no quorum, and
    * a join has sufficient sources (R21).
    */
   boolean needsSubstituteForQuorum(int partition) {
     Membership membership = partitions.get(partition);
-    return countOtherZones(partition, member -> !getAssessment(member.targetNodeId()).isDown())
+    return countOtherZones(partition, member -> !getAssessment(member.targetNodeId()).isSilent())
             < membership.getQuorumSize()
         && membership.isInitialized()
         && membership.hasSufficientSources(nodeId -> !getAssessment(nodeId).isSilent());

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.puffinwal.protocol.Limits;
 import io.puffinwal.protocol.cluster.ClusterState;
+import io.puffinwal.protocol.cluster.CommitSet;
 import io.puffinwal.protocol.cluster.Member;
 import io.puffinwal.protocol.cluster.Membership;
 import io.puffinwal.protocol.cluster.NodeInfo;
@@ -38,13 +39,14 @@ class InitialClusterStateTest {
   }
 
   /**
-   * The longest names, counters of 2^40, and four former members in every zone of every partition.
+   * The longest names, counters of 2^40, and in every partition four pending sets, and four former
+   * members and {@code zoneEntryCount} nodes of the commit set per zone. Four is the limit.
    */
-  @Test
-  void keepsLargestStateWithinOneZooKeeperRequest() {
+  @ParameterizedTest
+  @CsvSource({"3,4", "5,4", "7,2"})
+  void keepsLargestStateWithinOneZooKeeperRequest(int zoneCount, int zoneEntryCount) {
     long counter = 1L << 40;
-    List<String> zones =
-        IntStream.range(0, Limits.MAX_ZONE_COUNT).mapToObj("%063d"::formatted).toList();
+    List<String> zones = IntStream.range(0, zoneCount).mapToObj("%063d"::formatted).toList();
     var nodes = new TreeMap<String, NodeInfo>();
     for (int index = 0; index < Limits.MAX_NODE_COUNT; index++) {
       String id = "%063d".formatted(index);
@@ -59,12 +61,20 @@ class InitialClusterStateTest {
               NodeInfo.Condition.HEALTHY));
     }
     String lastId = nodes.lastKey();
+    int entryCount = zoneEntryCount * zoneCount;
+    long fullMask = (1L << entryCount) - 1;
     var membership =
         new Membership(
             counter,
             Collections.nCopies(
                 zones.size(), new Member(lastId, counter, Member.State.VOTER, lastId)),
-            Collections.nCopies(4 * zones.size(), lastId));
+            Collections.nCopies(4 * zones.size(), lastId),
+            new CommitSet(
+                Collections.nCopies(entryCount, new CommitSet.Entry(0, lastId, true)),
+                fullMask,
+                Collections.nCopies(4, fullMask)),
+            0,
+            false);
     var state =
         new ClusterState(
             ClusterStates.CLUSTER_ID,

@@ -53,6 +53,9 @@ class ZoneOutageScenarioTest extends Scenario {
     rollBackZoneA.run();
     replaced.start();
     runMillis(30_000);
+    // The simulated operator keeps trying a rebuild, which every last voter now answers.
+    listNodes(ZONE_C).forEach(SimulatedNode::start);
+    runMillis(30_000);
     assertThat(cluster.getOracle().listHeadStates().getFirst().getMembership(0).countVoters())
         .isZero();
 
