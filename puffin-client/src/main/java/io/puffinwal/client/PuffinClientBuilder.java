@@ -36,7 +36,9 @@ public final class PuffinClientBuilder {
   private int maxPendingAppendsPerLog = 4096;
   private long maxPendingBytes = Math.min(256L << 20, Runtime.getRuntime().maxMemory() / 4);
   private int readAheadBytes = 4 << 20;
-  private int ioThreadCount = 1;
+  private int ioThreadCount =
+      Math.min(4, Math.max(1, Runtime.getRuntime().availableProcessors() / 4));
+  private int initialIoThreadCount = 1;
   private PlacementPolicy placementPolicy = PlacementPolicy.AFFINITY;
   private @Nullable TlsSettings tls;
   private @Nullable Executor callbackExecutor;
@@ -157,13 +159,13 @@ public final class PuffinClientBuilder {
 
   /**
    * Sets the number of I/O threads for writers; readers have as many of their own. Each has its own
-   * connections. Default: 1, which sends the fewest frames. Set one for every 100,000 appends per
-   * second.
+   * connections. Default: one per 1,000 open writers or streams, up to a quarter of the processors
+   * and at most 4. Set it if fewer logs need more than about 150,000 appends per second.
    */
   public PuffinClientBuilder setIoThreadCount(int count) {
     checkMinimum("ioThreadCount", count, 1);
     ioThreadCount = count;
-
+    initialIoThreadCount = count;
     return this;
   }
 
@@ -208,7 +210,7 @@ public final class PuffinClientBuilder {
    */
   public PuffinClient build() {
     return applyCallbackExecutor(
-        ThreadedClient.start(ioThreadCount, tls, createSettings(ioThreadCount)));
+        ThreadedClient.start(ioThreadCount, initialIoThreadCount, tls, createSettings()));
   }
 
   /**
@@ -218,7 +220,7 @@ public final class PuffinClientBuilder {
   public PuffinClient build(EventLoop loop, Network network) {
     List<ClientCore.Transport> transports =
         List.of(new ClientCore.Transport(loop, network, () -> {}));
-    return applyCallbackExecutor(new ClientCore(transports, transports, createSettings(1)));
+    return applyCallbackExecutor(new ClientCore(transports, transports, 1, createSettings()));
   }
 
   private PuffinClient applyCallbackExecutor(PuffinClient client) {
@@ -227,7 +229,7 @@ public final class PuffinClientBuilder {
         : new QueuedClient(client, callbackExecutor, maxPendingAppendsPerLog);
   }
 
-  private ClientSettings createSettings(int threadCount) {
+  private ClientSettings createSettings() {
     return new ClientSettings(
         endpoints,
         clusterId,
@@ -237,7 +239,7 @@ public final class PuffinClientBuilder {
         firstSequences,
         maxInFlightAppendsPerLog,
         maxPendingAppendsPerLog,
-        Math.max(Limits.MAX_TAIL_BYTES, maxPendingBytes / threadCount),
+        maxPendingBytes,
         readAheadBytes,
         (int) Math.min(64 << 20, Runtime.getRuntime().maxMemory() / 16),
         placementPolicy);

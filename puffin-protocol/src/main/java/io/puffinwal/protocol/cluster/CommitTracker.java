@@ -21,17 +21,8 @@ public final class CommitTracker {
   /** In a metadata log, a recovery's entry (R25) need not include the earlier ones of its epoch. */
   private final boolean requiresEqualEnds;
 
-  /** Creates the tracker of a segment. */
-  public CommitTracker(int zoneCount) {
-    this(zoneCount, /* requiresEqualEnds= */ false);
-  }
-
   public CommitTracker(int zoneCount, QuorumLogId id) {
-    this(zoneCount, id.isMetadataLog());
-  }
-
-  private CommitTracker(int zoneCount, boolean requiresEqualEnds) {
-    this.requiresEqualEnds = requiresEqualEnds;
+    requiresEqualEnds = id.isMetadataLog();
     fields = new long[zoneCount * FIELD_COUNT];
     for (int row = 0; row < fields.length; row += FIELD_COUNT) {
       fields[row + TRUNCATION_INDEX] = Position.NO_TRUNCATION;
@@ -56,15 +47,6 @@ public final class CommitTracker {
     fields[row + EPOCH] = position.epoch();
     fields[row + END] = position.end();
     fields[row + TRUNCATION_INDEX] = position.truncationIndex();
-  }
-
-  /** Returns a mask of the zones whose voters acknowledge fewer than {@code end} records. */
-  public int findZonesBehind(Membership membership, long end) {
-    int zoneMask = 0;
-    for (int zoneIndex = 0; zoneIndex < getZoneCount(); zoneIndex++) {
-      zoneMask |= getVoterEnd(membership, zoneIndex) < end ? 1 << zoneIndex : 0;
-    }
-    return zoneMask;
   }
 
   /** Returns the greatest position that a quorum acknowledges in that position's epoch. */
@@ -105,10 +87,6 @@ public final class CommitTracker {
 
   private int getZoneCount() {
     return fields.length / FIELD_COUNT;
-  }
-
-  private long getVoterEnd(Membership membership, int zoneIndex) {
-    return isVote(membership, zoneIndex) ? fields[zoneIndex * FIELD_COUNT + END] : 0;
   }
 
   private boolean isVote(Membership membership, int zoneIndex) {

@@ -2,7 +2,9 @@ package io.puffinwal.protocol.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.puffinwal.protocol.LogName;
 import io.puffinwal.protocol.Position;
+import io.puffinwal.protocol.QuorumLogId;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -15,7 +17,8 @@ class CommitTrackerTest {
           .completeJoin(2);
 
   private final long generation = membership.getResponseGeneration();
-  private final CommitTracker tracker = new CommitTracker(3);
+  private final CommitTracker tracker =
+      new CommitTracker(3, new QuorumLogId(LogName.of("log"), 0, 1, 0));
 
   @Test
   void commitsWhatAMajorityAcknowledges() {
@@ -51,7 +54,9 @@ class CommitTrackerTest {
     tracker.recordAcknowledgement(0, 1, generation, new Position(1, 9));
     tracker.recordAcknowledgement(0, 1, generation, new Position(1, 2));
 
-    assertThat(tracker.findZonesBehind(membership, 10)).isEqualTo(0b111);
-    assertThat(tracker.findZonesBehind(membership, 9)).isEqualTo(0b110);
+    tracker.recordAcknowledgement(
+        1, membership.members().get(1).memberId(), generation, new Position(1, 10));
+
+    assertThat(tracker.computeCommit(membership)).isEqualTo(new Position(1, 9));
   }
 }

@@ -47,7 +47,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   private @Nullable ConnectionListener listener;
   private @Nullable Channel channel;
   private @Nullable String principal;
-  private Function<TrafficClass, @Nullable SocketThread> threadSelector = unused -> null;
+  private @Nullable SocketThread socketThread;
   private @Nullable OffloadedConnection replacement;
   private Runnable drainListener = () -> {};
   private TrafficClass trafficClass = TrafficClass.APPEND;
@@ -82,8 +82,8 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   }
 
   /** Allows {@link #offloadSocket}. */
-  void setThreadSelector(Function<TrafficClass, @Nullable SocketThread> threadSelector) {
-    this.threadSelector = threadSelector;
+  void setSocketThread(@Nullable SocketThread socketThread) {
+    this.socketThread = socketThread;
   }
 
   /** Runs {@code drainListener} after each completed write. */
@@ -181,7 +181,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   @Override
   public Connection offloadSocket() {
     Channel moved = channel;
-    SocketThread thread = getQueuedBytes() > 0 ? null : threadSelector.apply(trafficClass);
+    SocketThread thread = getQueuedBytes() > 0 ? null : socketThread;
     if (thread == null || listener == null || moved == null) {
       return this;
     }

@@ -35,7 +35,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
@@ -69,10 +68,8 @@ public final class NettyRuntime implements EventLoop, Network, AutoCloseable {
   private final SocketSupplier sockets;
   private final ChannelGroup serverChannels;
   private final String threadName;
-  private final List<SocketThread> receiveThreads = new CopyOnWriteArrayList<>();
+
   private volatile @Nullable SocketThread bulkThread;
-  private volatile int receiveThreadCount;
-  private int nextReceiveThreadIndex;
 
   private NettyRuntime(
       String threadName, @Nullable TlsContexts tls, Consumer<Throwable> onFatalError) {
@@ -170,14 +167,6 @@ public final class NettyRuntime implements EventLoop, Network, AutoCloseable {
   @Override
   public Timer schedule(long delayNanos, Runnable task) {
     return loop.schedule(delayNanos, task);
-  }
-
-  /**
-   * Sets the number of threads to which {@link Connection#offloadSocket} moves append connections.
-   * Each starts at its first use. Call it before {@link #listen}.
-   */
-  public void setReceiveThreadCount(int threadCount) {
-    receiveThreadCount = threadCount;
   }
 
   /** Returns true if the caller runs on the loop. */
@@ -293,35 +282,15 @@ public final class NettyRuntime implements EventLoop, Network, AutoCloseable {
   private synchronized SocketThread startBulkThread() {
     SocketThread bulk = bulkThread;
     if (bulk == null) {
-      bulk = startSocketThread("bulk", SchedulingGroup.BULK);
+      NettyRuntime runtime =
+          new NettyRuntime(
+              threadName + "-bulk", tls, cause -> execute(() -> reportFatalError(cause)));
+      runtime.loop.start();
+      statistics.socketThreadStatistics.add(runtime.statistics);
+      bulk = new SocketThread(loop, runtime);
       bulkThread = bulk;
     }
     return bulk;
-  }
-
-  private SocketThread startSocketThread(String name, SchedulingGroup group) {
-    NettyRuntime runtime =
-        new NettyRuntime(
-            threadName + "-" + name, tls, cause -> execute(() -> reportFatalError(cause)));
-    runtime.loop.start();
-    statistics.socketThreadStatistics.add(runtime.statistics);
-    return new SocketThread(loop, runtime, group);
-  }
-
-  /** Assigns append connections to the receive threads in turn. */
-  private @Nullable SocketThread selectSocketThread(TrafficClass trafficClass) {
-    if (!trafficClass.isAppend()) {
-      return bulkThread;
-    }
-    if (receiveThreadCount == 0) {
-      return null;
-    }
-    if (nextReceiveThreadIndex == receiveThreads.size()) {
-      receiveThreads.add(startSocketThread("rx-" + nextReceiveThreadIndex, SchedulingGroup.APPEND));
-    }
-    SocketThread thread = receiveThreads.get(nextReceiveThreadIndex);
-    nextReceiveThreadIndex = (nextReceiveThreadIndex + 1) % receiveThreadCount;
-    return thread;
   }
 
   private void stopHelperThreads() {
@@ -329,7 +298,7 @@ public final class NettyRuntime implements EventLoop, Network, AutoCloseable {
     if (bulk != null) {
       bulk.close();
     }
-    receiveThreads.forEach(SocketThread::close);
+
     helperExecutor.shutdown();
     try {
       // Only a name lookup takes longer, and it cannot be interrupted.
@@ -417,7 +386,7 @@ public final class NettyRuntime implements EventLoop, Network, AutoCloseable {
     channel.pipeline().addLast(new LingeringClose());
     serverChannels.add(channel);
     NettyConnection connection = createConnection(true);
-    connection.setThreadSelector(this::selectSocketThread);
+    connection.setSocketThread(bulkThread);
     if (tls != null) {
       SslHandler handler = tls.getServerContext().newHandler(ALLOCATOR, helperExecutor);
       TlsHandshake.startIncoming(channel, handler, acceptor, connection, statistics);

@@ -103,15 +103,6 @@ final class OffloadedConnection implements Connection {
     }
   }
 
-  /** Never runs {@code onWritten}, which would cost a wakeup of the owner. */
-  @Override
-  public void sendSharedFrames(ByteBuf frames, Runnable onWritten) {
-    if (!isClosed) {
-      ByteBuf shared = frames.retainedDuplicate();
-      submitSend(shared, () -> getSocket().sendSharedFrames(shared, () -> {}));
-    }
-  }
-
   @Override
   public long getQueuedBytes() {
     return queuedBytes.get();

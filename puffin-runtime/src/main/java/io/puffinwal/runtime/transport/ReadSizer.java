@@ -18,7 +18,7 @@ final class ReadSizer extends DefaultMaxMessagesRecvByteBufAllocator {
   private NettyConnection connection;
   private FlushScheduler flushScheduler;
 
-  /** The largest recent read. Buffers follow it, because a receive thread retains them. */
+  /** The largest recent read, which the size of the buffers follows. */
   private int peakReadBytes = MIN_READ_BYTES;
 
   private ReadSizer(NettyConnection connection, FlushScheduler flushScheduler) {

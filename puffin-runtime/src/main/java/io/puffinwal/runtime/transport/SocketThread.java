@@ -6,9 +6,9 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Semaphore;
 
 /**
- * A further runtime that does the socket I/O, TLS and checksums of some of an owner loop's
+ * A further runtime that does the socket I/O, TLS and checksums of an owner loop's bulk
  * connections, and the task queues between the two. Each queue keeps its order and costs one wakeup
- * per loop iteration. See journal/read-scheduling.md and journal/receive-threads.md.
+ * per loop iteration. See journal/read-scheduling.md .
  */
 final class SocketThread {
   /** The socket thread blocks while it holds this much memory that the owner has not seen. */
@@ -23,9 +23,7 @@ final class SocketThread {
   private final NettyRuntime runtime;
   private final Queue<Runnable> outboundTasks = new ConcurrentLinkedQueue<>();
   private final Queue<InboundTask> inboundTasks = new ConcurrentLinkedQueue<>();
-  private final SchedulingGroup group;
-  private final int maxInboundBytes;
-  private final Semaphore inboundBytes;
+  private final Semaphore inboundBytes = new Semaphore(MAX_INBOUND_BYTES);
 
   // Confined to the owner.
   private boolean isOutboundFlushScheduled;
@@ -34,11 +32,7 @@ final class SocketThread {
   // Confined to the socket thread.
   private boolean isInboundFlushScheduled;
 
-  SocketThread(IoLoop owner, NettyRuntime runtime, SchedulingGroup group) {
-    this.group = group;
-    // Queued appends only add delay, and hide the congestion from their writers.
-    maxInboundBytes = group == SchedulingGroup.APPEND ? MAX_INBOUND_BYTES / 4 : MAX_INBOUND_BYTES;
-    inboundBytes = new Semaphore(maxInboundBytes);
+  SocketThread(IoLoop owner, NettyRuntime runtime) {
     this.owner = owner;
     this.runtime = runtime;
   }
@@ -61,11 +55,11 @@ final class SocketThread {
   }
 
   /**
-   * Runs {@code task}, which reports {@code sizeBytes} of new memory, in this thread's group of the
+   * Runs {@code task}, which reports {@code sizeBytes} of new memory, in the bulk group of the
    * owner. Call it on the socket thread.
    */
   void submitToOwner(int sizeBytes, Runnable task) {
-    int chargedBytes = Math.min(TASK_BYTES + sizeBytes, maxInboundBytes);
+    int chargedBytes = Math.min(TASK_BYTES + sizeBytes, MAX_INBOUND_BYTES);
     if (!inboundBytes.tryAcquire(chargedBytes)) {
       owner.execute(this::scheduleDelivery);
       inboundBytes.acquireUninterruptibly(chargedBytes);
@@ -98,33 +92,21 @@ final class SocketThread {
   private void scheduleDelivery() {
     if (!isDeliveryScheduled && !inboundTasks.isEmpty()) {
       isDeliveryScheduled = true;
-      if (group == SchedulingGroup.APPEND) {
-        // Like the owner's own sockets, these must not fall behind the trims that follow them.
-        runInboundTasks();
-      } else {
-        owner.executeInGroup(group, this::runInboundTasks);
-      }
+      owner.executeInGroup(SchedulingGroup.BULK, this::runInboundTasks);
     }
   }
 
   private void runInboundTasks() {
-    long startNanos = System.nanoTime();
     int deliveredBytes = 0;
     do {
       InboundTask task = inboundTasks.remove();
       task.action.run();
       deliveredBytes += task.sizeBytes;
-    } while (!inboundTasks.isEmpty() && !shouldYield(startNanos) && !owner.isStopped());
+    } while (!inboundTasks.isEmpty() && !owner.shouldYield() && !owner.isStopped());
     inboundBytes.release(deliveredBytes);
     isDeliveryScheduled = false;
     if (!inboundTasks.isEmpty()) {
       owner.execute(this::scheduleDelivery);
     }
-  }
-
-  private boolean shouldYield(long startNanos) {
-    return group == SchedulingGroup.APPEND
-        ? System.nanoTime() - startNanos >= IoLoop.TASK_SLICE_NANOS
-        : owner.shouldYield();
   }
 }

@@ -29,8 +29,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
 
 /** A server that offloads each socket at its first message, and echoes everything. */
 @Timeout(120)
@@ -40,12 +38,12 @@ class OffloadedConnectionTest {
   private final CompletableFuture<Throwable> fatalError = new CompletableFuture<>();
   private final NettyRuntime server = NettyRuntime.start("server", null, fatalError::complete);
   private final Semaphore reportedCloses = new Semaphore(0);
-  private volatile TrafficClass trafficClass = TrafficClass.BULK;
+
   private int port;
 
   @BeforeEach
   void startListening() throws IOException {
-    server.setReceiveThreadCount(2);
+
     port = server.listen("127.0.0.1:0", OffloadingListener::new).getPort();
   }
 
@@ -55,10 +53,8 @@ class OffloadedConnectionTest {
     assertThat(fatalError).isNotDone();
   }
 
-  @ParameterizedTest
-  @EnumSource(names = {"BULK", "APPEND"})
-  void keepsEveryByteInOrderAcrossTheHandover(TrafficClass acceptedClass) throws IOException {
-    trafficClass = acceptedClass;
+  @Test
+  void keepsEveryByteInOrderAcrossTheHandover() throws IOException {
     Random random = new Random(1);
     for (int round = 0; round < 30; round++) {
       ByteBuf frames = Unpooled.buffer();
@@ -135,7 +131,7 @@ class OffloadedConnectionTest {
 
     OffloadingListener(Connection connection) {
       this.connection = connection;
-      ((NettyConnection) connection).setTrafficClass(trafficClass);
+      ((NettyConnection) connection).setTrafficClass(TrafficClass.BULK);
     }
 
     @Override

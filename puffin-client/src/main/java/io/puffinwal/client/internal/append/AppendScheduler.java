@@ -46,7 +46,7 @@ public final class AppendScheduler implements Watcher, SegmentAppender.Scheduler
     this.cluster = cluster;
     this.lagMonitor = lagMonitor;
     trigger = new FlushTrigger(cluster.getLoop(), this::flushStreams);
-    MemoryBudget budget = new MemoryBudget(cluster.getSettings().maxPendingBytesPerIoThread());
+    MemoryBudget budget = new MemoryBudget(cluster.getSettings().maxPendingBytes());
     context =
         new AppendContext(
             cluster,
@@ -117,7 +117,7 @@ public final class AppendScheduler implements Watcher, SegmentAppender.Scheduler
     trigger.handleTick();
     context.backlogPool().trimMemory();
     runBacklogListeners();
-    // A cancelled reservation frees memory without a commit.
+    // A cancelled reservation or a raised limit frees memory without a commit.
     context.budget().notifyWaitingQueues();
     lagMonitor.checkSamples();
     // A callback may activate a stream.

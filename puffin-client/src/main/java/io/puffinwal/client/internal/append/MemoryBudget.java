@@ -27,7 +27,7 @@ public final class MemoryBudget {
    */
   private static final int FREE_BYTES_PER_PENDING_BYTE = 1024;
 
-  private final long limitBytes;
+  private volatile long limitBytes;
   private final AtomicLongArray totals = new AtomicLongArray(RELEASED + 17);
   private final LongAdder refusalCount = new LongAdder();
   private final ArrayDeque<BooleanSupplier> waitingQueues = new ArrayDeque<>();
@@ -38,6 +38,11 @@ public final class MemoryBudget {
 
   long getLimitBytes() {
     return limitBytes;
+  }
+
+  /** A limit below the used bytes refuses reservations until enough are released. */
+  public void setLimitBytes(long byteCount) {
+    limitBytes = byteCount;
   }
 
   /** {@code logPendingBytes} is the memory that the requesting log already holds. */

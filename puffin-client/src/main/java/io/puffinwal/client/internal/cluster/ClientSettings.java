@@ -16,7 +16,7 @@ public record ClientSettings(
     Map<String, Long> firstSequences,
     int maxInFlightAppendsPerLog,
     int maxPendingAppendsPerLog,
-    long maxPendingBytesPerIoThread,
+    long maxPendingBytes,
     int readAheadBytes,
     int totalReadAheadBytes,
     PlacementPolicy placementPolicy) {}

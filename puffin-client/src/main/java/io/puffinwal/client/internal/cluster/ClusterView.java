@@ -418,7 +418,7 @@ public final class ClusterView implements ChannelListener {
     newerVersionByNodeId.values().removeIf(version -> version <= newState.version());
     NodePool currentPool = pool == null ? new NodePool(loop, network, newState, this) : pool;
     pool = currentPool;
-    currentPool.raiseQueueBudget(settings.maxPendingBytesPerIoThread() / 8);
+    currentPool.raiseQueueBudget(settings.maxPendingBytes() / 8);
     currentPool.updateState(newState);
     for (Route route : controlRoutes.values()) {
       if (route.update(newState, currentPool)) {

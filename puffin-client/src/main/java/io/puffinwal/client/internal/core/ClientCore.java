@@ -54,18 +54,24 @@ public class ClientCore implements PuffinClient {
   /** All shards use one cluster: the configured one, or else the first that any shard reaches. */
   private final AtomicReference<UUID> clusterId;
 
-  /** Uses the writer transports at once, and the reader transports from the first read on. */
+  /**
+   * Uses the first {@code initialCount} writer transports at once, as many reader transports from
+   * the first read on, and the others on demand.
+   */
   public ClientCore(
-      List<Transport> writerTransports, List<Transport> readerTransports, ClientSettings settings) {
+      List<Transport> writerTransports,
+      List<Transport> readerTransports,
+      int initialCount,
+      ClientSettings settings) {
     this.settings = settings;
     clusterId = new AtomicReference<>(settings.clusterId());
     sharedReads =
         new SharedReadState(
             new Semaphore(settings.totalReadAheadBytes()), new ReadWindow(), this::createReader);
     writerLoopCount = writerTransports.size();
-    pool = new ShardPool(writerTransports, this::startShard);
-    readerPool = new ShardPool(readerTransports, this::startShard);
-    pool.startShards();
+    pool = new ShardPool(writerTransports, initialCount, settings, this::startShard);
+    readerPool = new ShardPool(readerTransports, initialCount, settings, this::startShard);
+    pool.startInitialShards();
   }
 
   @Override
@@ -205,7 +211,7 @@ public class ClientCore implements PuffinClient {
 
   /** A closed writer shard fails the reads of a closed client. */
   private ShardPool getReaderPool() {
-    return readerPool.startShards() ? readerPool : pool;
+    return readerPool.startInitialShards() ? readerPool : pool;
   }
 
   private <T> CompletableFuture<T> submitConsumerCall(

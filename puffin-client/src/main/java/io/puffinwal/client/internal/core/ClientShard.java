@@ -54,6 +54,10 @@ record ClientShard(
     return pendingOpenCount.get() + cluster.getCounters().get(Counters.Name.ACTIVE_WRITERS);
   }
 
+  long countStreams() {
+    return reads.getStreamCount();
+  }
+
   /** Fails everything that is pending with {@code cause}, then runs {@code onClosed}. */
   void close(PuffinException cause, Runnable onClosed) {
     gate.close(

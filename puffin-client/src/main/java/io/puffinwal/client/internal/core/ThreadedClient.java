@@ -27,10 +27,14 @@ public final class ThreadedClient extends ClientCore {
   private final HeapBackoff heapBackoff = new HeapBackoff();
 
   private ThreadedClient(
-      List<NettyRuntime> runtimes, List<Thread> threads, ClientSettings settings) {
+      List<NettyRuntime> runtimes,
+      List<Thread> threads,
+      int initialCount,
+      ClientSettings settings) {
     super(
         createTransports(runtimes.subList(0, runtimes.size() / 2)),
         createTransports(runtimes.subList(runtimes.size() / 2, runtimes.size())),
+        initialCount,
         settings);
     this.threads = threads;
   }
@@ -42,18 +46,18 @@ public final class ThreadedClient extends ClientCore {
   }
 
   /**
-   * Starts {@code threadCount} threads for writers and as many for readers. Those for readers have
-   * no connections until the first read.
+   * Starts {@code threadCount} threads for writers and as many for readers. All but {@code
+   * initialCount} of each stay idle, without connections, until the client has many logs.
    *
    * @throws IllegalArgumentException if a TLS file is unreadable or invalid
    */
   public static ThreadedClient start(
-      int threadCount, @Nullable TlsSettings tls, ClientSettings settings) {
+      int threadCount, int initialCount, @Nullable TlsSettings tls, ClientSettings settings) {
     // Netty leaves thread locals on the thread that sets it up. On one of the application's
     // threads, they would keep the class loader alive after the client has closed.
     CompletableFuture<ThreadedClient> client =
         CompletableFuture.supplyAsync(
-            () -> startThreads(threadCount, tls, settings),
+            () -> startThreads(threadCount, initialCount, tls, settings),
             task -> new FastThreadLocalThread(task, "puffin-client-start").start());
     try {
       return client.join();
@@ -66,7 +70,7 @@ public final class ThreadedClient extends ClientCore {
   }
 
   private static ThreadedClient startThreads(
-      int threadCount, @Nullable TlsSettings tls, ClientSettings settings) {
+      int threadCount, int initialCount, @Nullable TlsSettings tls, ClientSettings settings) {
     initializeFailureClasses();
     CompletableFuture<ThreadedClient> started = new CompletableFuture<>();
     List<NettyRuntime> runtimes = new ArrayList<>();
@@ -86,7 +90,7 @@ public final class ThreadedClient extends ClientCore {
         threads.add(CompletableFuture.supplyAsync(Thread::currentThread, runtime).join());
       }
       watchThreads(runtimes, threads);
-      started.complete(new ThreadedClient(runtimes, threads, settings));
+      started.complete(new ThreadedClient(runtimes, threads, initialCount, settings));
     } catch (RuntimeException | Error e) {
       started.completeExceptionally(e);
       runtimes.forEach(NettyRuntime::close);

@@ -52,6 +52,7 @@ public final class ReadService {
   private final SubscriptionTable subscriptions = new SubscriptionTable();
 
   private final Set<RecordStream> streams = new LinkedHashSet<>();
+  private volatile int streamCount;
 
   public ReadService(ClusterView cluster, SharedReadState shared) {
     this.shared = shared;
@@ -162,6 +163,11 @@ public final class ReadService {
     callQueries.submit(scope, query);
   }
 
+  /** Thread-safe. */
+  public int getStreamCount() {
+    return streamCount;
+  }
+
   /** Fails all streams with {@code cause}. */
   public void close(PuffinException cause) {
     List.copyOf(streams).forEach(stream -> stream.fail(cause));
@@ -173,10 +179,12 @@ public final class ReadService {
 
   void addStream(RecordStream stream) {
     streams.add(stream);
+    streamCount = streams.size();
   }
 
   void removeStream(RecordStream stream) {
     streams.remove(stream);
+    streamCount = streams.size();
   }
 
   void getRange(LogName name, CompletableFuture<LogRange> future) {

@@ -104,6 +104,11 @@ public final class WriteService implements Watcher {
     cluster.runWhenReady(operation, () -> opens.submit(operation, open));
   }
 
+  /** Sets this loop's share of the client's memory limit. Thread-safe. */
+  public void setMaxPendingBytes(long byteCount) {
+    budget.setLimitBytes(byteCount);
+  }
+
   /** Thread-safe. */
   public long getPendingBytes() {
     return budget.getUsedBytes();
