@@ -46,7 +46,9 @@ Each step is correct within one history. So the guard belongs where histories ar
 - A commit position is not durable, so the comparison of entries also accepts records in the open segment as proof of a commit (R10), if the comparing node stores
   them. An epoch whose entry count does not exceed the committed one is a contradiction too; before, two first entries of a log passed.
 
-## Not covered
+## Not covered at first
+
+[Unique segment ids](unique-segment-ids.md) closes these, and replaces the removal of segments after a copy.
 
 - A running node that `trust-disks` gives up for read errors makes no copy. The copy would fail, and a restart would end its continuity in other partitions.
 - If all members of a partition are trusted on empty disks, its logs are gone, and their segments in other partitions are collected once the names are used again.

@@ -32,6 +32,7 @@ tests:
       - {series: 'puffin_storage_capacity_bytes{job="puffin",instance="a1"}', values: 1000x80}
       - {series: 'puffin_storage_full{job="puffin",instance="a1"}', values: 0x80}
       - {series: 'puffin_logs_at_limit{job="puffin",instance="a1"}', values: 0x80}
+      - {series: 'puffin_kept_copies{job="puffin",instance="a1"}', values: 0x80}
       - {series: 'puffin_config_reload_failing{job="puffin",instance="a1"}', values: 0x7 1 0x71}
       - {series: 'puffin_storage_damaged_records_total{job="puffin",instance="a1"}', values: 0x80}
       - {series: 'process_start_time_seconds{job="puffin",instance="a1"}', values: 0x80}
@@ -323,6 +324,23 @@ tests:
         eval_time: 1m
         exp_samples:
           - {labels: '{alertname="PuffinRecordsDamaged"}', value: 1}
+  - name: a node keeps a copy through a restart, until the operator removes it
+    interval: 15s
+    input_series:
+      - *up_a1
+      - *member_a1
+      - {series: 'puffin_kept_copies{job="puffin",instance="a1"}', values: 0x7 stale _x2 1x19 stale _x6 1x21 0x20}
+    promql_expr_test:
+      - {expr: *ever_fired, eval_time: 2m, exp_samples: []}
+      - expr: *firing
+        eval_time: 4m
+        exp_samples:
+          - {labels: '{alertname="PuffinHistoryKept"}', value: 1}
+      - expr: *firing
+        eval_time: 9m
+        exp_samples:
+          - {labels: '{alertname="PuffinHistoryKept"}', value: 1}
+      - {expr: *firing, eval_time: 17m, exp_samples: []}
   - name: a configuration is unusable, and a client retries a refused request
     interval: 15s
     input_series:

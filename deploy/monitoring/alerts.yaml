@@ -166,6 +166,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} cannot use its configuration file, and keeps its previous rules."
           action: Run `puffin cluster health` to see the cause.
+      - alert: PuffinHistoryKept
+        # The range bridges the gaps in the series while the node restarts.
+        expr: last_over_time(puffin_kept_copies[5m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has kept a copy of its data directory, which may hold records that the cluster lacks."
+          action: Export the copy that `puffin cluster health` names, reconcile it with the logs, then remove it.
       - alert: PuffinRecordsDamaged
         # Damage that is found during a start precedes the first scrape, and is no increase.
         expr: >-

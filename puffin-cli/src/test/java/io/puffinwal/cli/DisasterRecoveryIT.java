@@ -92,6 +92,7 @@ class DisasterRecoveryIT extends CommandClusterFixture {
 
     runner.runSuccessfully("cluster trust-disks a1 b1 --yes");
 
+    removeKeptCopies();
     assertClusterRecovers();
   }
 
@@ -113,6 +114,7 @@ class DisasterRecoveryIT extends CommandClusterFixture {
     startNodes("c1");
     waitUntilServing("c1");
     runner.runSuccessfully("cluster trust-disks a1 b1 --yes");
+    removeKeptCopies();
     assertClusterRecovers();
   }
 
@@ -241,6 +243,17 @@ class DisasterRecoveryIT extends CommandClusterFixture {
     runner.waitForOutput(
         "cluster health --timeout 5s",
         "(?s)^(?=.*STATE_LOST|.*ZONE_VACANT)(?!.*Node " + nodeId + " [^\n]*unreachable)");
+  }
+
+  /** Every node makes a copy once a disk that was found empty is trusted. */
+  private void removeKeptCopies() throws Exception {
+    for (String nodeId : List.of("a1", "b1", "c1")) {
+      runner
+          .waitForOutput(
+              "cluster health --timeout 5s", "Node %s .* has kept .*kept-".formatted(nodeId))
+          .assertExitCode(1);
+      Files.move(findKeptCopy(nodeId), directory.resolve("reconciled-" + nodeId));
+    }
   }
 
   private Path findKeptCopy(String nodeId) throws IOException {

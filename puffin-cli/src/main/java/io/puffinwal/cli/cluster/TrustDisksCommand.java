@@ -54,13 +54,18 @@ final class TrustDisksCommand extends AdminCommand {
             .formatted(plan.partitionCount(), String.join(", ", nodeIds));
     if (!plan.abandonedNodeIds().isEmpty()) {
       preview +=
-          "%nThe state of these partitions on %s is ignored from now on. A missing node that returns keeps a copy of it."
+          "%nThe state of these partitions on %s is ignored from now on. Each of these nodes keeps a copy of it before it rejoins."
               .formatted(String.join(", ", plan.abandonedNodeIds()));
     }
     if (!plan.reinstatedNodeIds().isEmpty()) {
       preview +=
           "%nWarning: %s started on an empty, rolled-back or damaged disk. Proceed only if the intact disk is back."
               .formatted(String.join(", ", plan.reinstatedNodeIds()));
+    }
+    if (plan.restartsAllNodes()) {
+      preview +=
+          "%nEvery node restarts and copies its data directory, which stops all logs meanwhile."
+              .formatted();
     }
     return preview;
   }

@@ -87,7 +87,7 @@ public record MetadataEntry(
   public MetadataEntry startEpoch(
       long newEpoch, long ownerId, long endSequence, long closingEpoch, int partition) {
     List<Segment> newSegments = closeSegments(endSequence, closingEpoch);
-    newSegments.add(Segment.createOpen(newEpoch, 0, ownerId, partition, endSequence));
+    newSegments.add(Segment.createFirst(newEpoch, ownerId, partition, endSequence));
     return new MetadataEntry(
         newEpoch,
         endSequence,

@@ -22,6 +22,15 @@ public record Segment(
     long endSequence,
     long closingEpoch) {
 
+  /**
+   * R10: an epoch's ordinals start at 30 bits of its random owner id. Two histories (R22) can grant
+   * the same epoch, and must not store different records under one segment id.
+   */
+  static Segment createFirst(long epoch, long ownerId, int partition, long startSequence) {
+    return createOpen(
+        epoch, (int) (ownerId >>> (Long.SIZE - 30)), ownerId, partition, startSequence);
+  }
+
   static Segment createOpen(
       long epoch, int ordinal, long ownerId, int partition, long startSequence) {
     return new Segment(epoch, ordinal, ownerId, partition, startSequence, startSequence, 0);

@@ -46,8 +46,8 @@ final class BlockedJoins {
 
   private String describeConflict(List<Integer> partitions) {
     return ("Replicas hold contradicting committed state, so these are stopped: %s. A node's output names each log after 'Contradicting replicas'. "
-            + "Save the data directories, format the nodes that hold the wrong history, "
-            + "then name the others in 'puffin cluster trust-disks'.")
+            + "Name the nodes that hold the right history in 'puffin cluster trust-disks'. "
+            + "Every node then restarts and keeps a copy of its data directory.")
         .formatted(HealthEvaluator.describePartitions(partitions));
   }
 

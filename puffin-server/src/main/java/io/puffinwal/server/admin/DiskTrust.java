@@ -28,42 +28,58 @@ final class DiskTrust {
     }
     SortedMap<String, NodeInfo> nodes = new TreeMap<>(state.nodes());
     for (int partition = 0; partition < partitions.size(); partition++) {
-      protectDisks(nodes, state.getMembership(partition), partitions.get(partition), request);
+      protectDisks(nodes, state.getMembership(partition), partitions.get(partition));
     }
     return state.withPartitions(partitions).withNodes(nodes);
   }
 
   /**
    * R22: if the operator's statement is false, a disk that the partition resumes without holds the
-   * only copy of records. Its node must keep a copy of it before it erases anything.
+   * only copy of records. Its node must keep a copy of it before it erases anything. After a
+   * conflict or a loss of state, that is every node: the partition's metadata logs may omit
+   * segments in any other partition, which would be collected (R15).
    */
   private static void protectDisks(
-      SortedMap<String, NodeInfo> nodes, Membership before, Membership after, TrustDisks request) {
+      SortedMap<String, NodeInfo> nodes, Membership before, Membership after) {
     if (after.equals(before)) {
       return;
     }
-    List<String> ignoredNodeIds = new ArrayList<>();
-    if (before.hasConflict() || revokesLoss(before, after)) {
-      ignoredNodeIds.addAll(before.formerNodeIds());
-    }
-    for (Member member : before.members()) {
-      if (member.isLost()) {
-        // The disk that the node had before its present one may still exist.
-        nodes.computeIfPresent(
-            member.nodeId(), (_, node) -> node.raiseMinDiskIncarnation(node.incarnation()));
-      } else if (request.missingNodeIds().contains(member.nodeId())
-          && !after.members().contains(member)) {
-        ignoredNodeIds.add(member.nodeId());
-      }
-    }
-    ignoredNodeIds.forEach(
-        nodeId ->
-            nodes.computeIfPresent(
-                nodeId, (_, node) -> node.raiseMinDiskIncarnation(node.incarnation() + 1)));
+    nodes.replaceAll(
+        (nodeId, node) -> {
+          boolean isAbandoned =
+              (after.isLostMember(nodeId) && !before.isLostMember(nodeId))
+                  || (before.commitSet().containsNode(nodeId)
+                      && !after.commitSet().containsNode(nodeId));
+          if (affectsAllNodes(before, after) || isAbandoned) {
+            return node.raiseMinDiskIncarnation(node.incarnation() + 1);
+          }
+          // The disk that a lost member had before its present one may still exist.
+          return before.isLostMember(nodeId)
+              ? node.raiseMinDiskIncarnation(node.incarnation())
+              : node;
+        });
+  }
+
+  static boolean affectsAllNodes(Membership before, Membership after) {
+    return before.hasConflict() != after.hasConflict() || revokesLoss(before, after);
   }
 
   private static boolean revokesLoss(Membership before, Membership after) {
     return (before.selectZones(Member::isLost) & ~after.selectZones(Member::isLost)) != 0;
+  }
+
+  /** A conflict is resolved against the members that {@code request} does not name. */
+  static Membership trustDisks(
+      Membership membership, Predicate<String> isAvailable, TrustDisks request) {
+    Membership candidate = membership;
+    for (int zoneIndex = 0; zoneIndex < membership.members().size(); zoneIndex++) {
+      String nodeId = membership.members().get(zoneIndex).nodeId();
+      if (membership.hasConflict() && !request.trustedNodeIds().contains(nodeId)) {
+        candidate = candidate.markLost(zoneIndex);
+      }
+    }
+    Membership result = unblockJoins(candidate, isAvailable, request);
+    return result.equals(candidate) ? membership : result;
   }
 
   /**
@@ -73,7 +89,7 @@ final class DiskTrust {
    * that was found empty, old or damaged never replaces a missing member: it is trusted only while
    * all others answer, and joins then read all of them.
    */
-  static Membership trustDisks(
+  private static Membership unblockJoins(
       Membership membership, Predicate<String> isAvailable, TrustDisks request) {
     int availableZoneMask = membership.selectZones(member -> isAvailable.test(member.nodeId()));
     int trustedZoneMask =
@@ -82,7 +98,6 @@ final class DiskTrust {
                 member ->
                     request.trustedNodeIds().contains(member.nodeId())
                         && (request.revokesLoss() || !member.isLost()));
-    // Contradicting records have valid checksums, so an untrusted member must have lost its disk.
     boolean isApplicable =
         membership.hasConflict()
             ? (membership.selectZones(member -> !member.isLost()) & ~trustedZoneMask) == 0

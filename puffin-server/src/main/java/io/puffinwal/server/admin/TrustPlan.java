@@ -14,13 +14,15 @@ import java.util.TreeSet;
  * @param remainingPartitionCount the partitions whose joins stay blocked
  * @param abandonedNodeIds the missing or unreadable nodes whose state it gives up
  * @param reinstatedNodeIds the trusted nodes whose disks had been found empty, old or damaged
+ * @param restartsAllNodes true if every node must copy its data directory (R22)
  */
 public record TrustPlan(
     TrustDisks request,
     int partitionCount,
     int remainingPartitionCount,
     SortedSet<String> abandonedNodeIds,
-    SortedSet<String> reinstatedNodeIds) {
+    SortedSet<String> reinstatedNodeIds,
+    boolean restartsAllNodes) {
   public static TrustPlan fromPoll(ClusterPoll poll, List<String> trustedNodeIds) {
     UnavailableSources unavailable = UnavailableSources.fromPoll(poll);
     TrustDisks request =
@@ -33,12 +35,14 @@ public record TrustPlan(
     SortedSet<String> reinstatedNodeIds = new TreeSet<>();
     int partitionCount = 0;
     int remainingCount = 0;
+    boolean restartsAllNodes = false;
     for (int partition = 0; partition < poll.state().partitions().size(); partition++) {
       Membership before = poll.state().getMembership(partition);
       Membership after =
           DiskTrust.trustDisks(
               before, unavailable.selectAvailableNodes(partition, before), request);
       partitionCount += after.equals(before) ? 0 : 1;
+      restartsAllNodes |= DiskTrust.affectsAllNodes(before, after);
       remainingCount +=
           after.hasConflict() || !unavailable.listUncoveredNodes(partition, after).isEmpty()
               ? 1
@@ -63,6 +67,7 @@ public record TrustPlan(
         partitionCount,
         remainingCount,
         abandonedNodeIds,
-        reinstatedNodeIds);
+        reinstatedNodeIds,
+        restartsAllNodes);
   }
 }

@@ -3,7 +3,6 @@ package io.puffinwal.server.lifecycle;
 import io.puffinwal.protocol.cluster.ClusterState;
 import io.puffinwal.runtime.EventLoop;
 import io.puffinwal.storage.LogStore;
-import io.puffinwal.storage.StoredLog;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -57,30 +56,6 @@ final class HistoryKeeper {
 
   @Nullable String findWaitCause() {
     return waitCause;
-  }
-
-  /**
-   * After a copy, removes the segments of the members that {@code diskState} has on this node and
-   * {@code state} does not. Another history can have used their ids for other records, which no
-   * checksum reveals.
-   */
-  void removeReplacedSegments(ClusterState diskState, ClusterState state) {
-    if (!isCopied) {
-      return;
-    }
-    for (StoredLog log : store.listLogs()) {
-      int partition = log.getId().partition();
-      if (!log.getId().isMetadataLog()
-          && holdsMember(diskState, partition)
-          && !holdsMember(state, partition)) {
-        store.removeLog(log);
-      }
-    }
-  }
-
-  private boolean holdsMember(ClusterState state, int partition) {
-    return state.getMembership(partition).members().stream()
-        .anyMatch(member -> member.nodeId().equals(store.getNodeId()) && !member.isLost());
   }
 
   private void reportWait(String detail) {

@@ -442,9 +442,6 @@ public final class NodeStartup {
         () -> {
           if (!isStopped) {
             store.beginIncarnation(claim.ownerIncarnation());
-            if (diskState != null) {
-              keeper.removeReplacedSegments(diskState.state(), stored.state());
-            }
             whenDurable.accept(() -> recordFirstMark(recorder, stored));
           }
         });

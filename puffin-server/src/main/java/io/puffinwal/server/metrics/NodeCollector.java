@@ -7,6 +7,7 @@ import io.puffinwal.runtime.transport.NettyRuntime;
 import io.puffinwal.runtime.transport.TransportStatistics;
 import io.puffinwal.server.config.ConfigReloader;
 import io.puffinwal.server.hold.HeldSpace;
+import io.puffinwal.server.lifecycle.KeptCopies;
 import io.puffinwal.server.metadata.ZooKeeperMetadataStore;
 import io.puffinwal.server.node.NodeGauges;
 import io.puffinwal.server.node.StorageNode;
@@ -23,6 +24,7 @@ public final class NodeCollector {
   private final RequestMetrics requests;
   private final ZooKeeperMetadataStore zooKeeper;
   private final ConfigReloader reloader;
+  private final KeptCopies keptCopies;
 
   public NodeCollector(
       NettyRuntime runtime,
@@ -30,13 +32,15 @@ public final class NodeCollector {
       StorageNode node,
       RequestMetrics requests,
       ZooKeeperMetadataStore zooKeeper,
-      ConfigReloader reloader) {
+      ConfigReloader reloader,
+      KeptCopies keptCopies) {
     this.runtime = runtime;
     this.store = store;
     this.node = node;
     this.requests = requests;
     this.zooKeeper = zooKeeper;
     this.reloader = reloader;
+    this.keptCopies = keptCopies;
   }
 
   /** Returns immutable snapshots. Those of the cluster and repair are absent until it serves. */
@@ -56,6 +60,10 @@ public final class NodeCollector {
         "config_reload_failing",
         "1 while the configuration file is unusable",
         reloader.getError() == null ? 0 : 1);
+    builder.addGauge(
+        "kept_copies",
+        "Copies of the data directory that await an operator",
+        keptCopies.listPaths().size());
     NodeGauges gauges = node.getGauges();
     if (gauges != null) {
       collectQueues(builder, gauges);

@@ -148,13 +148,14 @@ public final class NodeServer implements AutoCloseable {
     metadataStore.startMonitor();
     JournalStore store = openStore();
     RequestMetrics metrics = new RequestMetrics();
+    var keptCopies = new KeptDirectories(config.dataDirectory(), runtime);
     StorageNode node =
         new StorageNode(
             NodeEnvironment.createOnRuntime(
                 runtime,
                 store,
                 metadataStore,
-                new KeptDirectories(config.dataDirectory(), runtime),
+                keptCopies,
                 createAccessPolicy(config.accessRules()),
                 config.node(),
                 metrics),
@@ -168,7 +169,9 @@ public final class NodeServer implements AutoCloseable {
         () -> {
           components =
               new Components(
-                  node, new NodeCollector(runtime, store, node, metrics, metadataStore, reloader));
+                  node,
+                  new NodeCollector(
+                      runtime, store, node, metrics, metadataStore, reloader, keptCopies));
           // The first collection loads classes for 25 ms, which must not delay live requests.
           components.collector.collectMetrics();
           node.setSecurityFindings(

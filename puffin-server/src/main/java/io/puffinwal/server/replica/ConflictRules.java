@@ -94,7 +94,7 @@ public final class ConflictRules {
   private static boolean precedesSegment(Segment left, Segment right) {
     return left.epoch() != right.epoch()
         ? left.epoch() < right.epoch()
-        : left.ordinal() < right.ordinal();
+        : left.ownerId() == right.ownerId() && left.ordinal() < right.ordinal();
   }
 
   /** An epoch has one owner, and later entries copy the closed segments of a committed one. */

@@ -19,6 +19,20 @@ class ConflictRulesTest {
   private static final MetadataEntry SECOND = FIRST.startEpoch(2, 22, 5, 0);
 
   @Test
+  void detectsTwoOwnersOfAnEpochWhoseOrdinalsDiffer() {
+    MetadataEntry rival = FIRST.startEpoch(2, -1, 5, 0);
+
+    assertThat(
+            areContradictory(
+                createCommitted(SECOND, 2), createCommitted(rival.startEpoch(3, 33, 6, 0), 3)))
+        .isTrue();
+    assertThat(
+            areContradictory(
+                createCommitted(rival, 2), createCommitted(SECOND.startEpoch(3, 33, 6, 0), 3)))
+        .isTrue();
+  }
+
+  @Test
   void detectsTwoOwnersOfAnEpochAlsoAfterALaterTakeover() {
     MetadataEntry rival = FIRST.startEpoch(2, 23, 5, 0);
 

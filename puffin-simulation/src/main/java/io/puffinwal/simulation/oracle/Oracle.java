@@ -16,10 +16,12 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.EnumMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +34,7 @@ public final class Oracle {
   private final Map<String, LogHistory> logByName = new LinkedHashMap<>();
   private final Map<String, ConsumerHistory> consumerByName = new LinkedHashMap<>();
   private final Map<QuorumLogId, QuorumLogHistory> quorumLogById = new LinkedHashMap<>();
+  private final Set<QuorumLogId> usedEpochIds = new HashSet<>();
   private final Map<Host, DiskHistory> diskByHost = new LinkedHashMap<>();
   private final Map<RarePath, long[]> countByPath = new EnumMap<>(RarePath.class);
   private final MembershipChecker membershipChecker = new MembershipChecker(this);
@@ -158,7 +161,11 @@ public final class Oracle {
       history = new QuorumLogHistory(this, id);
       quorumLogById.put(id, history);
       membershipChecker.addQuorumLog(history);
-      countPathIf(id.ordinal() > 0 && !DeletedLogPage.isPageId(id), RarePath.SEGMENT_ROLLED);
+      countPathIf(
+          !id.isMetadataLog()
+              && !DeletedLogPage.isPageId(id)
+              && !usedEpochIds.add(new QuorumLogId(id.name(), 0, id.epoch(), 0)),
+          RarePath.SEGMENT_ROLLED);
     }
     return history;
   }

@@ -52,13 +52,12 @@ class ConflictScenarioTest extends Scenario {
     assertThat(writer.getPendingCount()).isEqualTo(1);
     assertThat(cluster.getOperator().findHealthProblem()).contains("CONFLICT");
 
-    trustDisks("a0", "b0");
+    trustDisks("a0");
     assertThat(getMembership().hasConflict()).isTrue();
-    getVoter(ZONE_C).wipeDisk();
-    getVoter(ZONE_C).start();
-    waitUntil(() -> getMember(ZONE_C).isLost());
+    assertThat(cluster.listNodes()).allMatch(node -> node.listKeptCopies().isEmpty());
     trustDisks("a0", "b0");
-    waitUntil(() -> writer.getPendingCount() == 0);
+    waitUntil(() -> writer.getPendingCount() == 0 && cluster.hasAllVoters());
+    assertThat(cluster.listNodes()).allMatch(node -> node.listKeptCopies().size() == 1);
     assertThat(replayLog()).isEqualTo(4);
   }
 
@@ -107,13 +106,18 @@ class ConflictScenarioTest extends Scenario {
             process,
             network.createEndpoint(process),
             cluster.getState().nodes().values().stream().map(NodeInfo::address).toList());
+    // Like the command, it repeats a request whose node has restarted before its response.
     List<Boolean> results = new ArrayList<>();
-    admin.trustDisks(
-        new TrustDisks(List.of(nodeIds), List.of(), List.of(), false),
-        _ -> results.add(true),
-        _ -> results.add(false));
-    waitUntil(() -> !results.isEmpty());
+    while (!results.contains(true)) {
+      int attemptCount = results.size();
+      assertThat(attemptCount).isLessThan(20);
+      admin.trustDisks(
+          new TrustDisks(List.of(nodeIds), List.of(), List.of(), false),
+          _ -> results.add(true),
+          _ -> results.add(false));
+      waitUntil(() -> results.size() > attemptCount);
+      runMillis(500);
+    }
     admin.close();
-    assertThat(results).containsExactly(true);
   }
 }

@@ -151,6 +151,7 @@ class DiskScenarioTest extends Scenario {
             "'puffin cluster trust-disks " + getVoter(ZONE_B).getId() + "'");
     // The simulated operator runs that command.
     waitUntil(() -> countPath(RarePath.DISKS_TRUSTED) > 0 && cluster.hasAllVoters());
+    assertThat(getVoter(ZONE_A).listKeptCopies()).hasSize(1);
     assertThat(storesRecord(getVoter(ZONE_A), committed)).isTrue();
     assertThat(openWriter().getSettledEndSequence()).isEqualTo(1);
   }

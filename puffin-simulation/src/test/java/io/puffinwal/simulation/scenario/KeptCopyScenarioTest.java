@@ -2,10 +2,12 @@ package io.puffinwal.simulation.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.puffinwal.protocol.message.MessageType;
 import io.puffinwal.protocol.message.TrustDisks;
 import io.puffinwal.server.admin.AdminClient;
 import io.puffinwal.simulation.cluster.SimulatedNode;
 import io.puffinwal.simulation.oracle.AppendHistory;
+import io.puffinwal.simulation.workload.SimulatedWriter;
 import java.util.List;
 import org.junit.jupiter.api.RepeatedTest;
 
@@ -14,7 +16,7 @@ class KeptCopyScenarioTest extends Scenario {
   private static final int RECORD_COUNT = 3;
 
   @RepeatedTest(SEED_COUNT)
-  void stoppedNodeCopiesItsDiskOnceAndDiscardsItsSegments() {
+  void stoppedNodeCopiesItsDiskOnce() {
     startCluster(1);
     AppendHistory append = commitRecords(openWriter(), RECORD_COUNT).getFirst();
     runMillis(1000);
@@ -24,9 +26,8 @@ class KeptCopyScenarioTest extends Scenario {
 
     missing.start();
 
-    waitUntil(() -> missing.getGauges() != null);
-    assertThat(storesRecord(missing, append)).isFalse();
-    waitUntil(() -> storesRecord(missing, append));
+    waitUntil(missing::isReady);
+    assertThat(storesRecord(missing, append)).isTrue();
     missing.crash();
     missing.start();
     waitUntil(missing::isReady);
@@ -48,6 +49,34 @@ class KeptCopyScenarioTest extends Scenario {
 
     waitUntil(() -> getMember(ZONE_B).isVoter());
     assertThat(missing.listKeptCopies()).hasSize(1);
+    assertThat(replayLog()).isEqualTo(RECORD_COUNT);
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void recordsThatOnlyTheGivenUpNodeStoresReturnToTheCluster() {
+    startCluster(1);
+    SimulatedWriter writer = openWriter();
+    Runnable resumeBackfill = dropMessages(matchType(MessageType.READ));
+    disconnect(writer.getClient(), ZONE_C);
+    AppendHistory append = commitRecords(writer, RECORD_COUNT).getFirst();
+    runMillis(1000);
+    killClient(writer.getClient());
+    getVoter(ZONE_A).wipeDisk();
+    getVoter(ZONE_A).start();
+    runMillis(3000);
+    waitUntil(cluster::hasAllVoters);
+    SimulatedNode missing = getVoter(ZONE_B);
+    assertThat(cluster.listNodes())
+        .filteredOn(node -> storesRecord(node, append))
+        .containsExactly(missing);
+    missing.losePower();
+    giveUpZoneB();
+    resumeBackfill.run();
+
+    missing.start();
+
+    waitUntil(missing::isReady);
+    waitUntil(() -> cluster.listNodes().stream().allMatch(node -> storesRecord(node, append)));
     assertThat(replayLog()).isEqualTo(RECORD_COUNT);
   }
 

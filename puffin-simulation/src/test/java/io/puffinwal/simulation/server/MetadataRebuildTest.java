@@ -6,9 +6,16 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.puffinwal.client.LogWriter;
 import io.puffinwal.client.PuffinClient;
+import io.puffinwal.protocol.LogName;
+import io.puffinwal.protocol.QuorumLogId;
 import io.puffinwal.protocol.cluster.Member;
 import io.puffinwal.protocol.cluster.NodeInfo;
+import io.puffinwal.protocol.message.Read;
+import io.puffinwal.protocol.message.Records;
+import io.puffinwal.protocol.message.TrafficClass;
 import io.puffinwal.protocol.message.TrustDisks;
+import io.puffinwal.runtime.rpc.ChannelListener;
+import io.puffinwal.runtime.rpc.NodePool;
 import io.puffinwal.server.access.AccessPolicy;
 import io.puffinwal.server.lifecycle.MetadataRebuild;
 import io.puffinwal.server.lifecycle.RebuildPlan;
@@ -387,25 +394,7 @@ class MetadataRebuildTest {
 
   @Test
   void refusesForkInWhichBothHistoriesCommittedAndKeepsEveryDisk() {
-    startCluster(1, 1);
-    killNodes(List.of("c0"));
-    cluster.runFor(SETTLING_DURATION);
-    killNodes(nodeIds);
-    var backup = cluster.metadata.copyValues();
-    MemoryDisk.Snapshot snapshotOfA = cluster.getNode("a0").getDisk().createSnapshot();
-    MemoryDisk.Snapshot snapshotOfB = cluster.getNode("b0").getDisk().createSnapshot();
-    startNodes(nodeIds);
-    appendToAllLogs();
-    cluster.runFor(SETTLING_DURATION);
-    killNodes(nodeIds);
-    cluster.getNode("a0").getDisk().restoreSnapshot(snapshotOfA);
-    cluster.getNode("b0").getDisk().restoreSnapshot(snapshotOfB);
-    cluster.machines.replaceMetadata(backup);
-    startNodes(List.of("a0", "b0"));
-    expectedRecords.removeLast();
-    appendToAllLogs();
-    startNodes(nodeIds);
-    startNodes(nodeIds);
+    commitInTwoHistories(() -> {});
 
     assertThatThrownBy(() -> rebuildMetadata(false))
         .hasMessageContainingAll("--accept-fork", "[a0, b0]", "[c0]");
@@ -415,6 +404,52 @@ class MetadataRebuildTest {
     rebuildMetadata(false);
     cluster.runFor(SETTLING_DURATION);
 
+    assertThat(cluster.listNodes()).allMatch(node -> node.listKeptCopies().size() == 1);
+  }
+
+  /** Both histories open each log at the same epoch, and checksums cannot tell them apart. */
+  @Test
+  void servesNoRecordOfTheLosingHistory() {
+    commitInTwoHistories(
+        () -> {
+          killNodes(List.of("a0", "b0"));
+          cluster.changeState(
+              state ->
+                  state.withPartitions(
+                      state.partitions().stream().map(each -> each.markLost(2)).toList()));
+          cluster.runFor(SETTLING_DURATION);
+        });
+    acceptsFork = true;
+
+    rebuildMetadata(false);
+
+    cluster.waitUntilReady();
+    cluster.runFor(SETTLING_DURATION);
+    for (String name : LOG_NAMES) {
+      var segment = runClient(client -> client.describeLog(name)).segments().getLast();
+      var id =
+          new QuorumLogId(
+              LogName.of(name), segment.partition(), segment.epoch(), segment.ordinal());
+      assertThat(readPayloads("c0", id)).containsExactly(expectedRecords.getLast());
+    }
+    assertAllRecordsSurvive();
+  }
+
+  /** A name that is opened again makes the collector delete its earlier segments on any node. */
+  @Test
+  void everyNodeKeepsACopyWhenEmptyDisksAreTrusted() {
+    startCluster(1, 2);
+    List<String> wipedIds =
+        cluster.getState().getMembership(0).members().stream().map(Member::nodeId).toList();
+    killNodes(wipedIds);
+    wipedIds.forEach(nodeId -> cluster.getNode(nodeId).wipeDisk());
+    startNodes(wipedIds);
+
+    trustDisks(new TrustDisks(wipedIds, List.of(), List.of(), true));
+
+    assertThat(stoppedNodeIds).containsExactlyInAnyOrderElementsOf(nodeIds);
+    startNodes(nodeIds);
+    cluster.waitUntilReady();
     assertThat(cluster.listNodes()).allMatch(node -> node.listKeptCopies().size() == 1);
   }
 
@@ -531,6 +566,45 @@ class MetadataRebuildTest {
     return backup;
   }
 
+  /** Leaves c0 in one history, and a0 and b0 in another, whose records are expected. */
+  private void commitInTwoHistories(Runnable finishFirstHistory) {
+    startCluster(1, 1);
+    killNodes(List.of("c0"));
+    cluster.runFor(SETTLING_DURATION);
+    killNodes(nodeIds);
+    var backup = cluster.metadata.copyValues();
+    MemoryDisk.Snapshot snapshotOfA = cluster.getNode("a0").getDisk().createSnapshot();
+    MemoryDisk.Snapshot snapshotOfB = cluster.getNode("b0").getDisk().createSnapshot();
+    startNodes(nodeIds);
+    appendToAllLogs("first-history");
+    cluster.runFor(SETTLING_DURATION);
+    finishFirstHistory.run();
+    killNodes(nodeIds);
+    cluster.getNode("a0").getDisk().restoreSnapshot(snapshotOfA);
+    cluster.getNode("b0").getDisk().restoreSnapshot(snapshotOfB);
+    cluster.machines.replaceMetadata(backup);
+    startNodes(List.of("a0", "b0"));
+    expectedRecords.removeLast();
+    appendToAllLogs();
+    startNodes(nodeIds);
+    startNodes(nodeIds);
+  }
+
+  private List<String> readPayloads(String nodeId, QuorumLogId id) {
+    SimulatedProcess process = cluster.createProcess("operator");
+    var nodes =
+        new NodePool(
+            process, cluster.createNetwork(process), cluster.getState(), new ChannelListener() {});
+    var payloads = new CompletableFuture<List<byte[]>>();
+    nodes
+        .getChannel(nodeId, TrafficClass.BULK)
+        .request(
+            new Read(id, 0, 1, 1 << 10),
+            TIMEOUT,
+            response -> payloads.complete(((Records) response).records().copyPayloads()));
+    return waitForResult(payloads).stream().map(payload -> new String(payload, UTF_8)).toList();
+  }
+
   private MetadataRebuild previewRebuildOfErasedStore() {
     startCluster(1, 2);
     cluster.machines.replaceMetadata(Map.of());
@@ -539,14 +613,11 @@ class MetadataRebuildTest {
 
   /** R21: no node joins without the knowledge of a whole zone of the commit set, except so. */
   private void declareGone(String missingId, String trustedId) {
-    cluster
-        .machines
-        .getOperator()
-        .createAdminClient()
-        .trustDisks(
-            new TrustDisks(List.of(trustedId), List.of(missingId), List.of(), false),
-            _ -> {},
-            _ -> {});
+    trustDisks(new TrustDisks(List.of(trustedId), List.of(missingId), List.of(), false));
+  }
+
+  private void trustDisks(TrustDisks request) {
+    cluster.machines.getOperator().createAdminClient().trustDisks(request, _ -> {}, _ -> {});
     cluster.runFor(SETTLING_DURATION);
   }
 
@@ -616,7 +687,10 @@ class MetadataRebuildTest {
   }
 
   private void appendToAllLogs() {
-    String payload = "record-" + expectedRecords.size();
+    appendToAllLogs("record-" + expectedRecords.size());
+  }
+
+  private void appendToAllLogs(String payload) {
     for (String name : LOG_NAMES) {
       Function<LogWriter, CompletableFuture<Long>> append =
           writer -> writer.appendRecord(payload.getBytes(UTF_8));
