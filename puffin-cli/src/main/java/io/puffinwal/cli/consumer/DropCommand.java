@@ -15,7 +15,7 @@ import picocli.CommandLine.Parameters;
 
 @Command(
     name = "drop",
-    description = "Remove a consumer and its cursors, so that owners release the records it holds.",
+    description = "Remove a consumer and its cursors, so that nodes release the records it holds.",
     footer = {"%nExample:", "  puffin consumer drop warehouse --yes"})
 final class DropCommand implements Runnable {
   @Parameters(paramLabel = "NAME", description = "The consumer's name.")
