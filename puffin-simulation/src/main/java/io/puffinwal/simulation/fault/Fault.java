@@ -27,6 +27,8 @@ public enum Fault {
    * A move that some nodes and the clients learn about late, so that old members keep answering.
    */
   HIDDEN_VOTER_MOVE(Scope.NODE),
+  /** A consumer registers and owners truncate while one node receives no cluster state. */
+  HIDDEN_REGISTRATION(Scope.NODE),
   FALSE_SLOW_CONDITION(Scope.NODE),
   EARLY_TOMBSTONE_GENERATION(Scope.NODE),
   NODE_ISOLATION(Scope.NODE),

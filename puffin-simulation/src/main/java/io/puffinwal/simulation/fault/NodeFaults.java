@@ -3,12 +3,14 @@ package io.puffinwal.simulation.fault;
 import io.puffinwal.protocol.cluster.NodeInfo;
 import io.puffinwal.protocol.message.ClusterDelta;
 import io.puffinwal.protocol.message.ClusterStateResponse;
+import io.puffinwal.protocol.message.NodeMetadata;
 import io.puffinwal.simulation.cluster.SimulatedCluster;
 import io.puffinwal.simulation.cluster.SimulatedNode;
 import io.puffinwal.simulation.runtime.CpuCost;
 import io.puffinwal.simulation.runtime.Host;
 import io.puffinwal.simulation.runtime.RandomSource;
 import io.puffinwal.simulation.runtime.SimulatedProcess;
+import io.puffinwal.simulation.workload.SimulatedClient;
 import java.time.Duration;
 import java.util.List;
 
@@ -69,6 +71,7 @@ final class NodeFaults {
       case MOVED_VOTER ->
           cluster.moveVoter(random.nextInt(cluster.getSettings().partitionCount()), node);
       case HIDDEN_VOTER_MOVE -> moveVotersUnnoticed(node);
+      case HIDDEN_REGISTRATION -> registerConsumerUnnoticed(node);
       case FALSE_SLOW_CONDITION ->
           cluster.changeState(
               state ->
@@ -94,6 +97,44 @@ final class NodeFaults {
     } else {
       new FileDamage(cluster, node, random).makeRangeUnreadable();
     }
+  }
+
+  private void registerConsumerUnnoticed(SimulatedNode staleNode) {
+    List<SimulatedClient> clients = listRunningClients();
+    if (clients.isEmpty()) {
+      return;
+    }
+    Host host = staleNode.getHost();
+    Runnable endOutage = cluster.getMetadata().addOutage(host::equals);
+    Runnable stopDropping =
+        cluster
+            .getNetwork()
+            .addDropFilter(
+                delivery ->
+                    delivery.message() instanceof NodeMetadata
+                        && delivery.receiver().getHost().equals(host));
+    timer.scheduleRecovery(
+        () -> {
+          endOutage.run();
+          stopDropping.run();
+        });
+    random
+        .pickElement(clients)
+        .openConsumer(
+            cluster.getOracle().getConsumer("late", "log"),
+            consumer -> {
+              consumer.close();
+              for (SimulatedClient client : listRunningClients()) {
+                List.copyOf(client.listWriters())
+                    .forEach(writer -> writer.truncateLog(writer.getCommittedEndSequence()));
+              }
+            });
+  }
+
+  private List<SimulatedClient> listRunningClients() {
+    return cluster.listClients().stream()
+        .filter(client -> client.getProcess().isRunning())
+        .toList();
   }
 
   private void moveVotersUnnoticed(SimulatedNode target) {
