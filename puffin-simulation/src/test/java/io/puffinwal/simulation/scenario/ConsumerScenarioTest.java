@@ -156,6 +156,46 @@ class ConsumerScenarioTest extends ConsumerScenario {
   }
 
   @RepeatedTest(SEED_COUNT)
+  void ownerThatMissesARegistrationDoesNotDeleteItsLog() {
+    startCluster(1);
+    SimulatedWriter writer = openWriter();
+    commitRecords(writer, 3);
+    Runnable heal =
+        dropMessages(matchType(MessageType.GET_CLUSTER_DELTA).and(matchSender(writer.getClient())));
+    openConsumer(startClient()).close();
+
+    Operation<Long> deletion = writer.deleteLog();
+    runMillis(1000);
+    heal.run();
+
+    assertThat(waitForFailure(deletion)).hasMessageContaining("consumer=feed cursor=0");
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void instanceThatMissesItsDropDoesNotSkipReleasedRecords() {
+    startCluster(1);
+    SimulatedClient client = startClient();
+    SimulatedConsumer consumer = openConsumer(client);
+    dropMessages(matchType(MessageType.GET_CLUSTER_DELTA).and(matchSender(client)));
+    runMillis(500);
+    client.getProcess().pause();
+    waitForValue(startClient().dropConsumer(getFeed()));
+    SimulatedWriter writer = openWriter();
+    AppendHistory released = commitRecords(writer, 6).getFirst();
+    waitForValue(writer.truncateLog(3));
+    waitUntilReleased(released);
+
+    client.getProcess().resume();
+    Operation<List<LogPage>> poll = consumer.pollPages();
+    runMillis(3000);
+
+    assertThat(poll.isDone()).isFalse();
+    network.heal();
+    waitUntil(poll::isDone);
+    assertThat(waitForFailure(consumer.pollPages())).isInstanceOf(ConsumerNotFoundException.class);
+  }
+
+  @RepeatedTest(SEED_COUNT)
   void findsNewLogsWithoutListingAgain() {
     startCluster(createSettings(1).withPartitionCount(4));
     SimulatedConsumer consumer = openConsumer(startClient());
