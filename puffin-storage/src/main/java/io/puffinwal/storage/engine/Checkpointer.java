@@ -15,8 +15,7 @@ import java.util.function.Consumer;
 /**
  * Writes one checkpoint: a snapshot of every log, a few at a time, between the other journal
  * entries. Once both streams and both manifests are durable, it releases the files that no snapshot
- * refers to, and those that a pass had emptied before it started. Only {@link JournalReclaimer}
- * also releases files, and neither uses a stored summary.
+ * refers to, and those that a pass had emptied before it started. Nothing else releases files.
  *
  * <p>Tasks encode the snapshots and mark their files. The event loop copies the result into the
  * journal, and encodes only the logs that have changed meanwhile.
@@ -27,11 +26,7 @@ final class Checkpointer {
 
   /** What a complete checkpoint measured. {@code discardedBytes} is the total at its start. */
   record Result(
-      long startOffset,
-      StreamUsage journal,
-      StreamUsage archive,
-      long snapshotBytes,
-      long discardedBytes) {}
+      StreamUsage journal, StreamUsage archive, long snapshotBytes, long discardedBytes) {}
 
   private final StoreContext context;
   private final TaskRunner tasks;
@@ -184,7 +179,6 @@ final class Checkpointer {
     Arrays.stream(emptiedFiles.fileNumbers()).filter(stream::hasFile).forEach(stream::releaseFile);
     journalUsage.releaseUnreferencedFiles();
     archiveUsage.releaseUnreferencedFiles();
-    onComplete.accept(
-        new Result(startOffset, journalUsage, archiveUsage, snapshotBytes, discardedBytes));
+    onComplete.accept(new Result(journalUsage, archiveUsage, snapshotBytes, discardedBytes));
   }
 }

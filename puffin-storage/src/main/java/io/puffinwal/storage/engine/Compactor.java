@@ -117,23 +117,20 @@ final class Compactor {
    * Runs one pass if it is worthwhile, then {@code onComplete}. {@link #getEmptiedFiles} must be
    * empty.
    */
-  void compactFiles(
-      Checkpointer.Result checkpoint, JournalReclaimer reclaimer, Runnable onComplete) {
+  void compactFiles(Checkpointer.Result checkpoint, Runnable onComplete) {
     long usedBytes = context.streams().getUsedBytes();
     long targetBytes =
         policy.computeTargetBytes(
             checkpoint.journal().getGarbageBytes() + checkpoint.archive().getGarbageBytes(),
             checkpoint.journal().getLiveBytes() + checkpoint.archive().getLiveBytes(),
-            usedBytes,
-            reclaimer.isOnSchedule());
+            usedBytes);
     if (targetBytes == 0) {
       Victims sparseFiles =
           checkpoint
               .journal()
               .selectRange(
                   Victims.SPARSE_GARBAGE_SHARE, Long.MAX_VALUE, policy.getMaxPassBytes(usedBytes));
-      boolean isWorthwhile =
-          reclaimer.isStalled() && sparseFiles.garbageBytes() >= policy.getMinSparseBytes();
+      boolean isWorthwhile = sparseFiles.garbageBytes() >= policy.getMinSparseBytes();
       startPass(checkpoint, isWorthwhile ? sparseFiles : Victims.NONE, onComplete);
     } else {
       long passTargetBytes = Math.max(targetBytes, getMinGainBytes());

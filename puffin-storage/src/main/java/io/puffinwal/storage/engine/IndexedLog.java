@@ -38,8 +38,8 @@ final class IndexedLog extends ExtentList implements StoredLog {
   int rewriteCount;
 
   /**
-   * Changes when an extent replaces stored records, as in forwarding and repair. The files of the
-   * replaced extents may then be released, so an earlier {@link IndexSnapshot} is invalid.
+   * Changes when an extent replaces stored records, as repair can. The files of the replaced
+   * extents may then be released, so an earlier {@link IndexSnapshot} is invalid.
    */
   int overwriteCount;
 
@@ -47,7 +47,7 @@ final class IndexedLog extends ExtentList implements StoredLog {
 
   // For RetentionEstimator.
   long lastTrimNanos;
-  boolean isTrimOverdue;
+
   RetentionEstimator.Retention retention = RetentionEstimator.Retention.UNKNOWN;
 
   /** Prevents folds, because a new node would keep a reference to the records' old location. */
@@ -211,7 +211,6 @@ final class IndexedLog extends ExtentList implements StoredLog {
     }
   }
 
-  /** Only for {@link LogTable#setLivePathSuspended}. */
   void setLivePathSuspended(boolean isSuspended) {
     isLivePathSuspended = isSuspended;
     setState(getState());

@@ -262,7 +262,7 @@ public final class JournalStore implements LogStore, AutoCloseable {
 
   @Override
   public void setLivePathSuspended(StoredLog log, boolean isSuspended) {
-    table.setLivePathSuspended((IndexedLog) log, isSuspended);
+    ((IndexedLog) log).setLivePathSuspended(isSuspended);
   }
 
   @Override

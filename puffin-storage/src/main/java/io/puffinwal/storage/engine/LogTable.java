@@ -4,7 +4,6 @@ import io.puffinwal.protocol.QuorumLogId;
 import io.puffinwal.protocol.ReplicaState;
 import io.puffinwal.storage.LiveLogs;
 import io.puffinwal.storage.index.Extent;
-import io.puffinwal.storage.stream.StreamId;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,14 +13,10 @@ import org.jspecify.annotations.Nullable;
 final class LogTable {
   private final List<IndexedLog> logs = new ArrayList<>();
 
-  /** In ascending order of offset. They are indexed by slot, so a removal updates them. */
-  private final List<Watermark> watermarks = new ArrayList<>();
-
   final LiveRowTable liveRows = new LiveRowTable();
 
   // By slot, so that a scan of all logs reads no log's object.
   private final LongArrayList handleBySlot = new LongArrayList();
-  private final LongArrayList trimIndexBySlot = new LongArrayList();
 
   private final LongArrayList shortLivedUntilNanosBySlot = new LongArrayList();
 
@@ -29,7 +24,7 @@ final class LogTable {
   private final LongArrayList endIndexBySlot = new LongArrayList();
 
   private final List<LongArrayList> columns =
-      List.of(handleBySlot, trimIndexBySlot, shortLivedUntilNanosBySlot, endIndexBySlot);
+      List.of(handleBySlot, shortLivedUntilNanosBySlot, endIndexBySlot);
 
   /** Null during recovery. */
   private @Nullable RetentionEstimator retention;
@@ -37,16 +32,11 @@ final class LogTable {
   private long nextLogNumber;
   private long liveBytes;
   private long discardedBytes;
-  private long minRelocatedOffset = Long.MAX_VALUE;
 
   /** Reports all logs, and from now on their trims, to {@code estimator}. */
   void setRetentionEstimator(RetentionEstimator estimator) {
     retention = estimator;
     logs.forEach(estimator::addLog);
-  }
-
-  double getMeanLifetimeNanos() {
-    return retention == null ? 0 : retention.getMeanLifetimeNanos();
   }
 
   long getLiveBytes() {
@@ -62,38 +52,11 @@ final class LogTable {
     return logs.size();
   }
 
-  IndexedLog getLog(int slot) {
-    return logs.get(slot);
-  }
-
-  long getTrimIndex(int slot) {
-    return trimIndexBySlot.getLong(slot);
-  }
-
-  /** Returns an index above all that the log in {@code slot} stores. */
-  long getEndIndexBound(int slot) {
-    long handle = handleBySlot.getLong(slot);
-    return Math.max(
-        endIndexBySlot.getLong(slot),
-        liveRows.getPage(handle)[LiveRowTable.getBase(handle) + LiveRow.LIVE_END]);
-  }
-
   /** Gives {@code log} a {@link LiveRow} unless it has one. */
   long getLiveHandle(IndexedLog log) {
     long handle = liveRows.getHandle(log);
     handleBySlot.set(log.slot, handle);
     return handle;
-  }
-
-  /** A suspended row has no end, so the slot takes it over for {@link #getEndIndexBound}. */
-  void setLivePathSuspended(IndexedLog log, boolean isSuspended) {
-    log.setLivePathSuspended(isSuspended);
-    endIndexBySlot.set(log.slot, log.getStoredEndIndex());
-  }
-
-  /** Returns the mutable list. */
-  List<Watermark> getWatermarks() {
-    return watermarks;
   }
 
   /** Returns a snapshot. */
@@ -132,7 +95,7 @@ final class LogTable {
     log.slot = logs.size();
     logs.add(log);
     handleBySlot.add(LiveLogs.NO_HANDLE);
-    trimIndexBySlot.add(0);
+
     endIndexBySlot.add(0);
     shortLivedUntilNanosBySlot.add(Long.MIN_VALUE);
     if (retention != null) {
@@ -144,9 +107,7 @@ final class LogTable {
   void removeLog(IndexedLog log) {
     discardRecords(log, 0, Long.MAX_VALUE);
     IndexedLog last = logs.removeLast();
-    for (Watermark watermark : watermarks) {
-      watermark.moveSlot(last.slot, log.slot);
-    }
+
     if (last.slot != log.slot) {
       last.slot = log.slot;
       logs.set(last.slot, last);
@@ -167,7 +128,7 @@ final class LogTable {
       trimRecords(log, state.trimIndex());
     }
     discardRecords(log, state.isDeleted() ? 0 : state.position().end(), Long.MAX_VALUE);
-    trimIndexBySlot.set(log.slot, state.trimIndex());
+
     endIndexBySlot.set(log.slot, log.getStoredEndIndex());
   }
 
@@ -196,34 +157,6 @@ final class LogTable {
     }
     endIndexBySlot.set(log.slot, log.getStoredEndIndex());
     log.clearUnreadable(extent.firstIndex(), extent.endIndex());
-  }
-
-  /** Like {@link #putExtent}, for a change that is not journaled and only a checkpoint records. */
-  void putRelocatedExtent(IndexedLog log, Extent extent) {
-    for (int position = log.findPosition(extent.firstIndex());
-        position < log.getExtentCount();
-        position++) {
-      Extent source = log.getExtent(position);
-      if (source.firstIndex() >= extent.endIndex()) {
-        break;
-      }
-      if (source.stream() == StreamId.JOURNAL) {
-        minRelocatedOffset = Math.min(minRelocatedOffset, source.getLowOffset());
-      }
-    }
-    putExtent(log, extent);
-  }
-
-  /**
-   * Returns the lowest journal offset that the extents replaced by relocations since {@link
-   * #resetMinRelocatedOffset} depend on, or {@link Long#MAX_VALUE}.
-   */
-  long getMinRelocatedOffset() {
-    return minRelocatedOffset;
-  }
-
-  void resetMinRelocatedOffset() {
-    minRelocatedOffset = Long.MAX_VALUE;
   }
 
   /** Discards records whose indexes may be written again. */

@@ -1,15 +1,11 @@
 package io.puffinwal.storage.engine;
 
-import io.puffinwal.runtime.SchedulingGroup;
 import io.puffinwal.storage.journal.ManifestFiles;
 import io.puffinwal.storage.stream.DataStream;
 import io.puffinwal.storage.stream.FilePool;
-import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Starts checkpoints, sweeps, and compaction and sorting passes, and prepares and deletes files.
- */
+/** Starts checkpoints and compaction and sorting passes, and prepares and deletes files. */
 final class Maintenance {
   private static final long TICK_NANOS = 100_000_000;
 
@@ -35,7 +31,7 @@ final class Maintenance {
   private final Compactor compactor;
   private final RunSorter sorter;
   private final SpacePolicy policy;
-  private final JournalReclaimer reclaimer;
+
   private final DataStream journalStream;
   private final long initialJournalOffset;
   private boolean isCheckpointing;
@@ -81,11 +77,7 @@ final class Maintenance {
     this.policy = policy;
     compactor = new Compactor(context, policy);
     sorter = new RunSorter(context, policy);
-    reclaimer =
-        new JournalReclaimer(
-            context,
-            policy,
-            new ReadBatcher(context, context.reader(), SchedulingGroup.MAINTENANCE, memoryTasks));
+
     journalStream = context.streams().journal();
     initialJournalOffset = journalStream.getEndOffset();
   }
@@ -137,7 +129,6 @@ final class Maintenance {
         || context.journal().getWriteCount() - checkpointWriteCount
             >= limitShare * Math.max(MAX_REPLAYED_WRITE_COUNT, 8L * context.table().getLogCount())
         || getArchivedBytes() >= limitBytes
-        || reclaimer.getReplayOnlyBytes() >= limitShare * policy.getMaxReplayOnlyBytes()
         || discardedBytes
             >= (usedBytes >= policy.getSoftLimitBytes()
                 ? context.settings().fileBytes()
@@ -165,14 +156,12 @@ final class Maintenance {
     long nowNanos = context.loop().getNanoTime();
     if (nowNanos - intervalStartNanos >= context.settings().checkpointInterval().toNanos()) {
       intervalStartNanos = nowNanos;
-      if (writeOffset - intervalWriteOffset < context.settings().fileBytes()) {
-        reclaimer.discardWatermarks();
-      }
+
       idleWriteOffset = intervalWriteOffset;
       intervalWriteOffset = writeOffset;
       isCheckpointRequested |= checkpointIdleWriteOffset < writeOffset || getArchivedBytes() > 0;
     }
-    reclaimer.handleTick();
+
     FilePool pool = context.streams().pool();
     spareTickCount =
         pool.getSpareBytes() > 2 * context.settings().checkpointBytes() ? spareTickCount + 1 : 0;
@@ -192,7 +181,7 @@ final class Maintenance {
     wasFullAtCheckpoint = isFull();
     boolean overlapsPass = isCompacting;
     Victims emptiedFiles = compactor.getEmptiedFiles();
-    LongConsumer reportToReclaimer = reclaimer.trackCheckpoint();
+
     new Checkpointer(
             context,
             memoryTasks,
@@ -203,7 +192,6 @@ final class Maintenance {
                 ? passArchiveOffset
                 : context.streams().archive().getEndOffset(),
             result -> {
-              reportToReclaimer.accept(result.startOffset());
               if (!emptiedFiles.isEmpty()) {
                 compactor.handleRelease();
               }
@@ -232,7 +220,7 @@ final class Maintenance {
     if (checkpoint != null && !isCheckpointing) {
       unusedCheckpoint = null;
       isCompacting = true;
-      compactor.compactFiles(checkpoint, reclaimer, this::finishCompaction);
+      compactor.compactFiles(checkpoint, this::finishCompaction);
     } else if (sorter.isPassDue()) {
       isSorting = true;
       sorter.startPass(() -> isSorting = false);

@@ -133,7 +133,7 @@ final class Relocation extends IndexSweep {
     }
     for (Extent extent : snapshot.replacements) {
       if (extent.endIndex() > log.getTrimIndex()) {
-        context.table().putRelocatedExtent(log, extent.clipTo(log.getTrimIndex(), Long.MAX_VALUE));
+        context.table().putExtent(log, extent.clipTo(log.getTrimIndex(), Long.MAX_VALUE));
       }
     }
     if (snapshot.nextIndex == IndexSnapshot.COMPLETE) {

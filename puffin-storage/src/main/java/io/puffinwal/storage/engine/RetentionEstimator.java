@@ -34,11 +34,6 @@ final class RetentionEstimator {
     this.clock = clock;
   }
 
-  /** Returns the usual age of the oldest record that a trim removes, or 0 before the first trim. */
-  double getMeanLifetimeNanos() {
-    return meanLifetimeNanos;
-  }
-
   void addLog(IndexedLog log) {
     log.lastTrimNanos = clock.getAsLong();
     if (log.getId().isDeletedLogPage()) {
@@ -61,11 +56,7 @@ final class RetentionEstimator {
     double dampedNanos = intervalNanos * (oldCount + 3) / (trimmedCount + 3);
     log.lastTrimNanos = lastTrimNanos;
     log.retention = dampedNanos < MAX_LIFETIME_NANOS ? Retention.SHORT : Retention.LONG;
-    if (log.isTrimOverdue) {
-      // Otherwise the first late trims would end the forwarding for the logs that are later still.
-      log.isTrimOverdue = false;
-      return;
-    }
+
     sampleBytes = Math.min(sampleBytes, MAX_SAMPLE_BYTES) + trimmedBytes;
     meanLifetimeNanos +=
         (lifetimeNanos - meanLifetimeNanos) * trimmedBytes / Math.max(1, sampleBytes);

@@ -145,26 +145,9 @@ final class SpacePolicy {
   }
 
   /**
-   * Returns how many journal bytes may be kept only for a restart to replay. A checkpoint releases
-   * them, and then costs at most 1.6% of what it releases.
-   */
-  long getMaxReplayOnlyBytes() {
-    return Math.max(4 * fileBytes, 64 * snapshotBytes);
-  }
-
-  /** Returns the journal size below which forwarding records would save too little. */
-  long getMinForwardingLagBytes() {
-    return Math.max(settings.checkpointBytes() / 2, 4 * fileBytes);
-  }
-
-  /**
    * Returns how much of {@code garbageBytes} the next pass should reclaim, which may be nothing.
-   *
-   * @param isTrimmedOnSchedule true if a pass would copy records that are about to be trimmed, so
-   *     that none starts merely to keep headroom
    */
-  long computeTargetBytes(
-      long garbageBytes, long liveBytes, long usedBytes, boolean isTrimmedOnSchedule) {
+  long computeTargetBytes(long garbageBytes, long liveBytes, long usedBytes) {
     if (usedBytes >= getNearlyFullBytes()) {
       return Math.min(garbageBytes, getCapacityBytes() / 12);
     }
@@ -173,10 +156,7 @@ final class SpacePolicy {
     long maxBytes = Math.max(MAX_TOLERATED_GARBAGE_BYTES, settings.cacheBytes());
     long boundBytes = liveBytes * 2 / 5 + Math.min(quarterBytes, maxBytes);
     long spareBytes = getSoftLimitBytes() - liveBytes;
-    long headroomBytes =
-        isTrimmedOnSchedule
-            ? 0
-            : Math.min(Math.min(quarterBytes, MAX_HEADROOM_BYTES), spareBytes * 2 / 3);
+    long headroomBytes = Math.min(Math.min(quarterBytes, MAX_HEADROOM_BYTES), spareBytes * 2 / 3);
     long toleratedBytes =
         Math.min(boundBytes, Math.max(usedBytes / 32 + fileBytes, spareBytes - headroomBytes));
     // The denser half of the garbage lies among records that are likely to be trimmed soon.

@@ -14,7 +14,7 @@ class CompactionScheduleTest {
       StoreSettings.createDefault(8 << 20).withCacheBytes(0);
 
   @Test
-  void compactsLittleWhileTrimsOnScheduleKeepTwoThirdsOfTheCapacityInUse() {
+  void compactsLittleWhileTrimsOnScheduleKeepTwoFifthsOfTheCapacityLive() {
     StoreFixture fixture = new StoreFixture(1, SETTINGS, 1000);
     List<StoredLog> logs = IntStream.range(0, 90).mapToObj(fixture::getOrCreateLog).toList();
 
@@ -22,12 +22,13 @@ class CompactionScheduleTest {
       logs.forEach(log -> fixture.appendRecords(log, 1));
       fixture.trimLog(logs.get(round % logs.size()), Math.max(0, round - 30));
       fixture.loop.runFor(Duration.ofMillis(100));
+      assertThat(fixture.store.isFull()).isFalse();
     }
 
-    assertThat(fixture.store.getStatistics().usedBytes())
-        .isGreaterThan(SETTINGS.capacityBytes() * 2 / 3);
+    assertThat(fixture.store.getStatistics().liveBytes())
+        .isGreaterThan(SETTINGS.capacityBytes() * 2 / 5);
     // The write offset counts only the journal's bytes.
     assertThat(fixture.store.getStatistics().writtenBytes())
-        .isLessThan(fixture.store.getWriteOffset() * 105 / 100);
+        .isLessThan(fixture.store.getWriteOffset() * 125 / 100);
   }
 }

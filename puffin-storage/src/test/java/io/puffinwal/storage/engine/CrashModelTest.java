@@ -76,7 +76,7 @@ class CrashModelTest {
       if (random.nextInt(trimPeriod) == 0 && logNumber >= seed % 2) {
         trimCommittedRecords(TestRecords.createSegmentId(logNumber));
       }
-      // Writes are slow at times, so that a sweep can finish before a trim is durable.
+      // Writes are slow at times, so that a checkpoint can overlap a trim that is not durable.
       fixture.disk.setLatency(Duration.ZERO, Duration.ofNanos(1L << random.nextInt(16, 26)));
       long endNanos = fixture.loop.getNanoTime() + random.nextLong(1L << random.nextInt(20, 26));
       fixture.loop.schedule(endNanos - fixture.loop.getNanoTime(), () -> {});

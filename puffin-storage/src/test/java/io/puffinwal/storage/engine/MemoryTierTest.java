@@ -38,7 +38,7 @@ class MemoryTierTest {
       fixture.loop.runFor(Duration.ofMillis(20));
     }
 
-    assertThat(allocatedBytes).isBetween(1L, SETTINGS.cacheBytes() / 8);
+    assertThat(allocatedBytes).isBetween(1L, SETTINGS.checkpointBytes() * 5 / 4);
     for (StoredLog log : logs) {
       assertThat(fixture.countReadableRecords(log)).isEqualTo(RETAINED_RECORD_COUNT);
     }

@@ -7,6 +7,7 @@ import io.puffinwal.protocol.RecordBatch;
 import io.puffinwal.storage.DiskMark;
 import io.puffinwal.storage.StoredLog;
 import io.puffinwal.storage.disk.MemoryDisk;
+import io.puffinwal.storage.journal.Manifest;
 import io.puffinwal.storage.stream.StreamId;
 import java.time.Duration;
 import java.util.Arrays;
@@ -179,8 +180,8 @@ class MissingFileTest {
     assertThat(fixture.store.hasLostState()).isFalse();
     assertThat(fixture.store.getDurableMark()).isEqualTo(mark);
     assertRepairIsDurable();
-    assertThat(fixture.disk.getContent("manifest-a"))
-        .isEqualTo(fixture.disk.getContent("manifest-b"));
+    assertThat(Manifest.decode(fixture.disk.getContent("manifest-a")).salt())
+        .isEqualTo(Manifest.decode(fixture.disk.getContent("manifest-b")).salt());
   }
 
   @Test

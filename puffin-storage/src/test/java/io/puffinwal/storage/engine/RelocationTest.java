@@ -29,16 +29,6 @@ class RelocationTest {
 
   @ParameterizedTest
   @EnumSource
-  void keepsRecordsThatAreForwardedMeanwhile(RelocationTask stalledTask) throws Exception {
-    String lastSourceFile = startStalledRelocation(stalledTask);
-
-    appendUntilReleased(lastSourceFile);
-
-    assertRecordsSurviveRelocation();
-  }
-
-  @ParameterizedTest
-  @EnumSource
   void keepsRecordsThatAreRepairedMeanwhile(RelocationTask stalledTask) throws Exception {
     String lastSourceFile = startStalledRelocation(stalledTask);
 
