@@ -37,3 +37,16 @@ Two limits remain, because epoch and sequence are the only identity of an append
 ## Checksums
 
 The checksum that `appendRecord` computes now stays with the record. A record that no longer matches it stops its writer, because no node would ever accept it.
+
+## Why a connection cannot close that gap
+
+The idea was that a clone must use new connections, and a replica knows the connection that last wrote a segment. Compare two runs. In the first, a writer loses all its connections, reconnects to b and c
+while a is down, and commits record i. In the second, the original sends its record i to a alone and dies, and a restored snapshot does what that writer did. The writer, b and c see the same in both
+runs, so they must act alike, and the second leaves two records at one index. A later recovery from a and b cannot tell which was acknowledged. The gap is thus wider than a race of one round trip.
+
+| Option | Assessment |
+|---|---|
+| A quorum round after a reconnect | Separates two restored clones, but b and c grant it in both runs |
+| A hash chain in each position | Work per record and a new format. It detects the difference, but a recovery must then wait for the third zone |
+| A writer stops unless an old connection still answers | Sound, if only one process can continue a connection. But 0.7 s of packet loss at a client, or a restart of the cluster, would end all its writers, against PROGRESS |
+| Such a writer recovers its segment at a recovery epoch, and continues in a new one with a random ordinal | Sound, and free per record. It costs an open per active log after such an outage, and the entry needs a reserved end (R25). Not built; it is the option to take |

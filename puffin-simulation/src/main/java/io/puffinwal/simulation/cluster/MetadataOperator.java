@@ -104,7 +104,7 @@ final class MetadataOperator {
             "unreachable =",
             plan.failureByNodeId().keySet());
     return rebuild
-        .apply(/* acceptsFork= */ true)
+        .apply(/* acceptsFork= */ cluster.getMetadataHistory().hasUnresolvedFork(null))
         .thenRun(
             () -> {
               isMetadataVerified = true;

@@ -1,7 +1,6 @@
 package io.puffinwal.simulation.cluster;
 
 import io.puffinwal.server.lifecycle.KeptCopies;
-import io.puffinwal.simulation.oracle.DiskHistory;
 import io.puffinwal.storage.disk.MemoryDisk;
 import java.io.IOException;
 import java.util.List;
@@ -13,18 +12,15 @@ import org.jspecify.annotations.Nullable;
 /** Keeps copies of a disk as snapshots, which the simulated operator moves off the node at once. */
 final class SimulatedKeptCopies implements KeptCopies {
   private final MemoryDisk disk;
-  private final DiskHistory history;
   private final NavigableMap<Long, MemoryDisk.Snapshot> snapshotByIncarnation = new TreeMap<>();
 
-  SimulatedKeptCopies(MemoryDisk disk, DiskHistory history) {
-    this.history = history;
+  SimulatedKeptCopies(MemoryDisk disk) {
     this.disk = disk;
   }
 
   @Override
   public void createCopy(long incarnation, Consumer<@Nullable IOException> onComplete) {
     snapshotByIncarnation.computeIfAbsent(incarnation, _ -> disk.createSnapshot());
-    history.addKeptCopy();
     onComplete.accept(null);
   }
 

@@ -55,7 +55,7 @@ public final class SimulatedNode {
     scheduler = cluster.getScheduler();
     disk = new MemoryDisk(scheduler.getRandom().split(), cluster.getSettings().blockBytes());
     history = cluster.getOracle().addDisk(id, host);
-    keptCopies = new SimulatedKeptCopies(disk, history);
+    keptCopies = new SimulatedKeptCopies(disk);
     diskCondition = new DiskCondition(cluster, id, host, disk, history);
     restoreDiskLatency();
     diskCondition.formatDisk();
@@ -314,6 +314,7 @@ public final class SimulatedNode {
   private boolean isRestartForCopy(Throwable cause) {
     long incarnation = getStore().getDurableMark().incarnation();
     return cause instanceof NodeRestartException
+        && cluster.getOracle().mayHaveGivenUpState()
         && cluster.getOracle().listHeadStates().stream()
             .flatMap(state -> Stream.ofNullable(state.nodes().get(id)))
             .anyMatch(node -> node.minDiskIncarnation() > incarnation);

@@ -134,17 +134,6 @@ public final class DiskHistory {
     return hasAllState;
   }
 
-  /** R22: the node has copied its data directory, so its present records stay on its disk. */
-  public void addKeptCopy() {
-    latestImages.forEach(
-        (id, image) -> {
-          QuorumLogHistory log = oracle.getQuorumLog(id);
-          image.indexes().stream()
-              .filter(log::hasAppend)
-              .forEach(index -> log.getAppend(index).copyCountByZone[host.zoneIndex()]++);
-        });
-  }
-
   /** Sets whether the opened store is damaged or behind its recorded mark (R20). */
   public void setMustDeclareLoss(boolean isRequired) {
     mustDeclareLoss = isRequired;
@@ -457,11 +446,11 @@ public final class DiskHistory {
                   || appends.stream()
                       .anyMatch(
                           append ->
-                              !state
+                              state
                                   .position()
-                                  .isAfter(
-                                      Position.mergeCommits(
-                                          previous.position(), append.commit())))),
+                                  .equals(
+                                      Position.max(previous.position(), append.commit())
+                                          .truncateBelow(state.commit().truncationIndex())))),
           Invariant.PROMISE,
           host,
           "stores",

@@ -34,6 +34,7 @@ import io.puffinwal.protocol.message.Seal;
 import io.puffinwal.protocol.message.StateNotice;
 import io.puffinwal.protocol.message.StatusResponse;
 import io.puffinwal.protocol.message.Trim;
+import io.puffinwal.protocol.message.TrustDisks;
 import io.puffinwal.protocol.message.Welcome;
 import io.puffinwal.protocol.metadatalog.MetadataEntryCodec;
 import io.puffinwal.protocol.metadatalog.Segment;
@@ -102,6 +103,7 @@ final class MessageChecker implements SimulatedNetwork.Observer {
           "does not yield the cluster state of version",
           delta.version());
     }
+    oracle.hasTrustRequest |= message instanceof TrustDisks;
     if (message instanceof Relay relay) {
       oracle.countPath(RarePath.TAIL_RELAYED);
       getRequests(delivery.connection())

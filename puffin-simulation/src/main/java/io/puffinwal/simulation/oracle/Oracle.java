@@ -35,6 +35,7 @@ public final class Oracle {
   private final Map<String, ConsumerHistory> consumerByName = new LinkedHashMap<>();
   private final Map<QuorumLogId, QuorumLogHistory> quorumLogById = new LinkedHashMap<>();
   private final Set<QuorumLogId> usedEpochIds = new HashSet<>();
+  boolean hasTrustRequest;
   private final Map<Host, DiskHistory> diskByHost = new LinkedHashMap<>();
   private final Map<RarePath, long[]> countByPath = new EnumMap<>(RarePath.class);
   private final MembershipChecker membershipChecker = new MembershipChecker(this);
@@ -108,6 +109,11 @@ public final class Oracle {
   /** Returns the states that have had {@code version}: one per history. */
   public List<ClusterState> listClusterStates(long version) {
     return membershipChecker.listStates(version);
+  }
+
+  /** R22: returns true once an operator has run a command that can make a running node copy. */
+  public boolean mayHaveGivenUpState() {
+    return hasTrustRequest || getRebuiltVersion() > 0;
   }
 
   /** Records that no node holds a state that the metadata store has lost. */
