@@ -153,7 +153,11 @@ class DisasterRecoveryIT extends CommandClusterFixture {
         .waitForOutput("cluster health --timeout 5s", "Node c1 .* has kept .*kept-")
         .assertExitCode(1);
     assertThat(listNodePids()).isEqualTo(expectedPids);
-    assertThat(runner.runSuccessfully("node export --directory " + findKeptCopy("c1")).stdout())
+    // One directory of three cannot prove that the export is complete.
+    var export =
+        runner.runCommand("node export --directory " + findKeptCopy("c1")).assertExitCode(1);
+    assertThat(export.stderr()).contains("may be incomplete", "nodeIds=[a1, b1]");
+    assertThat(export.stdout())
         .contains(Base64.getEncoder().encodeToString("withdrawn".getBytes(UTF_8)));
   }
 
