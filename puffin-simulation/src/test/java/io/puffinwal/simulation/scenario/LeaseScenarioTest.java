@@ -79,11 +79,17 @@ class LeaseScenarioTest extends Scenario {
     waitUntil(() -> findReplica(getVoter(ZONE_B), deleted) == null);
     reconnectZone.run();
     waitUntil(cluster::hasAllVoters);
+    // A joiner that reads zones A and B first would not copy the replica.
+    Runnable allowZoneBPages =
+        dropMessages(
+            matchType(MessageType.REPLICA_PAGE)
+                .and(delivery -> delivery.sender().getHost().zoneIndex() == ZONE_B));
     cluster.moveVoter(0, getSpare(ZONE_A));
     waitUntil(
         () ->
             cluster.listNodes().stream().filter(node -> findReplica(node, deleted) != null).count()
                 >= 2);
+    allowZoneBPages.run();
 
     writer.getClient().getProcess().resume();
     AppendHistory stale = sendRecords(writer, 1).getFirst();
