@@ -100,6 +100,25 @@ are emptied or rolled back. Violating seeds, of 20,000 for each three-zone shape
 
 The last two mutations are too rare for this many seeds; they rest on the argument above.
 
+## Time until writable
+
+`bench/run-healing zone-down-node-killed` and `zone-down-node-silent`, with `--logs 4000 --rate 10000 --duration 26s --node-capacity 1GiB`, 1,024 partitions. Zone c is killed
+with its ZooKeeper server. Ten seconds later the controller's node gets SIGKILL or SIGSTOP, which is the worst case because the role must move first. All processes shared one
+32-core machine with other work, at a load average of 45 to 109. No append failed and every log verified. On 0.2.0 these partitions never resume.
+
+| Nodes | Fault | Seconds until every partition has two voters | Greatest append latency, seconds |
+|---|---|---|---|
+| 3 x 2 | Killed | 1.55, 1.47, 1.40 | 1.61, 1.52, 1.49 |
+| 3 x 2 | Silent | 1.76, 1.64, 1.31 | 1.84, 1.64, 1.32 |
+| 3 x 3 | Killed | 1.41, 1.68, 1.09 | 1.33, **2.34**, 1.12 |
+| 3 x 3 | Silent | 1.17, 1.29, 1.35 | 0.20, 1.19, 1.32 |
+
+The 2.34 s run had the load average of 109, and a median latency of 21 ms; it misses the target of 2 s. In the 0.20 s run the writer apparently had no segment on the failed node.
+Detection takes 0.7 s, and a new controller about 0.2 s more. The rest is 342 or 512 joins. The time with 40,000 logs, and on separate machines, is not measured.
+
+An upgrade during an outage was also run once on real processes: 3 x 2 nodes of 0.2.0 excluded zone c and stopped. The four survivors resumed on this version without it, then lost
+one node and resumed again, and the cluster was healthy after c's return.
+
 ## Wrong guesses
 
 - That the existing limits on substitution could stay. With three nodes per zone and two dead, the survivor's share exceeded the cap, and the second death waited 10 s as a
