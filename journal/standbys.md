@@ -125,4 +125,6 @@ one node and resumed again, and the cluster was healthy after c's return.
   "degraded zone". A partition without a quorum now ignores all limits.
 - That "down" is known to every controller. A successor had not yet seen 0.7 s of silence from the lost zone, so it moved half of the partitions 0.6 s late: 1.97 s until
   writable. It now counts any silent node as absent. In the other direction, it proposes only nodes that it has heard from, because a dead node in a pending set can be awaited.
+- That a node without counted silence answers. The controller counts none while it is isolated. When its only peer returned from a restart, it took the dead zone for healthy and proposed it;
+  the restarted peer then waited for that zone for good. `NodeFaultIT` found this, after thousands of seeds had not. A proposal now needs a recent answer.
 - That a returning zone joins only after the controller has noticed a second failure. It can be proposed in the 300 ms before, and `trust-disks` then refused, because it took that zone's last voter for restarted.

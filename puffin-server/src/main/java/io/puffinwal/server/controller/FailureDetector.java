@@ -29,7 +29,6 @@ final class FailureDetector {
     NodeInfo.Condition condition = NodeInfo.Condition.HEALTHY;
     String evidence = "";
     boolean isSuspect;
-    boolean isSilent;
     long healthyTicks;
     long fullTicks;
 
@@ -142,8 +141,7 @@ final class FailureDetector {
     long silentTicks = monitor.getSilentTicks(nodeId);
     OutlierDetector.Verdict verdict = outliers.getVerdict(nodeId);
     observation.fullTicks = report != null && report.isFull() ? observation.fullTicks + 1 : 0;
-    observation.isSilent = report == null || silentTicks >= PeerMonitor.SUSPECT_TICKS;
-    observation.isSuspect = observation.isSilent;
+    observation.isSuspect = report == null || silentTicks >= PeerMonitor.SUSPECT_TICKS;
     if (silentTicks >= settings.getStallTicks()) {
       observation.condition = NodeInfo.Condition.DOWN;
       observation.evidence =
@@ -184,7 +182,7 @@ final class FailureDetector {
           new NodeAssessment(
               observation.condition,
               observation.isSuspect,
-              observation.isSilent,
+              !monitor.hasRecentAnswer(node.id()),
               isEvictable(node.id(), observation, isWithinLimit),
               backoff.isInBackoff(node.id()),
               report != null

@@ -138,6 +138,12 @@ final class PeerMonitor {
     return Math.min(tick - Math.max(peer.firstTick, peer.heardTick), getContactTicks());
   }
 
+  /** Returns true if the node has just been heard. Unlike silence, this ignores isolation. */
+  boolean hasRecentAnswer(String nodeId) {
+    Peer peer = getPeer(nodeId);
+    return peer.heardTick >= 0 && tick - peer.heardTick < SUSPECT_TICKS;
+  }
+
   /** Records that all nodes but those that {@code state} shows as down are running. */
   void recordRunningNodes(ClusterState state) {
     state.nodes().values().stream()

@@ -76,6 +76,31 @@ class ZoneOutageScenarioTest extends Scenario {
     assertThat(replayLog()).isEqualTo(4 * RECORD_COUNT);
   }
 
+  /** The controller counts no silence while it is isolated, which is no answer from zone C. */
+  @RepeatedTest(SEED_COUNT)
+  void slowRestartOfTheControllersOnlyPeerDoesNotProposeTheDeadZone() {
+    startOutage(1);
+    SimulatedNode peer =
+        getVoter(
+            getVoter(ZONE_A).getId().equals(cluster.getState().controllerNodeId())
+                ? ZONE_B
+                : ZONE_A);
+    // The present controller must have heard from zone C.
+    getVoter(ZONE_C).start();
+    waitUntil(cluster::hasAllVoters);
+    runMillis(1000);
+    stopZones(ZONE_C);
+    waitForCommitSet(ZONE_A, ZONE_B);
+
+    peer.losePower();
+    runMillis(3000);
+    peer.startWithWarmUp(Duration.ofSeconds(2));
+    peer.setDiskLatency(Duration.ofMillis(100));
+
+    commitRecords(writer, RECORD_COUNT);
+    assertThat(cluster.getState().getMembership(0).isInCommitSet(ZONE_C)).isFalse();
+  }
+
   @RepeatedTest(SEED_COUNT)
   void eachZoneLosesOneOfTwoNodes() {
     startOutage(2);
