@@ -151,7 +151,9 @@ public record Membership(
     return members.stream().anyMatch(member -> member.isLost() && member.nodeId().equals(nodeId));
   }
 
-  /** Returns true once a quorum of zones has joined. Until then, joins need no proposal. */
+  /**
+   * Returns true once a join has installed a quorum of zones. Until then, none needs a proposal.
+   */
   public boolean isInitialized() {
     return commitSet.countInstalledZones() >= getQuorumSize();
   }
@@ -233,15 +235,22 @@ public record Membership(
 
   /**
    * R21: records a start or shutdown of a node of the zone. The generation rises even if the node
-   * had restarted before, so that no change uses answers from both sides of the start.
+   * had restarted before, so that no change uses answers from both sides of the start. The first
+   * start of a new partition's member names it, so that its join needs no controller.
    */
   public Membership restartNode(int zoneIndex, String nodeId, boolean isLost) {
     Membership result = this;
-    if (members.get(zoneIndex).nodeId().equals(nodeId)) {
+    Member member = members.get(zoneIndex);
+    if (member.nodeId().equals(nodeId)) {
       result = isLost ? markLost(zoneIndex) : markRestarted(zoneIndex);
     }
-    return commitSet.containsNode(nodeId)
-        ? createSuccessor(result.members, commitSet.withContinuity(nodeId, false))
+    if (commitSet.containsNode(nodeId)) {
+      return createSuccessor(result.members, commitSet.withContinuity(nodeId, false));
+    }
+    return !isInitialized() && member.equals(new Member(nodeId, 0, Member.State.REMOVED, nodeId))
+        ? createSuccessor(
+            result.members,
+            commitSet.addEntries(List.of(new CommitSet.Entry(zoneIndex, nodeId, true))))
         : result;
   }
 

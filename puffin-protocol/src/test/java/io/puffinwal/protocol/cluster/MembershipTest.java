@@ -90,6 +90,18 @@ class MembershipTest {
   }
 
   @Test
+  void letsNodesThatStartTogetherJoinANewPartitionWithoutAProposal() {
+    Membership started =
+        Membership.createInitial(List.of("a1", "b1", "c1"))
+            .restartNode(0, "a1", false)
+            .restartNode(1, "b1", false)
+            .restartNode(2, "c1", false);
+
+    assertThat(started.hasSufficientSources(matchNodes("a1", "b1"))).isTrue();
+    assertThat(started.completeJoin(0).completeJoin(1).canJoin(2)).isTrue();
+  }
+
+  @Test
   void letsNoJoinDropTheNodesOfAnotherVacantZone() {
     Membership vacant = FULL.removeVoter(0, "a2").removeVoter(1, "b2");
 

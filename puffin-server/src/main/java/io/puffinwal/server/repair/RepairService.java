@@ -1,5 +1,6 @@
 package io.puffinwal.server.repair;
 
+import io.puffinwal.protocol.cluster.Membership;
 import io.puffinwal.protocol.message.CheckRanges;
 import io.puffinwal.protocol.message.CompleteTail;
 import io.puffinwal.protocol.message.MessageType;
@@ -88,7 +89,9 @@ public final class RepairService {
         voterCount++;
         // A new partition's first voter needs no source, but serves nothing until a quorum has
         // joined.
-        joiningCount += partition.getMembership().isInitialized() ? 0 : 1;
+        Membership membership = partition.getMembership();
+        int joinedZoneMask = membership.selectZones(member -> member.memberId() > 0);
+        joiningCount += Integer.bitCount(joinedZoneMask) < membership.getQuorumSize() ? 1 : 0;
       } else if (partition.isJoinTarget()) {
         joiningCount++;
       } else if (partition.getMembership().involvesNode(context.table().getNodeId())) {
