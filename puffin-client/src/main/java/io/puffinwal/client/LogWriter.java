@@ -149,9 +149,9 @@ public interface LogWriter extends AutoCloseable {
 
   /**
    * Discards the records below {@code startSequenceInclusive}. A value at or below the current
-   * truncation point changes nothing. While a client's truncations overlap, each waits up to 50 ms
-   * for others that share its messages. It never waits for a {@link LogConsumer}: records that one
-   * has not committed stay on disk, for consumers only, until this or a later owner releases them.
+   * truncation point changes nothing. It takes one round trip, like an append, and does not wait
+   * for pending appends. It never waits for a {@link LogConsumer}: records that one has not
+   * committed stay on disk, for consumers only, until this or a later owner releases them.
    *
    * @return a future that completes when the truncation is committed. After a {@link
    *     FencedException}, {@link ClosedException} or {@link UnavailableException} it may or may not

@@ -440,9 +440,16 @@ public final class DiskHistory {
             .filter(append -> append.id().equals(id) && append.epoch() < previous.promisedEpoch())
             .toList();
     if (!appends.isEmpty()) {
+      // The frame's watermark may commit an earlier truncation, which checkTransition has verified.
+      Position withTruncation =
+          Position.mergeCommits(
+              previous.position(),
+              Position.ofTruncation(id.epoch(), state.commit().truncationIndex()));
       oracle.require(
           records.count() == 0
               && (state.position().equals(previous.position())
+                  || (state.commit().truncationIndex() > previous.commit().truncationIndex()
+                      && state.position().equals(withTruncation))
                   || appends.stream()
                       .anyMatch(
                           append ->

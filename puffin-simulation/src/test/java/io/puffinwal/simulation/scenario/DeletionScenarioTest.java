@@ -60,6 +60,10 @@ class DeletionScenarioTest extends Scenario {
     runMillis(200);
     oldWriter.getClient().getProcess().pause();
     Runnable reconnectZone = isolateZone(ZONE_C);
+    dropMessages(
+        matchType(MessageType.DELETE)
+            .or(matchType(MessageType.TRIM))
+            .and(matchReceiverZones(ZONE_C)));
     SimulatedWriter successor = openWriter();
     commitRecords(successor, 1);
     waitForValue(successor.truncateLog(3));

@@ -2,7 +2,9 @@ package io.puffinwal.simulation.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.puffinwal.protocol.LogName;
 import io.puffinwal.protocol.message.MessageType;
+import io.puffinwal.simulation.cluster.SimulatedNode;
 import io.puffinwal.simulation.oracle.AppendHistory;
 import io.puffinwal.simulation.oracle.RarePath;
 import io.puffinwal.simulation.workload.RecordStream;
@@ -61,13 +63,27 @@ class LeaseScenarioTest extends Scenario {
 
   @RepeatedTest(SEED_COUNT)
   void pausedWriterGetsNoQuorumFromVotersThatHaveCopiedALaggingReplica() {
-    startCluster(2);
+    // No voter of the segment has the metadata log, in which it would find the segment deleted.
+    startCluster(createSettings(3).withPartitionCount(2));
+    log =
+        IntStream.range(0, 100)
+            .mapToObj(index -> "ledger" + index)
+            .filter(name -> cluster.getState().getMetadataLogId(LogName.of(name)).partition() == 1)
+            .findFirst()
+            .map(cluster.getOracle()::getLog)
+            .orElseThrow();
     SimulatedWriter writer = openWriter();
+    writer.rollSegment(0);
+    runMillis(100);
     AppendHistory deleted = commitRecords(writer, 2).getLast();
     runMillis(25_000);
     writer.getClient().getProcess().pause();
     // Zone C misses the seal and the tombstone, and no node finds the orphan in its metadata log.
     Runnable reconnectZone = isolateZone(ZONE_C);
+    dropMessages(
+        matchType(MessageType.DELETE)
+            .or(matchType(MessageType.TRIM))
+            .and(matchReceiverZones(ZONE_C)));
     dropMessages(
         delivery ->
             delivery.getProtocolType() == MessageType.GET_STATUS
@@ -77,19 +93,25 @@ class LeaseScenarioTest extends Scenario {
     waitForValue(successor.truncateLog(3));
     waitUntil(() -> findReplica(getVoter(ZONE_A), deleted) == null);
     waitUntil(() -> findReplica(getVoter(ZONE_B), deleted) == null);
+
     reconnectZone.run();
     waitUntil(cluster::hasAllVoters);
-    // A joiner that reads zones A and B first would not copy the replica.
-    Runnable allowZoneBPages =
-        dropMessages(
-            matchType(MessageType.REPLICA_PAGE)
-                .and(delivery -> delivery.sender().getHost().zoneIndex() == ZONE_B));
-    cluster.moveVoter(0, getSpare(ZONE_A));
-    waitUntil(
-        () ->
-            cluster.listNodes().stream().filter(node -> findReplica(node, deleted) != null).count()
-                >= 2);
-    allowZoneBPages.run();
+    dropMessages(matchType(MessageType.JOIN_READ).and(matchReceiverZones(ZONE_B)));
+    SimulatedNode substitute =
+        cluster.listNodes().stream()
+            .filter(node -> node.getHost().zoneIndex() == ZONE_A)
+            .filter(
+                node ->
+                    cluster.getState().partitions().stream()
+                        .noneMatch(partition -> partition.involvesNode(node.getId())))
+            .findFirst()
+            .orElseThrow();
+    cluster.moveVoter(0, substitute);
+    waitUntil(() -> getVoter(ZONE_A) == substitute && cluster.hasAllVoters());
+    for (SimulatedNode voter : List.of(substitute, getVoter(ZONE_C))) {
+      assertThat(findReplica(voter, deleted).getState().promisedEpoch())
+          .isEqualTo(writer.getEpoch());
+    }
 
     writer.getClient().getProcess().resume();
     AppendHistory stale = sendRecords(writer, 1).getFirst();

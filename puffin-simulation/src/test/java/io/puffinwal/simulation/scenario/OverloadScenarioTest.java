@@ -69,7 +69,7 @@ class OverloadScenarioTest extends Scenario {
 
   @RepeatedTest(1)
   void latencyReturnsToNormalAfterTheWriterWasStarved() {
-    client.getProcess().setCpuCost(COST.multiplyBy(20));
+    client.getProcess().setCpuCost(COST.multiplyBy(60));
     scheduler.runFor(FAULT_DURATION);
 
     client.getProcess().setCpuCost(COST);

@@ -59,26 +59,11 @@ public final class LoopGate implements Watcher {
   public <T> CompletableFuture<T> submit(
       Consumer<CompletableFuture<T>> operation,
       BiConsumer<CompletableFuture<T>, PuffinException> onAbort) {
-    CompletableFuture<T> future = queueCall(operation, onAbort);
-    scheduleBatch();
-    return future;
-  }
 
-  /**
-   * Like {@link #submit(Consumer)}, but does not wake the loop. The operation starts with the next
-   * other task, tick or call of {@link #scheduleBatch}.
-   */
-  public <T> CompletableFuture<T> submitDeferred(Consumer<CompletableFuture<T>> operation) {
-    return queueCall(operation, CompletableFuture::completeExceptionally);
-  }
-
-  private <T> CompletableFuture<T> queueCall(
-      Consumer<CompletableFuture<T>> operation,
-      BiConsumer<CompletableFuture<T>, PuffinException> onAbort) {
     CompletableFuture<T> future = new ClientFuture<>();
     PendingCall call = cause -> onAbort.accept(future, cause);
     var unused = future.handle((value, failure) -> unregisterCall(call));
-    if (!queueTask(tasks, () -> operation.accept(future), call)) {
+    if (!addTask(tasks, () -> operation.accept(future), call)) {
       call.abort(getCloseCause());
     }
     return future;
@@ -152,12 +137,7 @@ public final class LoopGate implements Watcher {
   }
 
   private boolean addTask(Queue<Runnable> queue, Runnable task, @Nullable PendingCall call) {
-    boolean isQueued = queueTask(queue, task, call);
-    scheduleBatch();
-    return isQueued;
-  }
 
-  private boolean queueTask(Queue<Runnable> queue, Runnable task, @Nullable PendingCall call) {
     synchronized (this) {
       if (closeCause != null) {
         return false;
@@ -167,11 +147,12 @@ public final class LoopGate implements Watcher {
       }
       queue.add(task);
     }
+    scheduleBatch();
     return true;
   }
 
   /** Makes the loop run the queued tasks. */
-  public void scheduleBatch() {
+  private void scheduleBatch() {
     if (!(tasks.isEmpty() && streamTasks.isEmpty())
         && isBatchScheduled.compareAndSet(false, true)) {
       try {

@@ -278,7 +278,7 @@ final class OwnedLog implements LoopGate.PendingCall {
             .leaseRenewers()
             .computeIfAbsent(segment.partition(), partition -> new LeaseRenewer(cluster, partition))
             .addSegment(open);
-    truncations.enterSegment(open);
+    truncations.enterSegment(open, started);
     return started;
   }
 

@@ -1,6 +1,9 @@
 package io.puffinwal.client.internal.writer;
 
+import static java.util.Objects.requireNonNull;
+
 import io.puffinwal.client.internal.append.OpenSegment;
+import io.puffinwal.client.internal.append.SegmentAppender;
 import io.puffinwal.client.internal.cluster.ClusterView;
 import io.puffinwal.client.internal.cluster.Scope;
 import io.puffinwal.client.internal.quorum.AppendCall;
@@ -29,6 +32,8 @@ final class TruncationWriter {
 
   /** Null while the log has no segment that may receive a truncation. */
   private @Nullable OpenSegment segment;
+
+  private @Nullable SegmentAppender appender;
 
   /** The scope of the truncation in flight. */
   private @Nullable Scope attempt;
@@ -83,7 +88,8 @@ final class TruncationWriter {
     committedPoint = Math.max(committedPoint, truncationPoint);
   }
 
-  void enterSegment(OpenSegment newSegment) {
+  void enterSegment(OpenSegment newSegment, SegmentAppender newAppender) {
+    appender = newAppender;
     segment = newSegment;
     sendTruncation();
   }
@@ -97,16 +103,28 @@ final class TruncationWriter {
     attempt = scope;
     long point = requestedPoint;
     int callbackCount = callbacks.size();
-    appendTruncation(
-        current,
-        scope,
-        point - current.startSequence(),
+    long index = point - current.startSequence();
+    Runnable onCommit =
         () -> {
           scope.end();
           finishTruncation(point, callbackCount);
-        });
+        };
+    requireNonNull(appender)
+        .sendTruncation(
+            index,
+            isCommitted -> {
+              if (scope.isEnded()) {
+                return;
+              }
+              if (isCommitted) {
+                onCommit.run();
+              } else {
+                appendTruncation(current, scope, index, onCommit);
+              }
+            });
   }
 
+  /** Repeats a truncation whose frame was refused or lost, until it commits or the writer stops. */
   private void appendTruncation(OpenSegment target, Scope scope, long index, Runnable onCommit) {
     Position position = Position.ofTruncation(target.id().epoch(), index);
     new AppendCall(cluster, scope, target.id(), position, onCommit) {

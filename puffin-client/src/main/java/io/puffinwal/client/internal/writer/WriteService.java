@@ -75,12 +75,10 @@ public final class WriteService implements Watcher {
             reads,
             scheduler,
             new AdmissionQueue(this::waitForMemory),
-            new TruncationBatcher(cluster.getLoop(), gate),
             new OperationQueue(cluster.getLoop(), controlPermits),
             new LinkedHashMap<>(),
             placement);
     cluster.addWatcher(this);
-    cluster.addWatcher(context.truncationBatcher());
   }
 
   /** R9. An {@code epoch} of 0 means one above the log's current epoch. */

@@ -15,7 +15,6 @@ record WriterContext(
     ReadService reads,
     AppendScheduler scheduler,
     AdmissionQueue memoryWaiters,
-    TruncationBatcher truncationBatcher,
     OperationQueue truncations,
     Map<Integer, LeaseRenewer> leaseRenewers,
     Placement placement) {}

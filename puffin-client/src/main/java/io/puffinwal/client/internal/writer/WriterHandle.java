@@ -186,9 +186,7 @@ public final class WriterHandle implements LogWriter {
           "Truncation point must be from 0 to the committed end: log=%s startSequenceInclusive=%d committedEndSequence=%d"
               .formatted(name, startSequenceInclusive, committedEnd));
     }
-    return context
-        .truncationBatcher()
-        .submit(future -> log.truncateLog(startSequenceInclusive, future));
+    return context.gate().submit(future -> log.truncateLog(startSequenceInclusive, future));
   }
 
   @Override
