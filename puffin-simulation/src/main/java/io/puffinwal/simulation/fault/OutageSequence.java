@@ -95,7 +95,8 @@ final class OutageSequence {
       }
     }
     scheduler.writeTrace("FAULTS STOP");
-    returnNodes(cluster.listNodes());
+    // A node that was removed while it was down returns too, and stops by itself.
+    returnNodes(recoveryByNodeId.keySet().stream().map(cluster::getNode).toList());
   }
 
   /** Returns a time in which the controller reacts to any one event, on the slowest clock. */
