@@ -35,7 +35,11 @@ final class LeaseService {
   /** The answer reports only the absence of changes, so it need not wait for the disk. */
   private void handleRenewal(Session session, long requestId, RenewLeases request) {
     Partition partition = table.getPartition(request.partition());
-    Result result = table.checkSegmentAdmission(partition, request.confirmedTombstoneGeneration());
+    // The answer confirms the next generation, which may belong to a history that was lost.
+    Result result =
+        request.confirmedTombstoneGeneration() >= table.getTombstoneGeneration()
+            ? Result.EXPIRED_ERA
+            : table.checkSegmentAdmission(partition, request.confirmedTombstoneGeneration());
     BitSet openIndexes =
         result == Result.OK ? addSegments(session, partition, request) : new BitSet();
     session.respond(

@@ -91,6 +91,14 @@ public final class SegmentRecovery extends QuorumCall<StatusResponse> {
     return new Seal(id, seal.epoch(), seal.ownerId(), lease.getConfirmedTombstoneGeneration());
   }
 
+  /** Repeats the refused requests at once, because the new generation also expires. */
+  public void handleRenewedLease() {
+    repeatRequests(-1);
+    if (markerCall != null) {
+      markerCall.repeatRequests(-1);
+    }
+  }
+
   @Override
   protected void handleExpiredTombstoneGeneration() {
     if (onRecovered != null) {

@@ -33,6 +33,19 @@ public final class StatusCall extends QuorumCall<StatusResponse> {
     return maxPromise;
   }
 
+  /**
+   * R15: returns {@code knownGeneration}, or the greatest tombstone generation of {@code votes} if
+   * that is lower. A client may know generations that the metadata store has lost and will reuse.
+   */
+  public static long limitTombstoneGeneration(
+      long knownGeneration, List<Vote<StatusResponse>> votes) {
+    long maxGeneration = 0;
+    for (Vote<StatusResponse> vote : votes) {
+      maxGeneration = Math.max(maxGeneration, vote.response().tombstoneGeneration());
+    }
+    return Math.min(knownGeneration, maxGeneration);
+  }
+
   /** R3: returns the state with the greatest position among {@code votes}. */
   public static ReplicaState selectDonor(List<Vote<StatusResponse>> votes) {
     ReplicaState donor = ReplicaState.EMPTY;

@@ -38,13 +38,15 @@ public final class TailQuery extends QuorumCall<StatusResponse> {
    * @param isBlocked whether a higher promise delays the completion of the tail (R25)
    * @param state the replica state at {@code commit} if a metadata log's tail is exact; otherwise
    *     the one with the greatest position
+   * @param tombstoneGeneration the request's, as far as the quorum has reached it
    */
   public record Tail(
       Position commit,
       boolean isExact,
       long maxTruncationIndex,
       boolean isBlocked,
-      ReplicaState state) {}
+      ReplicaState state,
+      long tombstoneGeneration) {}
 
   /** Receives the progress of a query. */
   public interface Listener {
@@ -129,11 +131,13 @@ public final class TailQuery extends QuorumCall<StatusResponse> {
   }
 
   private Tail computeTail(List<Vote<StatusResponse>> votes) {
+    long generation =
+        StatusCall.limitTombstoneGeneration(request.confirmedTombstoneGeneration(), votes);
     if (isQuorum(votes, this::isFirstPositionCommitted)) {
       for (Vote<StatusResponse> vote : votes) {
         ReplicaState state = vote.response().state();
         if (!request.id().isMetadataLog() || state.position().equals(commit)) {
-          return new Tail(commit, true, commit.truncationIndex(), false, state);
+          return new Tail(commit, true, commit.truncationIndex(), false, state, generation);
         }
       }
     }
@@ -146,7 +150,8 @@ public final class TailQuery extends QuorumCall<StatusResponse> {
           "the nodes have yet to recover the tail after an unfinished open: quorumLog=%s promisedEpoch=%d"
               .formatted(request.id(), promise));
     }
-    return new Tail(commit, false, computeMaxTruncationIndex(votes), isBlocked, greatest);
+    return new Tail(
+        commit, false, computeMaxTruncationIndex(votes), isBlocked, greatest, generation);
   }
 
   /** Each quorum has seen every acknowledged truncation, so the lowest bound of any one holds. */

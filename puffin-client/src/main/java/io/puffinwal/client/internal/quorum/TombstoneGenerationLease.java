@@ -5,6 +5,7 @@ import io.puffinwal.client.internal.cluster.Scope;
 import io.puffinwal.protocol.QuorumLogId;
 import io.puffinwal.protocol.cluster.TombstoneGenerations;
 import io.puffinwal.protocol.message.GetStatus;
+import io.puffinwal.runtime.rpc.NodeChannel;
 
 /**
  * R15: the tombstone generation at which the owner of a log last confirmed that its segment is
@@ -53,7 +54,7 @@ public final class TombstoneGenerationLease {
    */
   public void renew() {
     long tombstoneGeneration = cluster.getState().tombstoneGeneration();
-    if (isRenewing || tombstoneGeneration <= confirmedTombstoneGeneration) {
+    if (isRenewing || scope.isEnded() || tombstoneGeneration <= confirmedTombstoneGeneration) {
       return;
     }
     isRenewing = true;
@@ -66,8 +67,11 @@ public final class TombstoneGenerationLease {
               isRenewing = false;
               if (promise > epoch) {
                 scope.fail(AppendCall.createFencedException(metadataLogId, epoch, promise));
-              } else {
-                confirm(tombstoneGeneration);
+                return;
+              }
+              confirm(StatusCall.limitTombstoneGeneration(tombstoneGeneration, votes));
+              if (confirmedTombstoneGeneration < tombstoneGeneration) {
+                cluster.getLoop().schedule(NodeChannel.TICK.toNanos(), this::renew);
               }
             })
         .start();

@@ -73,8 +73,7 @@ public final class LogQuery {
     long tombstoneGeneration = cluster.getState().tombstoneGeneration();
     GetStatus request =
         new GetStatus(cluster.getState().getMetadataLogId(name), tombstoneGeneration);
-    new TailQuery(cluster, scope, request, tail -> handleMetadataLogTail(tail, tombstoneGeneration))
-        .start();
+    new TailQuery(cluster, scope, request, this::handleMetadataLogTail).start();
   }
 
   /** Starts the query again after a short delay, because its last result was already outdated. */
@@ -82,7 +81,7 @@ public final class LogQuery {
     backoff.scheduleRetry(cluster.getLoop(), this::start);
   }
 
-  private boolean handleMetadataLogTail(TailQuery.Tail tail, long tombstoneGeneration) {
+  private boolean handleMetadataLogTail(TailQuery.Tail tail) {
     if (!tail.isExact() && goal.needsProof) {
       return false;
     }
@@ -102,7 +101,7 @@ public final class LogQuery {
             tail.isExact() ? entry.truncationPoint() : entry.committedTruncationPoint(),
             entry.getKnownEndSequence(),
             entry.isDeleted(),
-            tombstoneGeneration);
+            tail.tombstoneGeneration());
     queryEnd(view);
     return true;
   }

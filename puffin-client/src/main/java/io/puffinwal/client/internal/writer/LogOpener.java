@@ -125,7 +125,7 @@ final class LogOpener {
    */
   private final class Attempt extends QuorumCall<StatusResponse> {
     private final long epoch;
-    private final long tombstoneGeneration;
+    private long tombstoneGeneration;
 
     /** Starts anew for each epoch, so the winner of a race waits less than the losers. */
     private final Backoff recoveryBackoff = QuorumBackoff.createBackoff();
@@ -168,6 +168,7 @@ final class LogOpener {
       if (promise <= epoch && isQuorum(votes, vote -> vote.result() == Result.OK)) {
         isSealed = true;
         votes.removeIf(vote -> vote.result() != Result.OK);
+        tombstoneGeneration = StatusCall.limitTombstoneGeneration(tombstoneGeneration, votes);
         recoverLog(votes, StatusCall.selectDonor(votes).position().end() + 1);
       } else if (!canRetryAbove(promise) || (promise > epoch && hasLostRace(votes))) {
         if (votes.stream().anyMatch(vote -> vote.result() != Result.OK)) {
@@ -199,7 +200,7 @@ final class LogOpener {
       Segment segment = entry.findOpenSegment();
       Attempt next = abandonFor(promise);
       if (next != null && segment != null) {
-        next.sealSegment(segment, tombstoneGeneration);
+        next.sealSegment(segment, StatusCall.limitTombstoneGeneration(tombstoneGeneration, votes));
       }
     }
 
@@ -231,10 +232,21 @@ final class LogOpener {
       }
       var lease =
           new TombstoneGenerationLease(
-              cluster, scope, metadataLogId, epoch, seal.confirmedTombstoneGeneration(), () -> {});
+              cluster,
+              scope,
+              metadataLogId,
+              epoch,
+              seal.confirmedTombstoneGeneration(),
+              this::handleRenewedLease);
       recovery = new SegmentRecovery(cluster, scope, seal, lease);
       recovery.start();
       return recovery;
+    }
+
+    private void handleRenewedLease() {
+      if (recovery != null) {
+        recovery.handleRenewedLease();
+      }
     }
 
     /**
@@ -363,7 +375,6 @@ final class LogOpener {
     }
 
     private void commitEntry(MetadataEntry entry, long entryEnd, Position commit) {
-      long entryTombstoneGeneration = cluster.getState().tombstoneGeneration();
       Position position = new Position(epoch, entryEnd);
       MetadataLogWriter.appendEntry(
           cluster,
@@ -374,8 +385,7 @@ final class LogOpener {
           commit,
           () -> {
             finish();
-            onOpened.accept(
-                new OpenedLog(metadataLogId, entry, position, entryTombstoneGeneration));
+            onOpened.accept(new OpenedLog(metadataLogId, entry, position, tombstoneGeneration));
           },
           this::recoverLog);
     }

@@ -6,7 +6,6 @@ import io.puffinwal.client.internal.cluster.OperationQueue;
 import io.puffinwal.client.internal.cluster.Scope;
 import io.puffinwal.client.internal.quorum.AppendCall;
 import io.puffinwal.client.internal.quorum.ReservationCall;
-import io.puffinwal.client.internal.quorum.TombstoneGenerationLease;
 import io.puffinwal.client.internal.quorum.Vote;
 import io.puffinwal.protocol.Limits;
 import io.puffinwal.protocol.Position;
@@ -31,7 +30,6 @@ final class MetadataLogWriter {
   private final ClusterView cluster;
   private final Scope scope;
   private final QuorumLogId metadataLogId;
-  private final TombstoneGenerationLease lease;
   private final SegmentCleaner cleaner;
   private MetadataEntry committedEntry;
   private Position commit;
@@ -47,11 +45,9 @@ final class MetadataLogWriter {
   /** Waits for or holds a permit until the next entry commits. */
   private @Nullable Scope permitScope;
 
-  MetadataLogWriter(
-      ClusterView cluster, Scope scope, OpenedLog log, TombstoneGenerationLease lease) {
+  MetadataLogWriter(ClusterView cluster, Scope scope, OpenedLog log) {
     this.cluster = cluster;
     this.scope = scope;
-    this.lease = lease;
     metadataLogId = log.metadataLogId();
     cleaner = new SegmentCleaner(cluster, metadataLogId.name());
     committedEntry = log.entry();
@@ -162,7 +158,6 @@ final class MetadataLogWriter {
    */
   private void commitEntry(MetadataEntry entry, long end, List<Runnable> callbacks) {
     Position position = new Position(commit.epoch(), end);
-    long tombstoneGeneration = cluster.getState().tombstoneGeneration();
     appendEntry(
         cluster,
         permitScope == null ? scope : permitScope,
@@ -177,7 +172,6 @@ final class MetadataLogWriter {
           }
           committedEntry = entry;
           commit = position;
-          lease.confirm(tombstoneGeneration);
           cleaner.cleanSegments(committedEntry);
           callbacks.forEach(Runnable::run);
           isInFlight = false;

@@ -94,7 +94,7 @@ final class OwnedLog implements LoopGate.PendingCall {
             log.confirmedTombstoneGeneration(),
             this::handleRenewedTombstoneGeneration);
     countLease();
-    metadataLog = new MetadataLogWriter(cluster, scope, log, lease);
+    metadataLog = new MetadataLogWriter(cluster, scope, log);
     truncations = new TruncationWriter(cluster, log.entry().truncationPoint());
     releases =
         new ReleaseTracker(
