@@ -27,7 +27,7 @@ The ambiguity needs a ballot above the failed opener's, as [abandoned-opens](aba
 A node asks a quorum to **reserve** an end. A replica grants it if the epoch is not below its promise and the end is at least 2^32 above both its own end
 and its last reserved one. It stores the end as its trim index, and from then on neither accepts nor acknowledges an entry below it. The node writes the
 donor's entry at (promised epoch, reserved end), and a relay commits it. An opener or owner that is refused within its own epoch makes a reservation too. The
-owner then repeats its entry; the opener builds on the new donor.
+owner then repeats its entry; the opener repeats its entry if the donor is unchanged or is that entry, and otherwise loses its epoch as in a race.
 
 ## Why it is safe
 
@@ -40,12 +40,12 @@ This is Paxos with the ballot (epoch, end).
 - **Only equal positions prove a commit.** A recovered entry need not include the opener's, although it is later in the same epoch. `CommitTracker` and the oracle
   therefore require equal ends in a metadata log. A joiner that merges an entry with a later reservation does not acknowledge it.
 - **The owner needs no donor.** Its first entry is committed, so a recovery can only choose one of its own entries, and its latest includes them all.
-- **The opener sends one marker per segment (R3).** It keeps each settled end and the new segment's partition. Every possible donor gives the same end sequence, because a segment
-  has no records before its entry is committed.
+- **An epoch has one first entry.** A first version let the opener build a second entry on the new donor. Both listed the same new segment, so its records seemed to prove the
+  discarded entry committed, and a node reported a conflict that stopped the partition (one seed in 36,000).
 - **EPOCH and P4.** The entry keeps its own epoch and ranges, and no promise exceeds one that an opener requested.
 
 A recovery now starts when any voter refuses the relay and the relay does not commit. That voter's refusal stops the tail's writer anyway (R12). One cost remains: an open that
-has reached only a minority for over 2 s can lose its epoch to the recovery, and then fails as in a race.
+stalls for over 2 s, with only a minority sealed or with an entry that it has not seen, can lose its epoch to the recovery, and then fails as in a race.
 
 The reader's workaround, which inferred a truncation from trimmed or deleted segments, is removed. `resolveAppend` waits for the recovery instead of reporting an acknowledged append as unknown.
 

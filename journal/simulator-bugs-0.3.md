@@ -7,6 +7,10 @@ Earlier ones are in [simulator-bugs](simulator-bugs.md). A seed reproduces its r
 | Seed | Invariant | Cause | Fix and scenario |
 |---|---|---|---|
 | 20009967 on 8c61fb53 | `QUORUM_COMMIT` | A node read an old entry, which listed a segment as open, and then that segment's truncation index, which a later owner had set. It derived a commit in the segment's own epoch, where none had occurred. A stale marker could have contradicted it and stopped the partition | The node applies that truncation only to the closed segments. `StaleEntryScenarioTest` |
+| 21203971 on 5f653515, with `OUTAGE_SEQUENCE` | `TOMBSTONE` | Two zones raised the tombstone generation while the third was cut off. One of the two was then rolled back with the metadata store, unnoticed. A client confirmed a lost generation with the new history's quorum, and it was still valid after its segment's tombstone had expired. Tombstones no longer wait for an absent zone, which had hidden this | A client confirms only a generation that a node of the quorum reports, and a node renews leases only for a generation that it has reached. `LostGenerationScenarioTest`. Deriving the generation from the clock would have left a gap until the first raise after the rollback |
+| 21009991 on 5f653515 | `PROGRESS` | An opener wrote two different first entries in one epoch, which a node took for a conflict | See [abandoned-entries](abandoned-entries.md). `AbandonedEntryScenarioTest` |
+| 21204278 on 5f653515, with `OUTAGE_SEQUENCE` | `MEMBERSHIP` | A rebuild that merged two histories forgot their standbys, so it did not wait for the only node that held a later commit | The merged commit set has the nodes of all histories |
+| 21009324 on 5f653515 | `PROGRESS` | With generations shorter than a client's tick, an opener's renewed lease had always expired again before the next tick repeated the seal | The renewal repeats the seal at once |
 
 ## In the simulator
 

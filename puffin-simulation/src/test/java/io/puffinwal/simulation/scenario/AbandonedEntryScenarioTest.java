@@ -88,7 +88,7 @@ class AbandonedEntryScenarioTest extends Scenario {
     storeDeletionInZoneAOnly();
     disconnect(opener, ZONE_A);
     HeldMessages entries = holdEntries();
-    Operation<SimulatedWriter> open = opener.openWriter(log, 2);
+    Operation<SimulatedWriter> open = opener.openWriter(log, 0);
     waitUntil(() -> entries.getCount() >= 2);
     resumeRepair.run();
     Operation<?> range = startClient().getRange(log);
@@ -96,8 +96,25 @@ class AbandonedEntryScenarioTest extends Scenario {
 
     entries.release();
 
-    assertThat(waitForValue(open).getEpoch()).isEqualTo(2);
+    // An epoch has only one first entry.
+    assertThat(waitForValue(open).getEpoch()).isEqualTo(3);
     assertThat(waitForValue(startClient().getRange(log)).startSequenceInclusive()).isEqualTo(4);
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void openerWhoseEntryIsDelayedKeepsItsEpochIfTheRecoveryChoseItsDonor() {
+    waitForValue(writer.deleteLog());
+    HeldMessages entries = holdEntries();
+    Operation<SimulatedWriter> open = opener.openWriter(log, 2);
+    waitUntil(() -> entries.getCount() > 0);
+    cluster.listNodes().forEach(SimulatedNode::losePower);
+    cluster.listNodes().forEach(SimulatedNode::start);
+    resumeRepair.run();
+    waitUntil(() -> getMetadataLog(ZONE_B).commit().epoch() == 2);
+
+    entries.release();
+
+    assertThat(waitForValue(open).getEpoch()).isEqualTo(2);
   }
 
   @RepeatedTest(SEED_COUNT)

@@ -27,9 +27,7 @@ import io.puffinwal.protocol.metadatalog.Segment;
 import io.puffinwal.runtime.Backoff;
 import java.time.Instant;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -130,11 +128,8 @@ final class LogOpener {
     /** Starts anew for each epoch, so the winner of a race waits less than the losers. */
     private final Backoff recoveryBackoff = QuorumBackoff.createBackoff();
 
-    /** The recovered segments. A second entry (R25) must not send a second marker (R3). */
-    private final Map<QuorumLogId, Position> settledEnds = new HashMap<>();
-
-    /** The partition of this epoch's segment, which is the same in each of its entries, or -1. */
-    private int partition = -1;
+    /** The entry from which this epoch's first one derives. */
+    private MetadataEntry donorEntry = MetadataEntry.NONE;
 
     private @Nullable SegmentRecovery recovery;
     private boolean isSealed;
@@ -169,7 +164,7 @@ final class LogOpener {
         isSealed = true;
         votes.removeIf(vote -> vote.result() != Result.OK);
         tombstoneGeneration = StatusCall.limitTombstoneGeneration(tombstoneGeneration, votes);
-        recoverLog(votes, StatusCall.selectDonor(votes).position().end() + 1);
+        recoverLog(votes);
       } else if (!canRetryAbove(promise) || (promise > epoch && hasLostRace(votes))) {
         if (votes.stream().anyMatch(vote -> vote.result() != Result.OK)) {
           scope.fail(new FencedException(metadataLogId.name().toString(), epoch, promise));
@@ -289,8 +284,7 @@ final class LogOpener {
       }
     }
 
-    /** Commits the successor of the donor's entry at {@code entryEnd}. */
-    private void recoverLog(List<Vote<StatusResponse>> grants, long entryEnd) {
+    private void recoverLog(List<Vote<StatusResponse>> grants) {
       ReplicaState donor = StatusCall.selectDonor(grants);
       Position commit = Position.ZERO;
       for (Vote<StatusResponse> grant : grants) {
@@ -300,10 +294,7 @@ final class LogOpener {
       if (entry == null) {
         return;
       }
-      if (entry.epoch() == epoch) {
-        commitEntry(entry, entryEnd, commit);
-        return;
-      }
+      donorEntry = entry;
       if (donor.entry().length == 0) {
         // A new log starts like one that was deleted at its first sequence.
         long sequence =
@@ -319,7 +310,7 @@ final class LogOpener {
         entry = entry.confirmTruncation(entry.truncationPoint());
         cleaner.deleteSegments(entry);
       }
-      recoverSegment(entry, cleaner, computeMedianTime(grants), entryEnd, commit);
+      recoverSegment(entry, cleaner, computeMedianTime(grants), donor.position().end() + 1, commit);
     }
 
     /** Returns a time that no single wrong clock, of this process or of a node, determines. */
@@ -345,9 +336,7 @@ final class LogOpener {
               scope.fail(AppendCall.createFencedException(metadataLogId, epoch, end.epoch()));
               return;
             }
-            if (partition < 0) {
-              partition = context.placement().choosePartition(metadataLogId);
-            }
+            int partition = context.placement().choosePartition(metadataLogId);
             commitEntry(
                 cleaner
                     .removeDeleted(entry)
@@ -360,17 +349,11 @@ final class LogOpener {
           };
       if (segment == null) {
         onSettled.accept(Position.ZERO);
-        return;
-      }
-      QuorumLogId id = segment.getId(metadataLogId.name());
-      Position settledEnd = settledEnds.get(id);
-      if (settledEnd != null) {
-        onSettled.accept(settledEnd);
       } else {
         recoverTail(
             sealSegment(segment, tombstoneGeneration),
             segment.getCommit(entry.committedTruncationPoint()),
-            onSettled.andThen(end -> settledEnds.put(id, end)));
+            onSettled);
       }
     }
 
@@ -387,7 +370,21 @@ final class LogOpener {
             finish();
             onOpened.accept(new OpenedLog(metadataLogId, entry, position, tombstoneGeneration));
           },
-          this::recoverLog);
+          (grants, reservedEnd) -> repeatEntry(entry, grants, reservedEnd, commit));
+    }
+
+    /**
+     * R25: a node's recovery may have committed another donor. The open then fails as in a race,
+     * because records in this epoch's segment must prove one entry to be committed (R10).
+     */
+    private void repeatEntry(
+        MetadataEntry entry, List<Vote<StatusResponse>> grants, long reservedEnd, Position commit) {
+      MetadataEntry latest = decodeEntry(StatusCall.selectDonor(grants));
+      if (entry.equals(latest) || donorEntry.equals(latest)) {
+        commitEntry(entry, reservedEnd, commit);
+      } else if (latest != null) {
+        handleEntryFailure(new FencedException(metadataLogId.name().toString(), epoch, epoch));
+      }
     }
   }
 }
