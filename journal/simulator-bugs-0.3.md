@@ -11,6 +11,7 @@ Earlier ones are in [simulator-bugs](simulator-bugs.md). A seed reproduces its r
 | 21009991 on 5f653515 | `PROGRESS` | An opener wrote two different first entries in one epoch, which a node took for a conflict | See [abandoned-entries](abandoned-entries.md). `AbandonedEntryScenarioTest` |
 | 21204278 on 5f653515, with `OUTAGE_SEQUENCE` | `MEMBERSHIP` | A rebuild that merged two histories forgot their standbys, so it did not wait for the only node that held a later commit | The merged commit set has the nodes of all histories |
 | 21009324 on 5f653515 | `PROGRESS` | With generations shorter than a client's tick, an opener's renewed lease had always expired again before the next tick repeated the seal | The renewal repeats the seal at once |
+| Several with `TRUSTED_DISKS` | `PROGRESS` | `trust-disks` named the missing nodes at its preview, and gave them up later, when they had returned and rejoined. It also gave up a node that it was told to trust | Both are refused. `StaleCommandScenarioTest`. The simulated operator now gives up nodes in a minority of zones only, as the fault model requires |
 
 ## In the simulator
 

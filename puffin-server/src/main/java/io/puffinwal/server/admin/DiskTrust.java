@@ -5,6 +5,7 @@ import io.puffinwal.protocol.cluster.Member;
 import io.puffinwal.protocol.cluster.Membership;
 import io.puffinwal.protocol.cluster.NodeInfo;
 import io.puffinwal.protocol.message.TrustDisks;
+import io.puffinwal.server.metadata.ClusterOperationException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
@@ -26,11 +27,29 @@ final class DiskTrust {
               unavailable.selectAvailableNodes(partitions.size(), membership),
               request));
     }
+    if (!partitions.equals(state.partitions())) {
+      state.nodes().values().forEach(node -> validateStatement(node, request));
+    }
     SortedMap<String, NodeInfo> nodes = new TreeMap<>(state.nodes());
     for (int partition = 0; partition < partitions.size(); partition++) {
       protectDisks(nodes, state.getMembership(partition), partitions.get(partition));
     }
     return state.withPartitions(partitions).withNodes(nodes);
+  }
+
+  private static void validateStatement(NodeInfo node, TrustDisks request) {
+    boolean isTrusted = request.trustedNodeIds().contains(node.id());
+    boolean isMissing = request.missingNodeIds().contains(node.id());
+    if (isTrusted && isMissing) {
+      throw new ClusterOperationException(
+          "Node %s did not answer, so its disk cannot be trusted; nothing was changed. Start it, or omit it."
+              .formatted(node.id()));
+    }
+    if ((isTrusted || isMissing) && node.incarnation() > request.previewVersion()) {
+      throw new ClusterOperationException(
+          "Node %s has started since the preview; nothing was changed. See 'puffin cluster health' again."
+              .formatted(node.id()));
+    }
   }
 
   /**

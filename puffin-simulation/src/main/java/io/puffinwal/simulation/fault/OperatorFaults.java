@@ -10,9 +10,12 @@ import io.puffinwal.simulation.oracle.RarePath;
 import io.puffinwal.simulation.runtime.RandomSource;
 import io.puffinwal.simulation.runtime.Scheduler;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * Operator commands at arbitrary moments, through the production admin client. Each states only
@@ -34,6 +37,10 @@ final class OperatorFaults {
   private final SimulatedCluster cluster;
   private final Scheduler scheduler;
   private final RandomSource random;
+
+  /** The zones in which trust-disks may have given up a node. They remain a minority. */
+  private final Set<Integer> abandonedZones = new HashSet<>();
+
   private boolean hasDrained;
 
   OperatorFaults(SimulatedCluster cluster, RandomSource random) {
@@ -96,14 +103,21 @@ final class OperatorFaults {
             return;
           }
           TrustPlan plan = TrustPlan.fromPoll(poll, trustedIds);
-          if (plan.partitionCount() == 0
-              || !plan.request().missingNodeIds().stream()
+          // A missing node that the preview does not need may be needed when the request arrives.
+          List<SimulatedNode> lostNodes =
+              Stream.concat(
+                      plan.request().missingNodeIds().stream(), plan.abandonedNodeIds().stream())
                   .map(cluster::getNode)
-                  .allMatch(mayBeAbandoned)
-              || !plan.abandonedNodeIds().stream().map(cluster::getNode).allMatch(mayBeAbandoned)) {
+                  .toList();
+          Set<Integer> lostZones = new HashSet<>(abandonedZones);
+          lostNodes.forEach(node -> lostZones.add(node.getHost().zoneIndex()));
+          if (plan.partitionCount() == 0
+              || !lostNodes.stream().allMatch(mayBeAbandoned)
+              || lostZones.size() > cluster.getSettings().zoneCount() / 2) {
             closeAfter(admin).accept(poll);
             return;
           }
+          abandonedZones.addAll(lostZones);
           // The operator reads the preview, and the cluster changes meanwhile.
           scheduler.schedule(
               random.drawNanos(1, 1000),
