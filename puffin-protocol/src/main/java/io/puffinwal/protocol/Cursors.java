@@ -13,6 +13,9 @@ import org.jspecify.annotations.Nullable;
 public final class Cursors {
   public static final Cursors NONE = new Cursors(new long[0]);
 
+  /** The id of no consumer. Its entry holds {@link #getRemovalVersion}. */
+  private static final long REMOVAL_ID = 0;
+
   /** Pairs of a consumer id and a sequence, in the order of the ids. */
   private final long[] pairs;
 
@@ -62,8 +65,16 @@ public final class Cursors {
     return new Cursors(Arrays.copyOf(merged, length));
   }
 
-  /** Returns the cursors whose consumer id does not match {@code isDropped}. */
-  public Cursors removeIf(LongPredicate isDropped) {
+  /**
+   * Returns the last version of the cluster state by which cursors were removed, or 0. In an
+   * earlier state, a consumer without a cursor may have had one.
+   */
+  public long getRemovalVersion() {
+    return getSequence(List.of(REMOVAL_ID));
+  }
+
+  /** Removes the cursors of the consumers that are dropped in the state of {@code stateVersion}. */
+  public Cursors removeIf(LongPredicate isDropped, long stateVersion) {
     long[] kept = new long[pairs.length];
     int length = 0;
     for (int index = 0; index < pairs.length; index += 2) {
@@ -72,7 +83,9 @@ public final class Cursors {
         kept[length++] = pairs[index + 1];
       }
     }
-    return length == pairs.length ? this : new Cursors(Arrays.copyOf(kept, length));
+    return length == pairs.length
+        ? this
+        : new Cursors(Arrays.copyOf(kept, length)).mergeWith(of(REMOVAL_ID, stateVersion));
   }
 
   /** R19: returns a hash that is 0 without cursors. */

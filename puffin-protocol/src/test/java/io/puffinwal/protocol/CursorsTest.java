@@ -39,6 +39,9 @@ class CursorsTest {
     Cursors cursors = Cursors.of(1, 10).mergeWith(Cursors.of(2, 20));
 
     assertThat(cursors.getSequence(List.of(1L, 2L))).isEqualTo(20);
-    assertThat(cursors.removeIf(id -> id == 2)).isEqualTo(Cursors.of(1, 10));
+    Cursors remaining = cursors.removeIf(id -> id == 2, 7);
+    assertThat(remaining.getSequence(List.of(1L, 2L))).isEqualTo(10);
+    assertThat(remaining.getRemovalVersion()).isEqualTo(7);
+    assertThat(cursors.removeIf(id -> id == 3, 7).getRemovalVersion()).isZero();
   }
 }

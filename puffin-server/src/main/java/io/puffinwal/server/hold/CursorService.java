@@ -196,7 +196,7 @@ public final class CursorService {
                   state
                       .cursors()
                       .mergeWith(Cursors.of(request.consumerId(), sequence))
-                      .removeIf(droppedIds::contains)));
+                      .removeIf(droppedIds::contains, context.cluster().getState().version())));
     }
 
     private void finishStep() {

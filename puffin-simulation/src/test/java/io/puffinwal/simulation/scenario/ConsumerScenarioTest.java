@@ -196,6 +196,27 @@ class ConsumerScenarioTest extends ConsumerScenario {
   }
 
   @RepeatedTest(SEED_COUNT)
+  void instanceThatMissesItsDropDoesNotRepeatCommittedRecords() {
+    startCluster(1);
+    commitRecords(openWriter(), 3);
+    SimulatedConsumer first = openConsumer(startClient());
+    waitForValue(first.commitPages(pollUntil(first, 3)));
+    first.close();
+    SimulatedClient client = startClient();
+    Runnable allowListing =
+        dropMessages(matchType(MessageType.LIST_METADATA_LOGS).and(matchSender(client)));
+    SimulatedConsumer stale = openConsumer(client);
+    dropMessages(matchType(MessageType.GET_CLUSTER_DELTA).and(matchSender(client)));
+    waitForValue(startClient().dropConsumer(getFeed()));
+    SimulatedConsumer successor = openConsumer(startClient());
+    waitForValue(successor.commitPages(pollUntil(successor, 3)));
+
+    allowListing.run();
+
+    assertThat(waitForValue(stale.pollPages())).isEmpty();
+  }
+
+  @RepeatedTest(SEED_COUNT)
   void findsNewLogsWithoutListingAgain() {
     startCluster(createSettings(1).withPartitionCount(4));
     SimulatedConsumer consumer = openConsumer(startClient());

@@ -172,6 +172,12 @@ final class PrefixFollower implements PartitionWatch.Listener {
         }
         return;
       }
+      if (metadataLog.cursors().getRemovalVersion() > cluster.getState().version()) {
+        // That state may have dropped this consumer, whose missing cursor then does not mean 0.
+        cluster.suspectStaleState();
+        backoff.scheduleRetry(cluster.getLoop(), this::readMetadataLog);
+        return;
+      }
       MetadataEntry entry = EntryDecoder.decodeOrFail(metadataLog.getEntryBatch(), cluster, scope);
       if (entry == null) {
         return;
