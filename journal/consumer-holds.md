@@ -61,6 +61,30 @@ use a full node's reserve, and a cursor creates no replica.
 A consumer skips only to a trim index or a retained sequence, and then asks a quorum of every partition for its state version before it continues. A release for a drop rested on a quorum that held the drop, so the
 consumer learns of it and fails instead. Ids are random and never reused, so a dropped consumer's instance cannot move its successor's cursors.
 
+A commit also removes the cursors of dropped consumers from its logs. At first that left no trace, and a random seed found the consequence: an instance that had missed its own drop read no cursor, and
+delivered committed records again. The cursors now record the state version of the last removal, and a client uses them only once it has that version.
+
+## Checks
+
+Each mutation ran the scripted scenarios, or random seeds until 20 failures, or both.
+
+| Mutation | Failing random seeds | Scripted scenario |
+|---|---|---|
+| Nodes ignore the cursors | 20 of 42 | Not run |
+| A deletion does not wait | 20 of 93 | Not run |
+| An owner drops segments that are not released | 20 of 142 | Not run |
+| A join copies no cursors | 21 of 106 | Fails |
+| A node releases without a quorum's answers | 0 of 300; 7 of 300 with the new fault `HIDDEN_REGISTRATION` | Fails |
+| An answer also counts for a later truncation | 0 of 300 | Fails |
+| An open waits for one partition only | 0 of 300 | Fails |
+| A deletion uses the owner's own registry | 0 of 300 | Fails |
+| A consumer skips without confirming its registration | 0 of 300 | Fails |
+| A drop's last step ignores a later open | 0 of 300 | Fails |
+| Nodes release before the migration | Not reachable | Fails |
+
+On real processes, 0.2.0 wrote 300 logs with two owners each, a consumer with cursors, one without and a dropped one. After the upgrade and further truncations, the two consumers
+received exactly their 9,000 and 4,440 uncommitted records.
+
 ## Migration
 
 A state of format 1 or 2 decodes to a registry that is not migrated, and no release runs under it. Every voter rejoins after the upgrade's stop, and nothing writes registers any longer, so the first voter of partition 0 holds all

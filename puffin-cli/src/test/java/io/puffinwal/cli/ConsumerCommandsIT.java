@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.puffinwal.client.LogConsumer;
 import io.puffinwal.client.LogPage;
+import io.puffinwal.client.LogRecord;
 import io.puffinwal.client.LogWriter;
 import io.puffinwal.client.PuffinClient;
 import java.time.Duration;
@@ -22,9 +23,19 @@ class ConsumerCommandsIT extends CommandClusterFixture {
       client.openConsumer("audit", "ledger/0").join().close();
       LogWriter writer = createBacklog(client);
 
+      try (LogConsumer mirror = client.openConsumer("mirror", "ledger/").join()) {
+        mirror
+            .commitPages(
+                List.of(new LogPage("ledger/1", List.of(new LogRecord(3, 1, new byte[1])))))
+            .join();
+      }
       assertThat(readRows("consumer list"))
           .containsExactly(
-              "CONSUMER PREFIX LOGS LAG HELD", "audit ledger/0 1 1 0", "warehouse ledger/ 2 5 2");
+              "CONSUMER PREFIX LOGS LAG HELD",
+              "audit ledger/0 1 1 0",
+              "mirror ledger/ 2 2 0",
+              "warehouse ledger/ 2 5 2");
+      client.dropConsumer("mirror").join();
       assertThat(readRows("consumer describe warehouse"))
           .containsExactly("LOG CURSOR END LAG HELD", "ledger/1 1 5 4 2", "ledger/0 0 1 1 0");
       assertThat(runner.runCommand("consumer drop warehouse").assertExitCode(2).stderr())

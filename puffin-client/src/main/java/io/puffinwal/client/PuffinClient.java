@@ -108,6 +108,18 @@ public interface PuffinClient extends AutoCloseable {
   CompletableFuture<List<ConsumerCursor>> listConsumerCursors(String consumerName);
 
   /**
+   * Like {@link #listConsumerCursors}, for all consumers whose prefix equals {@code logPrefix}.
+   * Queries each log only once.
+   *
+   * @throws UnsupportedOperationException only in an application's own implementation, such as a
+   *     test double
+   */
+  default CompletableFuture<List<ConsumerCursor>> listPrefixCursors(String logPrefix) {
+    throw new UnsupportedOperationException(
+        "listPrefixCursors is not implemented by " + getClass());
+  }
+
+  /**
    * Returns the cursor of each consumer of a log, sorted by consumer name. Those with a positive
    * {@link ConsumerCursor#getHeldRecordCount} hold the log's space.
    *

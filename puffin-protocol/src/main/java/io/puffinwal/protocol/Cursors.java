@@ -99,14 +99,14 @@ public final class Cursors {
 
   static Cursors decode(ByteBuf in) {
     long[] pairs = new long[2 * Wire.readLength(in)];
-    Arrays.setAll(pairs, index -> Wire.readVarLong(in));
+    Arrays.setAll(pairs, index -> index % 2 == 0 ? in.readLong() : Wire.readVarLong(in));
     return new Cursors(pairs);
   }
 
   void encode(ByteBuf out) {
     Wire.writeVarLong(out, pairs.length / 2);
-    for (long value : pairs) {
-      Wire.writeVarLong(out, value);
+    for (int index = 0; index < pairs.length; index += 2) {
+      Wire.writeVarLong(out.writeLong(pairs[index]), pairs[index + 1]);
     }
   }
 

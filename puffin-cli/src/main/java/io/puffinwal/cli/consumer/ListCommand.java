@@ -2,15 +2,18 @@ package io.puffinwal.cli.consumer;
 
 import static java.util.Objects.requireNonNullElse;
 
+import io.puffinwal.client.ConsumerCursor;
 import io.puffinwal.client.ConsumerInfo;
-import io.puffinwal.client.ConsumerNotFoundException;
 import io.puffinwal.client.PuffinClient;
 import io.puffinwal.console.ClientOptions;
 import io.puffinwal.console.ReadOnlyCommand;
 import io.puffinwal.console.Table;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletionException;
+import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
@@ -29,21 +32,29 @@ final class ListCommand implements Runnable, ReadOnlyCommand {
     List<ConsumerSummary> summaries = new ArrayList<>();
     CompletionException failure = null;
     try (PuffinClient client = clientOptions.createClientBuilder().build()) {
-      for (ConsumerInfo consumer : client.listConsumers().join()) {
+      Map<String, List<ConsumerInfo>> consumersByPrefix =
+          client.listConsumers().join().stream()
+              .collect(Collectors.groupingBy(ConsumerInfo::logPrefix));
+      for (List<ConsumerInfo> consumers : consumersByPrefix.values()) {
         try {
-          summaries.add(
-              ConsumerSummary.sumCursors(
-                  consumer, client.listConsumerCursors(consumer.name()).join()));
+          Map<String, List<ConsumerCursor>> cursorsByName =
+              client.listPrefixCursors(consumers.getFirst().logPrefix()).join().stream()
+                  .collect(Collectors.groupingBy(ConsumerCursor::consumerName));
+          for (ConsumerInfo consumer : consumers) {
+            summaries.add(
+                ConsumerSummary.sumCursors(
+                    consumer, cursorsByName.getOrDefault(consumer.name(), List.of())));
+          }
         } catch (CompletionException e) {
-          // A consumer that was dropped since the listing is omitted.
-          if (!(e.getCause() instanceof ConsumerNotFoundException)) {
+          for (ConsumerInfo consumer : consumers) {
             summaries.add(
                 new ConsumerSummary(consumer.name(), consumer.logPrefix(), null, null, null));
-            failure = e;
           }
+          failure = e;
         }
       }
     }
+    summaries.sort(Comparator.comparing(ConsumerSummary::name));
     clientOptions.printResult(summaries, () -> formatTable(summaries));
     if (failure != null) {
       throw failure;

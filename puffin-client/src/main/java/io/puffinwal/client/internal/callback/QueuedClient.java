@@ -83,6 +83,11 @@ public final class QueuedClient implements PuffinClient {
   }
 
   @Override
+  public CompletableFuture<List<ConsumerCursor>> listPrefixCursors(String logPrefix) {
+    return createQueue().wrapFuture(client.listPrefixCursors(logPrefix));
+  }
+
+  @Override
   public CompletableFuture<List<ConsumerCursor>> listLogCursors(String logName) {
     return createQueue().wrapFuture(client.listLogCursors(logName));
   }

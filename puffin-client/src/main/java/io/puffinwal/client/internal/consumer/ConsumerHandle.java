@@ -67,7 +67,7 @@ final class ConsumerHandle implements LogConsumer, LoopGate.PendingCall, Watcher
       CursorReader reader,
       LoopGate gate,
       ConsumerRegistration consumer,
-      Map<LogName, Long> format2Cursors) {
+      Format2Cursors format2Cursors) {
     this.gate = gate;
     cluster = reader.cluster();
     reads = reader.reads();

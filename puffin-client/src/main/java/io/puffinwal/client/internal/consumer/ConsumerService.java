@@ -4,22 +4,23 @@ import io.puffinwal.client.ConsumerCursor;
 import io.puffinwal.client.ConsumerInfo;
 import io.puffinwal.client.ConsumerNotFoundException;
 import io.puffinwal.client.LogConsumer;
+import io.puffinwal.client.LogNotFoundException;
 import io.puffinwal.client.internal.cluster.ClusterView;
 import io.puffinwal.client.internal.cluster.LoopGate;
 import io.puffinwal.client.internal.cluster.Scope;
-import io.puffinwal.client.internal.reader.LogQuery;
 import io.puffinwal.client.internal.reader.ReadService;
 import io.puffinwal.protocol.ConsumerName;
 import io.puffinwal.protocol.LogName;
 import io.puffinwal.protocol.cluster.ConsumerRegistration;
 import io.puffinwal.protocol.cluster.ConsumerRegistry;
-import io.puffinwal.protocol.metadatalog.MetadataEntryCodec;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Runs the client's calls that open, describe and drop consumers. Not thread-safe. */
@@ -42,9 +43,10 @@ public final class ConsumerService {
         .openConsumer(
             name,
             consumer ->
-                reader.readFormat2Cursors(
+                Format2Cursors.readCursors(
+                    reader,
                     scope,
-                    consumer,
+                    List.of(consumer),
                     null,
                     format2Cursors -> {
                       scope.end();
@@ -88,19 +90,24 @@ public final class ConsumerService {
           List<ConsumerRegistration> consumers = registry.listByName(name);
           if (consumers.isEmpty()) {
             scope.fail(new ConsumerNotFoundException(name));
-            return;
-          }
-          List<ConsumerCursor> results = new ArrayList<>();
-          var countdown =
-              new Countdown(consumers.size(), () -> completeCursors(scope, results, future));
-          for (ConsumerRegistration consumer : consumers) {
-            reader.readFormat2Cursors(
-                scope,
-                consumer,
-                null,
-                format2Cursors -> queryLogs(scope, consumer, format2Cursors, results, countdown));
+          } else {
+            queryLogs(scope, consumers, future);
           }
         });
+  }
+
+  public void listPrefixCursors(String logPrefix, CompletableFuture<List<ConsumerCursor>> future) {
+    Scope scope = startOperation("listPrefixCursors", logPrefix + "*", future);
+    readRegistry(
+        scope,
+        null,
+        registry ->
+            queryLogs(
+                scope,
+                registry.registrations().stream()
+                    .filter(consumer -> consumer.name().logPrefix().equals(logPrefix))
+                    .toList(),
+                future));
   }
 
   public void listLogCursors(LogName log, CompletableFuture<List<ConsumerCursor>> future) {
@@ -113,7 +120,13 @@ public final class ConsumerService {
                 scope,
                 log,
                 registry.listByLog(log),
-                results -> completeCursors(scope, results, future)));
+                results -> {
+                  if (results == null) {
+                    scope.fail(new LogNotFoundException(log.toString()));
+                  } else {
+                    completeCursors(scope, results, future);
+                  }
+                }));
   }
 
   /** Asks the partition of {@code log}, or else the first. */
@@ -129,42 +142,57 @@ public final class ConsumerService {
                 () -> onRegistry.accept(cluster.getState().consumers())));
   }
 
-  /** Finishes one step of {@code countdown} when {@code results} has the cursors of all logs. */
+  /** Queries each log once for all {@code consumers} with the same prefix. */
   private void queryLogs(
       Scope scope,
-      ConsumerRegistration consumer,
-      Map<LogName, Long> format2Cursors,
+      List<ConsumerRegistration> consumers,
+      CompletableFuture<List<ConsumerCursor>> future) {
+    Map<String, List<ConsumerRegistration>> groups =
+        consumers.stream()
+            .collect(
+                Collectors.groupingBy(
+                    consumer -> consumer.name().logPrefix(), TreeMap::new, Collectors.toList()));
+    List<ConsumerCursor> results = new ArrayList<>();
+    Format2Cursors.readCursors(
+        reader,
+        scope,
+        consumers,
+        null,
+        format2 -> {
+          var countdown =
+              new Countdown(groups.size(), () -> completeCursors(scope, results, future));
+          groups.forEach(
+              (prefix, group) -> queryPrefix(scope, prefix, group, format2, results, countdown));
+        });
+  }
+
+  /** Finishes one step of {@code countdown} when {@code results} has the cursors of all logs. */
+  private void queryPrefix(
+      Scope scope,
+      String prefix,
+      List<ConsumerRegistration> consumers,
+      Format2Cursors format2,
       List<ConsumerCursor> results,
       Countdown countdown) {
     reads.listMetadataLogs(
         scope,
-        consumer.name().logPrefix(),
+        prefix,
         (log, state) -> {
           cluster.getOperations().restartTimeout(scope);
-          if (state.entry().length == 0 || MetadataEntryCodec.isDeletionRecord(state.entry())) {
+          if (CursorReader.isAbsent(state)) {
             return;
           }
-          long cursor =
-              Math.max(
-                  state.cursors().getSequence(consumer.ids()),
-                  format2Cursors.getOrDefault(log, 0L));
           countdown.addStep();
-          reads.queryLog(
+          reader.describeCursors(
               scope,
               log,
-              LogQuery.Goal.END,
-              view ->
-                  reader.describeCursor(
-                      scope,
-                      consumer,
-                      log,
-                      view,
-                      cursor,
-                      result -> {
-                        cluster.getOperations().restartTimeout(scope);
-                        results.addAll(view.isDeleted() ? List.of() : List.of(result));
-                        countdown.finishStep();
-                      }));
+              consumers,
+              consumer -> format2.getCursor(consumer, log, state.cursors()),
+              cursors -> {
+                cluster.getOperations().restartTimeout(scope);
+                results.addAll(cursors == null ? List.of() : cursors);
+                countdown.finishStep();
+              });
         },
         countdown::finishStep);
   }
@@ -172,9 +200,12 @@ public final class ConsumerService {
   private static void completeCursors(
       Scope scope, List<ConsumerCursor> results, CompletableFuture<List<ConsumerCursor>> future) {
     scope.end();
-    results.sort(
-        Comparator.comparing(ConsumerCursor::logName).thenComparing(ConsumerCursor::consumerName));
-    future.complete(List.copyOf(results));
+    future.complete(
+        results.stream()
+            .sorted(
+                Comparator.comparing(ConsumerCursor::logName)
+                    .thenComparing(ConsumerCursor::consumerName))
+            .toList());
   }
 
   private Scope startOperation(String action, Object subject, CompletableFuture<?> future) {

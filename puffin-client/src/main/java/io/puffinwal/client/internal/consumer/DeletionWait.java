@@ -1,8 +1,6 @@
 package io.puffinwal.client.internal.consumer;
 
 import io.puffinwal.client.ConsumerCursor;
-import io.puffinwal.client.LogNotFoundException;
-import io.puffinwal.client.PuffinException;
 import io.puffinwal.client.internal.cluster.ClusterView;
 import io.puffinwal.client.internal.cluster.Scope;
 import io.puffinwal.client.internal.reader.ReadService;
@@ -43,15 +41,6 @@ public final class DeletionWait {
     CursorCall.refreshRegistry(cluster, operation, partition, this::checkCursors);
   }
 
-  /** Only a later owner can have deleted the log, and the deletion's entry will report that. */
-  private void handleFailure(PuffinException cause) {
-    if (cause instanceof LogNotFoundException) {
-      onPassed.run();
-    } else {
-      operation.fail(cause);
-    }
-  }
-
   private void checkCursors() {
     List<ConsumerRegistration> consumers = cluster.getState().consumers().listByLog(log);
     if (operation.isEnded()) {
@@ -61,15 +50,18 @@ public final class DeletionWait {
       return;
     }
     reader.listLogCursors(
-        operation.createChild(this::handleFailure),
+        operation,
         log,
         consumers,
         cursors -> {
+          // If a later owner has deleted the log, this owner's entry will be fenced.
           ConsumerCursor lagging =
-              cursors.stream()
-                  .filter(cursor -> cursor.sequence() < endSequence)
-                  .findFirst()
-                  .orElse(null);
+              cursors == null
+                  ? null
+                  : cursors.stream()
+                      .filter(cursor -> cursor.sequence() < endSequence)
+                      .findFirst()
+                      .orElse(null);
           if (lagging == null) {
             onPassed.run();
             return;

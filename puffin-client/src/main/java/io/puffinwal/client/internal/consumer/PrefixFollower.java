@@ -14,7 +14,6 @@ import io.puffinwal.protocol.ReplicaState;
 import io.puffinwal.protocol.cluster.ConsumerRegistration;
 import io.puffinwal.protocol.message.WatchLogs;
 import io.puffinwal.protocol.metadatalog.MetadataEntry;
-import io.puffinwal.protocol.metadatalog.MetadataEntryCodec;
 import io.puffinwal.runtime.Backoff;
 import java.time.Duration;
 import java.util.LinkedHashMap;
@@ -34,7 +33,7 @@ final class PrefixFollower implements PartitionWatch.Listener {
   private final CursorReader reader;
   private final Scope scope;
   private final ConsumerRegistration consumer;
-  private final Map<LogName, Long> format2Cursors;
+  private final Format2Cursors format2Cursors;
   private final CursorWriter cursorWriter;
   private final PageBuffer buffer;
   private final Map<LogName, FollowedLog> logs = new LinkedHashMap<>();
@@ -46,7 +45,7 @@ final class PrefixFollower implements PartitionWatch.Listener {
       LoopGate gate,
       Scope scope,
       ConsumerRegistration consumer,
-      Map<LogName, Long> format2Cursors,
+      Format2Cursors format2Cursors,
       CursorWriter cursorWriter,
       PageBuffer buffer) {
     this.reader = reader;
@@ -77,7 +76,7 @@ final class PrefixFollower implements PartitionWatch.Listener {
   public void handleListedLog(LogName log, ReplicaState metadataLog) {
     if (logs.containsKey(log)) {
       handleChangedLog(log);
-    } else if (!isAbsent(metadataLog)) {
+    } else if (!CursorReader.isAbsent(metadataLog)) {
       addLog(log).resumeAt(metadataLog);
     }
   }
@@ -98,12 +97,6 @@ final class PrefixFollower implements PartitionWatch.Listener {
     FollowedLog followed = new FollowedLog(log);
     logs.put(log, followed);
     return followed;
-  }
-
-  /** An uncommitted deletion counts too: the consumer has committed every record before it. */
-  private static boolean isAbsent(ReplicaState metadataLog) {
-    return metadataLog.entry().length == 0
-        || MetadataEntryCodec.isDeletionRecord(metadataLog.entry());
   }
 
   /** R26: a dropped consumer must fail, and not skip to a sequence that its drop has released. */
@@ -162,7 +155,7 @@ final class PrefixFollower implements PartitionWatch.Listener {
     }
 
     void resumeAt(ReplicaState metadataLog) {
-      if (isAbsent(metadataLog)) {
+      if (CursorReader.isAbsent(metadataLog)) {
         if (hasChanged) {
           readMetadataLog();
         } else if (tail == null || metadataLog.commit().equals(metadataLog.position())) {
@@ -182,12 +175,11 @@ final class PrefixFollower implements PartitionWatch.Listener {
       if (entry == null) {
         return;
       }
-      long cursor = metadataLog.cursors().getSequence(consumer.ids());
-      long format2Cursor = format2Cursors.getOrDefault(name, 0L);
-      if (format2Cursor > cursor) {
-        cursorWriter.queueCursor(name, format2Cursor);
+      long cursor = format2Cursors.getCursor(consumer, name, metadataLog.cursors());
+      if (cursor > metadataLog.cursors().getSequence(consumer.ids())) {
+        cursorWriter.queueCursor(name, cursor);
       }
-      startSequence = Math.max(getNextSequence(), Math.max(cursor, format2Cursor));
+      startSequence = Math.max(getNextSequence(), cursor);
       if (hasFailed) {
         reader.findStoredSequence(scope, name, entry, startSequence, this::skipTo);
       } else {

@@ -138,6 +138,12 @@ public class ClientCore implements PuffinClient {
   }
 
   @Override
+  public CompletableFuture<List<ConsumerCursor>> listPrefixCursors(String logPrefix) {
+    return submitConsumerCall(
+        (consumers, future) -> consumers.listPrefixCursors(logPrefix, future));
+  }
+
+  @Override
   public CompletableFuture<List<ConsumerCursor>> listLogCursors(String logName) {
     LogName log = LogName.of(logName);
     return submitConsumerCall((consumers, future) -> consumers.listLogCursors(log, future));
