@@ -2,13 +2,16 @@ package io.puffinwal.simulation.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.puffinwal.protocol.cluster.Member;
 import io.puffinwal.protocol.cluster.NodeInfo;
 import io.puffinwal.protocol.message.TrustDisks;
+import io.puffinwal.simulation.cluster.ClusterSettings;
 import io.puffinwal.simulation.cluster.SimulatedNode;
 import io.puffinwal.simulation.oracle.AppendHistory;
 import io.puffinwal.simulation.workload.SimulatedWriter;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.RepeatedTest;
@@ -157,12 +160,17 @@ class ZoneOutageScenarioTest extends Scenario {
     assertCommitsResume(getVoter(ZONE_B)::losePower);
   }
 
+  /** With fewer than 32 partitions, repair runs less often than in production. */
   @RepeatedTest(SEED_COUNT)
   void substituteCopiesHistoryWithoutTheGracePeriod() {
-    AppendHistory append = startOutage(2).getFirst();
-    SimulatedNode substitute = getSpare(ZONE_B);
-    getVoter(ZONE_B).losePower();
-    waitUntil(() -> getVoter(ZONE_B) == substitute);
+    AppendHistory append = startOutage(createSettings(2).withPartitionCount(32)).getFirst();
+    int partition = append.getSegmentId().partition();
+    Supplier<Member> member =
+        () -> cluster.getState().getMembership(partition).members().get(ZONE_B);
+    SimulatedNode voter = cluster.getNode(member.get().nodeId());
+    voter.losePower();
+    waitUntil(() -> !member.get().nodeId().equals(voter.getId()));
+    SimulatedNode substitute = cluster.getNode(member.get().nodeId());
 
     assertThat(measureDuration(() -> waitUntil(() -> storesRecord(substitute, append))))
         .isLessThan(Duration.ofSeconds(1));
@@ -251,9 +259,13 @@ class ZoneOutageScenarioTest extends Scenario {
     assertThat(replayLog()).isEqualTo(2 * RECORD_COUNT);
   }
 
-  /** Returns the appends that only zones A and B store. */
   private List<AppendHistory> startOutage(int nodesPerZone) {
-    startCluster(nodesPerZone);
+    return startOutage(createSettings(nodesPerZone));
+  }
+
+  /** Returns the appends that only zones A and B store. */
+  private List<AppendHistory> startOutage(ClusterSettings settings) {
+    startCluster(settings);
     writer = openWriter();
     stopZones(ZONE_C);
     waitForCommitSet(ZONE_A, ZONE_B);
