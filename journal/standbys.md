@@ -98,7 +98,7 @@ are emptied or rolled back. Violating seeds, of 20,000 for each three-zone shape
 | No witnesses for pending sets | 0 | 0 | 0 | 0 | 0 |
 | A join drops other vacant zones' joiners | 0 | 0 | 0 | 0 | 0 |
 
-The last two mutations are too rare for this many seeds; they rest on the argument above.
+The rule as built also passed ten times as many seeds, 700,000 in all. The model did not catch the last two mutations, so those two clauses rest on the argument above.
 
 ## Time until writable
 
@@ -127,4 +127,5 @@ one node and resumed again, and the cluster was healthy after c's return.
   writable. It now counts any silent node as absent. In the other direction, it proposes only nodes that it has heard from, because a dead node in a pending set can be awaited.
 - That a node without counted silence answers. The controller counts none while it is isolated. When its only peer returned from a restart, it took the dead zone for healthy and proposed it;
   the restarted peer then waited for that zone for good. `NodeFaultIT` found this, after thousands of seeds had not. A proposal now needs a recent answer.
+- That a new cluster's third zone could join like a returning one. It waited for a controller and a proposal, which shortened every warm-up. A first start now names its node.
 - That a returning zone joins only after the controller has noticed a second failure. It can be proposed in the 300 ms before, and `trust-disks` then refused, because it took that zone's last voter for restarted.
