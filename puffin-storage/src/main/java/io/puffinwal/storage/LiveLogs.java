@@ -17,20 +17,11 @@ public interface LiveLogs {
 
   @Nullable StoredLog findLog(long handle);
 
-  /** Loads the state of {@code handles} into the CPU cache. The result has no meaning. */
-  long prefetchStates(long[] handles);
-
   /** Returns the stable hash of the log's id, or any value if there is no log. */
   long getStableIdHash(long handle);
 
   /** Returns the last {@link StoredLog#setObserved} since the log got its handle. */
   boolean isObserved(long handle);
-
-  /**
-   * Returns true if the entry has records and starts at the position of the open log {@code
-   * handle}.
-   */
-  boolean continuesLog(AppendFrame frame, int entry, long handle);
 
   /**
    * Stores the entries of {@code frame} from {@code startEntry} on, as {@link LogStore#write}

@@ -42,23 +42,4 @@ public interface StoredLog {
   default long findUnreadableIndex(long startIndex) {
     return Long.MAX_VALUE;
   }
-
-  /**
-   * The first of three steps that load this log into the CPU cache. Each step needs the addresses
-   * that the previous one loads. The caller uses the result, which has no meaning, so that the
-   * compiler keeps the reads.
-   */
-  default long prefetchFields() {
-    return 0;
-  }
-
-  /** The second step, after {@link #prefetchFields}. */
-  default long prefetchReferences() {
-    return 0;
-  }
-
-  /** The third step, after {@link #prefetchReferences}. */
-  default long prefetchIndex() {
-    return 0;
-  }
 }

@@ -5,10 +5,6 @@ import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
 import io.puffinwal.protocol.MalformedDataException;
 import io.puffinwal.protocol.message.Frames;
-import io.puffinwal.protocol.message.Message;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,20 +12,14 @@ import org.jspecify.annotations.Nullable;
  * frame that spans reads are copied once, into a buffer of its size. Not thread-safe.
  */
 final class FrameReader {
-  /** The messages that are decoded before the first of them is handled. */
-  private static final int MAX_BATCH_COUNT = 64;
 
   private final ByteBufAllocator allocator;
-  private final Consumer<List<Message>> onBatch;
+
   private final Frames.Handler handler;
-  private final Frames.Handler batchCollector = this::addToBatch;
-  private final List<Message> batch = new ArrayList<>();
-  private final long[] requestIds = new long[MAX_BATCH_COUNT];
+
   private @Nullable ByteBuf partialFrame;
 
-  /** {@code onBatch} sees consecutive messages before {@code handler} gets each of them. */
-  FrameReader(ByteBufAllocator allocator, Consumer<List<Message>> onBatch, Frames.Handler handler) {
-    this.onBatch = onBatch;
+  FrameReader(ByteBufAllocator allocator, Frames.Handler handler) {
     this.allocator = allocator;
     this.handler = handler;
   }
@@ -43,7 +33,7 @@ final class FrameReader {
     while (in.isReadable()) {
       if (partialFrame != null) {
         continuePartialFrame(partialFrame, in);
-      } else if (!readBatch(in)) {
+      } else if (!Frames.readFrame(in, handler)) {
         int length = in.readableBytes() < Frames.HEADER_BYTES ? Frames.HEADER_BYTES : getLength(in);
         partialFrame = allocator.directBuffer(length).writeBytes(in);
       }
@@ -66,38 +56,6 @@ final class FrameReader {
     if (partialFrame != null) {
       partialFrame.release();
       partialFrame = null;
-    }
-  }
-
-  /** Handles the next complete frames, and returns false if there is none. */
-  private boolean readBatch(ByteBuf in) {
-    try {
-      boolean hasFrame = true;
-      while (hasFrame && batch.size() < MAX_BATCH_COUNT) {
-        hasFrame = Frames.readFrame(in, batchCollector);
-      }
-      return !batch.isEmpty();
-    } finally {
-      // The frames before a malformed one are handled too.
-      deliverBatch();
-    }
-  }
-
-  private void addToBatch(long requestId, Message message) {
-    requestIds[batch.size()] = requestId;
-    batch.add(message);
-  }
-
-  private void deliverBatch() {
-    try {
-      if (batch.size() > 1) {
-        onBatch.accept(batch);
-      }
-      for (int index = 0; index < batch.size(); index++) {
-        handler.handleMessage(requestIds[index], batch.get(index));
-      }
-    } finally {
-      batch.clear();
     }
   }
 

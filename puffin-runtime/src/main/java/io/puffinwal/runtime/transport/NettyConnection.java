@@ -17,7 +17,6 @@ import io.puffinwal.runtime.Connection;
 import io.puffinwal.runtime.ConnectionListener;
 import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
-import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -73,7 +72,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     this.statistics = statistics;
     this.isIncoming = isIncoming;
     sendQueue = new SendQueue(allocator);
-    frameReader = new FrameReader(allocator, this::prefetchState, this::deliverMessage);
+    frameReader = new FrameReader(allocator, this::deliverMessage);
     statistics.connectionCount++;
   }
 
@@ -369,13 +368,6 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     ConnectionListener receiver = listener;
     if (previousBufferBytes + bufferBytes > 0 && receiver != null && !isClosed) {
       loop.runGuarded(() -> receiver.handlePartialFrame(receivedBytes, bufferBytes));
-    }
-  }
-
-  private void prefetchState(List<Message> messages) {
-    ConnectionListener receiver = listener;
-    if (receiver != null) {
-      loop.runGuarded(() -> receiver.prefetchState(messages));
     }
   }
 

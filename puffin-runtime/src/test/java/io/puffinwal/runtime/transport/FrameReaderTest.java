@@ -19,8 +19,7 @@ class FrameReaderTest {
     List<Message> expected = new ArrayList<>();
     List<Message> decoded = new ArrayList<>();
     SendQueue queue = new SendQueue(allocator);
-    FrameReader reader =
-        new FrameReader(allocator, batch -> {}, (id, message) -> decoded.add(message));
+    FrameReader reader = new FrameReader(allocator, (id, message) -> decoded.add(message));
 
     while (expected.size() < 50 || queue.getSizeBytes() > 0) {
       if (queue.getSizeBytes() == 0 || (expected.size() < 50 && random.nextBoolean())) {

@@ -174,36 +174,6 @@ class NettyRuntimeTest {
   }
 
   @Test
-  void reportsPrefetchExceptionAsFatal() throws Exception {
-    RuntimeException error = new IllegalStateException("invariant violated");
-    String address =
-        listen(
-            connection ->
-                new ConnectionListener() {
-                  @Override
-                  public void prefetchState(List<Message> messages) {
-                    throw error;
-                  }
-
-                  @Override
-                  public void handleMessage(long requestId, Message message) {}
-
-                  @Override
-                  public void handleClose(String cause) {
-                    serverError.complete(new AssertionError("Closed without an error: " + cause));
-                  }
-                });
-    Connection connection = connect(address, TrafficClass.CONTROL);
-    client.execute(
-        () -> {
-          connection.send(2, new Ping());
-          connection.send(3, new Ping());
-        });
-
-    assertThat(serverError.get(TIMEOUT_SECONDS, SECONDS)).isSameAs(error);
-  }
-
-  @Test
   void reportsWriteCallbackExceptionAsFatal() throws Exception {
     RuntimeException error = new IllegalStateException("invariant violated");
     ByteBuf frame = Unpooled.buffer();

@@ -169,7 +169,7 @@ final class AntiEntropy {
     table.raiseTombstoneGeneration(request.tombstoneGeneration());
     List<QuorumLogId> deletedIds = new ArrayList<>();
     if (partition.isVoter()) {
-      table.prefetchReplicas(request.replicas().stream().map(ReplicaSummary::id).toList());
+
       for (ReplicaSummary peer : request.replicas()) {
         Replica replica = table.findReplica(peer.id());
         if (replica == null && peer.id().isMetadataLog()) {

@@ -60,10 +60,6 @@ final class AppendStream {
     return slots.getHandle(slot);
   }
 
-  long prefetchSlots(long[] slotNumbers) {
-    return slots.prefetchSlots(slotNumbers);
-  }
-
   boolean hasBindings() {
     return !slots.isEmpty();
   }

@@ -12,13 +12,10 @@ import io.puffinwal.protocol.message.Result;
 import io.puffinwal.server.session.Dispatcher;
 import io.puffinwal.server.session.Session;
 import io.puffinwal.storage.LiveLogs;
-import io.puffinwal.storage.LogPrefetcher;
 import io.puffinwal.storage.LogStore;
 import io.puffinwal.storage.StoredLog;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -39,9 +36,6 @@ final class FrameService {
         AppendFrame frame, int entry, @Nullable Replica replica, Result admission);
   }
 
-  /** A frame with this many expanded entries probably follows a gap, and has many more. */
-  private static final int PREFETCH_THRESHOLD_COUNT = 3;
-
   private final NodeContext context;
   private final ReplicaTable table;
   private final LogStore store;
@@ -49,7 +43,7 @@ final class FrameService {
   private final EntryExecutor requests;
   private final AppendStreamTable streams;
   private final DuplicateVerifier verifier;
-  private final LogPrefetcher logPrefetcher = new LogPrefetcher();
+
   private final long[] committedCounts = new long[AppendFrame.MAX_ENTRY_COUNT];
 
   FrameService(NodeContext context, EntryExecutor requests) {
@@ -100,9 +94,6 @@ final class FrameService {
     applyWatermark(stream, partition, header);
   }
 
-  /**
-   * Each pass covers a whole run of entries before the next starts, so its cache misses overlap.
-   */
   private void executeEntries(
       AppendFrame frame,
       ResolvedFrame resolved,
@@ -111,7 +102,7 @@ final class FrameService {
     boolean isLive = admission == Result.OK && !store.isFull();
 
     int intactEnd = -1;
-    int expandedCount = 0;
+
     for (int entry = 0; entry < frame.getEntryCount(); entry++) {
       if (entry > intactEnd) {
         intactEnd = resolved.verifyRecords(frame, entry);
@@ -123,9 +114,7 @@ final class FrameService {
         entry = storedEnd;
       }
       if (entry < frame.getEntryCount()) {
-        if (++expandedCount == PREFETCH_THRESHOLD_COUNT) {
-          prefetchReplicas(frame, resolved.getHandles(), entry);
-        }
+
         Replica replica = entry < intactEnd ? findReplica(resolved.getHandles()[entry]) : null;
         executeEntry(frame, entry, replica, admission, ack);
         if (frame.getRecordCount(entry) == 0) {
@@ -166,20 +155,6 @@ final class FrameService {
             ack.releaseHold();
           });
     }
-  }
-
-  /** Loads the replicas of the entries from {@code startEntry} on that are not live. */
-  private void prefetchReplicas(AppendFrame frame, long[] handles, int startEntry) {
-    List<StoredLog> expandedLogs = new ArrayList<>();
-    for (int entry = startEntry; entry < frame.getEntryCount(); entry++) {
-      StoredLog log =
-          logs.continuesLog(frame, entry, handles[entry]) ? null : logs.findLog(handles[entry]);
-      if (log != null) {
-        expandedLogs.add(log);
-      }
-    }
-    logPrefetcher.prefetchLogs(expandedLogs);
-    table.prefetchReplicas(expandedLogs.stream().map(StoredLog::getId).toList());
   }
 
   /** R5. The watermark says nothing about the frames below its start, so they are only dropped. */

@@ -146,11 +146,6 @@ public final class PartitionDigests {
     }
   }
 
-  /** Loads the bucket of {@code stableHash} into the CPU cache. The result has no meaning. */
-  long prefetchBucket(long stableHash) {
-    return words[2 * getBucket(stableHash)];
-  }
-
   void addReplica(Replica replica) {
     linkReplica(replica);
     recordTransition(replica.getId(), ReplicaState.EMPTY, replica.getState());

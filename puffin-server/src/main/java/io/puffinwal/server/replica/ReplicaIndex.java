@@ -92,25 +92,6 @@ final class ReplicaIndex {
     return replica;
   }
 
-  /**
-   * Returns for each id hash its replica in most cases, otherwise another one or null. The lookups
-   * are interleaved, so that their cache misses overlap.
-   */
-  @Nullable Replica[] findCandidates(int[] hashes) {
-    @Nullable Replica[] candidates = new Replica[hashes.length];
-    for (int index = 0; index < hashes.length; index++) {
-      @Nullable Replica[] table = tables[getTableIndex(hashes[index])];
-      candidates[index] = table[hashes[index] & (table.length - 1)];
-    }
-    for (int index = 0; index < hashes.length; index++) {
-      Replica candidate = candidates[index];
-      if (candidate != null && asEntry(candidate).hash != hashes[index]) {
-        candidates[index] = asEntry(candidate).next;
-      }
-    }
-    return candidates;
-  }
-
   /** Adds a replica whose id is not in the index. */
   void add(Replica replica) {
     size++;

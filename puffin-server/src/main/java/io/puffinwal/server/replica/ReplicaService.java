@@ -53,7 +53,7 @@ public final class ReplicaService {
   }
 
   public void registerHandlers(Dispatcher dispatcher) {
-    dispatcher.setPrefetcher(table::prefetchReplicas);
+
     frames.registerHandlers(dispatcher);
     new LeaseService(table).registerHandlers(dispatcher);
     dispatcher.register(MessageType.APPEND, Append.class, this::handleAppend);

@@ -11,7 +11,6 @@ import io.puffinwal.server.session.InvalidRequestException;
 import io.puffinwal.storage.LogStore;
 import io.puffinwal.storage.StoredLog;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
@@ -49,7 +48,7 @@ public final class ReplicaTable {
   private final int zoneIndex;
   private final List<Partition> partitions = new ArrayList<>();
   private final ReplicaIndex replicasById = new ReplicaIndex();
-  private final ReplicaPrefetcher prefetcher = new ReplicaPrefetcher(replicasById);
+
   private List<Replica> newTombstones = new ArrayList<>();
   private @Nullable Observer observer;
   private @Nullable ConflictListener conflictListener;
@@ -219,13 +218,6 @@ public final class ReplicaTable {
     if (findReplica(id) == null) {
       store(id, null, deletedLogs.getState(id), RecordBatch.createEmpty(0));
     }
-  }
-
-  /** Makes the next use of each replica in {@code ids} faster, and has no other effect. */
-  public void prefetchReplicas(List<QuorumLogId> ids) {
-    int[] idHashes = new int[ids.size()];
-    Arrays.setAll(idHashes, index -> ids.get(index).hashCode());
-    prefetcher.prefetchReplicas(idHashes);
   }
 
   public static ReplicaState getStateOrEmpty(@Nullable Replica replica) {

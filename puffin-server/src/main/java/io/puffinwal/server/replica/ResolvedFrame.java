@@ -30,10 +30,6 @@ final class ResolvedFrame {
   private final long[] endIndexes;
   private boolean hasSubscribers;
 
-  /** Keeps the compiler from eliminating the loads. */
-  @SuppressWarnings("UnusedVariable")
-  private long loadedSum;
-
   ResolvedFrame(AppendStream stream, LiveLogs logs, PartitionDigests digests, AppendFrame frame) {
     this.stream = stream;
     this.logs = logs;
@@ -43,30 +39,11 @@ final class ResolvedFrame {
     stableIdHashes = new long[frame.getEntryCount()];
     endIndexes = new long[frame.getEntryCount()];
     for (int entry = 0; entry < endIndexes.length; entry++) {
-      handles[entry] = frame.getSlot(entry);
+      handles[entry] = stream.findHandle(frame.getSlot(entry));
       endIndexes[entry] = frame.getEndIndex(entry);
-    }
-    loadedSum = stream.prefetchSlots(handles);
-    for (int entry = 0; entry < endIndexes.length; entry++) {
-      handles[entry] = stream.findHandle((int) handles[entry]);
-    }
-    // No slot is negative, so every frame also executes the lookup's branch for an unbound slot.
-    handles[endIndexes.length] = stream.findHandle((int) sequence | Integer.MIN_VALUE);
-    loadedSum += logs.prefetchStates(handles);
-    for (int entry = 0; entry < endIndexes.length; entry++) {
       hasSubscribers |= logs.isObserved(handles[entry]);
       stableIdHashes[entry] = logs.getStableIdHash(handles[entry]);
     }
-    prefetchBuckets();
-  }
-
-  /** Loads the digest bucket of every entry. */
-  private void prefetchBuckets() {
-    long sum = 0;
-    for (int entry = 0; entry < endIndexes.length; entry++) {
-      sum += digests.prefetchBucket(stableIdHashes[entry]);
-    }
-    loadedSum += sum;
   }
 
   int getEntryCount() {
@@ -118,8 +95,7 @@ final class ResolvedFrame {
    * @param observedHandles receives the observed logs whose commit position has advanced
    */
   void commitEntries(LongList observedHandles) {
-    loadedSum = logs.prefetchStates(handles);
-    prefetchBuckets();
+
     for (int entry = 0; entry < endIndexes.length; entry++) {
       long handle = handles[entry];
       long addedCount = logs.advanceCommit(handle, endIndexes[entry]);

@@ -32,15 +32,6 @@ final class SlotMap {
     return cache[index + 1];
   }
 
-  /** Loads the cache positions of {@code slots} into the CPU cache. The result has no meaning. */
-  long prefetchSlots(long[] slots) {
-    long sum = 0;
-    for (long slot : slots) {
-      sum += cache[getCacheIndex((int) slot)];
-    }
-    return sum;
-  }
-
   private int getCacheIndex(int slot) {
     return (2 * slot) & (cache.length - 1);
   }

@@ -6,9 +6,7 @@ import io.puffinwal.protocol.message.Failure;
 import io.puffinwal.protocol.message.Message;
 import io.puffinwal.protocol.message.MessageType;
 import io.puffinwal.protocol.message.QuorumLogRequest;
-import java.util.ArrayList;
 import java.util.EnumMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.BiConsumer;
@@ -25,7 +23,6 @@ public final class Dispatcher {
 
   private final Map<MessageType, RequestHandler> handlers = new EnumMap<>(MessageType.class);
   private final Consumer<Failure.Code> onFailure;
-  private Consumer<List<QuorumLogId>> prefetcher = _ -> {};
 
   public Dispatcher(Consumer<Failure.Code> onFailure) {
     this.onFailure = onFailure;
@@ -72,21 +69,6 @@ public final class Dispatcher {
             scheduler.accept(
                 ((QuorumLogRequest) request).id(),
                 () -> callHandler(handler, session, requestId, request)));
-  }
-
-  /** Sets the receiver of the ids that the next requests of a session refer to. */
-  public void setPrefetcher(Consumer<List<QuorumLogId>> newPrefetcher) {
-    prefetcher = newPrefetcher;
-  }
-
-  void prefetchState(List<Message> requests) {
-    List<QuorumLogId> ids = new ArrayList<>(requests.size());
-    for (Message request : requests) {
-      if (request instanceof QuorumLogRequest logRequest) {
-        ids.add(logRequest.id());
-      }
-    }
-    prefetcher.accept(ids);
   }
 
   void dispatch(Session session, long requestId, Message request) {

@@ -209,13 +209,6 @@ public final class SessionManager {
     }
 
     @Override
-    public void prefetchState(List<Message> messages) {
-      if (isAccepted) {
-        dispatcher.prefetchState(messages);
-      }
-    }
-
-    @Override
     public void handlePartialFrame(int receivedBytes, int bufferBytes) {
       recordActivity();
       account.recordSocketRead(receivedBytes, bufferBytes);

@@ -56,18 +56,8 @@ record ObservedLiveLogs(DiskHistory history, LogStore store) implements LiveLogs
   }
 
   @Override
-  public long prefetchStates(long[] handles) {
-    return store.getLiveLogs().prefetchStates(handles);
-  }
-
-  @Override
   public long getStableIdHash(long handle) {
     return store.getLiveLogs().getStableIdHash(handle);
-  }
-
-  @Override
-  public boolean continuesLog(AppendFrame frame, int entry, long handle) {
-    return store.getLiveLogs().continuesLog(frame, entry, handle);
   }
 
   @Override

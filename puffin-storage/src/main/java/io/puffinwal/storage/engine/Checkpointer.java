@@ -96,7 +96,7 @@ final class Checkpointer {
                 () -> writeSnapshotsFrom(endIndex));
     Runnable copySnapshots = () -> context.runSteps(this::writeNextSnapshot, markFiles);
     context.runSteps(
-        snapshots::recordNextVersions,
+        snapshots::recordNextVersion,
         () -> runTask(() -> snapshots.encodeSnapshots(idleWriteOffset), copySnapshots));
   }
 

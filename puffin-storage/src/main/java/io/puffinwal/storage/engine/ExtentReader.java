@@ -23,12 +23,6 @@ record ExtentReader(
     boolean isCacheAllowed,
     @Nullable PageBuffer readAhead) {
 
-  private static final int PREFETCH_COUNT = 64;
-
-  /** Keeps the compiler from eliminating the loads of {@link #prefetchExtents}. */
-  @SuppressWarnings({"UnusedVariable", "NonFinalStaticField"})
-  private static int loadedSum;
-
   ExtentReader(Disk disk, Streams streams) {
     this(disk, streams, new BufferPool(), true, null);
   }
@@ -57,11 +51,7 @@ record ExtentReader(
     byte[] content = buffers.acquireBuffer(totalLength);
     List<Disk.Read> reads = new ArrayList<>();
     int contentOffset = 0;
-    for (int index = 0; index < extents.size(); index++) {
-      if (index % PREFETCH_COUNT == 0) {
-        prefetchExtents(extents, index, Math.min(extents.size(), index + PREFETCH_COUNT));
-      }
-      Extent extent = extents.get(index);
+    for (Extent extent : extents) {
       if (readAhead == null
           || extent.stream() != StreamId.JOURNAL
           || !readAhead.tryCopyBytes(extent.offset(), extent.length(), content, contentOffset)) {
@@ -73,18 +63,6 @@ record ExtentReader(
       contentOffset += extent.length();
     }
     return new LoadedExtents(content, RetryingReader.readRanges(disk, reads));
-  }
-
-  /**
-   * A log's records are megabytes apart. This loop has no dependent loads, so its misses overlap.
-   */
-  private void prefetchExtents(List<Extent> extents, int from, int to) {
-    int sum = 0;
-    for (int index = from; index < to; index++) {
-      Extent extent = extents.get(index);
-      sum += streams.getStream(extent.stream()).prefetchByte(extent.offset());
-    }
-    loadedSum = sum;
   }
 
   void releaseContent(byte[] content) {

@@ -4,7 +4,6 @@ import io.netty.buffer.Unpooled;
 import io.puffinwal.protocol.RecordBatch;
 import io.puffinwal.protocol.message.AppendFrame;
 import io.puffinwal.storage.LiveLogs;
-import io.puffinwal.storage.LogPrefetcher;
 import io.puffinwal.storage.StoredLog;
 import io.puffinwal.storage.index.Extent;
 import io.puffinwal.storage.journal.JournalEntries;
@@ -26,13 +25,8 @@ final class FrameWriter implements LiveLogs {
   private final JournalWriter journal;
   private final LogUpdater updater;
   private final List<IndexedLog> foldCandidates = new ArrayList<>(AppendFrame.MAX_ENTRY_COUNT);
-  private final long[] candidateHandles = new long[AppendFrame.MAX_ENTRY_COUNT];
-  private final LogPrefetcher prefetcher = new LogPrefetcher();
-  private long batchOffset;
 
-  /** Keeps the compiler from eliminating the loads. */
-  @SuppressWarnings("UnusedVariable")
-  private long loadedSum;
+  private long batchOffset;
 
   /** No chunk of a later batch starts here, because a header precedes it. */
   private long lastChunkEndOffset;
@@ -59,11 +53,6 @@ final class FrameWriter implements LiveLogs {
   }
 
   @Override
-  public long prefetchStates(long[] handles) {
-    return rows.prefetchWords(handles, LiveRow.STABLE_ID_HASH, LiveRow.IS_OBSERVED);
-  }
-
-  @Override
   public long getStableIdHash(long handle) {
     return getWord(handle, LiveRow.STABLE_ID_HASH);
   }
@@ -82,20 +71,12 @@ final class FrameWriter implements LiveLogs {
   }
 
   @Override
-  public boolean continuesLog(AppendFrame frame, int entry, long handle) {
-    return computeMismatch(frame, entry, handle) == 0;
-  }
-
-  @Override
   public int appendEntries(
       AppendFrame frame, long[] handles, int startEntry, int endEntry, long[] committedCounts) {
     if (computeMismatch(frame, startEntry, handles[startEntry]) != 0) {
       return startEntry;
     }
-    if (startEntry == 0) {
-      loadedSum = rows.prefetchWords(handles, LiveRow.WORD_COUNT - 9, LiveRow.WORD_COUNT - 1);
-      prefetchFoldCandidates(handles, endEntry);
-    }
+
     batchOffset = journal.openBatch();
     int startOffset = frame.getRecordOffset(startEntry);
     frameOffset = stream.getEndOffset() - startOffset;
@@ -109,24 +90,6 @@ final class FrameWriter implements LiveLogs {
     foldCandidates.clear();
     journal.finishWrites(storedEnd - startEntry);
     return storedEnd;
-  }
-
-  /** Loads the logs whose rows the entries below {@code endEntry} are about to fill. */
-  private void prefetchFoldCandidates(long[] handles, int endEntry) {
-    int count = 0;
-    for (int entry = 0; entry < endEntry; entry++) {
-      candidateHandles[count] = handles[entry];
-      count +=
-          ((int) getWord(handles[entry], LiveRow.UNCHECKED_COUNT) + 1) / LiveRow.MAX_PENDING_COUNT;
-    }
-    for (int index = 0; index < count; index++) {
-      IndexedLog log = rows.findLog(candidateHandles[index]);
-      if (log != null) {
-        foldCandidates.add(log);
-      }
-    }
-    prefetcher.prefetchLogs(foldCandidates);
-    foldCandidates.clear();
   }
 
   /** Returns 0 if the entry has records and they continue the log. Has no branch. */

@@ -233,25 +233,6 @@ final class IndexedLog extends ExtentList implements StoredLog {
   }
 
   @Override
-  public long prefetchFields() {
-    return number + positionEpoch + trimIndex + liveBase;
-  }
-
-  @Override
-  public long prefetchReferences() {
-    return prefetchLiveRow() + getWordCapacity() + id.epoch() + entry.length;
-  }
-
-  private long prefetchLiveRow() {
-    return livePage == null ? 0 : LiveRow.prefetchRow(livePage, liveBase);
-  }
-
-  @Override
-  public long prefetchIndex() {
-    return prefetchWords() + id.name().getStableHash();
-  }
-
-  @Override
   public long findMissingIndex(long startIndex) {
     long index = super.findMissingIndex(startIndex);
     return unreadableExtents == null

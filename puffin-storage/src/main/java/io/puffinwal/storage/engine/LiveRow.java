@@ -13,7 +13,6 @@ import io.puffinwal.storage.index.ExtentList;
 final class LiveRow {
   static final long NOT_LIVE = -1;
 
-  /** With {@link #IS_OBSERVED} it encloses the other fields, so reading both loads them all. */
   static final int STABLE_ID_HASH = 0;
 
   /** The row's reuse count, and in the low half its number. */
@@ -40,11 +39,6 @@ final class LiveRow {
   static final int WORD_COUNT = CHUNKS + 2 * MAX_PENDING_COUNT;
 
   private LiveRow() {}
-
-  /** Reads every cache line of the row. The result has no meaning. */
-  static long prefetchRow(long[] page, int base) {
-    return page[base] + page[base + 8] + page[base + 16] + page[base + WORD_COUNT - 1];
-  }
 
   /** Returns the number of newly committed records. Has no branch. */
   static long advanceCommit(long[] page, int base, long commitEnd) {

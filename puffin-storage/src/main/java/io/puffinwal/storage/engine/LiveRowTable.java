@@ -30,20 +30,6 @@ final class LiveRowTable {
     return ((int) handle & (PAGE_ROW_COUNT - 1)) * LiveRow.WORD_COUNT;
   }
 
-  /**
-   * Reads two words of each row. The processor overlaps more cache misses the shorter this loop is.
-   * The result has no meaning.
-   */
-  long prefetchWords(long[] handles, int firstWord, int secondWord) {
-    long sum = 0;
-    for (long handle : handles) {
-      long[] page = getPage(handle);
-      int base = getBase(handle);
-      sum += page[base + firstWord] + page[base + secondWord];
-    }
-    return sum;
-  }
-
   @Nullable IndexedLog findLog(long handle) {
     boolean isCurrent = getPage(handle)[getBase(handle) + LiveRow.HANDLE] == handle;
     return isCurrent ? logsByRow[(int) handle] : null;

@@ -1,7 +1,6 @@
 package io.puffinwal.storage.engine;
 
 import io.puffinwal.protocol.QuorumLogId;
-import io.puffinwal.storage.LogPrefetcher;
 import io.puffinwal.storage.index.StreamRanges;
 import io.puffinwal.storage.stream.DataStream;
 import io.puffinwal.storage.stream.StreamId;
@@ -150,9 +149,8 @@ final class RunSorter {
         includesBacklog
             ? () -> sortBacklog(candidates, startOffset, cachedOffset, onComplete)
             : onComplete;
-    context.visitLogs(
+    context.visitInSteps(
         context.table().listPossiblyLongLivedLogs(nowNanos),
-        new LogPrefetcher()::prefetchFields,
         log -> {
           if (!retention.isShortLived(log, nowNanos) && log.getExtentCount() > 0) {
             hasLongLivedLogs =

@@ -2,7 +2,6 @@ package io.puffinwal.storage.engine;
 
 import io.netty.buffer.ByteBuf;
 import io.puffinwal.protocol.VarIntBuffer;
-import io.puffinwal.storage.LogPrefetcher;
 import io.puffinwal.storage.index.Extent;
 import io.puffinwal.storage.index.ExtentList;
 import io.puffinwal.storage.journal.JournalEntries;
@@ -18,12 +17,10 @@ import java.util.function.Consumer;
  * snapshot is still current. Otherwise it may be inconsistent, and nothing of it is used.
  */
 final class SnapshotBuffer {
-  /** The cache misses of this many logs overlap. */
-  private static final int GROUP_LOG_COUNT = 32;
 
   private final ByteBuf entries = new VarIntBuffer();
   private final ExtentList extents = new ExtentList();
-  private final LogPrefetcher prefetcher = new LogPrefetcher();
+
   private List<IndexedLog> logs = List.of();
 
   // By index in logs. A log's entry and extents end where those of the next start.
@@ -34,10 +31,6 @@ final class SnapshotBuffer {
 
   private int versionCount;
   private int copiedCount;
-
-  /** Keeps the compiler from eliminating the loads. */
-  @SuppressWarnings("UnusedVariable")
-  private long loadedSum;
 
   SnapshotBuffer(int maxLogCount) {
     versions = new long[maxLogCount];
@@ -56,20 +49,16 @@ final class SnapshotBuffer {
   }
 
   /** Runs on the event loop. Returns true while logs remain. */
-  boolean recordNextVersions() {
-    for (int endIndex = getGroupEnd(versionCount); versionCount < endIndex; versionCount++) {
-      versions[versionCount] = logs.get(versionCount).getVersion();
-    }
-    return versionCount < logs.size();
+  boolean recordNextVersion() {
+    versions[versionCount] = logs.get(versionCount).getVersion();
+    return ++versionCount < logs.size();
   }
 
   /** Runs on any thread. Leaves out the logs that {@link IndexedLog#tryCopyExtents} refuses. */
   void encodeSnapshots(long idleWriteOffset) {
     for (int index = 0; index < logs.size(); index++) {
       try {
-        if (index % GROUP_LOG_COUNT == 0) {
-          prefetcher.prefetchLogs(logs.subList(index, getGroupEnd(index)));
-        }
+
         isUsable[index] = tryEncodeSnapshot(logs.get(index), idleWriteOffset);
       } catch (RuntimeException e) {
         // An inconsistent read. With any other cause, the event loop's own attempt throws too.
@@ -97,11 +86,6 @@ final class SnapshotBuffer {
    */
   boolean copyNextSnapshot(ByteBuf out, Consumer<IndexedLog> snapshotWriter) {
     int index = copiedCount++;
-    if (index % GROUP_LOG_COUNT == 0) {
-      for (int next = getGroupEnd(index) - 1; next > index; next--) {
-        loadedSum += logs.get(next).getVersion() + logs.get(next).slot;
-      }
-    }
     IndexedLog log = logs.get(index);
     isUsable[index] &=
         log.getVersion() == versions[index] && !log.isRemoved() && log.findUnreadable(0) == null;
@@ -122,9 +106,5 @@ final class SnapshotBuffer {
         visitor.accept(extents.getExtent(position));
       }
     }
-  }
-
-  private int getGroupEnd(int startIndex) {
-    return Math.min(logs.size(), startIndex + GROUP_LOG_COUNT);
   }
 }

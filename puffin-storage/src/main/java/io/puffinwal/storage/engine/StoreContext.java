@@ -60,26 +60,6 @@ record StoreContext(
     runSteps(() -> remaining.tryAdvance(visitor), onComplete);
   }
 
-  /** Like {@link #visitInSteps}, and first passes each group of logs to {@code prefetcher}. */
-  void visitLogs(
-      List<IndexedLog> logs,
-      Consumer<List<IndexedLog>> prefetcher,
-      Consumer<IndexedLog> visitor,
-      Runnable onComplete) {
-    int[] nextIndex = {0};
-    visitInSteps(
-        logs,
-        log -> {
-          int index = nextIndex[0]++;
-          if (index % STEPS_PER_YIELD_CHECK == 0) {
-            prefetcher.accept(
-                logs.subList(index, Math.min(logs.size(), index + STEPS_PER_YIELD_CHECK)));
-          }
-          visitor.accept(log);
-        },
-        onComplete);
-  }
-
   /** Runs {@code task} after {@code delayNanos}, unless the store has stopped by then. */
   void scheduleStep(long delayNanos, Runnable task) {
     loop.schedule(

@@ -85,16 +85,6 @@ public class ExtentList {
     return words.length;
   }
 
-  /** Reads the cache lines of the first 16 extents. A fixed trip count is never mispredicted. */
-  protected final long prefetchWords() {
-    int lastIndex = words.length - 1;
-    long sum = 0;
-    for (int index = STRIDE; index <= 17 * STRIDE && lastIndex >= 0; index += 2 * STRIDE) {
-      sum += words[Math.min(index, lastIndex)];
-    }
-    return sum;
-  }
-
   public final Extent getExtent(int position) {
     return new Extent(
         getFirstIndex(position),

@@ -13,9 +13,8 @@ import java.util.zip.CRC32C;
  * An append-only sequence of bytes, stored in files of equal size. Appended bytes are readable at
  * once. One write is in progress at a time, so they become durable in order.
  *
- * <p>Used on the event loop, with two exceptions. Any thread may call {@link #addReads} and {@link
- * #prefetchByte}. One other thread may append while the loop neither appends nor calls {@link
- * #flush}.
+ * <p>Used on the event loop, with two exceptions. Any thread may call {@link #addReads}. One other
+ * thread may append while the loop neither appends nor calls {@link #flush}.
  */
 public final class DataStream {
   /** A group commit may have to wait for one archive write at the device. */
@@ -262,11 +261,6 @@ public final class DataStream {
         return;
       }
     }
-  }
-
-  /** See {@link PageBuffer#prefetchByte}. */
-  public int prefetchByte(long offset) {
-    return buffer.prefetchByte(offset);
   }
 
   /** Sets how much of the stream's end stays in memory. Evicted pages return to the pool. */

@@ -13,10 +13,9 @@ import java.util.List;
  * A range of a stream, [startOffset, endOffset), in aligned pages. For the journal it is both the
  * write buffer and the read cache. Only appending adds to it, so reads never evict anything.
  *
- * <p>One thread at a time appends. Any thread may call {@link #tryCopyBytes} and {@link
- * #prefetchByte} for a range whose append happened before the call. It takes no lock: the start
- * offset passes a page before that page is reused, and a reader checks the start offset again after
- * copying.
+ * <p>One thread at a time appends. Any thread may call {@link #tryCopyBytes} for a range whose
+ * append happened before the call. It takes no lock: the start offset passes a page before that
+ * page is reused, and a reader checks the start offset again after copying.
  */
 public final class PageBuffer {
   /** Below this size the buffer grows even if it has to allocate. */
@@ -117,14 +116,6 @@ public final class PageBuffer {
       return false;
     }
     return true;
-  }
-
-  /** Loads {@code offset} into the CPU cache if it is buffered. The result has no meaning. */
-  int prefetchByte(long offset) {
-    Page[] ring = pages;
-    return offset < startOffset || offset >= endOffset
-        ? 0
-        : ring[getRingIndex(ring, offset)].nioView().get(getIndexInPage(offset));
   }
 
   /** Returns views of [start, end), which is not durable. */

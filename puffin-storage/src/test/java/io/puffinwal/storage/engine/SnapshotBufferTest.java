@@ -96,7 +96,7 @@ class SnapshotBufferTest {
 
   private void recordVersions() {
     buffer.selectLogs(logs);
-    while (buffer.recordNextVersions()) {}
+    while (buffer.recordNextVersion()) {}
   }
 
   /** Compares the copied snapshots and extents with the current ones. Returns the other logs. */
