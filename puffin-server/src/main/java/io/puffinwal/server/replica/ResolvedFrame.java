@@ -9,9 +9,6 @@ import it.unimi.dsi.fastutil.longs.LongList;
 /**
  * The logs that a frame's entries name, and the live path's loops over them. It outlives the
  * frame's bytes, until the commit watermark passes it. Not thread-safe.
- *
- * <p>The loops allocate nothing. They treat an unbound or refused entry like any other, or leave by
- * the exit that ends every frame, so a fault reaches no untaken branch here.
  */
 final class ResolvedFrame {
   final AppendStream stream;
@@ -23,7 +20,7 @@ final class ResolvedFrame {
   private final LiveLogs logs;
   private final PartitionDigests digests;
 
-  /** {@link LiveLogs#NO_HANDLE} for an unbound slot, and after the last entry. */
+  /** {@link LiveLogs#NO_HANDLE} for an unbound slot. */
   private final long[] handles;
 
   private final long[] stableIdHashes;
@@ -35,7 +32,7 @@ final class ResolvedFrame {
     this.logs = logs;
     this.digests = digests;
     sequence = frame.getHeader().sequence();
-    handles = new long[frame.getEntryCount() + 1];
+    handles = new long[frame.getEntryCount()];
     stableIdHashes = new long[frame.getEntryCount()];
     endIndexes = new long[frame.getEntryCount()];
     for (int entry = 0; entry < endIndexes.length; entry++) {
@@ -64,12 +61,13 @@ final class ResolvedFrame {
 
   /** Returns the first unbound or corrupt entry from {@code startEntry} on, or the entry count. */
   int verifyRecords(AppendFrame frame, int startEntry) {
-    for (int entry = startEntry; ; entry++) {
-      long handle = handles[entry];
-      if (handle == LiveLogs.NO_HANDLE || !frame.areRecordsIntact(entry, stableIdHashes[entry])) {
-        return entry;
-      }
+    int entry = startEntry;
+    while (entry < handles.length
+        && handles[entry] != LiveLogs.NO_HANDLE
+        && frame.areRecordsIntact(entry, stableIdHashes[entry])) {
+      entry++;
     }
+    return entry;
   }
 
   /** Reports that the store has appended the entries [startEntry, endEntry). */

@@ -64,23 +64,27 @@ final class FrameWriter implements LiveLogs {
 
   @Override
   public long advanceCommit(long handle, long commitEnd) {
-    long difference = getWord(handle, LiveRow.HANDLE) ^ handle;
-    // The handle of a removed log makes the end negative.
-    long validEnd = commitEnd | ((difference | -difference) >> (Long.SIZE - 1));
-    return LiveRow.advanceCommit(rows.getPage(handle), LiveRowTable.getBase(handle), validEnd);
+    return isCurrent(handle)
+        ? LiveRow.advanceCommit(rows.getPage(handle), LiveRowTable.getBase(handle), commitEnd)
+        : 0;
   }
 
   @Override
   public int appendEntries(
       AppendFrame frame, long[] handles, int startEntry, int endEntry, long[] committedCounts) {
-    if (computeMismatch(frame, startEntry, handles[startEntry]) != 0) {
+    if (!continuesLog(frame, startEntry, handles[startEntry])) {
       return startEntry;
     }
 
     batchOffset = journal.openBatch();
     int startOffset = frame.getRecordOffset(startEntry);
     frameOffset = stream.getEndOffset() - startOffset;
-    int storedEnd = indexEntries(frame, handles, startEntry, endEntry, committedCounts);
+    int storedEnd = startEntry;
+    for (;
+        storedEnd < endEntry && continuesLog(frame, storedEnd, handles[storedEnd]);
+        storedEnd++) {
+      committedCounts[storedEnd] = indexEntry(frame, storedEnd, handles[storedEnd]);
+    }
     int length = frame.getRecordOffset(storedEnd) - startOffset;
     stream.appendBytes(Unpooled.wrappedBuffer(frame.getBuffer()), startOffset, length);
     // Index nodes go to the journal too, so they are written only after the frame's records.
@@ -92,26 +96,15 @@ final class FrameWriter implements LiveLogs {
     return storedEnd;
   }
 
-  /** Returns 0 if the entry has records and they continue the log. Has no branch. */
-  private long computeMismatch(AppendFrame frame, int entry, long handle) {
-    return (getWord(handle, LiveRow.HANDLE) ^ handle)
-        | (getWord(handle, LiveRow.LIVE_END) ^ frame.getFirstIndex(entry))
-        | ((frame.getRecordCount(entry) - 1) >>> 31);
+  /** Returns false for the handle of a removed log. */
+  private boolean isCurrent(long handle) {
+    return getWord(handle, LiveRow.HANDLE) == handle;
   }
 
-  /**
-   * The loop has one exit, which every call takes: after the last entry it tests that entry again,
-   * which no longer continues its log. A refused entry therefore reaches no untaken branch.
-   */
-  private int indexEntries(
-      AppendFrame frame, long[] handles, int startEntry, int endEntry, long[] committedCounts) {
-    for (int next = startEntry; ; next++) {
-      int entry = Math.min(next, endEntry - 1);
-      if (computeMismatch(frame, entry, handles[entry]) != 0) {
-        return next;
-      }
-      committedCounts[entry] = indexEntry(frame, entry, handles[entry]);
-    }
+  private boolean continuesLog(AppendFrame frame, int entry, long handle) {
+    return frame.getRecordCount(entry) > 0
+        && isCurrent(handle)
+        && getWord(handle, LiveRow.LIVE_END) == frame.getFirstIndex(entry);
   }
 
   /** Returns the number of newly committed records. */
@@ -121,24 +114,14 @@ final class FrameWriter implements LiveLogs {
     long committedCount = LiveRow.advanceCommit(page, base, frame.getCommitEnd(entry));
     int remainingCount = frame.getRecordCount(entry);
     int offset = frame.getRecordOffset(entry);
-    int entryBytes = frame.getRecordOffset(entry + 1) - offset;
-    if (entryBytes <= LogUpdater.MAX_CHUNK_BYTES) {
-
-      addChunk(page, base, remainingCount, frameOffset + offset, entryBytes);
-      return committedCount;
-    }
     do {
       int recordCount = 0;
       int length = 0;
-      int nextBytes = getRecordBytes(frame, offset);
       do {
-        length += nextBytes;
-        // After the last record this reads the next entry's record or the entry table.
-        nextBytes = getRecordBytes(frame, offset + length);
+        length += getRecordBytes(frame, offset + length);
         recordCount++;
-      } while (((remainingCount - recordCount - 1)
-              | (LogUpdater.MAX_CHUNK_BYTES - length - nextBytes))
-          >= 0);
+      } while (recordCount < remainingCount
+          && length + getRecordBytes(frame, offset + length) <= LogUpdater.MAX_CHUNK_BYTES);
       addChunk(page, base, recordCount, frameOffset + offset, length);
       offset += length;
       remainingCount -= recordCount;

@@ -40,7 +40,7 @@ final class LiveRow {
 
   private LiveRow() {}
 
-  /** Returns the number of newly committed records. Has no branch. */
+  /** Returns the number of newly committed records. */
   static long advanceCommit(long[] page, int base, long commitEnd) {
     long addedCount =
         Math.max(0, Math.min(commitEnd, page[base + LIVE_END]) - page[base + COMMIT_END]);
