@@ -16,20 +16,15 @@ import java.util.function.Consumer;
  * Writes one checkpoint: a snapshot of every log, a few at a time, between the other journal
  * entries. Once both streams and both manifests are durable, it releases the files that no snapshot
  * refers to, and those that a pass had emptied before it started. Nothing else releases files.
- *
- * <p>Tasks encode the snapshots and mark their files. The event loop copies the result into the
- * journal, and encodes only the logs that have changed meanwhile.
  */
 final class Checkpointer {
-  /** Takes a task a few milliseconds, in which few of these logs change. */
-  private static final int TASK_LOG_COUNT = 8192;
 
   /** What a complete checkpoint measured. {@code discardedBytes} is the total at its start. */
   record Result(
       StreamUsage journal, StreamUsage archive, long snapshotBytes, long discardedBytes) {}
 
   private final StoreContext context;
-  private final TaskRunner tasks;
+
   private final ManifestFiles manifestFiles;
   private final long idleWriteOffset;
   private final Victims emptiedFiles;
@@ -39,8 +34,6 @@ final class Checkpointer {
 
   private final List<IndexedLog> logs;
 
-  // The event loop uses these three only between tasks.
-  private final SnapshotBuffer snapshots;
   private final StreamUsage journalUsage;
   private final StreamUsage archiveUsage;
 
@@ -55,7 +48,6 @@ final class Checkpointer {
    */
   Checkpointer(
       StoreContext context,
-      TaskRunner tasks,
       ManifestFiles manifestFiles,
       long idleWriteOffset,
       Victims emptiedFiles,
@@ -64,14 +56,14 @@ final class Checkpointer {
     this.emptiedFiles = emptiedFiles;
     discardedBytes = context.table().getDiscardedBytes();
     this.context = context;
-    this.tasks = tasks;
+
     this.manifestFiles = manifestFiles;
     this.idleWriteOffset = idleWriteOffset;
 
     this.onComplete = onComplete;
     startOffset = context.journal().openBatch();
     logs = context.table().listLogs();
-    snapshots = new SnapshotBuffer(Math.min(logs.size(), TASK_LOG_COUNT));
+
     int fileBytes = context.settings().fileBytes();
     journalUsage = new StreamUsage(context.streams().journal(), fileBytes, startOffset);
     archiveUsage = new StreamUsage(context.streams().archive(), fileBytes, archiveOffset);
@@ -79,50 +71,13 @@ final class Checkpointer {
 
   void writeSnapshots(List<Long> verifiedStamps) {
     JournalEntries.encodeVerifiedFiles(context.journal().getEntries(), verifiedStamps);
-    writeSnapshotsFrom(0);
-  }
-
-  private void writeSnapshotsFrom(int startIndex) {
-    int endIndex = Math.min(logs.size(), startIndex + TASK_LOG_COUNT);
-    if (startIndex == endIndex) {
-      waitForPendingWrites();
-      return;
-    }
-    snapshots.selectLogs(logs.subList(startIndex, endIndex));
-    Runnable markFiles =
-        () ->
-            runTask(
-                () -> snapshots.visitCopiedExtents(extent -> getUsage(extent).addExtent(extent)),
-                () -> writeSnapshotsFrom(endIndex));
-    Runnable copySnapshots = () -> context.runSteps(this::writeNextSnapshot, markFiles);
-    context.runSteps(
-        snapshots::recordNextVersion,
-        () -> runTask(() -> snapshots.encodeSnapshots(idleWriteOffset), copySnapshots));
-  }
-
-  private void runTask(Runnable task, Runnable onComplete) {
-    tasks.runTask(
-        () -> {
-          task.run();
-          return onComplete;
-        },
-        Runnable::run);
+    context.visitInSteps(logs, this::writeSnapshot, this::waitForPendingWrites);
   }
 
   /** Fingerprints cover only durable bytes, and a start replays nothing below the checkpoint. */
   private void waitForPendingWrites() {
     DataStream archive = context.streams().archive();
     context.journal().runWhenDurable(() -> archive.runAfterFlushes(this::writeFingerprints));
-  }
-
-  /** Returns true while {@link #snapshots} has further logs. */
-  private boolean writeNextSnapshot() {
-    context.journal().openBatch();
-    ByteBuf entries = context.journal().getEntries();
-    int initialEntryBytes = entries.writerIndex();
-    boolean hasNext = snapshots.copyNextSnapshot(entries, this::writeSnapshot);
-    snapshotBytes += entries.writerIndex() - initialEntryBytes;
-    return hasNext;
   }
 
   private void writeSnapshot(IndexedLog log) {
@@ -132,7 +87,10 @@ final class Checkpointer {
     if (log.getLastWriteOffset() <= idleWriteOffset) {
       context.writer().foldIdleIndex(log);
     }
+    ByteBuf entries = context.journal().getEntries();
+    int initialEntryBytes = entries.writerIndex();
     context.writer().writeSnapshot(log);
+    snapshotBytes += entries.writerIndex() - initialEntryBytes;
     for (int position = 0; position < log.getExtentCount(); position++) {
       Extent extent = log.getExtent(position);
       getUsage(extent).addExtent(extent);

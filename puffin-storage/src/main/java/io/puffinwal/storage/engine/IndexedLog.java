@@ -67,7 +67,7 @@ final class IndexedLog extends ExtentList implements StoredLog {
 
   private int liveBase;
   private boolean isLivePathSuspended;
-  private int minimizedModificationCount;
+
   private long promisedEpoch;
   private long ownerId;
   private long positionEpoch;
@@ -153,7 +153,7 @@ final class IndexedLog extends ExtentList implements StoredLog {
   }
 
   private void updateLiveRow() {
-    countModification();
+
     if (livePage != null) {
       boolean isOpen =
           promisedEpoch == id.epoch() && positionEpoch == id.epoch() && !isLivePathSuspended;
@@ -170,38 +170,6 @@ final class IndexedLog extends ExtentList implements StoredLog {
       lastWriteOffset = Math.max(lastWriteOffset, LiveRow.copyChunks(livePage, liveBase, this));
       livePage[liveBase + LiveRow.PENDING_COUNT] = 0;
     }
-  }
-
-  /**
-   * Returns a value that changes with every write to the state, the index root or the pending
-   * chunks. The live path only increases the two ends; every other write counts a modification.
-   */
-  long getVersion() {
-    long liveSum =
-        livePage == null
-            ? 0
-            : livePage[liveBase + LiveRow.LIVE_END] + livePage[liveBase + LiveRow.COMMIT_END];
-    return liveSum << Integer.SIZE | Integer.toUnsignedLong(getModificationCount());
-  }
-
-  /**
-   * Appends the index root and the pending chunks to {@code target}, without modifying this log.
-   * Returns false if its last write is at or below {@code idleWriteOffset} and its root has changed
-   * since {@link #markMinimized}.
-   */
-  boolean tryCopyExtents(ExtentList target, long idleWriteOffset) {
-    copyAddedExtents(target);
-    if (livePage != null && livePage[liveBase + LiveRow.PENDING_COUNT] != 0) {
-      return LiveRow.copyChunks(livePage, liveBase, target) > idleWriteOffset;
-    }
-    return lastWriteOffset > idleWriteOffset
-        || getWordCapacity() == 0
-        || minimizedModificationCount == getModificationCount();
-  }
-
-  /** Records that the index root takes as little memory as possible. */
-  void markMinimized() {
-    minimizedModificationCount = getModificationCount();
   }
 
   @Override

@@ -96,8 +96,7 @@ public final class JournalStore implements LogStore, AutoCloseable {
             context, context.reader().withoutCache(), SchedulingGroup.MAINTENANCE, memoryTasks);
     retrier = new ReadRetrier(context, uncachedReads);
     fileMonitor = new FileMonitor(context, disk, uncachedReads, recovery, this::rewriteState);
-    maintenance =
-        new Maintenance(context, recovery.manifestFiles(), policy, memoryTasks, fileMonitor);
+    maintenance = new Maintenance(context, recovery.manifestFiles(), policy, fileMonitor);
   }
 
   /**

@@ -75,7 +75,7 @@ final class LogUpdater {
   void writeSnapshot(IndexedLog log) {
     journal.openBatch();
     JournalEntries.encodeSnapshot(
-        journal.getEntries(), log.number, log.getId(), log.getState(), log, 0);
+        journal.getEntries(), log.number, log.getId(), log.getState(), log);
   }
 
   void foldIndex(IndexedLog log) {
@@ -89,7 +89,6 @@ final class LogUpdater {
     int idleFanout = Math.min(fanout, IDLE_FANOUT);
     foldIndex(log, idleFanout, idleFanout);
     log.trimCapacity();
-    log.markMinimized();
   }
 
   private int selectFanout(IndexedLog log) {

@@ -25,7 +25,7 @@ final class Maintenance {
   private static final double MIN_LIMIT_SHARE = 0.7;
 
   private final StoreContext context;
-  private final TaskRunner memoryTasks;
+
   private final ManifestFiles manifestFiles;
   private final FileMonitor fileMonitor;
   private final Compactor compactor;
@@ -68,10 +68,9 @@ final class Maintenance {
       StoreContext context,
       ManifestFiles manifestFiles,
       SpacePolicy policy,
-      TaskRunner memoryTasks,
       FileMonitor fileMonitor) {
     this.fileMonitor = fileMonitor;
-    this.memoryTasks = memoryTasks;
+
     this.context = context;
     this.manifestFiles = manifestFiles;
     this.policy = policy;
@@ -184,7 +183,6 @@ final class Maintenance {
 
     new Checkpointer(
             context,
-            memoryTasks,
             manifestFiles,
             idleWriteOffset,
             emptiedFiles,

@@ -18,7 +18,6 @@ public class ExtentList {
 
   private long[] words = NO_WORDS;
   private int size;
-  private int modificationCount;
 
   // The bounds of all extents, so that an append reads nothing from the array.
   private long firstIndex = Long.MAX_VALUE;
@@ -54,35 +53,6 @@ public class ExtentList {
   public final long getStoredEndIndex() {
     addPendingExtents();
     return endIndex;
-  }
-
-  /** Changes with every modification of the extents, and with {@link #countModification}. */
-  protected final int getModificationCount() {
-    return modificationCount;
-  }
-
-  protected final void countModification() {
-    modificationCount++;
-  }
-
-  /**
-   * Appends the extents, without pending ones, to those of {@code target}, which may belong to
-   * other logs. {@code target} then supports only access by position.
-   */
-  protected final void copyAddedExtents(ExtentList target) {
-    int count = size;
-    target.prepareModification(target.size + count);
-    System.arraycopy(words, 0, target.words, target.size * STRIDE, count * STRIDE);
-    target.size += count;
-  }
-
-  /** Removes all extents and keeps the capacity. */
-  public final void clearExtents() {
-    replaceExtents(0, getExtentCount());
-  }
-
-  protected final int getWordCapacity() {
-    return words.length;
   }
 
   public final Extent getExtent(int position) {
@@ -195,7 +165,7 @@ public class ExtentList {
   /** Frees unused capacity. */
   public final void trimCapacity() {
     if (words.length > size * STRIDE) {
-      countModification();
+
       words = size == 0 ? NO_WORDS : Arrays.copyOf(words, size * STRIDE);
     }
   }
@@ -260,7 +230,7 @@ public class ExtentList {
 
   /** Precedes every change of the extents. */
   private void prepareModification(int extentCount) {
-    countModification();
+
     if (extentCount * STRIDE > words.length) {
       // Most roots stay small, and their unused capacity would be a third of the index.
       int spareCount = extentCount <= 16 ? -extentCount & 3 : extentCount / 2;

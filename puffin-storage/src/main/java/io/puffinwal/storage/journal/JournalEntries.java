@@ -69,18 +69,12 @@ public final class JournalEntries {
 
   private JournalEntries() {}
 
-  /** Includes the {@code extents} from {@code startPosition} on. */
   public static void encodeSnapshot(
-      ByteBuf out,
-      long logNumber,
-      QuorumLogId id,
-      ReplicaState state,
-      ExtentList extents,
-      int startPosition) {
+      ByteBuf out, long logNumber, QuorumLogId id, ReplicaState state, ExtentList extents) {
     Wire.writeVarLong(out.writeByte(SNAPSHOT), logNumber);
     id.encode(out);
     state.encode(out);
-    ExtentCodec.encodeExtents(extents, startPosition, extents.getExtentCount(), out);
+    ExtentCodec.encodeExtents(extents, 0, extents.getExtentCount(), out);
   }
 
   public static void encodeState(ByteBuf out, long logNumber, ReplicaState state) {

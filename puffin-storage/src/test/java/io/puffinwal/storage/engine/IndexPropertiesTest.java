@@ -86,8 +86,7 @@ class IndexPropertiesTest {
                     1,
                     TestRecords.createSegmentId(0),
                     TestRecords.createState(0, 130),
-                    applyChanges(changes),
-                    0));
+                    applyChanges(changes)));
     entries[Math.floorMod(offset, entries.length)] = value;
 
     assertThatCode(() -> StorageFuzzer.fuzzerTestOneInput(entries)).doesNotThrowAnyException();
