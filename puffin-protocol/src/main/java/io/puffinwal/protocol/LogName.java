@@ -3,9 +3,6 @@ package io.puffinwal.protocol;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -17,9 +14,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class LogName implements Comparable<LogName> {
   public static final char REGISTER_SEPARATOR = 0x1f;
-
-  private static final VarHandle WORDS =
-      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
   private final byte[] bytes;
   private final long hash;
@@ -93,23 +87,6 @@ public final class LogName implements Comparable<LogName> {
   /** Returns the length in UTF-8. */
   public int getLength() {
     return bytes.length;
-  }
-
-  /** Returns the eight bytes from {@code 8 * wordIndex}, little-endian and padded with zeros. */
-  public long getWord(int wordIndex) {
-    int offset = wordIndex * Long.BYTES;
-    if (offset + Long.BYTES <= bytes.length) {
-      return (long) WORDS.get(bytes, offset);
-    }
-    if (offset < bytes.length && bytes.length >= Long.BYTES) {
-      int lastOffset = bytes.length - Long.BYTES;
-      return (long) WORDS.get(bytes, lastOffset) >>> (Byte.SIZE * (offset - lastOffset));
-    }
-    long word = 0;
-    for (int index = bytes.length - 1; index >= offset; index--) {
-      word = word << 8 | (bytes[index] & 0xff);
-    }
-    return word;
   }
 
   /** Orders names by their UTF-8 bytes. */

@@ -2,6 +2,8 @@ package io.puffinwal.server.replica;
 
 import io.puffinwal.server.session.Session;
 import io.puffinwal.storage.LiveLogs;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -48,7 +50,7 @@ final class AppendStream {
   /** The frames that wait for the commit watermark, in ascending order. */
   final ArrayDeque<ResolvedFrame> uncommittedFrames = new ArrayDeque<>(0);
 
-  private final SlotMap slots = new SlotMap();
+  private final Int2LongMap slots = new Int2LongOpenHashMap(0);
 
   AppendStream(Key key, FrameAcknowledger acknowledger) {
     this.key = key;
@@ -57,7 +59,7 @@ final class AppendStream {
   }
 
   long findHandle(int slot) {
-    return slots.getHandle(slot);
+    return slots.getOrDefault(slot, LiveLogs.NO_HANDLE);
   }
 
   boolean hasBindings() {
@@ -66,14 +68,14 @@ final class AppendStream {
 
   /** Binds an unused slot to a replica that has no binding. */
   void addBinding(int slot, Replica replica, long handle) {
-    slots.setHandle(slot, handle);
+    slots.put(slot, handle);
     replica.getLog().setObserved(replica.isObserved());
     replica.boundWriter = writer;
     replica.boundSlot = slot;
   }
 
   void removeBinding(Replica replica) {
-    slots.setHandle(replica.boundSlot, LiveLogs.NO_HANDLE);
+    slots.remove(replica.boundSlot);
     replica.boundWriter = null;
   }
 }

@@ -24,8 +24,7 @@ public final class Partition {
   private final int index;
   private final String nodeId;
   private final int zoneIndex;
-  final TreeMap<ReplicaIndex.Entry, Replica> replicas =
-      new TreeMap<>(ReplicaIndex.Entry::compareIds);
+  final TreeMap<QuorumLogId, Replica> replicas = new TreeMap<>();
   final SequencedSet<Replica> incompleteReplicas = new LinkedHashSet<>();
   private final PartitionDigests digests = new PartitionDigests();
   long missingRecordCount;
@@ -134,8 +133,7 @@ public final class Partition {
    * their ids.
    */
   public Collection<Replica> getReplicasAfter(@Nullable QuorumLogId afterId) {
-    return (afterId == null ? replicas : replicas.tailMap(new ReplicaIndex.Entry(afterId), false))
-        .values();
+    return (afterId == null ? replicas : replicas.tailMap(afterId, false)).values();
   }
 
   public PartitionDigests getDigests() {

@@ -1,6 +1,7 @@
 package io.puffinwal.server.replica;
 
 import io.puffinwal.protocol.Position;
+import io.puffinwal.protocol.QuorumLogId;
 import io.puffinwal.protocol.ReplicaState;
 import io.puffinwal.protocol.message.ReplicaSummary;
 import io.puffinwal.storage.StoredLog;
@@ -9,7 +10,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One quorum log on this node. All changes go through {@link ReplicaTable}. */
-public final class Replica extends ReplicaIndex.Entry {
+public final class Replica {
   private final StoredLog log;
   private final Partition partition;
 
@@ -38,10 +39,14 @@ public final class Replica extends ReplicaIndex.Entry {
   private int leaseIndex;
 
   Replica(StoredLog log, Partition partition) {
-    super(log.getId());
+
     this.log = log;
 
     this.partition = partition;
+  }
+
+  public QuorumLogId getId() {
+    return log.getId();
   }
 
   public StoredLog getLog() {

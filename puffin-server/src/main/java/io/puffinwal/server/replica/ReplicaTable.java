@@ -12,7 +12,9 @@ import io.puffinwal.storage.LogStore;
 import io.puffinwal.storage.StoredLog;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
@@ -47,7 +49,7 @@ public final class ReplicaTable {
   private final String nodeId;
   private final int zoneIndex;
   private final List<Partition> partitions = new ArrayList<>();
-  private final ReplicaIndex replicasById = new ReplicaIndex();
+  private final Map<QuorumLogId, Replica> replicasById = new HashMap<>();
 
   private List<Replica> newTombstones = new ArrayList<>();
   private @Nullable Observer observer;
@@ -157,7 +159,7 @@ public final class ReplicaTable {
    * log's state may be on disk only: use {@link #getState}, or {@link #checkAdmission} first.
    */
   public @Nullable Replica findReplica(QuorumLogId id) {
-    return replicasById.find(id);
+    return replicasById.get(id);
   }
 
   /** A new replica gets the state that an append with a gap would leave: only the promise. */
@@ -225,7 +227,7 @@ public final class ReplicaTable {
   }
 
   public int getReplicaCount() {
-    return replicasById.getSize();
+    return replicasById.size();
   }
 
   /** Returns the number of retained records and pages that this node's voters lack. */
@@ -403,9 +405,9 @@ public final class ReplicaTable {
     if (segmentListener != null && !replica.getId().isMetadataLog()) {
       segmentListener.handleRemoval(replica);
     }
-    replicasById.remove(replica);
+    replicasById.remove(replica.getId());
     replica.getPartition().getDigests().removeReplica(replica);
-    replica.getPartition().replicas.remove(replica);
+    replica.getPartition().replicas.remove(replica.getId());
     setMissingCount(replica, 0);
     store.removeLog(replica.getLog());
   }
@@ -431,9 +433,9 @@ public final class ReplicaTable {
     Partition partition = getPartition(log.getId().partition());
     Replica replica = new Replica(log, partition);
     replica.progressListener = observer == null ? null : observer.findProgressListener(log.getId());
-    replicasById.add(replica);
+    replicasById.put(log.getId(), replica);
     partition.getDigests().addReplica(replica);
-    partition.replicas.put(replica, replica);
+    partition.replicas.put(log.getId(), replica);
     if (segmentListener != null && !log.getId().isMetadataLog()) {
       segmentListener.handleCreation(replica);
     }
