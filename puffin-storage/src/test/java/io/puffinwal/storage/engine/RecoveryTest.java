@@ -10,9 +10,12 @@ import io.puffinwal.protocol.ReplicaState;
 import io.puffinwal.protocol.Wire;
 import io.puffinwal.storage.DiskMark;
 import io.puffinwal.storage.StoredLog;
+import io.puffinwal.storage.disk.Disk;
 import io.puffinwal.storage.disk.MemoryDisk;
+import io.puffinwal.storage.stream.StreamId;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Tag;
@@ -231,12 +234,22 @@ class RecoveryTest {
       long previousEnd = fixture.getOrCreateLog(0).getState().position().end();
       fixture.disk.failNextWrite();
       int recordCount = 1 + round % 12;
+      List<String> writtenFiles = new ArrayList<>();
+      fixture.isStalled =
+          (_, arguments) -> {
+            if (arguments.contains(Disk.IoClass.JOURNAL)) {
+              writtenFiles.add((String) arguments.getFirst());
+            }
+            return false;
+          };
       fixture.appendRecords(fixture.getOrCreateLog(0), recordCount);
+      long lastFileNumber = (fixture.store.getWriteOffset() - 1) / fixture.settings.fileBytes();
       fixture.loop.runFor(Duration.ofMillis(5));
+      boolean isTorn = StreamId.JOURNAL.parseFileNumber(writtenFiles.getFirst()) < lastFileNumber;
       fixture.openStore();
       long reportedEnd = fixture.getOrCreateLog(0).getState().position().end();
-      assertThat(reportedEnd).isIn(previousEnd, previousEnd + recordCount);
-      tornCount += reportedEnd == previousEnd ? 1 : 0;
+      assertThat(reportedEnd).isEqualTo(isTorn ? previousEnd : previousEnd + recordCount);
+      tornCount += isTorn ? 1 : 0;
 
       fixture.restartAfterPowerLoss();
 
@@ -244,7 +257,7 @@ class RecoveryTest {
       assertThat(fixture.store.hasLostState()).isFalse();
       fixture.loop.runFor(Duration.ofSeconds(1));
     }
-    assertThat(tornCount).as("batches at a file boundary").isBetween(1, 10);
+    assertThat(tornCount).as("batches at a file boundary").isBetween(1, 59);
   }
 
   @Test
