@@ -6,6 +6,7 @@ import io.puffinwal.protocol.Position;
 import io.puffinwal.protocol.QuorumLogId;
 import io.puffinwal.protocol.RecordBatch;
 import io.puffinwal.protocol.Wire;
+import io.puffinwal.protocol.cluster.Release;
 import io.puffinwal.protocol.message.Append;
 import io.puffinwal.protocol.message.Frames;
 import io.puffinwal.protocol.message.Hello;
@@ -31,7 +32,7 @@ void main(String[] args) throws Exception {
     // A client would stop sending without a quorum, and running peers would receive relays.
     sendSignal("STOP", args[2]);
     sendSignal("STOP", args[3]);
-    int version = Frames.PROTOCOL_VERSION;
+    int version = Release.CURRENT.maxFeatureLevel();
     sendMessage(socket, new Hello(version, version, Hello.ANY_CLUSTER, "", TrafficClass.APPEND));
     for (LogDescription log : logs) {
       var segment = log.segments().getLast();

@@ -28,6 +28,29 @@ class OperationsIT extends CommandClusterFixture {
   }
 
   @Test
+  void showsVersionsAndRefusesUnsupportedFeatureLevel() throws Exception {
+    startClusterWithRecords("");
+    String version = runner.runSuccessfully("--version").stdout().strip().replace("puffin ", "");
+    Process reader = runner.startCommand("log read orders --follow");
+    try {
+      JsonNode status =
+          runner.waitForOutput("cluster status -o json", "ByVersion\":\\{\"" + version).parseJson();
+      assertThat(status.at("/nodes/0/version").asText()).isEqualTo(version);
+      int level = status.get("featureLevel").asInt();
+
+      assertThat(runner.runSuccessfully("cluster raise-level").stdout()).contains("is " + level);
+      assertThat(
+              runner
+                  .runCommand("cluster raise-level --yes --level " + (level + 1))
+                  .assertExitCode(1)
+                  .stderr())
+          .contains("node a1 has version " + version, "a client has version " + version);
+    } finally {
+      reader.destroyForcibly();
+    }
+  }
+
+  @Test
   void reportsDeadNodeAndReplacesItsDisk() throws Exception {
     JsonNode firstManifest = startClusterWithRecords("");
     LocalNode node = openCluster().getNodes().get(1);

@@ -14,6 +14,7 @@ import io.puffinwal.protocol.LogName;
 import io.puffinwal.protocol.Position;
 import io.puffinwal.protocol.QuorumLogId;
 import io.puffinwal.protocol.RecordBatch;
+import io.puffinwal.protocol.cluster.Release;
 import io.puffinwal.protocol.message.Append;
 import io.puffinwal.protocol.message.AppendResponse;
 import io.puffinwal.protocol.message.Failure;
@@ -233,7 +234,7 @@ class ResourceLimitsIT {
 
   private Socket connectClient(TrafficClass trafficClass) throws IOException {
     Socket socket = openSocket(node.port());
-    int version = Frames.PROTOCOL_VERSION;
+    int version = Release.CURRENT.maxFeatureLevel();
     sendMessage(socket, 0, new Hello(version, version, Hello.ANY_CLUSTER, "", trafficClass));
     return socket;
   }

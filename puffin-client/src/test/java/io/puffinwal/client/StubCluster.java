@@ -7,6 +7,7 @@ import io.puffinwal.protocol.cluster.ClusterState;
 import io.puffinwal.protocol.cluster.Member;
 import io.puffinwal.protocol.cluster.Membership;
 import io.puffinwal.protocol.cluster.NodeInfo;
+import io.puffinwal.protocol.cluster.Release;
 import io.puffinwal.protocol.message.Append;
 import io.puffinwal.protocol.message.AppendFrame;
 import io.puffinwal.protocol.message.AppendResponse;
@@ -14,7 +15,6 @@ import io.puffinwal.protocol.message.BindSlots;
 import io.puffinwal.protocol.message.ClusterStateResponse;
 import io.puffinwal.protocol.message.Failure;
 import io.puffinwal.protocol.message.FrameAck;
-import io.puffinwal.protocol.message.Frames;
 import io.puffinwal.protocol.message.Hello;
 import io.puffinwal.protocol.message.Message;
 import io.puffinwal.protocol.message.Result;
@@ -249,7 +249,7 @@ final class StubCluster implements AutoCloseable {
             .apply(new StatusResponse(Result.OK, 1, 1, 0, promised, Position.ZERO, 0, 0));
       }
       return switch (request.getType()) {
-        case HELLO -> new Welcome(Frames.PROTOCOL_VERSION, clusterId, nodeId);
+        case HELLO -> new Welcome(Release.CURRENT.maxFeatureLevel(), clusterId, nodeId);
         case PING -> new StateNotice(state.version());
         case GET_CLUSTER_STATE, GET_CLUSTER_DELTA -> new ClusterStateResponse(state);
         default -> null;

@@ -10,6 +10,7 @@ import picocli.CommandLine.Command;
       InitCommand.class,
       StatusCommand.class,
       HealthCommand.class,
+      RaiseLevelCommand.class,
       RebalanceCommand.class,
       RebuildMetadataCommand.class,
       TrustDisksCommand.class

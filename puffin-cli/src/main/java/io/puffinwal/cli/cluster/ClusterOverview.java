@@ -4,6 +4,7 @@ import io.puffinwal.cli.admin.HealthSummary;
 import io.puffinwal.console.Table;
 import io.puffinwal.protocol.cluster.ClusterState;
 import io.puffinwal.protocol.cluster.NodeInfo;
+import io.puffinwal.protocol.message.ClientGroup;
 import io.puffinwal.protocol.message.NodeReport;
 import io.puffinwal.protocol.text.Units;
 import io.puffinwal.server.admin.HealthReport;
@@ -12,6 +13,7 @@ import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.Comparator;
 import java.util.List;
+import java.util.SortedMap;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +22,8 @@ record ClusterOverview(
     UUID clusterId,
     int partitionCount,
     String controllerNodeId,
+    int featureLevel,
+    SortedMap<String, Integer> clientConnectionsByVersion,
     HealthSummary health,
     List<Zone> zones,
     List<Node> nodes) {
@@ -54,6 +58,7 @@ record ClusterOverview(
       String id,
       String zone,
       String address,
+      String version,
       NodeState state,
       int voterCount,
       int joiningCount,
@@ -77,6 +82,8 @@ record ClusterOverview(
         state.clusterId(),
         state.partitions().size(),
         state.controllerNodeId(),
+        state.featureLevel(),
+        ClientGroup.countByVersion(report.clients()),
         HealthSummary.fromReport(report),
         state.zones().stream().map(zone -> summarizeZone(zone, nodes)).toList(),
         nodes);
@@ -103,15 +110,18 @@ record ClusterOverview(
             "DISK",
             "WRITES",
             "FSYNC",
-            "TO REPAIR");
+            "TO REPAIR",
+            "VERSION");
     nodes.forEach(node -> addNodeRow(nodeTable, node));
-    return "Cluster %s, controller %s: %s\n%s\n%s"
+    return "Cluster %s, controller %s: %s\n%s\n%s\nFeature level %d. Client connections by version: %s\n"
         .formatted(
             clusterId,
             controllerNodeId.isEmpty() ? "none" : controllerNodeId,
             health.formatText(),
             zoneTable,
-            nodeTable);
+            nodeTable,
+            featureLevel,
+            clientConnectionsByVersion);
   }
 
   private static void addNodeRow(Table table, Node node) {
@@ -132,7 +142,8 @@ record ClusterOverview(
         values == null || values.syncLatencyMicros() == 0
             ? "-"
             : Units.formatDuration(Duration.of(values.syncLatencyMicros(), ChronoUnit.MICROS)),
-        values == null ? "-" : values.missingRecordCount());
+        values == null ? "-" : values.missingRecordCount(),
+        node.version());
   }
 
   private static String formatMarker(boolean isProblem) {
@@ -157,6 +168,7 @@ record ClusterOverview(
         info.id(),
         info.zone(),
         info.address(),
+        info.release().version(),
         classifyNode(status),
         status.voterCount(),
         status.joiningCount(),

@@ -16,6 +16,7 @@ import java.util.UUID;
  * @param tombstoneGeneration a logical clock that bounds the lifetime of tombstones; see {@link
  *     TombstoneGenerations}
  * @param controllerNodeId the node that decides placement, or empty
+ * @param featureLevel see {@link Release}
  */
 public record ClusterState(
     UUID clusterId,
@@ -25,14 +26,15 @@ public record ClusterState(
     List<String> zones,
     SortedMap<String, NodeInfo> nodes,
     List<Membership> partitions,
-    ConsumerRegistry consumers) {
+    ConsumerRegistry consumers,
+    int featureLevel) {
   public ClusterState {
     zones = List.copyOf(zones);
     nodes = Collections.unmodifiableSortedMap(new TreeMap<>(nodes));
     partitions = List.copyOf(partitions);
   }
 
-  /** Creates a state without consumers. */
+  /** Creates a state without consumers, at the highest feature level. */
   public ClusterState(
       UUID clusterId,
       long version,
@@ -49,7 +51,8 @@ public record ClusterState(
         zones,
         nodes,
         partitions,
-        ConsumerRegistry.EMPTY);
+        ConsumerRegistry.EMPTY,
+        Release.CURRENT.maxFeatureLevel());
   }
 
   /** Returns the node, which must be registered. */
@@ -82,7 +85,8 @@ public record ClusterState(
         zones,
         nodes,
         partitions,
-        consumers);
+        consumers,
+        featureLevel);
   }
 
   public ClusterState withTombstoneGeneration(long newTombstoneGeneration) {
@@ -94,12 +98,21 @@ public record ClusterState(
         zones,
         nodes,
         partitions,
-        consumers);
+        consumers,
+        featureLevel);
   }
 
   public ClusterState withController(String nodeId) {
     return new ClusterState(
-        clusterId, version, tombstoneGeneration, nodeId, zones, nodes, partitions, consumers);
+        clusterId,
+        version,
+        tombstoneGeneration,
+        nodeId,
+        zones,
+        nodes,
+        partitions,
+        consumers,
+        featureLevel);
   }
 
   public ClusterState withConsumers(ConsumerRegistry newConsumers) {
@@ -111,7 +124,21 @@ public record ClusterState(
         zones,
         nodes,
         partitions,
-        newConsumers);
+        newConsumers,
+        featureLevel);
+  }
+
+  public ClusterState withFeatureLevel(int newFeatureLevel) {
+    return new ClusterState(
+        clusterId,
+        version,
+        tombstoneGeneration,
+        controllerNodeId,
+        zones,
+        nodes,
+        partitions,
+        consumers,
+        newFeatureLevel);
   }
 
   /** Adds or replaces {@code node}. */
@@ -130,7 +157,8 @@ public record ClusterState(
         zones,
         newNodes,
         partitions,
-        consumers);
+        consumers,
+        featureLevel);
   }
 
   public ClusterState withPartitions(List<Membership> newPartitions) {
@@ -142,6 +170,7 @@ public record ClusterState(
         zones,
         nodes,
         newPartitions,
-        consumers);
+        consumers,
+        featureLevel);
   }
 }

@@ -31,6 +31,7 @@ public final class ClusterStateCodec {
     Wire.writeList(out, state.nodes().values(), NodeInfo::encode);
     Wire.writeList(out, state.partitions(), new MembershipCodec.Encoder(state)::encodeMembership);
     state.consumers().encode(out);
+    Wire.writeVarLong(out, state.featureLevel());
   }
 
   /**
@@ -60,8 +61,8 @@ public final class ClusterStateCodec {
   }
 
   /**
-   * Applies the output of {@link #encodeChanges} to a state that has the same node ids and
-   * consumers.
+   * Applies the output of {@link #encodeChanges} to a state that has the same node ids, consumers
+   * and feature level.
    */
   public static ClusterState applyChanges(ClusterState base, long version, ByteBuf in) {
     long tombstoneGeneration = Wire.readVarLong(in);
@@ -88,7 +89,8 @@ public final class ClusterStateCodec {
         base.zones(),
         nodes,
         partitions,
-        base.consumers());
+        base.consumers(),
+        base.featureLevel());
   }
 
   /**
@@ -149,6 +151,9 @@ public final class ClusterStateCodec {
         partitions,
         formatVersion < FIRST_FORMAT_VERSION_WITH_CONSUMERS
             ? ConsumerRegistry.UNMIGRATED
-            : ConsumerRegistry.decode(in));
+            : ConsumerRegistry.decode(in),
+        formatVersion < Release.MIN_FEATURE_LEVEL
+            ? Release.MIN_FEATURE_LEVEL
+            : Wire.readVarInt(in));
   }
 }

@@ -12,6 +12,7 @@ import io.puffinwal.protocol.Wire;
  *     of records that an operator has given up. The node keeps a copy before it uses one (R22)
  * @param mode the operator's intent
  * @param condition the controller's assessment; advice for placement, never relied on for safety
+ * @param release the software of the last start
  */
 public record NodeInfo(
     String id,
@@ -20,11 +21,12 @@ public record NodeInfo(
     long incarnation,
     long minDiskIncarnation,
     Mode mode,
-    Condition condition) {
+    Condition condition,
+    Release release) {
   /** Creates a node that may use any data directory. */
   public NodeInfo(
       String id, String zone, String address, long incarnation, Mode mode, Condition condition) {
-    this(id, zone, address, incarnation, 0, mode, condition);
+    this(id, zone, address, incarnation, 0, mode, condition, Release.UNKNOWN);
   }
 
   /** Whether the node should hold voters. */
@@ -49,7 +51,8 @@ public record NodeInfo(
         Wire.readVarLong(in),
         formatVersion < 3 ? 0 : Wire.readVarLong(in),
         Wire.readEnum(in, Mode.values()),
-        Wire.readEnum(in, Condition.values()));
+        Wire.readEnum(in, Condition.values()),
+        formatVersion < 3 ? Release.UNKNOWN : Release.decode(in));
   }
 
   void encode(ByteBuf out) {
@@ -60,22 +63,38 @@ public record NodeInfo(
     Wire.writeVarLong(out, minDiskIncarnation);
     Wire.writeEnum(out, mode);
     Wire.writeEnum(out, condition);
+    release.encode(out);
   }
 
   public NodeInfo withMode(Mode newMode) {
-    return new NodeInfo(id, zone, address, incarnation, minDiskIncarnation, newMode, condition);
+    return new NodeInfo(
+        id, zone, address, incarnation, minDiskIncarnation, newMode, condition, release);
   }
 
   public NodeInfo withCondition(Condition newCondition) {
-    return new NodeInfo(id, zone, address, incarnation, minDiskIncarnation, mode, newCondition);
+    return new NodeInfo(
+        id, zone, address, incarnation, minDiskIncarnation, mode, newCondition, release);
   }
 
   public NodeInfo withIncarnation(long newIncarnation, String newAddress) {
-    return new NodeInfo(id, zone, newAddress, newIncarnation, minDiskIncarnation, mode, condition);
+    return new NodeInfo(
+        id, zone, newAddress, newIncarnation, minDiskIncarnation, mode, condition, release);
+  }
+
+  public NodeInfo withRelease(Release newRelease) {
+    return new NodeInfo(
+        id, zone, address, incarnation, minDiskIncarnation, mode, condition, newRelease);
   }
 
   public NodeInfo raiseMinDiskIncarnation(long newMinimum) {
     return new NodeInfo(
-        id, zone, address, incarnation, Math.max(minDiskIncarnation, newMinimum), mode, condition);
+        id,
+        zone,
+        address,
+        incarnation,
+        Math.max(minDiskIncarnation, newMinimum),
+        mode,
+        condition,
+        release);
   }
 }

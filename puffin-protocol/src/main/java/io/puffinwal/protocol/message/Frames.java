@@ -17,13 +17,11 @@ import java.util.zip.CRC32C;
  * </pre>
  *
  * <p>A response repeats its request's id. Id 0 means that no response is expected. The checksum
- * omits the records of an {@link AppendFrame}.
+ * omits the records of an {@link AppendFrame}. The framing, {@link Hello} and {@link Failure} are
+ * the same in every version.
  */
 public final class Frames {
   public static final int HEADER_BYTES = 8;
-
-  /** The only supported version. The framing, {@link Hello} and {@link Failure} never change. */
-  public static final int PROTOCOL_VERSION = 3;
 
   /** Receives decoded frames. */
   public interface Handler {

@@ -8,6 +8,8 @@ import java.util.UUID;
  * The first message of a connection, answered by {@link Welcome} or {@link Failure}. Its encoding
  * is the same in every protocol version.
  *
+ * @param minVersion the lowest feature level that the sender supports
+ * @param maxVersion the highest
  * @param clusterId the expected cluster, or {@link #ANY_CLUSTER} before the sender knows it
  * @param nodeId the expected node, or empty for a bootstrap endpoint
  */

@@ -47,6 +47,7 @@ public enum MessageType {
   WATCH_LOGS(85, Right.CONNECT),
   CHANGED_LOGS(86, Right.NONE),
 
+  IDENTIFY_CLIENT(61, Right.CONNECT),
   IDENTIFY_PEER(60, Right.PEER),
   CONFIRM_STATE(70, Right.PEER),
   JOIN_READ(30, Right.PEER),
@@ -75,7 +76,10 @@ public enum MessageType {
   CHECK_NODE(56, Right.CONNECT),
   NODE_CHECK(57, Right.NONE),
   TRUST_DISKS(52, Right.ADMIN),
-  GET_NODE_METADATA(50, Right.CONNECT),
+  RAISE_FEATURE_LEVEL(54, Right.ADMIN),
+
+  /** Versions 0.1 and 0.2 refuse this code, which is how a migrating node detects them. */
+  GET_NODE_METADATA(53, Right.CONNECT),
   NODE_METADATA(51, Right.NONE),
 
   /** The response omits the logs that the sender may not read. */

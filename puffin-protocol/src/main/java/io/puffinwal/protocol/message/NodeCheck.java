@@ -19,5 +19,6 @@ public record NodeCheck(
     @Field(4) SecurityFindings security,
     @Field(5) boolean isVerifyingFiles,
     @Field(6) List<Integer> unreadablePartitions,
-    @Field(7) List<String> keptCopyPaths)
+    @Field(7) List<String> keptCopyPaths,
+    @Field(10) List<ClientGroup> clients)
     implements Message {}

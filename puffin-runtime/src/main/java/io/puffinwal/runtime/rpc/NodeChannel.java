@@ -3,9 +3,9 @@ package io.puffinwal.runtime.rpc;
 import io.netty.buffer.ByteBuf;
 import io.netty.util.collection.LongObjectHashMap;
 import io.netty.util.collection.LongObjectMap;
+import io.puffinwal.protocol.cluster.Release;
 import io.puffinwal.protocol.message.Cancel;
 import io.puffinwal.protocol.message.Failure;
-import io.puffinwal.protocol.message.Frames;
 import io.puffinwal.protocol.message.Hello;
 import io.puffinwal.protocol.message.Message;
 import io.puffinwal.protocol.message.Ping;
@@ -104,7 +104,11 @@ public final class NodeChannel {
     this.listener = listener;
     hello =
         new Hello(
-            Frames.PROTOCOL_VERSION, Frames.PROTOCOL_VERSION, clusterId, nodeId, trafficClass);
+            Release.MIN_FEATURE_LEVEL,
+            Release.CURRENT.maxFeatureLevel(),
+            clusterId,
+            nodeId,
+            trafficClass);
   }
 
   public String getNodeId() {

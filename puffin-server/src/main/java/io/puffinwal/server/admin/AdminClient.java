@@ -9,6 +9,7 @@ import io.puffinwal.protocol.message.GetNodeReport;
 import io.puffinwal.protocol.message.Hello;
 import io.puffinwal.protocol.message.Message;
 import io.puffinwal.protocol.message.NodeReport;
+import io.puffinwal.protocol.message.RaiseFeatureLevel;
 import io.puffinwal.protocol.message.StartRebalance;
 import io.puffinwal.protocol.message.TrafficClass;
 import io.puffinwal.protocol.message.TrustDisks;
@@ -158,6 +159,11 @@ public final class AdminClient {
   public void trustDisks(
       TrustDisks request, Consumer<ClusterState> onSuccess, Consumer<Failure> onFailure) {
     sendChange(request, List.of(), onSuccess, onFailure);
+  }
+
+  public void raiseFeatureLevel(
+      int level, Consumer<ClusterState> onSuccess, Consumer<Failure> onFailure) {
+    sendChange(new RaiseFeatureLevel(level), List.of(), onSuccess, onFailure);
   }
 
   /** Sends {@code change} to the first node that answers, other than {@code excludedNodeIds}. */

@@ -5,6 +5,7 @@ import io.puffinwal.protocol.message.ChangeNode;
 import io.puffinwal.protocol.message.ClusterStateResponse;
 import io.puffinwal.protocol.message.Failure;
 import io.puffinwal.protocol.message.Message;
+import io.puffinwal.protocol.message.RaiseFeatureLevel;
 import io.puffinwal.protocol.message.TrustDisks;
 import io.puffinwal.runtime.rpc.NodePool;
 import io.puffinwal.server.lifecycle.NodeRegistration;
@@ -15,7 +16,7 @@ import io.puffinwal.server.session.Session;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
-/** Executes {@link ChangeNode} and {@link TrustDisks} requests on a node. Not thread-safe. */
+/** Executes an operator's changes of the cluster state on a node. Not thread-safe. */
 public final class ChangeNodeHandler implements RequestHandler {
   /** Bounds the requests that wait for the metadata store. */
   private static final int MAX_PENDING_COUNT = 64;
@@ -40,6 +41,16 @@ public final class ChangeNodeHandler implements RequestHandler {
     PendingChange pending = new PendingChange(session, requestId);
     if (request instanceof TrustDisks trust) {
       pending.submit(state -> DiskTrust.trustDisks(state, trust));
+      return;
+    }
+    if (request instanceof RaiseFeatureLevel raise) {
+      ClusterPoll.collect(
+          stateStore.getState(),
+          peers,
+          poll ->
+              pending.submit(
+                  state ->
+                      FeatureLevelChange.raiseLevel(state, raise.featureLevel(), poll.checks())));
       return;
     }
     ChangeNode change = (ChangeNode) request;

@@ -124,6 +124,12 @@ public final class ClusterAdmin implements AutoCloseable {
         (onSuccess, onFailure) -> client.trustDisks(plan.request(), onSuccess, onFailure), true);
   }
 
+  /** Refused while a node or a connected client does not support {@code level}. */
+  public void raiseFeatureLevel(int level) {
+    this.<ClusterState>execute(
+        (onSuccess, onFailure) -> client.raiseFeatureLevel(level, onSuccess, onFailure), true);
+  }
+
   /** Ends the recovery delays of all nodes; the controller balances partitions continuously. */
   public void startRebalance() {
     execute(client::startRebalance, false);

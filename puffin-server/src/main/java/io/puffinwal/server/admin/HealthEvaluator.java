@@ -52,7 +52,12 @@ public final class HealthEvaluator {
     warnings.addAll(SecurityCheck.listWarnings(poll));
     causes.sort(Comparator.comparing(HealthCause::kind));
     warnings.sort(Comparator.comparing(HealthCause::kind));
-    return new HealthReport(state, nodes, List.copyOf(causes), List.copyOf(warnings));
+    return new HealthReport(
+        state,
+        nodes,
+        poll.checks().values().stream().flatMap(check -> check.clients().stream()).toList(),
+        List.copyOf(causes),
+        List.copyOf(warnings));
   }
 
   private NodeStatus createStatus(NodeInfo node) {

@@ -71,6 +71,7 @@ public final class ControlPlane {
     ChangeNodeHandler changeHandler = new ChangeNodeHandler(stateStore, peers);
     registry.accept(MessageType.CHANGE_NODE, changeHandler);
     registry.accept(MessageType.TRUST_DISKS, changeHandler);
+    registry.accept(MessageType.RAISE_FEATURE_LEVEL, changeHandler);
     registry.accept(
         MessageType.START_REBALANCE,
         (session, requestId, request) -> {

@@ -42,6 +42,7 @@ final class HistoryMerger {
         .withVersion(states.stream().mapToLong(ClusterState::version).max().orElseThrow())
         .withTombstoneGeneration(
             states.stream().mapToLong(ClusterState::tombstoneGeneration).max().orElseThrow())
+        .withFeatureLevel(states.stream().mapToInt(ClusterState::featureLevel).max().orElseThrow())
         .withNodes(nodes)
         .withConsumers(
             ranked.stream()

@@ -11,8 +11,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /**
- * Finds the running nodes of version 0.1. All of them would exit at the first write of the cluster
- * state in format 2, and could not start again.
+ * Finds the running nodes of versions 0.1 and 0.2, which do not know the code of the query. All of
+ * them would exit at the first write of the cluster state in format 3, and could not start again.
  */
 final class MigrationCheck {
   private MigrationCheck() {}

@@ -3,6 +3,7 @@ package io.puffinwal.server.lifecycle;
 import io.puffinwal.protocol.cluster.ClusterState;
 import io.puffinwal.protocol.cluster.ClusterStateCodec;
 import io.puffinwal.protocol.cluster.NodeInfo;
+import io.puffinwal.protocol.cluster.Release;
 import io.puffinwal.protocol.message.MessageType;
 import io.puffinwal.protocol.message.NodeMetadata;
 import io.puffinwal.runtime.Backoff;
@@ -268,7 +269,7 @@ public final class NodeStartup {
           if (!olderNodeIds.isEmpty()) {
             fail(
                 new ClusterOperationException(
-                    "Node %s cannot migrate the cluster state while nodes of version 0.1 are running: nodeIds=%s. No data was modified. Stop all nodes, then start them with this version."
+                    "Node %s cannot migrate the cluster state while nodes of version 0.1 or 0.2 are running: nodeIds=%s. No data was modified. Stop all nodes, then start them with this version."
                         .formatted(nodeId, olderNodeIds)));
           } else if (!isStopped) {
             raiseIncarnation(markValue, stateValue, stored);
@@ -340,6 +341,17 @@ public final class NodeStartup {
                   .formatted(nodeId, store.getClusterId(), state.clusterId())));
       return false;
     }
+    if (state.featureLevel() > Release.CURRENT.maxFeatureLevel()) {
+      fail(
+          new ClusterOperationException(
+              "Node %s has version %s, which supports feature levels up to %d, but the cluster is at level %d. Install a later version."
+                  .formatted(
+                      nodeId,
+                      Release.CURRENT.version(),
+                      Release.CURRENT.maxFeatureLevel(),
+                      state.featureLevel())));
+      return false;
+    }
     NodeInfo node = state.nodes().get(nodeId);
     long diskIncarnation = store.getDurableMark().incarnation();
     boolean includesCopy = diskState == null || stored.includesState(diskState);
@@ -390,7 +402,11 @@ public final class NodeStartup {
 
   private ClusterState restartNode(ClusterState state, boolean isLost) {
     return vacateVoters(state, isLost)
-        .withNode(state.getNode(nodeId).withIncarnation(state.version() + 1, advertisedAddress));
+        .withNode(
+            state
+                .getNode(nodeId)
+                .withIncarnation(state.version() + 1, advertisedAddress)
+                .withRelease(Release.CURRENT));
   }
 
   private ClusterState vacateVoters(ClusterState state, boolean isLost) {
@@ -462,7 +478,12 @@ public final class NodeStartup {
           stateStore =
               BatchingClusterStateStore.start(
                   loop, metadataStore, nodeId, stored, store::writeNodeMetadata, this::fail);
-          LOGGER.info("Node {} serves: incarnation={}", nodeId, stored.state().version());
+          LOGGER.info(
+              "Node {} serves: incarnation={} version={} featureLevel={}",
+              nodeId,
+              stored.state().version(),
+              Release.CURRENT.version(),
+              stored.state().featureLevel());
           onStarted.accept(stateStore);
         });
   }

@@ -22,8 +22,8 @@ public final class ChangeAges {
   static final int MAX_AGE = Byte.MAX_VALUE;
 
   /**
-   * A delta refers to nodes by index, and omits the consumers, so it cannot span a change of the
-   * set of node ids or of the consumers.
+   * A delta refers to nodes by index, and omits the consumers and the feature level, so it cannot
+   * span a change of any of these.
    */
   private final byte nodeSetAge;
 
@@ -54,7 +54,8 @@ public final class ChangeAges {
   /** Returns the ages of {@code next}, the version after {@code state}, whose ages these are. */
   ChangeAges createSuccessor(ClusterState state, ClusterState next) {
     if (!state.nodes().keySet().equals(next.nodes().keySet())
-        || !state.consumers().equals(next.consumers())) {
+        || !state.consumers().equals(next.consumers())
+        || state.featureLevel() != next.featureLevel()) {
       return new ChangeAges(next);
     }
     var ages = new ChangeAges(next, addToAge(nodeSetAge, 1));

@@ -3,6 +3,8 @@ package io.puffinwal.server.metrics;
 import io.prometheus.metrics.model.snapshots.MetricSnapshot;
 import io.puffinwal.protocol.cluster.ClusterState;
 import io.puffinwal.protocol.cluster.NodeInfo;
+import io.puffinwal.protocol.cluster.Release;
+import io.puffinwal.protocol.message.ClientGroup;
 import io.puffinwal.runtime.transport.NettyRuntime;
 import io.puffinwal.runtime.transport.TransportStatistics;
 import io.puffinwal.server.config.ConfigReloader;
@@ -15,6 +17,7 @@ import io.puffinwal.server.replica.RepairStatus;
 import io.puffinwal.storage.LogStore;
 import io.puffinwal.storage.StoreStatistics;
 import java.util.List;
+import java.util.Map;
 
 /** Takes a consistent snapshot of a node's metrics. Used only on its loop. */
 public final class NodeCollector {
@@ -51,6 +54,7 @@ public final class NodeCollector {
         "controller_active", "1 on the active controller", node.isActiveController() ? 1 : 0);
     builder.addInfo(
         "cluster_member", "The node's cluster", "cluster_id", store.getClusterId().toString());
+    builder.addInfo("release", "The node's software", "version", Release.CURRENT.version());
     requests.collectMetrics(builder);
     collectStore(builder, store.getStatistics());
     collectTransport(builder, runtime.getStatistics());
@@ -67,6 +71,16 @@ public final class NodeCollector {
     NodeGauges gauges = node.getGauges();
     if (gauges != null) {
       collectQueues(builder, gauges);
+      builder.addGauge(
+          "feature_level", "The cluster's feature level", gauges.clusterState().featureLevel());
+      Map<String, Integer> countByVersion = ClientGroup.countByVersion(gauges.clients());
+      countByVersion.putIfAbsent(Release.CURRENT.version(), 0);
+      builder.addGauges(
+          "client_connections",
+          "Connections of client libraries",
+          "version",
+          countByVersion,
+          count -> count);
       builder.addGauge(
           "logs_at_limit", "Logs refused for their retained bytes", gauges.refusedLogCount());
       builder.addGauges(

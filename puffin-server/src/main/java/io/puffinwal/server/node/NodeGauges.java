@@ -4,6 +4,7 @@ import io.puffinwal.protocol.cluster.ClusterState;
 import io.puffinwal.protocol.cluster.Member;
 import io.puffinwal.protocol.cluster.Membership;
 import io.puffinwal.protocol.cluster.NodeInfo;
+import io.puffinwal.protocol.message.ClientGroup;
 import io.puffinwal.server.hold.HeldSpace;
 import io.puffinwal.server.replica.RepairStatus;
 import java.util.List;
@@ -24,6 +25,7 @@ public record NodeGauges(
     RepairStatus repair,
     int replicaCount,
     int sessionCount,
+    List<ClientGroup> clients,
     int waitingResponseCount,
     long journalBacklogBytes,
     int refusedLogCount,

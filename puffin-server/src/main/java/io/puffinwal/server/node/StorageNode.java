@@ -204,6 +204,7 @@ public final class StorageNode {
         services.repair.getStatus(),
         services.context.table().getReplicaCount(),
         services.sessions.getSessionCount(),
+        services.sessions.listClients(),
         durability.getWaiterCount(),
         durability.getBacklogBytes(),
         services.limits.getRefusedLogCount(),
@@ -275,7 +276,8 @@ public final class StorageNode {
             environment.metadataStore(),
             environment.keptCopies(),
             environment.network().getMachineId(),
-            () -> securityFindings.get().withAccessDigest(accessPolicy.getDigest())));
+            () -> securityFindings.get().withAccessDigest(accessPolicy.getDigest()),
+            sessions::listClients));
     isActiveController =
         ControlPlane.start(
             loop,

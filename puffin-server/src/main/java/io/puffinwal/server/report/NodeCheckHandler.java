@@ -1,6 +1,7 @@
 package io.puffinwal.server.report;
 
 import io.puffinwal.protocol.cluster.Member;
+import io.puffinwal.protocol.message.ClientGroup;
 import io.puffinwal.protocol.message.Message;
 import io.puffinwal.protocol.message.NodeCheck;
 import io.puffinwal.protocol.message.SecurityFindings;
@@ -22,7 +23,8 @@ public record NodeCheckHandler(
     MetadataStore metadataStore,
     KeptCopies keptCopies,
     String machineId,
-    Supplier<SecurityFindings> securityFindings)
+    Supplier<SecurityFindings> securityFindings,
+    Supplier<List<ClientGroup>> clients)
     implements RequestHandler {
   @Override
   public void handleRequest(Session session, long requestId, Message request) {
@@ -37,7 +39,8 @@ public record NodeCheckHandler(
                     securityFindings.get(),
                     store.isVerifyingFiles(),
                     listUnreadablePartitions(),
-                    keptCopies.listPaths()));
+                    keptCopies.listPaths(),
+                    clients.get()));
     if (store.isVerifyingFiles()) {
       sendResponse.run();
     } else {

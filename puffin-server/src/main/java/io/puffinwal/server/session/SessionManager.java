@@ -1,10 +1,12 @@
 package io.puffinwal.server.session;
 
+import io.puffinwal.protocol.cluster.Release;
+import io.puffinwal.protocol.message.ClientGroup;
 import io.puffinwal.protocol.message.ClusterStateResponse;
 import io.puffinwal.protocol.message.Failure;
-import io.puffinwal.protocol.message.Frames;
 import io.puffinwal.protocol.message.GetClusterDelta;
 import io.puffinwal.protocol.message.Hello;
+import io.puffinwal.protocol.message.IdentifyClient;
 import io.puffinwal.protocol.message.Message;
 import io.puffinwal.protocol.message.MessageType;
 import io.puffinwal.protocol.message.Ping;
@@ -22,12 +24,15 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -40,6 +45,8 @@ public final class SessionManager {
   /** Counting checks instead of time keeps a pause of this node from closing its connections. */
   private static final int MAX_SILENT_CHECK_COUNT = 3;
 
+  private static final Pattern VERSION_PATTERN = Pattern.compile("[0-9][0-9A-Za-z.-]{0,31}");
+
   private final EventLoop loop;
   private final String nodeId;
   private final ClusterStateStore cluster;
@@ -51,6 +58,7 @@ public final class SessionManager {
 
   private AccessPolicy accessPolicy;
   private long lastSessionId;
+  private int sessionFeatureLevel;
 
   /** Creates a manager that stops reading a traffic class while {@code isOverloaded} holds. */
   public SessionManager(
@@ -73,6 +81,10 @@ public final class SessionManager {
         MessageType.CANCEL,
         (session, requestId, request) -> ((ServerSession) session).cancelRequest(requestId));
     dispatcher.register(
+        MessageType.IDENTIFY_CLIENT,
+        IdentifyClient.class,
+        (session, requestId, request) -> ((ServerSession) session).setVersion(request.version()));
+    dispatcher.register(
         MessageType.IDENTIFY_PEER,
         (session, requestId, request) -> ((ServerSession) session).account.markAsPeer());
     dispatcher.register(
@@ -84,6 +96,7 @@ public final class SessionManager {
         (session, requestId, request) ->
             session.respond(
                 requestId, cluster.getConfirmedState().describeChanges((GetClusterDelta) request)));
+    cluster.addListener(state -> closeOlderSessions(state.featureLevel()));
     cluster.getConfirmedState().addListener(this::announceToWriters);
   }
 
@@ -110,6 +123,35 @@ public final class SessionManager {
         // Until the socket has closed, a new session of the principal could inherit the bindings.
         session.handleClose(cause);
       }
+    }
+  }
+
+  /** Returns the connections of client libraries by principal and release. */
+  public List<ClientGroup> listClients() {
+    Map<List<?>, ClientGroup> groups = new LinkedHashMap<>();
+    for (ServerSession session : sessions) {
+      if (!session.release.version().equals(Release.UNKNOWN.version())) {
+        String principal = Objects.requireNonNullElse(session.getPrincipal(), "");
+        groups.merge(
+            List.of(principal, session.release),
+            new ClientGroup(principal, session.release, session.getRemoteHost(), 1),
+            (first, _) ->
+                new ClientGroup(
+                    principal, first.release(), first.host(), first.connectionCount() + 1));
+      }
+    }
+    return List.copyOf(groups.values());
+  }
+
+  /** A client can connect between the check for a new level and its commit. */
+  private void closeOlderSessions(int newFeatureLevel) {
+    if (newFeatureLevel != sessionFeatureLevel) {
+      sessionFeatureLevel = newFeatureLevel;
+      sessions.stream()
+          .filter(session -> session.release.maxFeatureLevel() < newFeatureLevel)
+          .toList()
+          .forEach(
+              session -> session.disconnect("the feature level has risen to " + newFeatureLevel));
     }
   }
 
@@ -163,6 +205,7 @@ public final class SessionManager {
     private AccessPolicy.Rights rights = (right, name) -> false;
     private TrafficClass trafficClass = TrafficClass.CONTROL;
     private int silentCheckCount;
+    private Release release = Release.UNKNOWN;
     private boolean isAccepted;
     private boolean isPaused;
     private boolean isClosed;
@@ -217,16 +260,16 @@ public final class SessionManager {
     private void handleHello(long requestId, Message message) {
       rights = accessPolicy.getRights(connection.getPrincipal());
       UUID clusterId = cluster.getState().clusterId();
+      int featureLevel = cluster.getState().featureLevel();
       if (message.getType() == MessageType.GET_NODE_METADATA) {
         dispatcher.dispatch(this, requestId, message);
       } else if (!(message instanceof Hello hello)) {
         refuse(Failure.Code.INVALID_REQUEST, "Expected HELLO, received " + message.getType());
-      } else if (hello.minVersion() > Frames.PROTOCOL_VERSION
-          || hello.maxVersion() < Frames.PROTOCOL_VERSION) {
+      } else if (hello.minVersion() > featureLevel || hello.maxVersion() < featureLevel) {
         refuse(
             Failure.Code.UNSUPPORTED_VERSION,
             "No common protocol version: clientVersions=%d-%d nodeVersion=%d. Upgrade the older side."
-                .formatted(hello.minVersion(), hello.maxVersion(), Frames.PROTOCOL_VERSION));
+                .formatted(hello.minVersion(), hello.maxVersion(), featureLevel));
       } else if (!rights.isAllowed(MessageType.Right.CONNECT, null)) {
         refuse(
             Failure.Code.PERMISSION_DENIED,
@@ -239,14 +282,23 @@ public final class SessionManager {
                 .formatted(hello.clusterId(), hello.nodeId(), clusterId, nodeId));
       } else {
         isAccepted = true;
+        release = new Release(release.version(), hello.maxVersion());
         trafficClass = hello.trafficClass();
         if (trafficClass == TrafficClass.BULK) {
           connection = account.offloadSocket();
         }
         sessions.add(this);
-        connection.send(0, new Welcome(Frames.PROTOCOL_VERSION, clusterId, nodeId));
+        connection.send(0, new Welcome(featureLevel, clusterId, nodeId));
         announceState();
       }
+    }
+
+    /** The version becomes a label of a metric, so it must be short and plain. */
+    void setVersion(String version) {
+      if (!VERSION_PATTERN.matcher(version).matches()) {
+        throw new InvalidRequestException("Client version does not match " + VERSION_PATTERN);
+      }
+      release = new Release(version, release.maxFeatureLevel());
     }
 
     private void refuse(Failure.Code code, String description) {

@@ -7,9 +7,9 @@ import io.puffinwal.protocol.QuorumLogId;
 import io.puffinwal.protocol.cluster.ClusterState;
 import io.puffinwal.protocol.cluster.Membership;
 import io.puffinwal.protocol.cluster.NodeInfo;
+import io.puffinwal.protocol.cluster.Release;
 import io.puffinwal.protocol.message.Cancel;
 import io.puffinwal.protocol.message.Failure;
-import io.puffinwal.protocol.message.Frames;
 import io.puffinwal.protocol.message.Message;
 import io.puffinwal.protocol.message.Ping;
 import io.puffinwal.protocol.message.Read;
@@ -57,7 +57,7 @@ final class ChannelLivenessTest {
     connections
         .get(0)
         .listener
-        .handleMessage(0, new Welcome(Frames.PROTOCOL_VERSION, CLUSTER_ID, "a1"));
+        .handleMessage(0, new Welcome(Release.CURRENT.maxFeatureLevel(), CLUSTER_ID, "a1"));
     channel.send(1, new Ping());
   }
 

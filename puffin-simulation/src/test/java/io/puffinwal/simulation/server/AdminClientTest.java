@@ -57,7 +57,8 @@ class AdminClientTest {
     poll.checks()
         .put(
             "a0",
-            new NodeCheck("", true, List.of(), SecurityFindings.NONE, true, List.of(), List.of()));
+            new NodeCheck(
+                "", true, List.of(), SecurityFindings.NONE, true, List.of(), List.of(), List.of()));
 
     assertThat(HealthEvaluator.evaluate(poll).causes())
         .extracting(HealthCause::kind)
@@ -77,22 +78,44 @@ class AdminClientTest {
                 SecurityFindings.NONE,
                 false,
                 List.of(),
+                List.of(),
                 List.of()));
     poll.checks()
         .put(
             "b1",
             new NodeCheck(
-                "machine-1", true, List.of(), SecurityFindings.NONE, false, List.of(), List.of()));
+                "machine-1",
+                true,
+                List.of(),
+                SecurityFindings.NONE,
+                false,
+                List.of(),
+                List.of(),
+                List.of()));
     poll.checks()
         .put(
             "c0",
             new NodeCheck(
-                "machine-2", true, List.of(), SecurityFindings.NONE, false, List.of(), List.of()));
+                "machine-2",
+                true,
+                List.of(),
+                SecurityFindings.NONE,
+                false,
+                List.of(),
+                List.of(),
+                List.of()));
     poll.checks()
         .put(
             "c1",
             new NodeCheck(
-                "machine-2", true, List.of(), SecurityFindings.NONE, false, List.of(), List.of()));
+                "machine-2",
+                true,
+                List.of(),
+                SecurityFindings.NONE,
+                false,
+                List.of(),
+                List.of(),
+                List.of()));
 
     HealthReport report = HealthEvaluator.evaluate(poll);
 

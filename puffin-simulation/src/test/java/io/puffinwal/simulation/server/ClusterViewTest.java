@@ -7,7 +7,7 @@ import io.puffinwal.client.internal.cluster.ClientSettings;
 import io.puffinwal.client.internal.cluster.ClusterView;
 import io.puffinwal.client.internal.cluster.ReadWindow;
 import io.puffinwal.protocol.cluster.NodeInfo;
-import io.puffinwal.protocol.message.Frames;
+import io.puffinwal.protocol.cluster.Release;
 import io.puffinwal.protocol.message.GetClusterDelta;
 import io.puffinwal.protocol.message.Hello;
 import io.puffinwal.protocol.message.Message;
@@ -128,7 +128,7 @@ class ClusterViewTest extends MetadataFixture {
         return;
       }
       if (message instanceof Hello) {
-        connection.send(0, new Welcome(Frames.PROTOCOL_VERSION, CLUSTER_ID, NODE_ID));
+        connection.send(0, new Welcome(Release.CURRENT.maxFeatureLevel(), CLUSTER_ID, NODE_ID));
       }
       connection.send(requestId, new StateNotice(getState().version()));
     }

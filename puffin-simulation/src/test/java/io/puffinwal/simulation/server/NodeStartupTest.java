@@ -8,6 +8,7 @@ import io.puffinwal.protocol.cluster.ClusterState;
 import io.puffinwal.protocol.cluster.ClusterStateCodec;
 import io.puffinwal.protocol.cluster.Member;
 import io.puffinwal.protocol.cluster.Membership;
+import io.puffinwal.protocol.cluster.Release;
 import io.puffinwal.protocol.message.Failure;
 import io.puffinwal.protocol.message.Message;
 import io.puffinwal.protocol.message.NodeMetadata;
@@ -355,6 +356,24 @@ class NodeStartupTest extends MetadataFixture {
     runUntilIdle();
 
     assertThat(process.fatalError).isInstanceOf(NodeRestartException.class);
+  }
+
+  @Test
+  void refusesToStartBelowTheFeatureLevel() {
+    first.loop.kill();
+    int laterLevel = Release.CURRENT.maxFeatureLevel() + 1;
+    var value = metadata.getValue(StoredClusterState.KEY);
+    byte[] raisedValue =
+        StoredClusterState.decode(value)
+            .createSuccessor(getState().withFeatureLevel(laterLevel))
+            .encodeValue();
+    metadata.restoreValues(
+        Map.of(StoredClusterState.KEY, new MetadataStore.VersionedValue(raisedValue, 0)));
+
+    NodeProcess refused = startProcess(cloneFirstDisk());
+
+    assertThat(refused.fatalError).hasMessageContaining("the cluster is at level " + laterLevel);
+    assertThat(metadata.getValue(StoredClusterState.KEY).value()).isEqualTo(raisedValue);
   }
 
   @Test

@@ -9,12 +9,14 @@ import io.puffinwal.client.PuffinException;
 import io.puffinwal.client.RequestRefusedException;
 import io.puffinwal.protocol.QuorumLogId;
 import io.puffinwal.protocol.cluster.ClusterState;
+import io.puffinwal.protocol.cluster.Release;
 import io.puffinwal.protocol.message.ClusterDelta;
 import io.puffinwal.protocol.message.ClusterStateResponse;
 import io.puffinwal.protocol.message.Failure;
 import io.puffinwal.protocol.message.FrameAck;
 import io.puffinwal.protocol.message.GetClusterDelta;
 import io.puffinwal.protocol.message.Hello;
+import io.puffinwal.protocol.message.IdentifyClient;
 import io.puffinwal.protocol.message.Message;
 import io.puffinwal.protocol.message.Ping;
 import io.puffinwal.protocol.message.StateNotice;
@@ -298,6 +300,7 @@ public final class ClusterView implements ChannelListener {
   @Override
   public void handleConnect(NodeChannel channel) {
     stopEndpointProbe();
+    channel.send(0, new IdentifyClient(Release.CURRENT.version()));
     if (disconnectedChannelKeys.remove(channel.getNodeId() + "/" + channel.getTrafficClass())) {
       notifyWatchers(watcher -> watcher.handleReconnect(channel));
     }

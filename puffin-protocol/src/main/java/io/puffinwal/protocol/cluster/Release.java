@@ -1,0 +1,30 @@
+package io.puffinwal.protocol.cluster;
+
+import io.netty.buffer.ByteBuf;
+import io.puffinwal.protocol.Wire;
+
+/**
+ * A version of the software, and the highest <em>feature level</em> that it supports.
+ *
+ * <p>The cluster's feature level selects what nodes and clients write and send. It is also the
+ * version of the wire protocol. Only an operator raises it, and nothing lowers it, so releases can
+ * be mixed and exchanged as long as each supports that level.
+ */
+public record Release(String version, int maxFeatureLevel) {
+  /** The level of a cluster that has migrated from the formats 1 and 2. */
+  public static final int MIN_FEATURE_LEVEL = 3;
+
+  public static final Release CURRENT = new Release("0.3.0", 3);
+
+  /** The release of a node that has not started since it was registered or migrated. */
+  public static final Release UNKNOWN = new Release("unknown", 0);
+
+  public static Release decode(ByteBuf in) {
+    return new Release(Wire.readString(in), Wire.readVarInt(in));
+  }
+
+  public void encode(ByteBuf out) {
+    Wire.writeString(out, version);
+    Wire.writeVarLong(out, maxFeatureLevel);
+  }
+}
