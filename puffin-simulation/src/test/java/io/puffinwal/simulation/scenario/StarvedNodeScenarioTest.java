@@ -44,6 +44,30 @@ class StarvedNodeScenarioTest extends AffinityScenario {
     assertThat(countClientsByNode()).doesNotContainKey(node.getId());
   }
 
+  /** The delay is below the limits of the controller and of the lag monitor. */
+  @RepeatedTest(SEED_COUNT)
+  void writerStartsToLeaveAPathThatIs15MillisSlowerWithin300Millis() {
+    SimulatedNode node = startWriterAndIsolateZone();
+
+    delayAppendResponses(node, () -> 15);
+    runMillis(300);
+
+    assertThat(countRolls()).isPositive();
+    runMillis(2000);
+    assertThat(countClientsByNode()).doesNotContainKey(node.getId());
+    assertThat(countRolls()).isEqualTo(LOGS_PER_CLIENT);
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void slowPathToASpareVoterMovesNothing() {
+    startWriters(3, 1, 64, PlacementPolicy.AFFINITY);
+
+    delayAppendResponses(findBusiestNode(ZONE_A), () -> 15);
+    runMillis(10_000);
+
+    assertThat(countRolls()).isZero();
+  }
+
   @RepeatedTest(1)
   void hundredWritersLeaveThreeStarvedNodesOf36() {
     long initialRollCount = startAndWarmUpWriters(12, 100, 1024);

@@ -1,6 +1,7 @@
 package io.puffinwal.client.internal.append;
 
 import io.puffinwal.client.internal.cluster.ClusterView;
+import io.puffinwal.client.internal.placement.Placement;
 import java.util.Queue;
 
 /**
@@ -10,6 +11,7 @@ import java.util.Queue;
  */
 record AppendContext(
     ClusterView cluster,
+    Placement placement,
     MemoryBudget budget,
     SendBudget sendBudget,
     PendingAppendPool backlogPool,

@@ -4,6 +4,8 @@ import io.puffinwal.client.internal.cluster.ClusterView;
 import io.puffinwal.client.internal.cluster.Route;
 import io.puffinwal.client.internal.cluster.Watcher;
 import io.puffinwal.client.internal.placement.LagMonitor;
+import io.puffinwal.client.internal.placement.Placement;
+import io.puffinwal.client.internal.placement.QuorumWaitMonitor;
 import io.puffinwal.protocol.LogName;
 import io.puffinwal.protocol.message.FrameAck;
 import io.puffinwal.protocol.message.TrafficClass;
@@ -28,6 +30,7 @@ public final class AppendScheduler implements Watcher, SegmentAppender.Scheduler
 
   private final ClusterView cluster;
   private final LagMonitor lagMonitor;
+  private final QuorumWaitMonitor waitMonitor;
   private final FlushTrigger trigger;
   private final AppendContext context;
   private final BacklogScheduler backlogs = new BacklogScheduler();
@@ -42,7 +45,12 @@ public final class AppendScheduler implements Watcher, SegmentAppender.Scheduler
 
   private long tombstoneGeneration;
 
-  public AppendScheduler(ClusterView cluster, LagMonitor lagMonitor) {
+  public AppendScheduler(
+      ClusterView cluster,
+      Placement placement,
+      LagMonitor lagMonitor,
+      QuorumWaitMonitor waitMonitor) {
+    this.waitMonitor = waitMonitor;
     this.cluster = cluster;
     this.lagMonitor = lagMonitor;
     trigger = new FlushTrigger(cluster.getLoop(), this::flushStreams);
@@ -50,6 +58,7 @@ public final class AppendScheduler implements Watcher, SegmentAppender.Scheduler
     context =
         new AppendContext(
             cluster,
+            placement,
             budget,
             new SendBudget(budget),
             new PendingAppendPool(budget),
@@ -122,7 +131,7 @@ public final class AppendScheduler implements Watcher, SegmentAppender.Scheduler
     lagMonitor.checkSamples();
     // A callback may activate a stream.
     for (AppendStream stream : List.copyOf(activeStreams)) {
-      if (stream.handleTick(lagMonitor) && !backlogs.hasWaitingLogs(stream)) {
+      if (stream.handleTick(lagMonitor, waitMonitor) && !backlogs.hasWaitingLogs(stream)) {
         activeStreams.remove(stream);
         flushedStreams.remove(stream);
       }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.puffinwal.client.internal.cluster.ClusterView;
 import io.puffinwal.client.internal.cluster.Route;
 import io.puffinwal.client.internal.placement.LagMonitor;
+import io.puffinwal.client.internal.placement.QuorumWaitMonitor;
 import io.puffinwal.protocol.cluster.Member;
 import io.puffinwal.protocol.cluster.Membership;
 import io.puffinwal.protocol.message.Failure;
@@ -38,6 +39,7 @@ final class AppendStream {
   private final FrameWindow window;
   private final StreamSender sender;
   private final FrameHedger hedger;
+  private final QuorumWaitSampler waitSampler;
   private Membership membership;
 
   /** The zones whose bits in the frames are votes in {@link #membership}. */
@@ -60,6 +62,7 @@ final class AppendStream {
             cluster.getLoop(), context.trigger(), context.sendBudget(), cluster::allocateBuffer);
     window = new FrameWindow(context, builder);
     sender = new StreamSender(cluster, route, streamId, slots, window, voters);
+    waitSampler = new QuorumWaitSampler(route);
     hedger = new FrameHedger(cluster, route, voters, sender);
   }
 
@@ -165,7 +168,8 @@ final class AppendStream {
   }
 
   /** Returns true if the stream needs no tick or flush until it is used again. */
-  boolean handleTick(LagMonitor lagMonitor) {
+  boolean handleTick(LagMonitor lagMonitor, QuorumWaitMonitor waitMonitor) {
+    waitSampler.reportSamples(waitMonitor);
     // A voter that has fallen silent is no longer awaited.
     settleOldestFrames();
     Frame firstFrame = window.findFirstFrame();
@@ -274,6 +278,12 @@ final class AppendStream {
     }
     long receivedNanos = cluster.getLoop().getNanoTime();
     boolean isSample = !frame.isMeasured && ack != null && frame.refusingZones == 0;
+    int partition = route.getPartition();
+    boolean isLeaving = context.placement().chooseDestination(partition) != partition;
+    // After a move, the few remaining frames would hide what caused it.
+    if (isSample && !isLeaving && route.getTrafficClass() == TrafficClass.APPEND) {
+      waitSampler.recordFrame(frame, zoneIndex, receivedNanos);
+    }
     if (isSample) {
       recordRoundTrip(receivedNanos - frame.sentNanos, receivedNanos);
     }
@@ -289,6 +299,9 @@ final class AppendStream {
         continue;
       }
       if (route.isQuorum(acceptingZones & votingZones)) {
+        if (isLeaving) {
+          requireNonNull(slots.findHandler(frame.getSlot(start))).requestMove();
+        }
         frame.commitRun(start, end);
       } else if ((frame.refusingZones & ~acceptingZones) != 0
           && !route.isQuorum(acceptingZones | awaitedZones)) {

@@ -159,6 +159,13 @@ public final class SegmentAppender
   }
 
   @Override
+  public void requestMove() {
+    if (onDrained == null) {
+      cluster.getLoop().execute(segment.onMisplaced());
+    }
+  }
+
+  @Override
   public void failWriter(String problem) {
     segment.scope().fail(new RequestRefusedException(problem));
   }

@@ -17,6 +17,9 @@ final class SlotTable {
     /** Takes the records in flight back, because refusals leave one of them without a quorum. */
     void retryRecords();
 
+    /** Offers the log a move to the preferred partition, in a later task. */
+    void requestMove();
+
     /** Stops the writer, because no retry can succeed. */
     void failWriter(String problem);
 

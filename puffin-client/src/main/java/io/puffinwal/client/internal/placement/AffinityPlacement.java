@@ -7,6 +7,7 @@ import io.puffinwal.client.internal.cluster.Route;
 import io.puffinwal.client.internal.cluster.Watcher;
 import io.puffinwal.client.internal.placement.PartitionRanking.Score;
 import io.puffinwal.protocol.QuorumLogId;
+import io.puffinwal.protocol.cluster.ClusterState;
 import io.puffinwal.protocol.cluster.Member;
 import io.puffinwal.protocol.cluster.NodeInfo;
 import io.puffinwal.protocol.message.DeclareLoad;
@@ -46,9 +47,12 @@ public final class AffinityPlacement implements Placement, Watcher {
   private static final Duration DECLARATION_TIMEOUT = Duration.ofSeconds(1);
   private static final int POLL_STEP_PERCENT = 3;
 
+  /** A node is left if its quorum wait is this multiple of the delay of another one in its zone. */
+  private static final int SLOWNESS_FACTOR = 2;
+
   private final ClusterView cluster;
   private final LagMonitor lagMonitor;
-  private final Runnable onMove;
+  private final QuorumWaitMonitor waitMonitor;
   private final MoveRules rules = new MoveRules();
   private final DegradationTimer degradationTimer = new DegradationTimer();
   private final Set<String> declaredNodeIds = new LinkedHashSet<>();
@@ -63,11 +67,14 @@ public final class AffinityPlacement implements Placement, Watcher {
 
   private boolean isPolling;
 
-  /** Creates a placement that calls {@code onMove} after it has changed its preferred partition. */
-  public AffinityPlacement(ClusterView cluster, LagMonitor lagMonitor, Runnable onMove) {
+  /** The greatest quorum wait of a node in use at the last poll. */
+  private long polledWaitNanos;
+
+  public AffinityPlacement(
+      ClusterView cluster, LagMonitor lagMonitor, QuorumWaitMonitor waitMonitor) {
     this.cluster = cluster;
     this.lagMonitor = lagMonitor;
-    this.onMove = onMove;
+    this.waitMonitor = waitMonitor;
     cluster.addWatcher(this);
   }
 
@@ -110,7 +117,9 @@ public final class AffinityPlacement implements Placement, Watcher {
     degradationTimer.recordTick(findDegradedZones(preferredPartition));
     rules.recordRestart(isVoterRestarting(), tick);
     boolean isDue =
-        tick >= nextPollTick || (tick >= nextDegradedPollTick && findSustainedZones() != 0);
+        tick >= nextPollTick
+            || (tick >= nextDegradedPollTick && findSustainedZones() != 0)
+            || findGreatestWaitNanos() > SLOWNESS_FACTOR * polledWaitNanos;
     if (isDue && !isPolling && hasWriters()) {
       isPolling = true;
       // Processes that start together tick together, and would all choose the same idle nodes.
@@ -175,15 +184,48 @@ public final class AffinityPlacement implements Placement, Watcher {
   }
 
   private int findSustainedZones() {
-    return degradationTimer.findSustainedZones(
-        findZones(preferredPartition, this::isSlow),
-        cluster.getCounters().get(Counters.Name.ACTIVE_WRITERS));
+    return degradationTimer.findSustainedZones() | findZones(preferredPartition, this::isSlow);
   }
 
-  private void handlePoll(Map<String, NodeLoad> polledLoads) {
+  private long findGreatestWaitNanos() {
+    return cluster.getState().getMembership(preferredPartition).members().stream()
+        .mapToLong(member -> waitMonitor.getWaitNanos(member.nodeId()))
+        .max()
+        .orElseThrow();
+  }
+
+  /**
+   * Removes from {@code nodeIds} those of one zone that would delay commits. The round trip stands
+   * in for a node without samples, so a distant zone moves nothing.
+   *
+   * @return true if the zone has a much faster node than the one in use
+   */
+  private boolean removeDelayedNodes(Set<String> nodeIds, int zoneIndex, LoadPoll poll) {
+    ClusterState state = cluster.getState();
+    String currentId = state.getMembership(preferredPartition).members().get(zoneIndex).nodeId();
+    long maxNanos = waitMonitor.getWaitNanos(currentId) / SLOWNESS_FACTOR;
+    Predicate<String> isInZone = nodeId -> state.getZoneIndex(nodeId) == zoneIndex;
+    Predicate<String> isFaster =
+        nodeId ->
+            Math.max(waitMonitor.getPeakNanos(nodeId), poll.getRoundTripNanos(nodeId)) < maxNanos;
+    boolean hasFasterNode = nodeIds.stream().anyMatch(isInZone.and(isFaster));
+    Predicate<String> wasLeft =
+        nodeId -> !nodeId.equals(currentId) && waitMonitor.getWaitNanos(nodeId) > 0;
+    nodeIds.removeIf(isInZone.and(hasFasterNode ? isFaster.negate() : wasLeft));
+    return hasFasterNode;
+  }
+
+  private void handlePoll(LoadPoll poll) {
+    Map<String, NodeLoad> polledLoads = new HashMap<>(poll.getLoads());
+    polledLoads.keySet().retainAll(cluster.getState().nodes().keySet());
     Map<String, NodeLoad> usableLoads = new HashMap<>(polledLoads);
     usableLoads.values().removeIf(NodeLoad::isFull);
     usableLoads.keySet().removeIf(nodeId -> !isWorking(nodeId) || isSlow(nodeId));
+    int slowZones = findZones(preferredPartition, this::isSlow);
+    for (int zoneIndex = 0; zoneIndex < cluster.getState().zones().size(); zoneIndex++) {
+      slowZones |= removeDelayedNodes(usableLoads.keySet(), zoneIndex, poll) ? 1 << zoneIndex : 0;
+    }
+    polledWaitNanos = findGreatestWaitNanos();
     // Overlapping polls unbalance the nodes, so a move must not make them more frequent
     // (journal/writer-affinity.md).
     pollIntervalTicks = Math.min(MAX_POLL_INTERVAL_TICKS, 2 * pollIntervalTicks);
@@ -193,7 +235,7 @@ public final class AffinityPlacement implements Placement, Watcher {
     moveIfWorthwhile(
         new PartitionRanking(cluster.getState(), usableLoads, getOwnKibPerSecond()),
         new LoadLimits(cluster.getState(), polledLoads, preferredPartition, getOwnKibPerSecond()),
-        findZones(preferredPartition, this::isSlow));
+        slowZones);
   }
 
   /**
@@ -206,7 +248,7 @@ public final class AffinityPlacement implements Placement, Watcher {
     Score current = ranking.computeScore(preferredPartition);
     Score best = ranking.findBest(firstPartition, partition -> true);
     rules.recordOutage(current, best, tick);
-    int sustainedZones = findSustainedZones();
+    int sustainedZones = degradationTimer.findSustainedZones() | slowZones;
     int failedCount = Integer.bitCount(sustainedZones & findFailedZones(preferredPartition));
     boolean isLimited = slowZones != 0 && best.degradedCount() >= failedCount;
     Score destination = isLimited ? ranking.findBest(firstPartition, limits::permitsMove) : best;
@@ -235,10 +277,10 @@ public final class AffinityPlacement implements Placement, Watcher {
         cluster,
         reservedNodeIds,
         this::createDeclaration,
-        loadByNodeId -> {
+        poll -> {
           isPolling = false;
           reservedNodeIds = List.of();
-          if (limits.permitsMove(partition, loadByNodeId)) {
+          if (limits.permitsMove(partition, poll.getLoads())) {
             moveTo(partition, reason);
           } else {
             nextPollTick = Math.min(nextPollTick, drawRetryTick());
@@ -258,7 +300,7 @@ public final class AffinityPlacement implements Placement, Watcher {
     degradationTimer.recordTick(0);
     nextPollPercent = PartitionRanking.LOW_SPACE_PERCENT;
     declareLoad();
-    onMove.run();
+    polledWaitNanos = reason == MoveRules.Reason.HEALTH ? 0 : polledWaitNanos;
   }
 
   private long drawRetryTick() {

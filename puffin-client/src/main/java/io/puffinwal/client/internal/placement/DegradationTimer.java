@@ -5,15 +5,9 @@ package io.puffinwal.client.internal.placement;
  * zone outage a stall in another zone does not count as sustained. Not thread-safe.
  */
 final class DegradationTimer {
-  private static final int TICKS_PER_SECOND = AffinityPlacement.TICKS_PER_SECOND;
 
   /** A shorter degradation is a stall, or a replacement of a voter that ends by itself. */
-  private static final int DEGRADED_TICKS = TICKS_PER_SECOND / 2;
-
-  /** The more logs a move has to roll, the longer the controller gets to replace the voter. */
-  private static final int WRITERS_PER_EXTRA_TICK = 200;
-
-  private static final int MAX_EXTRA_DEGRADED_TICKS = 5 * TICKS_PER_SECOND / 2;
+  private static final int DEGRADED_TICKS = AffinityPlacement.TICKS_PER_SECOND / 2;
 
   private final long[] ticksByZoneIndex = new long[Integer.SIZE];
 
@@ -25,19 +19,11 @@ final class DegradationTimer {
     }
   }
 
-  /**
-   * Returns the mask of the zones that have been degraded for longer than a stall.
-   *
-   * @param slowZones the mask of the zones for which the lag monitor or the controller has already
-   *     waited
-   * @param writerCount the number of logs that a move has to roll
-   */
-  int findSustainedZones(int slowZones, long writerCount) {
-    long extraTicks = Math.min(MAX_EXTRA_DEGRADED_TICKS, writerCount / WRITERS_PER_EXTRA_TICK);
+  /** Returns the mask of the zones that have been degraded for longer than a stall. */
+  int findSustainedZones() {
     int zoneMask = 0;
     for (int zoneIndex = 0; zoneIndex < ticksByZoneIndex.length; zoneIndex++) {
-      long minTicks = extraTicks + ((slowZones & (1 << zoneIndex)) != 0 ? 0 : DEGRADED_TICKS);
-      zoneMask |= ticksByZoneIndex[zoneIndex] >= minTicks ? 1 << zoneIndex : 0;
+      zoneMask |= ticksByZoneIndex[zoneIndex] >= DEGRADED_TICKS ? 1 << zoneIndex : 0;
     }
     return zoneMask;
   }

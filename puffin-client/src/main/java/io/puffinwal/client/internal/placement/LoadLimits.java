@@ -5,14 +5,15 @@ import io.puffinwal.protocol.cluster.Member;
 import io.puffinwal.protocol.message.NodeLoad;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 
 /**
  * Bounds the load that a destination may reach when this client leaves a node that is slow but
  * works. An overloaded destination would become slow too, and send its writers back. Immutable.
  *
- * <p>A node may reach its estimated capacity, or the mean of its own load and that of the node
- * which it replaces. An idle node may always receive one writer.
+ * <p>A node may reach its estimated capacity, or exceed its zone's mean load by one writer. So the
+ * one writer whose own path is slow can always leave, but all writers of a slow node cannot.
  */
 final class LoadLimits {
   private final ClusterState state;
@@ -20,7 +21,7 @@ final class LoadLimits {
   private final List<Member> currentMembers;
   private final long ownKibPerSecond;
 
-  /** {@code polledLoads} holds every node that answered, whatever its health. */
+  /** {@code polledLoads} holds every registered node that answered, whatever its health. */
   LoadLimits(
       ClusterState state,
       Map<String, NodeLoad> polledLoads,
@@ -60,15 +61,19 @@ final class LoadLimits {
       String sourceId = currentMembers.get(zoneIndex).nodeId();
       NodeLoad load = polledLoads.get(member.nodeId());
       if (load != null && member.isVoter() && !member.nodeId().equals(sourceId)) {
-        NodeLoad source = polledLoads.get(sourceId);
-        long sourceKibPerSecond =
-            ownKibPerSecond + (source == null ? 0 : source.otherKibPerSecond());
-        long meanKibPerSecond = (sourceKibPerSecond + load.otherKibPerSecond()) / 2;
-        limitByNodeId.put(
-            member.nodeId(),
-            Math.max(Math.max(load.maxKibPerSecond(), meanKibPerSecond), ownKibPerSecond));
+        long aboveMean = computeMeanLoad(zoneIndex) + ownKibPerSecond;
+        limitByNodeId.put(member.nodeId(), Math.max(load.maxKibPerSecond(), aboveMean));
       }
     }
     return limitByNodeId;
+  }
+
+  private long computeMeanLoad(int zoneIndex) {
+    LongSummaryStatistics loads =
+        polledLoads.entrySet().stream()
+            .filter(entry -> state.getZoneIndex(entry.getKey()) == zoneIndex)
+            .mapToLong(entry -> entry.getValue().otherKibPerSecond())
+            .summaryStatistics();
+    return (loads.getSum() + ownKibPerSecond) / loads.getCount();
   }
 }

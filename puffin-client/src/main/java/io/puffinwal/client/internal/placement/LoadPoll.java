@@ -5,6 +5,7 @@ import io.puffinwal.protocol.cluster.Membership;
 import io.puffinwal.protocol.message.DeclareLoad;
 import io.puffinwal.protocol.message.NodeLoad;
 import io.puffinwal.protocol.message.TrafficClass;
+import io.puffinwal.runtime.rpc.NodeChannel;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
@@ -23,41 +24,55 @@ final class LoadPoll {
   private static final int MAX_NODES_PER_ZONE = 12;
 
   private final Map<String, NodeLoad> loadByNodeId = new HashMap<>();
+  private final Map<String, Long> roundTripNanosByNodeId = new HashMap<>();
   private int pendingCount;
 
   private LoadPoll() {}
 
   /**
-   * Polls {@code nodeIds}, and completes during the call if there is none.
+   * Polls those of {@code nodeIds} that are responsive, and completes during the call if there is
+   * none.
    *
    * @param requestByNodeId returns the load that this client declares to a node
-   * @param onComplete receives the loads of the nodes that answered in time
    */
   static void start(
       ClusterView cluster,
       Collection<String> nodeIds,
       Function<String, DeclareLoad> requestByNodeId,
-      Consumer<Map<String, NodeLoad>> onComplete) {
+      Consumer<LoadPoll> onComplete) {
     LoadPoll poll = new LoadPoll();
-    poll.pendingCount = nodeIds.size();
-    if (nodeIds.isEmpty()) {
-      onComplete.accept(poll.loadByNodeId);
-    }
+    long startNanos = cluster.getLoop().getNanoTime();
     for (String nodeId : nodeIds) {
-      cluster
-          .getChannel(nodeId, TrafficClass.CONTROL)
-          .request(
-              requestByNodeId.apply(nodeId),
-              REQUEST_TIMEOUT,
-              response -> {
-                if (response instanceof NodeLoad load) {
-                  poll.loadByNodeId.put(nodeId, load);
-                }
-                if (--poll.pendingCount == 0) {
-                  onComplete.accept(poll.loadByNodeId);
-                }
-              });
+      NodeChannel channel = cluster.getChannel(nodeId, TrafficClass.CONTROL);
+      if (channel.isResponsive()) {
+        poll.pendingCount++;
+        channel.request(
+            requestByNodeId.apply(nodeId),
+            REQUEST_TIMEOUT,
+            response -> {
+              if (response instanceof NodeLoad load) {
+                poll.loadByNodeId.put(nodeId, load);
+                poll.roundTripNanosByNodeId.put(
+                    nodeId, cluster.getLoop().getNanoTime() - startNanos);
+              }
+              if (--poll.pendingCount == 0) {
+                onComplete.accept(poll);
+              }
+            });
+      }
     }
+    if (poll.pendingCount == 0) {
+      onComplete.accept(poll);
+    }
+  }
+
+  /** Returns the loads of the nodes that answered in time. */
+  Map<String, NodeLoad> getLoads() {
+    return loadByNodeId;
+  }
+
+  long getRoundTripNanos(String nodeId) {
+    return roundTripNanosByNodeId.getOrDefault(nodeId, REQUEST_TIMEOUT.toNanos());
   }
 
   /**

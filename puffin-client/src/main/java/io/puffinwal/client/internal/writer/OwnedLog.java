@@ -47,6 +47,9 @@ final class OwnedLog implements LoopGate.PendingCall {
   /** Optional rolls must not grow the entry of a log that is never truncated without bound. */
   private static final int MAX_SEGMENTS_FOR_MOVE = 1024;
 
+  /** A log's appends wait during its move, so it must not queue behind many others. */
+  private static final int MAX_CONCURRENT_MOVE_COUNT = 128;
+
   private final WriterContext context;
   private final ClusterView cluster;
   private final QuorumLogId metadataLogId;
@@ -70,7 +73,6 @@ final class OwnedLog implements LoopGate.PendingCall {
 
   private @Nullable PuffinException stopCause;
   private long countedLeaseGeneration;
-  private boolean isRolling;
   private boolean isDeleting;
   private boolean hasResumedRelease;
 
@@ -147,10 +149,11 @@ final class OwnedLog implements LoopGate.PendingCall {
   }
 
   /** Rolls if the placement prefers another partition and the metadata log can commit that. */
-  void moveIfMisplaced() {
+  private void moveIfMisplaced() {
     int partition = appender.getPartition();
     int destination = context.placement().chooseDestination(partition);
     if (destination != partition
+        && context.rollingScopes().size() < MAX_CONCURRENT_MOVE_COUNT
         && metadataLog.getCommittedEntry().segments().size() < MAX_SEGMENTS_FOR_MOVE) {
       Route metadataLogRoute = cluster.getControlRoute(metadataLogId.partition());
       if (metadataLogRoute.isQuorum(metadataLogRoute.getResponsiveZones())) {
@@ -161,10 +164,9 @@ final class OwnedLog implements LoopGate.PendingCall {
 
   /** R11. Does nothing while the log is rolling or after it has stopped. */
   void rollSegment(int partition) {
-    if (isRolling || isDeleting || scope.isEnded()) {
+    if (isDeleting || scope.isEnded() || !context.rollingScopes().add(scope)) {
       return;
     }
-    isRolling = true;
     appender.drain(
         () -> {
           cancelLeaseRegistration();
@@ -271,7 +273,13 @@ final class OwnedLog implements LoopGate.PendingCall {
   private SegmentAppender startAppender() {
     Segment segment = requireNonNull(metadataLog.getCommittedEntry().findOpenSegment());
     OpenSegment open =
-        new OpenSegment(segment.getId(name), segment.startSequence(), queue, scope, lease);
+        new OpenSegment(
+            segment.getId(name),
+            segment.startSequence(),
+            queue,
+            scope,
+            lease,
+            this::moveIfMisplaced);
     SegmentAppender started = context.scheduler().startAppender(open);
     leaseRegistration =
         context
@@ -289,7 +297,7 @@ final class OwnedLog implements LoopGate.PendingCall {
   }
 
   private void finishRoll() {
-    isRolling = false;
+    context.rollingScopes().remove(scope);
     if (!isDeleting && !scope.isEnded()) {
       cluster.getCounters().add(Counters.Name.ROLLS, 1);
       appender = startAppender();
@@ -367,6 +375,7 @@ final class OwnedLog implements LoopGate.PendingCall {
     stopCause = cause;
     cluster.getLeaseCounts().removeLease(countedLeaseGeneration);
     scope.end();
+    context.rollingScopes().remove(scope);
     cancelLeaseRegistration();
     appender.close();
     stopQueue(cause);

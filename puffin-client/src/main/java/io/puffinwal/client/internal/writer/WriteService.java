@@ -14,10 +14,12 @@ import io.puffinwal.client.internal.placement.AffinityPlacement;
 import io.puffinwal.client.internal.placement.HashPlacement;
 import io.puffinwal.client.internal.placement.LagMonitor;
 import io.puffinwal.client.internal.placement.Placement;
+import io.puffinwal.client.internal.placement.QuorumWaitMonitor;
 import io.puffinwal.client.internal.reader.ReadService;
 import io.puffinwal.protocol.LogName;
 import io.puffinwal.runtime.AsyncSemaphore;
 import java.util.ArrayDeque;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -34,11 +36,6 @@ public final class WriteService implements Watcher {
   /** Each writer's maintenance runs about this often. */
   private static final int MAINTENANCE_PERIOD_TICKS = 200;
 
-  /** Limits the rolls to 2,000 per second, because each one costs as much as many appends. */
-  private static final int MAX_MOVES_PER_BATCH = 10;
-
-  private static final long MOVE_BATCH_DELAY_NANOS = 5_000_000;
-
   private final ClusterView cluster;
   private final LoopGate gate;
   private final MemoryBudget budget;
@@ -49,8 +46,6 @@ public final class WriteService implements Watcher {
   /** In the order of their next maintenance, at which the terminated ones are dropped. */
   private final ArrayDeque<OwnedLog> logs = new ArrayDeque<>();
 
-  private final ArrayDeque<OwnedLog> logsToMove = new ArrayDeque<>();
-
   private int maintenanceCredit;
   private int terminatedCount;
   private long tombstoneGeneration;
@@ -59,15 +54,16 @@ public final class WriteService implements Watcher {
     this.cluster = cluster;
     this.gate = gate;
     LagMonitor lagMonitor = new LagMonitor(cluster);
-    scheduler = new AppendScheduler(cluster, lagMonitor);
+    QuorumWaitMonitor waitMonitor = new QuorumWaitMonitor(cluster);
     AsyncSemaphore controlPermits = new AsyncSemaphore(cluster.getLoop(), CONTROL_PERMIT_COUNT);
     opens = new OperationQueue(cluster.getLoop(), controlPermits);
-    budget = scheduler.getBudget();
     Placement placement =
         switch (cluster.getSettings().placementPolicy()) {
           case HASH -> new HashPlacement(cluster);
-          case AFFINITY -> new AffinityPlacement(cluster, lagMonitor, this::scheduleMoves);
+          case AFFINITY -> new AffinityPlacement(cluster, lagMonitor, waitMonitor);
         };
+    scheduler = new AppendScheduler(cluster, placement, lagMonitor, waitMonitor);
+    budget = scheduler.getBudget();
     context =
         new WriterContext(
             cluster,
@@ -77,7 +73,8 @@ public final class WriteService implements Watcher {
             new AdmissionQueue(this::waitForMemory),
             new OperationQueue(cluster.getLoop(), controlPermits),
             new LinkedHashMap<>(),
-            placement);
+            placement,
+            new HashSet<>());
     cluster.addWatcher(this);
   }
 
@@ -144,9 +141,6 @@ public final class WriteService implements Watcher {
       }
       logs.addLast(log);
       log.runMaintenance();
-      if (logsToMove.isEmpty()) {
-        log.moveIfMisplaced();
-      }
     }
   }
 
@@ -169,24 +163,6 @@ public final class WriteService implements Watcher {
       log.isCounted = false;
       cluster.getCounters().add(Counters.Name.ACTIVE_WRITERS, -1);
       terminatedCount++;
-    }
-  }
-
-  private void scheduleMoves() {
-    boolean isMoving = !logsToMove.isEmpty();
-    logsToMove.clear();
-    logsToMove.addAll(logs);
-    if (!isMoving) {
-      moveLogs();
-    }
-  }
-
-  private void moveLogs() {
-    for (int count = Math.min(MAX_MOVES_PER_BATCH, logsToMove.size()); count > 0; count--) {
-      logsToMove.removeFirst().moveIfMisplaced();
-    }
-    if (!logsToMove.isEmpty()) {
-      cluster.getLoop().schedule(MOVE_BATCH_DELAY_NANOS, this::moveLogs);
     }
   }
 }

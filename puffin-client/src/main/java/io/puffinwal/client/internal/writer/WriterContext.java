@@ -4,9 +4,11 @@ import io.puffinwal.client.internal.append.AppendScheduler;
 import io.puffinwal.client.internal.cluster.ClusterView;
 import io.puffinwal.client.internal.cluster.LoopGate;
 import io.puffinwal.client.internal.cluster.OperationQueue;
+import io.puffinwal.client.internal.cluster.Scope;
 import io.puffinwal.client.internal.placement.Placement;
 import io.puffinwal.client.internal.reader.ReadService;
 import java.util.Map;
+import java.util.Set;
 
 /** What the writers of one event loop share. */
 record WriterContext(
@@ -17,4 +19,5 @@ record WriterContext(
     AdmissionQueue memoryWaiters,
     OperationQueue truncations,
     Map<Integer, LeaseRenewer> leaseRenewers,
-    Placement placement) {}
+    Placement placement,
+    Set<Scope> rollingScopes) {}
