@@ -32,6 +32,7 @@ tests:
       - {series: 'puffin_storage_capacity_bytes{job="puffin",instance="a1"}', values: 1000x80}
       - {series: 'puffin_storage_full{job="puffin",instance="a1"}', values: 0x80}
       - {series: 'puffin_logs_at_limit{job="puffin",instance="a1"}', values: 0x80}
+      - {series: 'puffin_replica_limit_used_ratio{job="puffin",instance="a1"}', values: 0.1x80}
       - {series: 'puffin_kept_copies{job="puffin",instance="a1"}', values: 0x80}
       - {series: 'puffin_config_reload_failing{job="puffin",instance="a1"}', values: 0x7 1 0x71}
       - {series: 'puffin_storage_damaged_records_total{job="puffin",instance="a1"}', values: 0x80}
@@ -266,6 +267,7 @@ tests:
       - {series: 'puffin_storage_capacity_bytes{job="puffin",instance="a1"}', values: 1000x80}
       - {series: 'puffin_logs_at_limit{job="puffin",instance="a1"}', values: 0x7 1x72}
       - {series: 'puffin_storage_full{job="puffin",instance="a1"}', values: 0x59 1x20}
+      - {series: 'puffin_replica_limit_used_ratio{job="puffin",instance="a1"}', values: 0.5x59 0.72x20}
     promql_expr_test:
       - {expr: *ever_fired, eval_time: 165s, exp_samples: []}
       - expr: *firing
@@ -276,6 +278,7 @@ tests:
         eval_time: 17m
         exp_samples:
           - {labels: '{alertname="PuffinLogAtLimit"}', value: 1}
+          - {labels: '{alertname="PuffinReplicaLimitNear"}', value: 1}
           - {labels: '{alertname="PuffinStorageAlmostFull"}', value: 1}
           - {labels: '{alertname="PuffinStorageFull"}', value: 1}
   - name: one consumer stops, and another lags briefly

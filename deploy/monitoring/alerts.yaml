@@ -152,6 +152,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} refuses appends."
           action: Truncate logs, raise storage.capacity or add nodes.
+      - alert: PuffinReplicaLimitNear
+        expr: puffin_replica_limit_used_ratio > 0.7
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has little heap left for segments. From 75%, it refuses the appends of long logs."
+          action: Truncate or delete logs, drop abandoned consumers, or raise -Xmx.
       - alert: PuffinLogAtLimit
         expr: max(puffin_logs_at_limit) > 0
         for: 1m

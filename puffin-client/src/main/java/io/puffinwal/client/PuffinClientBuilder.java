@@ -31,6 +31,7 @@ public final class PuffinClientBuilder {
   private String zone = "";
   private Duration operationTimeout = Duration.ofSeconds(10);
   private Duration outcomeRetention = Duration.ofDays(1);
+  private int maxEntryItemCount = 512;
   private Map<String, Long> firstSequences = Map.of();
   private int maxInFlightAppendsPerLog = 64;
   private int maxPendingAppendsPerLog = 4096;
@@ -223,6 +224,16 @@ public final class PuffinClientBuilder {
     return applyCallbackExecutor(new ClientCore(transports, transports, 1, createSettings()));
   }
 
+  /**
+   * For simulation: sets the number of segments and epoch ranges at which an open moves the older
+   * ones from a log's metadata entry to an archive.
+   */
+  public PuffinClientBuilder setMaxEntryItemCount(int itemCount) {
+    checkMinimum("maxEntryItemCount", itemCount, 1);
+    maxEntryItemCount = itemCount;
+    return this;
+  }
+
   private PuffinClient applyCallbackExecutor(PuffinClient client) {
     return callbackExecutor == null
         ? client
@@ -236,6 +247,7 @@ public final class PuffinClientBuilder {
         zone,
         operationTimeout,
         outcomeRetention,
+        maxEntryItemCount,
         firstSequences,
         maxInFlightAppendsPerLog,
         maxPendingAppendsPerLog,

@@ -3,16 +3,19 @@ package io.puffinwal.client;
 import io.puffinwal.protocol.text.Units;
 
 /**
- * The log's replicas have no space for new records, or the log has reached the nodes' limit on its
- * retained bytes. Truncation still works, accepted appends stay pending, and appends resume when
- * space is available.
+ * The log's replicas have no disk space or memory for new records, or the log has reached the
+ * nodes' limit on its retained bytes. Truncation still works, accepted appends stay pending, and
+ * appends resume when space is available.
  */
 public final class StorageFullException extends BackpressureException {
   private static final long serialVersionUID = 1;
 
   /** Creates the failure for an append to {@code logName}. */
   public StorageFullException(String logName) {
-    super("Storage nodes are full: log=" + logName + ". Truncate logs or add nodes.");
+    super(
+        "Storage nodes are full: log="
+            + logName
+            + ". Truncate logs, drop abandoned consumers or add nodes.");
   }
 
   /** Creates the failure for an append to {@code logName}, which retains its {@code limitBytes}. */

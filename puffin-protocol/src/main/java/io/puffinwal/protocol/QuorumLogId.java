@@ -11,6 +11,9 @@ import org.jspecify.annotations.Nullable;
  */
 public record QuorumLogId(LogName name, int partition, long epoch, int ordinal)
     implements Comparable<QuorumLogId> {
+  /** Ordinals from this one on name the archives of a log's metadata (R27). */
+  public static final int FIRST_ARCHIVE_ORDINAL = 3 << 29;
+
   public static QuorumLogId ofMetadataLog(LogName name, int partitionCount) {
     int partition =
         Format2Register.isRegistration(name)
@@ -38,6 +41,11 @@ public record QuorumLogId(LogName name, int partition, long epoch, int ordinal)
 
   public boolean isMetadataLog() {
     return epoch == 0;
+  }
+
+  /** An archive is replicated like a segment, but holds none of the log's records. */
+  public boolean isArchive() {
+    return ordinal >= FIRST_ARCHIVE_ORDINAL && !isDeletedLogPage();
   }
 
   public boolean isDeletedLogPage() {

@@ -3,9 +3,11 @@ package io.puffinwal.simulation;
 import io.puffinwal.protocol.QuorumLogId;
 import io.puffinwal.protocol.cluster.ClusterState;
 import io.puffinwal.protocol.cluster.Membership;
+import io.puffinwal.protocol.metadatalog.MetadataEntry;
 import io.puffinwal.runtime.RequestScope;
 import io.puffinwal.runtime.SchedulingGroup;
 import io.puffinwal.server.replica.DeletedLogPage;
+import io.puffinwal.server.replica.MetadataEntries;
 import io.puffinwal.simulation.cluster.SimulatedCluster;
 import io.puffinwal.simulation.cluster.SimulatedNode;
 import io.puffinwal.simulation.oracle.AppendHistory;
@@ -17,6 +19,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -130,13 +133,16 @@ final class ConvergenceChecker {
   private @Nullable String compareStore(
       SimulatedNode node, Map<QuorumLogId, List<AppendHistory>> retainedBySegment) {
     Set<QuorumLogId> storedIds = new HashSet<>();
+    Set<QuorumLogId> archiveIds = listArchiveIds(node);
     for (StoredLog log : node.getStore().listLogs()) {
       QuorumLogId id = log.getId();
       storedIds.add(id);
       String problem =
           !isVoter(node, id)
               ? "is outside its partitions"
-              : compareReplica(log, retainedBySegment.getOrDefault(id, List.of()));
+              : id.isArchive()
+                  ? compareArchive(log, archiveIds.remove(id))
+                  : compareReplica(log, retainedBySegment.getOrDefault(id, List.of()));
       if (problem != null) {
         return "has a replica that " + problem + ": " + id + " " + log.getState();
       }
@@ -146,7 +152,27 @@ final class ConvergenceChecker {
         return "lacks " + id;
       }
     }
-    return null;
+    return archiveIds.isEmpty() ? null : "lacks " + archiveIds;
+  }
+
+  /** R27: returns the archives that the node's own metadata entries list. */
+  private static Set<QuorumLogId> listArchiveIds(SimulatedNode node) {
+    Set<QuorumLogId> ids = new LinkedHashSet<>();
+    for (StoredLog log : node.getStore().listLogs()) {
+      MetadataEntry entry =
+          log.getId().isMetadataLog() ? MetadataEntries.decodeEntry(log.getState()) : null;
+      if (entry != null) {
+        entry.history().archives().forEach(archive -> ids.add(archive.getId(log.getId())));
+      }
+    }
+    return ids;
+  }
+
+  private static @Nullable String compareArchive(StoredLog log, boolean isListed) {
+    if (!isListed) {
+      return "is an unlisted archive";
+    }
+    return log.findStoredIndex(0) == 0 ? null : "is an archive without its record";
   }
 
   private @Nullable String compareReplica(StoredLog log, List<AppendHistory> retained) {

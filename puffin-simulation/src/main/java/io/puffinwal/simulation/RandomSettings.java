@@ -26,7 +26,8 @@ final class RandomSettings {
         random.nextBoolean() ? 0 : random.nextDouble(0.5),
         drawStoreSettings(random, profile),
         drawNodeSettings(random, profile),
-        drawNetworkProfile(random));
+        drawNetworkProfile(random),
+        Long.MAX_VALUE);
   }
 
   static void configureClient(RandomSource random, PuffinClientBuilder builder) {
@@ -36,6 +37,7 @@ final class RandomSettings {
         .setMaxPendingBytes(random.pickInt(4 << 20, 256 << 20))
         .setMaxInFlightAppendsPerLog(random.pickInt(1, 3, 64, 64))
         .setMaxPendingAppendsPerLog(random.pickInt(8, 4096, 4096))
+        .setMaxEntryItemCount(random.pickInt(1, 4, 16, 512))
         .setPlacementPolicy(
             random.drawChance(0.8) ? PlacementPolicy.AFFINITY : PlacementPolicy.HASH);
   }

@@ -7,6 +7,7 @@ import io.puffinwal.protocol.Position;
 import io.puffinwal.protocol.QuorumLogId;
 import io.puffinwal.protocol.RecordBatch;
 import io.puffinwal.protocol.ReplicaState;
+import io.puffinwal.protocol.metadatalog.Archive;
 import io.puffinwal.protocol.metadatalog.MetadataEntry;
 import io.puffinwal.protocol.metadatalog.MetadataEntryCodec;
 import io.puffinwal.protocol.metadatalog.Segment;
@@ -109,13 +110,15 @@ final class RecordExporter {
         .filter(replica -> replica.log().getId().isMetadataLog())
         .forEach(replica -> metadataStates.add(replica.log().getState()));
     MetadataEntry entry =
-        decodeEntry(
-            name,
-            metadataStates.stream()
-                .max(
-                    Comparator.comparing(ReplicaState::position)
-                        .thenComparing(ReplicaState::commit))
-                .orElse(ReplicaState.EMPTY));
+        loadArchives(
+            decodeEntry(
+                name,
+                metadataStates.stream()
+                    .max(
+                        Comparator.comparing(ReplicaState::position)
+                            .thenComparing(ReplicaState::commit))
+                    .orElse(ReplicaState.EMPTY)),
+            replicasById);
     String contradiction = ReplicaAgreement.compareStates(replicasById);
     for (ReplicaState state : metadataStates) {
       if (contradiction == null) {
@@ -133,8 +136,11 @@ final class RecordExporter {
       List<Replica> replicas = segmentReplicas.getValue();
       if (contradiction == null
           && !id.isMetadataLog()
+          && !id.isArchive()
           && replicas.stream().noneMatch(replica -> replica.log().getState().isDeleted())
-          && (segmentsById.containsKey(id) || isNewerThanEntry(id, entry))) {
+          && (segmentsById.containsKey(id)
+              || isNewerThanEntry(id, entry)
+              || entry.findArchive(archive -> archive.containsEpoch(id.epoch())) != null)) {
         long truncationPoint = Math.min(entry.committedTruncationPoint(), entry.retainedSequence());
         contradiction = exportSegment(id, segmentsById.get(id), truncationPoint, replicas);
       }
@@ -183,6 +189,50 @@ final class RecordExporter {
       problems.add("Metadata entry is invalid: log=%s. %s".formatted(name, e.getMessage()));
       return MetadataEntry.NONE;
     }
+  }
+
+  /** Leaves an archive unloaded if no directory has it. Its segments then lack their sequences. */
+  private MetadataEntry loadArchives(
+      MetadataEntry entry, Map<QuorumLogId, List<Replica>> replicasById) {
+    MetadataEntry loaded = entry;
+    for (Archive archive : entry.history().archives()) {
+      Archive.Content content = readArchive(archive, replicasById);
+      if (content != null) {
+        loaded = loaded.loadArchive(archive, content);
+      } else if (archive.hasSegmentsFrom(entry.retainedSequence())) {
+        problems.add(
+            "No given directory lists the segments of log=%s sequences=[%d,%d)"
+                .formatted(
+                    replicasById.keySet().iterator().next().name(),
+                    archive.startSequence(),
+                    archive.endSequence()));
+      }
+    }
+    return loaded;
+  }
+
+  private Archive.@Nullable Content readArchive(
+      Archive archive, Map<QuorumLogId, List<Replica>> replicasById) {
+    for (var replicas : replicasById.entrySet()) {
+      QuorumLogId id = replicas.getKey();
+      if (id.epoch() != archive.epoch() || id.ordinal() != archive.ordinal()) {
+        continue;
+      }
+      for (Replica replica : replicas.getValue()) {
+        RecordBatch record =
+            replica.log().findStoredIndex(0) == 0
+                ? replica.store().readRecords(replica.log(), 0)
+                : RecordBatch.createEmpty(0);
+        try {
+          if (record.count() > 0) {
+            return MetadataEntryCodec.decodeArchive(archive, record.copyPayloads().getFirst());
+          }
+        } catch (MalformedDataException e) {
+          problems.add("Metadata archive is invalid: id=%s. %s".formatted(id, e.getMessage()));
+        }
+      }
+    }
+    return null;
   }
 
   /** An unlisted segment that is not newer has been truncated, or was never part of the log. */

@@ -45,7 +45,8 @@ final class ReplicaAgreement {
       QuorumLogId id = segment.getId(name);
       for (Replica replica : replicasById.getOrDefault(id, List.of())) {
         long lastSequence = segment.startSequence() + replica.log.getState().commit().end() - 1;
-        if (lastSequence < Math.max(segment.startSequence(), latest.retainedSequence())) {
+        if (lastSequence < Math.max(segment.startSequence(), latest.retainedSequence())
+            || latest.findArchive(archive -> archive.containsSequence(lastSequence)) != null) {
           continue;
         }
         Segment holder = latest.findSegment(lastSequence);

@@ -12,6 +12,7 @@ import io.puffinwal.protocol.Wire;
 import io.puffinwal.protocol.cluster.ClusterState;
 import io.puffinwal.protocol.cluster.Membership;
 import io.puffinwal.protocol.cluster.NodeInfo;
+import io.puffinwal.protocol.metadatalog.Archive;
 import io.puffinwal.protocol.metadatalog.MetadataEntry;
 import io.puffinwal.protocol.metadatalog.MetadataEntryCodec;
 import io.puffinwal.server.metadata.StoredClusterState;
@@ -92,6 +93,27 @@ class RecordExporterTest {
         createStore(writer -> writeRecord(writer, id, state, new byte[] {1}))) {
       assertThat(exportPayloads(List.of("the sequences of", "indexes=[1,2)"), store))
           .containsExactly((byte) 1);
+    }
+  }
+
+  @Test
+  void exportsArchivedSegmentsWithAndWithoutTheirArchive() throws IOException {
+    MetadataEntry entry = MetadataEntry.NONE.startEpoch(1, 1, 0, 0).startEpoch(2, 2, 1, 1, 0);
+    Archive.Content content = entry.selectContent(1);
+    Archive archive = content.createReference(2, QuorumLogId.FIRST_ARCHIVE_ORDINAL);
+    QuorumLogId archiveId = archive.getId(QuorumLogId.ofMetadataLog(RETAINED_NAME, 1));
+    QuorumLogId segmentId = content.segments().getFirst().getId(RETAINED_NAME);
+
+    try (OfflineStore entryStore = createHistory(entry.addArchive(1, archive), 2, (byte) 2);
+        OfflineStore segmentStore = createStore(Map.of(segmentId, new byte[] {1}));
+        OfflineStore archiveStore =
+            createStore(Map.of(archiveId, MetadataEntryCodec.encodeArchive(content)))) {
+      assertThat(exportPayloads(List.of(), entryStore, segmentStore, archiveStore))
+          .containsExactly((byte) 1, (byte) 2);
+      assertThat(
+              exportPayloads(
+                  List.of("sequences=[0,1)", "the sequences of"), entryStore, segmentStore))
+          .containsExactly((byte) 1, (byte) 2);
     }
   }
 

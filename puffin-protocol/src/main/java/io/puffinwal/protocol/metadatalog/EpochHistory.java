@@ -10,22 +10,23 @@ import org.jspecify.annotations.Nullable;
  * R13: the sequences that past epochs committed. An epoch without records is not listed. Immutable.
  *
  * @param oldestResolvableEpoch the ranges of earlier epochs are forgotten
- * @param ranges ascending and contiguous
+ * @param archives hold the ranges and the segments of the older epochs, in ascending order
+ * @param ranges ascending; those of the epochs that no archive contains
  */
-public record EpochHistory(long oldestResolvableEpoch, List<Range> ranges) {
+public record EpochHistory(long oldestResolvableEpoch, List<Archive> archives, List<Range> ranges) {
   /** The longest retention that an opener may request. */
   public static final Duration MAX_RETENTION = Duration.ofDays(365);
 
   /** Ranges that are kept although their records are truncated. */
   static final int MIN_RANGE_COUNT = 256;
 
-  /** Keeps an entry within one record whatever the clocks show; a day of one takeover a second. */
+  /** Bounds the history whatever the clocks show; a day of one takeover a second. */
   static final int MAX_RANGE_COUNT = 100_000;
 
   /** The expiry of a range that is not in a history yet, or that format 1 wrote. */
   static final long UNSET_EXPIRY = 0;
 
-  static final EpochHistory EMPTY = new EpochHistory(0, List.of());
+  static final EpochHistory EMPTY = new EpochHistory(0, List.of(), List.of());
 
   /**
    * The range [startSequence, endSequence) that {@code epoch} committed.
@@ -42,8 +43,15 @@ public record EpochHistory(long oldestResolvableEpoch, List<Range> ranges) {
     }
   }
 
-  /** Returns the range of {@code epoch}, or null if it has no records or is forgotten. */
+  /**
+   * Returns the range of {@code epoch}, or null if it has no records or is forgotten.
+   *
+   * @throws IllegalStateException if the archive that contains {@code epoch} is not loaded
+   */
   public @Nullable Range findRange(long epoch) {
+    if (archives.stream().anyMatch(archive -> archive.containsEpoch(epoch))) {
+      throw new IllegalStateException("The epoch's archive is not loaded: epoch=" + epoch);
+    }
     return ranges.stream().filter(range -> range.epoch == epoch).findFirst().orElse(null);
   }
 
@@ -53,15 +61,16 @@ public record EpochHistory(long oldestResolvableEpoch, List<Range> ranges) {
     if (endSequence > startSequence) {
       newRanges.add(new Range(epoch, startSequence, endSequence));
     }
-    return new EpochHistory(oldestResolvableEpoch, List.copyOf(newRanges));
+    return new EpochHistory(oldestResolvableEpoch, archives, List.copyOf(newRanges));
   }
 
   /**
    * Starts the retention period of the new ranges, and forgets the oldest ranges that have expired
    * and have no retained records. An expiry beyond {@link #MAX_RETENTION} is from a wrong clock,
-   * and is replaced.
+   * and is replaced. An archive is forgotten as a whole, once its segments are released too.
    */
-  EpochHistory expireRanges(long truncationPoint, Instant now, Duration retention) {
+  EpochHistory expireRanges(
+      long truncationPoint, long retainedSequence, Instant now, Duration retention) {
     long nowSeconds = now.getEpochSecond();
     long expirySeconds = Math.max(0, now.plus(retention).getEpochSecond()) + 1;
     // The additional day allows for the differences between correct clocks.
@@ -72,6 +81,24 @@ public record EpochHistory(long oldestResolvableEpoch, List<Range> ranges) {
             range.expirySeconds != UNSET_EXPIRY && range.expirySeconds <= maxExpirySeconds
                 ? range
                 : new Range(range.epoch, range.startSequence, range.endSequence, expirySeconds));
+    List<Archive> newArchives = new ArrayList<>(archives);
+    newArchives.replaceAll(
+        archive ->
+            archive.expirySeconds() <= maxExpirySeconds
+                ? archive
+                : archive.withExpiry(expirySeconds));
+    long oldestEpoch = oldestResolvableEpoch;
+    long laterCount = ranges.size() + archives.stream().mapToLong(Archive::rangeCount).sum();
+    while (!newArchives.isEmpty()) {
+      Archive oldest = newArchives.get(0);
+      laterCount -= oldest.rangeCount();
+      if (laterCount < MIN_RANGE_COUNT
+          || oldest.endSequence() > retainedSequence
+          || (oldest.expirySeconds() > nowSeconds && laterCount < MAX_RANGE_COUNT)) {
+        return new EpochHistory(oldestEpoch, List.copyOf(newArchives), List.copyOf(newRanges));
+      }
+      oldestEpoch = Math.max(oldestEpoch, newArchives.remove(0).lastEpoch() + 1);
+    }
     int firstIndex = 0;
     while (newRanges.size() - firstIndex > MIN_RANGE_COUNT
         && newRanges.get(firstIndex).endSequence <= truncationPoint
@@ -80,7 +107,8 @@ public record EpochHistory(long oldestResolvableEpoch, List<Range> ranges) {
       firstIndex++;
     }
     return new EpochHistory(
-        firstIndex == 0 ? oldestResolvableEpoch : newRanges.get(firstIndex - 1).epoch + 1,
+        firstIndex == 0 ? oldestEpoch : newRanges.get(firstIndex - 1).epoch + 1,
+        List.of(),
         List.copyOf(newRanges.subList(firstIndex, newRanges.size())));
   }
 }

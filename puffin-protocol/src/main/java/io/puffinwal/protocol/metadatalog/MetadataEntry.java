@@ -5,17 +5,19 @@ import static java.util.Objects.requireNonNull;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A full snapshot of a log's metadata. Immutable.
  *
- * <p>Invariants: the segments ascend and cover [retainedSequence, end of the log) without gaps. The
- * last one is open and belongs to {@code epoch}, unless the log is deleted; then all are closed and
- * the truncation point is the end. The ends of closed segments are final even if the entry never
- * commits, but {@code truncationPoint} and {@code isDeleted} are not.
+ * <p>Invariants: the segments, with those in the archives, ascend and cover [retainedSequence, end
+ * of the log) without gaps. The last one is open and belongs to {@code epoch}, unless the log is
+ * deleted; then all are closed and the truncation point is the end. The ends of closed segments are
+ * final even if the entry never commits, but {@code truncationPoint} and {@code isDeleted} are not.
  *
  * @param epoch the epoch that wrote the entry
  * @param epochStartSequence the end that this epoch's open settled
@@ -51,7 +53,10 @@ public record MetadataEntry(
     return Math.max(truncationPoint, openSegment == null ? 0 : openSegment.startSequence());
   }
 
-  /** Returns the segment that holds or would hold {@code sequence}, or null if none is listed. */
+  /**
+   * Returns the segment that holds or would hold {@code sequence}, or null if none is listed or its
+   * archive is not loaded.
+   */
   public @Nullable Segment findSegment(long sequence) {
     for (int index = segments.size() - 1; index >= 0; index--) {
       Segment segment = segments.get(index);
@@ -103,15 +108,53 @@ public record MetadataEntry(
    * Keeps the outcomes of newly finished epochs for {@code retention}, and forgets expired ones.
    */
   public MetadataEntry expireOutcomes(Instant now, Duration retention) {
-    return new MetadataEntry(
-        epoch,
-        epochStartSequence,
-        truncationPoint,
-        committedTruncationPoint,
-        retainedSequence,
-        isDeleted,
-        segments,
-        history.expireRanges(truncationPoint, now, retention));
+    return replaceHistory(
+        segments, history.expireRanges(truncationPoint, retainedSequence, now, retention));
+  }
+
+  /** Returns the first archive that matches {@code filter} and is not loaded, or null. */
+  public @Nullable Archive findArchive(Predicate<Archive> filter) {
+    return history.archives().stream().filter(filter).findFirst().orElse(null);
+  }
+
+  /** R27: replaces the reference {@code archive} with its {@code content}. */
+  public MetadataEntry loadArchive(Archive archive, Archive.Content content) {
+    List<Segment> newSegments = new ArrayList<>(content.segments());
+    newSegments.addAll(segments);
+    newSegments.sort(Comparator.comparingLong(Segment::epoch));
+    List<EpochHistory.Range> ranges = new ArrayList<>(content.ranges());
+    ranges.addAll(history.ranges());
+    ranges.sort(Comparator.comparingLong(EpochHistory.Range::epoch));
+    List<Archive> archives = new ArrayList<>(history.archives());
+    archives.remove(archive);
+    return replaceHistory(
+        newSegments,
+        new EpochHistory(
+            history.oldestResolvableEpoch(), List.copyOf(archives), List.copyOf(ranges)));
+  }
+
+  /** Returns the ranges, and the segments that are not obsolete, up to {@code lastEpoch}. */
+  public Archive.Content selectContent(long lastEpoch) {
+    return new Archive.Content(
+        segments.stream()
+            .filter(
+                segment -> segment.epoch() <= lastEpoch && !segment.isObsolete(retainedSequence))
+            .toList(),
+        history.ranges().stream().filter(range -> range.epoch() <= lastEpoch).toList());
+  }
+
+  /**
+   * R27: removes the segments and ranges up to {@code lastEpoch}, which follow all archives.
+   *
+   * @param archive holds {@link #selectContent}; null if that has no items
+   */
+  public MetadataEntry addArchive(long lastEpoch, @Nullable Archive archive) {
+    return replaceHistory(
+        segments.stream().filter(segment -> segment.epoch() > lastEpoch).toList(),
+        new EpochHistory(
+            history.oldestResolvableEpoch(),
+            Stream.concat(history.archives().stream(), Stream.ofNullable(archive)).toList(),
+            history.ranges().stream().filter(range -> range.epoch() > lastEpoch).toList()));
   }
 
   /** R11: closes the open segment at {@code endSequence} and opens one in {@code partition}. */
@@ -163,6 +206,18 @@ public record MetadataEntry(
     List<Segment> remaining = new ArrayList<>(segments);
     remaining.removeIf(hasTombstone);
     return replace(truncationPoint, committedTruncationPoint, isDeleted, remaining);
+  }
+
+  private MetadataEntry replaceHistory(List<Segment> newSegments, EpochHistory newHistory) {
+    return new MetadataEntry(
+        epoch,
+        epochStartSequence,
+        truncationPoint,
+        committedTruncationPoint,
+        retainedSequence,
+        isDeleted,
+        List.copyOf(newSegments),
+        newHistory);
   }
 
   private List<Segment> closeSegments(long endSequence, long closingEpoch) {

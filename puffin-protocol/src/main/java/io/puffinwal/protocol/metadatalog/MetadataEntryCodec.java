@@ -3,6 +3,7 @@ package io.puffinwal.protocol.metadatalog;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.puffinwal.protocol.MalformedDataException;
+import io.puffinwal.protocol.QuorumLogId;
 import io.puffinwal.protocol.RecordBatch;
 import io.puffinwal.protocol.RecoveryEpochs;
 import io.puffinwal.protocol.Wire;
@@ -12,21 +13,25 @@ import java.util.Arrays;
 import java.util.List;
 
 /**
- * Format 2 of a {@link MetadataEntry}. Every field without a type is a varint. A delta is relative
- * to the previous element's epoch, end or expiry, and to 0 for the first element. Format 1 has no
- * heldCount, ownerId or expiryDelta. The heldCount is truncationPoint - retainedSequence.
+ * Format 3 of a {@link MetadataEntry}. Every field without a type is a varint. A delta is relative
+ * to the previous element's epoch, end or expiry, and to 0 for the first element. Format 2 has no
+ * archives. Format 1 also has no heldCount, ownerId or expiryDelta. The heldCount is
+ * truncationPoint - retainedSequence.
  *
  * <pre>
  * entry   = formatVersion:u8  isDeleted  epoch  epochStartSequence  committedTruncationPoint
  *           truncationDelta  heldCount  segmentCount  segment*
- *           oldestResolvableEpoch  rangeCount  range*
+ *           archiveCount  archive*  oldestResolvableEpoch  rangeCount  range*
+ * archive = epoch  ordinal  firstEpochDelta  (lastEpoch - firstEpoch)  startDelta  recordCount
+ *           segmentCount  rangeCount  expirySeconds
+ * content = formatVersion:u8  segmentCount  segment*  rangeCount  range*
  * segment = epochDelta  ordinal  partition  startDelta  recordCount  closing  ownerId:u64
  * closing = 0 if the segment is open, else 1 + closingEpoch - epoch
  * range   = epochDelta  startDelta  recordCount  expiryDelta (zigzag-encoded)
  * </pre>
  */
 public final class MetadataEntryCodec {
-  private static final int FORMAT_VERSION = 2;
+  private static final int FORMAT_VERSION = 3;
   private static final int HEADER_FIELD_COUNT = 7;
 
   private MetadataEntryCodec() {}
@@ -45,8 +50,45 @@ public final class MetadataEntryCodec {
               entry.truncationPoint() - entry.committedTruncationPoint(),
               entry.truncationPoint() - entry.retainedSequence());
           writeSegments(out, entry.segments());
-          writeHistory(out, entry.history());
+          writeArchives(out, entry.history().archives());
+          writeFields(out, entry.history().oldestResolvableEpoch());
+          writeRanges(out, entry.history().ranges());
         });
+  }
+
+  /** Returns the payload of an archive's record. */
+  public static byte[] encodeArchive(Archive.Content content) {
+    return Wire.encode(
+        out -> {
+          out.writeByte(FORMAT_VERSION);
+          writeSegments(out, content.segments());
+          writeRanges(out, content.ranges());
+        });
+  }
+
+  /**
+   * Decodes the payload of the record of {@code archive}.
+   *
+   * @throws MalformedDataException if it violates the format or differs from {@code archive}
+   */
+  public static Archive.Content decodeArchive(Archive archive, byte[] payload) {
+    Archive.Content content =
+        Wire.decode(
+            Unpooled.wrappedBuffer(payload),
+            in -> {
+              int formatVersion = readFormatVersion(in);
+              return new Archive.Content(
+                  readSegments(in, formatVersion), readRanges(in, formatVersion));
+            });
+    check(
+        content.countItems() > 0
+            && content.segments().stream().allMatch(Segment::isClosed)
+            && content
+                .createReference(archive.epoch(), archive.ordinal())
+                .withExpiry(archive.expirySeconds())
+                .equals(archive),
+        "an archive differs from its reference");
+    return content;
   }
 
   /**
@@ -56,15 +98,15 @@ public final class MetadataEntryCodec {
    */
   public static MetadataEntry decode(byte[] payload) {
     return Wire.decode(
-        Unpooled.wrappedBuffer(payload), in -> readEntry(in, /* includesHistory= */ true));
+        Unpooled.wrappedBuffer(payload), in -> readEntry(in, /* includesRanges= */ true));
   }
 
-  /** Like {@link #decode}, but skips the epoch history, which may be long. */
+  /** Like {@link #decode}, but skips the ranges and loads no archive. */
   public static List<Segment> decodeSegments(ByteBuf payload) {
     return Wire.decode(
         payload,
         in -> {
-          MetadataEntry entry = readEntry(in, /* includesHistory= */ false);
+          MetadataEntry entry = readEntry(in, /* includesRanges= */ false);
           in.skipBytes(in.readableBytes());
           return entry.segments();
         });
@@ -120,12 +162,33 @@ public final class MetadataEntryCodec {
     }
   }
 
-  private static void writeHistory(ByteBuf out, EpochHistory history) {
-    writeFields(out, history.oldestResolvableEpoch(), history.ranges().size());
+  private static void writeArchives(ByteBuf out, List<Archive> archives) {
+    writeFields(out, archives.size());
+    long previousEpoch = 0;
+    long previousEnd = 0;
+    for (Archive archive : archives) {
+      writeFields(
+          out,
+          archive.epoch(),
+          archive.ordinal(),
+          archive.firstEpoch() - previousEpoch,
+          archive.lastEpoch() - archive.firstEpoch(),
+          archive.startSequence() - previousEnd,
+          archive.endSequence() - archive.startSequence(),
+          archive.segmentCount(),
+          archive.rangeCount(),
+          archive.expirySeconds());
+      previousEpoch = archive.lastEpoch();
+      previousEnd = archive.endSequence();
+    }
+  }
+
+  private static void writeRanges(ByteBuf out, List<EpochHistory.Range> ranges) {
+    writeFields(out, ranges.size());
     long previousEpoch = 0;
     long previousEnd = 0;
     long previousExpiry = 0;
-    for (EpochHistory.Range range : history.ranges()) {
+    for (EpochHistory.Range range : ranges) {
       long expiryDelta = range.expirySeconds() - previousExpiry;
       writeFields(
           out,
@@ -145,13 +208,18 @@ public final class MetadataEntryCodec {
     }
   }
 
-  private static MetadataEntry readEntry(ByteBuf in, boolean includesHistory) {
+  private static int readFormatVersion(ByteBuf in) {
     int formatVersion = in.readUnsignedByte();
     if (formatVersion < 1 || formatVersion > FORMAT_VERSION) {
       throw new MalformedDataException(
           "Unsupported metadata entry format: version=%d supportedVersion=%d. Upgrade the client."
               .formatted(formatVersion, FORMAT_VERSION));
     }
+    return formatVersion;
+  }
+
+  private static MetadataEntry readEntry(ByteBuf in, boolean includesRanges) {
+    int formatVersion = readFormatVersion(in);
     boolean isDeleted = Wire.readVarLong(in) != 0;
     long epoch = Wire.readVarLong(in);
     long epochStartSequence = Wire.readVarLong(in);
@@ -168,7 +236,7 @@ public final class MetadataEntryCodec {
             truncationPoint - heldCount,
             isDeleted,
             readSegments(in, formatVersion),
-            includesHistory ? readHistory(in, formatVersion) : EpochHistory.EMPTY);
+            readHistory(in, formatVersion, includesRanges));
     checkInvariants(entry);
     return entry;
   }
@@ -199,8 +267,42 @@ public final class MetadataEntryCodec {
     return List.copyOf(segments);
   }
 
-  private static EpochHistory readHistory(ByteBuf in, int formatVersion) {
-    long oldestResolvableEpoch = Wire.readVarLong(in);
+  private static EpochHistory readHistory(ByteBuf in, int formatVersion, boolean includesRanges) {
+    List<Archive> archives = formatVersion < 3 ? List.of() : readArchives(in);
+    return new EpochHistory(
+        Wire.readVarLong(in), archives, includesRanges ? readRanges(in, formatVersion) : List.of());
+  }
+
+  private static List<Archive> readArchives(ByteBuf in) {
+    List<Archive> archives = new ArrayList<>();
+    long lastEpoch = 0;
+    long end = 0;
+    for (int count = Wire.readLength(in); count > 0; count--) {
+      long epoch = Wire.readVarLong(in);
+      int ordinal = Wire.readVarInt(in);
+      long firstEpoch = readDelta(in, lastEpoch);
+      lastEpoch = readDelta(in, firstEpoch);
+      long start = readDelta(in, end);
+      end = readDelta(in, start);
+      check(
+          lastEpoch < epoch && ordinal >= QuorumLogId.FIRST_ARCHIVE_ORDINAL,
+          "an archive has an invalid id");
+      archives.add(
+          new Archive(
+              epoch,
+              ordinal,
+              firstEpoch,
+              lastEpoch,
+              start,
+              end,
+              Wire.readVarInt(in),
+              Wire.readVarInt(in),
+              Wire.readVarLong(in)));
+    }
+    return List.copyOf(archives);
+  }
+
+  private static List<EpochHistory.Range> readRanges(ByteBuf in, int formatVersion) {
     List<EpochHistory.Range> ranges = new ArrayList<>();
     long expiry = EpochHistory.UNSET_EXPIRY;
     long epoch = 0;
@@ -217,7 +319,7 @@ public final class MetadataEntryCodec {
       }
       ranges.add(new EpochHistory.Range(epoch, start, end, expiry));
     }
-    return new EpochHistory(oldestResolvableEpoch, List.copyOf(ranges));
+    return List.copyOf(ranges);
   }
 
   private static long readDelta(ByteBuf in, long base) {
@@ -238,6 +340,13 @@ public final class MetadataEntryCodec {
           "a range does not precede the entry's epoch");
     }
     long coveredEnd = entry.retainedSequence();
+    for (Archive archive : entry.history().archives()) {
+      check(archive.startSequence() <= coveredEnd, "retained records have no archive");
+      check(
+          archive.epoch() <= entry.epoch() && archive.endSequence() <= entry.epochStartSequence(),
+          "an archive does not precede the entry's epoch");
+      coveredEnd = Math.max(coveredEnd, archive.endSequence());
+    }
     for (int index = 0; index < segments.size(); index++) {
       Segment segment = segments.get(index);
       boolean isOpen = !entry.isDeleted() && index == segments.size() - 1;

@@ -154,9 +154,11 @@ final class MetadataEntryTest {
   @Test
   void replacesAStoredExpiryThatNoRetentionExplains() {
     long wrongExpirySeconds = Duration.ofDays(3650).toSeconds();
-    var history = new EpochHistory(0, List.of(new EpochHistory.Range(1, 0, 1, wrongExpirySeconds)));
+    var history =
+        new EpochHistory(
+            0, List.of(), List.of(new EpochHistory.Range(1, 0, 1, wrongExpirySeconds)));
 
-    assertThat(history.expireRanges(1, Instant.EPOCH, Duration.ofSeconds(60)).ranges())
+    assertThat(history.expireRanges(1, 1, Instant.EPOCH, Duration.ofSeconds(60)).ranges())
         .containsExactly(new EpochHistory.Range(1, 0, 1, 61));
   }
 
@@ -166,13 +168,14 @@ final class MetadataEntryTest {
     var history =
         new EpochHistory(
             0,
+            List.of(),
             LongStream.range(0, rangeCount)
                 .mapToObj(index -> new EpochHistory.Range(index + 1, index, index + 1))
                 .toList());
 
     assertThat(
             history
-                .expireRanges(rangeCount, Instant.EPOCH, Duration.ofDays(1))
+                .expireRanges(rangeCount, rangeCount, Instant.EPOCH, Duration.ofDays(1))
                 .oldestResolvableEpoch())
         .isEqualTo(6);
   }
@@ -209,9 +212,9 @@ final class MetadataEntryTest {
 
   @Test
   void refusesALaterFormat() {
-    assertThatThrownBy(() -> MetadataEntryCodec.decode(new byte[] {3}))
+    assertThatThrownBy(() -> MetadataEntryCodec.decode(new byte[] {4}))
         .isInstanceOf(MalformedDataException.class)
-        .hasMessageContaining("version=3");
+        .hasMessageContaining("version=4");
   }
 
   private static MetadataEntry createFormat1Entry() {

@@ -13,6 +13,7 @@ import io.puffinwal.protocol.message.ReleaseLimits;
 import io.puffinwal.protocol.message.Result;
 import io.puffinwal.protocol.message.StoreCursors;
 import io.puffinwal.protocol.message.StoreCursorsResponse;
+import io.puffinwal.protocol.metadatalog.Archive;
 import io.puffinwal.protocol.metadatalog.MetadataEntry;
 import io.puffinwal.protocol.metadatalog.Segment;
 import io.puffinwal.runtime.RequestScope;
@@ -28,7 +29,6 @@ import io.puffinwal.server.session.InvalidRequestException;
 import io.puffinwal.server.session.Session;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -77,21 +77,29 @@ public final class CursorService {
     MetadataEntry entry =
         entries.computeIfAbsent(
             segmentId.name(), _ -> MetadataEntries.decodeEntry(metadataLog.getState()));
-    for (Segment segment : entry == null ? List.<Segment>of() : entry.segments()) {
+    if (entry == null) {
+      return UNKNOWN_LIMIT;
+    }
+    Cursors cursors = metadataLog.getState().cursors();
+    long minSequence = Long.MAX_VALUE;
+    long consumerId = 0;
+    for (ConsumerRegistration consumer : state.consumers().listByLog(segmentId.name())) {
+      long sequence = cursors.getSequence(consumer.ids());
+      consumerId = sequence < minSequence ? consumer.getId() : consumerId;
+      minSequence = Math.min(minSequence, sequence);
+    }
+    for (Segment segment : entry.segments()) {
       if (segment.epoch() == segmentId.epoch() && segment.ordinal() == segmentId.ordinal()) {
-        Cursors cursors = metadataLog.getState().cursors();
-        long minSequence = Long.MAX_VALUE;
-        long consumerId = 0;
-        for (ConsumerRegistration consumer : state.consumers().listByLog(segmentId.name())) {
-          long sequence = cursors.getSequence(consumer.ids());
-          consumerId = sequence < minSequence ? consumer.getId() : consumerId;
-          minSequence = Math.min(minSequence, sequence);
-        }
         return new ReleaseLimits.Limit(
             Math.max(0, minSequence - segment.startSequence()), consumerId);
       }
     }
-    return UNKNOWN_LIMIT;
+    // R27: the segments of an archive are released together, so that no round reads it.
+    Archive archive = entry.findArchive(listed -> listed.containsEpoch(segmentId.epoch()));
+    return archive == null
+        ? UNKNOWN_LIMIT
+        : new ReleaseLimits.Limit(
+            minSequence >= archive.endSequence() ? Long.MAX_VALUE : 0, consumerId);
   }
 
   private void handleStoreCursors(Session session, long requestId, StoreCursors request) {

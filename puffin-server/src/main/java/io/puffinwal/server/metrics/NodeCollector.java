@@ -144,6 +144,10 @@ public final class NodeCollector {
   private static void collectQueues(SnapshotBuilder builder, NodeGauges gauges) {
     builder.addGauge("replicas", "Quorum log replicas and tombstones", gauges.replicaCount());
     builder.addGauge(
+        "replica_limit_used_ratio",
+        "Their heap, as a fraction of its limit",
+        gauges.replicaLimitUsedRatio());
+    builder.addGauge(
         "waiting_responses", "Responses awaiting a group commit", gauges.waitingResponseCount());
     builder.addGauge(
         "journal_backlog_bytes", "Bytes written but not durable", gauges.journalBacklogBytes());

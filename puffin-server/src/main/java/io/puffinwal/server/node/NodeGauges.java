@@ -24,6 +24,7 @@ public record NodeGauges(
     Set<String> unresponsivePeerIds,
     RepairStatus repair,
     int replicaCount,
+    double replicaLimitUsedRatio,
     int sessionCount,
     List<ClientGroup> clients,
     int waitingResponseCount,

@@ -42,6 +42,7 @@ import io.puffinwal.server.usage.RetentionLimits;
 import io.puffinwal.server.usage.UsageService;
 import io.puffinwal.storage.LogStore;
 import io.puffinwal.storage.StoredLog;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -203,6 +204,7 @@ public final class StorageNode {
             .collect(Collectors.toSet()),
         services.repair.getStatus(),
         services.context.table().getReplicaCount(),
+        services.context.table().getLimit().getUsedRatio(),
         services.sessions.getSessionCount(),
         services.sessions.listClients(),
         durability.getWaiterCount(),
@@ -218,7 +220,8 @@ public final class StorageNode {
     DeletedLogTable deletedLogs =
         new DeletedLogTable(
             loop, store, settings.deletedLogs(), cluster.getState().partitions().size());
-    ReplicaTable table = new ReplicaTable(store, deletedLogs, cluster.getState());
+    ReplicaTable table =
+        new ReplicaTable(store, deletedLogs, cluster.getState(), sessionLimits.maxReplicaCount());
     NodePool peers =
         new NodePool(loop, environment.network(), cluster.getState(), new PeerListener());
     // Listeners run in the order of registration, and the others rely on this one.
@@ -236,9 +239,10 @@ public final class StorageNode {
             loop, table.getNodeId(), cluster, accessPolicy, dispatcher, budget, this::isOverloaded);
     Objects.requireNonNull(startup).startStateExchange(dispatcher, peers);
     new ReplicaService(context).registerHandlers(dispatcher);
-    dispatcher.addAdmissionCheck(
-        MessageType.SEAL,
-        new ReplicaLimit(table, store, sessionLimits.maxReplicaCount())::findRefusal);
+    for (MessageType type :
+        List.of(MessageType.SEAL, MessageType.APPEND, MessageType.TRIM, MessageType.DELETE)) {
+      dispatcher.addAdmissionCheck(type, table.getLimit()::findRefusal);
+    }
     dispatcher.deferRequests(MessageType.GET_STATUS, table::loadState);
     dispatcher.deferRequests(MessageType.SEAL, table::loadState);
     DeletedLogEvictor.start(context, settings.deletedLogs());

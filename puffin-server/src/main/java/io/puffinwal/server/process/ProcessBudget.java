@@ -6,6 +6,7 @@ import io.puffinwal.protocol.Limits;
 import io.puffinwal.protocol.message.TrafficClass;
 import io.puffinwal.runtime.rpc.NodePool;
 import io.puffinwal.server.config.ConfigException;
+import io.puffinwal.server.replica.ReplicaLimit;
 import io.puffinwal.server.session.SessionLimits;
 import io.puffinwal.storage.StoreSettings;
 import java.util.Optional;
@@ -32,7 +33,6 @@ record ProcessBudget(long cacheBytes, int maxSocketCount, SessionLimits sessions
   private static final long MIN_CACHE_BYTES = 4 << 20;
   private static final int BYTES_PER_SOCKET = 32 << 10;
   private static final int HEAP_BYTES_PER_REQUEST = 1 << 10;
-  private static final int HEAP_BYTES_PER_REPLICA = 768;
 
   /** Jar files, selectors, ZooKeeper, the admin listener and the warm-up. */
   private static final int FIXED_DESCRIPTOR_COUNT = 256;
@@ -88,7 +88,7 @@ record ProcessBudget(long cacheBytes, int maxSocketCount, SessionLimits sessions
             socketCount - socketCount / 8,
             bufferBytes,
             heapBytes / 4 / HEAP_BYTES_PER_REQUEST,
-            heapBytes / 2 / HEAP_BYTES_PER_REPLICA));
+            heapBytes / 2 / ReplicaLimit.HEAP_BYTES_PER_REPLICA));
   }
 
   String describeLimits() {

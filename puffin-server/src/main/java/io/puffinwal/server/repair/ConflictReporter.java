@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -130,14 +131,27 @@ final class ConflictReporter implements ReplicaTable.ConflictListener {
       if (--missingVoteCount == 0) {
         isFinished = true;
         checkedSegmentIds.remove(segmentId);
-        if (isSegmentInUse()) {
-          onInUse.run();
-        }
+        checkEntry();
       }
     }
 
-    private boolean isSegmentInUse() {
+    /** If the segment's archive is unavailable, the replicas' next comparison repeats the check. */
+    private void checkEntry() {
       MetadataEntry entry = MetadataEntries.decodeEntry(latestState);
+      if (entry != null) {
+        MetadataEntries.createArchiveLoader(context, segmentId.name())
+            .loadArchives(
+                entry,
+                archive -> archive.containsEpoch(segmentId.epoch()),
+                loaded -> {
+                  if (isSegmentInUse(loaded)) {
+                    onInUse.run();
+                  }
+                });
+      }
+    }
+
+    private boolean isSegmentInUse(@Nullable MetadataEntry entry) {
       return entry != null
           && entry.segments().stream()
               .anyMatch(

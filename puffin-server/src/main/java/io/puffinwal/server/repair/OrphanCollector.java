@@ -1,5 +1,7 @@
 package io.puffinwal.server.repair;
 
+import static java.util.Objects.requireNonNull;
+
 import io.puffinwal.protocol.LogName;
 import io.puffinwal.protocol.QuorumLogId;
 import io.puffinwal.protocol.ReplicaState;
@@ -8,6 +10,7 @@ import io.puffinwal.protocol.cluster.Member;
 import io.puffinwal.protocol.message.GetStatus;
 import io.puffinwal.protocol.message.StatusResponse;
 import io.puffinwal.protocol.message.TrafficClass;
+import io.puffinwal.protocol.metadatalog.Archive;
 import io.puffinwal.protocol.metadatalog.MetadataEntry;
 import io.puffinwal.protocol.metadatalog.Segment;
 import io.puffinwal.runtime.rpc.NodePool;
@@ -18,20 +21,22 @@ import io.puffinwal.server.replica.Replica;
 import io.puffinwal.server.replica.ReplicaRules;
 import io.puffinwal.server.replica.ReplicaTable;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Deletes segments that their log's metadata log does not list and never will, because no owner
- * would ever delete them. An opener creates one when it seals the segment of a metadata entry that
- * is later overwritten. A delayed trim, a peer's state or a relay creates one after the tombstone
- * of a deleted segment has expired. It also applies the truncations that no owner tells a former
- * member about; otherwise one that is full could never take over from a dead voter. And it restores
- * the commit position of a closed segment, which all replicas may have lost: commit notices are
- * neither retried nor durable, and the seal prevents a relay from proving it again.
+ * Deletes segments and archives that their log's metadata log does not list and never will, because
+ * no owner would ever delete them. An opener creates one when it seals the segment of a metadata
+ * entry that is later overwritten. A delayed trim, a peer's state or a relay creates one after the
+ * tombstone of a deleted segment has expired. It also applies the truncations that no owner tells a
+ * former member about; otherwise one that is full could never take over from a dead voter. And it
+ * restores the commit position of a closed segment, which all replicas may have lost: commit
+ * notices are neither retried nor durable, and the seal prevents a relay from proving it again.
  *
  * <p>Any committed entry, however old, is sufficient proof: every later entry derives from it and
  * adds only segments that follow its last one. The collector cycles through all segments at a
@@ -122,12 +127,50 @@ final class OrphanCollector {
             });
   }
 
-  private void applyMetadataLog(ReplicaState metadataLog, List<Replica> segments) {
+  private void applyMetadataLog(ReplicaState metadataLog, List<Replica> replicas) {
     MetadataEntry entry = MetadataEntries.decodeEntry(metadataLog);
     if (entry == null) {
       return;
     }
     boolean isCommitted = metadataLog.commit().equals(metadataLog.position());
+    Map<Boolean, List<Replica>> replicasByIsArchive =
+        replicas.stream()
+            .collect(Collectors.partitioningBy(replica -> replica.getId().isArchive()));
+    for (Replica archive : requireNonNull(replicasByIsArchive.get(true))) {
+      applyToArchive(entry, isCommitted, archive);
+    }
+    List<Replica> segments = requireNonNull(replicasByIsArchive.get(false));
+    if (!segments.isEmpty()) {
+      MetadataEntries.createArchiveLoader(context, segments.getFirst().getId().name())
+          .loadArchives(
+              entry,
+              archive ->
+                  segments.stream().anyMatch(segment -> mayList(entry, archive, segment.getId())),
+              loaded -> applyToSegments(loaded == null ? entry : loaded, isCommitted, segments));
+    }
+  }
+
+  /** Returns true if {@code archive} may list the segment {@code id} with retained records. */
+  private static boolean mayList(MetadataEntry entry, Archive archive, QuorumLogId id) {
+    return archive.containsEpoch(id.epoch()) && archive.hasSegmentsFrom(entry.retainedSequence());
+  }
+
+  private void applyToArchive(MetadataEntry entry, boolean isCommitted, Replica replica) {
+    if (replica.isRemoved()) {
+      return;
+    }
+    QuorumLogId id = replica.getId();
+    Archive archive =
+        entry.findArchive(
+            listed -> listed.epoch() == id.epoch() && listed.ordinal() == id.ordinal());
+    if (archive != null) {
+      context.table().update(id, own -> ReplicaRules.applyCommit(id, own, archive.getCommit()));
+    } else if (isCommitted && !MetadataEntries.mayListLater(entry, id)) {
+      context.table().deleteIfPresent(id);
+    }
+  }
+
+  private void applyToSegments(MetadataEntry entry, boolean isCommitted, List<Replica> segments) {
     applyEntry(entry, isCommitted, segments);
     Segment open = entry.findOpenSegment();
     if (open == null) {
@@ -149,10 +192,16 @@ final class OrphanCollector {
   }
 
   private void applyEntry(MetadataEntry entry, boolean isCommitted, List<Replica> segments) {
+    Map<QuorumLogId, Segment> segmentsById = new HashMap<>();
+    LogName name = segments.getFirst().getId().name();
+    entry.segments().forEach(segment -> segmentsById.put(segment.getId(name), segment));
     for (Replica replica : segments) {
       QuorumLogId id = replica.getId();
-      if (!replica.isRemoved()) {
-        context.table().update(id, own -> applyEntry(id, own, entry, isCommitted));
+      if (!replica.isRemoved()
+          && entry.findArchive(archive -> mayList(entry, archive, id)) == null) {
+        context
+            .table()
+            .update(id, own -> applyEntry(id, own, segmentsById.get(id), entry, isCommitted));
       }
     }
   }
@@ -162,17 +211,19 @@ final class OrphanCollector {
    * one.
    */
   private static ReplicaState applyEntry(
-      QuorumLogId id, ReplicaState own, MetadataEntry entry, boolean isCommitted) {
+      QuorumLogId id,
+      ReplicaState own,
+      @Nullable Segment segment,
+      MetadataEntry entry,
+      boolean isCommitted) {
     long truncationPoint = isCommitted ? entry.truncationPoint() : entry.committedTruncationPoint();
     long retainedSequence = isCommitted ? entry.retainedSequence() : 0;
-    for (Segment segment : entry.segments()) {
-      if (segment.getId(id.name()).equals(id)) {
-        return isCommitted && segment.isObsolete(retainedSequence)
-            ? ReplicaState.TOMBSTONE
-            : ReplicaRules.applyTrim(
-                ReplicaRules.applyCommit(id, own, segment.getCommit(truncationPoint)),
-                retainedSequence - segment.startSequence());
-      }
+    if (segment != null) {
+      return isCommitted && segment.isObsolete(retainedSequence)
+          ? ReplicaState.TOMBSTONE
+          : ReplicaRules.applyTrim(
+              ReplicaRules.applyCommit(id, own, segment.getCommit(truncationPoint)),
+              retainedSequence - segment.startSequence());
     }
     return MetadataEntries.mayListLater(entry, id) || !isCommitted ? own : ReplicaState.TOMBSTONE;
   }

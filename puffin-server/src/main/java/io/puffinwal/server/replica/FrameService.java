@@ -71,6 +71,7 @@ final class FrameService {
           && RequestValidator.mayWriteSegment(session, request.partition(), id)) {
         Replica replica = table.findOrCreateSegment(id, binding.confirmedTombstoneGeneration());
         if (replica != null) {
+          table.updateLivePath(replica);
           streams.bindSlot(stream, binding.slot(), replica);
         }
       }
@@ -134,7 +135,7 @@ final class FrameService {
     RecordBatch duplicates =
         replica == null ? null : DuplicateVerifier.findDuplicates(frame, entry, replica);
     // A full node creates no replica for a binding.
-    boolean isFull = replica == null && admission == Result.OK && store.isFull();
+    boolean isFull = replica == null && admission == Result.OK && table.refusesSegments();
     // An entry whose duplicates cannot be compared is refused like a corrupt one.
     boolean isVerifiable =
         replica == null || duplicates == null || verifier.canVerify(replica, duplicates);

@@ -1,11 +1,14 @@
 package io.puffinwal.server.replica;
 
+import io.puffinwal.protocol.LogName;
 import io.puffinwal.protocol.MalformedDataException;
 import io.puffinwal.protocol.QuorumLogId;
 import io.puffinwal.protocol.ReplicaState;
+import io.puffinwal.protocol.message.TrafficClass;
 import io.puffinwal.protocol.metadatalog.MetadataEntry;
 import io.puffinwal.protocol.metadatalog.MetadataEntryCodec;
 import io.puffinwal.protocol.metadatalog.Segment;
+import io.puffinwal.runtime.rpc.ArchiveLoader;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -29,10 +32,27 @@ public final class MetadataEntries {
     }
   }
 
-  /** Returns true if the segment {@code id} follows all those of {@code entry}. */
+  /** Returns a loader that reads the archives of {@code name} from this node's peers. */
+  public static ArchiveLoader createArchiveLoader(NodeContext context, LogName name) {
+    return new ArchiveLoader(
+        context.cluster().getState(),
+        name,
+        nodeId ->
+            nodeId.equals(context.table().getNodeId())
+                ? null
+                : context.peers().getChannel(nodeId, TrafficClass.BULK));
+  }
+
+  /**
+   * Returns true if the segment {@code id} follows all those of {@code entry}. Only an epoch's
+   * first entry adds an archive.
+   */
   public static boolean mayListLater(MetadataEntry entry, QuorumLogId id) {
     Segment open = entry.findOpenSegment();
     return id.epoch() > entry.epoch()
-        || (id.epoch() == entry.epoch() && open != null && id.ordinal() > open.ordinal());
+        || (id.epoch() == entry.epoch()
+            && open != null
+            && !id.isArchive()
+            && id.ordinal() > open.ordinal());
   }
 }

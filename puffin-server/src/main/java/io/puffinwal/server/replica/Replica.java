@@ -30,6 +30,7 @@ public final class Replica {
   int boundSlot;
 
   long exceededLimitBytes;
+  boolean isLivePathSuspended;
 
   /**
    * The bitmap in which {@link LeaseService} reports this segment as open, at {@link #leaseIndex}.

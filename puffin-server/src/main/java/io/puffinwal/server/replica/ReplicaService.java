@@ -69,7 +69,7 @@ public final class ReplicaService {
 
   private void handleAppend(Session session, long requestId, Append append) {
     Result admission = table.checkAdmission(append.id(), append.confirmedTombstoneGeneration());
-    boolean isLive = append.epoch() == append.id().epoch();
+    boolean isLive = append.epoch() == append.id().epoch() && !append.id().isArchive();
     respondToAppend(session, requestId, append, admission, isLive);
   }
 
@@ -163,8 +163,8 @@ public final class ReplicaService {
   }
 
   /**
-   * A full node and a log at its limit refuse only live records. Recovered and relayed tails use
-   * the node's reserve, while it lasts.
+   * A full node and a log at its limit refuse only live records. Archives, recovered and relayed
+   * tails use the node's reserve, while it lasts.
    */
   private AppendResponse executeAppend(
       @Nullable Replica existing, Append append, Result admission, boolean isLive) {
@@ -188,8 +188,12 @@ public final class ReplicaService {
     RecordBatch records =
         result == Result.OK ? selectNewRecords(existing, append, previous, state) : NO_RECORDS;
     long exceededLimitBytes = isLive && existing != null ? existing.getExceededLimitBytes() : 0;
-    boolean isFull = isLive ? store.isFull() : store.isVolumeExhausted();
-    if ((isFull || exceededLimitBytes != 0) && records.count() > 0) {
+    if (records.count() > 0
+        && (isLive
+            ? store.isFull()
+                || exceededLimitBytes != 0
+                || table.getLimit().refusesRecords(id, previous)
+            : store.isVolumeExhausted())) {
       result = Result.FULL;
       state = ReplicaRules.applyCommit(id, previous, append.commit());
       records = NO_RECORDS;

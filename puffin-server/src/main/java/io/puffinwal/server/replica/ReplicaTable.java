@@ -46,6 +46,7 @@ public final class ReplicaTable {
 
   private final LogStore store;
   private final DeletedLogTable deletedLogs;
+  private final ReplicaLimit limit;
   private final String nodeId;
   private final int zoneIndex;
   private final List<Partition> partitions = new ArrayList<>();
@@ -62,7 +63,9 @@ public final class ReplicaTable {
   private long tombstoneGeneration;
   private long missingRecordCount;
 
-  public ReplicaTable(LogStore store, DeletedLogTable deletedLogs, ClusterState state) {
+  public ReplicaTable(
+      LogStore store, DeletedLogTable deletedLogs, ClusterState state, long maxReplicaCount) {
+    limit = new ReplicaLimit(this, store, maxReplicaCount);
     this.deletedLogs = deletedLogs;
     this.store = store;
     nodeId = store.getNodeId();
@@ -77,6 +80,7 @@ public final class ReplicaTable {
         continue;
       }
       Replica replica = register(log);
+      limit.recordTransition(ReplicaState.EMPTY, log.getState());
       updateMissingCount(replica);
       if (log.getState().isDeleted()) {
         newTombstones.add(replica);
@@ -166,12 +170,23 @@ public final class ReplicaTable {
   @Nullable Replica findOrCreateSegment(QuorumLogId id, long confirmedTombstoneGeneration) {
     Replica replica = findReplica(id);
     if (replica != null
-        || store.isFull()
+        || refusesSegments()
         || checkAdmission(id, confirmedTombstoneGeneration) != Result.OK) {
       return replica;
     }
     ReplicaState state = ReplicaState.EMPTY.withPromise(id.epoch(), ReplicaState.NO_OWNER);
     return store(id, null, state, RecordBatch.createEmpty(0));
+  }
+
+  /**
+   * Returns true if {@link #findOrCreateSegment} lacks the disk space or the heap for a replica.
+   */
+  boolean refusesSegments() {
+    return store.isFull() || limit.refusesSegments();
+  }
+
+  public ReplicaLimit getLimit() {
+    return limit;
   }
 
   public DeletedLogTable getDeletedLogs() {
@@ -344,6 +359,10 @@ public final class ReplicaTable {
         newTombstones.add(replica);
       }
     }
+    if (replica.isLivePathSuspended) {
+      updateLivePath(replica);
+    }
+    limit.recordTransition(existing == null ? ReplicaState.EMPTY : previous, state);
     replica.updateLeaseBit(state);
     replica.getPartition().getDigests().recordTransition(id, previous, state);
     if (id.isMetadataLog()) {
@@ -374,6 +393,7 @@ public final class ReplicaTable {
       store(id, null, state, records);
     } else if (records.count() > 0 || !state.equals(replica.getState())) {
       replica.getPartition().getDigests().recordTransition(id, replica.getState(), state);
+      limit.recordTransition(replica.getState(), state);
       store.write(replica.getLog(), state, records);
       updateMissingCount(replica);
       metadataLogListener.accept(replica);
@@ -381,13 +401,22 @@ public final class ReplicaTable {
     }
   }
 
-  /**
-   * Sets {@link Replica#getExceededLimitBytes}. The live path checks no limit, so it is suspended.
-   */
+  /** Sets {@link Replica#getExceededLimitBytes}. */
   public void setExceededLimitBytes(Replica replica, long limitBytes) {
     if (limitBytes != replica.exceededLimitBytes) {
       replica.exceededLimitBytes = limitBytes;
-      store.setLivePathSuspended(replica.getLog(), limitBytes != 0);
+      updateLivePath(replica);
+    }
+  }
+
+  /** The live path checks no limit, so it is suspended for a segment that has reached one. */
+  void updateLivePath(Replica segment) {
+    boolean isSuspended =
+        segment.exceededLimitBytes != 0
+            || limit.refusesRecords(segment.getId(), segment.getState());
+    if (isSuspended != segment.isLivePathSuspended) {
+      segment.isLivePathSuspended = isSuspended;
+      store.setLivePathSuspended(segment.getLog(), isSuspended);
     }
   }
 
@@ -401,6 +430,7 @@ public final class ReplicaTable {
   /** Forgets {@code replica}, including its promise or tombstone. */
   public void remove(Replica replica) {
     replica.isRemoved = true;
+    limit.recordTransition(replica.getState(), ReplicaState.EMPTY);
     removalListener.accept(replica);
     if (segmentListener != null && !replica.getId().isMetadataLog()) {
       segmentListener.handleRemoval(replica);

@@ -6,7 +6,7 @@ package io.puffinwal.server.session;
  * @param maxConnectionCount connections, including those that have not sent their hello
  * @param bufferBytes running reads, unsent responses and partly received requests
  * @param maxRequestCount queued reads and subscriptions
- * @param maxReplicaCount replicas, from which on clients cannot create further logs
+ * @param maxReplicaCount the limit that {@code ReplicaLimit} enforces
  */
 public record SessionLimits(
     int maxConnectionCount, long bufferBytes, long maxRequestCount, long maxReplicaCount) {

@@ -128,6 +128,9 @@ public final class LimitEnforcer implements ReplicaTable.SegmentListener {
 
   private void applyLimit(Replica segment) {
     LogName name = segment.getId().name();
+    if (segment.getId().isArchive()) {
+      return;
+    }
     long limitBytes = limits.findLimitBytes(name);
     LimitedLog log = logsByName.get(name);
     if (limitBytes == 0) {

@@ -102,6 +102,17 @@ final class LogMeasurement {
       callback.handleResult(0, /* isComplete= */ false);
       return;
     }
+    MetadataEntries.createArchiveLoader(context, localSegment.getId().name())
+        .loadArchives(
+            entry,
+            archive -> archive.hasSegmentsFrom(entry.retainedSequence()),
+            loaded -> {
+              isComplete = loaded != null;
+              requestSizes(loaded == null ? entry : loaded);
+            });
+  }
+
+  private void requestSizes(MetadataEntry entry) {
     if (MetadataEntries.mayListLater(entry, localSegment.getId())) {
       isComplete = false;
     } else {

@@ -3,6 +3,7 @@ package io.puffinwal.simulation.cluster;
 import io.puffinwal.server.controller.ControllerSettings;
 import io.puffinwal.server.node.NodeSettings;
 import io.puffinwal.server.replica.DeletedLogSettings;
+import io.puffinwal.server.session.SessionLimits;
 import io.puffinwal.simulation.runtime.NetworkProfile;
 import io.puffinwal.storage.StoreSettings;
 import java.time.Duration;
@@ -22,7 +23,8 @@ public record ClusterSettings(
     double maxClockError,
     StoreSettings store,
     NodeSettings node,
-    NetworkProfile network) {
+    NetworkProfile network,
+    long maxReplicaCount) {
 
   /** Returns three zones with one partition, production timing and no random faults. */
   public static ClusterSettings createDefault(int nodesPerZone) {
@@ -34,22 +36,69 @@ public record ClusterSettings(
         0,
         StoreSettings.createDefault(8 << 20),
         NodeSettings.createDefault(""),
-        NetworkProfile.RELIABLE);
+        NetworkProfile.RELIABLE,
+        Long.MAX_VALUE);
   }
 
   public ClusterSettings withZoneCount(int count) {
     return new ClusterSettings(
-        count, nodesPerZone, partitionCount, blockBytes, maxClockError, store, node, network);
+        count,
+        nodesPerZone,
+        partitionCount,
+        blockBytes,
+        maxClockError,
+        store,
+        node,
+        network,
+        maxReplicaCount);
   }
 
   public ClusterSettings withPartitionCount(int count) {
     return new ClusterSettings(
-        zoneCount, nodesPerZone, count, blockBytes, maxClockError, store, node, network);
+        zoneCount,
+        nodesPerZone,
+        count,
+        blockBytes,
+        maxClockError,
+        store,
+        node,
+        network,
+        maxReplicaCount);
   }
 
   public ClusterSettings withNetwork(NetworkProfile profile) {
     return new ClusterSettings(
-        zoneCount, nodesPerZone, partitionCount, blockBytes, maxClockError, store, node, profile);
+        zoneCount,
+        nodesPerZone,
+        partitionCount,
+        blockBytes,
+        maxClockError,
+        store,
+        node,
+        profile,
+        maxReplicaCount);
+  }
+
+  public ClusterSettings withMaxReplicaCount(long count) {
+    return new ClusterSettings(
+        zoneCount,
+        nodesPerZone,
+        partitionCount,
+        blockBytes,
+        maxClockError,
+        store,
+        node,
+        network,
+        count);
+  }
+
+  SessionLimits createSessionLimits() {
+    SessionLimits limits = SessionLimits.EMBEDDED;
+    return new SessionLimits(
+        limits.maxConnectionCount(),
+        limits.bufferBytes(),
+        limits.maxRequestCount(),
+        maxReplicaCount);
   }
 
   public ClusterSettings withStore(StoreSettings newStore) {
@@ -61,7 +110,8 @@ public record ClusterSettings(
         maxClockError,
         newStore,
         node,
-        network);
+        network,
+        maxReplicaCount);
   }
 
   public ClusterSettings withTombstoneGenerationInterval(Duration tombstoneGenerationInterval) {
@@ -86,7 +136,8 @@ public record ClusterSettings(
         maxClockError,
         store,
         newNode,
-        network);
+        network,
+        maxReplicaCount);
   }
 
   NodeSettings createNodeSettings(String address) {

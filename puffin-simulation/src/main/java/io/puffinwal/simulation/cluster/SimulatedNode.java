@@ -148,7 +148,8 @@ public final class SimulatedNode {
                 cluster.overrides.accessPolicy(),
                 cluster.getSettings().createNodeSettings(address),
                 cluster.overrides.metrics(),
-                this::handleFatalError));
+                this::handleFatalError),
+            cluster.getSettings().createSessionLimits());
     node.setRetentionLimits(cluster.retentionLimits);
     instance = new Instance(process, store, node);
     cluster.getNetwork().listen(address, process, node::acceptConnection);

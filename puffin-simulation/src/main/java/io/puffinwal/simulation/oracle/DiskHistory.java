@@ -262,6 +262,8 @@ public final class DiskHistory {
     checkPromise(log.id, previous, state, records);
     if (log.id.isMetadataLog()) {
       log.checkEntry(state);
+    } else if (records.count() > 0 && log.id.isArchive()) {
+      log.checkArchive(records);
     } else if (records.count() > 0) {
       log.checkRecords(records);
     }
@@ -490,6 +492,9 @@ public final class DiskHistory {
     log.addDurableState(nodeId, host.zoneIndex(), image.state());
     if (!image.state().isDeleted()) {
       reportableStates.merge(log.id, image.state(), DiskHistory::mergeMaximum);
+    }
+    if (log.id.isArchive()) {
+      return;
     }
     BitSet changed = (BitSet) (previous == null ? ReplicaImage.ABSENT : previous).indexes().clone();
     changed.xor(image.indexes());

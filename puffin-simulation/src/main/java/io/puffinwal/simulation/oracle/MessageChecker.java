@@ -26,6 +26,7 @@ import io.puffinwal.protocol.message.NodeReport;
 import io.puffinwal.protocol.message.Ping;
 import io.puffinwal.protocol.message.ProbeNode;
 import io.puffinwal.protocol.message.QuorumLogRequest;
+import io.puffinwal.protocol.message.Read;
 import io.puffinwal.protocol.message.Records;
 import io.puffinwal.protocol.message.Relay;
 import io.puffinwal.protocol.message.RenewLeases;
@@ -175,6 +176,7 @@ final class MessageChecker implements SimulatedNetwork.Observer {
       case Seal seal -> observeSeal(log, seal);
       case Commit commit -> log.checkCommit(commit.commit(), delivery.sender());
       case Trim trim -> log.checkCommit(trim.commit(), delivery.sender());
+      case Read read -> oracle.countPathIf(read.id().isArchive(), RarePath.METADATA_ARCHIVE_READ);
       case CompleteTail _ -> oracle.countPath(RarePath.TAIL_COMPLETION_REQUESTED);
       default -> {}
     }

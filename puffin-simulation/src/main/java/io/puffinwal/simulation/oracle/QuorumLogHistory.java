@@ -36,6 +36,7 @@ final class QuorumLogHistory {
   private final Map<Long, Long> firstOwnerByEpoch = new HashMap<>();
   private final Map<String, Position> maxPositionByNodeId = new HashMap<>();
   private Position commit = Position.ZERO;
+  private byte @Nullable [] archivePayload;
 
   /** For each epoch and zone, the greatest truncation index that was durable under that promise. */
   private final Map<Long, Map<Integer, Long>> acknowledgedTruncationsByEpoch = new HashMap<>();
@@ -268,6 +269,18 @@ final class QuorumLogHistory {
         "Two metadata entries at one position:",
         id,
         state.position());
+  }
+
+  /** R27: checks that an archive has one record, which is the same on every replica. */
+  void checkArchive(RecordBatch records) {
+    oracle.countPath(RarePath.METADATA_ARCHIVE_WRITTEN);
+    byte[] payload = records.copyPayloads().getFirst();
+    archivePayload = archivePayload == null ? payload : archivePayload;
+    oracle.require(
+        records.getEndIndex() == 1 && Arrays.equals(archivePayload, payload),
+        Invariant.RECORD_IDENTITY,
+        "An archive has two different records:",
+        id);
   }
 
   /** Checks that {@code records} are a writer's own bytes, and learns where they are stored. */

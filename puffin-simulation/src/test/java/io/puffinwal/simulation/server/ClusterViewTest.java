@@ -53,6 +53,7 @@ class ClusterViewTest extends MetadataFixture {
             "",
             Duration.ofMinutes(1),
             Duration.ofDays(1),
+            512,
             Map.of(),
             1,
             1,

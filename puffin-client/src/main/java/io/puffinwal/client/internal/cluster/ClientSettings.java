@@ -13,6 +13,7 @@ public record ClientSettings(
     String zone,
     Duration operationTimeout,
     Duration outcomeRetention,
+    int maxEntryItemCount,
     Map<String, Long> firstSequences,
     int maxInFlightAppendsPerLog,
     int maxPendingAppendsPerLog,

@@ -7,6 +7,7 @@ import io.netty.util.collection.IntObjectHashMap;
 import io.netty.util.collection.IntObjectMap;
 import io.puffinwal.client.PuffinException;
 import io.puffinwal.client.RequestRefusedException;
+import io.puffinwal.protocol.LogName;
 import io.puffinwal.protocol.QuorumLogId;
 import io.puffinwal.protocol.cluster.ClusterState;
 import io.puffinwal.protocol.cluster.Release;
@@ -23,6 +24,7 @@ import io.puffinwal.protocol.message.StateNotice;
 import io.puffinwal.protocol.message.TrafficClass;
 import io.puffinwal.runtime.EventLoop;
 import io.puffinwal.runtime.Network;
+import io.puffinwal.runtime.rpc.ArchiveLoader;
 import io.puffinwal.runtime.rpc.ChannelListener;
 import io.puffinwal.runtime.rpc.EndpointProbe;
 import io.puffinwal.runtime.rpc.NodeChannel;
@@ -241,6 +243,10 @@ public final class ClusterView implements ChannelListener {
   /** Returns a channel that is valid until the next state change. */
   public NodeChannel getChannel(String nodeId, TrafficClass trafficClass) {
     return requireNonNull(pool).getChannel(nodeId, trafficClass);
+  }
+
+  public ArchiveLoader createArchiveLoader(LogName name) {
+    return new ArchiveLoader(getState(), name, nodeId -> getChannel(nodeId, TrafficClass.CONTROL));
   }
 
   /** See {@link NodePool#getHedgeChannel}. */

@@ -12,12 +12,14 @@ import io.puffinwal.protocol.QuorumLogId;
 import io.puffinwal.protocol.ReplicaState;
 import io.puffinwal.protocol.cluster.ConsumerRegistration;
 import io.puffinwal.protocol.message.GetStatus;
+import io.puffinwal.protocol.metadatalog.Archive;
 import io.puffinwal.protocol.metadatalog.MetadataEntry;
 import io.puffinwal.protocol.metadatalog.MetadataEntryCodec;
 import io.puffinwal.protocol.metadatalog.Segment;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -47,6 +49,15 @@ record CursorReader(ClusterView cluster, ReadService reads) {
   void findStoredSequence(
       Scope scope, LogName log, MetadataEntry entry, long sequence, LongConsumer onSequence) {
     long start = Math.max(sequence, entry.retainedSequence());
+    Predicate<Archive> containsStart = archive -> archive.containsSequence(start);
+    if (entry.findArchive(containsStart) != null) {
+      reads.queryLog(
+          scope,
+          log,
+          LogQuery.Goal.ENTRY.withArchives(containsStart),
+          view -> findStoredSequence(scope, log, view.entry(), start, onSequence));
+      return;
+    }
     Segment segment = entry.findSegment(start);
     if (segment == null) {
       onSequence.accept(start);

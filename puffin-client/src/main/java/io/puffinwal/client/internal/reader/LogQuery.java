@@ -7,10 +7,12 @@ import io.puffinwal.client.internal.quorum.QuorumBackoff;
 import io.puffinwal.client.internal.quorum.TailQuery;
 import io.puffinwal.protocol.LogName;
 import io.puffinwal.protocol.message.GetStatus;
+import io.puffinwal.protocol.metadatalog.Archive;
 import io.puffinwal.protocol.metadatalog.MetadataEntry;
 import io.puffinwal.protocol.metadatalog.Segment;
 import io.puffinwal.runtime.Backoff;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /**
  * R16: finds the metadata log's tail, then the tail of its open segment. Stops as soon as the
@@ -27,25 +29,48 @@ public final class LogQuery {
    *     point is irrelevant
    * @param sufficientEnd an end at or above this one need not be exact
    * @param sufficientEndIfBlocked the same, for a tail that an unfinished open blocks
+   * @param isArchiveRequired selects the archives that are loaded in the resulting entry
    */
   public record Goal(
-      boolean needsProof, long readSequence, long sufficientEnd, long sufficientEndIfBlocked) {
+      boolean needsProof,
+      long readSequence,
+      long sufficientEnd,
+      long sufficientEndIfBlocked,
+      Predicate<Archive> isArchiveRequired) {
     /** The committed metadata entry alone. */
-    public static final Goal ENTRY = new Goal(true, Long.MAX_VALUE, 0, 0);
+    public static final Goal ENTRY = new Goal(true, Long.MAX_VALUE, 0, 0, archive -> false);
 
     /** The exact range. */
-    static final Goal RANGE = new Goal(true, 0, Long.MAX_VALUE, Long.MAX_VALUE);
+    static final Goal RANGE = new Goal(true, 0, Long.MAX_VALUE, Long.MAX_VALUE, archive -> false);
 
     /** The end as far as it is provable, and an entry whose truncation point is irrelevant. */
     public static final Goal END = ofTail(Long.MAX_VALUE);
 
     static Goal ofRead(long startSequence, long endSequence) {
       return new Goal(
-          false, startSequence, endSequence, Math.min(startSequence, endSequence - 1) + 1);
+          false,
+          startSequence,
+          endSequence,
+          Math.min(startSequence, endSequence - 1) + 1,
+          archive -> archive.containsSequence(startSequence));
     }
 
     static Goal ofTail(long startSequence) {
-      return new Goal(false, startSequence, Long.MAX_VALUE, 0);
+      return new Goal(
+          false,
+          startSequence,
+          Long.MAX_VALUE,
+          0,
+          archive -> archive.containsSequence(startSequence));
+    }
+
+    /** The committed entry, with the range of {@code epoch}. */
+    public static Goal ofEpoch(long epoch) {
+      return ENTRY.withArchives(archive -> archive.containsEpoch(epoch));
+    }
+
+    public Goal withArchives(Predicate<Archive> isRequired) {
+      return new Goal(needsProof, readSequence, sufficientEnd, sufficientEndIfBlocked, isRequired);
     }
   }
 
@@ -110,10 +135,32 @@ public final class LogQuery {
     Segment segment = view.entry().findOpenSegment();
     if (segment == null
         || (goal.readSequence == Long.MAX_VALUE && view.endSequence() >= goal.sufficientEnd)) {
-      onView.accept(view);
+      loadArchives(view);
     } else {
       querySegment(view, segment);
     }
+  }
+
+  private void loadArchives(LogView view) {
+    if (view.entry().findArchive(goal.isArchiveRequired) == null) {
+      onView.accept(view);
+      return;
+    }
+    cluster
+        .createArchiveLoader(name)
+        .loadArchives(
+            view.entry(),
+            goal.isArchiveRequired,
+            entry -> {
+              if (entry == null) {
+                scope.recordProblem("no node returned an archive of the metadata: log=" + name);
+                scope.reportBlocked();
+                cluster.suspectStaleState();
+                restart();
+              } else if (!scope.isEnded()) {
+                onView.accept(view.withLoadedEntry(entry));
+              }
+            });
   }
 
   private void querySegment(LogView view, Segment segment) {
@@ -132,7 +179,7 @@ public final class LogQuery {
             if (mayBeTruncated || (!tail.isExact() && result.endSequence() < sufficientEnd)) {
               return false;
             }
-            onView.accept(result);
+            loadArchives(result);
             return true;
           }
 

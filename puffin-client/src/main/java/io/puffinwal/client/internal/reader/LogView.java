@@ -54,6 +54,17 @@ public record LogView(
         : null;
   }
 
+  LogView withLoadedEntry(MetadataEntry loadedEntry) {
+    return new LogView(
+        loadedEntry,
+        metadataLogCommit,
+        isDeleted,
+        startSequence,
+        endSequence,
+        isEndExact,
+        confirmedTombstoneGeneration);
+  }
+
   LogView withStart(long start) {
     return new LogView(
         entry,

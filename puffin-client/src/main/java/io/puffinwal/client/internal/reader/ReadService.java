@@ -17,6 +17,7 @@ import io.puffinwal.client.internal.quorum.SubscriptionTable;
 import io.puffinwal.protocol.LogName;
 import io.puffinwal.protocol.RecordBatch;
 import io.puffinwal.protocol.ReplicaState;
+import io.puffinwal.protocol.metadatalog.Archive;
 import io.puffinwal.protocol.metadatalog.EpochHistory;
 import io.puffinwal.protocol.metadatalog.MetadataEntry;
 import io.puffinwal.protocol.metadatalog.Segment;
@@ -37,6 +38,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /** Runs the queries and page reads of one event loop, with bounded concurrency. Not thread-safe. */
 public final class ReadService {
@@ -89,7 +91,7 @@ public final class ReadService {
     queryLog(
         scope,
         name,
-        LogQuery.Goal.ENTRY,
+        LogQuery.Goal.ofEpoch(epoch),
         view -> {
           MetadataEntry entry = view.entry();
           EpochHistory.Range range = entry.findFinalRange(epoch);
@@ -108,7 +110,11 @@ public final class ReadService {
 
   public void describeLog(LogName name, CompletableFuture<LogDescription> future) {
     Scope scope = startOperation("describeLog", name, future);
-    queryRange(scope, name, view -> new LogDescriber(cluster, name, view, future).start());
+    queryRange(
+        scope,
+        name,
+        archive -> archive.segmentCount() > 0,
+        view -> new LogDescriber(cluster, name, view, future).start());
   }
 
   public void listLogs(String prefix, CompletableFuture<List<String>> future) {
@@ -189,7 +195,10 @@ public final class ReadService {
 
   void getRange(LogName name, CompletableFuture<LogRange> future) {
     queryRange(
-        startOperation("getRange", name, future), name, view -> future.complete(view.getRange()));
+        startOperation("getRange", name, future),
+        name,
+        archive -> false,
+        view -> future.complete(view.getRange()));
   }
 
   void readRecords(
@@ -343,7 +352,12 @@ public final class ReadService {
     queryLog(
         scope,
         name,
-        new LogQuery.Goal(true, Long.MAX_VALUE, sufficientEnd, sufficientEnd),
+        new LogQuery.Goal(
+            true,
+            Long.MAX_VALUE,
+            sufficientEnd,
+            sufficientEnd,
+            archive -> archive.containsEpoch(epoch)),
         view -> {
           MetadataEntry entry = view.entry();
           EpochHistory.Range range =
@@ -367,11 +381,12 @@ public final class ReadService {
     future.complete(range.contains(sequence) ? AppendOutcome.COMMITTED : AppendOutcome.ABSENT);
   }
 
-  private void queryRange(Scope scope, LogName name, Consumer<LogView> onView) {
+  private void queryRange(
+      Scope scope, LogName name, Predicate<Archive> isArchiveRequired, Consumer<LogView> onView) {
     queryLog(
         scope,
         name,
-        LogQuery.Goal.RANGE,
+        LogQuery.Goal.RANGE.withArchives(isArchiveRequired),
         view -> {
           if (view.isDeleted()) {
             scope.fail(new LogNotFoundException(name.toString()));

@@ -10,6 +10,8 @@ import io.puffinwal.client.internal.cluster.ApplicationCalls;
 import io.puffinwal.client.internal.cluster.LoopGate;
 import io.puffinwal.client.internal.cluster.Scope;
 import io.puffinwal.protocol.LogName;
+import io.puffinwal.protocol.metadatalog.Archive;
+import io.puffinwal.protocol.metadatalog.MetadataEntry;
 import io.puffinwal.runtime.AsyncSemaphore.Permit;
 import io.puffinwal.runtime.RequestScope;
 import io.puffinwal.runtime.SchedulingGroup;
@@ -48,6 +50,9 @@ final class RecordStream implements Flow.Subscription, LoopGate.PendingCall {
   private long endSequence;
   private @Nullable LogView view;
   private @Nullable Scope runningQuery;
+
+  /** The entry of the last query. Unlike a pushed one, it has the current archive loaded. */
+  private MetadataEntry queriedEntry = MetadataEntry.NONE;
 
   /**
    * Set by a timeout until records arrive. A page of a deleted segment whose tombstone has expired
@@ -228,7 +233,7 @@ final class RecordStream implements Flow.Subscription, LoopGate.PendingCall {
 
   private LogQuery.Goal createGoal() {
     if (retainedSubscriber != null) {
-      return LogQuery.Goal.END;
+      return LogQuery.Goal.END.withArchives(this::containsNextSequence);
     }
     return follower == null
         ? LogQuery.Goal.ofRead(nextSequence, endSequence)
@@ -277,7 +282,7 @@ final class RecordStream implements Flow.Subscription, LoopGate.PendingCall {
     } else if (nextSequence < committedEnd && retainedSubscriber != null && demand.get() == 0) {
       retainedSubscriber.handleBacklog();
     } else if (nextSequence < committedEnd) {
-      prefetcher.fetchPages(view.entry(), nextSequence, committedEnd, demand.get() > 0);
+      fetchPages(view.entry(), committedEnd);
     } else if (follower != null) {
       follower.subscribe();
     } else if (nextSequence < endSequence) {
@@ -285,6 +290,22 @@ final class RecordStream implements Flow.Subscription, LoopGate.PendingCall {
     } else {
       scope.end();
       signalEnd(null);
+    }
+  }
+
+  private boolean containsNextSequence(Archive archive) {
+    return archive.containsSequence(nextSequence);
+  }
+
+  private void fetchPages(MetadataEntry entry, long committedEnd) {
+    long queriedEnd = Math.min(committedEnd, queriedEntry.getKnownEndSequence());
+    if (entry.findArchive(this::containsNextSequence) == null) {
+      prefetcher.fetchPages(entry, nextSequence, committedEnd, demand.get() > 0);
+    } else if (nextSequence < queriedEnd
+        && queriedEntry.findArchive(this::containsNextSequence) == null) {
+      prefetcher.fetchPages(queriedEntry, nextSequence, queriedEnd, demand.get() > 0);
+    } else {
+      refreshView();
     }
   }
 
@@ -320,6 +341,7 @@ final class RecordStream implements Flow.Subscription, LoopGate.PendingCall {
       fail(failure);
       return;
     }
+    queriedEntry = result.entry();
     if (follower != null) {
       view = follower.mergeQueryResult(view, result);
     } else {

@@ -337,15 +337,21 @@ final class LogOpener {
               return;
             }
             int partition = context.placement().choosePartition(metadataLogId);
-            commitEntry(
+            MetadataEntry next =
                 cleaner
                     .removeDeleted(entry)
                     .confirmTruncation(
                         segment == null ? 0 : segment.getTruncationPoint(end.truncationIndex()))
                     .startEpoch(epoch, ownerId, startSequence + end.end(), end.epoch(), partition)
-                    .expireOutcomes(now, cluster.getSettings().outcomeRetention()),
-                entryEnd,
-                commit);
+                    .expireOutcomes(now, cluster.getSettings().outcomeRetention());
+            new EntryCompactor(
+                    cluster,
+                    scope,
+                    metadataLogId,
+                    tombstoneGeneration,
+                    next,
+                    compacted -> commitEntry(cleaner.removeDeleted(compacted), entryEnd, commit))
+                .start();
           };
       if (segment == null) {
         onSettled.accept(Position.ZERO);

@@ -354,7 +354,7 @@ final class OwnedLog implements LoopGate.PendingCall {
         .queryLog(
             operation,
             name,
-            LogQuery.Goal.ENTRY,
+            LogQuery.Goal.ofEpoch(epoch),
             view -> {
               EpochHistory.Range range = view.entry().findFinalRange(epoch);
               if (epoch < view.entry().history().oldestResolvableEpoch()) {

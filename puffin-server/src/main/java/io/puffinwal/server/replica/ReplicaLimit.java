@@ -1,0 +1,115 @@
+package io.puffinwal.server.replica;
+
+import io.puffinwal.protocol.QuorumLogId;
+import io.puffinwal.protocol.ReplicaState;
+import io.puffinwal.protocol.message.Failure;
+import io.puffinwal.protocol.message.Message;
+import io.puffinwal.protocol.message.QuorumLogRequest;
+import io.puffinwal.protocol.message.Seal;
+import io.puffinwal.storage.LogStore;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps the replicas within the heap. As their usage grows, it refuses in this order:
+ *
+ * <ol>
+ *   <li>at 3/4 of the limit, the first record of a segment whose log has many others on this node;
+ *   <li>at the limit, that of a log with any other, and new logs;
+ *   <li>at 9/8 of the limit, every new segment, and so takeovers.
+ * </ol>
+ *
+ * <p>Truncations need no new replica, and a takeover without records leaves only a tombstone. The
+ * last eighth therefore frees itself. To the protocol a refusal is a full node or a lost request.
+ * Joins and repair are exempt, because they copy only what a peer has admitted.
+ */
+public final class ReplicaLimit {
+  /** The heap that a replica needs without its metadata entry. */
+  public static final int HEAP_BYTES_PER_REPLICA = 768;
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaLimit.class);
+
+  /** A log that is truncated as it is written has fewer segments with records. */
+  private static final int LONG_LOG_SEGMENT_COUNT = 8;
+
+  /**
+   * The state of fewer replicas fits in the files that the smallest node keeps for state changes.
+   */
+  private static final int MIN_DISK_LIMITED_REPLICA_COUNT = 1024;
+
+  private final ReplicaTable table;
+  private final LogStore store;
+  private final long maxReplicaCount;
+  private long entryBytes;
+
+  ReplicaLimit(ReplicaTable table, LogStore store, long maxReplicaCount) {
+    this.table = table;
+    this.store = store;
+    this.maxReplicaCount = maxReplicaCount;
+  }
+
+  void recordTransition(ReplicaState previous, ReplicaState state) {
+    entryBytes += state.entry().length - previous.entry().length;
+  }
+
+  /** Returns the replicas, tombstones and metadata entries as a fraction of the limit. */
+  public double getUsedRatio() {
+    return (double) (table.getReplicaCount() + entryBytes / HEAP_BYTES_PER_REPLICA)
+        / maxReplicaCount;
+  }
+
+  boolean refusesSegments() {
+    return getUsedRatio() >= 9.0 / 8;
+  }
+
+  /** Returns true if the segment {@code id}, whose state is {@code state}, must stay empty. */
+  boolean refusesRecords(QuorumLogId id, ReplicaState state) {
+    if (state.position().end() > 0 || getUsedRatio() < 3.0 / 4) {
+      return false;
+    }
+    int maxSegmentCount = getUsedRatio() < 1 ? LONG_LOG_SEGMENT_COUNT : 1;
+    int segmentCount = 0;
+    for (Partition partition : table.getPartitions()) {
+      var firstId = new QuorumLogId(id.name(), partition.getIndex(), 0, 0);
+      for (Replica replica : partition.getReplicasAfter(firstId)) {
+        if (!replica.getId().name().equals(id.name())) {
+          break;
+        }
+        boolean hasRecords =
+            !replica.getId().isArchive() && replica.getState().position().end() > 0;
+        if (hasRecords && ++segmentCount == maxSegmentCount) {
+          LOGGER.warn(describeLimit("Refusing appends to logs with too many segments"));
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  /** The admission check of every request that may create a replica. */
+  public @Nullable Failure findRefusal(Message request) {
+    QuorumLogId id = ((QuorumLogRequest) request).id();
+    boolean isNewLog = request instanceof Seal && id.isMetadataLog();
+    boolean isHeapFull = isNewLog ? getUsedRatio() >= 1 : !id.isMetadataLog() && refusesSegments();
+    boolean isDiskFull =
+        isNewLog
+            && table.getReplicaCount() >= MIN_DISK_LIMITED_REPLICA_COUNT
+            && store.isReserveExhausted();
+    if (!(isHeapFull || isDiskFull) || table.findReplica(id) != null) {
+      return null;
+    }
+    String description =
+        isHeapFull
+            ? describeLimit(isNewLog ? "Too many logs" : "Too many segments")
+            : "No space for a new log: capacityBytes=%d. Truncate logs or add nodes."
+                .formatted(store.getStatistics().capacityBytes());
+    LOGGER.warn(description);
+    return Failure.ofUnavailable(description);
+  }
+
+  private String describeLimit(String problem) {
+    return "%s for the node's heap: replicaCount=%d entryBytes=%d limit=%d. Truncate or delete logs, drop abandoned consumers, or raise -Xmx."
+        .formatted(problem, table.getReplicaCount(), entryBytes, maxReplicaCount);
+  }
+}

@@ -1,0 +1,100 @@
+package io.puffinwal.simulation.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.puffinwal.client.StorageFullException;
+import io.puffinwal.simulation.oracle.AppendHistory;
+import io.puffinwal.simulation.oracle.LogHistory;
+import io.puffinwal.simulation.workload.SimulatedClient;
+import io.puffinwal.simulation.workload.SimulatedWriter;
+import java.time.Duration;
+import org.junit.jupiter.api.RepeatedTest;
+import org.junit.jupiter.api.Tag;
+
+/** Constant takeovers keep the replicas of a node within its limit. */
+@Tag("slow")
+class ReplicaLimitScenarioTest extends ConsumerScenario {
+  private static final int MAX_REPLICA_COUNT = 200;
+
+  private SimulatedClient client;
+  private long peakReplicaCount;
+
+  @RepeatedTest(2)
+  void ownersThatCloseAtOnceLeaveNoSegmentsOrTombstonesDuringAZoneOutage() {
+    startLimitedCluster(Duration.ofSeconds(1));
+    getVoter(ZONE_C).setStartAllowed(false);
+    getVoter(ZONE_C).crash();
+
+    for (int count = 0; count < 2 * MAX_REPLICA_COUNT; count++) {
+      assertThat(tryTakeOverLog(log)).as("takeover %d", count).isTrue();
+      runMillis(150);
+    }
+
+    assertThat(peakReplicaCount).isLessThan(MAX_REPLICA_COUNT / 2);
+    getVoter(ZONE_C).setStartAllowed(true);
+  }
+
+  @RepeatedTest(2)
+  void abandonedConsumerStopsOnlyTheAppendsOfItsLogs() {
+    startLimitedCluster(Duration.ofSeconds(1));
+    LogHistory otherLog = cluster.getOracle().getLog("other");
+    openConsumer(client).close();
+    int takeoverCount = 0;
+    while (takeoverCount < 2 * MAX_REPLICA_COUNT && tryTakeOverLog(log)) {
+      takeoverCount++;
+    }
+    assertThat(takeoverCount).isBetween(MAX_REPLICA_COUNT / 2, MAX_REPLICA_COUNT);
+
+    for (int count = 0; count < 30; count++) {
+      assertThat(tryTakeOverLog(log)).isFalse();
+      assertThat(tryTakeOverLog(otherLog)).isTrue();
+      runMillis(500);
+    }
+    SimulatedWriter writer = waitForValue(client.openWriter(log, 0));
+    AppendHistory pending = sendRecords(writer, 1).getFirst();
+    runMillis(1000);
+    assertThat(writer.appendRecord(100)).isNull();
+    assertThat(writer.getLastRefusal()).isInstanceOf(StorageFullException.class);
+    waitForValue(writer.truncateLog(writer.getCommittedEndSequence()));
+
+    waitForValue(client.dropConsumer(getFeed()));
+
+    waitUntil(pending::isAcknowledged);
+    assertThat(peakReplicaCount).isLessThan(MAX_REPLICA_COUNT);
+  }
+
+  @RepeatedTest(2)
+  void takeoversWaitWhileTombstonesFillTheHeap() {
+    startLimitedCluster(Duration.ofSeconds(2));
+
+    for (int count = 0; count < 3 * MAX_REPLICA_COUNT; count++) {
+      waitForValue(client.openWriter(log, 0)).close();
+      recordReplicaCount();
+    }
+
+    assertThat(peakReplicaCount).isBetween(200L, 230L);
+  }
+
+  private void startLimitedCluster(Duration tombstoneGenerationInterval) {
+    startCluster(
+        createLargeSettings(1)
+            .withMaxReplicaCount(MAX_REPLICA_COUNT)
+            .withTombstoneGenerationInterval(tombstoneGenerationInterval));
+    client = startClient();
+  }
+
+  /** Opens, appends, truncates and closes. Returns false if the append is not acknowledged. */
+  private boolean tryTakeOverLog(LogHistory target) {
+    SimulatedWriter writer = waitForValue(client.openWriter(target, 0));
+    AppendHistory append = sendRecords(writer, 1).getFirst();
+    boolean isAcknowledged = scheduler.runUntil(append::isAcknowledged, Duration.ofSeconds(1));
+    waitForValue(writer.truncateLog(writer.getCommittedEndSequence()));
+    writer.close();
+    recordReplicaCount();
+    return isAcknowledged;
+  }
+
+  private void recordReplicaCount() {
+    peakReplicaCount = Math.max(peakReplicaCount, getVoter(ZONE_A).getGauges().replicaCount());
+  }
+}
