@@ -12,6 +12,8 @@ Earlier ones are in [simulator-bugs](simulator-bugs.md). A seed reproduces its r
 | 21204278 on 5f653515, with `OUTAGE_SEQUENCE` | `MEMBERSHIP` | A rebuild that merged two histories forgot their standbys, so it did not wait for the only node that held a later commit | The merged commit set has the nodes of all histories |
 | 21009324 on 5f653515 | `PROGRESS` | With generations shorter than a client's tick, an opener's renewed lease had always expired again before the next tick repeated the seal | The renewal repeats the seal at once |
 | Several with `TRUSTED_DISKS` | `PROGRESS` | `trust-disks` named the missing nodes at its preview, and gave them up later, when they had returned and rejoined. It also gave up a node that it was told to trust | Both are refused. `StaleCommandScenarioTest`. The simulated operator now gives up nodes in a minority of zones only, as the fault model requires |
+| 22304046 before b0eee56e, with `TRUSTED_DISKS` | `MEMBERSHIP` | `trust-disks` reinstated a disk that had been found rolled back, and gave up a member with read errors in its favor. The guard covered only missing members | It covers every unavailable member. `DiskTrustTest` |
+| 21009451 on 5f653515 | `CONSUMER` | An instance of a dropped consumer found no cursors, because the nodes had forgotten them, and delivered its log again from the start | The cursors carry the state version of their removal, so the instance fails instead. A consumer scenario |
 
 ## In the simulator
 
@@ -19,3 +21,5 @@ Earlier ones are in [simulator-bugs](simulator-bugs.md). A seed reproduces its r
 |---|---|---|
 | 20015390 on d094d1b8 | A closed segment learned of a truncation before any process had announced its commit in the open one | The oracle records a majority's acknowledgements per log |
 | 20000313 on 96eb7974 | A removed node restarted for ever, because a lost history still listed it, and the operator waited for it | Only the stored and the latest history count |
+| 22105495 before b0eee56e | The probes succeeded just before the controller reacted to two overlapping faults, so a legitimate wait counted as the result of the next, single fault | The probes run again after the time to adapt |
+| 22301581 before b0eee56e | A node was removed and registered again before its process noticed, and its stop counted as unexpected | That is a valid cause |

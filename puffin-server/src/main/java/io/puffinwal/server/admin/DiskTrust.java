@@ -105,8 +105,8 @@ final class DiskTrust {
    * Makes the trusted members sources, drops the unavailable standbys and joiners, and marks the
    * unavailable members that joins then still wait for as lost. Returns {@code membership} if its
    * joins are not blocked, or if some quorum has neither a trusted nor a continuous source. A disk
-   * that was found empty, old or damaged never replaces a missing member: it is trusted only while
-   * all others answer, and joins then read all of them.
+   * that was found empty, old or damaged never replaces an unavailable member: it is trusted only
+   * while all others answer, and joins then read all of them.
    */
   private static Membership unblockJoins(
       Membership membership, Predicate<String> isAvailable, TrustDisks request) {
@@ -150,8 +150,7 @@ final class DiskTrust {
     }
     boolean isMemberMissing =
         membership.members().stream()
-            .anyMatch(
-                member -> !member.isLost() && request.missingNodeIds().contains(member.nodeId()));
+            .anyMatch(member -> !member.isLost() && !isAvailable.test(member.nodeId()));
     return isMemberMissing ? membership : result.includeLastVoters();
   }
 }

@@ -94,6 +94,14 @@ class DiskTrustTest {
   }
 
   @Test
+  void refusesALostDiskInsteadOfAnUnreadableMember() {
+    assertUnchanged(
+        FULL.markLost(0).markRestarted(2),
+        new TrustDisks(
+            List.of("a1", "c1"), List.of(), List.of(new UnreadableSource("b1", 0)), true));
+  }
+
+  @Test
   void readsAnExcludedMemberTogetherWithLostDisks() {
     Membership lost =
         FULL.markRestarted(2)

@@ -1,5 +1,6 @@
 package io.puffinwal.simulation.cluster;
 
+import io.puffinwal.protocol.cluster.NodeInfo;
 import io.puffinwal.runtime.Connection;
 import io.puffinwal.runtime.ConnectionListener;
 import io.puffinwal.server.lifecycle.NodeRegistration;
@@ -296,7 +297,9 @@ public final class SimulatedNode {
     } else if (cause instanceof IOException && injectedWriteFailureCount > 0) {
       injectedWriteFailureCount--;
       oracle.countPath(RarePath.NODE_STOPPED_ON_DISK_ERROR);
-    } else if (!isCausedByRestoredMetadata(cause) && !isRestartForCopy(cause)) {
+    } else if (!isCausedByRestoredMetadata(cause)
+        && !isRestartForCopy(cause)
+        && !isRegisteredAgain(cause)) {
       scheduler.reportViolation(Invariant.NO_UNEXPECTED_ERROR, host + " stopped: " + cause, cause);
     }
     crash();
@@ -319,6 +322,12 @@ public final class SimulatedNode {
         && cluster.getOracle().listHeadStates().stream()
             .flatMap(state -> Stream.ofNullable(state.nodes().get(id)))
             .anyMatch(node -> node.minDiskIncarnation() > incarnation);
+  }
+
+  /** The node was removed, and registered again before its process had noticed. */
+  private boolean isRegisteredAgain(Throwable cause) {
+    NodeInfo node = cluster.getState().nodes().get(id);
+    return cause instanceof NodeSupersededException && node != null && node.incarnation() == 0;
   }
 
   private void scheduleRestart() {

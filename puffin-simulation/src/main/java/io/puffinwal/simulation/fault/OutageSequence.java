@@ -89,7 +89,12 @@ final class OutageSequence {
           && availability.checkAvailability(recoveryByNodeId.keySet(), isSingleFault)
           && random.drawChance(0.4)) {
         scheduler.runFor(computeAdaptationTime());
-        isAdapted = cluster.isMetadataVerified() && listZones(this::isUnderprovisioned).isEmpty();
+        // The first probes may have finished before the controller reacted to the step.
+        availability.restartProbes();
+        isAdapted =
+            availability.checkAvailability(recoveryByNodeId.keySet(), isSingleFault)
+                && cluster.isMetadataVerified()
+                && listZones(this::isUnderprovisioned).isEmpty();
       } else {
         availability.runProbes(Duration.ofNanos(random.drawNanos(random.pickInt(1, 500), 3000)));
       }
