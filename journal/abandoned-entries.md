@@ -62,3 +62,6 @@ query before it opens anything, and the oracle refuses a read of a record whose 
 
 With the fixed delay of 2 s and delayed metadata entries, 66 of 1,000 seeds reached a node's reservation and none a client's. Seeds now draw the delay from 1 ms to 2 s: 286 and 114 of
 2,000 reach them, without a violation.
+
+Two mutations were tried with that fault. Accepting an entry below the reserved end failed at seed 144. Counting a later entry as an acknowledgement of an earlier one survived 800 seeds, so
+`CommitTrackerTest` now has that case.

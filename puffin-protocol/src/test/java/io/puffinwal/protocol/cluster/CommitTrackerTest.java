@@ -30,6 +30,18 @@ class CommitTrackerTest {
   }
 
   @Test
+  void recoveredEntryProvesNoEarlierEntryOfItsEpoch() {
+    var entryTracker = new CommitTracker(3, QuorumLogId.ofMetadataLog(LogName.of("log"), 1));
+    Position recovered = new Position(2, 1L << 33);
+    entryTracker.recordAcknowledgement(0, 1, generation, new Position(2, 6));
+    entryTracker.recordAcknowledgement(1, 2, generation, recovered);
+    assertThat(entryTracker.computeCommit(membership)).isEqualTo(Position.ZERO);
+
+    entryTracker.recordAcknowledgement(2, 3, generation, recovered);
+    assertThat(entryTracker.computeCommit(membership)).isEqualTo(recovered);
+  }
+
+  @Test
   void neverCombinesEpochs() {
     tracker.recordAcknowledgement(0, 1, generation, new Position(1, 9));
     tracker.recordAcknowledgement(1, 2, generation, new Position(2, 9));

@@ -6,9 +6,11 @@ import io.puffinwal.protocol.LogName;
 import io.puffinwal.protocol.Position;
 import io.puffinwal.protocol.QuorumLogId;
 import io.puffinwal.protocol.RecordBatch;
+import io.puffinwal.protocol.RecoveryEnds;
 import io.puffinwal.protocol.ReplicaState;
 import io.puffinwal.protocol.message.Append;
 import io.puffinwal.protocol.message.Result;
+import io.puffinwal.protocol.message.Seal;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.LongUnaryOperator;
@@ -26,6 +28,28 @@ class ReplicaRulesTest {
     assertThat(ReplicaRules.applySeal(sealed, 2, 11).result()).isEqualTo(Result.OK);
     assertThat(ReplicaRules.applySeal(sealed, 2, 12).result()).isEqualTo(Result.FENCED);
     assertThat(ReplicaRules.applySeal(sealed, 1, 11).result()).isEqualTo(Result.FENCED);
+  }
+
+  @Test
+  void reservesAnEndOnceAndRefusesEveryEntryBelowIt() {
+    long end = RecoveryEnds.computeNextEnd(ReplicaState.EMPTY);
+    Seal reservation = Seal.createReservation(METADATA_LOG, 2, end);
+    ReplicaState reserved = ReplicaRules.applySeal(ReplicaState.EMPTY, reservation).state();
+
+    assertThat(ReplicaRules.applySeal(reserved, reservation).result()).isEqualTo(Result.FENCED);
+    assertThat(applyAppend(reserved, createAppend(METADATA_LOG, 2, Position.ZERO, 0, 1)))
+        .isEqualTo(new ReplicaRules.Transition(Result.FENCED, reserved));
+  }
+
+  @Test
+  void joinerDoesNotAcknowledgeAnEntryBelowAnotherSourcesReservedEnd() {
+    ReplicaState holder =
+        applyAppend(ReplicaState.EMPTY, createAppend(METADATA_LOG, 2, Position.ZERO, 0, 1)).state();
+    Seal reservation = Seal.createReservation(METADATA_LOG, 2, RecoveryEnds.computeNextEnd(holder));
+    ReplicaState reserved = ReplicaRules.applySeal(ReplicaState.EMPTY, reservation).state();
+
+    assertThat(holder.isPositionAcknowledged()).isTrue();
+    assertThat(ReplicaRules.mergeSources(holder, reserved).isPositionAcknowledged()).isFalse();
   }
 
   @Test
