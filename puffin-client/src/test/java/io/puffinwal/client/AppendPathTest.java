@@ -1,6 +1,7 @@
 package io.puffinwal.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.management.ThreadMXBean;
 import io.puffinwal.protocol.message.AppendResponse;
@@ -112,6 +113,16 @@ final class AppendPathTest {
 
     assertThat(pending.join()).isZero();
     assertThat(resentPayload.join()).containsExactly(1, 2, 3);
+  }
+
+  @Test
+  void stopsWithAnUnknownOutcomeIfANodeStoresAnotherRecordAtItsIndex() {
+    LogWriter writer = client.openWriter("log").join();
+    cluster.setAppendRule(append -> Result.CONFLICT);
+
+    assertThatThrownBy(writer.appendRecord(new byte[1])::join)
+        .hasCauseInstanceOf(OutcomeUnknownException.class);
+    assertThat(writer.waitForTermination().join()).hasMessageContaining("clone");
   }
 
   @Test

@@ -17,12 +17,12 @@ import org.junit.jupiter.api.Tag;
 
 /**
  * An overload must end when its cause does. The processors are slow, so that a few thousand logs
- * load them as 160,000 do one real core. The load is open-loop.
+ * load them as 400,000 do one real core. The load is open-loop.
  */
 @Tag("slow")
 class OverloadScenarioTest extends Scenario {
-  private static final int LOG_COUNT = 4000;
-  private static final CpuCost COST = CpuCost.ONE_CORE.multiplyBy(40);
+  private static final int LOG_COUNT = 8000;
+  private static final CpuCost COST = CpuCost.ONE_CORE.multiplyBy(50);
   private static final Duration APPEND_INTERVAL = Duration.ofMillis(1);
   private static final int APPENDS_PER_TRUNCATION = 10;
   private static final Duration FAULT_DURATION = Duration.ofSeconds(10);
