@@ -1,3 +1,5 @@
+Superseded in part by [one-replication-path](one-replication-path.md): detaching and the pool of backlog entries are deleted.
+
 # The client under overload
 
 This entry continues [client-frames.md](client-frames.md).

@@ -1,3 +1,5 @@
+Superseded in part by [client-thread-count](client-thread-count.md): a socket no longer moves to another thread.
+
 # The client's cost per flush, and its I/O threads
 
 ## Problem

@@ -31,3 +31,26 @@ after 10 s in the client's own queue, and their callers started them again.
 - At first only resumed calls observed the limit per channel, because permits seemed to bound new ones. Renewals and truncations have no permit: in the forced livelock 570,000 requests were outstanding, their tombstone
   generations expired in the queue, and the writer acknowledged nothing for 30 s after its starvation ended.
 - We suspected Netty of running due timers without polling. It fetches them once per iteration, so timers needed no queue of their own.
+
+## Measurements
+
+The livelock can be forced: `bench run --logs 160000 --rate 60000 --io-threads 1 --set truncation.retention=2s` on three local nodes, with the writer stopped for 80 ms in every 100 for 75 s. Each row is one run.
+
+| Build | Machine | While starved | Afterwards |
+|---|---|---|---|
+| 0.2.0 | 32 busy cores | No acknowledgement after 35 s | None in the remaining 65 s |
+| Calls by events, one replication path | The same | None after 32 s | Normal after about 40 s |
+| Also the limit per channel | The same, busier | Below 8,000 records/s after 30 s | Recovered in part, and collapsed again: each truncation and renewal was still a call |
+| Also truncations in frames, and renewals per partition | 8-vCPU VM | Mostly 44,000-67,000 records/s; 4.6% of the run's records were shed | A p99 of 24 ms after 10 s, and 6 ms after 13 s |
+
+So these changes remove the livelock, but not the overload: that needed the per-log messages to go too.
+
+40,000 opens were started at once, and each failed one again. Three nodes, their ZooKeeper servers and a cold client shared two cores of such a VM.
+
+| | 0.2.0: seconds (timeouts) | Now |
+|---|---|---|
+| 5 s after the cluster's start | 10.6 (0) | 24.2 (0) |
+| 20 s after it | 19.9 (17,530), 14.2 (14,693) | 19.6 (0), 16.7 (0) |
+| With four busy loops on those cores | 36.3 (62,160) | 47.0 (0) |
+
+No open times out, but they are not faster. With free cores they took 3.4 and 3.7 s, against 3.2 and 3.4 s just before this change, and 2.7 s in 0.2.0.

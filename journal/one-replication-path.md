@@ -47,3 +47,31 @@ acknowledgement, watermark and outcome against its model.
 
 A voter that falls more than its send queue behind, 8 MiB at most, now skips and is repaired by its peers. Deferral covered up to a quarter of `maxPendingBytes`. At the customer's 12 MB/s per writer the queue lasts 0.7 s,
 longer than the 0.5 s after which the peers make the voter skip anyway. A saturated client link now carries all three copies.
+
+## Measurements
+
+One 8-vCPU VM held three nodes and one writer with one I/O thread: `bench run --logs 40000 --rate 100000 --io-threads 1 --set shedTimeout=60s`, with two nodes stopped by SIGSTOP for 10 s. The backlog is the client's
+256 MiB; further records are refused. Runs alternate. The builds also differ in other changes, above all truncations in frames, which the first run here lacked.
+
+| | 0.2.0 | Now | Now, without the pool |
+|---|---|---|---|
+| From the nodes' return to the first second with a p99 below 50 ms | 13, 7, 9 s | 4, 3, 3 s | 3, 3 s |
+| Thousand records acknowledged in the first whole second | 20, 32, 20 | 191, 216, 238 | 231, 238 |
+
+`PendingAppendPool` reused the backlog's arrays, so that collections would not copy them. It had never been measured, shows no gain here, and is deleted.
+
+At a writer's usual load nothing is gained or lost: `bench/run-summary --logs 400 --rate 12000 --zone-rtt 1500us --server-flag --tls`, 15 s after 15 s of warm-up, on such a VM.
+
+| | 0.2.0 | Now |
+|---|---|---|
+| The library's CPU time per record, us | 33.0, 35.5, 35.6 | 32.3, 33.2, 33.1 |
+| p99, ms | 15.2, 11.5, 9.4 | 12.9, 12.7, 8.6 |
+| p99.9, ms | 21.9, 14.5, 13.1 | 23.2, 26.5, 25.1 |
+| The nodes' CPU time per record, us | 145, 157, 162 | 185, 166, 169 |
+
+The nodes also wrote 6.9-7.3 bytes per payload byte instead of 4.5-5.1. Their storage changed between the two builds; that and the higher p99.9 were not traced.
+
+The flush trigger's detector of closed loops was to be deleted too, because it had added little for callers with a full window. With 32 logs that each wait for their single append, it gave 23,700 and 30,100 records/s against
+19,700, 20,100 and 21,100 without it; a third run with it did not start. It stays.
+
+Not done: a returning voter's first entry of each log still takes the node's general path, and a repeated record costs a read. The flush trigger and the read window still keep their own baselines of the commit delay.

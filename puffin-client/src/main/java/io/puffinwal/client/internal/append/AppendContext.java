@@ -14,6 +14,5 @@ record AppendContext(
     Placement placement,
     MemoryBudget budget,
     SendBudget sendBudget,
-    PendingAppendPool backlogPool,
     FlushTrigger trigger,
     Queue<QueueListener> backlogListeners) {}

@@ -14,6 +14,7 @@ import io.puffinwal.protocol.LogName;
 import io.puffinwal.protocol.RecordBatch;
 import io.puffinwal.protocol.message.BindSlots;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -321,14 +322,14 @@ public final class AppendQueue implements Frame.Source {
   synchronized int sendBacklog(FrameBuilder frames, long maxEnd, boolean permitsDirect) {
     long previousInFlightBytes = getInFlightBytes();
     long endSequence = findSendableEnd(maxEnd);
-    PendingAppendList sentAppends = new PendingAppendList();
+
     while (getFramedEnd() < endSequence) {
       int count = frames.addRecords(this, requireNonNull(backlog.getFirst()), endSequence);
       for (; count > 0; count--) {
-        sentAppends.addLast(removeFirstAppend());
+        removeFirstAppend();
       }
     }
-    context.backlogPool().releaseEntries(sentAppends);
+
     if (backlogCount > 0) {
       commits.observeNextCommit();
     } else {
@@ -392,9 +393,8 @@ public final class AppendQueue implements Frame.Source {
     int memoryBytes = length + MemoryBudget.OVERHEAD_BYTES_PER_APPEND;
     reserveCapacity(memoryBytes);
     try {
-      PendingAppend append = context.backlogPool().acquireEntry(acceptedEnd, length, callback);
-      System.arraycopy(buffer, offset, append.payload, 0, length);
-      append.crc = crc;
+      byte[] payload = Arrays.copyOfRange(buffer, offset, offset + length);
+      PendingAppend append = new PendingAppend(acceptedEnd, length, crc, payload, callback);
       if (backlogCount == 0) {
         context.backlogListeners().add(listener);
       }

@@ -61,7 +61,6 @@ public final class AppendScheduler implements Watcher, SegmentAppender.Scheduler
             placement,
             budget,
             new SendBudget(budget),
-            new PendingAppendPool(budget),
             trigger,
             new ConcurrentLinkedQueue<>());
     cluster.addWatcher(this);
@@ -80,7 +79,7 @@ public final class AppendScheduler implements Watcher, SegmentAppender.Scheduler
 
   /** Starts to send the segment's queue. The queue's earlier appenders must be closed. */
   public SegmentAppender startAppender(OpenSegment segment) {
-    return new SegmentAppender(this, context, segment);
+    return new SegmentAppender(this, cluster, segment);
   }
 
   /** Releases all buffers, after every appender has closed. */
@@ -124,7 +123,7 @@ public final class AppendScheduler implements Watcher, SegmentAppender.Scheduler
   @Override
   public void handleTick() {
     trigger.handleTick();
-    context.backlogPool().trimMemory();
+
     runBacklogListeners();
     // A cancelled reservation or a raised limit frees memory without a commit.
     context.budget().notifyWaitingQueues();

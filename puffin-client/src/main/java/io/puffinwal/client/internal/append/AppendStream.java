@@ -98,14 +98,14 @@ final class AppendStream {
    * Moves the records in flight of {@code queue}, which is paused, back to its backlog. Takes time
    * in proportion to their number. If it throws, a further call continues.
    *
-   * @param pool null if the records are never sent again
+   * @param keepsPayloads false if the records are never sent again
    */
-  void returnRecords(AppendQueue queue, @Nullable PendingAppendPool pool) {
+  void returnRecords(AppendQueue queue, boolean keepsPayloads) {
     for (long location = queue.findLastLocation();
         location >= 0;
         location = queue.findLastLocation()) {
       Frame frame = requireNonNull(window.findFrame(Frame.getSequence(location)));
-      frame.returnRecord(Frame.getRecordIndex(location), queue, pool);
+      frame.returnRecord(Frame.getRecordIndex(location), queue, keepsPayloads);
       if (!frame.hasPendingRecords() && !frame.equals(settlingFrame)) {
         window.removeFrame(frame, /* isCommitted= */ false);
       }

@@ -353,21 +353,18 @@ final class Frame {
   /**
    * Moves a pending record to the front of its log's backlog. The record keeps its checksum.
    *
-   * @param pool null if the record is never sent again, and so needs no payload
+   * @param keepsPayload false if the record is never sent again
    */
-  void returnRecord(int index, Source queue, @Nullable PendingAppendPool pool) {
+  void returnRecord(int index, Source queue, boolean keepsPayload) {
     int length = getPayloadBytes(index);
-    PendingAppend append;
-    if (pool == null) {
-      append = new PendingAppend(sequences[index], length, NO_PAYLOAD, callbacks[index]);
-    } else {
-      append = pool.acquireEntry(sequences[index], length, callbacks[index]);
-      view.get(offsets[index] + RecordBatch.RECORD_HEADER_BYTES, append.payload, 0, length);
-      append.crc =
-          view.getInt(offsets[index] + 4)
-              ^ RecordBatch.hashIdentity(queue.getSegmentHash(), indexes[index]);
-    }
-    queue.addReturned(append, previousLocations[index]);
+    byte[] payload = keepsPayload ? new byte[length] : NO_PAYLOAD;
+    view.get(offsets[index] + RecordBatch.RECORD_HEADER_BYTES, payload);
+    int crc =
+        view.getInt(offsets[index] + 4)
+            ^ RecordBatch.hashIdentity(queue.getSegmentHash(), indexes[index]);
+    queue.addReturned(
+        new PendingAppend(sequences[index], length, crc, payload, callbacks[index]),
+        previousLocations[index]);
     states[index] = RecordState.FINISHED;
     returnedCount++;
   }

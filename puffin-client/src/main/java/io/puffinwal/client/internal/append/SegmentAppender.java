@@ -33,7 +33,7 @@ public final class SegmentAppender
   private static final int BULK_TICKS = 20;
 
   private final Scheduler scheduler;
-  private final AppendContext context;
+
   private final ClusterView cluster;
   private final OpenSegment segment;
   private final AppendQueue queue;
@@ -49,10 +49,9 @@ public final class SegmentAppender
   private boolean isSendRequested;
   private boolean isClosed;
 
-  SegmentAppender(Scheduler scheduler, AppendContext context, OpenSegment segment) {
+  SegmentAppender(Scheduler scheduler, ClusterView cluster, OpenSegment segment) {
     this.scheduler = scheduler;
-    this.context = context;
-    cluster = context.cluster();
+    this.cluster = cluster;
     this.segment = segment;
     queue = segment.queue();
     stream = scheduler.selectStream(getPartition(), TrafficClass.APPEND);
@@ -95,7 +94,7 @@ public final class SegmentAppender
   public void close() {
     if (!isClosed) {
       queue.pauseSending();
-      returnRecords(null);
+      returnRecords(/* keepsPayloads= */ false);
       isClosed = true;
       stopRetry();
       leaveStream();
@@ -107,7 +106,7 @@ public final class SegmentAppender
     isClosed = true;
     queue.pauseSending();
     stream.stopFrames();
-    stream.returnRecords(queue, null);
+    stream.returnRecords(queue, /* keepsPayloads= */ false);
   }
 
   /** Resumes after the confirmed tombstone generation has advanced. */
@@ -147,7 +146,7 @@ public final class SegmentAppender
   @Override
   public void retryRecords() {
     queue.pauseSending();
-    returnRecords(context.backlogPool());
+    returnRecords(/* keepsPayloads= */ true);
     cluster.getCounters().add(Counters.Name.RETRANSMISSIONS, 1);
     if (queue.isFirstRecordIntact()) {
       getOrCreateRetry().scheduleRetry(stream.getRoute());
@@ -170,11 +169,11 @@ public final class SegmentAppender
     segment.scope().fail(new RequestRefusedException(problem));
   }
 
-  private void returnRecords(@Nullable PendingAppendPool pool) {
+  private void returnRecords(boolean keepsPayloads) {
     if (queue.hasRecordsInFrames()) {
       // Some may still be in the builder.
       stream.getSender().sendFrames();
-      stream.returnRecords(queue, pool);
+      stream.returnRecords(queue, keepsPayloads);
     }
   }
 
