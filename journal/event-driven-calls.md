@@ -39,7 +39,8 @@ The livelock can be forced: `bench run --logs 160000 --rate 60000 --io-threads 1
 | Build | Machine | While starved | Afterwards |
 |---|---|---|---|
 | 0.2.0 | 32 busy cores | No acknowledgement after 35 s | None in the remaining 65 s |
-| Calls by events, one replication path | The same | None after 32 s | Normal after about 40 s |
+| 0.2.0 | 8-vCPU VM | No acknowledgement after 42 s | None in the remaining 46 s |
+| Calls by events, one replication path | 32 busy cores | None after 32 s | Normal after about 40 s |
 | Also the limit per channel | The same, busier | Below 8,000 records/s after 30 s | Recovered in part, and collapsed again: each truncation and renewal was still a call |
 | Also truncations in frames, and renewals per partition | 8-vCPU VM | Mostly 44,000-67,000 records/s; 4.6% of the run's records were shed | A p99 of 24 ms after 10 s, and 6 ms after 13 s |
 
