@@ -1,3 +1,5 @@
+Its prefetching is superseded by [node-deletions](node-deletions.md).
+
 # What saturates a node's loop
 
 ## Problem

@@ -1,3 +1,5 @@
+Superseded by [node-deletions](node-deletions.md).
+
 # Disk footprint
 
 The footprint is the number of distinct bytes of data files that a node ever writes.

@@ -1,3 +1,5 @@
+Its huge pages are superseded by [node-deletions](node-deletions.md).
+
 # Growing the memory tier
 
 ## Problem

@@ -1,3 +1,5 @@
+Superseded by [node-deletions](node-deletions.md).
+
 # Receive threads
 
 ## Problem

@@ -1,3 +1,5 @@
+Superseded by [node-deletions](node-deletions.md).
+
 # The footprint of a repeated load, and the growth of the memory tier
 
 ## Problem

@@ -1,3 +1,5 @@
+Its checkpoint tasks and watermarks are superseded by [node-deletions](node-deletions.md).
+
 # What the store's maintenance costs the event loop
 
 ## Problem
