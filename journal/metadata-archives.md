@@ -52,3 +52,15 @@ per takeover. Now every fourth such open asks up to eight old segments.
 
 Random seeds draw the entry's size from 1, 4, 16 and 512 items per client. The oracle checks that an archive has one record, and that after the faults every voter stores exactly the
 listed archives. `ArchiveScenarioTest` covers the cost and every kind of query.
+
+## Measurement
+
+`bench/run-takeovers 1 500 240 retain`, one run each, on a busy shared machine. The bytes are one node's, with the record and the padding of each write to a disk block.
+
+| Written per takeover | Around 1,500 takeovers | 10,000 | 21,000 | 55,000 |
+|---|---|---|---|---|
+| 0.2.0 | 68 KB | 367 KB | 770 KB | not reached |
+| With archives | 16 KB | 16 KB | 16 KB | 17 KB |
+
+The first guess at the only failure among the first 1,500 seeds, a false conflict, was that the conflict check mistook a dropped segment for an archived one. That was possible, so the check now reads the archive,
+but the cause was the second first entry of an epoch, which openers no longer write.

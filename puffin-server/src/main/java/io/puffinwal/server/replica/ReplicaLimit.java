@@ -1,5 +1,6 @@
 package io.puffinwal.server.replica;
 
+import io.puffinwal.protocol.LogName;
 import io.puffinwal.protocol.QuorumLogId;
 import io.puffinwal.protocol.ReplicaState;
 import io.puffinwal.protocol.message.Failure;
@@ -7,6 +8,8 @@ import io.puffinwal.protocol.message.Message;
 import io.puffinwal.protocol.message.QuorumLogRequest;
 import io.puffinwal.protocol.message.Seal;
 import io.puffinwal.storage.LogStore;
+import java.util.HashMap;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,8 +33,8 @@ public final class ReplicaLimit {
 
   private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaLimit.class);
 
-  /** A log that is truncated as it is written has fewer segments with records. */
-  private static final int LONG_LOG_SEGMENT_COUNT = 8;
+  /** A log that is truncated as it is written has fewer segments. */
+  private static final int LONG_LOG_SEGMENT_COUNT = 16;
 
   /**
    * The state of fewer replicas fits in the files that the smallest node keeps for state changes.
@@ -41,6 +44,7 @@ public final class ReplicaLimit {
   private final ReplicaTable table;
   private final LogStore store;
   private final long maxReplicaCount;
+  private final Map<LogName, Integer> segmentCountsByName = new HashMap<>();
   private long entryBytes;
 
   ReplicaLimit(ReplicaTable table, LogStore store, long maxReplicaCount) {
@@ -49,8 +53,17 @@ public final class ReplicaLimit {
     this.maxReplicaCount = maxReplicaCount;
   }
 
-  void recordTransition(ReplicaState previous, ReplicaState state) {
+  void recordTransition(QuorumLogId id, ReplicaState previous, ReplicaState state) {
     entryBytes += state.entry().length - previous.entry().length;
+    int change = countSegment(id, state) - countSegment(id, previous);
+    if (change != 0 && segmentCountsByName.merge(id.name(), change, Integer::sum) == 0) {
+      segmentCountsByName.remove(id.name());
+    }
+  }
+
+  private static int countSegment(QuorumLogId id, ReplicaState state) {
+    boolean isSegment = !id.isMetadataLog() && !id.isArchive();
+    return isSegment && state.promisedEpoch() > 0 && !state.isDeleted() ? 1 : 0;
   }
 
   /** Returns the replicas, tombstones and metadata entries as a fraction of the limit. */
@@ -68,23 +81,12 @@ public final class ReplicaLimit {
     if (state.position().end() > 0 || getUsedRatio() < 3.0 / 4) {
       return false;
     }
-    int maxSegmentCount = getUsedRatio() < 1 ? LONG_LOG_SEGMENT_COUNT : 1;
-    int segmentCount = 0;
-    for (Partition partition : table.getPartitions()) {
-      var firstId = new QuorumLogId(id.name(), partition.getIndex(), 0, 0);
-      for (Replica replica : partition.getReplicasAfter(firstId)) {
-        if (!replica.getId().name().equals(id.name())) {
-          break;
-        }
-        boolean hasRecords =
-            !replica.getId().isArchive() && replica.getState().position().end() > 0;
-        if (hasRecords && ++segmentCount == maxSegmentCount) {
-          LOGGER.warn(describeLimit("Refusing appends to logs with too many segments"));
-          return true;
-        }
-      }
+    int otherCount = segmentCountsByName.getOrDefault(id.name(), 0) - countSegment(id, state);
+    boolean isRefused = otherCount >= (getUsedRatio() < 1 ? LONG_LOG_SEGMENT_COUNT : 1);
+    if (isRefused) {
+      LOGGER.warn(describeLimit("Refusing appends to logs with too many segments"));
     }
-    return false;
+    return isRefused;
   }
 
   /** The admission check of every request that may create a replica. */

@@ -80,7 +80,7 @@ public final class ReplicaTable {
         continue;
       }
       Replica replica = register(log);
-      limit.recordTransition(ReplicaState.EMPTY, log.getState());
+      limit.recordTransition(log.getId(), ReplicaState.EMPTY, log.getState());
       updateMissingCount(replica);
       if (log.getState().isDeleted()) {
         newTombstones.add(replica);
@@ -362,7 +362,7 @@ public final class ReplicaTable {
     if (replica.isLivePathSuspended) {
       updateLivePath(replica);
     }
-    limit.recordTransition(existing == null ? ReplicaState.EMPTY : previous, state);
+    limit.recordTransition(id, existing == null ? ReplicaState.EMPTY : previous, state);
     replica.updateLeaseBit(state);
     replica.getPartition().getDigests().recordTransition(id, previous, state);
     if (id.isMetadataLog()) {
@@ -393,7 +393,7 @@ public final class ReplicaTable {
       store(id, null, state, records);
     } else if (records.count() > 0 || !state.equals(replica.getState())) {
       replica.getPartition().getDigests().recordTransition(id, replica.getState(), state);
-      limit.recordTransition(replica.getState(), state);
+      limit.recordTransition(id, replica.getState(), state);
       store.write(replica.getLog(), state, records);
       updateMissingCount(replica);
       metadataLogListener.accept(replica);
@@ -430,7 +430,7 @@ public final class ReplicaTable {
   /** Forgets {@code replica}, including its promise or tombstone. */
   public void remove(Replica replica) {
     replica.isRemoved = true;
-    limit.recordTransition(replica.getState(), ReplicaState.EMPTY);
+    limit.recordTransition(replica.getId(), replica.getState(), ReplicaState.EMPTY);
     removalListener.accept(replica);
     if (segmentListener != null && !replica.getId().isMetadataLog()) {
       segmentListener.handleRemoval(replica);
