@@ -58,3 +58,16 @@ opener: it yields after 8 retries if another has won, so the long delays occur m
 
 The new case of `RacingOpenScenarioTest` fails in 4 of 5 seeds without the fix. With it, the instrumented build of 444716e8 passed seed 91001 at a similar load
 average. That run also had consumers, and a seed does not fix the processes' timing, so the simulator is the better evidence.
+
+## A longer backoff
+
+2027-01-08. One of that test's five seeds began to fail after unrelated changes: no opener won for 12 s. Five seeds had been too few to show how often that happens. In 300 seeds, these many had a timeout:
+
+| First and greatest delay between epochs | Seeds |
+|---|---|
+| 2 and 1,024 ms (before) | 7 |
+| 2 and 2,048 ms | 1 |
+| **8 and 2,048 ms** (chosen) | 0 |
+
+Sixteen openers need a gap of five round trips between each other's seals, and the delay took most of the timeout to grow that far. The test without a recovery epoch passed all 300 seeds in each case. The race stays random, so
+a timeout is rarer, not impossible.

@@ -14,8 +14,8 @@ public final class QuorumBackoff {
     return new Backoff(INITIAL_DELAY, Duration.ofMillis(256));
   }
 
-  /** Like {@link #createBackoff}, but grows to outlast all round trips of a concurrent open. */
+  /** Like {@link #createBackoff}, but soon outlasts all round trips of the concurrent opens. */
   public static Backoff createOpenBackoff() {
-    return new Backoff(INITIAL_DELAY, Duration.ofMillis(1024));
+    return new Backoff(INITIAL_DELAY.multipliedBy(4), Duration.ofMillis(2048));
   }
 }
