@@ -2,6 +2,9 @@ package io.puffinwal.client;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
+import java.util.function.Consumer;
+import java.util.function.Function;
 
 /**
  * A connection to one cluster, shared by all logs of a process. Thread-safe.
@@ -55,6 +58,64 @@ public interface PuffinClient extends AutoCloseable {
    *     that has opened the log
    */
   CompletableFuture<LogWriter> openWriter(String name, long epoch);
+
+  /**
+   * Like {@link #openWriter(String)}, but fences only when {@code release} has completed or failed,
+   * or after half of the operation timeout. Its first round trip overlaps that wait.
+   *
+   * @param release completes when the previous owner has committed its appends and stopped
+   */
+  default CompletableFuture<LogWriter> openWriterAfter(String name, CompletionStage<?> release) {
+    return release
+        .handle((result, failure) -> name)
+        .thenCompose(this::openWriter)
+        .toCompletableFuture();
+  }
+
+  /**
+   * Starts to read a log as its next owner. Never fences.
+   *
+   * @param startSequenceInclusive the truncation point, or the sequence after your snapshot
+   * @param pageHandler receives non-empty lists of consecutive records, where subscribers run
+   * @throws UnsupportedOperationException only in an application's own implementation
+   */
+  default LogStandby openStandby(
+      String name, long startSequenceInclusive, Consumer<List<LogRecord>> pageHandler) {
+    throw createUnsupportedException("openStandby");
+  }
+
+  /**
+   * Moves logs from their running owner to {@code standbys}, a few at a time, so that the owner
+   * writes each log until its turn. In its turn a standby catches up, and then takes over as in
+   * {@link LogStandby#takeOverLog(CompletionStage)}. Once a release has failed or timed out, the
+   * owner is presumed dead and all remaining turns start.
+   *
+   * @param releaseLog asks the owner of the named log to stop appending, wait for {@link
+   *     LogWriter#waitForCommit} and close its writer. It runs where the client's callbacks run
+   * @return the future of each standby's writer, in the same order. A standby that fails to catch
+   *     up is closed, and its log is not released
+   * @throws UnsupportedOperationException only in an application's own implementation
+   */
+  default List<CompletableFuture<LogWriter>> handOverLogs(
+      List<? extends LogStandby> standbys,
+      Function<String, ? extends CompletionStage<?>> releaseLog) {
+    throw createUnsupportedException("handOverLogs");
+  }
+
+  /**
+   * Makes the first takeovers as fast as later ones: connects to the nodes, and takes over scratch
+   * logs for several seconds, until the JVM has compiled that path. It touches only the 128 logs
+   * named {@code scratchLogPrefix + "puffin-warm-up-" + index}, which it leaves empty for the next
+   * call. Its operations count in {@link #getMetrics}.
+   *
+   * @param scratchLogPrefix a prefix that this client may write and no consumer follows. Processes
+   *     that warm up together on one prefix slow each other down
+   * @return a future that fails like an open or an append; the client remains usable
+   * @throws UnsupportedOperationException only in an application's own implementation
+   */
+  default CompletableFuture<Void> prepareTakeovers(String scratchLogPrefix) {
+    throw createUnsupportedException("prepareTakeovers");
+  }
 
   /** Returns a reader. Performs no I/O and never fences. */
   LogReader openReader(String name);
@@ -115,8 +176,7 @@ public interface PuffinClient extends AutoCloseable {
    *     test double
    */
   default CompletableFuture<List<ConsumerCursor>> listPrefixCursors(String logPrefix) {
-    throw new UnsupportedOperationException(
-        "listPrefixCursors is not implemented by " + getClass());
+    throw createUnsupportedException("listPrefixCursors");
   }
 
   /**
@@ -153,4 +213,8 @@ public interface PuffinClient extends AutoCloseable {
    */
   @Override
   void close();
+
+  private UnsupportedOperationException createUnsupportedException(String methodName) {
+    return new UnsupportedOperationException(methodName + " is not implemented by " + getClass());
+  }
 }

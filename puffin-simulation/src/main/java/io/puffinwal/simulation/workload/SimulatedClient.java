@@ -11,6 +11,7 @@ import io.puffinwal.client.LogDescription;
 import io.puffinwal.client.LogNotFoundException;
 import io.puffinwal.client.LogRange;
 import io.puffinwal.client.LogRecord;
+import io.puffinwal.client.LogWriter;
 import io.puffinwal.client.OutcomeExpiredException;
 import io.puffinwal.client.OutcomeUnknownException;
 import io.puffinwal.client.PuffinClient;
@@ -100,16 +101,24 @@ public final class SimulatedClient {
             scheduler.reportViolation(
                 Invariant.SINGLE_OWNER, "Opened at another epoch than " + epoch);
           }
-          log.checkOpen(
-              before, writer.getEpoch(), writer.getStartSequence(), writer.getSettledEndSequence());
-          writers.add(new SimulatedWriter(this, log, writer));
-          return writers.getLast();
+          return registerWriter(log, before, writer);
         },
         failure -> {
           oracle.countPathIf(failure instanceof FencedException, RarePath.OPEN_FENCED);
           oracle.countPathIf(failure instanceof UnavailableException, RarePath.OPEN_TIMED_OUT);
           return failure instanceof FencedException;
         });
+  }
+
+  SimulatedWriter registerWriter(LogHistory log, LogHistory.Bounds before, LogWriter writer) {
+    log.checkOpen(
+        before, writer.getEpoch(), writer.getStartSequence(), writer.getSettledEndSequence());
+    writers.add(new SimulatedWriter(this, log, writer));
+    return writers.getLast();
+  }
+
+  public SimulatedStandby openStandby(LogHistory log, long startSequence) {
+    return new SimulatedStandby(this, client, log, startSequence);
   }
 
   public Operation<LogRange> getRange(LogHistory log) {

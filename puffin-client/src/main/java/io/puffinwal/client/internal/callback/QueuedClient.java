@@ -8,13 +8,19 @@ import io.puffinwal.client.ConsumerInfo;
 import io.puffinwal.client.LogConsumer;
 import io.puffinwal.client.LogDescription;
 import io.puffinwal.client.LogReader;
+import io.puffinwal.client.LogRecord;
+import io.puffinwal.client.LogStandby;
 import io.puffinwal.client.LogWriter;
 import io.puffinwal.client.PuffinClient;
 import io.puffinwal.client.internal.cluster.ApplicationCalls;
+import io.puffinwal.client.internal.handover.Standby;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.function.Function;
 
 /**
  * A client with a callback executor. As a decorator, it costs other clients nothing. Each writer,
@@ -41,6 +47,30 @@ public final class QueuedClient implements PuffinClient {
   @Override
   public CompletableFuture<LogWriter> openWriter(String name, long epoch) {
     return wrapOpen(client.openWriter(name, epoch));
+  }
+
+  @Override
+  public CompletableFuture<LogWriter> openWriterAfter(String name, CompletionStage<?> release) {
+    return wrapOpen(client.openWriterAfter(name, release));
+  }
+
+  /** Uses this client's readers and writers, so that the handler runs on the executor. */
+  @Override
+  public LogStandby openStandby(
+      String name, long startSequenceInclusive, Consumer<List<LogRecord>> pageHandler) {
+    return new Standby(this, name, startSequenceInclusive, pageHandler);
+  }
+
+  @Override
+  public List<CompletableFuture<LogWriter>> handOverLogs(
+      List<? extends LogStandby> standbys,
+      Function<String, ? extends CompletionStage<?>> releaseLog) {
+    return client.handOverLogs(standbys, releaseLog);
+  }
+
+  @Override
+  public CompletableFuture<Void> prepareTakeovers(String scratchLogPrefix) {
+    return createQueue().wrapFuture(client.prepareTakeovers(scratchLogPrefix));
   }
 
   @Override

@@ -9,6 +9,8 @@ import io.puffinwal.client.ConsumerInfo;
 import io.puffinwal.client.LogConsumer;
 import io.puffinwal.client.LogDescription;
 import io.puffinwal.client.LogReader;
+import io.puffinwal.client.LogRecord;
+import io.puffinwal.client.LogStandby;
 import io.puffinwal.client.LogWriter;
 import io.puffinwal.client.PuffinClient;
 import io.puffinwal.client.PuffinException;
@@ -17,19 +19,28 @@ import io.puffinwal.client.internal.cluster.ClientSettings;
 import io.puffinwal.client.internal.cluster.Counters;
 import io.puffinwal.client.internal.cluster.ReadWindow;
 import io.puffinwal.client.internal.consumer.ConsumerService;
+import io.puffinwal.client.internal.handover.HandoverScheduler;
+import io.puffinwal.client.internal.handover.Standby;
+import io.puffinwal.client.internal.handover.WarmUp;
 import io.puffinwal.client.internal.reader.ReaderHandle;
 import io.puffinwal.client.internal.reader.SharedReadState;
 import io.puffinwal.protocol.ConsumerName;
 import io.puffinwal.protocol.LogName;
+import io.puffinwal.protocol.message.TrafficClass;
 import io.puffinwal.runtime.EventLoop;
 import io.puffinwal.runtime.Network;
 import java.util.List;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Implements {@link PuffinClient} on one or more event loops that the caller owns. {@link
@@ -76,13 +87,42 @@ public class ClientCore implements PuffinClient {
 
   @Override
   public CompletableFuture<LogWriter> openWriter(String name) {
-    return submitOpen(LogName.of(name), 0);
+    return submitOpen(LogName.of(name), 0, null);
   }
 
   @Override
   public CompletableFuture<LogWriter> openWriter(String name, long epoch) {
     checkEpoch(epoch, MAX_REQUESTED_EPOCH);
-    return submitOpen(LogName.of(name), epoch);
+    return submitOpen(LogName.of(name), epoch, null);
+  }
+
+  @Override
+  public CompletableFuture<LogWriter> openWriterAfter(String name, CompletionStage<?> release) {
+    return submitOpen(LogName.of(name), 0, Objects.requireNonNull(release));
+  }
+
+  @Override
+  public LogStandby openStandby(
+      String name, long startSequenceInclusive, Consumer<List<LogRecord>> pageHandler) {
+    return new Standby(this, name, startSequenceInclusive, pageHandler);
+  }
+
+  @Override
+  public List<CompletableFuture<LogWriter>> handOverLogs(
+      List<? extends LogStandby> standbys,
+      Function<String, ? extends CompletionStage<?>> releaseLog) {
+    return new HandoverScheduler(releaseLog).scheduleHandovers(standbys);
+  }
+
+  @Override
+  public CompletableFuture<Void> prepareTakeovers(String scratchLogPrefix) {
+    CompletableFuture<Void> warmUp = new WarmUp(this, scratchLogPrefix).runRounds();
+    pool.getShards().forEach(shard -> shard.connectNodes(TrafficClass.CONTROL));
+    for (ClientShard shard : getReaderPool().getShards()) {
+      shard.connectNodes(TrafficClass.CONTROL);
+      shard.connectNodes(TrafficClass.BULK);
+    }
+    return warmUp;
   }
 
   @Override
@@ -236,8 +276,9 @@ public class ClientCore implements PuffinClient {
     return new ReaderHandle(shard.gate(), shard.reads(), name);
   }
 
-  private CompletableFuture<LogWriter> submitOpen(LogName name, long epoch) {
-    return pool.selectWriterShard().openWriter(name, epoch);
+  private CompletableFuture<LogWriter> submitOpen(
+      LogName name, long epoch, @Nullable CompletionStage<?> release) {
+    return pool.selectWriterShard().openWriter(name, epoch, release);
   }
 
   private long sumCounter(Counters.Name name) {

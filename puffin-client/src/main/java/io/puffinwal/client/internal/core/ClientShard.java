@@ -6,14 +6,18 @@ import io.puffinwal.client.internal.cluster.ClientSettings;
 import io.puffinwal.client.internal.cluster.ClusterView;
 import io.puffinwal.client.internal.cluster.Counters;
 import io.puffinwal.client.internal.cluster.LoopGate;
+import io.puffinwal.client.internal.cluster.Scope;
 import io.puffinwal.client.internal.reader.ReadService;
 import io.puffinwal.client.internal.reader.SharedReadState;
 import io.puffinwal.client.internal.writer.WriteService;
 import io.puffinwal.protocol.LogName;
+import io.puffinwal.protocol.message.TrafficClass;
 import io.puffinwal.runtime.EventLoop;
 import io.puffinwal.runtime.Network;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
@@ -41,12 +45,30 @@ record ClientShard(
     return new ClientShard(gate, cluster, reads, writes, new AtomicInteger());
   }
 
-  CompletableFuture<LogWriter> openWriter(LogName name, long epoch) {
+  CompletableFuture<LogWriter> openWriter(
+      LogName name, long epoch, @Nullable CompletionStage<?> release) {
     pendingOpenCount.incrementAndGet();
     CompletableFuture<LogWriter> opened =
-        gate.submit(future -> writes.openWriter(name, epoch, future));
+        gate.submit(
+            future -> {
+              Executor barrier =
+                  release == null ? Runnable::run : new ReleaseBarrier(cluster, gate, release);
+              writes.openWriter(name, epoch, barrier, future);
+            });
     opened.whenComplete((writer, failure) -> pendingOpenCount.decrementAndGet()).isDone();
     return opened;
+  }
+
+  /** Starts to connect to every node once the cluster state is known. */
+  void connectNodes(TrafficClass trafficClass) {
+    Runnable connect =
+        () ->
+            cluster
+                .getState()
+                .nodes()
+                .keySet()
+                .forEach(nodeId -> cluster.getChannel(nodeId, trafficClass).connect());
+    gate.tryExecute(() -> cluster.runWhenReady(new Scope(cause -> {}), connect));
   }
 
   /** Returns the number of writers that are open or being opened. */

@@ -28,6 +28,7 @@ import io.puffinwal.runtime.Backoff;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -53,6 +54,10 @@ final class LogOpener {
   private final QuorumLogId metadataLogId;
   private final long requestedEpoch;
   private final long ownerId;
+
+  /** Runs step 2, the first that fences an existing log's owner. To the nodes it is a delay. */
+  private final Executor fenceBarrier;
+
   private final Consumer<OpenedLog> onOpened;
   private final Backoff backoff = QuorumBackoff.createOpenBackoff();
   private int attemptCount;
@@ -70,10 +75,12 @@ final class LogOpener {
       Scope operation,
       LogName name,
       long requestedEpoch,
+      Executor fenceBarrier,
       Consumer<OpenedLog> onOpened) {
     this.context = context;
     this.operation = operation;
     this.requestedEpoch = requestedEpoch;
+    this.fenceBarrier = fenceBarrier;
     this.onOpened = onOpened;
     cluster = context.cluster();
     metadataLogId = cluster.getState().getMetadataLogId(name);
@@ -193,10 +200,15 @@ final class LogOpener {
         return;
       }
       Segment segment = entry.findOpenSegment();
-      Attempt next = abandonFor(promise);
-      if (next != null && segment != null) {
-        next.sealSegment(segment, StatusCall.limitTombstoneGeneration(tombstoneGeneration, votes));
-      }
+      long confirmedGeneration = StatusCall.limitTombstoneGeneration(tombstoneGeneration, votes);
+      finish();
+      fenceBarrier.execute(
+          () -> {
+            Attempt next = operation.isEnded() ? null : abandonFor(promise);
+            if (next != null && segment != null) {
+              next.sealSegment(segment, confirmedGeneration);
+            }
+          });
     }
 
     /** Returns null after failing the scope if the entry is invalid. */

@@ -23,6 +23,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 
 /**
@@ -79,7 +80,8 @@ public final class WriteService implements Watcher {
   }
 
   /** R9. An {@code epoch} of 0 means one above the log's current epoch. */
-  public void openWriter(LogName name, long epoch, CompletableFuture<LogWriter> future) {
+  public void openWriter(
+      LogName name, long epoch, Executor fenceBarrier, CompletableFuture<LogWriter> future) {
     Scope operation =
         cluster.getOperations().startOperation("openWriter", name, future::completeExceptionally);
     Consumer<OpenedLog> onOpened =
@@ -95,7 +97,8 @@ public final class WriteService implements Watcher {
             writer.close();
           }
         };
-    Runnable open = () -> new LogOpener(context, operation, name, epoch, onOpened).start();
+    Runnable open =
+        () -> new LogOpener(context, operation, name, epoch, fenceBarrier, onOpened).start();
     cluster.runWhenReady(operation, () -> opens.submit(operation, open));
   }
 

@@ -1,0 +1,131 @@
+package io.puffinwal.client.internal.handover;
+
+import static java.util.Objects.requireNonNull;
+
+import io.puffinwal.client.ClosedException;
+import io.puffinwal.client.FencedException;
+import io.puffinwal.client.LogRecord;
+import io.puffinwal.client.LogStandby;
+import io.puffinwal.client.LogWriter;
+import io.puffinwal.client.PuffinClient;
+import io.puffinwal.client.internal.cluster.ClientFuture;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tails a log until its own open returns, then replays what the tail has not delivered. The replay
+ * starts only after the tail's last handler call has returned. Thread-safe.
+ */
+public final class Standby implements LogStandby {
+  private final PuffinClient client;
+  private final String name;
+  private final long startSequence;
+  private final Consumer<List<LogRecord>> pageHandler;
+  private final PageSubscriber tail = new PageSubscriber(this::deliverPage);
+  private final PageSubscriber replay = new PageSubscriber(this::deliverPage);
+  private final CompletableFuture<Void> tailEnd;
+  private final AtomicBoolean isTakingOver = new AtomicBoolean();
+  private volatile long nextSequence;
+
+  /** Completes and is replaced after each page. Fails for good when the standby has ended. */
+  private volatile CompletableFuture<Void> nextDelivery = new ClientFuture<>();
+
+  public Standby(
+      PuffinClient client, String name, long startSequence, Consumer<List<LogRecord>> pageHandler) {
+    this.client = client;
+    this.name = name;
+    this.startSequence = startSequence;
+    this.pageHandler = requireNonNull(pageHandler);
+    nextSequence = startSequence;
+    tailEnd =
+        tail.getEnd()
+            .whenComplete(
+                (result, failure) ->
+                    nextDelivery.completeExceptionally(
+                        failure == null ? createClosedException() : failure));
+    client.openReader(name).tailRecords(startSequence).subscribe(tail);
+  }
+
+  @Override
+  public String getName() {
+    return name;
+  }
+
+  @Override
+  public long getNextSequence() {
+    return nextSequence;
+  }
+
+  @Override
+  public CompletableFuture<Void> waitForCatchUp() {
+    return client
+        .openReader(name)
+        .getRange()
+        .thenCompose(range -> waitForSequence(range.endSequenceExclusive()));
+  }
+
+  @Override
+  public CompletableFuture<LogWriter> takeOverLog(CompletionStage<?> release) {
+    requireNonNull(release);
+    if (isTakingOver.getAndSet(true)) {
+      throw new IllegalStateException("A standby takes over only once: log=" + name);
+    }
+    CompletableFuture<LogWriter> open =
+        tail.isStopped()
+            ? CompletableFuture.failedFuture(createClosedException())
+            : client.openWriterAfter(name, release);
+    // The tail's failure takes precedence over that of the open.
+    CompletableFuture<LogWriter> takeover =
+        open.whenComplete((writer, failure) -> tail.stopDelivery(null))
+            .handle((writer, failure) -> true)
+            .thenCompose(stopped -> tailEnd)
+            .thenCompose(ended -> open)
+            .thenCompose(this::replayRemainder);
+    return WriterFutures.forwardWriter(
+        takeover.whenComplete((writer, failure) -> WriterFutures.closeOnFailure(open, failure)));
+  }
+
+  @Override
+  public void close() {
+    tail.stopDelivery(createClosedException());
+    replay.stopDelivery(createClosedException());
+  }
+
+  private CompletableFuture<LogWriter> replayRemainder(LogWriter writer) {
+    long settledEnd = writer.getSettledEndSequence();
+    if (nextSequence == settledEnd) {
+      return CompletableFuture.completedFuture(writer);
+    }
+    if (nextSequence > settledEnd && startSequence <= settledEnd) {
+      // Only a later owner can have committed the records beyond the settled end.
+      throw new FencedException(name, writer.getEpoch(), writer.getEpoch() + 1);
+    }
+    writer.replayRecords(nextSequence).subscribe(replay);
+    return replay.getEnd().thenApply(ended -> writer);
+  }
+
+  private CompletableFuture<Void> waitForSequence(long endSequence) {
+    CompletableFuture<Void> delivery = nextDelivery;
+    return !delivery.isDone() && nextSequence >= endSequence
+        ? CompletableFuture.<@Nullable Void>completedFuture(null)
+        : delivery.thenCompose(delivered -> waitForSequence(endSequence));
+  }
+
+  private void deliverPage(List<LogRecord> page) {
+    pageHandler.accept(page);
+    nextSequence = page.get(page.size() - 1).sequence() + 1;
+    CompletableFuture<Void> delivery = nextDelivery;
+    if (!delivery.isDone()) {
+      nextDelivery = new ClientFuture<>();
+      delivery.complete(null);
+    }
+  }
+
+  private ClosedException createClosedException() {
+    return new ClosedException("Standby is closed or has taken over: log=" + name + ".");
+  }
+}

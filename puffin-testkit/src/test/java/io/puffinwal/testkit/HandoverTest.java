@@ -1,0 +1,154 @@
+package io.puffinwal.testkit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.puffinwal.client.AppendOutcome;
+import io.puffinwal.client.ClosedException;
+import io.puffinwal.client.LogRange;
+import io.puffinwal.client.LogRecord;
+import io.puffinwal.client.LogStandby;
+import io.puffinwal.client.LogWriter;
+import io.puffinwal.client.OutcomeUnknownException;
+import io.puffinwal.client.PuffinClient;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Standbys and the warm-up on real threads, with a callback executor. */
+@Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class HandoverTest {
+  private static final String LOG_NAME = "ledger/0";
+  private static final byte[] PAYLOAD = {1};
+
+  private final TestCluster cluster = TestCluster.start();
+  private final ExecutorService executor = Executors.newCachedThreadPool();
+  private final PuffinClient client =
+      PuffinClient.createBuilder(cluster.getEndpoints())
+          .setOperationTimeout(Duration.ofMinutes(2))
+          .setCallbackExecutor(executor)
+          .build();
+  private final LogWriter owner = client.openWriter(LOG_NAME).join();
+  private final List<LogRecord> records = new CopyOnWriteArrayList<>();
+
+  @AfterEach
+  void closeCluster() {
+    client.close();
+    executor.shutdown();
+    cluster.close();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"COMMITTED, 2", "ABSENT, 1"})
+  void deliversAnUnknownAppendOnlyIfItCommits(AppendOutcome outcome, int expectedCount) {
+    owner.appendRecord(PAYLOAD).join();
+    LogStandby standby = client.openStandby(LOG_NAME, 0, records::addAll);
+    standby.waitForCatchUp().join();
+    cluster.forceUnknownOutcome(LOG_NAME, outcome);
+    assertThatThrownBy(owner.appendRecord(PAYLOAD)::join)
+        .hasCauseInstanceOf(OutcomeUnknownException.class);
+
+    LogWriter successor = standby.takeOverLog().join();
+
+    assertThat(successor.appendRecord(PAYLOAD).join()).isEqualTo(expectedCount);
+    assertThat(records).hasSize(expectedCount);
+    assertThatThrownBy(standby::takeOverLog).isInstanceOf(IllegalStateException.class);
+  }
+
+  @Test
+  void returnsTheWriterOnlyAfterARunningHandlerCall() {
+    var handlerStart = new CompletableFuture<Boolean>();
+    var handlerEnd = new CompletableFuture<Boolean>();
+    owner.appendRecord(PAYLOAD).join();
+    LogStandby standby =
+        client.openStandby(
+            LOG_NAME,
+            0,
+            page -> {
+              handlerStart.complete(true);
+              handlerEnd.join();
+              records.addAll(page);
+            });
+    handlerStart.join();
+    owner.appendRecord(PAYLOAD).join();
+
+    CompletableFuture<LogWriter> takeover = standby.takeOverLog();
+    while (client.getMetrics().openedWriterCount() < 2) {
+      client.openReader(LOG_NAME).getRange().join();
+    }
+    assertThat(takeover).isNotDone();
+    handlerEnd.complete(true);
+
+    assertThat(takeover.join().getSettledEndSequence()).isEqualTo(2);
+    assertThat(records).extracting(LogRecord::sequence).containsExactly(0L, 1L);
+  }
+
+  @Test
+  void takesOverIfTheReleaseCallbackThrows() {
+    LogStandby standby = client.openStandby(LOG_NAME, 0, records::addAll);
+
+    var writers =
+        client.handOverLogs(
+            List.of(standby),
+            _ -> {
+              throw new IllegalStateException("The owner is unreachable.");
+            });
+
+    assertThat(writers.getFirst().join().getEpoch()).isGreaterThan(owner.getEpoch());
+  }
+
+  @Test
+  void fencesNobodyAfterAHandlerFailureOrAClose() {
+    owner.appendRecord(PAYLOAD).join();
+    var handlerFailure = new IllegalStateException("The record is invalid.");
+    LogStandby failed =
+        client.openStandby(
+            LOG_NAME,
+            0,
+            _ -> {
+              throw handlerFailure;
+            });
+    LogStandby closed = client.openStandby(LOG_NAME, 0, records::addAll);
+    closed.close();
+
+    assertThatThrownBy(failed.waitForCatchUp()::join).hasCause(handlerFailure);
+    assertThatThrownBy(failed.takeOverLog()::join).hasCause(handlerFailure);
+    assertThatThrownBy(closed.takeOverLog()::join).hasCauseInstanceOf(ClosedException.class);
+    assertThat(failed.getNextSequence()).isZero();
+    assertThat(owner.appendRecord(PAYLOAD).join()).isEqualTo(1);
+  }
+
+  @Test
+  void closesTheWriterOfAStandbyThatStartsBeyondTheEnd() {
+    LogStandby standby = client.openStandby(LOG_NAME, 7, records::addAll);
+
+    assertThatThrownBy(standby.takeOverLog()::join)
+        .hasCauseInstanceOf(IllegalArgumentException.class);
+    owner.close();
+    while (client.getMetrics().activeWriterCount() > 0) {
+      client.openReader(LOG_NAME).getRange().join();
+    }
+  }
+
+  @Test
+  @Tag("slow")
+  void warmsUpTwiceAtOnceWithoutTouchingAnApplicationLog() {
+    CompletableFuture.allOf(client.prepareTakeovers("ledger/"), client.prepareTakeovers("ledger/"))
+        .join();
+
+    assertThat(client.openReader(LOG_NAME).getRange().join())
+        .isEqualTo(new LogRange(owner.getEpoch(), 0, 0));
+    assertThat(client.listLogs("").join()).hasSize(129);
+    assertThat(client.listLogs("ledger/puffin-warm-up-").join()).hasSize(128);
+    assertThat(owner.appendRecord(PAYLOAD).join()).isZero();
+  }
+}
