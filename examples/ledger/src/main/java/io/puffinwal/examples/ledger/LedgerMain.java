@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.puffinwal.client.LogRange;
 import io.puffinwal.client.LogReader;
+import io.puffinwal.client.LogWriter;
 import io.puffinwal.client.PuffinClient;
 import io.puffinwal.client.PuffinClientBuilder;
 import io.puffinwal.client.TruncatedException;
@@ -11,10 +12,12 @@ import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
 import java.nio.file.Path;
-import java.util.HashMap;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -28,12 +31,15 @@ public final class LedgerMain {
   private static final int MAX_PENDING_REQUEST_COUNT = 10_000;
   private static final String REQUEST_SYNTAX =
       "own SHARD | pay SHARD PAYER NUMBER PAYEE CENTS | release SHARD | balances SHARD"
-          + " | balance SHARD ACCOUNT | feed PREFIX FILE";
+          + " | balance SHARD ACCOUNT | feed PREFIX FILE"
+          + " | prepare PREFIX | standby SHARD | handover | released SHARD";
   private static final Map<String, Integer> WORD_COUNT_BY_VERB =
-      Map.of("pay", 6, "balance", 3, "feed", 3);
+      Map.of("pay", 6, "balance", 3, "feed", 3, "handover", 1);
 
   private final PuffinClient client;
-  private final Map<String, ShardOwner> ownerByShard = new HashMap<>();
+  private final Map<String, ShardOwner> ownerByShard = new ConcurrentHashMap<>();
+  private final Map<String, ShardStandby> standbyByShard = new TreeMap<>();
+  private final Map<String, CompletableFuture<Boolean>> releaseByShard = new ConcurrentHashMap<>();
 
   private final Semaphore requestPermits = new Semaphore(MAX_PENDING_REQUEST_COUNT);
   private final Executor callbackExecutor;
@@ -97,7 +103,7 @@ public final class LedgerMain {
     if (words.size() != WORD_COUNT_BY_VERB.getOrDefault(verb, 2)) {
       throw new IllegalArgumentException("Expected: " + REQUEST_SYNTAX);
     }
-    String shard = words.get(1);
+    String shard = words.size() > 1 ? words.get(1) : "";
     return switch (verb) {
       case "pay" ->
           getOwner(shard)
@@ -110,6 +116,10 @@ public final class LedgerMain {
       case "balance" -> getOwner(shard).readBalanceCents(Integer.parseInt(words.get(2)));
       case "own" -> queueAnswer(ownShard(shard));
       case "release" -> queueAnswer(releaseShard(shard));
+      case "prepare" -> client.prepareTakeovers(words.get(1)).thenApply(prepared -> "PREPARED");
+      case "standby" -> queueAnswer(followShard(shard));
+      case "handover" -> handOverShards();
+      case "released" -> queueAnswer(confirmRelease(shard));
       case "balances" -> queueAnswer(readState(shard).getAccounts());
       case "feed" -> {
         WarehouseFeed.runFeed(client, words.get(1), Path.of(words.get(2)));
@@ -125,12 +135,63 @@ public final class LedgerMain {
   }
 
   private String ownShard(String shard) {
-    ShardOwner owner = ShardOwner.takeOverShard(client, shard);
+    ShardStandby standby = standbyByShard.remove(shard);
+    ShardOwner owner =
+        standby == null ? ShardOwner.takeOverShard(client, shard) : standby.takeOverShard(client);
     ShardOwner previousOwner = ownerByShard.put(shard, owner);
     if (previousOwner != null) {
       previousOwner.releaseShard();
     }
     return "OWNED epoch=" + owner.getEpoch();
+  }
+
+  private String followShard(String shard) {
+    if (ownerByShard.containsKey(shard)) {
+      throw new IllegalArgumentException("Shard is owned here; first send: release " + shard);
+    }
+    ShardStandby previous = standbyByShard.put(shard, ShardStandby.followShard(client, shard));
+    if (previous != null) {
+      previous.log().close();
+    }
+    return "FOLLOWING";
+  }
+
+  /** Takes over the shard of every standby. Each accepts payments as soon as it has moved. */
+  private CompletableFuture<String> handOverShards() {
+    List<ShardStandby> standbys = List.copyOf(standbyByShard.values());
+    standbyByShard.clear();
+    List<CompletableFuture<LogWriter>> writers =
+        client.handOverLogs(
+            standbys.stream().map(ShardStandby::log).toList(), this::requestRelease);
+    List<CompletableFuture<?>> moves = new ArrayList<>();
+    for (int index = 0; index < standbys.size(); index++) {
+      ShardState state = standbys.get(index).state();
+      moves.add(
+          writers
+              .get(index)
+              .thenAccept(
+                  writer ->
+                      ownerByShard.put(writer.getName(), new ShardOwner(client, writer, state))));
+    }
+    return CompletableFuture.allOf(moves.toArray(CompletableFuture<?>[]::new))
+        .thenApply(moved -> "OWNED shardCount=" + moves.size());
+  }
+
+  /** Prints a request for the old owner. A real service would send it as an RPC. */
+  private CompletableFuture<Boolean> requestRelease(String shard) {
+    var release = new CompletableFuture<Boolean>();
+    releaseByShard.put(shard, release);
+    System.out.println("release " + shard);
+    return release;
+  }
+
+  private String confirmRelease(String shard) {
+    CompletableFuture<Boolean> release = releaseByShard.remove(shard);
+    if (release == null) {
+      throw new IllegalArgumentException("No release was requested: shard=" + shard);
+    }
+    release.complete(true);
+    return "CONFIRMED";
   }
 
   private String releaseShard(String shard) {

@@ -39,7 +39,8 @@ final class ShardOwner {
   /** Whether the last append, and therefore every earlier one, is committed. */
   private CompletableFuture<Boolean> lastAppendCommitted = CompletableFuture.completedFuture(true);
 
-  private ShardOwner(PuffinClient client, LogWriter writer, ShardState state) {
+  /** {@code state} must reflect every record below the settled end of {@code writer}. */
+  ShardOwner(PuffinClient client, LogWriter writer, ShardState state) {
     this.client = client;
     this.writer = writer;
     this.state = state;

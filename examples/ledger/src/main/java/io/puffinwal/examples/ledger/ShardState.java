@@ -1,6 +1,7 @@
 package io.puffinwal.examples.ledger;
 
 import io.puffinwal.client.LogReader;
+import io.puffinwal.client.LogRecord;
 import io.puffinwal.client.RecordIterator;
 import java.nio.ByteBuffer;
 import java.util.Collections;
@@ -49,7 +50,7 @@ final class ShardState {
   static ShardState replayLog(LogReader reader, long startSequence, long endSequence) {
     var state = new ShardState();
     try (RecordIterator records = reader.iterateRecords(startSequence, endSequence)) {
-      records.forEachRemaining(record -> state.applyRecord(ByteBuffer.wrap(record.payload())));
+      records.forEachRemaining(state::applyRecord);
     }
     return state;
   }
@@ -153,7 +154,8 @@ final class ShardState {
     return accounts.getOrDefault(id, new Account(OPENING_BALANCE_CENTS, 0));
   }
 
-  private void applyRecord(ByteBuffer record) {
+  void applyRecord(LogRecord logRecord) {
+    ByteBuffer record = ByteBuffer.wrap(logRecord.payload());
     byte type = record.get();
     switch (type) {
       case PAYMENT_TYPE -> applyPayment(readPayment(record));

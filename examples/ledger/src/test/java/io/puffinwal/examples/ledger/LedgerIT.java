@@ -78,12 +78,7 @@ class LedgerIT {
   @Test
   void appliesEveryPaymentExactlyOnceWhileOwnersAreKilledAndPaused(@TempDir Path directory)
       throws Exception {
-    cluster =
-        LocalCluster.create(
-            directory, LocalClusterSpec.createDefault().withNodeCapacityBytes(256 << 20));
-    cluster.start();
-    Arrays.stream(expectedBalances)
-        .forEach(balances -> Arrays.fill(balances, OPENING_BALANCE_CENTS));
+    startCluster(directory);
 
     Path warehouseFile = directory.resolve("payments.tsv");
     LedgerProcess feed = startFeed(warehouseFile);
@@ -119,9 +114,54 @@ class LedgerIT {
                 .collect(Collectors.groupingBy(CompletableFuture::join, Collectors.counting())));
   }
 
+  @Test
+  void appliesEveryPaymentExactlyOnceAcrossStandbys(@TempDir Path directory) throws Exception {
+    startCluster(directory);
+    LedgerProcess owner = startOwner();
+    LedgerProcess successor = startProcess();
+    assertThat(successor.sendRequest("prepare scratch/").join()).isEqualTo("PREPARED");
+    sendToEveryShard(successor, "standby", "FOLLOWING");
+    submitNewPayments(owner);
+
+    CompletableFuture<String> handover = successor.sendRequest("handover");
+    for (int count = 0; count < SHARD_COUNT; count++) {
+      String request = successor.takePrintedRequest();
+      assertThat(owner.sendRequest(request).join()).isEqualTo("RELEASED");
+      assertThat(successor.sendRequest(request.replace("release", "released")).join())
+          .isEqualTo("CONFIRMED");
+    }
+    assertThat(handover.join()).isEqualTo("OWNED shardCount=" + SHARD_COUNT);
+    payments.forEach(payment -> payment.answers().forEach(CompletableFuture::join));
+    assertThat(payments).allMatch(TrackedPayment::isAcknowledged);
+
+    sendToEveryShard(owner, "standby", "FOLLOWING");
+    submitNewPayments(successor);
+    successor.kill();
+    takeOverShards(owner);
+
+    payments.forEach(payment -> payment.answers().forEach(CompletableFuture::join));
+    payments.forEach(LedgerIT::assertAppliedOnce);
+    try (PuffinClient client = cluster.createClientBuilder().build()) {
+      IntStream.range(0, SHARD_COUNT).forEach(shard -> assertBalances(client, shard));
+    }
+  }
+
+  private void startCluster(Path directory) throws Exception {
+    cluster =
+        LocalCluster.create(
+            directory, LocalClusterSpec.createDefault().withNodeCapacityBytes(256 << 20));
+    cluster.start();
+    Arrays.stream(expectedBalances)
+        .forEach(balances -> Arrays.fill(balances, OPENING_BALANCE_CENTS));
+  }
+
+  private LedgerProcess startProcess() throws Exception {
+    processes.add(new LedgerProcess(cluster.getEndpoints()));
+    return processes.getLast();
+  }
+
   private LedgerProcess startFeed(Path warehouseFile) throws Exception {
-    var feed = new LedgerProcess(cluster.getEndpoints());
-    processes.add(feed);
+    LedgerProcess feed = startProcess();
     var _ = feed.sendRequest("feed shard- " + warehouseFile).thenAccept(System.out::println);
     try (PuffinClient client =
         cluster.createClientBuilder().setOperationTimeout(FEED_TIMEOUT).build()) {
@@ -172,10 +212,12 @@ class LedgerIT {
     return successor;
   }
 
-  /** Starts a process, lets it take over every shard, and resubmits the unacknowledged payments. */
   private LedgerProcess startOwner() throws Exception {
-    var owner = new LedgerProcess(cluster.getEndpoints());
-    processes.add(owner);
+    return takeOverShards(startProcess());
+  }
+
+  /** Lets {@code owner} take over every shard, and resubmits the unacknowledged payments. */
+  private LedgerProcess takeOverShards(LedgerProcess owner) {
     sendToEveryShard(owner, "own", "OWNED");
     List<ShardState> states;
     try (PuffinClient client = cluster.createClientBuilder().build()) {

@@ -7,8 +7,10 @@ import java.io.UncheckedIOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.LinkedBlockingQueue;
 
 /** A {@link LedgerMain} in its own JVM. Requests are sent by one thread. */
 final class LedgerProcess implements AutoCloseable {
@@ -18,6 +20,7 @@ final class LedgerProcess implements AutoCloseable {
   private final Process process;
   private final Thread answerReader;
   private final Map<String, CompletableFuture<String>> answerByRequest = new ConcurrentHashMap<>();
+  private final BlockingQueue<String> printedRequests = new LinkedBlockingQueue<>();
 
   LedgerProcess(String endpoints) throws IOException {
     process =
@@ -45,6 +48,11 @@ final class LedgerProcess implements AutoCloseable {
     return answer;
   }
 
+  /** Waits for the next request that this process prints for another. */
+  String takePrintedRequest() throws InterruptedException {
+    return printedRequests.take();
+  }
+
   void sendSignal(String signalName) throws IOException, InterruptedException {
     String command = "kill -" + signalName + " " + process.pid();
     assertThat(new ProcessBuilder("sh", "-c", command).start().waitFor()).isZero();
@@ -67,6 +75,13 @@ final class LedgerProcess implements AutoCloseable {
         .inputReader()
         .lines()
         .map(line -> line.split(" -> ", 2))
-        .forEach(parts -> answerByRequest.remove(parts[0]).complete(parts[1]));
+        .forEach(
+            parts -> {
+              if (parts.length == 1) {
+                printedRequests.add(parts[0]);
+              } else {
+                answerByRequest.remove(parts[0]).complete(parts[1]);
+              }
+            });
   }
 }
