@@ -19,6 +19,32 @@ public interface LogDriver extends AutoCloseable {
     void acceptRecord(long sequence, ByteBuffer payload);
   }
 
+  /** A log's next owner, which reads ahead without fencing. */
+  interface Standby {
+    /** Fences after {@code release}, and completes when the sink has every recovered record. */
+    CompletableFuture<LogOwner> takeOverLog(CompletableFuture<?> release);
+  }
+
+  /** Warms the client up on logs under {@code scratchLogPrefix}, if it has a way to. */
+  default CompletableFuture<Void> prepareTakeovers(String scratchLogPrefix) {
+    return CompletableFuture.completedFuture(null);
+  }
+
+  /** Starts a standby. By default it reads only after its open. */
+  default Standby openStandby(String logName, long startInclusive, RecordSink sink) {
+    return release ->
+        release
+            .thenCompose(_ -> openWriter(logName))
+            .thenCompose(
+                owner ->
+                    readRange(
+                            logName,
+                            new SequenceRange(
+                                startInclusive, owner.getRecoveredRange().endExclusive()),
+                            sink)
+                        .thenApply(_ -> owner));
+  }
+
   /** Creates the log or fences its owner, and completes when the log is writable. */
   CompletableFuture<LogOwner> openWriter(String logName);
 

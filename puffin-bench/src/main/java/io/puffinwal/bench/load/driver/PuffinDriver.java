@@ -4,6 +4,7 @@ import io.puffinwal.client.AppendLatencyBucket;
 import io.puffinwal.client.AppendRejectedException;
 import io.puffinwal.client.BackpressureException;
 import io.puffinwal.client.LogRecord;
+import io.puffinwal.client.LogStandby;
 import io.puffinwal.client.LogWriter;
 import io.puffinwal.client.PuffinClient;
 import java.nio.ByteBuffer;
@@ -21,13 +22,19 @@ public final class PuffinDriver implements LogDriver {
 
   @Override
   public CompletableFuture<LogOwner> openWriter(String logName) {
-    return client
-        .openWriter(logName)
-        .thenApply(
-            writer ->
-                new Owner(
-                    writer,
-                    new SequenceRange(writer.getStartSequence(), writer.getSettledEndSequence())));
+    return client.openWriter(logName).thenApply(PuffinDriver::createOwner);
+  }
+
+  @Override
+  public CompletableFuture<Void> prepareTakeovers(String scratchLogPrefix) {
+    return client.prepareTakeovers(scratchLogPrefix);
+  }
+
+  @Override
+  public Standby openStandby(String logName, long startInclusive, RecordSink sink) {
+    LogStandby standby =
+        client.openStandby(logName, startInclusive, page -> deliverPage(page, sink));
+    return release -> standby.takeOverLog(release).thenApply(PuffinDriver::createOwner);
   }
 
   @Override
@@ -74,6 +81,17 @@ public final class PuffinDriver implements LogDriver {
     client.close();
   }
 
+  private static LogOwner createOwner(LogWriter writer) {
+    return new Owner(
+        writer, new SequenceRange(writer.getStartSequence(), writer.getSettledEndSequence()));
+  }
+
+  private static void deliverPage(List<LogRecord> records, RecordSink sink) {
+    for (LogRecord record : records) {
+      sink.acceptRecord(record.sequence(), ByteBuffer.wrap(record.payload()));
+    }
+  }
+
   private static CompletableFuture<Void> consumeRecords(
       Flow.Publisher<List<LogRecord>> publisher, RecordSink sink) {
     var completion = new CompletableFuture<Void>();
@@ -91,9 +109,7 @@ public final class PuffinDriver implements LogDriver {
 
     @Override
     public void onNext(List<LogRecord> records) {
-      for (LogRecord record : records) {
-        sink.acceptRecord(record.sequence(), ByteBuffer.wrap(record.payload()));
-      }
+      deliverPage(records, sink);
     }
 
     @Override

@@ -89,6 +89,9 @@ public final class LoadProcess {
             .filter(logIndex -> plan.getInitialOwner(logIndex) == settings.processIndex())
             .boxed()
             .toList();
+    if (plan.hasStandbys() && logs.isEmpty()) {
+      driver.prepareTakeovers("bench-scratch-" + settings.processIndex() + "-").join();
+    }
     statusPrinter.accept("Opening %,d logs".formatted(workload.logs));
     long startNanoTime = System.nanoTime();
     var firstFailure = new AtomicReference<IOException>();

@@ -16,6 +16,7 @@ final class RecordVerifier {
 
   private final RunContext context;
   private final int logIndex;
+  private final long startSequence;
   private volatile long nextSequence;
   private long lastEpoch;
   private long byteCount;
@@ -23,6 +24,7 @@ final class RecordVerifier {
   RecordVerifier(RunContext context, int logIndex, long startSequence) {
     this.context = context;
     this.logIndex = logIndex;
+    this.startSequence = startSequence;
     nextSequence = startSequence;
   }
 
@@ -40,17 +42,17 @@ final class RecordVerifier {
     }
     var verifier = new RecordVerifier(context, logIndex, range.startInclusive());
     return read.apply(verifier.createSink(observer))
-        .thenRun(
-            () -> {
-              if (verifier.nextSequence != range.endExclusive()) {
-                context.reportViolation(
-                    logIndex,
-                    "read ended at sequence %d, expected %d"
-                        .formatted(verifier.nextSequence, range.endExclusive()));
-              }
-              context.addCount(recordCounter, verifier.nextSequence - range.startInclusive());
-              context.addCount(byteCounter, verifier.byteCount);
-            });
+        .thenRun(() -> verifier.finishRange(range.endExclusive(), recordCounter, byteCounter));
+  }
+
+  /** Checks that the read has ended at {@code endSequence}, and adds its size to the counters. */
+  void finishRange(long endSequence, Counter recordCounter, Counter byteCounter) {
+    if (nextSequence != endSequence) {
+      context.reportViolation(
+          logIndex, "read ended at sequence %d, expected %d".formatted(nextSequence, endSequence));
+    }
+    context.addCount(recordCounter, nextSequence - startSequence);
+    context.addCount(byteCounter, byteCount);
   }
 
   /** Thread-safe. */

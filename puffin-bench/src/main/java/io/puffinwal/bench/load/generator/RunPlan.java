@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
@@ -28,6 +29,7 @@ public final class RunPlan {
   private final int[] tailingProcesses;
   private final long[] earliestMoveNanos;
   private final long[] processLossNanos;
+  private final long[] deployReleaseNanos;
   private final List<Integer> liveProcesses;
   private final BitSet movedLogs = new BitSet();
   private final BitSet truncatedLogs = new BitSet();
@@ -54,6 +56,7 @@ public final class RunPlan {
     Arrays.fill(processLossNanos, Long.MAX_VALUE);
     earliestMoveNanos = new long[workload.logs];
     Arrays.fill(earliestMoveNanos, Long.MIN_VALUE);
+    deployReleaseNanos = new long[workload.logs];
     initialOwners = new int[workload.logs];
     List<Integer> dealOrder = shuffleLogs();
     for (int position = 0; position < workload.logs; position++) {
@@ -84,17 +87,20 @@ public final class RunPlan {
       boolean isKilled =
           Math.round((step + 1) * deploy.killedFraction) > Math.round(step * deploy.killedFraction);
       Move.Kind kind = isKilled ? Move.Kind.FORCED : Move.Kind.GRACEFUL;
-      long openNanos = releaseNanos + (isKilled ? 0 : workload.takeovers.handoverDelay.toNanos());
+      long delayNanos = isKilled ? 0 : workload.takeovers.handoverDelay.toNanos();
       processLossNanos[process] = releaseNanos;
       for (int logIndex = 0; logIndex < workload.logs; logIndex++) {
         if (initialOwners[logIndex] == process) {
+          deployReleaseNanos[logIndex] =
+              releaseNanos + (isKilled ? 0 : computeSpreadNanos(logIndex));
+          long openNanos = deployReleaseNanos[logIndex] + delayNanos;
           moves.add(
               new Move(
                   logIndex,
                   process,
                   process + 1,
                   kind,
-                  releaseNanos,
+                  deployReleaseNanos[logIndex],
                   openNanos,
                   0,
                   deploy.replay,
@@ -103,6 +109,23 @@ public final class RunPlan {
         }
       }
     }
+    moves.sort(Comparator.comparingLong(Move::releaseNanos));
+  }
+
+  /** Multiplies by a prime, so that the order does not follow the popularity rank. */
+  private long computeSpreadNanos(int logIndex) {
+    return workload.deploy.spread.toNanos() / workload.logs * (logIndex * 7919L % workload.logs);
+  }
+
+  boolean hasStandbys() {
+    return hasDeploy() && workload.deploy.standbyLead.isPositive();
+  }
+
+  /** Returns when the log's next owner starts its standby. Valid if {@link #hasStandbys}. */
+  long getStandbyNanos(int logIndex) {
+    return processLossNanos[initialOwners[logIndex]]
+        - workload.deploy.standbyLead.toNanos()
+        + computeSpreadNanos(logIndex);
   }
 
   private boolean hasDeploy() {
@@ -277,7 +300,7 @@ public final class RunPlan {
     if (!hasDeploy()) {
       return true;
     }
-    long elapsedNanos = scheduledNanos - processLossNanos[initialOwners[logIndex]];
+    long elapsedNanos = scheduledNanos - deployReleaseNanos[logIndex];
     return elapsedNanos >= -SPACING_NANOS / 2 && elapsedNanos < SPACING_NANOS;
   }
 

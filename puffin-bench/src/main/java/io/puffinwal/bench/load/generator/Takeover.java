@@ -1,9 +1,12 @@
 package io.puffinwal.bench.load.generator;
 
+import io.puffinwal.bench.load.driver.LogDriver;
+import io.puffinwal.bench.load.driver.LogOwner;
 import io.puffinwal.bench.load.result.Counter;
 import io.puffinwal.bench.load.result.Latency;
 import io.puffinwal.bench.load.workload.Workload.Replay;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /** Opens and replays a log as its new owner, and times each step. Confined to one thread. */
@@ -27,7 +30,67 @@ final class Takeover {
     boolean mass = move.kind() == Move.Kind.MASS;
     writableLatency = mass ? Latency.MASS_TAKEOVER : Latency.TAKEOVER;
     firstAppendLatency = mass ? Latency.MASS_TAKEOVER_FIRST_APPEND : Latency.TAKEOVER_FIRST_APPEND;
-    thread.loop.scheduleBulkTask(move.openNanos(), () -> openLog(thread, log, this::handleOpened));
+    if (thread.run.plan().hasStandbys()) {
+      thread.loop.scheduleBulkTask(
+          thread.run.plan().getStandbyNanos(move.logIndex()), this::startStandby);
+    } else {
+      thread.loop.scheduleBulkTask(move.openNanos(), this::openWithoutStandby);
+    }
+  }
+
+  private void openWithoutStandby() {
+    openLog(thread, log, this::handleOpened);
+  }
+
+  private void startStandby() {
+    thread.loop.handleCompletion(
+        thread.run.driver().getRange(thread.run.getLogName(move.logIndex())),
+        range -> followLog(range.startInclusive()),
+        _ -> handleStandbyFailure());
+  }
+
+  /** The processes have no channel, so the release counts as confirmed at the open time. */
+  private void followLog(long startSequence) {
+    var verifier = new RecordVerifier(thread.run, move.logIndex(), startSequence);
+    LogDriver.Standby standby =
+        thread
+            .run
+            .driver()
+            .openStandby(
+                thread.run.getLogName(move.logIndex()),
+                startSequence,
+                verifier.createSink((_, _) -> {}));
+    var release = new CompletableFuture<Boolean>();
+    thread.loop.scheduleBulkTask(
+        move.releaseNanos(),
+        () ->
+            thread.loop.handleCompletion(
+                standby.takeOverLog(release),
+                writer -> handleHandedOver(writer, verifier),
+                _ -> handleStandbyFailure()));
+    thread.loop.scheduleBulkTask(move.openNanos(), () -> release.complete(true));
+  }
+
+  private void handleHandedOver(LogOwner writer, RecordVerifier verifier) {
+    verifier.finishRange(
+        writer.getRecoveredRange().endExclusive(),
+        Counter.REPLAYED_RECORDS,
+        Counter.REPLAYED_BYTES);
+    opened = true;
+    thread.buffer.recordLatency(writableLatency, move.openNanos(), thread.getNanos());
+    log.attachSession(startSession(thread, move.logIndex(), writer), true);
+  }
+
+  /** Usually the owner has truncated the log before the standby caught up. */
+  private void handleStandbyFailure() {
+    thread.run.addCount(Counter.FAILED_STANDBYS, 1);
+    thread.loop.scheduleBulkTask(move.openNanos(), this::openWithoutStandby);
+  }
+
+  private static WriterSession startSession(ThreadContext thread, int logIndex, LogOwner writer) {
+    var session = new WriterSession(logIndex, writer);
+    thread.run.results().addLine(session.describeOwnership());
+    return session;
   }
 
   /** Replaces a writer that failed although no takeover was due, as an application would. */
@@ -50,11 +113,7 @@ final class Takeover {
     int logIndex = log.getLogIndex();
     thread.loop.handleCompletion(
         thread.run.driver().openWriter(thread.run.getLogName(logIndex)),
-        writer -> {
-          var session = new WriterSession(logIndex, writer);
-          thread.run.results().addLine(session.describeOwnership());
-          handler.accept(session);
-        },
+        writer -> handler.accept(startSession(thread, logIndex, writer)),
         failure -> {
           thread.run.reportFailure(Counter.OPERATION_FAILURES, "open", logIndex, failure);
           retryOpen(thread, log, handler);

@@ -20,6 +20,7 @@ public enum Counter {
   DELIVERED_RECORDS,
   REPLAYED_RECORDS,
   REPLAYED_BYTES,
+  FAILED_STANDBYS,
   CHECKED_RECORDS,
   CHECKED_BYTES,
   /** Logs whose final check or tailing reader could not finish. */

@@ -137,6 +137,12 @@ public final class Workload {
     /** The processes that stop without draining or closing their writers. */
     public double killedFraction = 0;
 
+    /** The time over which a process that is not killed releases its logs. */
+    public Duration spread = Duration.ZERO;
+
+    /** How long before the release a prepared replacement starts its standbys; 0 for a cold one. */
+    public Duration standbyLead = Duration.ZERO;
+
     public Replay replay = Replay.BACKGROUND;
   }
 

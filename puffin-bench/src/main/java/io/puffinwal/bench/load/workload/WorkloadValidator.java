@@ -62,6 +62,11 @@ public final class WorkloadValidator {
     checkRange("deploy.at", deploy.at, Duration.ZERO, workload.duration);
     checkRange(
         "deploy.duration", deploy.duration, Duration.ZERO, workload.duration.minus(deploy.at));
+    checkRange("deploy.spread", deploy.spread, Duration.ZERO, deploy.duration);
+    if (!deploy.standbyLead.isZero()) {
+      checkRange(
+          "deploy.standbyLead", deploy.standbyLead, deploy.spread, deploy.at.plus(workload.warmUp));
+    }
     if (!workload.massTakeovers.isEmpty() || workload.takeovers.rate > 0) {
       throw new WorkloadException("deploy cannot be combined with massTakeovers or takeovers.rate");
     }

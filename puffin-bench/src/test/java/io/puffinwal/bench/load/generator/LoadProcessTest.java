@@ -197,6 +197,21 @@ class LoadProcessTest {
   }
 
   @Test
+  void plannedDeployVerifiesTheRecordsOfEveryStandby() throws Exception {
+    Summary summary =
+        runWorkload(
+            Fault.NONE,
+            4,
+            "deploy={at: 300ms, duration: 600ms, killedFraction: 0.5, spread: 200ms, standbyLead: 300ms}");
+
+    assertThat(summary.takeoverFirstAppendMs().count()).isEqualTo(20);
+    assertThat(summary.replayMs()).isNull();
+    assertThat(summary.totals().get("replayed_records")).isPositive();
+    assertThat(summary.failedCount()).isZero();
+    assertThat(summary.isVerified()).isTrue();
+  }
+
+  @Test
   void reportsBulkRecordsSeparately() throws Exception {
     Summary summary =
         runWorkload(
