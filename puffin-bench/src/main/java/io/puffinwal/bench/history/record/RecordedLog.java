@@ -1,6 +1,7 @@
 package io.puffinwal.bench.history.record;
 
 import io.puffinwal.bench.history.Event;
+import io.puffinwal.bench.history.Event.ReadKind;
 import io.puffinwal.bench.history.HistoryWriter;
 import io.puffinwal.bench.history.Rule;
 import io.puffinwal.client.AppendOutcome;
@@ -10,6 +11,7 @@ import io.puffinwal.client.LogNotFoundException;
 import io.puffinwal.client.LogRange;
 import io.puffinwal.client.LogReader;
 import io.puffinwal.client.LogRecord;
+import io.puffinwal.client.LogStandby;
 import io.puffinwal.client.LogWriter;
 import io.puffinwal.client.OutcomeExpiredException;
 import io.puffinwal.client.OutcomeUnknownException;
@@ -58,6 +60,32 @@ record RecordedLog(String name, PuffinClient client, HistoryWriter history, Dura
       writeAnomaly(Rule.EPOCH, "The open returned another epoch than requestedEpoch=" + epoch);
     }
     return writer;
+  }
+
+  /** Records a standby's pages as a tail, and its takeover as an open. */
+  Optional<LogWriter> takeOverThroughStandby(long startSequence, long releaseDelayMicros)
+      throws InterruptedException {
+    try (var read = new RecordedRead(this, ReadKind.TAILING, startSequence, Long.MAX_VALUE)) {
+      return recordOpen(
+          () -> {
+            LogStandby standby = client.openStandby(name, startSequence, read::onNext);
+            var release =
+                new CompletableFuture<Boolean>()
+                    .completeOnTimeout(true, releaseDelayMicros, TimeUnit.MICROSECONDS);
+            return standby
+                .takeOverLog(release)
+                .thenApply(
+                    writer -> {
+                      if (read.getNextSequence() != writer.getSettledEndSequence()) {
+                        writeAnomaly(
+                            Rule.P2,
+                            "A standby did not end at the settled end: nextSequence=%d settledEnd=%d"
+                                .formatted(read.getNextSequence(), writer.getSettledEndSequence()));
+                      }
+                      return writer;
+                    });
+          });
+    }
   }
 
   Optional<LogRange> queryRange() throws InterruptedException {

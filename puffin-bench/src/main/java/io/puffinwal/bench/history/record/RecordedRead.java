@@ -43,6 +43,10 @@ final class RecordedRead implements Flow.Subscriber<List<LogRecord>>, AutoClosea
     nextSequence = start;
   }
 
+  synchronized long getNextSequence() {
+    return nextSequence;
+  }
+
   /** Makes {@link #onNext} throw. The stream must then terminate. */
   synchronized void throwAfterFirstPage() {
     throwsAfterFirstPage = true;

@@ -74,7 +74,7 @@ final class WriterWorker {
     try (var recordedWriter = new RecordedWriter(log, writer.get(), callbackCount)) {
       long durationMs = drawExponential(longOwnership ? LONG_OWNERSHIP_MS : SHORT_OWNERSHIP_MS);
       appendRecords(recordedWriter, durationMs, LogSet.isPermanent(logIndex));
-      releaseLog(log, recordedWriter, LogSet.isPermanent(logIndex));
+      releaseLog(log, recordedWriter, writer.get(), LogSet.isPermanent(logIndex));
       resolveUnknownAppends(log, writer.get().getEpoch(), recordedWriter.getUnknownSequences());
     }
   }
@@ -105,14 +105,15 @@ final class WriterWorker {
     }
   }
 
-  private void releaseLog(RecordedLog log, RecordedWriter writer, boolean permanent)
+  private void releaseLog(
+      RecordedLog log, RecordedWriter writer, LogWriter owner, boolean permanent)
       throws InterruptedException {
     if (drawOneIn(500)) {
       // A dormant writer that wakes long after a takeover must still be fenced.
       Thread.sleep(random.nextLong(MAX_IDLE_MS));
     }
     writer.appendBurst(1 + random.nextInt(MAX_BURST_RECORDS));
-    switch (random.nextInt(5)) {
+    switch (random.nextInt(6)) {
       case 0 -> {
         if (!permanent) {
           writer.deleteLog();
@@ -129,6 +130,13 @@ final class WriterWorker {
       }
       case 2 ->
           TimeUnit.MICROSECONDS.sleep(random.nextInt(2_000)); // Closes with appends in flight.
+      case 3 -> {
+        // A standby follows the burst, and fences the writer whether or not it has drained.
+        long startSequence = Math.max(0, owner.getCommittedEndSequence() - random.nextInt(100));
+        log.takeOverThroughStandby(startSequence, random.nextInt(20_000))
+            .ifPresent(LogWriter::close);
+        writer.waitForOutcomes(0);
+      }
       default -> writer.waitForOutcomes(0);
     }
     writer.closeAndWait();
