@@ -2,7 +2,6 @@ package io.puffinwal.runtime.rpc;
 
 import io.puffinwal.protocol.cluster.ClusterState;
 import io.puffinwal.protocol.cluster.NodeInfo;
-import io.puffinwal.protocol.message.Message;
 import io.puffinwal.protocol.message.TrafficClass;
 import io.puffinwal.runtime.EventLoop;
 import io.puffinwal.runtime.Network;
@@ -23,11 +22,10 @@ public final class NodePool {
   private final EventLoop loop;
   private final Network network;
   private final ChannelListener listener;
-  private final ChannelListener messageListener;
   private final EventLoop.Timer ticker;
 
-  /** The inner key is a traffic class, or the index of a hedge channel. */
-  private final Map<String, Map<Object, NodeChannel>> channelsByNodeId = new LinkedHashMap<>();
+  private final Map<String, Map<TrafficClass, NodeChannel>> channelsByNodeId =
+      new LinkedHashMap<>();
 
   private ClusterState state;
   private long queueBudgetBytes = MIN_QUEUE_BUDGET_BYTES;
@@ -38,13 +36,6 @@ public final class NodePool {
     this.network = network;
     this.state = state;
     this.listener = listener;
-    messageListener =
-        new ChannelListener() {
-          @Override
-          public void handleStreamMessage(NodeChannel channel, long streamId, Message message) {
-            listener.handleStreamMessage(channel, streamId, message);
-          }
-        };
     ticker = loop.schedulePeriodically(NodeChannel.TICK, this::advanceTick);
   }
 
@@ -69,41 +60,20 @@ public final class NodePool {
    * channel to a node that is no longer registered is closed, so its requests fail.
    */
   public NodeChannel getChannel(String nodeId, TrafficClass trafficClass) {
-    return getOrCreateChannel(nodeId, trafficClass, trafficClass, listener);
-  }
-
-  /**
-   * Like {@link #getChannel} for appends, which is {@code channelIndex} 0. Of the further channels,
-   * the listener gets only the messages.
-   */
-  public NodeChannel getHedgeChannel(String nodeId, int channelIndex) {
-    return channelIndex == 0
-        ? getChannel(nodeId, TrafficClass.APPEND)
-        : getOrCreateChannel(nodeId, channelIndex, TrafficClass.APPEND, messageListener);
-  }
-
-  private NodeChannel getOrCreateChannel(
-      String nodeId,
-      Object channelKey,
-      TrafficClass trafficClass,
-      ChannelListener channelListener) {
-    Map<Object, NodeChannel> channels = channelsByNodeId.get(nodeId);
-    NodeChannel existing = channels == null || isClosed ? null : channels.get(channelKey);
+    Map<TrafficClass, NodeChannel> channels = channelsByNodeId.get(nodeId);
+    NodeChannel existing = channels == null || isClosed ? null : channels.get(trafficClass);
     if (existing != null) {
       return existing;
     }
     NodeInfo node = state.nodes().get(nodeId);
     if (node == null || isClosed) {
-      NodeChannel channel =
-          createChannel(nodeId, "an unknown address", trafficClass, channelListener);
+      NodeChannel channel = createChannel(nodeId, "an unknown address", trafficClass);
       channel.close();
       return channel;
     }
     return channelsByNodeId
         .computeIfAbsent(nodeId, key -> new LinkedHashMap<>())
-        .computeIfAbsent(
-            channelKey,
-            key -> createChannel(nodeId, node.address(), trafficClass, channelListener));
+        .computeIfAbsent(trafficClass, key -> createChannel(nodeId, node.address(), trafficClass));
   }
 
   /** Closes the channels to nodes that have been removed or have another address. */
@@ -133,9 +103,8 @@ public final class NodePool {
     listChannels().forEach(NodeChannel::close);
   }
 
-  private NodeChannel createChannel(
-      String nodeId, String address, TrafficClass trafficClass, ChannelListener channelListener) {
+  private NodeChannel createChannel(String nodeId, String address, TrafficClass trafficClass) {
     return new NodeChannel(
-        loop, network, address, state.clusterId(), nodeId, trafficClass, channelListener);
+        loop, network, address, state.clusterId(), nodeId, trafficClass, listener);
   }
 }

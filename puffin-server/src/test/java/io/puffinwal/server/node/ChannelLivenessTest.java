@@ -26,7 +26,6 @@ import io.puffinwal.testing.ManualLoop;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.UUID;
@@ -118,8 +117,13 @@ final class ChannelLivenessTest {
 
   @Test
   void stalledConnectionsShareOneBudgetAndLeaveSpaceForAnother() {
-    NodeInfo node =
-        new NodeInfo("a1", "a", "a1:1", 1, NodeInfo.Mode.ACTIVE, NodeInfo.Condition.HEALTHY);
+    TreeMap<String, NodeInfo> nodes = new TreeMap<>();
+    for (int index = 0; index < 30; index++) {
+      String id = "a" + index;
+      nodes.put(
+          id,
+          new NodeInfo(id, "a", id + ":1", 1, NodeInfo.Mode.ACTIVE, NodeInfo.Condition.HEALTHY));
+    }
     ClusterState state =
         new ClusterState(
             CLUSTER_ID,
@@ -127,14 +131,12 @@ final class ChannelLivenessTest {
             0,
             "",
             List.of("a"),
-            new TreeMap<>(Map.of("a1", node)),
+            nodes,
             List.of(Membership.createInitial(List.of("a1"))));
     NodePool pool = new NodePool(loop, this::connect, state, new ChannelListener() {});
 
     for (int tick = 0; tick < 80; tick++) {
-      for (int channelIndex = 0; channelIndex < 30; channelIndex++) {
-        pool.getHedgeChannel("a1", channelIndex).send(1, new Ping());
-      }
+      nodes.keySet().forEach(id -> pool.getChannel(id, TrafficClass.APPEND).send(1, new Ping()));
       loop.runFor(NodeChannel.TICK);
     }
 

@@ -11,14 +11,11 @@ import io.puffinwal.simulation.cluster.SimulatedNode;
 import io.puffinwal.simulation.oracle.AppendHistory;
 import io.puffinwal.simulation.oracle.RarePath;
 import io.puffinwal.simulation.runtime.Delivery;
-import io.puffinwal.simulation.runtime.SimulatedConnection;
 import io.puffinwal.simulation.workload.SimulatedClient;
 import io.puffinwal.simulation.workload.SimulatedWriter;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.RepeatedTest;
@@ -48,36 +45,26 @@ class SendPolicyScenarioTest extends Scenario {
   }
 
   @RepeatedTest(SEED_COUNT)
-  void commitsPastAStalledConnectionWhileAZoneIsDown() {
+  void commitsEverythingWithoutRefusalAfterAConnectionStalledWhileAZoneIsDown() {
     isolateZone(ZONE_C);
     appendForMillis(2000);
-    // Three connections share the stalled path.
-    Set<SimulatedConnection> stalledConnections = new HashSet<>();
     HeldMessages stalled =
         holdMessages(
             matchSender(client)
                 .and(matchReceiverZones(ZONE_B))
-                .and(delivery -> delivery.message() instanceof AppendFrame)
-                .and(
-                    delivery ->
-                        stalledConnections.contains(delivery.connection())
-                            || (stalledConnections.size() < 3
-                                && stalledConnections.add(delivery.connection()))));
+                .and(delivery -> delivery.message() instanceof AppendFrame));
 
     List<AppendHistory> appends = appendForMillis(100);
 
-    assertThat(appends.subList(0, appends.size() - 5)).allMatch(AppendHistory::isAcknowledged);
-    assertThat(refusals).isEmpty();
-    // The stalled connections have lost their bindings, so they refuse the late frames.
+    assertThat(appends).noneMatch(AppendHistory::isAcknowledged);
     stalled.release();
-    refusals.clear();
-    appendForMillis(500);
-    commitRecords(writer, 1);
+    appendForMillis(20);
+    assertThat(appends).allMatch(AppendHistory::isAcknowledged);
     assertThat(refusals).isEmpty();
   }
 
   @RepeatedTest(SEED_COUNT)
-  void duplicatesFewFramesForAVoterThatIsAlwaysLate() {
+  void duplicatesNoFrameForAVoterThatIsAlwaysLate() {
     isolateZone(ZONE_C);
     appendForMillis(2000);
     network.setSendDelay(getVoter(ZONE_B).getHost(), Duration.ofMillis(20));
@@ -86,8 +73,7 @@ class SendPolicyScenarioTest extends Scenario {
 
     appendForMillis(5000);
 
-    assertThat(lateSequences.size())
-        .isBetween(timelySequences.size() + 1, timelySequences.size() * 9 / 8);
+    assertThat(lateSequences).doesNotHaveDuplicates().hasSameSizeAs(timelySequences);
   }
 
   /** The lost frame commits after later ones, so its log announces its own commit position. */

@@ -38,7 +38,6 @@ final class AppendStream {
   private final FrameBuilder builder;
   private final FrameWindow window;
   private final StreamSender sender;
-  private final FrameHedger hedger;
   private final QuorumWaitSampler waitSampler;
   private Membership membership;
 
@@ -63,7 +62,6 @@ final class AppendStream {
     window = new FrameWindow(context, builder);
     sender = new StreamSender(cluster, route, streamId, slots, window, voters);
     waitSampler = new QuorumWaitSampler(route);
-    hedger = new FrameHedger(cluster, route, voters, sender);
   }
 
   Route getRoute() {
@@ -90,7 +88,6 @@ final class AppendStream {
   /** Sends the builder's frames, and the watermark if a reader waits for it. */
   void sendFrames() {
     sender.sendFrames();
-    hedger.hedgeLateVoters(window.findFirstFrame());
     sender.sendWatermark(/* isForAllVoters= */ false);
   }
 
@@ -127,7 +124,7 @@ final class AppendStream {
   }
 
   void handleAck(NodeChannel channel, FrameAck ack) {
-    int zoneIndex = route.findZoneIndex(channel.getNodeId());
+    int zoneIndex = route.findZoneIndex(channel);
     if (ack.endSequence() > window.getEndSequence()) {
       // Stops the client: nothing that such a node says can be trusted.
       throw new IllegalStateException(
@@ -138,21 +135,19 @@ final class AppendStream {
       return;
     }
     Voter voter = voters.get(zoneIndex);
-    // The late frames of a previous connection are refused because their slots have moved.
-    boolean isCurrent = channel.equals(sender.findChannel(zoneIndex));
     boolean isVoting =
         ack.refusals().isEmpty() || ack.refusals().get(0).response().result() != Result.NOT_VOTER;
-    if (isCurrent && !isVoting) {
+    if (!isVoting) {
       voter.state = Voter.State.PROBE;
       voter.resendTick = cluster.getTick();
       voter.boundSlots.clear();
       cluster.suspectStaleState();
-    } else if (isCurrent && voter.state == Voter.State.PROBE) {
+    } else if (voter.state == Voter.State.PROBE) {
       sender.rewindVoter(zoneIndex);
     }
     long newStart = ack.endSequence() > voter.answeredEnd ? voter.answeredEnd : 0;
     long start = Math.max(Math.max(ack.startSequence(), newStart), window.getStartSequence());
-    if (isVoting && (isCurrent || ack.refusals().isEmpty())) {
+    if (isVoting) {
       voter.answeredEnd = Math.max(voter.answeredEnd, ack.endSequence());
       voter.subscribedEnd = ack.hasSubscribers() ? voter.answeredEnd : voter.subscribedEnd;
     }
@@ -160,7 +155,7 @@ final class AppendStream {
       if (ack.memberId() != voter.memberId || ack.generation() > voter.generation) {
         setVoterIdentity(zoneIndex, ack.memberId(), ack.generation());
       }
-      recordAnswers(zoneIndex, start, ack, isCurrent && isVoting);
+      recordAnswers(zoneIndex, start, ack, isVoting);
     }
     settleOldestFrames();
     repairVoter(zoneIndex);
@@ -182,9 +177,7 @@ final class AppendStream {
     for (int zoneIndex = 0; zoneIndex < voters.size(); zoneIndex++) {
       repairVoter(zoneIndex);
     }
-    hedger.handleTick(isIdle);
     sender.sendMissingFrames();
-    hedger.hedgeLateVoters(window.findFirstFrame());
     sender.sendWatermark(/* isForAllVoters= */ true);
     if (!isIdle) {
       offerLagSamples(lagMonitor);
@@ -209,7 +202,7 @@ final class AppendStream {
         setVoterIdentity(zoneIndex, voter.memberId, voter.generation);
       }
       if (isChanged) {
-        sender.switchChannel(zoneIndex, 0);
+        sender.restartVoter(zoneIndex);
       }
     }
     settleOldestFrames();
@@ -219,13 +212,12 @@ final class AppendStream {
   void handleReconnect(NodeChannel channel) {
     int zoneIndex = route.findZoneIndex(channel);
     if (zoneIndex >= 0) {
-      sender.switchChannel(zoneIndex, 0);
+      sender.restartVoter(zoneIndex);
     }
   }
 
   /** Applies {@code ack} to its frames from {@code startSequence} on. */
-  private void recordAnswers(
-      int zoneIndex, long startSequence, FrameAck ack, boolean areRefusalsCurrent) {
+  private void recordAnswers(int zoneIndex, long startSequence, FrameAck ack, boolean isVoting) {
     long lastSequence = ack.endSequence() - 1;
     for (long sequence = startSequence; sequence <= lastSequence; sequence++) {
       Frame frame = window.findFrame(sequence);
@@ -237,13 +229,13 @@ final class AppendStream {
         settleFrame(frame, zoneIndex, ack);
       }
     }
-    if (areRefusalsCurrent) {
+    if (isVoting) {
       ack.refusals().forEach(refusal -> handleRefusal(zoneIndex, lastSequence, refusal));
     }
     Frame refusedFrame = ack.refusals().isEmpty() ? null : window.findFrame(lastSequence);
     if (refusedFrame != null) {
       refusedFrame.acceptEntries(zoneIndex, ack.refusals());
-      refusedFrame.refusingZones |= areRefusalsCurrent ? 1 << zoneIndex : 0;
+      refusedFrame.refusingZones |= isVoting ? 1 << zoneIndex : 0;
       settleFrame(refusedFrame, zoneIndex, ack);
     }
   }

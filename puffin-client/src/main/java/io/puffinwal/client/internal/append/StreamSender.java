@@ -74,7 +74,7 @@ final class StreamSender {
   private void sendMissingFrames(long newStart) {
     for (int zoneIndex = 0; zoneIndex < voters.size(); zoneIndex++) {
       Voter voter = voters.get(zoneIndex);
-      NodeChannel channel = findChannel(zoneIndex);
+      NodeChannel channel = route.getChannel(zoneIndex);
       if (channel == null || channel.getLastFailure() != null) {
         voter.state = Voter.State.SKIP;
         voter.nextSequence = 0;
@@ -110,7 +110,7 @@ final class StreamSender {
    * a timeout would multiply the load on a connection that is merely slow (journal/overload.md).
    */
   void probeVoter(int zoneIndex) {
-    NodeChannel channel = findChannel(zoneIndex);
+    NodeChannel channel = route.getChannel(zoneIndex);
     Frame frame = window.findLastFrame();
     if (frame == null) {
       voters.get(zoneIndex).resendTick = -1;
@@ -134,24 +134,12 @@ final class StreamSender {
     window.forEach(frame -> frame.refusingZones &= ~(1 << zoneIndex));
   }
 
-  /**
-   * Continues on the voter's connection {@code channelIndex}, which knows nothing of the stream.
-   */
-  void switchChannel(int zoneIndex, int channelIndex) {
+  /** Starts over for a new connection or voter, which knows nothing of the stream. */
+  void restartVoter(int zoneIndex) {
     sendWatermark(/* isForAllVoters= */ true);
-    voters.get(zoneIndex).channelIndex = channelIndex;
     voters.get(zoneIndex).boundSlots.clear();
     rewindVoter(zoneIndex);
     sendMissingFrames();
-  }
-
-  /** Returns the channel that carries the voter's frames, or null if the zone is vacant. */
-  @Nullable NodeChannel findChannel(int zoneIndex) {
-    NodeChannel channel = route.getChannel(zoneIndex);
-    int channelIndex = voters.get(zoneIndex).channelIndex;
-    return channel == null || channelIndex == 0
-        ? channel
-        : cluster.getHedgeChannel(channel.getNodeId(), channelIndex);
   }
 
   /**
@@ -212,7 +200,7 @@ final class StreamSender {
   private @Nullable NodeChannel findCurrentChannel(int zoneIndex) {
     Voter voter = voters.get(zoneIndex);
     return voter.state == Voter.State.REPLICATE && voter.nextSequence == window.getEndSequence()
-        ? findChannel(zoneIndex)
+        ? route.getChannel(zoneIndex)
         : null;
   }
 

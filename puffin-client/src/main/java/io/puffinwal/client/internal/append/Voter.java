@@ -45,9 +45,4 @@ final class Voter {
 
   /** A lost binding is refused as a gap, so this set need not be exact. */
   final BitSet boundSlots = new BitSet();
-
-  /** The connection that carries the frames; 0 is the route's channel. */
-  int channelIndex;
-
-  long nextHedgeNanos = Long.MIN_VALUE;
 }

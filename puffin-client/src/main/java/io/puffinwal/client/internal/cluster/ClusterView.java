@@ -249,11 +249,6 @@ public final class ClusterView implements ChannelListener {
     return new ArchiveLoader(getState(), name, nodeId -> getChannel(nodeId, TrafficClass.CONTROL));
   }
 
-  /** See {@link NodePool#getHedgeChannel}. */
-  public NodeChannel getHedgeChannel(String nodeId, int channelIndex) {
-    return requireNonNull(pool).getHedgeChannel(nodeId, channelIndex);
-  }
-
   public void addWatcher(Watcher watcher) {
     watchers.add(watcher);
   }

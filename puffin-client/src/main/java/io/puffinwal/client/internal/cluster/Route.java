@@ -77,17 +77,6 @@ public final class Route {
     return -1;
   }
 
-  /** Returns the index of the zone whose voter is {@code nodeId}, or -1. */
-  public int findZoneIndex(String nodeId) {
-    for (int zoneIndex = 0; zoneIndex < channels.length; zoneIndex++) {
-      NodeChannel channel = channels[zoneIndex];
-      if (channel != null && channel.getNodeId().equals(nodeId)) {
-        return zoneIndex;
-      }
-    }
-    return -1;
-  }
-
   /** Returns a mask with one bit for each zone that has a responsive voter. */
   public int getResponsiveZones() {
     int zoneMask = 0;
