@@ -23,3 +23,4 @@ Earlier ones are in [simulator-bugs](simulator-bugs.md). A seed reproduces its r
 | 20000313 on 96eb7974 | A removed node restarted for ever, because a lost history still listed it, and the operator waited for it | Only the stored and the latest history count |
 | 22105495 before b0eee56e | The probes succeeded just before the controller reacted to two overlapping faults, so a legitimate wait counted as the result of the next, single fault | The probes run again after the time to adapt |
 | 22301581 before b0eee56e | A node was removed and registered again before its process noticed, and its stop counted as unexpected | That is a valid cause |
+| 23102761 on b3a02e1f | A paused process died with a read in its queue. Its connection then never answered with a reset, so the controller noticed the node's return only at its 5 s timeout | The death of a process reschedules that arrival |

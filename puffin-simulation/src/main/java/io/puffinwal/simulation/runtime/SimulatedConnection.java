@@ -39,6 +39,7 @@ public final class SimulatedConnection implements Connection {
   private long lastSendNanos = -1;
   private long lastArrivalNanos;
   private boolean isArrivalPending;
+  private boolean isReadQueued;
   private boolean isReadEnabled = true;
   private boolean isClosed;
   private boolean hasHandshake;
@@ -166,6 +167,11 @@ public final class SimulatedConnection implements Connection {
       enqueueAtPeer(null, 0);
     }
     closeLocally("process died");
+    // The read that the process will never run must not keep later frames from causing a reset.
+    if (isReadQueued) {
+      isReadQueued = false;
+      scheduleArrival(0);
+    }
   }
 
   /** Delivers a delayed or repeated frame ahead of the queued ones. */
@@ -272,12 +278,14 @@ public final class SimulatedConnection implements Connection {
       process.chargeTask();
       readFrames();
     } else {
+      isReadQueued = true;
       process.execute(this::readFrames);
     }
   }
 
   private void readFrames() {
     // Frames that arrived together are delivered even if the first one disables reading.
+    isReadQueued = false;
     boolean isReading = isReadEnabled;
     long nowNanos = scheduler.getNowNanos();
     while (isReading && !isClosed && process.isRunning()) {
