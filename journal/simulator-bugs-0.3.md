@@ -14,6 +14,7 @@ Earlier ones are in [simulator-bugs](simulator-bugs.md). A seed reproduces its r
 | Several with `TRUSTED_DISKS` | `PROGRESS` | `trust-disks` named the missing nodes at its preview, and gave them up later, when they had returned and rejoined. It also gave up a node that it was told to trust | Both are refused. `StaleCommandScenarioTest`. The simulated operator now gives up nodes in a minority of zones only, as the fault model requires |
 | 22304046 before b0eee56e, with `TRUSTED_DISKS` | `MEMBERSHIP` | `trust-disks` reinstated a disk that had been found rolled back, and gave up a member with read errors in its favor. The guard covered only missing members | It covers every unavailable member. `DiskTrustTest` |
 | 21009451 on 5f653515 | `CONSUMER` | An instance of a dropped consumer found no cursors, because the nodes had forgotten them, and delivered its log again from the start | The cursors carry the state version of their removal, so the instance fails instead. A consumer scenario |
+| 23311207 on b3a02e1f | `PROGRESS` | The request of an `openConsumer` that had timed out took effect after a later drop, and the new registration held records for ever | An open names the last drop that it has seen. A consumer scenario |
 
 ## In the simulator
 
@@ -24,3 +25,4 @@ Earlier ones are in [simulator-bugs](simulator-bugs.md). A seed reproduces its r
 | 22105495 before b0eee56e | The probes succeeded just before the controller reacted to two overlapping faults, so a legitimate wait counted as the result of the next, single fault | The probes run again after the time to adapt |
 | 22301581 before b0eee56e | A node was removed and registered again before its process noticed, and its stop counted as unexpected | That is a valid cause |
 | 23102761 on b3a02e1f | A paused process died with a read in its queue. Its connection then never answered with a reset, so the controller noticed the node's return only at its 5 s timeout | The death of a process reschedules that arrival |
+| 23312028 on b3a02e1f | As 22105495. It also showed a weakness that remains: the controller removed a node that had just restarted and rejoined, because its probes had not reconnected yet. A zone failed within the same 100 ms, which is a waiting case | None |
