@@ -35,11 +35,23 @@ public final class Cursors {
   public long getSequence(List<Long> consumerIds) {
     long sequence = 0;
     for (long consumerId : consumerIds) {
-      for (int index = 0; index < pairs.length; index += 2) {
-        sequence = pairs[index] == consumerId ? Math.max(sequence, pairs[index + 1]) : sequence;
-      }
+      sequence = Math.max(sequence, getSequence(consumerId));
     }
     return sequence;
+  }
+
+  private long getSequence(long consumerId) {
+    for (int low = 0, high = pairs.length / 2; low < high; ) {
+      int middle = (low + high) >>> 1;
+      if (pairs[2 * middle] == consumerId) {
+        return pairs[2 * middle + 1];
+      } else if (pairs[2 * middle] < consumerId) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return 0;
   }
 
   /** Returns the maximum of each cursor. */
@@ -70,7 +82,7 @@ public final class Cursors {
    * earlier state, a consumer without a cursor may have had one.
    */
   public long getRemovalVersion() {
-    return getSequence(List.of(REMOVAL_ID));
+    return getSequence(REMOVAL_ID);
   }
 
   /** Removes the cursors of the consumers that are dropped in the state of {@code stateVersion}. */

@@ -152,7 +152,9 @@ public final class RecordReleaser {
     void addSegment(Replica segment) {
       QuorumLogId id = segment.getId();
       Release release = new Release(segment);
-      boolean hasConsumer = !state.consumers().listByLog(id.name()).isEmpty();
+      boolean hasConsumer =
+          state.consumers().registrations().stream()
+              .anyMatch(consumer -> consumer.name().followsLog(id.name()));
       List<String> sourceIds =
           hasConsumer
               ? listResponsiveVoters(state.getMetadataLogId(id.name()).partition())
