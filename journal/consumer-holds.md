@@ -64,6 +64,9 @@ consumer learns of it and fails instead. Ids are random and never reused, so a d
 A commit also removes the cursors of dropped consumers from its logs. At first that left no trace, and a random seed found the consequence: an instance that had missed its own drop read no cursor, and
 delivered committed records again. The cursors now record the state version of the last removal, and a client uses them only once it has that version.
 
+Another seed found that the request of an open that had timed out could register the consumer after a later open and its drop. Nothing was lost, but the new registration held records until somebody noticed it. A request
+now names the last drop that its sender has seen, and registers nothing after another.
+
 ## Checks
 
 Each mutation ran the scripted scenarios, or random seeds until 20 failures, or both.

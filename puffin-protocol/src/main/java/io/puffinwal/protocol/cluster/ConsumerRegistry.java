@@ -43,6 +43,11 @@ public record ConsumerRegistry(
         .orElse(null);
   }
 
+  /** Returns the id that the latest drop has removed, or 0. */
+  public long getLastDroppedId() {
+    return droppedIds.isEmpty() ? 0 : droppedIds.get(droppedIds.size() - 1);
+  }
+
   /** Format 2 and forked histories can have several, with different prefixes. */
   public List<ConsumerRegistration> listByName(String name) {
     return registrations.stream().filter(consumer -> consumer.name().name().equals(name)).toList();

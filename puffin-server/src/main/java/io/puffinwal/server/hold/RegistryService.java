@@ -116,6 +116,7 @@ public final class RegistryService {
         return opened.equals(existing) ? registry : registry.putConsumer(opened);
       }
       if (request.consumerId() == 0
+          || request.lastDroppedId() != registry.getLastDroppedId()
           || registry.droppedIds().contains(request.consumerId())
           || !registry.listByName(name.name()).isEmpty()) {
         return registry;

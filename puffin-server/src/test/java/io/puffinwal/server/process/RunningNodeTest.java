@@ -124,7 +124,7 @@ class RunningNodeTest {
   }
 
   private static ChangeConsumer createConsumerChange(ChangeConsumer.Operation operation) {
-    return new ChangeConsumer(operation, 0, 1, 0, "feed", "ledger/");
+    return new ChangeConsumer(operation, 0, 1, 0, "feed", "ledger/", 0);
   }
 
   @Test

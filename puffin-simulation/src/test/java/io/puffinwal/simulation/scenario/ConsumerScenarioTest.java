@@ -217,6 +217,23 @@ class ConsumerScenarioTest extends ConsumerScenario {
   }
 
   @RepeatedTest(SEED_COUNT)
+  void failedOpenCannotRegisterTheConsumerAfterALaterDrop() {
+    startCluster(1);
+    SimulatedClient client = startClient();
+    HeldMessages requests =
+        holdMessages(matchType(MessageType.CHANGE_CONSUMER).and(matchSender(client)));
+    assertThat(waitForFailure(client.openConsumer(getFeed(), consumer -> {})))
+        .isInstanceOf(UnavailableException.class);
+    openConsumer(startClient()).close();
+    waitForValue(startClient().dropConsumer(getFeed()));
+
+    requests.release();
+    runMillis(1000);
+
+    assertThat(cluster.getState().consumers().registrations()).isEmpty();
+  }
+
+  @RepeatedTest(SEED_COUNT)
   void findsNewLogsWithoutListingAgain() {
     startCluster(createSettings(1).withPartitionCount(4));
     SimulatedConsumer consumer = openConsumer(startClient());

@@ -130,7 +130,14 @@ final class RegistryChange {
       handleResponse(id, Failure.ofUnavailable("no voter is responsive"));
     } else {
       channel.request(
-          new ChangeConsumer(operation, state.version(), id, revision, name, consumer.logPrefix()),
+          new ChangeConsumer(
+              operation,
+              state.version(),
+              id,
+              revision,
+              name,
+              consumer.logPrefix(),
+              state.consumers().getLastDroppedId()),
           REQUEST_TIMEOUT,
           response -> handleResponse(id, response));
     }
