@@ -2,7 +2,10 @@ package io.puffinwal.simulation.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.puffinwal.protocol.Position;
+import io.puffinwal.protocol.message.AppendFrame;
 import io.puffinwal.protocol.message.MessageType;
+import io.puffinwal.simulation.cluster.SimulatedNode;
 import io.puffinwal.simulation.oracle.AppendHistory;
 import io.puffinwal.simulation.oracle.RarePath;
 import io.puffinwal.simulation.workload.Operation;
@@ -70,19 +73,43 @@ class InterruptedTruncationScenarioTest extends Scenario {
 
   @RepeatedTest(SEED_COUNT)
   void recoveryCombinesOneVotersRecordWithAnotherVotersTruncation() {
-    Runnable reconnect =
-        dropMessages(matchSender(writer.getClient()).and(matchReceiverZones(ZONE_A, ZONE_C)));
-    AppendHistory append = sendRecords(writer, 1).getFirst();
-    waitUntil(() -> append.getSegmentId() != null && storesRecord(getVoter(ZONE_B), append));
-    reconnect.run();
-    storeTruncation(4, ZONE_B, ZONE_C);
+    AppendHistory append = storeRecordInZoneBOnly();
+    storeTruncation(4, ZONE_B);
     abandonOpen();
-    isolateZone(ZONE_C);
+    // Only zone B recovers, and only zone A answers it, so no node can prove the truncation.
+    SimulatedNode donor = getVoter(ZONE_B);
+    Runnable allowAllZones =
+        dropMessages(
+            matchType(MessageType.SEAL)
+                .or(matchType(MessageType.RELAY))
+                .and(
+                    matchReceiverZones(ZONE_A)
+                        .and(delivery -> delivery.sender() == donor.getProcess())
+                        .negate()));
 
     resumeRepair.run();
+    waitUntil(() -> findReplica(donor, append).getState().commit().end() == 7);
+
+    assertThat(findReplica(donor, append).getState().commit().truncationIndex()).isEqualTo(4);
+    allowAllZones.run();
 
     assertThat(readStart(startClient())).isEqualTo(4);
     assertThat(replayLog()).isEqualTo(7);
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void joinCombinesOneSourcesRecordWithAnotherSourcesTruncation() {
+    AppendHistory append = storeRecordInZoneBOnly();
+    storeTruncation(4, ZONE_B);
+    SimulatedNode substitute = getSpare(ZONE_C);
+    dropMessages(matchType(MessageType.JOIN_READ).and(matchReceiverZones(ZONE_C)));
+
+    cluster.moveVoter(0, substitute);
+    waitUntil(() -> getVoter(ZONE_C) == substitute && cluster.hasAllVoters());
+
+    Position position = findReplica(substitute, append).getState().position();
+    assertThat(position.end()).isEqualTo(7);
+    assertThat(position.truncationIndex()).isEqualTo(4);
   }
 
   @RepeatedTest(SEED_COUNT)
@@ -107,6 +134,18 @@ class InterruptedTruncationScenarioTest extends Scenario {
     killClient(writer.getClient());
 
     assertThat(readStart(startClient())).isEqualTo(4);
+  }
+
+  private AppendHistory storeRecordInZoneBOnly() {
+    dropMessages(
+        matchReceiverZones(ZONE_A, ZONE_C)
+            .and(
+                delivery ->
+                    delivery.message() instanceof AppendFrame frame
+                        && frame.countRecords(0, frame.getEntryCount()) > 0));
+    AppendHistory append = sendRecords(writer, 1).getFirst();
+    waitUntil(() -> append.getSegmentId() != null && storesRecord(getVoter(ZONE_B), append));
+    return append;
   }
 
   /** Kills the writer after the other zones have stored its truncation. */

@@ -46,6 +46,20 @@ class LeaseScenarioTest extends Scenario {
   }
 
   @RepeatedTest(SEED_COUNT)
+  void segmentBeforeARollRenewsNoLease() {
+    startCluster(1);
+    SimulatedWriter writer = openWriter();
+    commitRecords(writer, 1);
+    writer.rollSegment(0);
+    runMillis(25_000);
+
+    // The first segment is retained and has never been sealed.
+    openWriter();
+
+    assertThat(measureDuration(() -> waitUntil(writer::isFenced)).toSeconds()).isLessThan(12);
+  }
+
+  @RepeatedTest(SEED_COUNT)
   void idleWriterLearnsOfATakeoverThatOneOfItsZonesHasMissed() {
     startCluster(1);
     SimulatedWriter writer = openWriter();

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.puffinwal.client.ClosedException;
 import io.puffinwal.client.FencedException;
 import io.puffinwal.client.UnavailableException;
+import io.puffinwal.protocol.message.Append;
 import io.puffinwal.protocol.message.MessageType;
 import io.puffinwal.simulation.workload.Operation;
 import io.puffinwal.simulation.workload.SimulatedClient;
@@ -57,6 +58,9 @@ class OwnershipScenarioTest extends Scenario {
 
   @RepeatedTest(SEED_COUNT)
   void countsNoEarlierAcknowledgementOfASealedReplica() {
+    // The nodes refuse the frames, so each truncation is repeated as a quorum call.
+    dropMessages(matchType(MessageType.BIND_SLOTS));
+    writer = openWriter();
     waitForValue(writer.verifyOwnership());
     suspendRepair();
     SimulatedClient successor = startClient();
@@ -66,12 +70,14 @@ class OwnershipScenarioTest extends Scenario {
         holdMessages(matchSender(successor).and(matchSegmentRequests(MessageType.APPEND)));
     successor.openWriter(log, 0);
     waitUntil(() -> markers.getCount() > 0);
+
     HeldMessages requests =
         holdMessages(
             matchSender(writer.getClient())
-                .and(matchType(MessageType.APPEND))
-                .and(matchReceiverZones(ZONE_B, ZONE_C)));
+                .and(matchReceiverZones(ZONE_B, ZONE_C))
+                .and(delivery -> delivery.message() instanceof Append));
     Operation<Long> call = writer.verifyOwnership();
+    waitUntil(() -> requests.getCount() > 0);
     runMillis(20);
 
     requests.release();
