@@ -105,3 +105,36 @@ The same method at 753e03b, with 400 seeds. Six of the twelve mutations that wer
 - An unsent batch looks like a lost message, which a probe repairs. Only a bound on the latency of a run without faults shows it.
 - The era and voter checks are probably masked: an expired tombstone takes its stream's binding with it, and R17 counts no response
   of a removed member.
+
+## Truncation in the segment, and lease renewal
+
+2027-01-08, the same method with 1,500 seeds. The random seeds catch 17 of 23 mutations. The other six need two coincidences or only delay a query, and a scripted test catches each.
+
+| Mutation | First failing seed, or test | Invariant |
+|---|---|---|
+| A marker carries only the committed truncation index | 6 | `TRUNCATION` |
+| An open without a marker ignores an uncommitted index | 2 | `TRUNCATION` |
+| A replica keeps its own index when it accepts a marker | 201 | `TRUNCATION` |
+| The opener's entry omits the settled index | 7 | `LINEARIZABLE_TAIL` |
+| A roll's entry omits an index that is in flight | 278 | `TRUNCATION` |
+| A reader reports an uncommitted index | 61 | `TRUNCATION` |
+| A read does not wait for an index that may be acknowledged | 1,332 | `TRUNCATION` |
+| A tail counts as exact whatever its index | 82 | `LINEARIZABLE_TAIL` |
+| One acknowledgement commits an index | 15 | `QUORUM_COMMIT` |
+| A frame's truncation commits on arrival | 7 | `QUORUM_COMMIT` |
+| The journal's replay of an append drops the index | 7 | `STORE_RECOVERY` |
+| A join takes the index of the source with most records | `InterruptedTruncationScenarioTest` | |
+| A node's recovery ignores the indexes of its grants | The same | |
+| A relay omits the index | The same | |
+| A refusal's earlier acknowledgement proves ownership | `OwnershipScenarioTest` | |
+| A replica never clears its lease bit | 16 | `TOMBSTONE` |
+| Only a deletion clears it, not a seal | 37 | `TOMBSTONE` |
+| One voter's bit renews a lease | 20 | `TOMBSTONE` |
+| A bit renews a lease that has expired | 27 | `TOMBSTONE` |
+| The segment before a roll keeps renewing | 8 | `TOMBSTONE` |
+| Nodes accept any generation | 10 | `TOMBSTONE` |
+| A bitmap outlives its member | `LeaseServiceTest` | |
+| A push ignores the subscription's generation | The same | |
+
+The lease mutations fail so early because the oracle checks the token itself: no writer may send a generation above that of its segment's deletion. Two of the scripted
+tests passed under their mutations at first, because a retransmission or a barrier had removed the case that they were written for.

@@ -21,7 +21,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class LeaseRenewer {
   /** Bounds the work of one task, and of one request that adds segments. */
-  private static final int PAGE_SEGMENT_COUNT = 512;
+  private static final int PAGE_SEGMENT_COUNT = 64;
+
+  /** Leaves the event loops to the appends, and still renews 200,000 leases within a generation. */
+  private static final long PAGE_DELAY_NANOS = 5_000_000;
 
   /** One segment's membership in the set. */
   final class Registration {
@@ -96,7 +99,7 @@ final class LeaseRenewer {
     }
 
     private void renewPage(int startIndex, BitSet openIndexes) {
-      if (scope.isEnded() || startIndex >= members.size()) {
+      if (scope.isEnded()) {
         return;
       }
       int endIndex = Math.min(members.size(), startIndex + PAGE_SEGMENT_COUNT);
@@ -110,15 +113,21 @@ final class LeaseRenewer {
         }
       }
       if (additions.isEmpty()) {
-        cluster.getLoop().execute(() -> renewPage(endIndex, openIndexes));
+        schedulePage(endIndex, openIndexes);
         return;
       }
       requestOpenIndexes(
           additions,
           newIndexes -> {
             additions.forEach(addition -> renewAddedSegment(addition.index(), newIndexes));
-            renewPage(endIndex, newIndexes);
+            schedulePage(endIndex, newIndexes);
           });
+    }
+
+    private void schedulePage(int startIndex, BitSet openIndexes) {
+      if (startIndex < members.size()) {
+        cluster.getLoop().schedule(PAGE_DELAY_NANOS, () -> renewPage(startIndex, openIndexes));
+      }
     }
 
     private void renewAddedSegment(int index, BitSet openIndexes) {
