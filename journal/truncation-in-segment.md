@@ -58,3 +58,30 @@ Formats 1 and 2 need no rewrite. Their states lack the flag for the new field, a
 
 The oracle now checks that a truncation index which any process treats as committed was acknowledged by a majority in one epoch, and that no
 truncation of an earlier epoch is committed, before or after an open that reported a lower start.
+
+## Measurements
+
+**Messages.** In the simulator, one writer with 400 logs on 12 nodes and 16 partitions appends and truncates 2,400 times in 60 s, one log at a time.
+Pings, load polls and state deltas are not counted; they still go to other nodes.
+
+| | 0.2.0 | Now |
+|---|---|---|
+| Messages from the writer | 39,600 | 18,006, all but 6 of them frames |
+| Nodes that receive them | 12 | 3 |
+
+**CPU.** Three nodes and one client on one 8-core VM, 40,000 logs. The client alternates 320,000 appends of 1 KiB with 320,000 truncations of one record each, 2,000 logs
+at a time, so that batching hides the cost per frame. The figures are the process CPU time per operation in microseconds: the range of passes 3-5 of three alternating runs.
+They include the trim.
+
+| | 0.2.0: record; truncation | Now: record; truncation |
+|---|---|---|
+| One node | 2.4-3.1; 7.8-11.2 (median 9.8) | 2.0-3.1; 6.6-11.2 (median 8.3) |
+| Client | 2.7-5.5; 13.5-18.3 (median 17.2) | 2.6-4.3; 5.0-17.6 (median 10.4) |
+
+The client's third pass took 14-18 us in every run, and the later ones 5-11; the cause was not isolated.
+
+**The goal was the cost of one record, and it is missed.** A record passes a node once, on the live path. A truncation still visits its replica's objects three times, at different
+moments: of 523 samples of a node, 69 were in its acceptance, 115 in its commit and 134 in the release. Two more fields in the live row would remove the first two visits. In the client, each call still has
+a future, a timeout and a task.
+
+A first attempt compared open-loop runs at 4,000 and 40,000 truncations per second. It could not resolve the cost: the nodes' loops were never idle, so more work only made their batches larger.
