@@ -327,7 +327,9 @@ public final class SimulatedNode {
   /** The node was removed, and registered again before its process had noticed. */
   private boolean isRegisteredAgain(Throwable cause) {
     NodeInfo node = cluster.getState().nodes().get(id);
-    return cause instanceof NodeSupersededException && node != null && node.incarnation() == 0;
+    return (cause instanceof NodeRestartException || cause instanceof NodeSupersededException)
+        && node != null
+        && node.incarnation() == 0;
   }
 
   private void scheduleRestart() {
