@@ -25,3 +25,20 @@ These are single runs on a shared machine, and the second row shows no gain.
 
 **Remaining.** Push the records of a frame when it commits, without a read per log, or move these reads off the event loop. The effect of the saturated
 node on append latency was not measured.
+
+## 2027-01-08: the target of 10 ms at 300,000 records/s is still missed
+
+A queued read fixed its end when it was queued, so a saturated node pushed stale ranges. Now at most 64 reads per connection are submitted, and the other subscriptions take their end when their turn comes.
+These runs also include the other changes of 0.3.0 until then. They ran on a VM with 8 cores, which the five processes saturate, and each figure is one run.
+
+| 10,000 logs, delivery p50; p99 | 0.2.0 | With the limit | Also pushing from the frame |
+|---|---|---|---|
+| 100,000 records/s | 392; 1,493 ms | 198; 537 ms, and 231; 758 ms on a later build | 478; 2,997 ms |
+| 300,000 records/s | 10.3; 20.0 s | 7.0; 18.9 s | 12.7; 24.0 s |
+
+At 30,000 records/s, one run with the limit gave 41; 1,225 ms, and 0.2.0 was not run. At 20,000 records/s, side by side on a busy machine with 32 cores, it gave 1.9; 48 ms against 5.6; 183 ms.
+
+The last column is a prototype that copied each frame's records and pushed them at its commit, without a read. It was not kept: it added about 140 lines and showed no gain. The comparison is not conclusive, because
+only that run was profiled, and its build had no software prefetchers. At 300,000 records/s the subscribed node's loop was at 92%, and the other two were already at 67-71% with no subscriber. Its samples were spread over
+cache misses per entry: finding the replica (14%), the digest bucket (10%) and the subscription (7%). With one record per push, about 1 us per record would have to suffice. Several nodes per zone divide this
+work, which was not measured.

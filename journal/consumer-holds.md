@@ -85,6 +85,8 @@ Each mutation ran the scripted scenarios, or random seeds until 20 failures, or 
 | A drop's last step ignores a later open | 0 of 300 | Fails |
 | Nodes release before the migration | Not reachable | Fails |
 
+Without a mutation, 10,500 seeds on three builds found no violation of CONSUMER; 5,000 of them injected `HIDDEN_REGISTRATION` often. The two findings above came from longer runs.
+
 On real processes, 0.2.0 wrote 300 logs with two owners each, a consumer with cursors, one without and a dropped one. After the upgrade and further truncations, the two consumers
 received exactly their 9,000 and 4,440 uncommitted records.
 
@@ -96,3 +98,24 @@ registrations. It copies them with one compare-and-set. There is no moment at wh
 The old cursor shards stay. A client reads them as a lower bound, and a running consumer commits them again. Until then nodes count the cursor as 0, which holds at most the records from the retained sequence on.
 
 A migrated consumer has no principal, because 0.2.0 recorded none. The first authenticated open takes it, and until then only an admin can drop it. Refusing all opens instead would have stopped every consumer at the upgrade.
+
+## Measurements
+
+One VM with 8 cores ran three nodes and the clients, with data on tmpfs. `bench/StoppedConsumers.java` gave 50 consumers a cursor in each of 40,000 logs. A new owner then appended 8,000 records/s for 20 s after a warm-up,
+and truncated each log every 10 s. The first three rows alternated.
+
+| Build | Consumers | Append p50, ms | p99, ms |
+|---|---|---|---|
+| 0.2.0 | 50 | 6.9, 5.9, 5.9 | 134, 147, 114 |
+| First version | 50 | 1.5, 1.1, 1.1 | 8.5, 6.8, 5.6 |
+| First version | 0 | 0.7, 0.9, 0.7 | 3.0, 5.5, 3.1 |
+| Final | 50 | 0.7 | 4.6 |
+| Final | 0 | 0.7, 0.7 | 3.9, 4.3 |
+
+In the first version an owner asked whether its oldest closed segment was released with a backoff from 0.4 s. With 40,000 held logs that was thousands of requests a second, so the design had kept some work per log. A held
+segment is now asked every 30 s. That request remains, and only unlists empty segments. The final build also finds cursors by binary search; the two changes were not measured apart. Its second run with consumers did not start,
+because a node found its port in use.
+
+`puffin consumer list` took 11 s for these 50 consumers once it queried each log only once. 0.2.0 had taken 181 s on another machine.
+
+Commits became slower: with 10,000 logs at 100,000 records/s, p50 rose from 129 to 454 ms. A cursor is now a state write of its own, so a consumer waits 0.1 ms per cursor, up to 1 s, before its next batch.

@@ -42,8 +42,8 @@ public interface LogConsumer extends AutoCloseable {
 
   /**
    * Moves the cursor of each page's log past the page's last record, and so past all earlier
-   * records of that log. A cursor never moves back. Calls may overlap, and those within about 0.1 s
-   * share their writes.
+   * records of that log. A cursor never moves back. Calls may overlap, and share their writes, for
+   * which they wait up to 1 s.
    *
    * @param pages pages that any instance has returned, or prefixes of them. One beyond its log's
    *     end fails the future with {@link IllegalArgumentException}
