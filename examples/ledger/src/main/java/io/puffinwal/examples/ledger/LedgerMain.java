@@ -22,6 +22,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 
 /**
  * A ledger process. Reads one request per line from stdin, and prints {@code REQUEST -> ANSWER}.
@@ -29,6 +30,7 @@ import java.util.concurrent.Semaphore;
  */
 public final class LedgerMain {
   private static final int MAX_PENDING_REQUEST_COUNT = 10_000;
+  private static final int RELEASE_TIMEOUT_SECONDS = 5;
   private static final String REQUEST_SYNTAX =
       "own SHARD | pay SHARD PAYER NUMBER PAYEE CENTS | release SHARD | balances SHARD"
           + " | balance SHARD ACCOUNT | feed PREFIX FILE"
@@ -159,34 +161,46 @@ public final class LedgerMain {
   /** Takes over the shard of every standby. Each accepts payments as soon as it has moved. */
   private CompletableFuture<String> handOverShards() {
     List<ShardStandby> standbys = List.copyOf(standbyByShard.values());
+    releaseByShard.keySet().removeAll(standbyByShard.keySet());
     standbyByShard.clear();
     List<CompletableFuture<LogWriter>> writers =
         client.handOverLogs(
             standbys.stream().map(ShardStandby::log).toList(), this::requestRelease);
     List<CompletableFuture<?>> moves = new ArrayList<>();
     for (int index = 0; index < standbys.size(); index++) {
-      ShardState state = standbys.get(index).state();
+      ShardStandby standby = standbys.get(index);
+      String shard = standby.log().getName();
       moves.add(
           writers
               .get(index)
-              .thenAccept(
-                  writer ->
-                      ownerByShard.put(writer.getName(), new ShardOwner(client, writer, state))));
+              .thenApply(writer -> new ShardOwner(client, writer, standby.state()))
+              .exceptionallyCompose(failure -> takeOverAfterRelease(shard))
+              .thenAccept(owner -> ownerByShard.put(shard, owner)));
     }
     return CompletableFuture.allOf(moves.toArray(CompletableFuture<?>[]::new))
         .thenApply(moved -> "OWNED shardCount=" + moves.size());
   }
 
-  /** Prints a request for the old owner. A real service would send it as an RPC. */
+  /** For a standby that has failed, usually because a truncation overtook it. */
+  private CompletableFuture<ShardOwner> takeOverAfterRelease(String shard) {
+    return requestRelease(shard)
+        .completeOnTimeout(false, RELEASE_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+        .thenApplyAsync(released -> ShardOwner.takeOverShard(client, shard));
+  }
+
+  /** Prints one request per handover for the old owner. A real service would send an RPC. */
   private CompletableFuture<Boolean> requestRelease(String shard) {
     var release = new CompletableFuture<Boolean>();
-    releaseByShard.put(shard, release);
+    CompletableFuture<Boolean> earlierRelease = releaseByShard.putIfAbsent(shard, release);
+    if (earlierRelease != null) {
+      return earlierRelease;
+    }
     System.out.println("release " + shard);
     return release;
   }
 
   private String confirmRelease(String shard) {
-    CompletableFuture<Boolean> release = releaseByShard.remove(shard);
+    CompletableFuture<Boolean> release = releaseByShard.get(shard);
     if (release == null) {
       throw new IllegalArgumentException("No release was requested: shard=" + shard);
     }
