@@ -1,6 +1,7 @@
 # Figures of 0.2 on one machine
 
-The hardware and commands are in [docs/performance.md](../docs/performance.md). Each section used a fresh VM. Latencies are the worst
+The machine had 32 AMD EPYC vCPUs, 125 GiB and one ext4 disk, and the names are scenarios of `bench/run-scenario`.
+Each section used a fresh VM. Latencies are the worst
 10 s p99 in ms, CPU is in us per record, and "wait" is the seconds that the vCPUs waited for the host. No run found a violation.
 Values are in the order of the runs.
 
@@ -138,3 +139,52 @@ Not run, for lack of time: `peak` at 500,000, TLS, BookKeeper, `many-logs`, `man
 |---|---|---|---|
 | 6ecc572 | 131,000; 177,000; 173,000 | Unbounded; 9,568; 10,027 | 521,198; 68,017; 75,971 |
 | 36e6aec4 | 200,000 in each | 4.8; 4.8; 4.5 | 0 |
+
+## Replay and repair
+
+These are single runs of three nodes and their clients on one 32-core AMD EPYC VM with one disk, on 20 or 32 of its cores. Each node also
+takes 100,000 appends/s to 3,334 other logs. The time in parentheses is their p99 in the worst 10 s, or over the whole of a shorter phase.
+Its target is 15 ms, and misses are bold. Some runs had [another number of read threads](repair.md#unsorted-records-and-the-depth-of-the-disk-queue).
+
+```sh
+bench/run-reads replay repair --megabytes 10000 --cache-size 1900MiB --node-capacity 24GiB --record-bytes 100
+```
+
+| MB/s for 3,334 interleaved, skewed logs | Target | 1 GB, 190 MiB cache | 10 GB, 1,900 MiB cache |
+|---|---|---|---|
+| `replay` from one node, 1 KB records | 500 | 732 (10 ms) | 1,371 (6.3 ms) |
+| `replay`, 100 B | 200 | 443 (14 ms); 334 (**82 ms**) in a run with a disk stall | 1,220 (6.9 ms) |
+| `repair` of an empty node, 1 KB | 400 | **147 and 156 (17 and 21 ms)** | 893 (6.6 ms) |
+| `repair`, 100 B | 200 | **145 (17 ms)** | 723 (**30 ms**; the median second has 7 ms) |
+| `repair-with-replay`, 1 KB | Both progress | | 520 and 799 (8.0 ms) |
+
+The small cache holds under 2 s of the live logs, which keep up to 13 s and are [not sorted](../docs/storage.md#how-it-works). Repair spends 6 to 8 s on them, at one
+disk request per record. That time does not grow with the long-lived data. With a cache of 1,500 MiB, 3 GB of 1 KB records are repaired at 542 MB/s (8.9 ms).
+
+| Measurement | Result | Command |
+|---|---|---|
+| 40 cold replays of 100 B records during a repair | 532 MB/s (**17 ms**); no replay waits over 0.23 s for a page. The repair takes 12 s, with a scrub running too | `bench/run-reads repair-with-replay scrub --logs 40 --skew 1 --megabytes 1200 --cache-size 230MiB --record-bytes 100` |
+| A lost zone's longest replay, 3 s of retention; target 2 s | 0.8 s (12.5 ms) | `bench/run-summary --workload workloads/zone-loss-3s.yaml --logs 3334 --rate 100000 --processes 3 --duration 30s --fault pause:a@20+9` |
+| The same with 60 s; target 10 s | 2.5 s (13.4 ms) | The same with `zone-loss.yaml --duration 73s --fault pause:a@60+12 --node-capacity 24GiB` |
+| Delivery to tails, three runs | p50 2.4-2.6 ms, p99 4.3-5.4 ms | `bench/run-scenario tailing --warm-up 8s --duration 6s` |
+
+Loopback has neither jitter nor a bandwidth limit; replay on separate machines is slower.
+
+## One store
+
+The scenarios and options are those of `bin/bench-storage`.
+
+[sorted-runs](sorted-runs.md#store-figures-at-two-sizes) has the rates of replay and repair.
+These are single runs on a shared 32-core VM, `resume` on its disk and the others on tmpfs:
+
+| Measure | Scenario and options | Result |
+|---|---|---|
+| Disk bytes per payload byte, short-lived | `short -Dcache=1GiB -Drate=100000 -Dwrite=5GiB` | 1.06 |
+| The same with 400,000 logs | `short -Dlogs=400000 -Drate=150000 -Dwrite=6GiB` | 1.06 |
+| The same with 100 B records | `short -DpayloadBytes=100 -Dcapacity=1GiB -Dcache=1GiB -Dwrite=700MiB` | 1.57 |
+| Disk bytes per payload byte, long-lived | `restart -Dcapacity=26GiB -Dcache=200MiB -Drate=100000 -Dwrite=4000MiB` | 2.10 |
+| Appends refused after a full store's largest log is truncated | `resume -Dcapacity=1GiB -Dwrite=500MiB -Dcache=200MiB -Drate=200000` | For 0.19 s |
+| The same at ten times the size | `resume -Dcapacity=10GiB -Dwrite=5000MiB -Dcache=2000MiB -Drate=200000` | None |
+
+With `bench/run-endurance deleted-logs` on a shared 32-core VM, a node's live heap is 31 MB after 300,000 created and deleted logs,
+55 MB after a million, and 30 MB after a restart, which takes 7.5 s.
