@@ -1,3 +1,5 @@
+Superseded in part by [abandoned-entries](abandoned-entries.md): metadata logs are recovered too, and a recovery needs no sealed quorum.
+
 # Readers after an open that never finishes
 
 ## Problem

@@ -1,3 +1,5 @@
+Superseded by [append-frames](append-frames.md).
+
 # One frame for the appends of many logs
 
 ## Problem

@@ -1,4 +1,4 @@
-Its prefetching is superseded by [node-deletions](node-deletions.md).
+Superseded in part by [node-deletions](node-deletions.md): the prefetching is deleted.
 
 # What saturates a node's loop
 

@@ -1,3 +1,5 @@
+Superseded in part by [truncation-in-segment](truncation-in-segment.md): the ownership check is a truncation that changes nothing.
+
 # Blocking calls, the callback executor and ownership checks
 
 A payment service on virtual threads had to write its own retry loop around `waitForCapacity` and its own subscriber, could not block in a

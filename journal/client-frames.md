@@ -1,3 +1,5 @@
+Superseded in part by [one-replication-path](one-replication-path.md): records are no longer detached from their frames.
+
 # Frames in the client
 
 ## Problem

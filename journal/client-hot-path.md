@@ -1,3 +1,5 @@
+Superseded by [client-frames](client-frames.md) and [read-scheduling](read-scheduling.md).
+
 # The client's append path, takeovers and reads
 
 The append path below was replaced; see [client-frames.md](client-frames.md).

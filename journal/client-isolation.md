@@ -1,3 +1,5 @@
+Superseded in part by [event-driven-calls](event-driven-calls.md): a queued operation's timeout restarts while older ones succeed.
+
 # Isolating the client from its application
 
 ## Problem

@@ -1,3 +1,5 @@
+Superseded in part by [cluster-tail-latency](cluster-tail-latency.md): it has the later runs and their diagnosis.
+
 # Reaching the full load on separate machines
 
 Goal: 1.2 million records/s on 36 nodes at a p99 of 7.5 ms. Result: the rate, but not the latency. Every row is one run on

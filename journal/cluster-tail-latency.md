@@ -1,3 +1,5 @@
+Superseded in part: these figures are of earlier builds, and [the manual](../docs/performance-cluster.md) has the current ones.
+
 # What sets the tail on separate machines
 
 [cluster-scale.md](cluster-scale.md) reached the full rate at a p99 of 34 ms, and suspected the hosts. These runs test that. Every

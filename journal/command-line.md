@@ -1,3 +1,5 @@
+Superseded in part by [export](export.md): the export checks coverage and agreement.
+
 # Command line, launcher and packaging
 
 Timings are from a 32-core machine that other work kept at a load average of 45-105, with a three-node local cluster.

@@ -1,4 +1,4 @@
-Superseded in part by [standbys.md](standbys.md): the commit set now holds nodes, and a returning zone needs a witness.
+Superseded in part by [standbys](standbys.md): the commit set now holds nodes, and a returning zone needs a witness.
 
 # Restarts: the commit set and the barrier
 

@@ -1,3 +1,5 @@
+Superseded by [sorted-runs](sorted-runs.md) and [space-reclamation](space-reclamation.md).
+
 # Compaction: write once, or rewrite early
 
 [sorted-runs.md](sorted-runs.md) and [space-reclamation.md](space-reclamation.md) replace both decisions of this entry.

@@ -1,3 +1,5 @@
+Superseded in part by [health-signal](health-signal.md) and [standbys](standbys.md): there is one outlier detector, and a partition without a quorum ignores the limits on substitution.
+
 # The controller: fast substitution without churn
 
 ## Problem

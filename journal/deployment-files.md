@@ -1,3 +1,5 @@
+Superseded in part by [alert-tests](alert-tests.md): several alert rules have changed.
+
 # Running the deployment files
 
 The systemd units, the completion script, the alert rules and the dashboard had been written but never run. They were tried

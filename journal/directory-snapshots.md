@@ -1,3 +1,5 @@
+Superseded in part by [metadata-archives](metadata-archives.md), [truncation-in-segment](truncation-in-segment.md) and [abandoned-entries](abandoned-entries.md): old segments are archived, a truncation writes no entry, and nodes recover an uncommitted one.
+
 # Directory entries are full snapshots
 
 ## Problem

@@ -1,3 +1,5 @@
+Superseded in part: these figures are of earlier builds, and [the manual](../docs/performance.md) has the current ones.
+
 # Figures of 0.2 on one machine
 
 The machine had 32 AMD EPYC vCPUs, 125 GiB and one ext4 disk, and the names are scenarios of `bench/run-scenario`.

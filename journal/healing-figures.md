@@ -1,3 +1,5 @@
+Superseded in part: these figures are of earlier builds, and [the manual](../docs/membership.md) has the current ones.
+
 # Healing times of earlier builds
 
 These runs predate append frames, sorted runs and the present read scheduling. Each names the commit that it measured.

@@ -1,4 +1,4 @@
-Superseded in part by [one-replication-path](one-replication-path.md): the third copy is no longer deferred.
+Superseded in part by [one-replication-path](one-replication-path.md) and [read-window](read-window.md): frames are neither deferred nor hedged, and the read window is replaced.
 
 # Hedging, quorum-first sending and the read window
 

@@ -1,3 +1,5 @@
+Superseded in part by [garbage-collection](garbage-collection.md) and [planned-handover](planned-handover.md): nodes use G1, and the client has a warm-up.
+
 # JVM settings and warm-up
 
 All figures are from a 32-vCPU AMD EPYC VM shared with other work (load average 35 to 85), one run each. They separate

@@ -1,3 +1,5 @@
+Superseded in part by [unique-segment-ids](unique-segment-ids.md): a node no longer removes segments after the copy, and "Not covered at first" is closed.
+
 # Keeping what an operator gives up
 
 2027-01-08

@@ -1,3 +1,5 @@
+Superseded in part by [event-driven-calls](event-driven-calls.md), [truncation-in-segment](truncation-in-segment.md) and [lease-renewal](lease-renewal.md): the client's calls, truncations and leases have changed.
+
 # Pauses and feedback with 400,000 logs
 
 ## Problem

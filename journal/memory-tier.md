@@ -1,4 +1,4 @@
-Its huge pages are superseded by [node-deletions](node-deletions.md).
+Superseded in part by [node-deletions](node-deletions.md): it no longer uses huge pages.
 
 # Growing the memory tier
 

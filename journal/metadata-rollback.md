@@ -1,6 +1,4 @@
-Superseded in part by [standbys.md](standbys.md), which closes "Not covered" and the gap that "Confirmed states" left.
-
-Superseded in part by [kept-histories](kept-histories.md) and [in-process-restart](in-process-restart.md).
+Superseded in part by [standbys](standbys.md), [kept-histories](kept-histories.md) and [in-process-restart](in-process-restart.md): "Not covered" and the gap in "Confirmed states" are closed, and a node restarts after a fork.
 
 # A disposable metadata store
 

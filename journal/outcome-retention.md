@@ -1,3 +1,5 @@
+Superseded in part by [abandoned-entries](abandoned-entries.md): the opener's clock no longer decides alone.
+
 # How long an append's outcome stays resolvable
 
 The choice of clock is superseded by [abandoned-entries](abandoned-entries.md#the-clock-of-outcome-expiry).

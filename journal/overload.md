@@ -1,3 +1,5 @@
+Superseded in part by [one-replication-path](one-replication-path.md): streams probe and resend, not single logs.
+
 # Retransmission under overload
 
 ## Problem

@@ -1,3 +1,5 @@
+Superseded in part by [truncation-in-segment](truncation-in-segment.md) and [standbys](standbys.md): a position now has a truncation index, and joins need witnesses.
+
 # The replication protocol
 
 ## Problem

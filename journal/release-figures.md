@@ -1,3 +1,5 @@
+Superseded by [figures-0.2](figures-0.2.md).
+
 # Figures of the release
 
 ## Problem

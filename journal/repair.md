@@ -1,3 +1,5 @@
+Superseded in part by [digests](digests.md) and [read-scheduling](read-scheduling.md): digests replace the exchange of quiet replicas, and the throttle is replaced.
+
 # Finding and copying what a voter lacks
 
 ## Problem

@@ -1,4 +1,4 @@
-Superseded by [node-deletions](node-deletions.md).
+Superseded in part by [node-deletions](node-deletions.md): files are no longer released between checkpoints.
 
 # The footprint of a repeated load, and the growth of the memory tier
 

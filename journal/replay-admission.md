@@ -1,3 +1,5 @@
+Superseded by [read-scheduling](read-scheduling.md).
+
 # Admission of replays, and tails during a fault
 
 Real runs used three nodes and two generator processes on 10 cores and one disk. Each is one run. Simulated times come

@@ -1,3 +1,5 @@
+Superseded by [sorted-runs](sorted-runs.md) and [read-scheduling](read-scheduling.md).
+
 # Replay through real nodes
 
 Three nodes and the clients shared one VM and one disk, on 12 or 24 of its 32 cores. The host took 0

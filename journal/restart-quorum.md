@@ -1,3 +1,5 @@
+Superseded in part by [commit-set](commit-set.md): no timeout ends a join's wait for a source.
+
 # Quorums after overlapping restarts
 
 ## Problem

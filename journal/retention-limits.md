@@ -1,3 +1,5 @@
+Superseded in part by [truncated-configuration](truncated-configuration.md): a truncated file is detected differently.
+
 # Limits per log, `log top` and reloaded rules
 
 ## Problem

@@ -1,3 +1,5 @@
+Superseded in part by [state-deltas](state-deltas.md): only changes are downloaded.
+
 # 300 nodes and 1,000 writers by simulation
 
 Question: what limits the cluster size first? Command: `bin/simulate --scale 300 1000`, seed 0, production timing, 1,024

@@ -1,3 +1,5 @@
+Superseded in part by [outage-sequences](outage-sequences.md): progress is checked during outages, a restore may coincide with a disk loss, and processes can have a CPU cost.
+
 # Faults that the simulator did not draw
 
 ## Problem

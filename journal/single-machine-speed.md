@@ -1,4 +1,4 @@
-Its prefetching is superseded by [node-deletions](node-deletions.md).
+Superseded in part by [node-deletions](node-deletions.md) and [client-thread-count](client-thread-count.md): the prefetching is deleted, and a thread starts per 1,000 writers.
 
 # Speed on one machine
 

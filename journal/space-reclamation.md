@@ -1,3 +1,5 @@
+Superseded in part by [full-volume-and-damaged-files](full-volume-and-damaged-files.md): the two cases under "What remains" are handled.
+
 # Space reclamation
 
 This replaces the choice of victims in [compaction.md](compaction.md).

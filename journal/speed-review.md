@@ -1,3 +1,5 @@
+Superseded in part by [node-deletions](node-deletions.md) and [client-thread-count](client-thread-count.md): several of the reviewed mechanisms are deleted.
+
 # Review of the speed changes
 
 The changes from fd204838 to 13748546 were read for a lost record or a wrong answer. The assessments are model-labelled.

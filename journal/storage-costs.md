@@ -1,4 +1,4 @@
-Its checkpoint tasks and watermarks are superseded by [node-deletions](node-deletions.md).
+Superseded in part by [node-deletions](node-deletions.md): the checkpoint tasks and watermarks are deleted.
 
 # What the store's maintenance costs the event loop
 

@@ -1,3 +1,5 @@
+Superseded in part by [verification-evidence](verification-evidence.md): the checkpoint, not a separate file, says which files are verified.
+
 # Read errors, old batches and missing files
 
 ## Problem

@@ -1,3 +1,5 @@
+Superseded in part by [commit-interval](commit-interval.md): the wait of a batch has changed.
+
 # Storage layout: one journal that is also the record store
 
 All figures here and in the other storage entries come from `bin/bench-storage` on a 32-core AMD

@@ -1,3 +1,5 @@
+Superseded in part by [certificate-validation](certificate-validation.md) and [retention-limits](retention-limits.md): files are validated before use, and access rules are reloaded.
+
 # TLS and access control
 
 ## Identity

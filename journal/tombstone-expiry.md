@@ -1,3 +1,5 @@
+Superseded in part by [lease-renewal](lease-renewal.md): leases are renewed per partition, and tombstones do not wait for an absent zone.
+
 # Tombstone expiry without clocks
 
 ## Problem

@@ -1,3 +1,5 @@
+Superseded in part by [flush-trigger](flush-trigger.md): the writer decides when to flush.
+
 # Transport and write batching
 
 The flush rule below was replaced; see [flush-trigger.md](flush-trigger.md).

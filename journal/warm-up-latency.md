@@ -1,3 +1,5 @@
+Superseded in part by [fault-latency](fault-latency.md): uncommon traps are now disabled.
+
 # Latency in a load's first seconds
 
 ## Problem

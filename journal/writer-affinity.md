@@ -1,3 +1,5 @@
+Superseded in part by [health-signal](health-signal.md): the detection of slow nodes and the pacing of moves have changed.
+
 # Writer affinity
 
 ## Problem

@@ -1,3 +1,5 @@
+Superseded in part by [znode-acls](znode-acls.md): the server computes the digest, and ACLs are verified after each reconnect.
+
 # ZooKeeper: power loss, access control and monitoring
 
 ## A zero-filled transaction log

@@ -1,0 +1,191 @@
+# Journal
+
+Each entry records one decision or investigation: the problem, the options with their measurements, and what failed. Entries keep
+their original text, so their figures, class names and constants are those of their time. The [manual](../docs/architecture.md) describes the
+current product. A superseded entry says so in its first line.
+
+Older entries call a metadata log a *directory* and a tombstone generation an *era*. F1, F2 and F3 are three fault cases: the loss of
+a zone with a mass takeover, a writer that wakes after a 20 s pause, and one slow disk.
+
+## Protocol
+
+| Entry | Date | Result | Status |
+|---|---|---|---|
+| [protocol](protocol.md) | 2027-01-06 | Writers drive quorum logs, and a log is a chain of segments that a second quorum log lists | Partly superseded by [truncation-in-segment](truncation-in-segment.md) and [standbys](standbys.md) |
+| [directory-snapshots](directory-snapshots.md) | 2027-01-06 | Every metadata entry is a complete snapshot, so a replica keeps only one | Partly superseded by [metadata-archives](metadata-archives.md), [truncation-in-segment](truncation-in-segment.md) and [abandoned-entries](abandoned-entries.md) |
+| [metadata-archives](metadata-archives.md) | 2027-01-08 | Old segments and epochs move to archives. A takeover writes 16 KB instead of a growing history | Holds |
+| [takeover](takeover.md) | 2027-01-08 | Overlapping seals cut an idle takeover from six round trips to four, without a measured gain in time | Holds |
+| [tail-copies](tail-copies.md) | 2027-01-08 | In a mass takeover, voters fetch uncommitted tails from each other instead of through the client | Holds |
+| [racing-opens](racing-opens.md) | 2027-01-08 | An opener that keeps losing a race fails as fenced instead of timing out | Holds |
+| [abandoned-opens](abandoned-opens.md) | 2027-01-08 | Nodes recover a segment whose opener vanished, at a recovery epoch | Partly superseded by [abandoned-entries](abandoned-entries.md) |
+| [abandoned-entries](abandoned-entries.md) | 2027-01-08 | Nodes recover a metadata log through reserved ends. The median of several clocks expires outcomes | Holds |
+| [outcome-retention](outcome-retention.md) | 2027-01-08 | An append's outcome stays resolvable for a day, and not only for 256 takeovers | Partly superseded by [abandoned-entries](abandoned-entries.md) |
+| [truncation-in-segment](truncation-in-segment.md) | 2027-01-08 | A truncation travels in the append frames. A writer talks to 3 nodes instead of 12, but it still costs more than a record | Holds |
+| [control-batching](control-batching.md) | 2027-01-08 | Truncations were batched in the client; one message for many would have saved at most 5% of a node's loop | Superseded by [truncation-in-segment](truncation-in-segment.md) |
+| [tombstone-expiry](tombstone-expiry.md) | 2027-01-06 | Tombstones expire by a counter in the cluster state, not by a clock | Partly superseded by [lease-renewal](lease-renewal.md) |
+| [lease-renewal](lease-renewal.md) | 2027-01-08 | One bitmap per partition renews all leases: 12 requests instead of 480,000 for 40,000 idle logs | Holds |
+| [lost-commit-positions](lost-commit-positions.md) | 2027-01-08 | Nodes derive a closed segment's lost commit position from the metadata entry | Holds |
+| [deleted-logs](deleted-logs.md) | 2027-01-08 | The metadata of deleted logs moves from the heap to pages on disk | Holds |
+| [cloned-processes](cloned-processes.md) | 2027-01-08 | A stream's state belongs to one connection, which keeps clones apart. A snapshot with an open writer remains unsafe | Holds |
+| [unique-segment-ids](unique-segment-ids.md) | 2027-01-08 | A segment's id includes random bits, so two histories never share one | Holds |
+| [message-schema](message-schema.md) | 2027-01-08 | Control messages use the Protocol Buffers encoding with a generated codec, because the libraries start too slowly | Holds |
+| [feature-level](feature-level.md) | 2027-01-08 | One number in the cluster state selects the formats, so that later upgrades need no stop | Holds |
+
+## Consumers
+
+| Entry | Date | Result | Status |
+|---|---|---|---|
+| [consumers](consumers.md) | 2027-01-08 | Owners held records for consumers, whose registrations and cursors were registers in quorum logs | Superseded by [consumer-holds](consumer-holds.md) |
+| [consumer-holds](consumer-holds.md) | 2027-01-08 | Nodes decide what to release. Beside 50 stopped consumers, append p99 fell from over 100 ms to 5 ms; commits became slower | Holds |
+| [consumer-delivery](consumer-delivery.md) | 2027-01-08 | Delivery of 300,000 records/s to one consumer saturates a node's loop, and misses its 10 ms target | Holds |
+
+## Membership and the metadata store
+
+| Entry | Date | Result | Status |
+|---|---|---|---|
+| [metadata-layout](metadata-layout.md) | 2027-01-06 | The cluster state is one value in ZooKeeper, changed by batched compare-and-sets | Holds |
+| [state-deltas](state-deltas.md) | 2027-01-06 | Clients and nodes download only the changes of the cluster state | Holds |
+| [state-spread](state-spread.md) | 2027-01-08 | A node fetches a new state from a peer, so a silent ZooKeeper server stops no commit | Holds |
+| [disk-identity](disk-identity.md) | 2027-01-06 | Every start vacates the node's voters and compares its disk with a mark in ZooKeeper | Holds |
+| [commit-set](commit-set.md) | 2027-01-08 | A join needs sufficient sources, and no timeout relaxes that | Partly superseded by [standbys](standbys.md) |
+| [standbys](standbys.md) | 2027-01-08 | Standbys and witnesses close a loss after two zone outages, and let a node be replaced while a zone is down | Holds |
+| [unreadable-tails](unreadable-tails.md) | 2027-01-08 | A join must wait for an unreadable tail, and health names the disk | Holds |
+| [metadata-rollback](metadata-rollback.md) | 2027-01-08 | Nodes accept only cluster states that descend from their own, so ZooKeeper's data may be lost | Partly superseded by [standbys](standbys.md), [kept-histories](kept-histories.md) and [in-process-restart](in-process-restart.md) |
+| [kept-histories](kept-histories.md) | 2027-01-08 | A node copies a disk that an operator has given up before it changes it | Partly superseded by [unique-segment-ids](unique-segment-ids.md) |
+| [in-process-restart](in-process-restart.md) | 2027-01-08 | A node restarts within its process after a fork or a disk error, instead of exiting | Holds |
+| [controller](controller.md) | 2027-01-06 | The controller replaces a stalled voter in 0.74 s of simulated time, and ignores short stalls and general overload | Partly superseded by [health-signal](health-signal.md) and [standbys](standbys.md) |
+| [health-signal](health-signal.md) | 2027-01-08 | One latency signal and one detector decide that a node is slow | Holds |
+| [join-order](join-order.md) | 2027-01-08 | Partitions that writers use are joined first | Holds |
+| [restart-quorum](restart-quorum.md) | 2027-01-08 | Partitions without a quorum are joined first, and during the warm-up | Partly superseded by [commit-set](commit-set.md) |
+| [node-restart](node-restart.md) | 2027-01-08 | The warm-up, not the journal's replay, dominates the restart of a loaded node | Holds |
+| [zone-return](zone-return.md) | 2027-01-06 | Latency during a zone's return came from a lack of cores, needless moves and long tasks | Holds |
+| [zookeeper-snapshots](zookeeper-snapshots.md) | 2027-01-06 | ZooKeeper's snapshots must be synced, or its servers do not start after a power loss | Holds |
+| [zookeeper-operation](zookeeper-operation.md) | 2027-01-08 | ZooKeeper servers survive a zero-filled log, and have access control and monitoring | Partly superseded by [znode-acls](znode-acls.md) |
+| [znode-acls](znode-acls.md) | 2027-01-08 | ACLs are restored after a backup, and work with any digest algorithm | Holds |
+
+## The append path
+
+| Entry | Date | Result | Status |
+|---|---|---|---|
+| [transport-batching](transport-batching.md) | 2027-01-06 | State machines run on the I/O thread, and frames are encoded straight into socket buffers | Partly superseded by [flush-trigger](flush-trigger.md) |
+| [flush-trigger](flush-trigger.md) | 2027-01-08 | A writer sends at once if nothing is in flight, and otherwise waits briefly for the acknowledgement | Holds |
+| [append-batches](append-batches.md) | 2027-01-06 | One message carried the appends of 64 logs, each of which the node handled by itself | Superseded by [append-frames](append-frames.md) |
+| [append-frames](append-frames.md) | 2027-01-08 | The frame is the node's unit of work, from the socket to the journal and the acknowledgement | Holds |
+| [append-loop](append-loop.md) | 2027-01-08 | A lagging voter must not cost more per record, or an overload outlasts its cause | Partly superseded by [node-deletions](node-deletions.md) |
+| [commit-interval](commit-interval.md) | 2027-01-08 | A busy node spaces its group commits and defers socket reads, which saves 10 to 17% of its CPU time | Holds |
+| [receive-threads](receive-threads.md) | 2027-01-08 | Receive threads raised the saturation rate by a quarter, and cost CPU time below it | Superseded by [node-deletions](node-deletions.md) |
+| [node-deletions](node-deletions.md) | 2027-01-08 | Receive threads, prefetchers and early file release gain nothing at the designed load. Deleting them costs peak rate and 1.2 GB of disk | Holds |
+| [fixed-costs](fixed-costs.md) | 2027-01-08 | At a low rate, system calls set the cost of a record. Only a delay would lower it, and none was added | Holds |
+| [many-logs](many-logs.md) | 2027-01-08 | Several pauses with 400,000 logs were removed, but 400,000 records/s were missed | Partly superseded by [event-driven-calls](event-driven-calls.md), [truncation-in-segment](truncation-in-segment.md) and [lease-renewal](lease-renewal.md) |
+| [single-machine-speed](single-machine-speed.md) | 2027-01-06 | The first steps to 200,000 records/s: more client I/O threads, and less work in the node's loop | Partly superseded by [node-deletions](node-deletions.md) and [client-thread-count](client-thread-count.md) |
+| [congestion-control](congestion-control.md) | 2027-01-08 | Sockets selected Reno, because BBR paced large frames on loopback | Superseded by [default-congestion-control](default-congestion-control.md) |
+| [default-congestion-control](default-congestion-control.md) | 2027-01-08 | Reno showed no gain between machines and failed on some systems, so sockets use the system's default | Holds |
+
+## The client
+
+| Entry | Date | Result | Status |
+|---|---|---|---|
+| [client-hot-path](client-hot-path.md) | 2027-01-06 | The first append path, with one frame per log, and the first limits on takeovers and reads | Superseded by [client-frames](client-frames.md) and [read-scheduling](read-scheduling.md) |
+| [client-frames](client-frames.md) | 2027-01-08 | The caller copies a record once, into a frame that all voters share | Partly superseded by [one-replication-path](one-replication-path.md) |
+| [client-overload](client-overload.md) | 2027-01-08 | Six changes removed costs that grew during an overload; five have no measured gain | Partly superseded by [one-replication-path](one-replication-path.md) |
+| [overload](overload.md) | 2027-01-06 | A stalled writer sends a probe instead of its whole tail | Partly superseded by [one-replication-path](one-replication-path.md) |
+| [one-replication-path](one-replication-path.md) | 2027-01-08 | Only frames carry records. Recovery from a 10 s loss of quorum takes 3-4 s instead of 7-13 s | Holds |
+| [event-driven-calls](event-driven-calls.md) | 2027-01-08 | Calls wait for events and queued ones do not time out, which removes a livelock with many logs | Holds |
+| [client-threads](client-threads.md) | 2027-01-08 | System calls set the floor of the client's CPU time, above its target of 2.5 us per record | Partly superseded by [client-thread-count](client-thread-count.md) |
+| [client-thread-count](client-thread-count.md) | 2027-01-08 | The client starts an I/O thread per 1,000 writers, whatever the load | Holds |
+| [writer-affinity](writer-affinity.md) | 2027-01-06 | Each I/O thread writes to one node per zone, and writers balance themselves without a coordinator | Partly superseded by [health-signal](health-signal.md) |
+| [hedging](hedging.md) | 2027-01-08 | Long stalls belong to single network paths, so frames were repeated on a second connection | Partly superseded by [one-replication-path](one-replication-path.md) and [read-window](read-window.md) |
+| [connection-liveness](connection-liveness.md) | 2027-01-06 | A connection that loses all packets is replaced, which cuts the stall after a partition to 0.2 s | Holds |
+| [fairness](fairness.md) | 2027-01-06 | Hot logs must leave memory free for cold ones, which raised Jain's index under overload from 0.41 to 0.98 | Holds |
+| [client-isolation](client-isolation.md) | 2027-01-08 | An application's failing callback cannot change the outcome of an append | Partly superseded by [event-driven-calls](event-driven-calls.md) |
+| [blocking-client](blocking-client.md) | 2027-01-08 | The client has blocking calls, a callback executor and an ownership check | Partly superseded by [truncation-in-segment](truncation-in-segment.md) |
+| [planned-handover](planned-handover.md) | 2027-01-08 | A deploy moves logs with a warm client, standbys and paced releases, without a change to the protocol | Holds |
+| [cluster-identity](cluster-identity.md) | 2027-01-08 | A client refuses endpoints that belong to two clusters | Holds |
+| [host-names](host-names.md) | 2027-01-08 | The client tries all addresses of a name, and survives changed addresses and DNS outages | Holds |
+| [client-shading](client-shading.md) | 2027-01-08 | The client's jar contains a relocated Netty, at no measurable cost | Holds |
+| [leftover-state](leftover-state.md) | 2027-01-08 | A closed client leaves no memory or threads, and a node closes the sessions of vanished clients | Holds |
+| [testkit](testkit.md) | 2027-01-08 | The test kit forces fencing, unknown outcomes and a lost majority without hooks in production code | Holds |
+
+## Storage
+
+| Entry | Date | Result | Status |
+|---|---|---|---|
+| [storage-layout](storage-layout.md) | 2027-01-06 | One journal is also the record store, so a short-lived record is written once | Partly superseded by [commit-interval](commit-interval.md) |
+| [storage-index](storage-index.md) | 2027-01-06 | Each log has a tree of extents with only its root in memory, and checkpoints bound the restart time | Holds |
+| [compaction](compaction.md) | 2027-01-06 | Records were written once and not rewritten early, and the oldest files were compacted first | Superseded by [sorted-runs](sorted-runs.md) and [space-reclamation](space-reclamation.md) |
+| [sorted-runs](sorted-runs.md) | 2027-01-08 | Long-lived records are rewritten in sorted runs, which raised cold replay from 25-40 MB/s to over 1 GB/s | Holds |
+| [space-reclamation](space-reclamation.md) | 2027-01-08 | Compaction takes the emptiest files, and a full node keeps a reserve | Partly superseded by [full-volume-and-damaged-files](full-volume-and-damaged-files.md) |
+| [disk-footprint](disk-footprint.md) | 2027-01-06 | A volume slowed down above 12 GB of distinct blocks, so files were released between checkpoints | Superseded by [node-deletions](node-deletions.md) |
+| [repeated-load-footprint](repeated-load-footprint.md) | 2027-01-08 | The pages of deleted logs enlarged the footprint of a repeated load, so they count as long-lived | Partly superseded by [node-deletions](node-deletions.md) |
+| [memory-tier](memory-tier.md) | 2027-01-08 | The memory tier grows with the journal, without a throttle | Partly superseded by [node-deletions](node-deletions.md) |
+| [storage-costs](storage-costs.md) | 2027-01-08 | Checkpoints and scans of all logs were made cheaper for the event loop | Partly superseded by [node-deletions](node-deletions.md) |
+| [storage-faults](storage-faults.md) | 2027-01-08 | Read errors, batches of an earlier start and missing files no longer lose records | Partly superseded by [verification-evidence](verification-evidence.md) |
+| [verification-evidence](verification-evidence.md) | 2027-01-08 | A checkpoint holds a stamp of each verified file, so health cannot pass on a damaged copy | Holds |
+| [full-volume-and-damaged-files](full-volume-and-damaged-files.md) | 2027-01-08 | A node starts on a full volume and on damaged files, and refuses mounts without syncs | Holds |
+| [export](export.md) | 2027-01-08 | An export succeeds only if its directories prove it complete and consistent. An import keeps the sequences | Holds |
+
+## Reads and repair
+
+| Entry | Date | Result | Status |
+|---|---|---|---|
+| [replay](replay.md) | 2027-01-06 | A cold replay of scattered records is bound by the disk's requests, and delays live writes | Superseded by [sorted-runs](sorted-runs.md) and [read-scheduling](read-scheduling.md) |
+| [replay-admission](replay-admission.md) | 2027-01-06 | Waiting replays no longer stood ahead of running ones and of tails | Superseded by [read-scheduling](read-scheduling.md) |
+| [read-scheduling](read-scheduling.md) | 2027-01-08 | Reads are admitted by cost, shared by weight among scheduling groups, and can be cancelled | Holds |
+| [read-window](read-window.md) | 2027-01-08 | The client's read window follows the least commit latency, so jitter does not shrink it | Holds |
+| [repair](repair.md) | 2027-01-06 | Voters find and copy what they lack, and a former member stays until they have it | Partly superseded by [digests](digests.md) and [read-scheduling](read-scheduling.md) |
+| [digests](digests.md) | 2027-01-08 | Voters compare digests of small buckets, so idle and healthy logs cause no messages | Holds |
+| [stopped-tails](stopped-tails.md) | 2027-01-08 | Tails stopped on a node with a stalled disk, which now ends its subscriptions | Holds |
+
+## Operations and security
+
+| Entry | Date | Result | Status |
+|---|---|---|---|
+| [health-check](health-check.md) | 2027-01-08 | A passing health check must mean that the next zone may be taken down | Holds |
+| [process-budget](process-budget.md) | 2027-01-08 | Memory, descriptors and connections have one budget per node, so one client cannot stop two zones | Holds |
+| [replica-limit](replica-limit.md) | 2027-01-08 | Every replica counts against the heap, and long logs are refused first | Holds |
+| [retention-limits](retention-limits.md) | 2027-01-08 | Logs have size limits, `log top` names the largest, and access rules are reloaded | Partly superseded by [truncated-configuration](truncated-configuration.md) |
+| [truncated-configuration](truncated-configuration.md) | 2027-01-08 | A node refuses a configuration whose ambiguous end would remove a restriction | Holds |
+| [tls](tls.md) | 2027-01-06 | Mutual TLS separates nodes from applications, and reached 76 to 81% of the plaintext rate | Partly superseded by [certificate-validation](certificate-validation.md) and [retention-limits](retention-limits.md) |
+| [certificate-validation](certificate-validation.md) | 2027-01-08 | A process adopts only certificates that its peers would accept | Holds |
+| [faulty-peers](faulty-peers.md) | 2027-01-08 | Input from peers is checked where it arrives. Before, 266 of 300 random runs ended a node | Holds |
+| [command-line](command-line.md) | 2027-01-06 | The commands' window for bulk input, their start time and their exit codes | Partly superseded by [export](export.md) |
+| [deployment-files](deployment-files.md) | 2027-01-06 | Running the units, alerts and dashboard exposed faults such as a zone loss without a critical alert | Partly superseded by [alert-tests](alert-tests.md) |
+| [alert-tests](alert-tests.md) | 2027-01-08 | Tests of all alerts on realistic series found six that stayed silent | Holds |
+| [jvm-settings](jvm-settings.md) | 2027-01-06 | ZGC without huge pages was too slow, and nodes warm up before they vote | Partly superseded by [garbage-collection](garbage-collection.md) and [planned-handover](planned-handover.md) |
+| [garbage-collection](garbage-collection.md) | 2027-01-06 | Nodes and writers use G1 and keep few surviving objects. A node with 3,300 active logs has a median pause of 3.7 ms | Holds |
+| [warm-up-latency](warm-up-latency.md) | 2027-01-06 | Less allocation and limited inlining cut the p99 of a load's first seconds from 55 to 6 ms | Partly superseded by [fault-latency](fault-latency.md) |
+
+## Verification
+
+| Entry | Date | Result | Status |
+|---|---|---|---|
+| [known-failures](known-failures.md) | 2027-01-06 | The failures of comparable systems, each with its test | Holds |
+| [history-checker](history-checker.md) | 2027-01-06 | Opens sorted by epoch determine a log, so real histories are checked without a search | Holds |
+| [old-state-faults](old-state-faults.md) | 2027-01-08 | The fault runner injects rollbacks, read errors and missing files, which exposed the losses of 0.1.0 | Holds |
+| [multi-machine-faults](multi-machine-faults.md) | 2027-01-06 | Twelve fault runs on separate machines with real power loss, and the faults that they found | Holds |
+| [simulator-bugs](simulator-bugs.md) | 2027-01-06 | The bugs that the simulator found before version 0.3 | Holds |
+| [simulator-bugs-0.3](simulator-bugs-0.3.md) | 2027-01-08 | The bugs that it found in version 0.3 | Holds |
+| [simulator-fault-coverage](simulator-fault-coverage.md) | 2027-01-08 | 250,000 seeds had missed real losses because of missing faults and exemptions. It lists what is simulated | Partly superseded by [outage-sequences](outage-sequences.md) |
+| [outage-sequences](outage-sequences.md) | 2027-01-08 | Overlapping outages with a progress check found 165 stalls and two losses in 3,000 sequences of the old membership rule | Holds |
+| [mutation-check](mutation-check.md) | 2027-01-06 | The simulator catches deliberate mistakes in the production code, the first 39 within 800 seeds | Holds |
+| [scale-simulation](scale-simulation.md) | 2027-01-06 | With 300 nodes and 1,000 writers, the first limit was the fan-out of cluster state changes | Partly superseded by [state-deltas](state-deltas.md) |
+| [final-review](final-review.md) | 2027-01-06 | Reviews of the first release found faults with libraries and harmful requests, but no wrong answer | Holds |
+| [speed-review](speed-review.md) | 2027-01-08 | A review and instrumented runs of the speed changes of 0.2 found two stalls of opens, but no wrong answer | Partly superseded by [node-deletions](node-deletions.md) and [client-thread-count](client-thread-count.md) |
+| [flaky-tests](flaky-tests.md) | 2027-01-08 | The races behind tests that failed rarely, and what still depends on speed | Holds |
+| [manual-trial](manual-trial.md) | 2027-01-08 | An application written from the manual alone worked, and showed gaps in the manual | Holds |
+
+## Measurements
+
+| Entry | Date | Result | Status |
+|---|---|---|---|
+| [load-generator](load-generator.md) | 2027-01-06 | The generator runs an open loop, counts failures as infinite latency and verifies what it reads | Holds |
+| [benchmark-method](benchmark-method.md) | 2027-01-08 | The generator adds no pauses of its own, and each phase has a bare TCP baseline | Holds |
+| [append-stages](append-stages.md) | 2027-01-08 | The client attributes an append's latency to its stages | Holds |
+| [bookkeeper-comparison](bookkeeper-comparison.md) | 2027-01-06 | How BookKeeper is driven and tuned under the same generator | Holds |
+| [baseline](baseline.md) | 2027-01-06 | The first version did not sustain 200,000 records/s | Holds |
+| [release-figures](release-figures.md) | 2027-01-08 | The figures of 0.1 on one machine | Superseded by [figures-0.2](figures-0.2.md) |
+| [figures-0.2](figures-0.2.md) | 2027-01-08 | The figures of 0.2 on one machine, with those of replay, repair and one store | Figures superseded by [the manual](../docs/performance.md) |
+| [healing-figures](healing-figures.md) | 2027-01-08 | The healing times of builds before append frames | Figures superseded by [the manual](../docs/membership.md) |
+| [fault-latency](fault-latency.md) | 2027-01-08 | Heap growth, deoptimization and cluster states set the latency during faults. A zone loss still missed 10 ms | Holds |
+| [cluster-scale](cluster-scale.md) | 2027-01-06 | 36 nodes carried 1.2M records/s, but the network's own floor was above the latency target | Partly superseded by [cluster-tail-latency](cluster-tail-latency.md) |
+| [cluster-tail-latency](cluster-tail-latency.md) | 2027-01-06 | Runs on separate machines, with each writer's latency set beside its hosts' stolen CPU time and retransmissions | Figures superseded by [the manual](../docs/performance-cluster.md) |
