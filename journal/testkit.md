@@ -49,7 +49,24 @@ slow, so one scrape reads one snapshot. A separate artifact keeps Micrometer out
 
 ## Reproducing the figures
 
-[The manual](../docs/testing.md#figures) has the results. With JDK 25, after `bin/package`:
+These results are those of 0.2.0, and were not measured again.
+
+`ClusterBenchmark LOG_COUNT 30 2000` with the published jars, on a 32-core AMD EPYC virtual
+machine. Each cell is the range of six runs' medians. A fault includes the failed append, the reopen, the resolution and a further append.
+
+| | 100 logs | 40,000 logs |
+|---|---|---|
+| Start and close another, empty cluster | 52-80 ms | 63-97 ms |
+| Open all logs | 0.16-0.26 s | 3.5-5.6 s |
+| Fencing | 46-74 ms | 39-58 ms |
+| Unknown outcome, either kind | 7-16 ms | 6-13 ms |
+| Commit one append per log after a 2 s outage | 49-136 ms | 0.7-1.0 s |
+| Prometheus scrape of the [Micrometer binder](../docs/monitoring.md#client-metrics-in-micrometer) | 0.7-0.9 ms | 0.5-0.7 ms |
+| Heap, client included | 113 MiB | 591-734 MiB |
+
+A JVM's first start loads the classes, and takes 0.73 to 0.90 s (seven runs on ten cores), plus 0.2 s if it also initializes Logback.
+
+With JDK 25, after `bin/package`:
 
 ```sh
 repository=file://$PWD/build/release/maven-repository
