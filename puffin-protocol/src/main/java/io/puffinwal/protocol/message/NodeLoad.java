@@ -14,4 +14,9 @@ public record NodeLoad(
     @Field(2) int livePercent,
     @Field(3) boolean isFull,
     @Field(4) long maxKibPerSecond)
-    implements Message {}
+    implements Message {
+  /**
+   * The share of the event loop at {@code maxKibPerSecond}. The rest absorbs bursts and replays.
+   */
+  public static final double MAX_UTILIZATION = 0.7;
+}

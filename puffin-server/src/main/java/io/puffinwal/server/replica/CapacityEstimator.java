@@ -1,5 +1,6 @@
 package io.puffinwal.server.replica;
 
+import io.puffinwal.protocol.message.NodeLoad;
 import io.puffinwal.runtime.EventLoop;
 import java.time.Duration;
 import java.util.Arrays;
@@ -11,9 +12,6 @@ import java.util.function.LongSupplier;
  * low for a lightly loaded node. Not thread-safe.
  */
 final class CapacityEstimator {
-  /** The rest absorbs bursts, checkpoints and replays. */
-  private static final double MAX_UTILIZATION = 0.7;
-
   private static final double MIN_UTILIZATION = 0.01;
   private static final Duration WINDOW = Duration.ofSeconds(1);
 
@@ -47,7 +45,7 @@ final class CapacityEstimator {
     long nowNanos = loop.getNanoTime();
     long cpuNanos = loop.getCpuNanos();
     double utilization = (double) (cpuNanos - windowStartCpuNanos) / (nowNanos - windowStartNanos);
-    double factor = MAX_UTILIZATION / Math.max(MIN_UTILIZATION, utilization);
+    double factor = NodeLoad.MAX_UTILIZATION / Math.max(MIN_UTILIZATION, utilization);
     windowKibPerSecond[windowIndex] = (long) (factor * declaredKibPerSecond.getAsLong());
     windowIndex = (windowIndex + 1) % WINDOW_COUNT;
     windowStartNanos = nowNanos;

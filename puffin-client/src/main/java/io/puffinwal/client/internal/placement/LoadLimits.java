@@ -12,8 +12,10 @@ import java.util.Map;
  * Bounds the load that a destination may reach when this client leaves a node that is slow but
  * works. An overloaded destination would become slow too, and send its writers back. Immutable.
  *
- * <p>A node may reach its estimated capacity, or exceed its zone's mean load by one writer. So the
- * one writer whose own path is slow can always leave, but all writers of a slow node cannot.
+ * <p>A node may reach its estimated capacity. The estimate is low for a lightly loaded node, so it
+ * may also exceed its zone's mean load by one writer, unless that would saturate its event loop.
+ * The one writer whose own path is slow can then leave, but all writers of a slow node cannot. An
+ * idle node may always receive one writer.
  */
 final class LoadLimits {
   private final ClusterState state;
@@ -61,8 +63,13 @@ final class LoadLimits {
       String sourceId = currentMembers.get(zoneIndex).nodeId();
       NodeLoad load = polledLoads.get(member.nodeId());
       if (load != null && member.isVoter() && !member.nodeId().equals(sourceId)) {
-        long aboveMean = computeMeanLoad(zoneIndex) + ownKibPerSecond;
-        limitByNodeId.put(member.nodeId(), Math.max(load.maxKibPerSecond(), aboveMean));
+        long saturation = (long) (load.maxKibPerSecond() / NodeLoad.MAX_UTILIZATION);
+        long meanLoad = computeMeanLoad(zoneIndex);
+        long aboveMean = Math.min(meanLoad + ownKibPerSecond, saturation);
+        limitByNodeId.put(
+            member.nodeId(),
+            Math.max(
+                Math.max(load.maxKibPerSecond(), aboveMean), Math.max(meanLoad, ownKibPerSecond)));
       }
     }
     return limitByNodeId;
