@@ -151,7 +151,7 @@ public interface LogWriter extends AutoCloseable {
    * Discards the records below {@code startSequenceInclusive}. A value at or below the current
    * truncation point changes nothing. It takes one round trip, like an append, and does not wait
    * for pending appends. It never waits for a {@link LogConsumer}: records that one has not
-   * committed stay on disk, for consumers only, until this or a later owner releases them.
+   * committed stay on disk, for consumers only, until it commits them or is dropped.
    *
    * @return a future that completes when the truncation is committed. After a {@link
    *     FencedException}, {@link ClosedException} or {@link UnavailableException} it may or may not

@@ -73,7 +73,10 @@ class SendPolicyScenarioTest extends Scenario {
 
     appendForMillis(5000);
 
-    assertThat(lateSequences).doesNotHaveDuplicates().hasSameSizeAs(timelySequences);
+    // The timely voter may have received further frames that are still on their way to the other.
+    assertThat(lateSequences)
+        .doesNotHaveDuplicates()
+        .containsAll(timelySequences.subList(0, timelySequences.size() - 20));
   }
 
   /** The lost frame commits after later ones, so its log announces its own commit position. */
