@@ -16,6 +16,7 @@ a zone with a mass takeover, a writer that wakes after a 20 s pause, and one slo
 | [metadata-archives](metadata-archives.md) | 2027-01-08 | Old segments and epochs move to archives. A takeover writes 16 KB instead of a growing history | Holds |
 | [takeover](takeover.md) | 2027-01-08 | Overlapping seals cut an idle takeover from six round trips to four, without a measured gain in time | Holds |
 | [tail-copies](tail-copies.md) | 2027-01-08 | In a mass takeover, voters fetch uncommitted tails from each other instead of through the client | Holds |
+| [unresponsive-holder](unresponsive-holder.md) | 2027-01-08 | An opener chooses the tail again when its holder becomes unresponsive, instead of waiting 3 s | Holds |
 | [racing-opens](racing-opens.md) | 2027-01-08 | An opener that keeps losing a race fails as fenced instead of timing out | Holds |
 | [abandoned-opens](abandoned-opens.md) | 2027-01-08 | Nodes recover a segment whose opener vanished, at a recovery epoch | Partly superseded by [abandoned-entries](abandoned-entries.md) |
 | [abandoned-entries](abandoned-entries.md) | 2027-01-08 | Nodes recover a metadata log through reserved ends. The median of several clocks expires outcomes | Holds |

@@ -224,6 +224,7 @@ public final class SegmentRecovery extends QuorumCall<StatusResponse> {
   private final class MarkerCall extends AppendCall {
     private final Position marker;
     private final Position markerCommit = commit;
+    private final int holderZoneIndex;
     private final String holderNodeId;
     private int fetchingZones;
     private int gapZones;
@@ -237,8 +238,8 @@ public final class SegmentRecovery extends QuorumCall<StatusResponse> {
           marker,
           () -> finishRecovery(marker));
       this.marker = marker;
-      holderNodeId =
-          route.getMembership().members().get(Integer.numberOfTrailingZeros(holderZones)).nodeId();
+      holderZoneIndex = Integer.numberOfTrailingZeros(holderZones);
+      holderNodeId = route.getMembership().members().get(holderZoneIndex).nodeId();
       if (!route.isQuorum(holderZones)) {
         fetchingZones = ~holderZones;
         setTimeout(NodePool.PEER_REQUEST_TIMEOUT);
@@ -275,7 +276,7 @@ public final class SegmentRecovery extends QuorumCall<StatusResponse> {
 
     @Override
     protected boolean handleDelay() {
-      if (isDelayed && shortestEnd < marker.end()) {
+      if (isDelayed && (shortestEnd < marker.end() || canReplaceUnresponsiveHolder())) {
         reportRefusal(RecoveryEpochs.computeNextEpoch(seal.epoch() - 1));
         return false;
       }
@@ -288,6 +289,13 @@ public final class SegmentRecovery extends QuorumCall<StatusResponse> {
       repeatRequests(gapZones);
       gapZones = 0;
       return true;
+    }
+
+    /** A voter's read from an unresponsive holder ends only at its timeout. */
+    private boolean canReplaceUnresponsiveHolder() {
+      return fetchingZones != 0
+          && (route.getResponsiveZones() & (1 << holderZoneIndex)) == 0
+          && route.hasResponsiveQuorum();
     }
   }
 }
