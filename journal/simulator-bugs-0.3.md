@@ -15,6 +15,7 @@ Earlier ones are in [simulator-bugs](simulator-bugs.md). A seed reproduces its r
 | 22304046 before b0eee56e, with `TRUSTED_DISKS` | `MEMBERSHIP` | `trust-disks` reinstated a disk that had been found rolled back, and gave up a member with read errors in its favor. The guard covered only missing members | It covers every unavailable member. `DiskTrustTest` |
 | 21009451 on 5f653515 | `CONSUMER` | An instance of a dropped consumer found no cursors, because the nodes had forgotten them, and delivered its log again from the start | The cursors carry the state version of their removal, so the instance fails instead. A consumer scenario |
 | 23311207 on b3a02e1f | `PROGRESS` | The request of an `openConsumer` that had timed out took effect after a later drop, and the new registration held records for ever | An open names the last drop that it has seen. A consumer scenario |
+| 40021914 on 6aa37f09 | `PROGRESS` | Two former members were the only holders of truncated records, and trimmed them after the consumer's commit. No voter learned that. A consumer that registered just then made the voters hold records that no node stored, and waited for them for ever | Only voters trim. `ConsumerScenarioTest` |
 
 ## In the simulator
 

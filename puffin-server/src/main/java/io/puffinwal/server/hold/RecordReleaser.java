@@ -37,6 +37,9 @@ import org.jspecify.annotations.Nullable;
  * <p>This node's cluster state may lack a consumer. A round therefore takes the truncations that
  * are known when it starts, and applies one only after a quorum of its partition's voters has
  * answered that it holds the same state. That costs one request per peer, not per log.
+ *
+ * <p>Only a voter trims. No peer learns the trim index of a former member, so the voters could
+ * later hold records for a new consumer that only this node had stored.
  */
 public final class RecordReleaser {
   private static final Duration ROUND_INTERVAL = Duration.ofMillis(100);
@@ -160,6 +163,7 @@ public final class RecordReleaser {
               ? listResponsiveVoters(state.getMetadataLogId(id.name()).partition())
               : List.of();
       if (!state.consumers().isMigrated()
+          || !segment.getPartition().isVoter()
           || (hasConsumer && sourceIds.isEmpty())
           || !(releasesByPartition.containsKey(id.partition())
               || tryAddPartition(id.partition()))) {
@@ -253,7 +257,7 @@ public final class RecordReleaser {
 
     private boolean tryTrimSegment(Release release) {
       Replica segment = release.segment;
-      if (release.limit == null) {
+      if (release.limit == null || !segment.getPartition().isVoter()) {
         return false;
       }
       if (hasTruncatedRecords(segment)) {

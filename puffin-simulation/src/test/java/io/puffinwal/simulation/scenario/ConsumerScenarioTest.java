@@ -9,6 +9,7 @@ import io.puffinwal.client.TruncatedException;
 import io.puffinwal.client.UnavailableException;
 import io.puffinwal.protocol.message.ChangeConsumer;
 import io.puffinwal.protocol.message.MessageType;
+import io.puffinwal.simulation.cluster.SimulatedNode;
 import io.puffinwal.simulation.oracle.AppendHistory;
 import io.puffinwal.simulation.workload.Operation;
 import io.puffinwal.simulation.workload.SimulatedClient;
@@ -21,6 +22,29 @@ import org.junit.jupiter.api.RepeatedTest;
 
 /** R26: opens, commits and drops of consumers. */
 class ConsumerScenarioTest extends ConsumerScenario {
+  /** No voter would learn of its trim, and they might later hold the records for a new consumer. */
+  @RepeatedTest(SEED_COUNT)
+  void formerMemberTrimsNothing() {
+    startCluster(createSettings(2).withPartitionCount(1));
+    SimulatedWriter writer = openWriter();
+    List<AppendHistory> appends = commitRecords(writer, 3);
+    SimulatedNode former = getVoter(ZONE_A);
+    Runnable resumeReleases = dropMessages(matchType(MessageType.RELEASE_LIMITS));
+    Runnable resumeChecks = dropMessages(matchType(MessageType.CHECK_RANGES));
+    waitForValue(writer.truncateLog(3));
+    runMillis(500);
+    cluster.moveVoter(0, getSpare(ZONE_A));
+    waitUntil(
+        () -> getMember(ZONE_A).isVoter() && !getMember(ZONE_A).nodeId().equals(former.getId()));
+
+    resumeReleases.run();
+    waitUntil(() -> !storesRecord(getVoter(ZONE_B), appends.getFirst()));
+    runMillis(8000);
+
+    assertThat(storesRecord(former, appends.getFirst())).isTrue();
+    resumeChecks.run();
+  }
+
   @RepeatedTest(SEED_COUNT)
   void restartedConsumerResumesAtItsCursorAfterTruncationsByTwoOwners() {
     startCluster(1);
