@@ -27,3 +27,4 @@ Earlier ones are in [simulator-bugs](simulator-bugs.md). A seed reproduces its r
 | 22301581 before b0eee56e | A node was removed and registered again before its process noticed, and its stop counted as unexpected | That is a valid cause |
 | 23102761 on b3a02e1f | A paused process died with a read in its queue. Its connection then never answered with a reset, so the controller noticed the node's return only at its 5 s timeout | The death of a process reschedules that arrival |
 | 23312028 on b3a02e1f | As 22105495. It also showed a weakness that remains: the controller removed a node that had just restarted and rejoined, because its probes had not reconnected yet. A zone failed within the same 100 ms, which is a waiting case | None |
+| 40086654 on 6aa37f09 | A segment was deleted in generation 7, while no quorum existed. An unnoticed rollback then lost the generations after 4, and a node forgot the tombstone when the new history reached 7. No node could know the lost number, and the segment's last lease had generation 3 | After a restore, the tombstone must outlast the restored generation and every lease that is sent, before or after it expires |

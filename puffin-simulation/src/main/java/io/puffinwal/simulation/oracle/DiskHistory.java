@@ -326,13 +326,12 @@ public final class DiskHistory {
         log.id);
     if (wasTombstone && holdsProtocolState(log.id)) {
       expiredTombstoneIds.add(log.id);
-      oracle.require(
+      log.checkExpiry(
           oracle.listHeadStates().stream()
-              .anyMatch(head -> head.tombstoneGeneration() >= log.deletionTombstoneGeneration + 2),
-          Invariant.TOMBSTONE,
-          host,
-          "forgets a tombstone before its tombstone generation has expired:",
-          log.id);
+              .mapToLong(ClusterState::tombstoneGeneration)
+              .max()
+              .orElseThrow(),
+          host);
     }
     log.hasExpiredTombstone |= wasTombstone;
     pendingWrites.add(new Write(endOffset, log, ReplicaImage.ABSENT));

@@ -71,8 +71,7 @@ final class MembershipChecker {
     state = restored;
     isStoredStateAccepted = false;
     // No client can hold a lost tombstone generation that no node has used. Nodes that have not
-    // seen
-    // a rebuilt state count tombstone generations without its gap.
+    // seen a rebuilt state count tombstone generations without its gap.
     long maxGeneration =
         restored.version() < rebuiltVersion
             ? restored.tombstoneGeneration()
@@ -80,6 +79,10 @@ final class MembershipChecker {
     for (List<QuorumLogHistory> logs : logsByPartition.values()) {
       for (QuorumLogHistory log : logs) {
         log.deletionTombstoneGeneration = Math.min(log.deletionTombstoneGeneration, maxGeneration);
+        log.restoredGeneration =
+            log.isDeleted
+                ? Math.min(log.restoredGeneration, restored.tombstoneGeneration())
+                : log.restoredGeneration;
       }
     }
   }

@@ -53,6 +53,14 @@ final class QuorumLogHistory {
   /** The greatest generation that any process could know when the first tombstone was written. */
   long maxLeaseGeneration = Long.MAX_VALUE;
 
+  /** The least generation to which the metadata store was restored after the deletion. */
+  long restoredGeneration = Long.MAX_VALUE;
+
+  private long maxSentLeaseGeneration;
+
+  /** The least generation in which a tombstone was forgotten. */
+  private long expiryGeneration = Long.MAX_VALUE;
+
   /**
    * For a metadata log, the greatest seal whose opener has proceeded as if a quorum had granted it.
    */
@@ -239,6 +247,26 @@ final class QuorumLogHistory {
         "has renewed the lease of a deleted segment:",
         id,
         confirmedTombstoneGeneration);
+    maxSentLeaseGeneration = Math.max(maxSentLeaseGeneration, confirmedTombstoneGeneration);
+    if (restoredGeneration != Long.MAX_VALUE) {
+      checkExpiry(expiryGeneration, source);
+    }
+  }
+
+  /**
+   * R15: a tombstone outlasts the generation of its deletion by two. A restore can lose that
+   * generation unnoticed, so it must then outlast every lease that is sent, earlier or later.
+   */
+  void checkExpiry(long tombstoneGeneration, Object source) {
+    expiryGeneration = Math.min(expiryGeneration, tombstoneGeneration);
+    long leaseGeneration =
+        Math.min(deletionTombstoneGeneration, Math.max(restoredGeneration, maxSentLeaseGeneration));
+    oracle.require(
+        tombstoneGeneration >= leaseGeneration + 2,
+        Invariant.TOMBSTONE,
+        source,
+        "finds a tombstone forgotten before its tombstone generation has expired:",
+        id);
   }
 
   /** Returns true if another opener has sent a seal for the same epoch. */
