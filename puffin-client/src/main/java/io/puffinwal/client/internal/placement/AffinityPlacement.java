@@ -131,11 +131,12 @@ public final class AffinityPlacement implements Placement, Watcher {
   }
 
   private void startPoll() {
-    LoadPoll.start(
-        cluster,
-        LoadPoll.sampleNodes(cluster, preferredPartition),
-        this::createDeclaration,
-        this::handlePoll);
+    Set<String> nodeIds = LoadPoll.sampleNodes(cluster, preferredPartition);
+    // Waiting for a silent node would make all its writers act on the same stale loads.
+    int responsiveZones = cluster.getAppendRoute(preferredPartition).getResponsiveZones();
+    nodeIds.removeIf(
+        nodeId -> (findZones(preferredPartition, nodeId::equals) & ~responsiveZones) != 0);
+    LoadPoll.start(cluster, nodeIds, this::createDeclaration, this::handlePoll);
   }
 
   private boolean isVoterRestarting() {
