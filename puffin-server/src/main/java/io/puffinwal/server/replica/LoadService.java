@@ -18,9 +18,11 @@ import java.util.stream.Collectors;
  * a measured rate, the sum shows a writer's move at once, so writers do not all pick the same node.
  */
 public final class LoadService {
+  private record Lane(Session session, int index) {}
+
   private final LogStore store;
   private final CapacityEstimator capacityEstimator;
-  private final Map<Session, DeclareLoad> loadBySession = new HashMap<>();
+  private final Map<Lane, DeclareLoad> loadBySession = new HashMap<>();
   private long totalKibPerSecond;
 
   public LoadService(NodeContext context) {
@@ -42,9 +44,10 @@ public final class LoadService {
   }
 
   private void handleDeclareLoad(Session session, long requestId, DeclareLoad request) {
-    DeclareLoad previous = loadBySession.put(session, request);
+    Lane lane = new Lane(session, request.laneIndex());
+    DeclareLoad previous = loadBySession.put(lane, request);
     if (previous == null) {
-      session.addCloseListener(() -> removeSession(session));
+      session.addCloseListener(() -> removeSession(lane));
     }
     long otherKibPerSecond = totalKibPerSecond - (previous == null ? 0 : previous.kibPerSecond());
     totalKibPerSecond = otherKibPerSecond + request.kibPerSecond();
@@ -59,7 +62,7 @@ public final class LoadService {
             capacityEstimator.getMaxKibPerSecond()));
   }
 
-  private void removeSession(Session session) {
-    totalKibPerSecond -= Objects.requireNonNull(loadBySession.remove(session)).kibPerSecond();
+  private void removeSession(Lane lane) {
+    totalKibPerSecond -= Objects.requireNonNull(loadBySession.remove(lane)).kibPerSecond();
   }
 }

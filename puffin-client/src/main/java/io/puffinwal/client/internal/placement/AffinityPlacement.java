@@ -16,6 +16,7 @@ import io.puffinwal.protocol.message.NodeLoad;
 import io.puffinwal.protocol.message.TrafficClass;
 import io.puffinwal.runtime.rpc.NodeChannel;
 import java.time.Duration;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -53,6 +54,9 @@ public final class AffinityPlacement implements Placement, Watcher {
   private final ClusterView cluster;
   private final LagMonitor lagMonitor;
   private final QuorumWaitMonitor waitMonitor;
+  private final int laneIndex;
+  private final int laneCount;
+  private final BitSet leftPartitions = new BitSet();
   private final MoveRules rules = new MoveRules();
   private final DegradationTimer degradationTimer = new DegradationTimer();
   private final Set<String> declaredNodeIds = new LinkedHashSet<>();
@@ -71,7 +75,13 @@ public final class AffinityPlacement implements Placement, Watcher {
   private long polledWaitNanos;
 
   public AffinityPlacement(
-      ClusterView cluster, LagMonitor lagMonitor, QuorumWaitMonitor waitMonitor) {
+      ClusterView cluster,
+      LagMonitor lagMonitor,
+      QuorumWaitMonitor waitMonitor,
+      int laneIndex,
+      int laneCount) {
+    this.laneIndex = laneIndex;
+    this.laneCount = laneCount;
     this.cluster = cluster;
     this.lagMonitor = lagMonitor;
     this.waitMonitor = waitMonitor;
@@ -100,6 +110,14 @@ public final class AffinityPlacement implements Placement, Watcher {
         Integer.bitCount(degradedZones) <= Integer.bitCount(findDegradedZones(partition))
             && !cluster.getAppendRoute(preferredPartition).intersectsEveryQuorum(degradedZones);
     return isBetter ? preferredPartition : partition;
+  }
+
+  boolean prefersPartition(int partition) {
+    return partition == preferredPartition;
+  }
+
+  boolean hasLeftPartition(int partition) {
+    return leftPartitions.get(partition);
   }
 
   @Override
@@ -297,6 +315,7 @@ public final class AffinityPlacement implements Placement, Watcher {
         preferredPartition,
         partition);
     rules.recordMove(reason, cluster.getTick());
+    leftPartitions.set(preferredPartition);
     preferredPartition = partition;
     degradationTimer.recordTick(0);
     nextPollPercent = PartitionRanking.LOW_SPACE_PERCENT;
@@ -315,7 +334,7 @@ public final class AffinityPlacement implements Placement, Watcher {
 
   private void measureLoad() {
     long payloadBytes = cluster.getCounters().get(Counters.Name.COMMITTED_PAYLOAD_BYTES);
-    long kibPerSecond = (payloadBytes - previousPayloadBytes) >> 10;
+    long kibPerSecond = (payloadBytes - previousPayloadBytes) / laneCount >> 10;
     previousPayloadBytes = payloadBytes;
     measuredKibPerSecond = (measuredKibPerSecond + kibPerSecond) / 2;
   }
@@ -352,7 +371,7 @@ public final class AffinityPlacement implements Placement, Watcher {
 
   private DeclareLoad createDeclaration(String nodeId) {
     return new DeclareLoad(
-        declaredNodeIds.contains(nodeId) ? getOwnKibPerSecond() : 0, preferredPartition);
+        declaredNodeIds.contains(nodeId) ? getOwnKibPerSecond() : 0, preferredPartition, laneIndex);
   }
 
   /** A node that has yet to join learns from the declaration which partition to join first. */
