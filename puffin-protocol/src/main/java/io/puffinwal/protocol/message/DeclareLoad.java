@@ -8,6 +8,4 @@ package io.puffinwal.protocol.message;
  * @param kibPerSecond the writer's append rate to this node; 0 withdraws it, or only asks
  * @param partition the partition that the writer appends to
  */
-public record DeclareLoad(
-    @Field(1) int kibPerSecond, @Field(2) int partition, @Field(3) int laneIndex)
-    implements Message {}
+public record DeclareLoad(@Field(1) int kibPerSecond, @Field(2) int partition) implements Message {}

@@ -18,11 +18,9 @@ import java.util.stream.Collectors;
  * a measured rate, the sum shows a writer's move at once, so writers do not all pick the same node.
  */
 public final class LoadService {
-  private record Lane(Session session, int index) {}
-
   private final LogStore store;
   private final CapacityEstimator capacityEstimator;
-  private final Map<Lane, DeclareLoad> loadBySession = new HashMap<>();
+  private final Map<Session, DeclareLoad> loadBySession = new HashMap<>();
   private long totalKibPerSecond;
 
   public LoadService(NodeContext context) {
@@ -44,10 +42,9 @@ public final class LoadService {
   }
 
   private void handleDeclareLoad(Session session, long requestId, DeclareLoad request) {
-    Lane lane = new Lane(session, request.laneIndex());
-    DeclareLoad previous = loadBySession.put(lane, request);
+    DeclareLoad previous = loadBySession.put(session, request);
     if (previous == null) {
-      session.addCloseListener(() -> removeSession(lane));
+      session.addCloseListener(() -> removeSession(session));
     }
     long otherKibPerSecond = totalKibPerSecond - (previous == null ? 0 : previous.kibPerSecond());
     totalKibPerSecond = otherKibPerSecond + request.kibPerSecond();
@@ -62,7 +59,7 @@ public final class LoadService {
             capacityEstimator.getMaxKibPerSecond()));
   }
 
-  private void removeSession(Lane lane) {
-    totalKibPerSecond -= Objects.requireNonNull(loadBySession.remove(lane)).kibPerSecond();
+  private void removeSession(Session session) {
+    totalKibPerSecond -= Objects.requireNonNull(loadBySession.remove(session)).kibPerSecond();
   }
 }

@@ -108,14 +108,14 @@ class FaultyClientTest {
   @Test
   void acceptsPlacementAdviceOnlyFromWriters() {
     SimulatedNode node = startCluster(1).getNode("a0");
-    for (Message advice : List.of(new DeclareLoad(1000, 0, 0), new ReportSlowNode("b0", 1000))) {
+    for (Message advice : List.of(new DeclareLoad(1000, 0), new ReportSlowNode("b0", 1000))) {
       RawClient reader = new RawClient(node, "reader");
       reader.sendRequest(2, advice);
       assertFailure(reader, Failure.Code.PERMISSION_DENIED);
     }
 
     RawClient writer = new RawClient(node, "writer");
-    writer.sendRequest(2, new DeclareLoad(1, 0, 0));
+    writer.sendRequest(2, new DeclareLoad(1, 0));
     assertThat(writer.getLastResponse()).isEqualTo(new NodeLoad(0, 0, false, 0));
   }
 
@@ -278,7 +278,7 @@ class FaultyClientTest {
       case 10 ->
           random.nextBoolean()
               ? new GetNodeReport()
-              : new DeclareLoad(Integer.MAX_VALUE, Integer.MAX_VALUE, 0);
+              : new DeclareLoad(Integer.MAX_VALUE, Integer.MAX_VALUE);
       default -> {
         List<byte[]> payloads =
             Collections.nCopies(random.nextInt(4), new byte[random.nextInt(20)]);

@@ -16,7 +16,6 @@ import io.puffinwal.protocol.message.NodeLoad;
 import io.puffinwal.protocol.message.TrafficClass;
 import io.puffinwal.runtime.rpc.NodeChannel;
 import java.time.Duration;
-import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -54,9 +53,6 @@ public final class AffinityPlacement implements Placement, Watcher {
   private final ClusterView cluster;
   private final LagMonitor lagMonitor;
   private final QuorumWaitMonitor waitMonitor;
-  private final int laneIndex;
-  private final int laneCount;
-  private final BitSet leftPartitions = new BitSet();
   private final MoveRules rules = new MoveRules();
   private final DegradationTimer degradationTimer = new DegradationTimer();
   private final Set<String> declaredNodeIds = new LinkedHashSet<>();
@@ -75,13 +71,7 @@ public final class AffinityPlacement implements Placement, Watcher {
   private long polledWaitNanos;
 
   public AffinityPlacement(
-      ClusterView cluster,
-      LagMonitor lagMonitor,
-      QuorumWaitMonitor waitMonitor,
-      int laneIndex,
-      int laneCount) {
-    this.laneIndex = laneIndex;
-    this.laneCount = laneCount;
+      ClusterView cluster, LagMonitor lagMonitor, QuorumWaitMonitor waitMonitor) {
     this.cluster = cluster;
     this.lagMonitor = lagMonitor;
     this.waitMonitor = waitMonitor;
@@ -110,14 +100,6 @@ public final class AffinityPlacement implements Placement, Watcher {
         Integer.bitCount(degradedZones) <= Integer.bitCount(findDegradedZones(partition))
             && !cluster.getAppendRoute(preferredPartition).intersectsEveryQuorum(degradedZones);
     return isBetter ? preferredPartition : partition;
-  }
-
-  boolean prefersPartition(int partition) {
-    return partition == preferredPartition;
-  }
-
-  boolean hasLeftPartition(int partition) {
-    return leftPartitions.get(partition);
   }
 
   @Override
@@ -315,7 +297,6 @@ public final class AffinityPlacement implements Placement, Watcher {
         preferredPartition,
         partition);
     rules.recordMove(reason, cluster.getTick());
-    leftPartitions.set(preferredPartition);
     preferredPartition = partition;
     degradationTimer.recordTick(0);
     nextPollPercent = PartitionRanking.LOW_SPACE_PERCENT;
@@ -334,7 +315,7 @@ public final class AffinityPlacement implements Placement, Watcher {
 
   private void measureLoad() {
     long payloadBytes = cluster.getCounters().get(Counters.Name.COMMITTED_PAYLOAD_BYTES);
-    long kibPerSecond = (payloadBytes - previousPayloadBytes) / laneCount >> 10;
+    long kibPerSecond = (payloadBytes - previousPayloadBytes) >> 10;
     previousPayloadBytes = payloadBytes;
     measuredKibPerSecond = (measuredKibPerSecond + kibPerSecond) / 2;
   }
@@ -371,7 +352,7 @@ public final class AffinityPlacement implements Placement, Watcher {
 
   private DeclareLoad createDeclaration(String nodeId) {
     return new DeclareLoad(
-        declaredNodeIds.contains(nodeId) ? getOwnKibPerSecond() : 0, preferredPartition, laneIndex);
+        declaredNodeIds.contains(nodeId) ? getOwnKibPerSecond() : 0, preferredPartition);
   }
 
   /** A node that has yet to join learns from the declaration which partition to join first. */

@@ -10,11 +10,11 @@ import io.puffinwal.client.internal.cluster.LoopGate;
 import io.puffinwal.client.internal.cluster.OperationQueue;
 import io.puffinwal.client.internal.cluster.Scope;
 import io.puffinwal.client.internal.cluster.Watcher;
+import io.puffinwal.client.internal.placement.AffinityPlacement;
 import io.puffinwal.client.internal.placement.HashPlacement;
 import io.puffinwal.client.internal.placement.LagMonitor;
 import io.puffinwal.client.internal.placement.Placement;
 import io.puffinwal.client.internal.placement.QuorumWaitMonitor;
-import io.puffinwal.client.internal.placement.SpreadPlacement;
 import io.puffinwal.client.internal.reader.ReadService;
 import io.puffinwal.protocol.LogName;
 import io.puffinwal.runtime.AsyncSemaphore;
@@ -61,9 +61,7 @@ public final class WriteService implements Watcher {
     Placement placement =
         switch (cluster.getSettings().placementPolicy()) {
           case HASH -> new HashPlacement(cluster);
-          case AFFINITY ->
-              new SpreadPlacement(
-                  cluster, lagMonitor, waitMonitor, Integer.getInteger("puffin.laneCount", 2));
+          case AFFINITY -> new AffinityPlacement(cluster, lagMonitor, waitMonitor);
         };
     scheduler = new AppendScheduler(cluster, placement, lagMonitor, waitMonitor);
     budget = scheduler.getBudget();
