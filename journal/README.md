@@ -55,7 +55,7 @@ a zone with a mass takeover, a writer that wakes after a 20 s pause, and one slo
 | [kept-histories](kept-histories.md) | 2027-01-08 | A node copies a disk that an operator has given up before it changes it | Partly superseded by [unique-segment-ids](unique-segment-ids.md) |
 | [in-process-restart](in-process-restart.md) | 2027-01-08 | A node restarts within its process after a fork or a disk error, instead of exiting | Holds |
 | [controller](controller.md) | 2027-01-06 | The controller replaces a stalled voter in 0.74 s of simulated time, and ignores short stalls and general overload | Partly superseded by [health-signal](health-signal.md) and [standbys](standbys.md) |
-| [health-signal](health-signal.md) | 2027-01-08 | One latency signal and one detector decide that a node is slow | Holds |
+| [health-signal](health-signal.md) | 2027-01-08 | One latency signal and one detector decide that a node is slow | Partly superseded by [slow-paths](slow-paths.md) |
 | [join-order](join-order.md) | 2027-01-08 | Partitions that writers use are joined first | Holds |
 | [restart-quorum](restart-quorum.md) | 2027-01-08 | Partitions without a quorum are joined first, and during the warm-up | Partly superseded by [commit-set](commit-set.md) |
 | [node-restart](node-restart.md) | 2027-01-08 | The warm-up, not the journal's replay, dominates the restart of a loaded node | Holds |
@@ -94,13 +94,14 @@ a zone with a mass takeover, a writer that wakes after a 20 s pause, and one slo
 | [event-driven-calls](event-driven-calls.md) | 2027-01-08 | Calls wait for events and queued ones do not time out, which removes a livelock with many logs | Holds |
 | [client-threads](client-threads.md) | 2027-01-08 | System calls set the floor of the client's CPU time, above its target of 2.5 us per record | Partly superseded by [client-thread-count](client-thread-count.md) |
 | [client-thread-count](client-thread-count.md) | 2027-01-08 | The client starts an I/O thread per 1,000 writers, whatever the load | Holds |
-| [writer-affinity](writer-affinity.md) | 2027-01-06 | Each I/O thread writes to one node per zone, and writers balance themselves without a coordinator | Partly superseded by [health-signal](health-signal.md) |
-| [hedging](hedging.md) | 2027-01-08 | Long stalls belong to single network paths, so frames were repeated on a second connection | Partly superseded by [one-replication-path](one-replication-path.md) and [read-window](read-window.md) |
+| [writer-affinity](writer-affinity.md) | 2027-01-06 | Each I/O thread writes to one node per zone, and writers balance themselves without a coordinator | Partly superseded by [health-signal](health-signal.md) and [slow-paths](slow-paths.md) |
+| [hedging](hedging.md) | 2027-01-08 | Long stalls belong to single network paths, so frames were repeated on a second connection | Partly superseded by [one-replication-path](one-replication-path.md), [read-window](read-window.md) and [slow-paths](slow-paths.md) |
+| [slow-paths](slow-paths.md) | 2027-01-08 | Writers leave a slow node or path by the measured wait of their commits. The hedging of frames is deleted | Holds |
 | [connection-liveness](connection-liveness.md) | 2027-01-06 | A connection that loses all packets is replaced, which cuts the stall after a partition to 0.2 s | Holds |
 | [fairness](fairness.md) | 2027-01-06 | Hot logs must leave memory free for cold ones, which raised Jain's index under overload from 0.41 to 0.98 | Holds |
 | [client-isolation](client-isolation.md) | 2027-01-08 | An application's failing callback cannot change the outcome of an append | Partly superseded by [event-driven-calls](event-driven-calls.md) |
 | [blocking-client](blocking-client.md) | 2027-01-08 | The client has blocking calls, a callback executor and an ownership check | Partly superseded by [truncation-in-segment](truncation-in-segment.md) |
-| [planned-handover](planned-handover.md) | 2027-01-08 | A deploy moves logs with a warm client, standbys and paced releases, without a change to the protocol | Holds |
+| [planned-handover](planned-handover.md) | 2027-01-08 | With a warm client and standbys, a deploy pauses a log for a median of 26-29 ms instead of over 1 s. The p99 targets are missed | Holds |
 | [cluster-identity](cluster-identity.md) | 2027-01-08 | A client refuses endpoints that belong to two clusters | Holds |
 | [host-names](host-names.md) | 2027-01-08 | The client tries all addresses of a name, and survives changed addresses and DNS outages | Holds |
 | [client-shading](client-shading.md) | 2027-01-08 | The client's jar contains a relocated Netty, at no measurable cost | Holds |

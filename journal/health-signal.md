@@ -1,3 +1,5 @@
+Superseded in part by [slow-paths](slow-paths.md): writers also measure how long their commits wait for each voter.
+
 # One health signal and one outlier detector
 
 ## Problem

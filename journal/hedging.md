@@ -1,4 +1,4 @@
-Superseded in part by [one-replication-path](one-replication-path.md) and [read-window](read-window.md): frames are neither deferred nor hedged, and the read window is replaced.
+Superseded in part by [one-replication-path](one-replication-path.md), [read-window](read-window.md) and [slow-paths](slow-paths.md): frames are neither deferred nor hedged, and the read window is replaced.
 
 # Hedging, quorum-first sending and the read window
 

@@ -1,4 +1,4 @@
-Superseded in part by [health-signal](health-signal.md): the detection of slow nodes and the pacing of moves have changed.
+Superseded in part by [health-signal](health-signal.md) and [slow-paths](slow-paths.md): the detection of slow nodes and the pacing of moves have changed.
 
 # Writer affinity
 
