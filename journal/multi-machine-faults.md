@@ -372,7 +372,7 @@ faults; 5, misbehaving clients with kills; 6, process, network, ZooKeeper and wr
 |---|---|---|
 | 0bc7c71 | 81102-81106, 420 s | All passed: 237 faults of all 34 kinds, 11.7 million commits |
 | 53c42445 | 82102-82106, 270 s | All passed: 162 faults, 9.4 million commits |
-| 375abb32 | 83102-83106, 450 s | Three passed: 184 faults, 7.5 million commits. **83102 and 83104 failed**. After the fixes, [83102](metadata-rollback.md#on-real-processes) and [83104](../docs/verification.md#result-on-one-machine) passed on one machine. The bit flips depend on the files, and did not hit both manifests again; `LostManifestTest` covers that |
+| 375abb32 | 83102-83106, 450 s | Three passed: 184 faults, 7.5 million commits. **83102 and 83104 failed**. After the fixes, [83102](metadata-rollback.md#on-real-processes) and [83104](#result-on-one-machine) passed on one machine. The bit flips depend on the files, and did not hit both manifests again; `LostManifestTest` covers that |
 | 375abb32 | 84103, 84105 and 84106, 50 s | All passed: 12 rollbacks and file deletions, the four kinds that the previous row had not drawn |
 
 ### Failures and worse observations
@@ -400,7 +400,7 @@ customer's rate. Outages of single partitions were not probed.
 ## Run 12: consumers, limits and blocking calls
 
 One run of 444716e8, by a model that wrote none of the code except the [fix of racing opens](racing-opens.md#a-livelock-at-recovery-epochs).
-**No history showed a violation. F1 missed its latency target.** [The manual](../docs/verification.md#result-on-separate-machines) has the setup and the totals.
+**No history showed a violation. F1 missed its latency target.** [The manual](#result-on-separate-machines) has the setup and the totals.
 The schedule was that of run 11, with 20 s of read errors and isolations of 22 and 20 s in steps 6 and 7. All servers lost power twice more before the final read.
 
 The probe ran on two clients, one of them the paused one. Each process had two `PuffinClient`s, one with a callback executor, which took 12 logs from each other.
@@ -435,3 +435,60 @@ Not exercised: the gaps of run 11, late registrations and drops of consumers, a 
 The first combined history of 0.1.0 and 0.2.0 had 85 violations; those examined were all "Fenced although no other open had started". The recorder of 0.1.0
 writes no `OpenIntent`, and the checker compares their number with that of the opens. With one intent derived from each recorded open of 0.1.0, the same history
 passed, and so did that of 444716e8. The upgrade used `puffin local`, so the systemd units were not exercised.
+
+## Totals for 0.2.0
+
+The manual gave these figures until [the check of 0.3.0](promise-check-0.3.md) replaced them.
+
+### Result on separate machines
+
+The commands of [On your own cluster](../docs/verification.md#on-your-own-cluster) ran once, for 10 minutes, on twelve AMD EPYC virtual machines with up to 14% steal
+time, with mutual TLS. Each of three zones had two 4-core nodes of 3 GiB capacity, a ZooKeeper server and an 8-core client.
+Four nodes had a `storage.cacheSize` of 32 MiB and a 20 s scrub interval. Each client ran `verify record --rate 4000`, mostly
+beside `bench run --logs 1000 --rate 8000`. A probe, which is not in the repository, recorded blocking appends, ownership checks and limited logs.
+[The journal](#run-12-consumers-limits-and-blocking-calls) has the schedule,
+the evidence for each guarantee and what was not exercised.
+
+| Measure | Result |
+|---|---|
+| Faults | Power losses up to all servers at once, partitions, a writer paused for 20 s, a slow disk, read errors, lost, duplicated and reordered packets, a rolled-back zone, a wiped zone and the loss of all ZooKeeper data |
+| Violations | 0 in 4,750,278 committed, 417,706 rejected and 92,627 unknown appends, 20,853 takeovers and 7,394,336 deliveries to consumers. No server exited by itself |
+| Violations in the probe's history | 0 in 616,557 blocking appends and 236,931 calls of `verifyOwnership` |
+| Timeouts | 645: 469 overlapped the recorder's pause or its loss of a majority, and 176 were deletions that waited for a consumer |
+| Commits after a power loss of all servers | Resumed after 10.1 s, and were steady after 13.5 s. Two zones restarted after 1 s, and the third after up to 10 s |
+| A zone is rolled back, or wiped, while the only other copy of its latest records is unreachable | Appends wait, and nothing is lost. Commits resumed within 2 s after that copy became reachable |
+| A zone is lost under `zone-loss-ambiguous-3s.yaml` at 30,000 records/s | Its 13,312 logs were writable after 2.2 s. The other logs' worst 10 s p99 was 37 ms, **which misses the target of 15 ms** |
+| Logs reach a limit of 256 KiB 802 times, with one 1 KiB append at a time | Refused at a median of 257 KiB, and at most 368 KiB. Appends resumed a median of 0.4 s after the truncation, but up to 9.9 s after it during repair |
+| Longest wait for `cluster health` | 19 s. No recovery needed an operator, except to format disks, restart processes and rebuild the metadata |
+
+### Result of an upgrade
+
+A local six-node TLS cluster of 0.1.0, with 1 GB per zone, was upgraded by the [changelog's steps](../CHANGELOG.md#upgrade), on 12 shared cores.
+
+| Check | Result |
+|---|---|
+| From the start of the new nodes until `cluster health` succeeds | 14 s |
+| 2,000 logs with three epochs each, some truncated or deleted, and records from 0 B to 2 MiB | All 912,770 retained records, all ranges and 3,920 resolutions were as written. After further appends, the same held with each zone down |
+| `verify check` on one history from the recorders of both versions | 0 violations in 362,464 committed appends |
+| The examples of 0.1.0 | Both compile unchanged. The ledger runs with the new client, and recognizes a payment from before the upgrade |
+
+### Result on one machine
+
+`verify faults --tls --node-capacity 384MiB --rate 15000 --logs 128` ran with the 13 kinds from `WIPE_NODE` to `WIPE_ZOOKEEPER`: read errors,
+corrupt and missing files, old and empty disks, clones, and restored or erased metadata. Each kind occurred at least twice. The data was on tmpfs, and
+the runs had 12 overloaded cores.
+
+| Seed | `--duration` | Nodes per zone | Faults | Committed appends | Callbacks that threw | Violations |
+|---|---|---|---|---|---|---|
+| 83104 | 450 s | 2 | 24 | 4,094,014 | 1,039 | 0 |
+| 86002, also with node kills and writer faults | 450 s | 1 | 36 | 4,029,970 | 979 | 0 |
+| 86003 | 330 s | 1 | 13 | 3,580,304 | 865 | 0 |
+| 86004 | 400 s | 1 | 11 | 3,175,295 | 781 | 0 |
+
+The runs above had no consumers. These had, with one node per zone and otherwise the same setup. Records are counted at each delivery.
+
+| Seed | `--duration`, `--rate`, `--logs` | Faults | Consumer opens | Records delivered | Of those, already truncated | Violations |
+|---|---|---|---|---|---|---|
+| 19001, drawn from all kinds | 150 s, 15,000, 128 | 12 | 174 | 2,371,553 | 576,433 | 0 |
+| 19002, with full disks, a wiped node, a rolled-back zone and kills of all nodes | 300 s, 9,000, 32 | 12 | 177 | 1,340,687 | 169,152 | 0 |
+| 19003, drawn from all kinds | 150 s, 9,000, 32 | 14 | 123 | 815,026 | 137,464 | 0 |

@@ -1,0 +1,125 @@
+# Independent check of the promises of 0.3.0
+
+2027-01-08. Membership, truncation, leases, consumer holds, the client's replication and the stored formats had all been rewritten. A model
+that wrote none of that checked the promises on real processes, and reviewed the changes to fault tests.
+
+**No history on real processes showed a violation. The review found one wrong answer, which the simulator then reproduced:**
+[a lease from a lost history](#a-lease-from-a-lost-history). All runs on real processes precede its fix.
+
+## Promises and evidence
+
+The evidence is from run 3. "Probe" is a program outside the repository, which covers what the recorder omits.
+
+| Promise | Check | Evidence |
+|---|---|---|
+| P1, P2 | Every read has the bytes of its epoch and sequence, without a gap. The final read runs with one zone down | 5,164,833 records read by range, 3,161,138 by tailing and 433,970 in the final read |
+| P3, EPOCH, F2 | Nothing of an epoch commits or is read beyond its successor's settled end | 20,005 takeovers, 8,502 fenced writers and a pause of 20 s |
+| P4 | Every resolution agrees with that end | 11,433 committed and 38,639 absent; in the probe, 647 and 8,779 |
+| P5 | Nothing starts and succeeds without a majority | Four `--quorum-lost` intervals of 8, 11, 17 and 17 s |
+| APPEND_ORDER, TAIL, TRUNCATION | Each operation reflects those that ended before it | 73,018 tail queries, 2,151 truncations and 811 deletions; in the probe, 147,685 truncations, each followed by a query |
+| CONSUMER | Each consumer receives every record, and resumes between its acknowledged and its requested cursor | 294 opens, 45,051 cursor commits, 509,636 deliveries of truncated records |
+| A late registration | Probe: it registers while owners truncate every 50 ms, and must receive every record whose truncation was requested after the open returned | 371 registrations, 574,195 deliveries |
+| A drop | Probe: a dropped consumer with a backlog fails instead of skipping | 132 of 132 |
+| `verifyOwnership` | Probe: it never succeeds after a later open has returned | None of 15,097 such calls; 13,531 others succeeded |
+| Blocking append | Probe: the commits and the appends resolved as committed fill the log exactly, and each delivered record is the committed one | 979,560 committed, 21,069 rejected, 9,528 unknown, 99 not accepted |
+| PROGRESS, F3 | No timeout in a `--stable` interval, except deletions that wait for a consumer. Commits continue while a majority is up | 43 s stable. Commits stopped for over 0.6 s only in steps 4, 5, 7, 8 and 11 |
+| Stored data opens whole | [Upgrades](#upgrades) | Identical in all eight runs |
+
+Not checked here: F1's 13,000 simultaneous takeovers, the customer's rate and the latency target.
+
+## Runs on separate machines
+
+[The manual](../docs/verification.md#result-on-separate-machines) has the setup. The clients' CPUs were nearly saturated, and no latency was added between zones.
+
+| | Run 1, ffae9419 | Run 2, 15414cb0 | Run 3, cfbb8947 |
+|---|---|---|---|
+| Duration | 420 s | 470 s | 465 s |
+| Violations; in the probe; nodes that exited by themselves | 0; 0; 0 | 0; 0; 0 | 0; 0; 0 |
+| Committed / rejected / unknown | 3,251,418 / 287,336 / 63,015 | 3,234,198 / 295,506 / 53,354 | 3,695,391 / 382,033 / 61,268 |
+| Takeovers | 14,975 | 15,926 | 20,005 |
+| Deliveries to consumers | 5,017,528 | 5,419,266 | 5,627,390 |
+| The probe's commits; late registrations | 803,656; 320 | 781,558; 297 | 979,560; 371 |
+| Zone that was down in the final read | b | c | a |
+
+Run 3 had this schedule. Each disk fault required a successful health check.
+
+1. Zone b's nodes are killed, their disks are copied, and they restart. a1 is paused for 4 s.
+2. A client is paused for 20 s, while c2's disk has 30 operations/s and 2 MiB/s for 15 s.
+3. Zone c is isolated and loses power. b1 loses power 9 s after the isolation, and a2 8 s later. Zone c returns before them.
+4. All nodes and ZooKeeper servers are stopped at once, and lose power.
+5. All zones are isolated for 12 s.
+6. Zone b's packets are lost for 6 s. Then the machines are split for 7 s, with one node of each zone on each side.
+7. Zone c is isolated for 4 s. Zone b returns on the copies, while zone a is isolated for 18 s.
+8. Zone a is isolated for 4 s. Zone c returns empty, while zone b is isolated for 18 s.
+9. All machines lose 1% of their packets, duplicate 5% and reorder 10% for 18 s, while a1 is stopped and restarted.
+10. All ZooKeeper servers lose their data, b2 loses power, and the metadata is rebuilt.
+11. All twelve machines lose power.
+
+Run 1 lacked the split and steps 7 and 10, and had a ZooKeeper outage and a return of zone c while zone b was down. Run 2 overlapped 36 random kills, stops
+and pauses of nodes with 22 partitions, power losses and client pauses for 250 s. Steps 7 and 10 and a drain with a power loss followed.
+
+Worse observations:
+
+1. **In run 2, all commits stopped for up to 10.9 s, and most of them from 100 to 130 s.** The 10.9 s were traced: a1, c2 and c1 were stopped within 6 s, and b1
+   was killed before they had rejoined. Commits resumed 0.7 s after b1 served again. That is a documented waiting case. The other periods also had three or more
+   overlapping faults, and were not traced. The recorder's closed loop makes a partial outage look larger.
+2. Run 1's first final read was refused, because it used another principal than the recorders. That is correct, and the manual now says so.
+3. The probe keeps its model in memory, so only the recorders' histories span step 11.
+
+## Seeds of `verify faults`
+
+Nine seeds ran on 6aa37f09, each on its own 4-core machine with 16 GB. [The manual](../docs/verification.md#result-on-one-machine) has the totals of the eight that passed:
+30043-30045 with disk faults, and 30046, 30048 and 30052-30054 with all kinds. Odd seeds had two nodes per zone.
+
+**Seed 30047 did not finish.** The kernel killed the client of `STALL_READS` for lack of memory, after 29 faults. No node exited, and there was no final read. The check of its partial
+history reports 160 violations; the 50 that it prints are all the missing final read. With six nodes on four cores, that fault alone timed out
+after 3 minutes on both 0.2.0 and 6be99de5, so there is no sign of a regression. With three nodes it passed. Health took up to 100 s on these overloaded machines.
+
+## Upgrades
+
+Each release wrote 300 logs on a local six-node cluster: 2,157 opens, 539 truncations, 118 deletions, records from 0 B to 2 MiB and writers closed with appends in flight.
+Format 2 also had a stopped, a partly advanced and a dropped consumer. All four cases ran on ffae9419 and again on cfbb8947, whose figures follow.
+
+| Release | Stop | Records | Outcomes | Cursors | Differences |
+|---|---|---|---|---|---|
+| 5cb4566, format 1 | Clean | 125,775 | 5,154 | | 0 |
+| 5cb4566 | kill -9 under load | 126,057 | 5,158 | | 0 |
+| 9ff66016, format 2 | Clean | 128,863 | 5,131 | 200 | 0 |
+| 9ff66016 | kill -9 under load | 128,656 | 5,141 | 200 | 0 |
+
+After the kills, every node was killed again in its first start, two or three of six between the writes of their two manifests. All 280 ranges and 20 deleted logs matched too. The comparison held
+again after further writes, a kill of all processes and the loss of zone a. Both consumers then received every record from their cursors on, including the held ones.
+
+| Further check | Result |
+|---|---|
+| One history from the recorders of both versions | 0 violations. That of 0.1.0 needs derived `OpenIntent` entries, as [before](multi-machine-faults.md#the-upgrade-check); without them it had 55 |
+| A new node beside running old ones; an old node on migrated metadata | Each exits with the cause, and no file's checksum changes |
+| An old node on a migrated directory | It exits, and names both formats |
+| A client of another version, in both directions | "No common protocol version", with both versions |
+| The examples of 0.2.0 | Both compile unchanged. The ledger recognizes a payment from before the upgrade, its feed has exactly 3,500 rows, and the held records are then released |
+| The changelog | It lacked the upgrade steps, and the new health failure for different access rules. Both were added |
+
+## A lease from a lost history
+
+A seed had shown a tombstone that expired early after an unnoticed rollback of the metadata, and the oracle was narrowed to the leases that clients really send. The review
+asked whether a client could hold such a lease. It could: `StatusCall.limitTombstoneGeneration` took the **greatest** generation among the votes, so one node sufficed.
+
+1. Zone c is out of the commit set. Node a is cut off from ZooKeeper and its peers, but not from clients, and falls several generations behind.
+2. A writer opens through a and b, receives b's generation as its lease, and pauses.
+3. Node b and ZooKeeper are rolled back while c is down, so no running node knows that generation.
+4. A successor truncates the segment, and its tombstones expire at a lower generation.
+5. The old writer wakes, recreates the segment and commits, which violates P1 and P3.
+
+| `LostLeaseScenarioTest`, five seeds | Result |
+|---|---|
+| cfbb8947 | A node accepts the expired segment in two seeds. In an earlier form of the test, with that check disabled, the fenced writer committed in two |
+| With the **least** generation among the votes | All pass, as do 84 other tests of leases, deletions and restores, and 2,500 random seeds |
+
+The fix takes the least generation. Its cost is that appends wait while a necessary voter is two or more generations behind, as in step 1.
+A wrong guess: the first forms of the test produced no commit, because the client ignores votes until the new history reaches the version that it knows.
+The oracle saw leases only in a segment's own appends. With seals, markers, queries and subscriptions added, 2,500 random seeds still passed on the unfixed code, so
+random seeds rarely or never reach this fault.
+
+## Not exercised
+
+Stepped clocks, failed fsyncs, full volumes, five zones, limits per log, reloads, expired outcomes, and an upgrade on separate machines.
