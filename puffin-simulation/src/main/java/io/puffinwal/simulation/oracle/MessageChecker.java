@@ -34,6 +34,7 @@ import io.puffinwal.protocol.message.Result;
 import io.puffinwal.protocol.message.Seal;
 import io.puffinwal.protocol.message.StateNotice;
 import io.puffinwal.protocol.message.StatusResponse;
+import io.puffinwal.protocol.message.Subscribe;
 import io.puffinwal.protocol.message.Trim;
 import io.puffinwal.protocol.message.TrustDisks;
 import io.puffinwal.protocol.message.Welcome;
@@ -153,6 +154,17 @@ final class MessageChecker implements SimulatedNetwork.Observer {
         log.hasExpiredTombstone && !isFromNode, RarePath.REQUEST_AFTER_TOMBSTONE_EXPIRY);
     if (request instanceof Append || (request instanceof Seal && !isFromNode)) {
       oracle.getDisk(delivery.receiver().getHost()).clientRequests.add(request);
+    }
+    long lease =
+        switch (request) {
+          case Append append -> append.confirmedTombstoneGeneration();
+          case Seal seal -> seal.confirmedTombstoneGeneration();
+          case GetStatus query -> query.confirmedTombstoneGeneration();
+          case Subscribe subscribe -> subscribe.confirmedTombstoneGeneration();
+          default -> Long.MAX_VALUE;
+        };
+    if (!isFromNode && lease != Long.MAX_VALUE) {
+      log.addLease(lease, delivery.sender());
     }
     switch (request) {
       case Append append -> {

@@ -247,6 +247,10 @@ final class QuorumLogHistory {
         "has renewed the lease of a deleted segment:",
         id,
         confirmedTombstoneGeneration);
+    addLease(confirmedTombstoneGeneration, source);
+  }
+
+  void addLease(long confirmedTombstoneGeneration, Object source) {
     maxSentLeaseGeneration = Math.max(maxSentLeaseGeneration, confirmedTombstoneGeneration);
     if (restoredGeneration != Long.MAX_VALUE) {
       checkExpiry(expiryGeneration, source);

@@ -34,16 +34,17 @@ public final class StatusCall extends QuorumCall<StatusResponse> {
   }
 
   /**
-   * R15: returns {@code knownGeneration}, or the greatest tombstone generation of {@code votes} if
-   * that is lower. A client may know generations that the metadata store has lost and will reuse.
+   * R15: returns {@code knownGeneration}, or the lowest tombstone generation of {@code votes} if
+   * that is lower. A client may know generations that the metadata store has lost and will reuse,
+   * and a single voter that knows them may be rolled back with the store.
    */
   public static long limitTombstoneGeneration(
       long knownGeneration, List<Vote<StatusResponse>> votes) {
-    long maxGeneration = 0;
+    long generation = knownGeneration;
     for (Vote<StatusResponse> vote : votes) {
-      maxGeneration = Math.max(maxGeneration, vote.response().tombstoneGeneration());
+      generation = Math.min(generation, vote.response().tombstoneGeneration());
     }
-    return Math.min(knownGeneration, maxGeneration);
+    return generation;
   }
 
   /** R3: returns the state with the greatest position among {@code votes}. */

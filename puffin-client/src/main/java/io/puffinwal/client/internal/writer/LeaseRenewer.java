@@ -70,7 +70,9 @@ final class LeaseRenewer {
     if (round != null) {
       round.scope.end();
     }
-    round = registrations.isEmpty() ? null : new Round();
+    // A restore of the metadata store may return to generation 0, which has no predecessor.
+    boolean isFirstGeneration = cluster.getState().tombstoneGeneration() == 0;
+    round = registrations.isEmpty() || isFirstGeneration ? null : new Round();
     if (round != null) {
       round.start();
     }
