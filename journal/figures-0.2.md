@@ -32,7 +32,7 @@ No append or operation failed, and no log was unverified. Each version ran its o
 ## Faults: 444716e8
 
 No append or operation failed, and no log was unverified. [fault-latency.md](fault-latency.md) ends with the runs of `zone-kill`, `zone-pause`
-and `rolling-restart`, on fbcf68eb. The manual quotes those on the disk, not those on tmpfs.
+and `rolling-restart`, on fbcf68eb. On the disk, their latencies were 11.8-11.9, 9.9-13.4 and 10.7 ms, and all logs were writable after 0.6-1.2 s (`zone-kill`) and 0.52-0.55 s (`zone-pause`).
 
 | Measure | `slow-disk` | `rolling-deploy` |
 |---|---|---|
@@ -78,6 +78,9 @@ Only `many-logs` had failures.
 | `bulk-writer` | 200,835 | 6.50 | 28.9 | Delivery p99 13.7 ms |
 | `peak` at 800,000, 10 s | 800,308 | 25.7 | 6.57 | One second had a p99 of 210 ms in `window+disk` |
 | BookKeeper at 125,000, 10 s | 125,142 | 7.49 | 50.8 | This lowers the ratio from 5.5 to 4.4. No higher rate was run |
+
+The worst 1 s p99 of the small appends was 11.0 ms in `mixed-sizes` and 11.5 ms in `bulk-writer`; the large appends' p99 was 15.4 and 6.6 ms.
+The p50 was 4.3 ms for `peak` at 800,000, and 2.4 ms for BookKeeper at 125,000.
 
 The single append's p50 is 0.16 to 0.25 ms above 5cb4566's in the short runs, and equal in the full ones. That suggests a longer JIT warm-up,
 but the cause was not isolated. 6ecc572 was not run again.
