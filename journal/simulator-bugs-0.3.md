@@ -18,6 +18,7 @@ Earlier ones are in [simulator-bugs](simulator-bugs.md). A seed reproduces its r
 | 40021914 on 6aa37f09 | `PROGRESS` | Two former members were the only holders of truncated records, and trimmed them after the consumer's commit. No voter learned that. A consumer that registered just then made the voters hold records that no node stored, and waited for them for ever | Only voters trim. `ConsumerScenarioTest` |
 | 41069347 on cfbb8947 | `NO_UNEXPECTED_ERROR` | A restore returned to generation 0, and the writer tried to renew the leases of generation -1 | No renewal at generation 0. `LostLeaseScenarioTest` |
 | None: a review of 40086654, below | `TOMBSTONE`, `FENCING` | The fix for 21203971 limited a lease by the *greatest* generation of its quorum, so one voter could confirm it. That voter was rolled back with the metadata store, and a fenced writer later committed. 200,000 seeds had not found it | The lowest generation, as in renewals. The cost: a writer waits while a voter that answers early is two generations behind. `LostLeaseScenarioTest` |
+| 42072566 on cc008da5 | `PROGRESS` | A voter with an earlier entry repeated a recovery for 45 s, because a peer had not acknowledged its later entry and so seemed able to grant it. Each attempt cancelled the scheduled recoveries of the two voters that could succeed | A voter remembers who has refused its position. `AbandonedEntryScenarioTest` |
 
 ## In the simulator
 

@@ -64,6 +64,12 @@ final class TailCompleter {
   private final Map<Replica, Backoff> recoveryBackoffs = new WeakHashMap<>();
   private final Set<Replica> scheduledRecoveries = new HashSet<>();
 
+  /**
+   * A relay's response hides a later position that its voter has not acknowledged. Repeating a
+   * refused recovery would cancel those that the voters with that position have scheduled.
+   */
+  private final Map<Replica, Set<TailRecovery.Refusal>> refusals = new WeakHashMap<>();
+
   private final ArrayDeque<PartitionDigests> unscannedPartitions = new ArrayDeque<>();
   private int nextBucket;
   private long scanCount;
@@ -172,7 +178,14 @@ final class TailCompleter {
               if (!replica.isRemoved()
                   && replica.getPartition().isServing()
                   && replica.getState().equals(state)) {
-                new TailRecovery(context, replica, promise, () -> completeTail(replica)).start();
+                new TailRecovery(
+                        context,
+                        replica,
+                        promise,
+                        refusal ->
+                            refusals.computeIfAbsent(replica, _ -> new HashSet<>()).add(refusal),
+                        () -> completeTail(replica))
+                    .start();
               }
             });
   }
@@ -268,7 +281,8 @@ final class TailCompleter {
         isSealed |= isFenced;
         isRetryable |= !isFenced;
         if ((isFenced || response.result() == Result.OK || response.result() == Result.GAP)
-            && !response.acknowledged().withoutTruncation().isAfter(state.position())) {
+            && !response.acknowledged().withoutTruncation().isAfter(state.position())
+            && !hasRefusedRecovery(zoneIndex, response.memberId())) {
           possibleGrantCount++;
         }
         if (response.result() == Result.DELETED && partition.isVoter()) {
@@ -298,6 +312,12 @@ final class TailCompleter {
       if (outstandingCount == 0 || !state.position().isAfter(commit)) {
         finish();
       }
+    }
+
+    private boolean hasRefusedRecovery(int zoneIndex, long memberId) {
+      return refusals
+          .getOrDefault(replica, Set.of())
+          .contains(new TailRecovery.Refusal(zoneIndex, memberId, state.position()));
     }
 
     private void finish() {

@@ -21,6 +21,7 @@ import io.puffinwal.server.replica.ReplicaRules;
 import io.puffinwal.server.replica.ReplicaTable;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 
 /**
  * R25: one attempt of a voter to recover a quorum log that an opener has sealed and abandoned. It
@@ -31,6 +32,9 @@ import java.util.List;
 final class TailRecovery {
   private record Grant(int zoneIndex, long memberId, long generation) {}
 
+  /** A member's position never decreases, so it grants no recovery of an earlier one. */
+  record Refusal(int zoneIndex, long memberId, Position position) {}
+
   private final NodeContext context;
   private final ReplicaTable table;
   private final Replica replica;
@@ -39,6 +43,7 @@ final class TailRecovery {
   private final Position position;
   private final long memberId;
   private final Seal seal;
+  private final Consumer<Refusal> onRefusal;
   private final Runnable onMarkerWritten;
 
   /** The greatest of {@link #position} and the grants; only its truncation index may differ. */
@@ -48,7 +53,13 @@ final class TailRecovery {
   private final List<Grant> grants = new ArrayList<>();
 
   /** {@code promise} is the greatest that any voter has reported, and is below the maximum. */
-  TailRecovery(NodeContext context, Replica replica, long promise, Runnable onMarkerWritten) {
+  TailRecovery(
+      NodeContext context,
+      Replica replica,
+      long promise,
+      Consumer<Refusal> onRefusal,
+      Runnable onMarkerWritten) {
+    this.onRefusal = onRefusal;
     this.context = context;
     this.replica = replica;
     this.onMarkerWritten = onMarkerWritten;
@@ -91,9 +102,12 @@ final class TailRecovery {
   }
 
   private void handleResponse(int zoneIndex, Message message) {
-    if (message instanceof StatusResponse response
-        && response.result() == Result.OK
-        && !response.state().position().withoutTruncation().isAfter(position)) {
+    if (!(message instanceof StatusResponse response) || response.result() != Result.OK) {
+      return;
+    }
+    if (response.state().position().withoutTruncation().isAfter(position)) {
+      onRefusal.accept(new Refusal(zoneIndex, response.memberId(), position));
+    } else {
       tail = Position.max(tail, response.state().position());
       // The peer's state may rest on an expired tombstone.
       table.raiseTombstoneGeneration(response.tombstoneGeneration());

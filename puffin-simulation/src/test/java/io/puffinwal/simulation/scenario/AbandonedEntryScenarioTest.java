@@ -152,6 +152,54 @@ class AbandonedEntryScenarioTest extends Scenario {
   }
 
   /** A restart discards the acknowledgements, which would prove the last entry. */
+  @RepeatedTest(SEED_COUNT)
+  void voterWithAnEarlierEntryDoesNotRepeatARefusedRecovery() {
+    killClient(writer.getClient());
+    storeEntryInOneZone(2, ZONE_C, ZONE_A);
+    storeEntryInOneZone(3, ZONE_A, ZONE_C);
+    HeldMessages entries = holdEntries();
+    opener.openWriter(log, 4);
+    waitUntil(() -> entries.getCount() > 0 && getMetadataLog(ZONE_C).promisedEpoch() == 4);
+    killClient(opener);
+    // The join copies zone A's entry, which zone B then stores and does not acknowledge.
+    SimulatedNode nodeB = getVoter(ZONE_B);
+    nodeB.losePower();
+    nodeB.wipeDisk();
+    nodeB.start();
+    waitUntil(() -> nodeB.isReady() && cluster.hasAllVoters());
+    assertThat(getMetadataLog(ZONE_B).position().epoch()).isEqualTo(3);
+    assertThat(getMetadataLog(ZONE_C).position().epoch()).isEqualTo(2);
+    Predicate<Delivery> isFromZoneC =
+        delivery -> delivery.sender() == getVoter(ZONE_C).getProcess();
+    Runnable allowOtherRelays =
+        dropMessages(matchType(MessageType.RELAY).and(isFromZoneC.negate()));
+    HeldMessages reservations =
+        recordMessages(
+            matchMetadataRequests(MessageType.SEAL)
+                .and(isFromZoneC)
+                .and(matchReceiverZones(ZONE_A)));
+
+    resumeRepair.run();
+    runMillis(30_000);
+
+    assertThat(reservations.getCount()).isBetween(1, 2);
+    allowOtherRelays.run();
+    assertThat(waitForValue(startClient().getRange(log)).endSequenceExclusive()).isEqualTo(4);
+  }
+
+  /** Abandons an open at {@code epoch} that does not reach {@code disconnectedZone}. */
+  private void storeEntryInOneZone(long epoch, int zoneIndex, int disconnectedZone) {
+    SimulatedClient client = startClient();
+    disconnect(client, disconnectedZone);
+    dropMessages(
+        matchSender(client)
+            .and(matchMetadataRequests(MessageType.APPEND))
+            .and(matchReceiverZones(ZONE_B)));
+    client.openWriter(log, epoch);
+    waitUntil(() -> getMetadataLog(zoneIndex).position().epoch() == epoch);
+    killClient(client);
+  }
+
   private void abandonOpen() {
     HeldMessages entries = holdEntries();
     opener.openWriter(log, 2);
