@@ -176,7 +176,8 @@ class AbandonedOpenScenarioTest extends Scenario {
         });
     abandonOpen(0);
 
-    waitUntil(() -> countPath(RarePath.SEGMENT_SEALED_BY_NODE) >= 2);
+    waitUntil(() -> countPath(RarePath.SEGMENT_SEALED_BY_NODE) >= 1);
+    runMillis(TIMEOUT.toMillis());
 
     assertThat(findReplica(getVoter(ZONE_C), last).getState().position().epoch()).isEqualTo(1);
   }
