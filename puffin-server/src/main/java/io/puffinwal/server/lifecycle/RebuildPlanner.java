@@ -233,13 +233,14 @@ final class RebuildPlanner {
   /**
    * A later state that has counted votes is on the disks of some majority of zones, which may
    * include a zone outside the known commit set. As in a join (R21), only a process that has run
-   * throughout is certain not to have forgotten it.
+   * throughout is certain not to have forgotten it. After a fork, a serving process may have
+   * started from a rolled-back disk in the other history.
    */
   private boolean isProven(Membership membership) {
     Membership sources = membership.includeLastVoters();
     for (CommitSet.Entry entry : sources.commitSet().entries()) {
       String nodeId = entry.nodeId();
-      if (!hasStatus(nodeId, Status.SERVING)) {
+      if (!keepsServing(nodeId)) {
         sources = sources.restartNode(entry.zoneIndex(), nodeId, hasStatus(nodeId, Status.EMPTY));
       }
     }

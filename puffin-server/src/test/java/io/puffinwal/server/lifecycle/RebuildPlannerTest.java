@@ -1,0 +1,46 @@
+package io.puffinwal.server.lifecycle;
+
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.puffinwal.protocol.cluster.ClusterState;
+import io.puffinwal.protocol.cluster.Membership;
+import io.puffinwal.protocol.message.NodeMetadata.Status;
+import io.puffinwal.server.fixture.ClusterStates;
+import io.puffinwal.server.lifecycle.RebuildPlanner.NodeCopy;
+import io.puffinwal.server.metadata.StoredClusterState;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+
+class RebuildPlannerTest {
+  /** The standby a2 may have committed with b1, whose process started on a rolled-back disk. */
+  @Test
+  void refusesAForkWithoutAStandbyAlthoughAllOtherNodesServe() {
+    ClusterState state =
+        ClusterStates.completeJoins(ClusterStates.createInitial(3, 2, 1), _ -> true);
+    Membership base = state.getMembership(0);
+    StoredClusterState first = StoredClusterState.createFirst(state);
+    Membership withStandby = base.proposeSet(Map.of("a1", 0, "a2", 0, "b1", 1));
+    StoredClusterState lost = first.createSuccessor(state.withPartitions(List.of(withStandby)), 1);
+    StoredClusterState restored =
+        first.createSuccessor(state.withPartitions(List.of(base.markRestarted(1))), 2);
+    SortedMap<String, NodeCopy> copies = new TreeMap<>();
+    for (String nodeId : List.of("a1", "b1", "b2", "c1", "c2")) {
+      copies.put(
+          nodeId,
+          new NodeCopy(
+              Status.SERVING,
+              /* refusesStore= */ false,
+              state.getNode(nodeId).incarnation(),
+              nodeId.equals("a1") ? lost : restored));
+    }
+    var planner = new RebuildPlanner(copies, Map.of(), restored);
+
+    assertThatThrownBy(() -> planner.createPlan(/* acceptsUnreachable= */ false, Instant.EPOCH))
+        .hasMessageContaining("cannot prove the latest membership")
+        .hasMessageContaining("a2");
+  }
+}
