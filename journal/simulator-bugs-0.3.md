@@ -20,11 +20,13 @@ Earlier ones are in [simulator-bugs](simulator-bugs.md). A seed reproduces its r
 | None: a review of 40086654, below | `TOMBSTONE`, `FENCING` | The fix for 21203971 limited a lease by the *greatest* generation of its quorum, so one voter could confirm it. That voter was rolled back with the metadata store, and a fenced writer later committed. 200,000 seeds had not found it | The lowest generation, as in renewals. The cost: a writer waits while a voter that answers early is two generations behind. `LostLeaseScenarioTest` |
 | 42072566 on cc008da5 | `PROGRESS` | A voter with an earlier entry repeated a recovery for 45 s, because a peer had not acknowledged its later entry and so seemed able to grant it. Each attempt cancelled the scheduled recoveries of the two voters that could succeed | A voter remembers who has refused its position. `AbandonedEntryScenarioTest` |
 | 43081252 on cc008da5 | `MEMBERSHIP` | After a fork, `rebuild-metadata` took every serving node for a process that had run throughout, although one had started on a rolled-back disk. It therefore proceeded without a standby that had become a voter in the lost history. That node then erased the only copy of committed entries | After a fork, the proof needs every node of the commit set. `RebuildPlannerTest` |
+| 44000792 on cc008da5 | `NO_UNEXPECTED_ERROR` | A running consumer received a restored state without its registration, and reported a drop that had not happened | It fails only after a quorum has that state. `ConsumerScenarioTest` |
 
-**Open:** seed 43084484, on the commit that adds this line, fails `PROGRESS`. All three voters of the writer's partition stay full, with 73% live data on
-disks of 192 KiB. The other partition has space in two zones, and shares the third voter. It is not known whether the nodes or the simulator's capacity are at fault.
+**Open:** seed 43084484, on cc008da5 with the fixes above, fails `PROGRESS`. All three voters of the writer's partition stay full, with 73% live data on
+disks of 192 KiB. The other partition has space in two zones, and shares the third voter. A truncated segment stays held for a consumer whose polls return nothing, and nodes keep reading one record of a later
+segment. The cause was not found.
 
-The last four runs of fresh seeds each found a new failure, about one in 70,000 seeds. A single clean run of 100,000 therefore proves little.
+Each of the last five runs of fresh seeds found a new failure, about one in 60,000 seeds. A single clean run of 100,000 therefore proves little.
 
 ## In the simulator
 

@@ -15,6 +15,7 @@ import io.puffinwal.simulation.workload.Operation;
 import io.puffinwal.simulation.workload.SimulatedClient;
 import io.puffinwal.simulation.workload.SimulatedConsumer;
 import io.puffinwal.simulation.workload.SimulatedWriter;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -43,6 +44,33 @@ class ConsumerScenarioTest extends ConsumerScenario {
 
     assertThat(storesRecord(former, appends.getFirst())).isTrue();
     resumeChecks.run();
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void consumerOutlastsARestoredStateThatLacksItsRegistration() {
+    startCluster(createSettings(1).withTombstoneGenerationInterval(Duration.ofMillis(200)));
+    SimulatedNode nodeA = getVoter(ZONE_A);
+    SimulatedNode nodeB = getVoter(ZONE_B);
+    SimulatedNode nodeC = getVoter(ZONE_C);
+    nodeC.losePower();
+    var snapshot = nodeB.getDisk().createSnapshot();
+    var backup = cluster.getMetadata().copyValues();
+    SimulatedConsumer consumer = openConsumer(startClient());
+    long lostVersion = cluster.getState().version();
+    nodeA.losePower();
+    nodeB.losePower();
+    nodeB.rollBackDisk(snapshot);
+    cluster.restoreMetadata(backup);
+    nodeB.start();
+    nodeC.start();
+    waitUntil(() -> cluster.getState().version() > lostVersion);
+    runMillis(5_000);
+
+    nodeA.start();
+    waitUntil(cluster::hasAllVoters);
+    commitRecords(openWriter(), 1);
+
+    assertThat(pollUntil(consumer, 1)).isNotEmpty();
   }
 
   @RepeatedTest(SEED_COUNT)

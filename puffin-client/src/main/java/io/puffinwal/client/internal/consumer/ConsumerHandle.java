@@ -60,6 +60,7 @@ final class ConsumerHandle implements LogConsumer, LoopGate.PendingCall, Watcher
   /** Taken from the buffer for a poll that the application had cancelled. */
   private List<LogPage> undeliveredPages = List.of();
 
+  private boolean isConfirmingDrop;
   private @Nullable Poll poll;
   private @Nullable PuffinException stopCause;
 
@@ -96,11 +97,24 @@ final class ConsumerHandle implements LogConsumer, LoopGate.PendingCall, Watcher
   @Override
   public void handleTick() {}
 
+  /** A restored metadata store may lack the registration, but no quorum then has its state. */
   @Override
   public void handleStateChange() {
-    if (cluster.getState().consumers().findById(consumerId) == null) {
+    if (!isConfirmingDrop && !isRegistered()) {
+      isConfirmingDrop = true;
+      CursorCall.spreadRegistry(cluster, scope, cluster.getState().version(), this::confirmDrop);
+    }
+  }
+
+  private void confirmDrop() {
+    isConfirmingDrop = false;
+    if (!isRegistered()) {
       scope.fail(new ConsumerNotFoundException(info.name()));
     }
+  }
+
+  private boolean isRegistered() {
+    return cluster.getState().consumers().findById(consumerId) != null;
   }
 
   @Override

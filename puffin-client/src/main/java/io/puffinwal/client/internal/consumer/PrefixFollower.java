@@ -115,8 +115,10 @@ final class PrefixFollower implements PartitionWatch.Listener {
           isConfirming = false;
           if (cluster.getState().consumers().findById(consumer.getId()) != null) {
             confirmedLogs.forEach(FollowedLog::startTail);
-            confirmRegistration();
+          } else {
+            unconfirmedLogs.addAll(confirmedLogs);
           }
+          confirmRegistration();
         });
   }
 
