@@ -23,8 +23,9 @@ Earlier ones are in [simulator-bugs](simulator-bugs.md). A seed reproduces its r
 | 44000792 on cc008da5 | `NO_UNEXPECTED_ERROR` | A running consumer received a restored state without its registration, and reported a drop that had not happened | It fails only after a quorum has that state. `ConsumerScenarioTest` |
 
 **Open:** seed 43084484, on cc008da5 with the fixes above, fails `PROGRESS`. All three voters of the writer's partition stay full, with 73% live data on
-disks of 192 KiB. The other partition has space in two zones, and shares the third voter. A truncated segment stays held for a consumer whose polls return nothing, and nodes keep reading one record of a later
-segment. The cause was not found.
+disks of 192 KiB. The other partition has space in two zones, and shares the third voter. A truncated segment, with sequences up to 53, stays held although the consumer's cursor is 53, and its polls return nothing.
+The likely cause, not confirmed: an archive's segments are released only together, when the cursor reaches the archive's end. The later records were released before this consumer
+could hold them, so its cursor advances only with a new record, which the full nodes refuse.
 
 Each of the last five runs of fresh seeds found a new failure, about one in 60,000 seeds. A single clean run of 100,000 therefore proves little.
 
