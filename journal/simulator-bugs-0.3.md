@@ -22,12 +22,15 @@ Earlier ones are in [simulator-bugs](simulator-bugs.md). A seed reproduces its r
 | 43081252 on cc008da5 | `MEMBERSHIP` | After a fork, `rebuild-metadata` took every serving node for a process that had run throughout, although one had started on a rolled-back disk. It therefore proceeded without a standby that had become a voter in the lost history. That node then erased the only copy of committed entries | After a fork, the proof needs every node of the commit set. `RebuildPlannerTest` |
 | 44000792 on cc008da5 | `NO_UNEXPECTED_ERROR` | A running consumer received a restored state without its registration, and reported a drop that had not happened | It fails only after a quorum has that state. `ConsumerScenarioTest` |
 
-**Open:** seed 43084484, on cc008da5 with the fixes above, fails `PROGRESS`. All three voters of the writer's partition stay full, with 73% live data on
+**Open:** seed 43084484 on 46516b6a fails `PROGRESS`. All three voters of the writer's partition stay full, with 73% live data on
 disks of 192 KiB. The other partition has space in two zones, and shares the third voter. A truncated segment, with sequences up to 53, stays held although the consumer's cursor is 53, and its polls return nothing.
 The likely cause, not confirmed: an archive's segments are released only together, when the cursor reaches the archive's end. The later records were released before this consumer
 could hold them, so its cursor advances only with a new record, which the full nodes refuse.
 
-Each of the last five runs of fresh seeds found a new failure, about one in 60,000 seeds. A single clean run of 100,000 therefore proves little.
+**Open:** seed 44009865 on 6a286ea0 fails `STORE_RECOVERY`. A node that had recovered damaged files without record 0 of a segment had that record again after a later
+power loss, although it had not written it in between. Nothing is missing. It is not known whether the store or its model is wrong.
+
+Seeds 45000000 to 45099999 pass on 6a286ea0. The five runs before it each found a new failure, about one in 60,000 seeds, so one clean run proves little.
 
 ## In the simulator
 
