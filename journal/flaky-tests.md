@@ -50,6 +50,10 @@ A rebalance did not finish while a node kept stalling for more than 700 ms, whic
 But the command ended the recovery delays only once, and each later stall doubled the delay, up to 640 s. It now ends them at every poll. With a stall of 1.5 s every 9 s,
 `AdminClientTest` times out without that change. A flag in the cluster state would survive the command, but would also disable the backoff with no operator present.
 
+`DisasterRecoveryIT` failed once because `trust-disks --yes` refused its own preview. That was first put down to a race at node start. In fact the command compared two
+whole plans, which contain the state's version, and any unrelated write raises that. An operator who took 30 s to confirm was always refused, because the tombstone
+generation had risen meanwhile. The second plan is now computed with the first one's version; the node still refuses if a named node has started since then.
+
 All jqwik properties and fault schedules have fixed seeds. `TimeoutLocationExtension` puts the blocked source lines into the message of a timeout.
 
 ### What still depends on speed

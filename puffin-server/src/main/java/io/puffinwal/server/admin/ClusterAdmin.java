@@ -116,7 +116,7 @@ public final class ClusterAdmin implements AutoCloseable {
    * Executes {@code plan}. Refused if it is out of date, for example because a node has returned.
    */
   public void trustDisks(TrustPlan plan) {
-    if (!planDiskTrust(plan.request().trustedNodeIds()).equals(plan)) {
+    if (!plan.isValidFor(execute(client::pollCluster, false))) {
       throw new ClusterOperationException(
           "The blocked partitions or the unreachable nodes have changed since the preview. Nothing was changed; check 'puffin cluster health' again.");
     }

@@ -24,6 +24,19 @@ public record TrustPlan(
     SortedSet<String> reinstatedNodeIds,
     boolean restartsAllNodes) {
   public static TrustPlan fromPoll(ClusterPoll poll, List<String> trustedNodeIds) {
+    return fromPoll(poll, trustedNodeIds, poll.state().version());
+  }
+
+  /**
+   * Returns true if a later {@code poll} yields this plan too. The state's version is not compared,
+   * because unrelated changes raise it at least every 30 s.
+   */
+  public boolean isValidFor(ClusterPoll poll) {
+    return equals(fromPoll(poll, request.trustedNodeIds(), request.previewVersion()));
+  }
+
+  private static TrustPlan fromPoll(
+      ClusterPoll poll, List<String> trustedNodeIds, long previewVersion) {
     UnavailableSources unavailable = UnavailableSources.fromPoll(poll);
     TrustDisks request =
         new TrustDisks(
@@ -64,7 +77,7 @@ public record TrustPlan(
             request.missingNodeIds(),
             request.unreadableSources(),
             !reinstatedNodeIds.isEmpty(),
-            poll.state().version()),
+            previewVersion),
         partitionCount,
         remainingCount,
         abandonedNodeIds,

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.puffinwal.protocol.message.Failure;
 import io.puffinwal.server.admin.AdminClient;
+import io.puffinwal.server.admin.ClusterPoll;
 import io.puffinwal.server.admin.TrustPlan;
 import java.util.ArrayList;
 import java.util.List;
@@ -37,6 +38,29 @@ class StaleCommandScenarioTest extends Scenario {
     assertRefused(previewTrust("a0", "b0", "c0"), "c0 did not answer");
   }
 
+  @RepeatedTest(SEED_COUNT)
+  void acceptsAPreviewAfterUnrelatedStateChanges() {
+    TrustPlan plan = previewTrust("a0", "b0");
+    waitUntil(() -> cluster.getState().version() > plan.request().previewVersion());
+    runMillis(1000);
+    ClusterPoll poll = pollCluster();
+
+    assertThat(poll.state().version()).isGreaterThan(plan.request().previewVersion());
+    assertThat(plan.isValidFor(poll)).isTrue();
+    admin.trustDisks(plan.request(), _ -> {}, _ -> {});
+    waitUntil(() -> getMember(ZONE_C).isLost());
+    assertThat(commitRecords(openWriter(), 1).getFirst().isAcknowledged()).isTrue();
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void invalidatesAPreviewWhenAMissingNodeAnswers() {
+    TrustPlan plan = previewTrust("a0", "b0");
+    getVoter(ZONE_C).start();
+    waitUntil(cluster::hasAllVoters);
+
+    assertThat(plan.isValidFor(pollCluster())).isFalse();
+  }
+
   private void restartWithoutZoneC() {
     cluster.listNodes().forEach(node -> node.losePower());
     getVoter(ZONE_A).start();
@@ -45,11 +69,16 @@ class StaleCommandScenarioTest extends Scenario {
   }
 
   private TrustPlan previewTrust(String... nodeIds) {
-    List<TrustPlan> plans = new ArrayList<>();
-    admin.pollCluster(poll -> plans.add(TrustPlan.fromPoll(poll, List.of(nodeIds))), _ -> {});
-    waitUntil(() -> !plans.isEmpty());
-    assertThat(plans.getFirst().abandonedNodeIds()).containsExactly("c0");
-    return plans.getFirst();
+    TrustPlan plan = TrustPlan.fromPoll(pollCluster(), List.of(nodeIds));
+    assertThat(plan.abandonedNodeIds()).containsExactly("c0");
+    return plan;
+  }
+
+  private ClusterPoll pollCluster() {
+    List<ClusterPoll> polls = new ArrayList<>();
+    admin.pollCluster(polls::add, _ -> {});
+    waitUntil(() -> !polls.isEmpty());
+    return polls.getFirst();
   }
 
   private void assertRefused(TrustPlan plan, String expectedCause) {
