@@ -7,8 +7,8 @@ import java.util.List;
  *
  * @param name the log's name
  * @param range the readable records
- * @param directoryPartition the partition of the directory, which lists the segments
- * @param directoryReplicas the directory's replicas, one per zone
+ * @param directoryPartition the partition of the metadata log, which lists the segments
+ * @param directoryReplicas the metadata log's replicas, one per zone
  * @param segments the segments in sequence order
  */
 public record LogDescription(
@@ -38,7 +38,8 @@ public record LogDescription(
 
   /**
    * One zone's replica. The numbers are 0 unless {@code status} is {@link ReplicaStatus#VOTER}. For
-   * a segment, {@code end} and {@code commitEnd} are sequences; for a directory they count entries.
+   * a segment, {@code end} and {@code commitEnd} are sequences; for a metadata log they count
+   * entries.
    *
    * @param zone the replica's zone
    * @param nodeId the node of the zone's current or last voter

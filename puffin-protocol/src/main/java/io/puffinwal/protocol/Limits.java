@@ -1,6 +1,6 @@
 package io.puffinwal.protocol;
 
-/** Fixed limits of wire and disk format 1. */
+/** Fixed limits of the wire and disk formats. */
 public final class Limits {
   /** Maximum payload of one record. */
   public static final int MAX_RECORD_BYTES = 2 << 20;

@@ -35,10 +35,10 @@ public interface LogStore {
 
   void setListener(Listener listener);
 
-  /** Returns the cluster that the directory was formatted for. */
+  /** Returns the cluster that the data directory was formatted for. */
   UUID getClusterId();
 
-  /** Returns the node that the directory was formatted for. */
+  /** Returns the node that the data directory was formatted for. */
   String getNodeId();
 
   /**
@@ -79,8 +79,8 @@ public interface LogStore {
   /**
    * Atomically replaces the state of {@code log} and stores a copy of {@code records}, which may be
    * empty, may fill any gap and may repeat stored records with identical bytes. Records outside
-   * [state.trimIndex, state.position.end) are discarded, all of them for a tombstone. A directory
-   * has no records here; its entry is part of its state.
+   * [state.trimIndex, state.position.end) are discarded, all of them for a tombstone. A metadata
+   * log has no records here; its entry is part of its state.
    */
   void write(StoredLog log, ReplicaState state, RecordBatch records);
 

@@ -11,7 +11,7 @@ import io.puffinwal.protocol.message.NodeCheck;
 import io.puffinwal.protocol.message.NodeReport;
 import io.puffinwal.protocol.message.TrafficClass;
 import io.puffinwal.runtime.rpc.NodePool;
-import io.puffinwal.server.placement.Placement;
+import io.puffinwal.server.placement.PartitionPlanner;
 import io.puffinwal.server.report.NodeReporter;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -118,7 +118,7 @@ public record ClusterPoll(
 
   public MoveProgress computeRebalanceProgress() {
     return computeProgress(
-        Placement.countPendingMoves(state),
+        PartitionPlanner.countPendingMoves(state),
         state.partitions().stream()
             .filter(membership -> membership.countVoters() < state.zones().size())
             .count(),

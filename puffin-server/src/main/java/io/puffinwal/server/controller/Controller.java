@@ -9,7 +9,7 @@ import io.puffinwal.runtime.rpc.NodePool;
 import io.puffinwal.server.metadata.ClusterStateStore;
 import io.puffinwal.server.placement.CommitSetPlanner;
 import io.puffinwal.server.placement.NodeAssessment;
-import io.puffinwal.server.placement.Placement;
+import io.puffinwal.server.placement.PartitionPlanner;
 import io.puffinwal.server.report.NodeReporter;
 import java.util.List;
 import java.util.Map;
@@ -214,10 +214,10 @@ final class Controller {
       return state;
     }
     ClusterState newState =
-        Placement.removeSilentVoters(
-            Placement.replaceUnhealthyNodes(state, assessments), assessments);
+        PartitionPlanner.removeSilentVoters(
+            PartitionPlanner.replaceUnhealthyNodes(state, assessments), assessments);
     if (isBalanceDue) {
-      newState = Placement.balancePartitions(newState, assessments);
+      newState = PartitionPlanner.balancePartitions(newState, assessments);
     }
     newState = CommitSetPlanner.proposeSets(newState, assessments);
     if (isBalanceDue) {

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Probes nodes and counts how long each has been silent. A node that does not answer directly is
- * also probed through a indirect prober in each other zone, so one failed link makes no node look
+ * also probed through an indirect prober in each other zone, so one failed link makes no node look
  * silent. Silence is counted only while this node hears a majority of zones, so its own isolation
  * does not either. Not thread-safe.
  */
@@ -174,7 +174,7 @@ final class PeerMonitor {
     return TimeUnit.NANOSECONDS.toMicros(getPeer(nodeId).directLatencyNanos);
   }
 
-  /** Keeps a indirect prober while it answers; otherwise tries another node of the zone. */
+  /** Keeps an indirect prober while it answers; otherwise tries another node of the zone. */
   private void chooseIndirectProber(ClusterState state, String zone) {
     String indirectProberId = indirectProberIdByZone.get(zone);
     if (indirectProberId == null || !isUsableIndirectProber(state, indirectProberId)) {

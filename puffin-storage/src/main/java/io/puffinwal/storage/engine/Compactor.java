@@ -25,7 +25,7 @@ final class Compactor {
     Victims.SPARSE_GARBAGE_SHARE, 0.75, 0.5, 0.25, Victims.MIN_GARBAGE_SHARE
   };
 
-  private static final int MAX_FUTILE_PASS_COUNT = 3;
+  private static final int MAX_INEFFECTIVE_PASS_COUNT = 3;
 
   private final StoreContext context;
   private final SpacePolicy policy;
@@ -50,7 +50,7 @@ final class Compactor {
   private long progressChangedBytes;
 
   /** The passes since then. One may gain nothing because only whole files are released. */
-  private int futilePassCount;
+  private int ineffectivePassCount;
 
   Compactor(StoreContext context, SpacePolicy policy) {
     this.context = context;
@@ -98,9 +98,9 @@ final class Compactor {
     if (hasRecordChanges() || getGarbageBytes() <= progressGarbageBytes - getMinGainBytes()) {
       progressGarbageBytes = getGarbageBytes();
       progressChangedBytes = getChangedBytes();
-      futilePassCount = 0;
+      ineffectivePassCount = 0;
     } else {
-      futilePassCount++;
+      ineffectivePassCount++;
     }
   }
 
@@ -182,7 +182,8 @@ final class Compactor {
   }
 
   private void startPass(Checkpointer.Result checkpoint, Victims victims, Runnable onComplete) {
-    if (victims.isEmpty() || (futilePassCount >= MAX_FUTILE_PASS_COUNT && !hasRecordChanges())) {
+    if (victims.isEmpty()
+        || (ineffectivePassCount >= MAX_INEFFECTIVE_PASS_COUNT && !hasRecordChanges())) {
 
       long unmeasuredBytes = context.table().getDiscardedBytes() - checkpoint.discardedBytes();
       residualGarbageBytes = Math.max(0, getGarbageBytes() - unmeasuredBytes);

@@ -47,7 +47,7 @@ final class FlushTrigger {
 
   private final AtomicLong lastAppendNanos = new AtomicLong();
   private volatile int inFlightRecordCount;
-  private int uselessWaitCount;
+  private int ineffectiveWaitCount;
   private int undelayedFlushCount;
   private EventLoop.@Nullable Timer deadlineTimer;
   private long delayNanos;
@@ -167,11 +167,11 @@ final class FlushTrigger {
   private void detectClosedLoop() {
     long nowNanos = loop.getNanoTime();
     long idleNanos = nowNanos - lastAppendNanos.get();
-    boolean isUseless =
+    boolean isIneffective =
         idleNanos > Math.max(DELAY_PER_RECORD_NANOS, (nowNanos - lastFlushNanos) / 2);
-    uselessWaitCount = isUseless ? uselessWaitCount + 1 : 0;
-    if (uselessWaitCount == CLOSED_LOOP_WAIT_COUNT) {
-      uselessWaitCount = 0;
+    ineffectiveWaitCount = isIneffective ? ineffectiveWaitCount + 1 : 0;
+    if (ineffectiveWaitCount == CLOSED_LOOP_WAIT_COUNT) {
+      ineffectiveWaitCount = 0;
       undelayedFlushCount = 64 * CLOSED_LOOP_WAIT_COUNT;
     }
   }

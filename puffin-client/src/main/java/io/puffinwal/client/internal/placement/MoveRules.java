@@ -28,7 +28,7 @@ final class MoveRules {
   private static final int ZONE_RETURN_TICKS = 10 * TICKS_PER_SECOND + LagMonitor.BACKOFF_TICKS;
 
   private int backoffTicks;
-  private long lastUrgentMoveTick = Long.MIN_VALUE;
+  private long lastFailoverTick = Long.MIN_VALUE;
   private long zoneReturnEndTick;
   private int outageZoneCount;
   private boolean wasVoterRestarting;
@@ -41,7 +41,7 @@ final class MoveRules {
    */
   @Nullable Reason evaluatePoll(
       PartitionRanking ranking, Score current, Score best, int degradedCount, long tick) {
-    boolean hasBackoffExpired = tick >= lastUrgentMoveTick + backoffTicks;
+    boolean hasBackoffExpired = tick >= lastFailoverTick + backoffTicks;
     if (best.degradedCount() < Math.min(degradedCount, current.degradedCount())
         && !isZoneReturning(ranking, current, tick)
         && hasBackoffExpired) {
@@ -90,9 +90,9 @@ final class MoveRules {
     if (reason == Reason.BALANCE) {
       return;
     }
-    boolean isRepeated = tick < lastUrgentMoveTick + 2L * MAX_BACKOFF_TICKS;
+    boolean isRepeated = tick < lastFailoverTick + 2L * MAX_BACKOFF_TICKS;
     backoffTicks =
         isRepeated ? Math.min(MAX_BACKOFF_TICKS, 2 * backoffTicks + TICKS_PER_SECOND) : 0;
-    lastUrgentMoveTick = tick;
+    lastFailoverTick = tick;
   }
 }

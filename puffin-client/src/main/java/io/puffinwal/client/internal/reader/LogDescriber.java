@@ -27,7 +27,7 @@ final class LogDescriber {
   private final CompletableFuture<LogDescription> future;
   private final List<LogDescription.Segment> segments = new ArrayList<>();
   private final QuorumLogId metadataLogId;
-  private List<LogDescription.Replica> directoryReplicas = List.of();
+  private List<LogDescription.Replica> metadataLogReplicas = List.of();
   private int pendingCount;
 
   LogDescriber(
@@ -40,7 +40,7 @@ final class LogDescriber {
   }
 
   void start() {
-    directoryReplicas = describeReplicas(metadataLogId, 0);
+    metadataLogReplicas = describeReplicas(metadataLogId, 0);
     for (Segment segment : view.entry().segments()) {
       segments.add(
           new LogDescription.Segment(
@@ -109,7 +109,7 @@ final class LogDescriber {
               name.toString(),
               view.getRange(),
               metadataLogId.partition(),
-              directoryReplicas,
+              metadataLogReplicas,
               List.copyOf(segments)));
     }
   }

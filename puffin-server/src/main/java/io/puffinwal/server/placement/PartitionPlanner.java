@@ -20,11 +20,11 @@ import java.util.function.Predicate;
  * that is healthy or no slower. One that is down is removed only if a substitute can join, or the
  * other zones have a quorum.
  */
-public final class Placement {
+public final class PartitionPlanner {
   /** The most partitions that one call of {@link #balancePartitions} moves in one zone. */
   static final int MAX_PACED_MOVES = 32;
 
-  private Placement() {}
+  private PartitionPlanner() {}
 
   /**
    * Gives all partitions of evictable nodes to substitutes at once, and those of any node that is

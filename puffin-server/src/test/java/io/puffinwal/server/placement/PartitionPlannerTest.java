@@ -17,7 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-class PlacementTest {
+class PartitionPlannerTest {
   private final Map<String, NodeAssessment> assessments = new TreeMap<>();
   private ClusterState state;
 
@@ -39,14 +39,14 @@ class PlacementTest {
     assertThat(countPartitions("a3")).isGreaterThan(180);
 
     state = completeJoins(state, nodeId -> true);
-    assertThat(Placement.balancePartitions(state, assessments)).isSameAs(state);
+    assertThat(PartitionPlanner.balancePartitions(state, assessments)).isSameAs(state);
   }
 
   @Test
   void movesNothingWithoutSpareNode() {
     createCluster(3, 1, 16);
     setEvictable("a1", Condition.DOWN);
-    assertThat(Placement.replaceUnhealthyNodes(state, assessments)).isSameAs(state);
+    assertThat(PartitionPlanner.replaceUnhealthyNodes(state, assessments)).isSameAs(state);
   }
 
   @Test
@@ -110,7 +110,7 @@ class PlacementTest {
         "a2",
         new NodeAssessment(Condition.HEALTHY, false, false, false, false, false, false, 0, 0));
     setEvictable("a1", Condition.FULL);
-    assertThat(Placement.replaceUnhealthyNodes(state, assessments)).isSameAs(state);
+    assertThat(PartitionPlanner.replaceUnhealthyNodes(state, assessments)).isSameAs(state);
   }
 
   @ParameterizedTest
@@ -120,10 +120,10 @@ class PlacementTest {
     for (int index = 1; index <= addedCount; index++) {
       startNode("a" + (nodesPerZone + index));
     }
-    int expectedMoveCount = Placement.countPendingMoves(state);
+    int expectedMoveCount = PartitionPlanner.countPendingMoves(state);
 
     assertThat(balanceUntilStable()).isEqualTo(expectedMoveCount);
-    assertThat(Placement.countPendingMoves(state)).isZero();
+    assertThat(PartitionPlanner.countPendingMoves(state)).isZero();
     IntSummaryStatistics counts =
         state.nodes().keySet().stream()
             .filter(nodeId -> nodeId.startsWith("a"))
@@ -146,14 +146,14 @@ class PlacementTest {
   private int balanceUntilStable() {
     int moveCount = 0;
     while (true) {
-      state = Placement.balancePartitions(state, assessments);
+      state = PartitionPlanner.balancePartitions(state, assessments);
       int vacancyCount =
           (int) ClusterStates.streamMembers(state).filter(member -> !member.isVoter()).count();
       if (vacancyCount == 0) {
         return moveCount;
       }
       assertThat(vacancyCount)
-          .isLessThanOrEqualTo(Placement.MAX_PACED_MOVES * state.zones().size());
+          .isLessThanOrEqualTo(PartitionPlanner.MAX_PACED_MOVES * state.zones().size());
       assertThat(state.partitions()).allMatch(membership -> membership.countVoters() >= 2);
       moveCount += vacancyCount;
       state = completeJoins(state, nodeId -> true);
@@ -188,7 +188,7 @@ class PlacementTest {
   }
 
   private void replaceNodes() {
-    state = Placement.replaceUnhealthyNodes(state, assessments);
+    state = PartitionPlanner.replaceUnhealthyNodes(state, assessments);
   }
 
   private int countPartitions(String nodeId) {
