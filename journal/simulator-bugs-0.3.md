@@ -21,6 +21,7 @@ Earlier ones are in [simulator-bugs](simulator-bugs.md). A seed reproduces its r
 | 42072566 on cc008da5 | `PROGRESS` | A voter with an earlier entry repeated a recovery for 45 s, because a peer had not acknowledged its later entry and so seemed able to grant it. Each attempt cancelled the scheduled recoveries of the two voters that could succeed | A voter remembers who has refused its position. `AbandonedEntryScenarioTest` |
 | 43081252 on cc008da5 | `MEMBERSHIP` | After a fork, `rebuild-metadata` took every serving node for a process that had run throughout, although one had started on a rolled-back disk. It therefore proceeded without a standby that had become a voter in the lost history. That node then erased the only copy of committed entries | After a fork, the proof needs every node of the commit set. `RebuildPlannerTest` |
 | 44000792 on cc008da5 | `NO_UNEXPECTED_ERROR` | A running consumer received a restored state without its registration, and reported a drop that had not happened | It fails only after a quorum has that state. `ConsumerScenarioTest` |
+| 3947 on 6a286ea0 | `CONSUMER` | The fix above undid that for 21009451, which relied on an instance failing as soon as it had the state of the removal. While the drop was being confirmed, the instance took its removed cursor for 0 | The client's own state no longer decides anything. The voters answer whether they have the registration: a quorum of every partition must, before a skip or the use of cursors with a removal, and a quorum without it is the drop. `ConsumerScenarioTest` |
 
 **Open:** seed 43084484 on 46516b6a fails `PROGRESS`. All three voters of the writer's partition stay full, with 73% live data on
 disks of 192 KiB. The other partition has space in two zones, and shares the third voter. A truncated segment, with sequences up to 53, stays held although the consumer's cursor is 53, and its polls return nothing.

@@ -10,7 +10,7 @@ public enum Result {
   FENCED,
   /** The replica lacks the records before the append; resend from the commit position. */
   GAP,
-  /** The segment has a tombstone. */
+  /** The segment has a tombstone, or the consumer is not registered. */
   DELETED,
   /** The node is not a voter of the partition; refresh the cluster state. */
   NOT_VOTER,

@@ -107,7 +107,8 @@ public final class CursorService {
     ConsumerRegistration consumer =
         context.cluster().getState().consumers().findById(request.consumerId());
     if (consumer == null) {
-      Result result = request.cursors().isEmpty() ? Result.OK : Result.NOT_STORED;
+      Result result =
+          request.consumerId() == 0 && request.cursors().isEmpty() ? Result.OK : Result.DELETED;
       session.respond(requestId, createResponse(partition, result));
       return;
     }

@@ -269,6 +269,31 @@ class ConsumerScenarioTest extends ConsumerScenario {
   }
 
   @RepeatedTest(SEED_COUNT)
+  void instanceWhoseDropIsUnconfirmedDoesNotRepeatCommittedRecords() {
+    startCluster(1);
+    commitRecords(openWriter(), 3);
+    SimulatedConsumer first = openConsumer(startClient());
+    waitForValue(first.commitPages(pollUntil(first, 3)));
+    first.close();
+    SimulatedClient client = startClient();
+    Runnable allowListing =
+        dropMessages(matchType(MessageType.LIST_METADATA_LOGS).and(matchSender(client)));
+    SimulatedConsumer stale = openConsumer(client);
+    Runnable allowConfirmation =
+        dropMessages(matchType(MessageType.STORE_CURSORS).and(matchSender(client)));
+    waitForValue(startClient().dropConsumer(getFeed()));
+    SimulatedConsumer successor = openConsumer(startClient());
+    waitForValue(successor.commitPages(pollUntil(successor, 3)));
+
+    allowListing.run();
+
+    assertThat(waitForValue(stale.pollPages())).isEmpty();
+    allowConfirmation.run();
+    runMillis(10_000);
+    assertThat(waitForFailure(stale.pollPages())).isInstanceOf(ConsumerNotFoundException.class);
+  }
+
+  @RepeatedTest(SEED_COUNT)
   void failedOpenCannotRegisterTheConsumerAfterALaterDrop() {
     startCluster(1);
     SimulatedClient client = startClient();

@@ -2,7 +2,6 @@ package io.puffinwal.client.internal.consumer;
 
 import io.puffinwal.client.ClosedException;
 import io.puffinwal.client.ConsumerInfo;
-import io.puffinwal.client.ConsumerNotFoundException;
 import io.puffinwal.client.LogConsumer;
 import io.puffinwal.client.LogPage;
 import io.puffinwal.client.PuffinException;
@@ -52,6 +51,7 @@ final class ConsumerHandle implements LogConsumer, LoopGate.PendingCall, Watcher
 
   private final ClientFuture<Void> termination = new ClientFuture<>();
   private final long consumerId;
+  private final RegistrationCheck registration;
   private final CursorWriter cursors;
   private final PageBuffer buffer;
   private final PrefixFollower follower;
@@ -60,7 +60,6 @@ final class ConsumerHandle implements LogConsumer, LoopGate.PendingCall, Watcher
   /** Taken from the buffer for a poll that the application had cancelled. */
   private List<LogPage> undeliveredPages = List.of();
 
-  private boolean isConfirmingDrop;
   private @Nullable Poll poll;
   private @Nullable PuffinException stopCause;
 
@@ -74,13 +73,15 @@ final class ConsumerHandle implements LogConsumer, LoopGate.PendingCall, Watcher
     reads = reader.reads();
     info = new ConsumerInfo(consumer.name().name(), consumer.name().logPrefix());
     consumerId = consumer.getId();
-    cursors = new CursorWriter(cluster, scope, consumerId);
+    registration = new RegistrationCheck(cluster, scope, consumer);
+    cursors = new CursorWriter(cluster, scope, consumer);
     ClientSettings settings = cluster.getSettings();
     long bufferBytes =
         Math.min(settings.totalReadAheadBytes(), READ_AHEAD_MULTIPLIER * settings.readAheadBytes());
     buffer = new PageBuffer(bufferBytes, () -> gate.tryExecute(this::deliverPages));
     follower =
-        new PrefixFollower(reader, gate, readScope, consumer, format2Cursors, cursors, buffer);
+        new PrefixFollower(
+            reader, gate, readScope, consumer, registration, format2Cursors, cursors, buffer);
   }
 
   /** Starts to read, and completes the open's {@code future}. */
@@ -97,24 +98,11 @@ final class ConsumerHandle implements LogConsumer, LoopGate.PendingCall, Watcher
   @Override
   public void handleTick() {}
 
-  /** A restored metadata store may lack the registration, but no quorum then has its state. */
   @Override
   public void handleStateChange() {
-    if (!isConfirmingDrop && !isRegistered()) {
-      isConfirmingDrop = true;
-      CursorCall.spreadRegistry(cluster, scope, cluster.getState().version(), this::confirmDrop);
+    if (cluster.getState().consumers().findById(consumerId) == null) {
+      registration.confirmRegistration(cluster.getState().version(), () -> {});
     }
-  }
-
-  private void confirmDrop() {
-    isConfirmingDrop = false;
-    if (!isRegistered()) {
-      scope.fail(new ConsumerNotFoundException(info.name()));
-    }
-  }
-
-  private boolean isRegistered() {
-    return cluster.getState().consumers().findById(consumerId) != null;
   }
 
   @Override

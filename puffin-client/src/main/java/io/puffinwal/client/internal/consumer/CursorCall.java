@@ -1,37 +1,46 @@
 package io.puffinwal.client.internal.consumer;
 
+import io.puffinwal.client.ConsumerNotFoundException;
 import io.puffinwal.client.internal.cluster.ClusterView;
 import io.puffinwal.client.internal.cluster.Scope;
 import io.puffinwal.client.internal.quorum.QuorumCall;
 import io.puffinwal.client.internal.quorum.Vote;
 import io.puffinwal.protocol.cluster.ClusterState;
+import io.puffinwal.protocol.cluster.ConsumerRegistration;
 import io.puffinwal.protocol.message.Message;
 import io.puffinwal.protocol.message.Result;
 import io.puffinwal.protocol.message.StoreCursors;
 import io.puffinwal.protocol.message.StoreCursorsResponse;
 import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sends a {@link StoreCursors} until a quorum has accepted it. The client's own cluster state is
- * then at least as recent as each of theirs. Not thread-safe.
+ * then at least as recent as each of theirs. Fails its scope if a quorum lacks the consumer, which
+ * proves a drop, because the open reached a quorum of every partition. Not thread-safe.
  */
 final class CursorCall extends QuorumCall<StoreCursorsResponse> {
+  private final @Nullable ConsumerRegistration consumer;
   private final StoreCursors request;
   private final long minStateVersion;
   private final Runnable onQuorum;
   private int refusingZones;
 
-  /** A voter counts only once it holds {@code minStateVersion}. */
+  /** A voter accepts only once it holds {@code minStateVersion}. */
   CursorCall(
       ClusterView cluster,
       Scope scope,
-      StoreCursors request,
+      int partition,
+      @Nullable ConsumerRegistration consumer,
+      List<StoreCursors.Cursor> cursors,
       long minStateVersion,
       Runnable onQuorum) {
-    super(cluster, scope, request.partition(), StoreCursorsResponse.class);
-    this.request = request;
+    super(cluster, scope, partition, StoreCursorsResponse.class);
+    this.consumer = consumer;
     this.minStateVersion = minStateVersion;
     this.onQuorum = onQuorum;
+    request = new StoreCursors(partition, consumer == null ? 0 : consumer.getId(), cursors);
   }
 
   /**
@@ -39,20 +48,25 @@ final class CursorCall extends QuorumCall<StoreCursorsResponse> {
    * returned before this call. Any one partition suffices for that.
    */
   static void refreshRegistry(ClusterView cluster, Scope scope, int partition, Runnable onCurrent) {
-    new CursorCall(cluster, scope, new StoreCursors(partition, 0, List.of()), 0, onCurrent).start();
+    new CursorCall(cluster, scope, partition, null, List.of(), 0, onCurrent).start();
   }
 
   /**
-   * R26: runs {@code onSpread} once a quorum of every partition holds {@code stateVersion}. The
-   * client's registry then also reflects every drop that has released a record before this call.
+   * R26: runs {@code onAccepted} once a quorum of every partition holds {@code stateVersion}, and
+   * {@code consumer} unless it is null. No drop has then released a record before this call.
    */
-  static void spreadRegistry(
-      ClusterView cluster, Scope scope, long stateVersion, Runnable onSpread) {
+  static void askEveryPartition(
+      ClusterView cluster,
+      Scope scope,
+      @Nullable ConsumerRegistration consumer,
+      long stateVersion,
+      Runnable onAccepted) {
     int partitionCount = cluster.getState().partitions().size();
-    var countdown = new Countdown(partitionCount, onSpread);
+    var countdown = new Countdown(partitionCount, onAccepted);
     for (int partition = 0; partition < partitionCount; partition++) {
-      var request = new StoreCursors(partition, 0, List.of());
-      new CursorCall(cluster, scope, request, stateVersion, countdown::finishStep).start();
+      new CursorCall(
+              cluster, scope, partition, consumer, List.of(), stateVersion, countdown::finishStep)
+          .start();
     }
   }
 
@@ -68,13 +82,17 @@ final class CursorCall extends QuorumCall<StoreCursorsResponse> {
       refusingZones |= isAccepted(vote) ? 0 : 1 << vote.zoneIndex();
     }
     ClusterState state = cluster.getState();
+    Predicate<Vote<StoreCursorsResponse>> isKnownState =
+        vote -> vote.response().stateVersion() <= state.version();
     if (!state.consumers().isMigrated()) {
       scope.recordProblem(
           "the consumers of version 0.2 are not migrated: partition 0 has no voter");
-    } else if (isQuorum(
-        votes, vote -> isAccepted(vote) && vote.response().stateVersion() <= state.version())) {
+    } else if (isQuorum(votes, isKnownState.and(this::isAccepted))) {
       finish();
       onQuorum.run();
+    } else if (consumer != null
+        && isQuorum(votes, isKnownState.and(vote -> vote.result() == Result.DELETED))) {
+      scope.fail(new ConsumerNotFoundException(consumer.name().name()));
     }
   }
 

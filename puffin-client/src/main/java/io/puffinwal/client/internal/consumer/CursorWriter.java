@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.puffinwal.client.internal.cluster.ClusterView;
 import io.puffinwal.client.internal.cluster.Scope;
 import io.puffinwal.protocol.LogName;
+import io.puffinwal.protocol.cluster.ConsumerRegistration;
 import io.puffinwal.protocol.message.StoreCursors;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -32,15 +33,15 @@ final class CursorWriter {
 
   private final ClusterView cluster;
   private final Scope scope;
-  private final long consumerId;
+  private final ConsumerRegistration consumer;
   private final Map<Integer, Batch> batchesByPartition = new LinkedHashMap<>();
   private final Set<Integer> busyPartitions = new HashSet<>();
   private boolean isDelaying;
 
-  CursorWriter(ClusterView cluster, Scope scope, long consumerId) {
+  CursorWriter(ClusterView cluster, Scope scope, ConsumerRegistration consumer) {
     this.cluster = cluster;
     this.scope = scope;
-    this.consumerId = consumerId;
+    this.consumer = consumer;
   }
 
   /** Raises a cursor with a later flush. */
@@ -101,8 +102,9 @@ final class CursorWriter {
       List.copyOf(batch.waiters).forEach(Countdown::finishStep);
     } else {
       cursors.forEach(cursor -> batch.cursors.remove(cursor.log()));
-      var request = new StoreCursors(partition, consumerId, cursors);
-      new CursorCall(cluster, scope, request, 0, () -> sendBatch(partition, batch)).start();
+      new CursorCall(
+              cluster, scope, partition, consumer, cursors, 0, () -> sendBatch(partition, batch))
+          .start();
     }
   }
 }

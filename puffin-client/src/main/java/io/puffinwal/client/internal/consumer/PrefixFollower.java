@@ -17,10 +17,8 @@ import io.puffinwal.protocol.metadatalog.MetadataEntry;
 import io.puffinwal.runtime.Backoff;
 import java.time.Duration;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,18 +31,18 @@ final class PrefixFollower implements PartitionWatch.Listener {
   private final CursorReader reader;
   private final Scope scope;
   private final ConsumerRegistration consumer;
+  private final RegistrationCheck registration;
   private final Format2Cursors format2Cursors;
   private final CursorWriter cursorWriter;
   private final PageBuffer buffer;
   private final Map<LogName, FollowedLog> logs = new LinkedHashMap<>();
-  private final Set<FollowedLog> unconfirmedLogs = new LinkedHashSet<>();
-  private boolean isConfirming;
 
   PrefixFollower(
       CursorReader reader,
       LoopGate gate,
       Scope scope,
       ConsumerRegistration consumer,
+      RegistrationCheck registration,
       Format2Cursors format2Cursors,
       CursorWriter cursorWriter,
       PageBuffer buffer) {
@@ -52,6 +50,7 @@ final class PrefixFollower implements PartitionWatch.Listener {
     this.gate = gate;
     this.scope = scope;
     this.consumer = consumer;
+    this.registration = registration;
     this.format2Cursors = format2Cursors;
     this.cursorWriter = cursorWriter;
     this.buffer = buffer;
@@ -99,29 +98,6 @@ final class PrefixFollower implements PartitionWatch.Listener {
     return followed;
   }
 
-  /** R26: a dropped consumer must fail, and not skip to a sequence that its drop has released. */
-  private void confirmRegistration() {
-    if (isConfirming || unconfirmedLogs.isEmpty()) {
-      return;
-    }
-    isConfirming = true;
-    List<FollowedLog> confirmedLogs = List.copyOf(unconfirmedLogs);
-    unconfirmedLogs.clear();
-    CursorCall.spreadRegistry(
-        cluster,
-        scope,
-        0,
-        () -> {
-          isConfirming = false;
-          if (cluster.getState().consumers().findById(consumer.getId()) != null) {
-            confirmedLogs.forEach(FollowedLog::startTail);
-          } else {
-            unconfirmedLogs.addAll(confirmedLogs);
-          }
-          confirmRegistration();
-        });
-  }
-
   /** A log that has a tail or is about to get one, unless it is idle. */
   private final class FollowedLog {
     private final LogName name;
@@ -167,12 +143,6 @@ final class PrefixFollower implements PartitionWatch.Listener {
         }
         return;
       }
-      if (metadataLog.cursors().getRemovalVersion() > cluster.getState().version()) {
-        // That state may have dropped this consumer, whose missing cursor then does not mean 0.
-        cluster.suspectStaleState();
-        backoff.scheduleRetry(cluster.getLoop(), this::readMetadataLog);
-        return;
-      }
       MetadataEntry entry = EntryDecoder.decodeOrFail(metadataLog.getEntryBatch(), cluster, scope);
       if (entry == null) {
         return;
@@ -182,24 +152,32 @@ final class PrefixFollower implements PartitionWatch.Listener {
         cursorWriter.queueCursor(name, cursor);
       }
       startSequence = Math.max(getNextSequence(), cursor);
+      long removalVersion = metadataLog.cursors().getRemovalVersion();
+      LongConsumer onStored = stored -> skipTo(stored, removalVersion);
       if (hasFailed) {
-        reader.findStoredSequence(scope, name, entry, startSequence, this::skipTo);
+        reader.findStoredSequence(scope, name, entry, startSequence, onStored);
       } else {
-        skipTo(entry.retainedSequence());
+        onStored.accept(entry.retainedSequence());
       }
     }
 
-    private void skipTo(long storedSequence) {
-      if (storedSequence > startSequence) {
-        startSequence = storedSequence;
-        unconfirmedLogs.add(this);
-        confirmRegistration();
+    /**
+     * R26: this consumer's drop may have released the skipped records, or removed its cursor. It
+     * must then fail, and neither skip nor repeat a record.
+     */
+    private void skipTo(long storedSequence, long removalVersion) {
+      if (storedSequence > startSequence || removalVersion > 0) {
+        startSequence = Math.max(startSequence, storedSequence);
+        registration.confirmRegistration(removalVersion, this::startTail);
       } else {
         startTail();
       }
     }
 
-    void startTail() {
+    private void startTail() {
+      if (scope.isEnded()) {
+        return;
+      }
       long sequence = startSequence;
       var newTail =
           new LogTail(

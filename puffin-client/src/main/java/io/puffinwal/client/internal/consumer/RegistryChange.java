@@ -106,9 +106,10 @@ final class RegistryChange {
 
   private void startStep(long minStateVersion) {
     ClusterState spreadState = cluster.getState();
-    CursorCall.spreadRegistry(
+    CursorCall.askEveryPartition(
         cluster,
         scope,
+        null,
         Math.max(minStateVersion, spreadState.version()),
         () -> {
           List<ConsumerRegistration> current = cluster.getState().consumers().listByName(name);
