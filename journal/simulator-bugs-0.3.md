@@ -28,8 +28,11 @@ disks of 192 KiB. The other partition has space in two zones, and shares the thi
 The likely cause, not confirmed: an archive's segments are released only together, when the cursor reaches the archive's end. The later records were released before this consumer
 could hold them, so its cursor advances only with a new record, which the full nodes refuse.
 
-**Open:** seed 44009865 on 6a286ea0 fails `STORE_RECOVERY`. A node that had recovered damaged files without record 0 of a segment had that record again after a later
-power loss, although it had not written it in between. Nothing is missing. It is not known whether the store or its model is wrong.
+Seed 44009865 on 6a286ea0 failed `STORE_RECOVERY`, and the store was wrong. A record spanned four files, of which one was deleted. A start had a transient read error in another
+of them, so it kept the record as unreadable, and its checkpoint no longer listed the deleted file. The next start counted the record as stored. No read could have returned it, because
+of its checksum, but repair and health counted a copy that did not exist. Under an unreadable index node, only the scrub would have found such records. A checkpoint now lists the
+unreadable ranges, and a start verifies them whole. That replaces the omitted stamps of files with read errors, which covered only the file of the error. Keeping the suspect files
+listed instead would verify every file that an unreadable node spans. `ReadErrorTest`.
 
 Seeds 45000000 to 45099999 pass on 6a286ea0. The five runs before it each found a new failure, about one in 60,000 seeds, so one clean run proves little.
 

@@ -99,6 +99,7 @@ final class Checkpointer {
         extent != null;
         extent = log.findUnreadable(extent.endIndex())) {
       getUsage(extent).addUnreadableExtent(extent);
+      JournalEntries.encodeUnreadable(entries, log.number, extent);
     }
   }
 

@@ -88,15 +88,13 @@ final class FileMonitor {
     return !queuedFiles.isEmpty() || !filesInVerification.isEmpty();
   }
 
-  /** Omits the files with read errors, because no checkpoint records their unreadable ranges. */
   List<Long> listVerifiedStamps() {
     List<Long> verifiedStamps = new ArrayList<>();
     stamps.forEach(
         (fileName, stamp) -> {
           if (StreamId.isStreamFile(fileName)
               && !queuedFiles.contains(fileName)
-              && !filesInVerification.contains(fileName)
-              && !context.streams().pool().isDefective(fileName)) {
+              && !filesInVerification.contains(fileName)) {
             verifiedStamps.add(stamp);
           }
         });

@@ -23,9 +23,13 @@ final class FileVerifier {
 
   private static final int TASK_BYTES = 1 << 20;
 
-  private record Range(IndexedLog log, long startIndex, long endIndex) {}
+  record Range(IndexedLog log, long startIndex, long endIndex) {}
 
-  private record Item(IndexedLog log, Extent extent, ReadFindings findings) {}
+  /** The files, and in addition the records of any file, that a start must verify. */
+  record Suspects(Set<String> fileNames, List<Range> ranges) {}
+
+  /** {@code isSuspect} selects all descendants of the extent, whatever their files. */
+  private record Item(IndexedLog log, Extent extent, boolean isSuspect, ReadFindings findings) {}
 
   private final ExtentReader reader;
   private final BiConsumer<Runnable, Runnable> runTask;
@@ -57,19 +61,21 @@ final class FileVerifier {
   }
 
   /** Verifies a store that nothing else uses yet. */
-  static void verifyBlocking(StoreContext context, Set<String> suspectFiles) {
-    if (suspectFiles.isEmpty()) {
+  static void verifyBlocking(StoreContext context, Suspects suspects) {
+    if (suspects.fileNames().isEmpty() && suspects.ranges().isEmpty()) {
       return;
     }
     ArrayDeque<Runnable> steps = new ArrayDeque<>();
-    new FileVerifier(
+    FileVerifier verifier =
+        new FileVerifier(
             context,
             (task, completion) -> steps.addAll(List.of(task, completion)),
-            suspectFiles,
+            suspects.fileNames(),
             context.damageHandler(),
             steps::add,
-            () -> {})
-        .loadNextItems();
+            () -> {});
+    suspects.ranges().forEach(verifier::addRange);
+    verifier.loadNextItems();
     while (!steps.isEmpty()) {
       steps.remove().run();
     }
@@ -103,9 +109,18 @@ final class FileVerifier {
     return StreamRanges.ofFiles(stream, numbers, fileBytes);
   }
 
-  private void addUnlessTrusted(IndexedLog log, Extent extent) {
-    if (suspectJournalFiles.overlaps(extent) || suspectArchiveFiles.overlaps(extent)) {
-      pendingItems.push(new Item(log, extent, new ReadFindings()));
+  private void addRange(Range range) {
+    IndexedLog log = range.log();
+    for (int position = log.findPosition(range.startIndex());
+        position < log.getExtentCount() && log.getExtent(position).firstIndex() < range.endIndex();
+        position++) {
+      addIfSuspect(log, log.getExtent(position).clipTo(range.startIndex(), range.endIndex()), true);
+    }
+  }
+
+  private void addIfSuspect(IndexedLog log, Extent extent, boolean isSuspect) {
+    if (isSuspect || suspectJournalFiles.overlaps(extent) || suspectArchiveFiles.overlaps(extent)) {
+      pendingItems.push(new Item(log, extent, isSuspect, new ReadFindings()));
     }
   }
 
@@ -115,7 +130,7 @@ final class FileVerifier {
         count++) {
       IndexedLog log = logs.next();
       for (int position = 0; position < log.getExtentCount(); position++) {
-        addUnlessTrusted(log, log.getExtent(position));
+        addIfSuspect(log, log.getExtent(position), false);
       }
     }
     if (pendingItems.isEmpty() && !logs.hasNext()) {
@@ -151,7 +166,7 @@ final class FileVerifier {
       if (extent.isNode()) {
         findings
             .decodeNode(item.log().getId(), extent, loaded, offset)
-            .forEach(child -> addUnlessTrusted(item.log(), child));
+            .forEach(child -> addIfSuspect(item.log(), child, item.isSuspect()));
       } else if (!findings.addIfUnreadable(extent, loaded, offset)) {
         ChunkVerifier.verifyChunk(item.log().getId(), extent, content, offset, findings::addDamage);
       }

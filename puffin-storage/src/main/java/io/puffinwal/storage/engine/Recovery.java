@@ -20,6 +20,7 @@ import io.puffinwal.storage.stream.StreamId;
 import io.puffinwal.storage.stream.Streams;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -38,6 +39,7 @@ import org.jspecify.annotations.Nullable;
  *     manifest or the node metadata is lost
  * @param fingerprints those of the checkpoint
  * @param verifiedStamps those of the checkpoint
+ * @param unreadableRanges those of the checkpoint; a read error may have hidden their damage
  */
 record Recovery(
     Map<String, Long> fileSizes,
@@ -49,6 +51,7 @@ record Recovery(
     JournalScanner.Result scan,
     List<Fingerprint> fingerprints,
     Set<Long> verifiedStamps,
+    List<FileVerifier.Range> unreadableRanges,
     boolean hasLostState) {
 
   /** Reads the disk without modifying it. Blocks. */
@@ -95,6 +98,7 @@ record Recovery(
         replayer.verifiedStamps == null || !scan.gaps().isEmpty()
             ? Set.of()
             : replayer.verifiedStamps,
+        replayer.unreadableRanges,
         hasLostState);
   }
 
@@ -118,10 +122,10 @@ record Recovery(
   }
 
   /**
-   * Returns the names of the data files that are missing or may not hold what was written to them.
-   * Blocks.
+   * Returns the data files that are missing or may not hold what was written to them, and the
+   * unreadable ranges. Blocks.
    */
-  Set<String> findSuspectFiles(Disk disk) {
+  FileVerifier.Suspects findSuspectFiles(Disk disk) {
     Set<String> fileNames = new TreeSet<>();
     scan.suspectFiles().forEach(number -> fileNames.add(StreamId.JOURNAL.getFileName(number)));
     FingerprintCheck.verifyFiles(disk, journalFiles, fingerprints, scan.endOffset())
@@ -130,7 +134,7 @@ record Recovery(
         .forEach(number -> fileNames.add(StreamId.ARCHIVE.getFileName(number)));
     addMissingFiles(journalFiles, scan.endOffset(), fileNames);
     addMissingFiles(archiveFiles, getArchiveEndOffset(), fileNames);
-    return fileNames;
+    return new FileVerifier.Suspects(fileNames, unreadableRanges);
   }
 
   /**
@@ -177,6 +181,7 @@ record Recovery(
     private final LogTable table = new LogTable();
     private final Long2ObjectOpenHashMap<IndexedLog> logsByNumber = new Long2ObjectOpenHashMap<>();
     private final Map<QuorumLogId, IndexedLog> logsById = new HashMap<>();
+    private final List<FileVerifier.Range> unreadableRanges = new ArrayList<>();
     private List<Gap> reportedGaps = List.of();
     private List<Fingerprint> fingerprints = List.of();
     private @Nullable Set<Long> verifiedStamps;
@@ -266,6 +271,14 @@ record Recovery(
     public void handleVerifiedFiles(List<Long> stamps) {
       if (verifiedStamps == null) {
         verifiedStamps = Set.copyOf(stamps);
+      }
+    }
+
+    @Override
+    public void handleUnreadable(long logNumber, long startIndex, long endIndex) {
+      IndexedLog log = logsByNumber.get(logNumber);
+      if (log != null) {
+        unreadableRanges.add(new FileVerifier.Range(log, startIndex, endIndex));
       }
     }
 

@@ -24,6 +24,7 @@ import java.util.List;
  * 6 complete = checkpoint count (isArchive:u8 blockOffset crc:u32)*   (with file fingerprints)
  * 7 append   = logNumber uncommittedCount chunk               (a live append; implies the state)
  * 8 verified = count stamp:u64*                              (begins a checkpoint)
+ * 9 unreadable = logNumber startIndex endIndex                (follows that log's snapshot)
  * 64 + uncommittedCount = logNumber firstIndex (8 * length + recordCount - 1)
  *                                           (an append whose chunk follows the previous append's)
  * </pre>
@@ -40,6 +41,7 @@ public final class JournalEntries {
   private static final int CHECKPOINT = 6;
   private static final int APPEND = 7;
   private static final int VERIFIED_FILES = 8;
+  private static final int UNREADABLE = 9;
   private static final int ADJACENT_APPEND = 64;
 
   /** A range of the journal whose entries are damaged or missing. */
@@ -61,8 +63,11 @@ public final class JournalEntries {
 
     default void handleStart(List<Gap> reportedGaps) {}
 
-    /** The snapshots that follow refer to no damaged record in a file with one of these stamps. */
+    /** The readable records of the snapshots that follow are intact in files with these stamps. */
     default void handleVerifiedFiles(List<Long> stamps) {}
+
+    /** The last read of these records failed, so no verification has covered them. */
+    default void handleUnreadable(long logNumber, long startIndex, long endIndex) {}
 
     default void handleCheckpoint(Manifest.Checkpoint checkpoint, List<Fingerprint> fingerprints) {}
   }
@@ -134,6 +139,10 @@ public final class JournalEntries {
         out.writeByte(VERIFIED_FILES), stamps, (stamp, buffer) -> buffer.writeLong(stamp));
   }
 
+  public static void encodeUnreadable(ByteBuf out, long logNumber, Extent range) {
+    Wire.writeVarLongs(out, UNREADABLE, logNumber, range.firstIndex(), range.endIndex());
+  }
+
   public static void encodeCheckpoint(
       ByteBuf out, Manifest.Checkpoint checkpoint, List<Fingerprint> fingerprints) {
     checkpoint.encode(out.writeByte(CHECKPOINT));
@@ -197,6 +206,9 @@ public final class JournalEntries {
           handler.handleStart(
               Wire.readList(in, gap -> new Gap(Wire.readVarLong(gap), Wire.readVarLong(gap))));
       case VERIFIED_FILES -> handler.handleVerifiedFiles(Wire.readList(in, ByteBuf::readLong));
+      case UNREADABLE ->
+          handler.handleUnreadable(
+              Wire.readVarLong(in), Wire.readVarLong(in), Wire.readVarLong(in));
       case CHECKPOINT ->
           handler.handleCheckpoint(
               Manifest.Checkpoint.decode(in), Wire.readList(in, Fingerprint::decode));

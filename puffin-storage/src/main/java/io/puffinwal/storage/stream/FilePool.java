@@ -97,10 +97,6 @@ public final class FilePool {
     defectiveFiles.add(fileName);
   }
 
-  public boolean isDefective(String fileName) {
-    return defectiveFiles.contains(fileName);
-  }
-
   /** Returns a counter that changes before the content of any released file can change. */
   public long getReleaseCount() {
     return releaseCount;

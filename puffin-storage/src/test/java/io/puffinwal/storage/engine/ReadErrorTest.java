@@ -5,8 +5,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.puffinwal.storage.InspectionReport;
 import io.puffinwal.storage.StoredLog;
+import io.puffinwal.storage.disk.MemoryDisk;
+import io.puffinwal.storage.stream.StreamId;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -72,6 +75,37 @@ class ReadErrorTest {
     fixture.disk.clearReadFaults();
 
     assertThat(fixture.countReadableRecords(restartAndCheckpoint())).isEqualTo(RECORD_COUNT);
+  }
+
+  /** A read error in one file hides that a chunk or an index node also depends on a deleted one. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void findsRecordsOfADeletedFileThatAReadErrorHidFromAnEarlierStart(int fileNumber) {
+    restartAndCheckpoint();
+    fixture.disk.losePower();
+    fixture.disk.deleteFile(StreamId.JOURNAL.getFileName(fileNumber));
+    MemoryDisk.Snapshot damaged = fixture.disk.createSnapshot();
+    fixture.openStore();
+    long expectedCount = countStoredRecords(fixture.getOrCreateLog(0));
+    assertThat(expectedCount).isLessThan(RECORD_COUNT);
+
+    for (int unreadableNumber = 0; unreadableNumber < 3; unreadableNumber++) {
+      fixture.disk.restoreSnapshot(damaged);
+      fixture.disk.setUnreadable(StreamId.JOURNAL.getFileName(unreadableNumber), 0, 8192);
+      restartAndCheckpoint();
+      fixture.disk.losePower();
+      fixture.disk.clearReadFaults();
+
+      fixture.openStore();
+
+      assertThat(countStoredRecords(fixture.getOrCreateLog(0))).isEqualTo(expectedCount);
+    }
+  }
+
+  private static long countStoredRecords(StoredLog log) {
+    return LongStream.range(0, RECORD_COUNT)
+        .filter(index -> log.findStoredIndex(index) == index)
+        .count();
   }
 
   @Test
