@@ -42,10 +42,12 @@ public final class CursorService {
 
   private final NodeContext context;
   private final ReplicaTable table;
+  private final ArchiveLimits archives;
 
   public CursorService(NodeContext context) {
     this.context = context;
     table = context.table();
+    archives = new ArchiveLimits(context);
   }
 
   public void registerHandlers(Dispatcher dispatcher) {
@@ -94,12 +96,11 @@ public final class CursorService {
             Math.max(0, minSequence - segment.startSequence()), consumerId);
       }
     }
-    // R27: the segments of an archive are released together, so that no round reads it.
     Archive archive = entry.findArchive(listed -> listed.containsEpoch(segmentId.epoch()));
     return archive == null
         ? UNKNOWN_LIMIT
         : new ReleaseLimits.Limit(
-            minSequence >= archive.endSequence() ? Long.MAX_VALUE : 0, consumerId);
+            archives.computeLimit(metadataLog, entry, archive, segmentId, minSequence), consumerId);
   }
 
   private void handleStoreCursors(Session session, long requestId, StoreCursors request) {

@@ -109,6 +109,24 @@ class ArchiveScenarioTest extends ConsumerScenario {
     waitUntilReleased(appends.get(59));
   }
 
+  @RepeatedTest(SEED_COUNT)
+  void cursorInsideAnArchiveReleasesExactlyTheRecordsBelowIt() {
+    startWithSmallEntries();
+    openConsumer(client).close();
+    writeEpochs(60);
+    waitForValue(waitForValue(client.openWriter(log, 0)).truncateLog(60));
+    SimulatedConsumer consumer = openConsumer(client);
+    List<LogPage> pages = pollUntil(consumer, 60);
+
+    for (int index = 0; index < 20; index++) {
+      LogPage page = pages.get(index);
+      waitForValue(consumer.commitPages(List.of(page)));
+      int cursor = (int) page.getEndSequence();
+      waitUntilReleased(appends.get(cursor - 1));
+      assertThat(storesRecord(getVoter(ZONE_A), appends.get(cursor))).isTrue();
+    }
+  }
+
   @RepeatedTest(1)
   void archivedOutcomesExpireAfterADay() {
     startWithSmallEntries();
