@@ -22,11 +22,7 @@ Earlier ones are in [simulator-bugs](simulator-bugs.md). A seed reproduces its r
 | 43081252 on cc008da5 | `MEMBERSHIP` | After a fork, `rebuild-metadata` took every serving node for a process that had run throughout, although one had started on a rolled-back disk. It therefore proceeded without a standby that had become a voter in the lost history. That node then erased the only copy of committed entries | After a fork, the proof needs every node of the commit set. `RebuildPlannerTest` |
 | 44000792 on cc008da5 | `NO_UNEXPECTED_ERROR` | A running consumer received a restored state without its registration, and reported a drop that had not happened | It fails only after a quorum has that state. `ConsumerScenarioTest` |
 | 3947 on 6a286ea0 | `CONSUMER` | The fix above undid that for 21009451, which relied on an instance failing as soon as it had the state of the removal. While the drop was being confirmed, the instance took its removed cursor for 0 | The client's own state no longer decides anything. The voters answer whether they have the registration: a quorum of every partition must, before a skip or the use of cursors with a removal, and a quorum without it is the drop. `ConsumerScenarioTest` |
-
-**Open:** seed 43084484 on 46516b6a fails `PROGRESS`. All three voters of the writer's partition stay full, with 73% live data on
-disks of 192 KiB. The other partition has space in two zones, and shares the third voter. A truncated segment, with sequences up to 53, stays held although the consumer's cursor is 53, and its polls return nothing.
-The likely cause, not confirmed: an archive's segments are released only together, when the cursor reaches the archive's end. The later records were released before this consumer
-could hold them, so its cursor advances only with a new record, which the full nodes refuse.
+| 43084484 on 46516b6a | `PROGRESS` | An archive's segments were released only together, when the cursor reached its end. The archive's later records had been released before the consumer registered, so its cursor could advance only with a new record, which the full nodes refused | The voter that answers for the cursors reads the archive once, and keeps only the segment at the cursor. Committing the skip instead would have needed a running consumer, and reading the archive in every round 2,560 reads a second. The seed passes on its commit with this fix. `ArchiveScenarioTest` |
 
 Seed 44009865 on 6a286ea0 failed `STORE_RECOVERY`, and the store was wrong. A record spanned four files, of which one was deleted. A start had a transient read error in another
 of them, so it kept the record as unreadable, and its checkpoint no longer listed the deleted file. The next start counted the record as stored. No read could have returned it, because
