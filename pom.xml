@@ -30,6 +30,7 @@
     <maven.compiler.release>25</maven.compiler.release>
     <!-- The repository root, which holds bin/ and conf/. -->
     <puffin.home>${maven.multiModuleProjectDirectory}</puffin.home>
+    <record-builder.version>53</record-builder.version>
     <surefire.failIfNoSpecifiedTests>false</surefire.failIfNoSpecifiedTests>
     <argLine>"@${puffin.home}/conf/jvm/common.options" -Xmx2g ${test.jvmOptions}</argLine>
     <test.jvmOptions/>
@@ -201,6 +202,13 @@
         <groupId>org.slf4j</groupId>
         <artifactId>slf4j-simple</artifactId>
         <version>2.0.20</version>
+      </dependency>
+      <!-- Generates the withX methods of records. Used only by the build. -->
+      <dependency>
+        <groupId>io.soabase.record-builder</groupId>
+        <artifactId>record-builder-core</artifactId>
+        <version>${record-builder.version}</version>
+        <scope>provided</scope>
       </dependency>
       <dependency>
         <groupId>org.jspecify</groupId>

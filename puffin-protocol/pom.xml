@@ -22,6 +22,10 @@
       <groupId>it.unimi.dsi</groupId>
       <artifactId>fastutil-core</artifactId>
     </dependency>
+    <dependency>
+      <groupId>io.soabase.record-builder</groupId>
+      <artifactId>record-builder-core</artifactId>
+    </dependency>
     <!-- Orders the reactor: the annotation processor is built first. -->
     <dependency>
       <groupId>io.puffinwal</groupId>
@@ -52,6 +56,11 @@
               <groupId>io.puffinwal</groupId>
               <artifactId>puffin-codegen</artifactId>
               <version>${project.version}</version>
+            </path>
+            <path>
+              <groupId>io.soabase.record-builder</groupId>
+              <artifactId>record-builder-processor</artifactId>
+              <version>${record-builder.version}</version>
             </path>
           </annotationProcessorPaths>
         </configuration>

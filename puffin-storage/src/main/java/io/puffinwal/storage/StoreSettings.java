@@ -1,5 +1,6 @@
 package io.puffinwal.storage;
 
+import io.soabase.recordbuilder.core.RecordBuilder;
 import java.time.Duration;
 
 /**
@@ -14,6 +15,7 @@ import java.time.Duration;
  * @param indexFanout extents per index node
  * @param scrubInterval pause before each verification of all records
  */
+@RecordBuilder
 public record StoreSettings(
     long capacityBytes,
     int fileBytes,
@@ -21,7 +23,8 @@ public record StoreSettings(
     long checkpointBytes,
     Duration checkpointInterval,
     int indexFanout,
-    Duration scrubInterval) {
+    Duration scrubInterval)
+    implements StoreSettingsBuilder.With {
   public static final int MIN_FILE_COUNT = 32;
   public static final int MIN_FILE_BYTES = 4096;
 
@@ -61,38 +64,5 @@ public record StoreSettings(
         Duration.ofSeconds(30),
         32,
         Duration.ofMinutes(10));
-  }
-
-  public StoreSettings withCapacityBytes(long newCapacityBytes) {
-    return new StoreSettings(
-        newCapacityBytes,
-        fileBytes,
-        cacheBytes,
-        checkpointBytes,
-        checkpointInterval,
-        indexFanout,
-        scrubInterval);
-  }
-
-  public StoreSettings withFileBytes(int newFileBytes) {
-    return new StoreSettings(
-        capacityBytes,
-        newFileBytes,
-        cacheBytes,
-        checkpointBytes,
-        checkpointInterval,
-        indexFanout,
-        scrubInterval);
-  }
-
-  public StoreSettings withCacheBytes(long newCacheBytes) {
-    return new StoreSettings(
-        capacityBytes,
-        fileBytes,
-        newCacheBytes,
-        checkpointBytes,
-        checkpointInterval,
-        indexFanout,
-        scrubInterval);
   }
 }

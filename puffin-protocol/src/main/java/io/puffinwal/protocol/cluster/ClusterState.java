@@ -2,6 +2,7 @@ package io.puffinwal.protocol.cluster;
 
 import io.puffinwal.protocol.LogName;
 import io.puffinwal.protocol.QuorumLogId;
+import io.soabase.recordbuilder.core.RecordBuilder;
 import java.util.Collections;
 import java.util.List;
 import java.util.SortedMap;
@@ -18,6 +19,7 @@ import java.util.UUID;
  * @param controllerNodeId the node that decides placement, or empty
  * @param featureLevel see {@link Release}
  */
+@RecordBuilder
 public record ClusterState(
     UUID clusterId,
     long version,
@@ -27,7 +29,8 @@ public record ClusterState(
     SortedMap<String, NodeInfo> nodes,
     List<Membership> partitions,
     ConsumerRegistry consumers,
-    int featureLevel) {
+    int featureLevel)
+    implements ClusterStateBuilder.With {
   public ClusterState {
     zones = List.copyOf(zones);
     nodes = Collections.unmodifiableSortedMap(new TreeMap<>(nodes));
@@ -76,69 +79,8 @@ public record ClusterState(
     return QuorumLogId.ofMetadataLog(name, partitions.size());
   }
 
-  public ClusterState withVersion(long newVersion) {
-    return new ClusterState(
-        clusterId,
-        newVersion,
-        tombstoneGeneration,
-        controllerNodeId,
-        zones,
-        nodes,
-        partitions,
-        consumers,
-        featureLevel);
-  }
-
-  public ClusterState withTombstoneGeneration(long newTombstoneGeneration) {
-    return new ClusterState(
-        clusterId,
-        version,
-        newTombstoneGeneration,
-        controllerNodeId,
-        zones,
-        nodes,
-        partitions,
-        consumers,
-        featureLevel);
-  }
-
   public ClusterState withController(String nodeId) {
-    return new ClusterState(
-        clusterId,
-        version,
-        tombstoneGeneration,
-        nodeId,
-        zones,
-        nodes,
-        partitions,
-        consumers,
-        featureLevel);
-  }
-
-  public ClusterState withConsumers(ConsumerRegistry newConsumers) {
-    return new ClusterState(
-        clusterId,
-        version,
-        tombstoneGeneration,
-        controllerNodeId,
-        zones,
-        nodes,
-        partitions,
-        newConsumers,
-        featureLevel);
-  }
-
-  public ClusterState withFeatureLevel(int newFeatureLevel) {
-    return new ClusterState(
-        clusterId,
-        version,
-        tombstoneGeneration,
-        controllerNodeId,
-        zones,
-        nodes,
-        partitions,
-        consumers,
-        newFeatureLevel);
+    return withControllerNodeId(nodeId);
   }
 
   /** Adds or replaces {@code node}. */
@@ -146,31 +88,5 @@ public record ClusterState(
     SortedMap<String, NodeInfo> newNodes = new TreeMap<>(nodes);
     newNodes.put(node.id(), node);
     return withNodes(newNodes);
-  }
-
-  public ClusterState withNodes(SortedMap<String, NodeInfo> newNodes) {
-    return new ClusterState(
-        clusterId,
-        version,
-        tombstoneGeneration,
-        controllerNodeId,
-        zones,
-        newNodes,
-        partitions,
-        consumers,
-        featureLevel);
-  }
-
-  public ClusterState withPartitions(List<Membership> newPartitions) {
-    return new ClusterState(
-        clusterId,
-        version,
-        tombstoneGeneration,
-        controllerNodeId,
-        zones,
-        nodes,
-        newPartitions,
-        consumers,
-        featureLevel);
   }
 }

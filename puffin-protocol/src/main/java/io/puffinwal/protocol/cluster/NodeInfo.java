@@ -2,6 +2,7 @@ package io.puffinwal.protocol.cluster;
 
 import io.netty.buffer.ByteBuf;
 import io.puffinwal.protocol.Wire;
+import io.soabase.recordbuilder.core.RecordBuilder;
 
 /**
  * A registered node.
@@ -14,6 +15,7 @@ import io.puffinwal.protocol.Wire;
  * @param condition the controller's assessment; advice for placement, never relied on for safety
  * @param release the software of the last start
  */
+@RecordBuilder
 public record NodeInfo(
     String id,
     String zone,
@@ -22,7 +24,8 @@ public record NodeInfo(
     long minDiskIncarnation,
     Mode mode,
     Condition condition,
-    Release release) {
+    Release release)
+    implements NodeInfoBuilder.With {
   /** Creates a node that may use any data directory. */
   public NodeInfo(
       String id, String zone, String address, long incarnation, Mode mode, Condition condition) {
@@ -66,35 +69,11 @@ public record NodeInfo(
     release.encode(out);
   }
 
-  public NodeInfo withMode(Mode newMode) {
-    return new NodeInfo(
-        id, zone, address, incarnation, minDiskIncarnation, newMode, condition, release);
-  }
-
-  public NodeInfo withCondition(Condition newCondition) {
-    return new NodeInfo(
-        id, zone, address, incarnation, minDiskIncarnation, mode, newCondition, release);
-  }
-
   public NodeInfo withIncarnation(long newIncarnation, String newAddress) {
-    return new NodeInfo(
-        id, zone, newAddress, newIncarnation, minDiskIncarnation, mode, condition, release);
-  }
-
-  public NodeInfo withRelease(Release newRelease) {
-    return new NodeInfo(
-        id, zone, address, incarnation, minDiskIncarnation, mode, condition, newRelease);
+    return withIncarnation(newIncarnation).withAddress(newAddress);
   }
 
   public NodeInfo raiseMinDiskIncarnation(long newMinimum) {
-    return new NodeInfo(
-        id,
-        zone,
-        address,
-        incarnation,
-        Math.max(minDiskIncarnation, newMinimum),
-        mode,
-        condition,
-        release);
+    return withMinDiskIncarnation(Math.max(minDiskIncarnation, newMinimum));
   }
 }

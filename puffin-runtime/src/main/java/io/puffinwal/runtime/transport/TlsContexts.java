@@ -55,11 +55,6 @@ public final class TlsContexts {
     return snapshot.client;
   }
 
-  /** Returns true while the files are invalid, and their last valid contents remain in use. */
-  public boolean hasReloadError() {
-    return files.getReloadError() != null;
-  }
-
   private static Snapshot createSnapshot(TlsMaterial material) {
     // BoringSSL loads a P-521 key, but offers no signature algorithm for it in a handshake.
     if (material.privateKey() instanceof ECKey key

@@ -1,6 +1,7 @@
 package io.puffinwal.server.controller;
 
 import io.puffinwal.server.report.LatencyComparison;
+import io.soabase.recordbuilder.core.RecordBuilder;
 import java.time.Duration;
 
 /**
@@ -16,12 +17,14 @@ import java.time.Duration;
  * @param recoveryDelay how long a failed node must be healthy before partitions move back; it
  *     doubles with each repeated failure
  */
+@RecordBuilder
 public record ControllerSettings(
     Duration tombstoneGenerationInterval,
     Duration stallTimeout,
     Duration restartTimeout,
     Duration slowSyncThreshold,
-    Duration recoveryDelay) {
+    Duration recoveryDelay)
+    implements ControllerSettingsBuilder.With {
   /** The production values. */
   public static final ControllerSettings DEFAULT =
       new ControllerSettings(
@@ -36,16 +39,6 @@ public record ControllerSettings(
 
   private static final int MILD_SLOWNESS_STALL_COUNT = 8;
   private static final int RECENT_SLOWNESS_RECOVERY_COUNT = 12;
-
-  public ControllerSettings withTombstoneGenerationInterval(
-      Duration newTombstoneGenerationInterval) {
-    return new ControllerSettings(
-        newTombstoneGenerationInterval,
-        stallTimeout,
-        restartTimeout,
-        slowSyncThreshold,
-        recoveryDelay);
-  }
 
   static long toTicks(Duration duration) {
     return Math.max(1, duration.toNanos() / TICK.toNanos());

@@ -3,15 +3,14 @@ package io.puffinwal.server.metadata;
 import io.puffinwal.runtime.transport.PeerTrustManager;
 import io.puffinwal.runtime.transport.TlsFiles;
 import io.puffinwal.runtime.transport.TlsMaterial;
-import java.net.Socket;
+import java.io.IOException;
 import java.security.GeneralSecurityException;
-import java.security.Principal;
-import java.security.PrivateKey;
+import java.security.KeyStore;
 import java.security.SecureRandom;
 import java.security.Security;
 import java.security.cert.X509Certificate;
-import java.util.List;
 import javax.net.ssl.KeyManager;
+import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLContextSpi;
 import javax.net.ssl.SSLEngine;
@@ -19,8 +18,6 @@ import javax.net.ssl.SSLServerSocketFactory;
 import javax.net.ssl.SSLSessionContext;
 import javax.net.ssl.SSLSocketFactory;
 import javax.net.ssl.TrustManager;
-import javax.net.ssl.X509ExtendedKeyManager;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The context of ZooKeeper's connections. ZooKeeper keeps a context for the life of a session or a
@@ -82,71 +79,26 @@ public final class ReloadingSslContext extends SSLContext {
       try {
         SSLContext context = SSLContext.getInstance(PROTOCOL);
         context.init(
-            new KeyManager[] {new SingleKeyManager(material)},
+            createKeyManagers(material),
             new TrustManager[] {new PeerTrustManager(material::trustedCertificates)},
             null);
         return context;
-      } catch (GeneralSecurityException e) {
+      } catch (GeneralSecurityException | IOException e) {
         throw new IllegalStateException("Cannot create a context for protocol=" + PROTOCOL, e);
       }
     }
   }
 
-  /** Presents one chain. A key store would cost a password-based key derivation per handshake. */
-  private static final class SingleKeyManager extends X509ExtendedKeyManager {
-    private static final String ALIAS = "key";
-
-    private final TlsMaterial material;
-
-    SingleKeyManager(TlsMaterial material) {
-      this.material = material;
-    }
-
-    @Override
-    public String[] getClientAliases(String keyType, Principal[] issuers) {
-      return new String[] {ALIAS};
-    }
-
-    @Override
-    public String[] getServerAliases(String keyType, Principal[] issuers) {
-      return new String[] {ALIAS};
-    }
-
-    @Override
-    public @Nullable String chooseClientAlias(
-        String[] keyTypes, Principal[] issuers, Socket socket) {
-      return findAlias(keyTypes);
-    }
-
-    @Override
-    public @Nullable String chooseEngineClientAlias(
-        String[] keyTypes, Principal[] issuers, SSLEngine engine) {
-      return findAlias(keyTypes);
-    }
-
-    @Override
-    public @Nullable String chooseServerAlias(String keyType, Principal[] issuers, Socket socket) {
-      return findAlias(keyType);
-    }
-
-    @Override
-    public @Nullable String chooseEngineServerAlias(
-        String keyType, Principal[] issuers, SSLEngine engine) {
-      return findAlias(keyType);
-    }
-
-    @Override
-    public X509Certificate[] getCertificateChain(String alias) {
-      return material.chain().toArray(X509Certificate[]::new);
-    }
-
-    @Override
-    public PrivateKey getPrivateKey(String alias) {
-      return material.privateKey();
-    }
-
-    private @Nullable String findAlias(String... keyTypes) {
-      return List.of(keyTypes).contains(material.privateKey().getAlgorithm()) ? ALIAS : null;
-    }
+  /** A PKCS#12 key store would cost a password-based key derivation per handshake. */
+  private static KeyManager[] createKeyManagers(TlsMaterial material)
+      throws GeneralSecurityException, IOException {
+    char[] password = {};
+    KeyStore keyStore = KeyStore.getInstance("JKS");
+    keyStore.load(null, null);
+    keyStore.setKeyEntry(
+        "key", material.privateKey(), password, material.chain().toArray(X509Certificate[]::new));
+    KeyManagerFactory factory = KeyManagerFactory.getInstance("SunX509");
+    factory.init(keyStore, password);
+    return factory.getKeyManagers();
   }
 }

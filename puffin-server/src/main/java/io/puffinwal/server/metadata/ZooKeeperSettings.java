@@ -62,8 +62,4 @@ public record ZooKeeperSettings(
       tls.loadFiles();
     }
   }
-
-  public static ZooKeeperSettings ofPlaintext(String connectString) {
-    return new ZooKeeperSettings(connectString, null);
-  }
 }

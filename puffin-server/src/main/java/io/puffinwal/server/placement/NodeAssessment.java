@@ -1,6 +1,7 @@
 package io.puffinwal.server.placement;
 
 import io.puffinwal.protocol.cluster.NodeInfo;
+import io.soabase.recordbuilder.core.RecordBuilder;
 
 /**
  * What the controller currently believes about a node.
@@ -15,6 +16,7 @@ import io.puffinwal.protocol.cluster.NodeInfo;
  * @param isLagging true if writers have just had to wait for the node, whatever the cause
  * @param severity a {@code SLOW} node's latency as a multiple of the limit, otherwise 0
  */
+@RecordBuilder
 public record NodeAssessment(
     NodeInfo.Condition condition,
     boolean isSuspect,
@@ -24,7 +26,8 @@ public record NodeAssessment(
     boolean hasFreeSpace,
     boolean isLagging,
     double severity,
-    long writtenBytesPerSecond) {
+    long writtenBytesPerSecond)
+    implements NodeAssessmentBuilder.With {
   /** A node about which there is no observation. */
   public static final NodeAssessment UNKNOWN =
       new NodeAssessment(NodeInfo.Condition.HEALTHY, true, true, false, false, false, false, 0, 0);
@@ -37,16 +40,7 @@ public record NodeAssessment(
    * Returns a copy without the write rate, which decides where a partition moves but not whether.
    */
   public NodeAssessment withoutRate() {
-    return new NodeAssessment(
-        condition,
-        isSuspect,
-        isSilent,
-        isEvictable,
-        isInBackoff,
-        hasFreeSpace,
-        isLagging,
-        severity,
-        0);
+    return withWrittenBytesPerSecond(0);
   }
 
   /** Returns true if the node can be expected to answer, even if slowly. */

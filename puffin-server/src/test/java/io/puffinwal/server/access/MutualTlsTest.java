@@ -188,11 +188,11 @@ class MutualTlsTest {
     var contexts = runtimes.getFirst().getTlsContexts();
 
     Files.writeString(nodeTls.certificateFile(), "half-written");
-    waitUntil(contexts::hasReloadError);
+    waitUntil(() -> contexts.getFiles().getReloadError() != null);
     assertThat(sendRequest(clientTls, address)).isEqualTo("principal=ledger");
 
     authority.issueNodeCertificate("a1", List.of("moved.example.com"));
-    waitUntil(() -> !contexts.hasReloadError());
+    waitUntil(() -> contexts.getFiles().getReloadError() == null);
     assertThat(sendRequest(clientTls, address)).contains("No subject alternative names matching");
   }
 

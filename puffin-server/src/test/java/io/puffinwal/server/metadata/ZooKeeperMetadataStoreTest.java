@@ -173,7 +173,7 @@ class ZooKeeperMetadataStoreTest {
 
   @Test
   void initializesClusterOnlyOnce() {
-    var settings = ZooKeeperSettings.ofPlaintext(server.getConnectString());
+    var settings = new ZooKeeperSettings(server.getConnectString(), null);
     List<NodeRegistration> nodes = ClusterStates.listRegistrations(3, 1);
     try (var bootstrap = ClusterBootstrap.open(settings, Duration.ofMinutes(1))) {
       assertThatThrownBy(() -> bootstrap.readClusterId("a1"))
@@ -362,7 +362,7 @@ class ZooKeeperMetadataStoreTest {
   }
 
   private static ZooKeeperMetadataStore openStore(String connectString) {
-    return ZooKeeperMetadataStore.open(ZooKeeperSettings.ofPlaintext(connectString), Runnable::run);
+    return ZooKeeperMetadataStore.open(new ZooKeeperSettings(connectString, null), Runnable::run);
   }
 
   private static VersionedValue createValue(int value, int version) {

@@ -55,14 +55,6 @@ public final class DataDirectory {
     }
   }
 
-  /** Returns the value of {@link JournalStore#getNodeMetadata} without replaying the journal. */
-  public static byte[] readNodeMetadata(Path directory) throws IOException {
-    requireFormatted(directory);
-    try (FileDisk disk = FileDisk.openReadOnly(directory)) {
-      return JournalStore.readNodeMetadata(disk);
-    }
-  }
-
   /** Opens {@code directory} read-only, and locks it until the result is closed. */
   public static OfflineStore openOffline(Path directory) throws IOException {
     requireFormatted(directory);
