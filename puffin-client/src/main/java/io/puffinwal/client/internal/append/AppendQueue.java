@@ -9,9 +9,11 @@ import io.puffinwal.client.PuffinException;
 import io.puffinwal.client.QueueFullException;
 import io.puffinwal.client.StorageFullException;
 import io.puffinwal.client.internal.cluster.ClientSettings;
+import io.puffinwal.client.internal.quorum.LeaseGroup;
 import io.puffinwal.protocol.Limits;
 import io.puffinwal.protocol.LogName;
 import io.puffinwal.protocol.RecordBatch;
+import io.puffinwal.protocol.cluster.TombstoneGenerations;
 import io.puffinwal.protocol.message.BindSlots;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -58,6 +60,7 @@ public final class AppendQueue implements Frame.Source {
   private long segmentHash;
   private long segmentStart;
   private long tombstoneGeneration;
+  private LeaseGroup leaseGroup = LeaseGroup.NONE;
   private boolean isStorageFull;
   private @Nullable PuffinException stopCause;
 
@@ -228,7 +231,7 @@ public final class AppendQueue implements Frame.Source {
 
   @Override
   public long getTombstoneGeneration() {
-    return tombstoneGeneration;
+    return Math.max(tombstoneGeneration, leaseGroup.getConfirmedGeneration());
   }
 
   @Override
@@ -269,11 +272,18 @@ public final class AppendQueue implements Frame.Source {
   }
 
   /** Sets the segment that later records are sent to. */
-  synchronized void bindSegment(BindSlots.Binding binding, long startSequence) {
+  synchronized void bindSegment(BindSlots.Binding binding, long startSequence, LeaseGroup group) {
+    leaseGroup = group;
     slot = binding.slot();
     segmentHash = binding.id().getStableHash();
     tombstoneGeneration = binding.confirmedTombstoneGeneration();
     segmentStart = startSequence;
+  }
+
+  /** A node would refuse a whole frame for one record of such a log. Needs the lock or the loop. */
+  boolean isLeaseExpired() {
+    return TombstoneGenerations.isExpired(
+        getTombstoneGeneration(), context.cluster().getTombstoneGeneration());
   }
 
   /** Makes new records wait in the backlog until the next {@link #sendBacklog}. */
@@ -372,6 +382,7 @@ public final class AppendQueue implements Frame.Source {
     int memoryBytes = length + MemoryBudget.OVERHEAD_BYTES_PER_APPEND;
     long pendingBytes = getPendingBytes();
     if (frames == null
+        || isLeaseExpired()
         || countPendingAppends() >= maxInFlightCount
         || pendingBytes + length > MAX_LIVE_BYTES
         || !context.budget().tryReserve(memoryBytes, pendingBytes)) {

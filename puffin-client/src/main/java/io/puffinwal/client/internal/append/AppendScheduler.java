@@ -43,8 +43,6 @@ public final class AppendScheduler implements Watcher, SegmentAppender.Scheduler
   /** The active streams that may have something to send at the next flush. */
   private final Set<AppendStream> flushedStreams = new LinkedHashSet<>();
 
-  private long tombstoneGeneration;
-
   public AppendScheduler(
       ClusterView cluster,
       Placement placement,
@@ -140,11 +138,7 @@ public final class AppendScheduler implements Watcher, SegmentAppender.Scheduler
 
   @Override
   public void handleStateChange() {
-    boolean haveLeasesAged = tombstoneGeneration != cluster.getState().tombstoneGeneration();
-    tombstoneGeneration = cluster.getState().tombstoneGeneration();
-    if (haveLeasesAged && cluster.getLeaseCounts().hasExpiredLease(tombstoneGeneration)) {
-      streamById.values().forEach(stream -> stream.getSlots().checkLeases());
-    }
+
     List.copyOf(streamById.values()).forEach(AppendStream::handleStateChange);
   }
 

@@ -5,7 +5,6 @@ import io.puffinwal.client.internal.cluster.ClusterView;
 import io.puffinwal.client.internal.cluster.Counters;
 import io.puffinwal.client.internal.quorum.AppendCall;
 import io.puffinwal.protocol.QuorumLogId;
-import io.puffinwal.protocol.cluster.TombstoneGenerations;
 import io.puffinwal.protocol.message.AppendResponse;
 import io.puffinwal.protocol.message.BindSlots;
 import io.puffinwal.protocol.message.TrafficClass;
@@ -79,7 +78,7 @@ public final class SegmentAppender
    * unknown.
    */
   public void sendTruncation(long truncationIndex, Consumer<Boolean> onDone) {
-    if (isClosed || isLeaseExpired()) {
+    if (isClosed || queue.isLeaseExpired()) {
       cluster.getLoop().execute(() -> onDone.accept(false));
     } else {
       stream
@@ -109,8 +108,8 @@ public final class SegmentAppender
     stream.returnRecords(queue, /* keepsPayloads= */ false);
   }
 
-  /** Resumes after the confirmed tombstone generation has advanced. */
-  public void handleRenewedLease() {
+  /** Resumes after the confirmed tombstone generation or the lease's group has changed. */
+  public void handleLeaseChange() {
     bindQueue();
 
     handleQueueChange();
@@ -185,20 +184,8 @@ public final class SegmentAppender
     return retry;
   }
 
-  @Override
-  public void checkLease() {
-    if (isLeaseExpired()) {
-      queue.pauseSending();
-    }
-  }
-
   private void bindQueue() {
-    queue.bindSegment(createBinding(), segment.startSequence());
-  }
-
-  private boolean isLeaseExpired() {
-    return TombstoneGenerations.isExpired(
-        queue.getTombstoneGeneration(), cluster.getState().tombstoneGeneration());
+    queue.bindSegment(createBinding(), segment.startSequence(), segment.lease().getGroup());
   }
 
   @Override
@@ -241,7 +228,7 @@ public final class SegmentAppender
     if (isClosed) {
       return 0;
     }
-    if (isLeaseExpired()) {
+    if (queue.isLeaseExpired()) {
       segment.lease().renew();
       return 0;
     }

@@ -22,9 +22,6 @@ final class SlotTable {
 
     /** Stops the writer, because no retry can succeed. */
     void failWriter(String problem);
-
-    /** Stops sending if the confirmed tombstone generation has expired. */
-    void checkLease();
   }
 
   /** Bounds the memory that clients and nodes index by slot. */
@@ -52,9 +49,5 @@ final class SlotTable {
 
   @Nullable Handler findHandler(int slot) {
     return handlers.get(slot);
-  }
-
-  void checkLeases() {
-    handlers.values().forEach(Handler::checkLease);
   }
 }

@@ -69,7 +69,7 @@ public final class ClusterView implements ChannelListener {
   private final Counters counters = new Counters();
   private final StreamTable streams = new StreamTable();
   private final CallScheduler calls = new CallScheduler(this);
-  private final LeaseCounts leaseCounts = new LeaseCounts();
+  private volatile long tombstoneGeneration;
   private final Set<Watcher> watchers = new LinkedHashSet<>();
   private final IntObjectMap<Route> controlRoutes = new IntObjectHashMap<>();
   private final IntObjectMap<Route> appendRoutes = new IntObjectHashMap<>();
@@ -160,8 +160,9 @@ public final class ClusterView implements ChannelListener {
     return calls;
   }
 
-  public LeaseCounts getLeaseCounts() {
-    return leaseCounts;
+  /** Returns that of the current state. Thread-safe. */
+  public long getTombstoneGeneration() {
+    return tombstoneGeneration;
   }
 
   public StreamTable getStreams() {
@@ -416,6 +417,7 @@ public final class ClusterView implements ChannelListener {
       return;
     }
     state = newState;
+    tombstoneGeneration = newState.tombstoneGeneration();
     newestState.updateAndGet(
         other -> (other == null || other.version() < newState.version()) ? newState : other);
     needsWholeState = false;

@@ -8,9 +8,7 @@ import io.puffinwal.runtime.SchedulingGroup;
 import io.puffinwal.runtime.rpc.NodeChannel;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -26,7 +24,7 @@ public final class OperationTable {
   private static final int SIGNIFICANT_DELAY_DIVISOR = 4;
 
   /** An element of a list from old to new, whose deadlines therefore never decrease. */
-  private static final class Operation {
+  static final class Operation {
     final Scope scope;
     final String action;
     final Object subject;
@@ -50,7 +48,6 @@ public final class OperationTable {
   private final Duration timeout;
   private final Supplier<String> connectivityProblem;
 
-  private final Map<Scope, Operation> operationByScope = new HashMap<>();
   private @Nullable Operation oldest;
   private @Nullable Operation newest;
   private boolean isExpiring;
@@ -73,16 +70,14 @@ public final class OperationTable {
    */
   public Scope startOperation(String action, Object subject, Consumer<PuffinException> onFailure) {
     Scope scope = new Scope(onFailure);
-    scope.isOperation = true;
+
     Operation operation = new Operation(scope, action, subject);
-    operationByScope.put(scope, operation);
+    scope.operation = operation;
     linkOperation(operation);
     scope.addEndListener(
-        () -> {
-          operationByScope.remove(scope);
-          unlinkOperation(
-              operation, scope.hasFailed() ? operation.progressNanos : loop.getNanoTime());
-        });
+        () ->
+            unlinkOperation(
+                operation, scope.hasFailed() ? operation.progressNanos : loop.getNanoTime()));
     return scope;
   }
 
@@ -90,8 +85,8 @@ public final class OperationTable {
    * Restarts the timeout of the operation that {@code scope} belongs to, which has made progress.
    */
   public void restartTimeout(Scope scope) {
-    Operation operation = operationByScope.get(scope.getRoot());
-    if (operation != null) {
+    Operation operation = scope.getRoot().operation;
+    if (operation != null && !operation.scope.isEnded()) {
       unlinkOperation(operation, operation.progressNanos);
       linkOperation(operation);
     }

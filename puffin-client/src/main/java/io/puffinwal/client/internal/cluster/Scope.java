@@ -25,8 +25,8 @@ public final class Scope {
   private boolean isEnded;
   private boolean hasFailed;
 
-  /** Whether this root scope has a timeout, unlike that of a writer. */
-  boolean isOperation;
+  /** The timeout of this root scope. That of a writer has none. */
+  OperationTable.@Nullable Operation operation;
 
   private long firstCallOrdinal;
 
@@ -138,7 +138,7 @@ public final class Scope {
 
   /** Returns the ordinal of an operation's first call. Any other call stands for itself. */
   long getOperationOrdinal(long callOrdinal) {
-    firstCallOrdinal = isOperation && firstCallOrdinal != 0 ? firstCallOrdinal : callOrdinal;
+    firstCallOrdinal = operation != null && firstCallOrdinal != 0 ? firstCallOrdinal : callOrdinal;
     return firstCallOrdinal;
   }
 

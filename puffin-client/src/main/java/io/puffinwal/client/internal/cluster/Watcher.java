@@ -5,7 +5,7 @@ import io.puffinwal.runtime.rpc.NodeChannel;
 /** Receives the periodic and cluster-wide events of a {@link ClusterView}. */
 public interface Watcher {
   /** Called at every {@link NodeChannel#TICK}. */
-  void handleTick();
+  default void handleTick() {}
 
   /** Called after the cluster state and all routes have been replaced. */
   default void handleStateChange() {}

@@ -17,7 +17,8 @@ public final class TombstoneGenerationLease {
   private final Scope scope;
   private final QuorumLogId metadataLogId;
   private final long epoch;
-  private final Runnable onRenewed;
+  private final Runnable onChange;
+  private LeaseGroup group = LeaseGroup.NONE;
   private long confirmedTombstoneGeneration;
   private boolean isRenewing;
 
@@ -28,24 +29,35 @@ public final class TombstoneGenerationLease {
       QuorumLogId metadataLogId,
       long epoch,
       long confirmedTombstoneGeneration,
-      Runnable onRenewed) {
+      Runnable onChange) {
     this.cluster = cluster;
     this.scope = scope;
     this.metadataLogId = metadataLogId;
     this.epoch = epoch;
     this.confirmedTombstoneGeneration = confirmedTombstoneGeneration;
-    this.onRenewed = onRenewed;
+    this.onChange = onChange;
   }
 
   public long getConfirmedTombstoneGeneration() {
-    return confirmedTombstoneGeneration;
+    return Math.max(confirmedTombstoneGeneration, group.getConfirmedGeneration());
+  }
+
+  public LeaseGroup getGroup() {
+    return group;
+  }
+
+  /** Keeps the present group's generation. That of {@code newGroup} must be confirmed already. */
+  public void changeGroup(LeaseGroup newGroup) {
+    confirmedTombstoneGeneration = getConfirmedTombstoneGeneration();
+    group = newGroup;
+    onChange.run();
   }
 
   /** Records a confirmation that was requested when {@code tombstoneGeneration} was known. */
   public void confirm(long tombstoneGeneration) {
     if (tombstoneGeneration > confirmedTombstoneGeneration) {
       confirmedTombstoneGeneration = tombstoneGeneration;
-      onRenewed.run();
+      onChange.run();
     }
   }
 
@@ -54,7 +66,7 @@ public final class TombstoneGenerationLease {
    */
   public void renew() {
     long tombstoneGeneration = cluster.getState().tombstoneGeneration();
-    if (isRenewing || scope.isEnded() || tombstoneGeneration <= confirmedTombstoneGeneration) {
+    if (isRenewing || scope.isEnded() || tombstoneGeneration <= getConfirmedTombstoneGeneration()) {
       return;
     }
     isRenewing = true;

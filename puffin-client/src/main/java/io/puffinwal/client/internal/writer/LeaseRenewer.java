@@ -3,6 +3,7 @@ package io.puffinwal.client.internal.writer;
 import io.puffinwal.client.internal.append.OpenSegment;
 import io.puffinwal.client.internal.cluster.ClusterView;
 import io.puffinwal.client.internal.cluster.Scope;
+import io.puffinwal.client.internal.quorum.LeaseGroup;
 import io.puffinwal.client.internal.quorum.QuorumCall;
 import io.puffinwal.client.internal.quorum.Vote;
 import io.puffinwal.protocol.message.Message;
@@ -11,13 +12,15 @@ import io.puffinwal.protocol.message.RenewLeases;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * R15: renews the leases of one event loop's open segments in one partition, with one request per
  * tombstone generation. Only a segment that its quorum does not report as open asks its metadata
  * log, where a fenced writer learns that. Not thread-safe.
+ *
+ * <p>A segment is visited in its first round, which adds it to the {@link LeaseGroup}, and then
+ * only if its bit is missing from a response.
  */
 final class LeaseRenewer {
   /** Bounds the work of one task, and of one request that adds segments. */
@@ -34,9 +37,10 @@ final class LeaseRenewer {
       this.segment = segment;
     }
 
-    /** Must precede the log's next segment, whose lease this one's quorum cannot renew. */
+    /** Follows the appender's close, and precedes the entry of a roll or a deletion. */
     void cancel() {
       if (segment != null) {
+        segment.lease().changeGroup(LeaseGroup.NONE);
         segment = null;
         compactIfSparse();
       }
@@ -46,22 +50,19 @@ final class LeaseRenewer {
   private final ClusterView cluster;
   private final int partition;
 
-  /** By index in the set {@link #setId}. Replaced together with it. */
-  private List<Registration> registrations = new ArrayList<>();
-
-  private long setId;
+  private SegmentSet set;
   private int cancelledCount;
   private @Nullable Round round;
 
   LeaseRenewer(ClusterView cluster, int partition) {
     this.cluster = cluster;
     this.partition = partition;
-    setId = cluster.getLoop().getRandom().nextLong();
+    set = new SegmentSet();
   }
 
   Registration addSegment(OpenSegment segment) {
     Registration registration = new Registration(segment);
-    registrations.add(registration);
+    set.addRegistration(registration);
     return registration;
   }
 
@@ -72,7 +73,7 @@ final class LeaseRenewer {
     }
     // A restore of the metadata store may return to generation 0, which has no predecessor.
     boolean isFirstGeneration = cluster.getState().tombstoneGeneration() == 0;
-    round = registrations.isEmpty() || isFirstGeneration ? null : new Round();
+    round = set.registrations.isEmpty() || isFirstGeneration ? null : new Round();
     if (round != null) {
       round.start();
     }
@@ -80,79 +81,128 @@ final class LeaseRenewer {
 
   /** An index is never used again, so a set is replaced once most of it is cancelled. */
   private void compactIfSparse() {
-    if (++cancelledCount > registrations.size() / 2) {
-      registrations = new ArrayList<>(registrations);
-      registrations.removeIf(registration -> registration.segment == null);
-      setId = cluster.getLoop().getRandom().nextLong();
+    if (++cancelledCount > set.registrations.size() / 2) {
+      List<Registration> registrations = set.registrations;
+      set = new SegmentSet();
+      registrations.stream().filter(each -> each.segment != null).forEach(set::addRegistration);
       cancelledCount = 0;
     }
   }
 
+  /** The segments that the voters know by their indexes. A cancelled one may still have its bit. */
+  private final class SegmentSet {
+    final long id = cluster.getLoop().getRandom().nextLong();
+    final List<Registration> registrations = new ArrayList<>();
+    final BitSet groupedIndexes = new BitSet();
+    final BitSet ungroupedIndexes = new BitSet();
+    LeaseGroup group = LeaseGroup.NONE;
+
+    void addRegistration(Registration registration) {
+      ungroupedIndexes.set(registrations.size());
+      registrations.add(registration);
+    }
+
+    void changeGroup(int index, OpenSegment segment, boolean isGrouped) {
+      segment.lease().changeGroup(isGrouped ? group : LeaseGroup.NONE);
+      groupedIndexes.set(index, isGrouped);
+      ungroupedIndexes.set(index, !isGrouped);
+    }
+
+    /** The members of the previous group keep its generation, which is never raised again. */
+    void replaceGroup(long generation) {
+      group = new LeaseGroup(generation);
+      ungroupedIndexes.or(groupedIndexes);
+      groupedIndexes.clear();
+    }
+  }
+
   private final class Round {
-    /** A refusal needs no handling, because a lease that expires asks its metadata log. */
+    /**
+     * A refusal needs no handling, because a writer with an expired lease asks its metadata log.
+     */
     private final Scope scope = new Scope(cause -> {});
 
     private final long generation = cluster.getState().tombstoneGeneration();
-    private final List<Registration> members = registrations;
-    private final long roundSetId = setId;
+    private final SegmentSet members = set;
+
+    /** The indexes that the latest quorum has reported as open. */
+    private BitSet openIndexes = new BitSet();
 
     void start() {
-      requestOpenIndexes(List.of(), openIndexes -> renewPage(0, openIndexes));
-    }
-
-    private void renewPage(int startIndex, BitSet openIndexes) {
-      if (scope.isEnded()) {
-        return;
-      }
-      int endIndex = Math.min(members.size(), startIndex + PAGE_SEGMENT_COUNT);
-      List<RenewLeases.Addition> additions = new ArrayList<>();
-      for (int index = startIndex; index < endIndex; index++) {
-        OpenSegment segment = findRenewableSegment(index);
-        if (segment != null && openIndexes.get(index)) {
-          segment.lease().confirm(generation);
-        } else if (segment != null) {
-          additions.add(new RenewLeases.Addition(index, segment.id()));
-        }
-      }
-      if (additions.isEmpty()) {
-        schedulePage(endIndex, openIndexes);
-        return;
+      if (members.group.getConfirmedGeneration() != generation - 1) {
+        members.replaceGroup(generation - 1);
       }
       requestOpenIndexes(
-          additions,
-          newIndexes -> {
-            additions.forEach(addition -> renewAddedSegment(addition.index(), newIndexes));
-            schedulePage(endIndex, newIndexes);
+          List.of(),
+          () -> {
+            BitSet missingIndexes = (BitSet) members.groupedIndexes.clone();
+            missingIndexes.andNot(openIndexes);
+            renewPage(missingIndexes, 0, this::renewGroup);
           });
     }
 
-    private void schedulePage(int startIndex, BitSet openIndexes) {
-      if (startIndex < members.size()) {
-        cluster.getLoop().schedule(PAGE_DELAY_NANOS, () -> renewPage(startIndex, openIndexes));
+    private void renewGroup() {
+      members.group.confirm(generation);
+      renewPage(members.ungroupedIndexes, 0, () -> {});
+    }
+
+    /** Renews the leases of {@code indexes} one by one, and then runs {@code onDone}. */
+    private void renewPage(BitSet indexes, int startIndex, Runnable onDone) {
+      if (scope.isEnded()) {
+        return;
+      }
+      List<RenewLeases.Addition> additions = new ArrayList<>();
+      int index = indexes.nextSetBit(startIndex);
+      for (int count = 0; index >= 0 && count < PAGE_SEGMENT_COUNT; count++) {
+        OpenSegment segment = members.registrations.get(index).segment;
+        if (segment != null && isRenewable(segment) && !openIndexes.get(index)) {
+          additions.add(new RenewLeases.Addition(index, segment.id()));
+        } else {
+          renewLease(index);
+        }
+        index = indexes.nextSetBit(index + 1);
+      }
+      int nextIndex = index;
+      Runnable finishPage =
+          () -> {
+            additions.forEach(addition -> renewLease(addition.index()));
+            if (nextIndex < 0) {
+              onDone.run();
+            } else {
+              cluster
+                  .getLoop()
+                  .schedule(PAGE_DELAY_NANOS, () -> renewPage(indexes, nextIndex, onDone));
+            }
+          };
+      if (additions.isEmpty()) {
+        finishPage.run();
+      } else {
+        requestOpenIndexes(additions, finishPage);
       }
     }
 
-    private void renewAddedSegment(int index, BitSet openIndexes) {
-      OpenSegment segment = findRenewableSegment(index);
-      if (segment != null && openIndexes.get(index)) {
+    private void renewLease(int index) {
+      OpenSegment segment = members.registrations.get(index).segment;
+      if (segment == null) {
+        members.groupedIndexes.clear(index);
+        members.ungroupedIndexes.clear(index);
+      } else if (isRenewable(segment) && openIndexes.get(index)) {
         segment.lease().confirm(generation);
-      } else if (segment != null) {
+        members.changeGroup(index, segment, /* isGrouped= */ true);
+      } else {
+        members.changeGroup(index, segment, /* isGrouped= */ false);
         segment.lease().renew();
       }
     }
 
     /** The nodes may have forgotten the tombstone of a segment with an older lease. */
-    private @Nullable OpenSegment findRenewableSegment(int index) {
-      OpenSegment segment = members.get(index).segment;
-      return segment != null && segment.lease().getConfirmedTombstoneGeneration() == generation - 1
-          ? segment
-          : null;
+    private boolean isRenewable(OpenSegment segment) {
+      return segment.lease().getConfirmedTombstoneGeneration() == generation - 1;
     }
 
-    /** Passes the indexes that a quorum reports as open to {@code onIndexes}. */
-    private void requestOpenIndexes(
-        List<RenewLeases.Addition> additions, Consumer<BitSet> onIndexes) {
-      RenewLeases request = new RenewLeases(partition, roundSetId, generation - 1, additions);
+    /** Runs {@code onResponse} after a quorum has replaced {@link #openIndexes}. */
+    private void requestOpenIndexes(List<RenewLeases.Addition> additions, Runnable onResponse) {
+      RenewLeases request = new RenewLeases(partition, members.id, generation - 1, additions);
       new QuorumCall<>(cluster, scope, partition, OpenSegments.class) {
         @Override
         protected Message createRequest(int zoneIndex) {
@@ -163,9 +213,9 @@ final class LeaseRenewer {
         protected void evaluateVotes(List<Vote<OpenSegments>> votes) {
           if (votes.size() >= route.getQuorumSize()) {
             finish();
-            BitSet openIndexes = BitSet.valueOf(votes.get(0).response().bitmap());
+            openIndexes = BitSet.valueOf(votes.get(0).response().bitmap());
             votes.forEach(vote -> openIndexes.and(BitSet.valueOf(vote.response().bitmap())));
-            onIndexes.accept(openIndexes);
+            onResponse.run();
           }
         }
       }.start();

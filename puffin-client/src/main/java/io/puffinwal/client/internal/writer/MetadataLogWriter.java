@@ -45,11 +45,12 @@ final class MetadataLogWriter {
   /** Waits for or holds a permit until the next entry commits. */
   private @Nullable Scope permitScope;
 
-  MetadataLogWriter(ClusterView cluster, Scope scope, OpenedLog log) {
+  /** {@code onCleanupDue} requests a later call of {@link #deleteObsoleteSegments}. */
+  MetadataLogWriter(ClusterView cluster, Scope scope, OpenedLog log, Runnable onCleanupDue) {
     this.cluster = cluster;
     this.scope = scope;
     metadataLogId = log.metadataLogId();
-    cleaner = new SegmentCleaner(cluster, metadataLogId.name());
+    cleaner = new SegmentCleaner(cluster, metadataLogId.name(), onCleanupDue);
     committedEntry = log.entry();
     latestEntry = log.entry();
     commit = log.position();
@@ -132,11 +133,8 @@ final class MetadataLogWriter {
     waitingCallbacks.add(onCommit);
   }
 
-  /** R14: finishes the trims and deletions that an earlier owner or a failure has left undone. */
-  void resumeCleanup() {
-    if (cleaner.isPassDue()) {
-      cleaner.cleanSegments(committedEntry);
-    }
+  void deleteObsoleteSegments() {
+    cleaner.deleteSegments(committedEntry);
   }
 
   /** Sends the waiting changes, if any, unless an entry is in flight. */
@@ -172,7 +170,7 @@ final class MetadataLogWriter {
           }
           committedEntry = entry;
           commit = position;
-          cleaner.cleanSegments(committedEntry);
+          deleteObsoleteSegments();
           callbacks.forEach(Runnable::run);
           isInFlight = false;
           sendEntry();

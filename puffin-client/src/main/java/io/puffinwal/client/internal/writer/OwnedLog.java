@@ -20,12 +20,10 @@ import io.puffinwal.client.internal.quorum.TombstoneGenerationLease;
 import io.puffinwal.client.internal.reader.LogQuery;
 import io.puffinwal.protocol.LogName;
 import io.puffinwal.protocol.QuorumLogId;
-import io.puffinwal.protocol.cluster.TombstoneGenerations;
 import io.puffinwal.protocol.metadatalog.EpochHistory;
 import io.puffinwal.protocol.metadatalog.Segment;
 import io.puffinwal.runtime.Backoff;
-import java.util.ArrayList;
-import java.util.List;
+import io.puffinwal.runtime.EventLoop;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -50,6 +48,9 @@ final class OwnedLog implements LoopGate.PendingCall {
   /** A log's appends wait during its move, so it must not queue behind many others. */
   private static final int MAX_CONCURRENT_MOVE_COUNT = 128;
 
+  /** Spreads the cleanups that follow a mass takeover, and delays the retry of one. */
+  private static final long MAX_CLEANUP_DELAY_NANOS = 10_000_000_000L;
+
   private final WriterContext context;
   private final ClusterView cluster;
   private final QuorumLogId metadataLogId;
@@ -62,22 +63,24 @@ final class OwnedLog implements LoopGate.PendingCall {
   private final TombstoneGenerationLease lease;
   private final MetadataLogWriter metadataLog;
   private final TruncationWriter truncations;
-  private final ReleaseTracker releases;
+
   private final AppendQueue queue;
   private final Consumer<OwnedLog> onTerminated;
   private final CompletableFuture<PuffinException> termination = new ClientFuture<>();
-  private final List<Scope> operations = new ArrayList<>(0);
 
   private SegmentAppender appender;
   private LeaseRenewer.@Nullable Registration leaseRegistration;
 
   private @Nullable PuffinException stopCause;
-  private long countedLeaseGeneration;
-  private boolean isDeleting;
-  private boolean hasResumedRelease;
 
-  /** Cleared by {@link WriteService} when it has stopped counting this writer. */
-  boolean isCounted = true;
+  private boolean isDeleting;
+  private EventLoop.@Nullable Timer cleanupTimer;
+
+  /** Null while only the open segment has retained records. */
+  private @Nullable ReleaseTracker releases;
+
+  /** The deletion, or the resolution of the sent appends. */
+  private @Nullable Scope finalOperation;
 
   OwnedLog(WriterContext context, OpenedLog log, Consumer<OwnedLog> onTerminated) {
     this.onTerminated = onTerminated;
@@ -94,14 +97,13 @@ final class OwnedLog implements LoopGate.PendingCall {
             metadataLogId,
             epoch,
             log.confirmedTombstoneGeneration(),
-            this::handleRenewedTombstoneGeneration);
-    countLease();
-    metadataLog = new MetadataLogWriter(cluster, scope, log);
+            this::handleLeaseChange);
+    metadataLog = new MetadataLogWriter(cluster, scope, log, this::scheduleCleanup);
     truncations = new TruncationWriter(cluster, log.entry().truncationPoint());
-    releases =
-        new ReleaseTracker(
-            cluster, scope, name, metadataLog::getCommittedEntry, this::commitRelease);
     appender = startAppender();
+    if (releases != null || log.entry().segments().size() > 1) {
+      scheduleCleanup();
+    }
   }
 
   /** Thread-safe. */
@@ -124,18 +126,24 @@ final class OwnedLog implements LoopGate.PendingCall {
     return termination;
   }
 
-  /** Renews a lease that has expired, and resumes the cleanup of segments. */
-  void runMaintenance() {
-    if (!scope.isEnded()) {
-      if (TombstoneGenerations.isExpired(
-          lease.getConfirmedTombstoneGeneration(), cluster.getState().tombstoneGeneration())) {
-        lease.renew();
-      }
-      metadataLog.resumeCleanup();
-      if (!hasResumedRelease) {
-        hasResumedRelease = true;
-        releases.handleTruncation(truncations.getCommittedPoint());
-      }
+  private void scheduleCleanup() {
+    if (cleanupTimer == null && !scope.isEnded()) {
+      EventLoop loop = cluster.getLoop();
+      cleanupTimer =
+          loop.schedule(loop.getRandom().nextLong(MAX_CLEANUP_DELAY_NANOS), this::resumeCleanup);
+    }
+  }
+
+  /** R14: finishes the trims and deletions that an earlier owner or a failure has left undone. */
+  private void resumeCleanup() {
+    cleanupTimer = null;
+    metadataLog.deleteObsoleteSegments();
+    releaseClosedSegments();
+  }
+
+  private void releaseClosedSegments() {
+    if (releases != null) {
+      releases.handleTruncation(truncations.getCommittedPoint());
     }
   }
 
@@ -146,6 +154,13 @@ final class OwnedLog implements LoopGate.PendingCall {
         context.truncations(),
         entry -> entry.truncateBelow(truncationPoint).releaseBelow(sequence),
         () -> {});
+    if (!isDeleting && sequence >= getOpenSegment().startSequence()) {
+      releases = null;
+    }
+  }
+
+  private Segment getOpenSegment() {
+    return requireNonNull(metadataLog.getCommittedEntry().findOpenSegment());
   }
 
   /** Rolls if the placement prefers another partition and the metadata log can commit that. */
@@ -184,14 +199,16 @@ final class OwnedLog implements LoopGate.PendingCall {
   void truncateLog(long sequence, CompletableFuture<Void> future) {
     if (stopCause != null) {
       future.completeExceptionally(stopCause);
-    } else if (sequence <= metadataLog.getCommittedEntry().retainedSequence()) {
+    } else if (sequence <= truncations.getCommittedPoint()
+        && sequence <= metadataLog.getCommittedEntry().retainedSequence()) {
       future.complete(null);
     } else {
       Scope operation = startOperation("truncateLog", future::completeExceptionally);
       truncations.truncateBelow(
           sequence,
+          operation,
           () -> {
-            releases.handleTruncation(truncations.getCommittedPoint());
+            releaseClosedSegments();
             completeOperation(operation, future);
           });
     }
@@ -210,6 +227,7 @@ final class OwnedLog implements LoopGate.PendingCall {
               scope.fail(cause);
               future.completeExceptionally(failure);
             });
+    finalOperation = operation;
     queue.notifyCapacityWaiters();
     Runnable commit =
         new DeletionWait(
@@ -222,7 +240,8 @@ final class OwnedLog implements LoopGate.PendingCall {
             ::start;
     queue.waitForCommit(
         endSequence,
-        failure -> cluster.getLoop().execute(() -> truncations.waitForTruncations(commit)));
+        failure ->
+            cluster.getLoop().execute(() -> truncations.waitForTruncations(operation, commit)));
   }
 
   void verifyOwnership(CompletableFuture<Void> future) {
@@ -232,7 +251,7 @@ final class OwnedLog implements LoopGate.PendingCall {
     }
 
     Scope operation = startOperation("verifyOwnership", future::completeExceptionally);
-    truncations.truncateBelow(0, () -> completeOperation(operation, future));
+    truncations.truncateBelow(0, operation, () -> completeOperation(operation, future));
   }
 
   /** Stops at once. Sent appends become unknown. */
@@ -257,9 +276,9 @@ final class OwnedLog implements LoopGate.PendingCall {
       return;
     }
     isDeleting = true;
-    cancelLeaseRegistration();
     truncations.leaveSegment();
     appender.close();
+    cancelLeaseRegistration();
     metadataLog.updateEntry(
         entry -> entry.deleteLog(endSequence),
         () -> {
@@ -271,7 +290,18 @@ final class OwnedLog implements LoopGate.PendingCall {
   }
 
   private SegmentAppender startAppender() {
-    Segment segment = requireNonNull(metadataLog.getCommittedEntry().findOpenSegment());
+    Segment segment = getOpenSegment();
+    if (releases == null
+        && metadataLog.getCommittedEntry().retainedSequence() < segment.startSequence()) {
+      releases =
+          new ReleaseTracker(
+              cluster,
+              scope,
+              name,
+              truncations.getCommittedPoint(),
+              metadataLog::getCommittedEntry,
+              this::commitRelease);
+    }
     OpenSegment open =
         new OpenSegment(
             segment.getId(name),
@@ -304,24 +334,12 @@ final class OwnedLog implements LoopGate.PendingCall {
     }
   }
 
-  private void handleRenewedTombstoneGeneration() {
-    if (stopCause == null) {
-      cluster.getLeaseCounts().removeLease(countedLeaseGeneration);
-      countLease();
-    }
-    appender.handleRenewedLease();
-  }
-
-  private void countLease() {
-    countedLeaseGeneration = lease.getConfirmedTombstoneGeneration();
-    cluster.getLeaseCounts().addLease(countedLeaseGeneration);
+  private void handleLeaseChange() {
+    appender.handleLeaseChange();
   }
 
   private Scope startOperation(String action, Consumer<PuffinException> onFailure) {
-    Scope operation = cluster.getOperations().startOperation(action, name, onFailure);
-    operations.add(operation);
-    operation.addEndListener(() -> operations.remove(operation));
-    return operation;
+    return cluster.getOperations().startOperation(action, name, onFailure);
   }
 
   private void completeOperation(Scope operation, CompletableFuture<Void> future) {
@@ -341,6 +359,7 @@ final class OwnedLog implements LoopGate.PendingCall {
       Scope operation =
           startOperation(
               "Resolving appends", failure -> finishTermination(/* areSentAbsent= */ false));
+      finalOperation = operation;
       resolveAppends(operation, QuorumBackoff.createBackoff());
     } else {
       finishTermination(/* areSentAbsent= */ false);
@@ -373,13 +392,19 @@ final class OwnedLog implements LoopGate.PendingCall {
       return;
     }
     stopCause = cause;
-    cluster.getLeaseCounts().removeLease(countedLeaseGeneration);
+
     scope.end();
     context.rollingScopes().remove(scope);
-    cancelLeaseRegistration();
     appender.close();
+    cancelLeaseRegistration();
     stopQueue(cause);
-    List.copyOf(operations).forEach(operation -> operation.fail(cause));
+    if (cleanupTimer != null) {
+      cleanupTimer.cancel();
+    }
+    truncations.failCalls(cause);
+    if (finalOperation != null) {
+      finalOperation.fail(cause);
+    }
   }
 
   private void stopQueue(PuffinException cause) {
@@ -391,7 +416,9 @@ final class OwnedLog implements LoopGate.PendingCall {
     if (termination.isDone()) {
       return;
     }
-    List.copyOf(operations).forEach(Scope::end);
+    if (finalOperation != null) {
+      finalOperation.end();
+    }
     queue.failAppends(epoch, requireNonNull(stopCause), areSentAbsent);
     onTerminated.accept(this);
     termination.complete(stopCause);

@@ -44,6 +44,7 @@ final class ReleaseTracker {
       ClusterView cluster,
       Scope scope,
       LogName name,
+      long truncationPoint,
       Supplier<MetadataEntry> committedEntry,
       LongConsumer onReleased) {
     this.cluster = cluster;
@@ -51,7 +52,7 @@ final class ReleaseTracker {
     this.name = name;
     this.committedEntry = committedEntry;
     this.onReleased = onReleased;
-    truncationPoint = committedEntry.get().truncationPoint();
+    this.truncationPoint = truncationPoint;
     releasedSequence = committedEntry.get().retainedSequence();
     reportedSequence = releasedSequence;
   }

@@ -21,15 +21,20 @@ final class SegmentCleaner {
 
   private final ClusterView cluster;
   private final LogName name;
+  private final Runnable onIncomplete;
 
   /** True if a quorum holds the tombstone, false while the deletion is running. */
   private Map<Segment, Boolean> isDeletedBySegment = Map.of();
 
   private int runningDeletionCount;
 
-  private boolean isPassDue = true;
-
   SegmentCleaner(ClusterView cluster, LogName name) {
+    this(cluster, name, () -> {});
+  }
+
+  /** {@code onIncomplete} runs when {@link #deleteSegments} may have left a segment undeleted. */
+  SegmentCleaner(ClusterView cluster, LogName name, Runnable onIncomplete) {
+    this.onIncomplete = onIncomplete;
     this.cluster = cluster;
     this.name = name;
   }
@@ -41,6 +46,7 @@ final class SegmentCleaner {
         : entry.removeSegments(segment -> isDeletedBySegment.getOrDefault(segment, false));
   }
 
+  /** Deletes what {@code committedEntry} allows and is not done or in progress. */
   void deleteSegments(MetadataEntry committedEntry) {
     if (!isDeletedBySegment.isEmpty() && runningDeletionCount == 0) {
       isDeletedBySegment.keySet().retainAll(new HashSet<>(committedEntry.segments()));
@@ -56,17 +62,6 @@ final class SegmentCleaner {
     }
   }
 
-  /** Deletes what {@code committedEntry} allows and is not done or in progress. */
-  void cleanSegments(MetadataEntry committedEntry) {
-    isPassDue = false;
-    deleteSegments(committedEntry);
-  }
-
-  /** Returns true before the first {@link #cleanSegments}, and if that has left work undone. */
-  boolean isPassDue() {
-    return isPassDue;
-  }
-
   private void deleteSegment(Segment segment, MetadataEntry committedEntry) {
     Scope scope =
         cluster
@@ -76,7 +71,7 @@ final class SegmentCleaner {
                 name,
                 failure -> {
                   isDeletedBySegment.remove(segment);
-                  isPassDue = true;
+                  onIncomplete.run();
                 });
     runningDeletionCount++;
     scope.addEndListener(() -> runningDeletionCount--);
@@ -89,7 +84,7 @@ final class SegmentCleaner {
               isDeletedBySegment.put(segment, true);
               scope.end();
               if (wasLimited) {
-                isPassDue = true;
+                onIncomplete.run();
                 deleteSegments(committedEntry);
               }
             })

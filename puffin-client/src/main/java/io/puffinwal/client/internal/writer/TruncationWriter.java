@@ -2,6 +2,7 @@ package io.puffinwal.client.internal.writer;
 
 import static java.util.Objects.requireNonNull;
 
+import io.puffinwal.client.PuffinException;
 import io.puffinwal.client.internal.append.OpenSegment;
 import io.puffinwal.client.internal.append.SegmentAppender;
 import io.puffinwal.client.internal.cluster.ClusterView;
@@ -25,8 +26,13 @@ import org.jspecify.annotations.Nullable;
  * therefore also proves that no later open had returned by then.
  */
 final class TruncationWriter {
+  private record Call(Scope operation, Runnable onCommit) {}
+
   private final ClusterView cluster;
-  private final List<Runnable> callbacks = new ArrayList<>(0);
+
+  /** The calls that the next truncation answers. An idle log keeps no list. */
+  private List<Call> waitingCalls = List.of();
+
   private volatile long committedPoint;
   private volatile long requestedPoint;
 
@@ -35,8 +41,7 @@ final class TruncationWriter {
 
   private @Nullable SegmentAppender appender;
 
-  /** The scope of the truncation in flight. */
-  private @Nullable Scope attempt;
+  private @Nullable Attempt attempt;
 
   TruncationWriter(ClusterView cluster, long truncationPoint) {
     this.cluster = cluster;
@@ -55,19 +60,26 @@ final class TruncationWriter {
   }
 
   /** Runs {@code onCommit} once a truncation point of at least {@code sequence} is committed. */
-  void truncateBelow(long sequence, Runnable onCommit) {
+  void truncateBelow(long sequence, Scope operation, Runnable onCommit) {
     requestedPoint = Math.max(requestedPoint, sequence);
-    callbacks.add(onCommit);
+    waitingCalls = waitingCalls.isEmpty() ? new ArrayList<>(1) : waitingCalls;
+    waitingCalls.add(new Call(operation, onCommit));
     sendTruncation();
   }
 
   /** Runs {@code onCommit} after the callbacks of all earlier calls. */
-  void waitForTruncations(Runnable onCommit) {
-    if (callbacks.isEmpty()) {
+  void waitForTruncations(Scope operation, Runnable onCommit) {
+    if (attempt == null && waitingCalls.isEmpty()) {
       onCommit.run();
     } else {
-      truncateBelow(0, onCommit);
+      truncateBelow(0, operation, onCommit);
     }
+  }
+
+  /** Sends nothing more, and fails the operations of all unanswered calls. */
+  void failCalls(PuffinException cause) {
+    leaveSegment();
+    takeWaitingCalls().forEach(call -> call.operation.fail(cause));
   }
 
   /**
@@ -77,7 +89,9 @@ final class TruncationWriter {
   long leaveSegment() {
     segment = null;
     if (attempt != null) {
-      attempt.end();
+      attempt.cancelAppend();
+      attempt.calls.addAll(waitingCalls);
+      waitingCalls = attempt.calls;
       attempt = null;
     }
     return requestedPoint;
@@ -94,65 +108,79 @@ final class TruncationWriter {
     sendTruncation();
   }
 
+  private List<Call> takeWaitingCalls() {
+    List<Call> calls = waitingCalls;
+    waitingCalls = List.of();
+    return calls;
+  }
+
   private void sendTruncation() {
-    OpenSegment current = segment;
-    if (current == null || attempt != null || callbacks.isEmpty()) {
-      return;
+    if (segment != null && attempt == null && !waitingCalls.isEmpty()) {
+      attempt = new Attempt(segment);
+      requireNonNull(appender).sendTruncation(attempt.index, attempt::handleFrameOutcome);
     }
-    Scope scope = current.scope().createChild();
-    attempt = scope;
-    long point = requestedPoint;
-    int callbackCount = callbacks.size();
-    long index = point - current.startSequence();
-    Runnable onCommit =
-        () -> {
-          scope.end();
-          finishTruncation(point, callbackCount);
-        };
-    requireNonNull(appender)
-        .sendTruncation(
-            index,
-            isCommitted -> {
-              if (scope.isEnded()) {
-                return;
-              }
-              if (isCommitted) {
-                onCommit.run();
-              } else {
-                appendTruncation(current, scope, index, onCommit);
-              }
-            });
   }
 
-  /** Repeats a truncation whose frame was refused or lost, until it commits or the writer stops. */
-  private void appendTruncation(OpenSegment target, Scope scope, long index, Runnable onCommit) {
-    Position position = Position.ofTruncation(target.id().epoch(), index);
-    new AppendCall(cluster, scope, target.id(), position, onCommit) {
-      @Override
-      protected Message createRequest(int zoneIndex) {
-        return Append.createTruncation(
-            target.id(), target.lease().getConfirmedTombstoneGeneration(), index);
-      }
+  /** The truncation in flight. */
+  private final class Attempt {
+    private final List<Call> calls = takeWaitingCalls();
+    private final long point = requestedPoint;
+    private final OpenSegment target;
+    private final long index;
+    private @Nullable AppendCall appendCall;
 
-      // A sealed replica still acknowledges an earlier truncation, which proves no ownership.
-      @Override
-      protected boolean isAcknowledged(Vote<AppendResponse> vote) {
-        return vote.result() == Result.OK && super.isAcknowledged(vote);
-      }
+    Attempt(OpenSegment target) {
+      this.target = target;
+      index = point - target.startSequence();
+    }
 
-      @Override
-      protected void handleExpiredTombstoneGeneration() {
-        target.lease().renew();
+    void handleFrameOutcome(boolean isCommitted) {
+      if (!equals(attempt)) {
+        return;
       }
-    }.start();
-  }
+      if (isCommitted) {
+        answerCalls();
+      } else {
+        appendTruncation();
+      }
+    }
 
-  private void finishTruncation(long point, int callbackCount) {
-    attempt = null;
-    confirmTruncation(point);
-    List<Runnable> finished = List.copyOf(callbacks.subList(0, callbackCount));
-    callbacks.subList(0, callbackCount).clear();
-    sendTruncation();
-    finished.forEach(Runnable::run);
+    void cancelAppend() {
+      if (appendCall != null) {
+        appendCall.finish();
+      }
+    }
+
+    /** Repeats a truncation whose frame was refused or lost, until it commits or is cancelled. */
+    private void appendTruncation() {
+      Position position = Position.ofTruncation(target.id().epoch(), index);
+      appendCall =
+          new AppendCall(cluster, target.scope(), target.id(), position, this::answerCalls) {
+            @Override
+            protected Message createRequest(int zoneIndex) {
+              return Append.createTruncation(
+                  target.id(), target.lease().getConfirmedTombstoneGeneration(), index);
+            }
+
+            // A sealed replica still acknowledges an earlier truncation, which proves no ownership.
+            @Override
+            protected boolean isAcknowledged(Vote<AppendResponse> vote) {
+              return vote.result() == Result.OK && super.isAcknowledged(vote);
+            }
+
+            @Override
+            protected void handleExpiredTombstoneGeneration() {
+              target.lease().renew();
+            }
+          };
+      appendCall.start();
+    }
+
+    private void answerCalls() {
+      attempt = null;
+      confirmTruncation(point);
+      sendTruncation();
+      calls.forEach(call -> call.onCommit.run());
+    }
   }
 }

@@ -18,10 +18,11 @@ import io.puffinwal.client.internal.placement.QuorumWaitMonitor;
 import io.puffinwal.client.internal.reader.ReadService;
 import io.puffinwal.protocol.LogName;
 import io.puffinwal.runtime.AsyncSemaphore;
-import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -34,9 +35,6 @@ public final class WriteService implements Watcher {
   /** Half of these opens and truncations run at once. At 30 ms each, that is 34,000 per second. */
   private static final int CONTROL_PERMIT_COUNT = 2048;
 
-  /** Each writer's maintenance runs about this often. */
-  private static final int MAINTENANCE_PERIOD_TICKS = 200;
-
   private final ClusterView cluster;
   private final LoopGate gate;
   private final MemoryBudget budget;
@@ -44,11 +42,8 @@ public final class WriteService implements Watcher {
   private final OperationQueue opens;
   private final WriterContext context;
 
-  /** In the order of their next maintenance, at which the terminated ones are dropped. */
-  private final ArrayDeque<OwnedLog> logs = new ArrayDeque<>();
+  private final Set<OwnedLog> logs = new LinkedHashSet<>();
 
-  private int maintenanceCredit;
-  private int terminatedCount;
   private long tombstoneGeneration;
 
   public WriteService(ClusterView cluster, LoopGate gate, ReadService reads) {
@@ -124,30 +119,6 @@ public final class WriteService implements Watcher {
   }
 
   @Override
-  public void handleTick() {
-    if (terminatedCount > logs.size() / 2) {
-      logs.removeIf(log -> !log.isCounted);
-      terminatedCount = 0;
-    }
-    if (logs.isEmpty()) {
-      return;
-    }
-
-    maintenanceCredit += logs.size();
-    for (;
-        maintenanceCredit >= MAINTENANCE_PERIOD_TICKS;
-        maintenanceCredit -= MAINTENANCE_PERIOD_TICKS) {
-      OwnedLog log = logs.removeFirst();
-      if (!log.isCounted) {
-        terminatedCount--;
-        continue;
-      }
-      logs.addLast(log);
-      log.runMaintenance();
-    }
-  }
-
-  @Override
   public void handleStateChange() {
     if (tombstoneGeneration != cluster.getState().tombstoneGeneration()) {
       tombstoneGeneration = cluster.getState().tombstoneGeneration();
@@ -162,10 +133,8 @@ public final class WriteService implements Watcher {
   }
 
   private void removeLog(OwnedLog log) {
-    if (log.isCounted) {
-      log.isCounted = false;
+    if (logs.remove(log)) {
       cluster.getCounters().add(Counters.Name.ACTIVE_WRITERS, -1);
-      terminatedCount++;
     }
   }
 }
