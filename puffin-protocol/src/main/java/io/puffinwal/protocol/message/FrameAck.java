@@ -1,7 +1,5 @@
 package io.puffinwal.protocol.message;
 
-import io.netty.buffer.ByteBuf;
-import io.puffinwal.protocol.Wire;
 import java.util.List;
 
 /**
@@ -18,61 +16,18 @@ import java.util.List;
  * @param refusals entries of the frame {@code endSequence - 1}
  */
 public record FrameAck(
-    long streamId,
-    long memberId,
-    long generation,
-    long startSequence,
-    long endSequence,
-    int queueMicros,
-    int diskMicros,
-    boolean hasSubscribers,
-    List<Refusal> refusals)
+    @Field(value = 1, isFixed = true) long streamId,
+    @Field(2) long memberId,
+    @Field(3) long generation,
+    @Field(4) long startSequence,
+    @Field(5) long endSequence,
+    @Field(6) int queueMicros,
+    @Field(7) int diskMicros,
+    @Field(8) boolean hasSubscribers,
+    @Field(9) List<Refusal> refusals)
     implements Message {
+
   /** An entry that is not acknowledged, with the response to the append that it abbreviates. */
-  public record Refusal(int entryIndex, int slot, AppendResponse response) {
-    private static Refusal decode(ByteBuf in) {
-      int entryIndex = Wire.readVarInt(in);
-      int slot = Wire.readVarInt(in);
-      int endOffset = Fields.startRead(in);
-      AppendResponse response = MessageCodec.decodeAppendResponse(in);
-      Fields.endRead(in, endOffset);
-      return new Refusal(entryIndex, slot, response);
-    }
-
-    private void encode(ByteBuf out) {
-      Wire.writeVarLong(out, entryIndex);
-      Wire.writeVarLong(out, slot);
-      int startOffset = Fields.startWrite(out);
-      MessageCodec.encodeAppendResponse(response, out);
-      Fields.endWrite(out, startOffset);
-    }
-  }
-
-  static FrameAck decode(ByteBuf in) {
-    return new FrameAck(
-        in.readLong(),
-        Wire.readVarLong(in),
-        Wire.readVarLong(in),
-        Wire.readVarLong(in),
-        Wire.readVarLong(in),
-        Wire.readVarInt(in),
-        Wire.readVarInt(in),
-        in.readBoolean(),
-        Wire.readList(in, Refusal::decode));
-  }
-
-  @Override
-  public MessageType getType() {
-    return MessageType.FRAME_ACK;
-  }
-
-  void encode(ByteBuf out) {
-    Wire.writeVarLong(out.writeLong(streamId), memberId);
-    Wire.writeVarLong(out, generation);
-    Wire.writeVarLong(out, startSequence);
-    Wire.writeVarLong(out, endSequence);
-    Wire.writeVarLong(out, queueMicros);
-    Wire.writeVarLong(out, diskMicros);
-    Wire.writeList(out.writeBoolean(hasSubscribers), refusals, Refusal::encode);
-  }
+  public record Refusal(
+      @Field(1) int entryIndex, @Field(2) int slot, @Field(3) AppendResponse response) {}
 }

@@ -102,13 +102,11 @@ final class ConflictReporter implements ReplicaTable.ConflictListener {
     }
 
     private void requestStatus(int zoneIndex) {
-      context
-          .peers()
-          .getChannel(membership.members().get(zoneIndex).nodeId(), TrafficClass.CONTROL)
-          .request(
-              new GetStatus(metadataLogId, 0),
-              NodePool.PEER_REQUEST_TIMEOUT,
-              message -> handleResponse(zoneIndex, message));
+      context.requestPeer(
+          membership.members().get(zoneIndex).nodeId(),
+          TrafficClass.CONTROL,
+          new GetStatus(metadataLogId, 0),
+          message -> handleResponse(zoneIndex, message));
     }
 
     private void retryIfUnfinished() {

@@ -8,7 +8,6 @@ import io.puffinwal.protocol.message.CheckRangesResponse;
 import io.puffinwal.protocol.message.Result;
 import io.puffinwal.protocol.message.TrafficClass;
 import io.puffinwal.runtime.SchedulingGroup;
-import io.puffinwal.runtime.rpc.NodePool;
 import io.puffinwal.server.replica.DeletedLogTable;
 import io.puffinwal.server.replica.NodeContext;
 import io.puffinwal.server.replica.Partition;
@@ -92,24 +91,22 @@ final class HistoryReleaser {
   private void checkNextPage(
       Partition partition, Membership membership, int zoneIndex, StoredRangeCursor cursor) {
     Member voter = membership.members().get(zoneIndex);
-    context
-        .peers()
-        .getChannel(voter.nodeId(), TrafficClass.BULK)
-        .request(
-            new CheckRanges(partition.getIndex(), cursor.takePage()),
-            NodePool.PEER_REQUEST_TIMEOUT,
-            message -> {
-              if (!(message instanceof CheckRangesResponse response
-                  && response.result() == Result.OK
-                  && response.memberId() == voter.memberId()
-                  && response.areRangesComplete())) {
-                checkedPartitions.remove(partition);
-              } else if (response.isPartitionComplete() || !cursor.hasNextPage()) {
-                checkVoter(partition, membership, zoneIndex + 1);
-              } else {
-                checkNextPage(partition, membership, zoneIndex, cursor);
-              }
-            });
+    context.requestPeer(
+        voter.nodeId(),
+        TrafficClass.BULK,
+        new CheckRanges(partition.getIndex(), cursor.takePage()),
+        message -> {
+          if (!(message instanceof CheckRangesResponse response
+              && response.result() == Result.OK
+              && response.memberId() == voter.memberId()
+              && response.areRangesComplete())) {
+            checkedPartitions.remove(partition);
+          } else if (response.isPartitionComplete() || !cursor.hasNextPage()) {
+            checkVoter(partition, membership, zoneIndex + 1);
+          } else {
+            checkNextPage(partition, membership, zoneIndex, cursor);
+          }
+        });
   }
 
   private void releaseConfirmedPartitions() {

@@ -13,7 +13,6 @@ import io.puffinwal.protocol.message.TrafficClass;
 import io.puffinwal.protocol.metadatalog.Archive;
 import io.puffinwal.protocol.metadatalog.MetadataEntry;
 import io.puffinwal.protocol.metadatalog.Segment;
-import io.puffinwal.runtime.rpc.NodePool;
 import io.puffinwal.server.replica.MetadataEntries;
 import io.puffinwal.server.replica.NodeContext;
 import io.puffinwal.server.replica.Partition;
@@ -114,17 +113,15 @@ final class OrphanCollector {
       }
       return;
     }
-    context
-        .peers()
-        .getChannel(nodeId, TrafficClass.BULK)
-        .request(
-            new GetStatus(id, Long.MAX_VALUE),
-            NodePool.PEER_REQUEST_TIMEOUT,
-            message -> {
-              if (message instanceof StatusResponse response) {
-                onState.accept(response.state());
-              }
-            });
+    context.requestPeer(
+        nodeId,
+        TrafficClass.BULK,
+        new GetStatus(id, Long.MAX_VALUE),
+        message -> {
+          if (message instanceof StatusResponse response) {
+            onState.accept(response.state());
+          }
+        });
   }
 
   private void applyMetadataLog(ReplicaState metadataLog, List<Replica> replicas) {

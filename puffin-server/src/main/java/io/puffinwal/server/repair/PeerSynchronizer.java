@@ -12,7 +12,6 @@ import io.puffinwal.runtime.AsyncSemaphore;
 import io.puffinwal.runtime.RequestScope;
 import io.puffinwal.runtime.SchedulingGroup;
 import io.puffinwal.runtime.rpc.NodeChannel;
-import io.puffinwal.runtime.rpc.NodePool;
 import io.puffinwal.server.replica.NodeContext;
 import io.puffinwal.server.replica.Partition;
 import java.nio.ByteBuffer;
@@ -69,8 +68,9 @@ final class PeerSynchronizer {
    * bounds the cost per round, however many logs change.
    */
   void startPass() {
-    getChannel().connect();
-    if (!getChannel().isResponsive()) {
+    NodeChannel channel = context.peers().getChannel(nodeId, TrafficClass.BULK);
+    channel.connect();
+    if (!channel.isResponsive()) {
       for (VoterComparison comparison : comparisons) {
         comparison.markSuspect(round.getAsLong());
         onProgress.accept(comparison.getPartition());
@@ -91,10 +91,6 @@ final class PeerSynchronizer {
           new RequestScope(),
           permit -> new Delivery(comparison, permit).sendPage());
     }
-  }
-
-  private NodeChannel getChannel() {
-    return context.peers().getChannel(nodeId, TrafficClass.BULK);
   }
 
   /** One comparison of all unverified buckets, one message at a time. */
@@ -126,11 +122,11 @@ final class PeerSynchronizer {
         finishPass();
       } else {
         pageCount++;
-        getChannel()
-            .request(
-                new CompareDigests(sections),
-                NodePool.PEER_REQUEST_TIMEOUT,
-                response -> handleResponse(senders, sections, response, 0));
+        context.requestPeer(
+            nodeId,
+            TrafficClass.BULK,
+            new CompareDigests(sections),
+            response -> handleResponse(senders, sections, response, 0));
       }
     }
 
@@ -210,11 +206,11 @@ final class PeerSynchronizer {
         entryBytes += page.getLast().state().entry().length;
       }
       int partition = comparison.getPartition().getIndex();
-      getChannel()
-          .request(
-              new Synchronize(partition, context.table().getTombstoneGeneration(), page),
-              NodePool.PEER_REQUEST_TIMEOUT,
-              this::handleResponse);
+      context.requestPeer(
+          nodeId,
+          TrafficClass.BULK,
+          new Synchronize(partition, context.table().getTombstoneGeneration(), page),
+          this::handleResponse);
     }
 
     private void handleResponse(Message message) {

@@ -1,9 +1,12 @@
 package io.puffinwal.server.replica;
 
+import io.puffinwal.protocol.message.Message;
+import io.puffinwal.protocol.message.TrafficClass;
 import io.puffinwal.runtime.EventLoop;
 import io.puffinwal.runtime.rpc.NodePool;
 import io.puffinwal.server.metadata.ClusterStateStore;
 import io.puffinwal.storage.LogStore;
+import java.util.function.Consumer;
 
 /** What the services of a started node share. */
 public record NodeContext(
@@ -13,4 +16,13 @@ public record NodeContext(
     DurabilityQueue durability,
     ClusterStateStore cluster,
     NodePool peers,
-    NodeMetrics metrics) {}
+    NodeMetrics metrics) {
+
+  /** Asks a peer about its protocol state. {@code callback} receives the response or a failure. */
+  public void requestPeer(
+      String nodeId, TrafficClass trafficClass, Message request, Consumer<Message> callback) {
+    peers
+        .getChannel(nodeId, trafficClass)
+        .request(request, NodePool.PEER_REQUEST_TIMEOUT, callback);
+  }
+}

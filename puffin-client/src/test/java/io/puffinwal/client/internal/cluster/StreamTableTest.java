@@ -9,7 +9,7 @@ import org.junit.jupiter.api.Test;
 
 final class StreamTableTest {
   @Test
-  void dropsALateMessageAfterItsIndexIsReused() {
+  void dropsALateMessageOfAnUnregisteredStream() {
     StreamTable table = new StreamTable();
     List<String> receivers = new ArrayList<>();
     long oldId = table.register((channel, message) -> receivers.add("old"));
