@@ -12,6 +12,11 @@ public interface LiveLogs {
   /** Names no log. Every method accepts it, and the handle of a removed log too. */
   long NO_HANDLE = 0;
 
+  /** Returns a small number that no two current handles share, for use as an array index. */
+  static int getRow(long handle) {
+    return (int) handle;
+  }
+
   /** Returns the handle of a segment that has been written. It never names another log. */
   long getHandle(StoredLog log);
 

@@ -262,7 +262,7 @@ public final class RecordReleaser {
       }
       if (hasTruncatedRecords(segment)) {
         long index = Math.min(release.truncationIndex, release.limit.index());
-        context.table().update(segment.getId(), own -> ReplicaRules.applyTrim(own, index));
+        context.table().update(segment, own -> ReplicaRules.applyTrim(own, index));
       }
       if (hasTruncatedRecords(segment)) {
         heldSpace.putSegment(segment, release.limit.consumerId());

@@ -102,7 +102,7 @@ final class Backfiller {
   private void queuePartition(PartitionSynchronizer synchronizer) {
     Partition partition = synchronizer.getPartition();
     int remainingCount =
-        remainingCounts.getOrDefault(partition, partition.countIncompleteReplicas());
+        remainingCounts.getOrDefault(partition, partition.getIncompleteReplicas().size());
     if (synchronizer.countCompletePeers() < partition.getMembership().getQuorumSize()) {
       remainingCounts.putFirst(partition, remainingCount);
     } else if (!synchronizer.isAwaitingPredecessor(settings.historyGracePeriod())) {
@@ -132,7 +132,7 @@ final class Backfiller {
     while (waitingCopies.isEmpty() && !remainingCounts.isEmpty()) {
       Map.Entry<Partition, Integer> first = remainingCounts.firstEntry();
       Partition partition = first.getKey();
-      int remainingCount = Math.min(first.getValue(), partition.countIncompleteReplicas());
+      int remainingCount = Math.min(first.getValue(), partition.getIncompleteReplicas().size());
       if (remainingCount == 0 || !partition.isVoter()) {
         remainingCounts.remove(partition);
       } else {

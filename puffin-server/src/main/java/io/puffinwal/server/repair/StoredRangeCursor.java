@@ -1,10 +1,10 @@
 package io.puffinwal.server.repair;
 
+import io.puffinwal.protocol.QuorumLogId;
 import io.puffinwal.protocol.message.CheckRanges;
 import io.puffinwal.server.replica.Partition;
 import io.puffinwal.server.replica.Replica;
 import io.puffinwal.storage.StoredLog;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -13,34 +13,34 @@ import org.jspecify.annotations.Nullable;
 final class StoredRangeCursor {
   private static final int MAX_STEPS_PER_PAGE = 256;
 
-  private final ArrayDeque<Replica> remainingReplicas;
+  private final Partition partition;
 
-  /** The first index of the first remaining replica that has not been listed. */
-  private long nextIndex;
+  /** The last replica whose ranges have all been listed. */
+  private @Nullable QuorumLogId listedId;
+
+  /** The last range that has been listed. */
+  private CheckRanges.@Nullable Range lastRange;
 
   StoredRangeCursor(Partition partition) {
-    remainingReplicas = new ArrayDeque<>(partition.getReplicasAfter(null));
+    this.partition = partition;
   }
 
   boolean hasNextPage() {
-    return !remainingReplicas.isEmpty();
+    return !partition.getReplicasAfter(listedId).isEmpty();
   }
 
   /** Returns the next ranges. A page may be empty although further ones follow. */
   List<CheckRanges.Range> takePage() {
     List<CheckRanges.Range> ranges = new ArrayList<>();
     for (int stepCount = 0; stepCount < MAX_STEPS_PER_PAGE && hasNextPage(); stepCount++) {
-      Replica replica = remainingReplicas.getFirst();
-      CheckRanges.Range range =
-          replica.isRemoved() || replica.getId().isMetadataLog()
-              ? null
-              : findRange(replica.getLog(), nextIndex);
-      if (range == null) {
-        remainingReplicas.removeFirst();
-        nextIndex = 0;
+      Replica replica = partition.getReplicasAfter(listedId).iterator().next();
+      QuorumLogId id = replica.getId();
+      long startIndex = lastRange != null && lastRange.id().equals(id) ? lastRange.endIndex() : 0;
+      lastRange = id.isMetadataLog() ? null : findRange(replica.getLog(), startIndex);
+      if (lastRange == null) {
+        listedId = id;
       } else {
-        nextIndex = range.endIndex();
-        ranges.add(range);
+        ranges.add(lastRange);
       }
     }
     return ranges;

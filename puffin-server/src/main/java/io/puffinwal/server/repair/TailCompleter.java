@@ -25,12 +25,12 @@ import io.puffinwal.server.replica.ReplicaRules;
 import io.puffinwal.server.replica.ReplicaTable;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.WeakHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,6 +50,23 @@ final class TailCompleter {
 
   private record BlockedTail(ReplicaState state, long generation) {}
 
+  /** What is known of a tail that a relay has failed to commit. */
+  private final class StalledTail {
+    final Backoff recoveryBackoff = new Backoff(minRecoveryDelay, MAX_RECOVERY_DELAY);
+
+    /**
+     * By zone. A relay's response hides a later position that its voter has not acknowledged.
+     * Repeating a refused recovery would cancel those that the voters with that position have
+     * scheduled.
+     */
+    final Map<Integer, TailRecovery.Refusal> refusals = new HashMap<>(0);
+
+    /** Set if every other voter has refused it. It is relayed again only after a change. */
+    @Nullable BlockedTail blocked;
+
+    boolean isRecoveryScheduled;
+  }
+
   private final NodeContext context;
   private final ReplicaTable table;
   private final Duration minRecoveryDelay;
@@ -58,17 +75,7 @@ final class TailCompleter {
 
   private final ArrayDeque<Candidate> candidates = new ArrayDeque<>();
 
-  /** Tails that every other voter has refused. They are relayed again only after a change. */
-  private final Map<Replica, BlockedTail> blockedTails = new WeakHashMap<>();
-
-  private final Map<Replica, Backoff> recoveryBackoffs = new WeakHashMap<>();
-  private final Set<Replica> scheduledRecoveries = new HashSet<>();
-
-  /**
-   * A relay's response hides a later position that its voter has not acknowledged. Repeating a
-   * refused recovery would cancel those that the voters with that position have scheduled.
-   */
-  private final Map<Replica, Set<TailRecovery.Refusal>> refusals = new WeakHashMap<>();
+  private final Map<Replica, StalledTail> stalledTails = new HashMap<>();
 
   private final ArrayDeque<PartitionDigests> unscannedPartitions = new ArrayDeque<>();
   private int nextBucket;
@@ -142,12 +149,38 @@ final class TailCompleter {
 
   private void checkCandidate(Candidate candidate) {
     Replica replica = candidate.replica;
+    StalledTail stalled = stalledTails.get(replica);
     if (!replica.isRemoved()
         && replica.getState().position().equals(candidate.position)
-        && !new BlockedTail(replica.getState(), replica.getPartition().getGeneration())
-            .equals(blockedTails.get(replica))) {
+        && (stalled == null
+            || !new BlockedTail(replica.getState(), replica.getPartition().getGeneration())
+                .equals(stalled.blocked))) {
       completeTail(replica);
     }
+  }
+
+  private StalledTail getOrCreateStalledTail(Replica replica) {
+    return stalledTails.computeIfAbsent(
+        replica,
+        _ -> {
+          scheduleExpiry(replica);
+          return new StalledTail();
+        });
+  }
+
+  /** An opener or a peer may commit the tail, which this class is not told. */
+  private void scheduleExpiry(Replica replica) {
+    context
+        .loop()
+        .schedule(
+            MAX_RECOVERY_DELAY.toNanos(),
+            () -> {
+              if (!replica.isRemoved() && hasUncommittedTail(replica)) {
+                scheduleExpiry(replica);
+              } else {
+                stalledTails.remove(replica);
+              }
+            });
   }
 
   private void startWaitingCompletions() {
@@ -162,19 +195,20 @@ final class TailCompleter {
 
   /** The delay grows with each attempt, so competing recoveries end however slow the disks are. */
   private void scheduleRecovery(Replica replica, long promise) {
-    if (promise == Long.MAX_VALUE || !scheduledRecoveries.add(replica)) {
+    StalledTail stalled = getOrCreateStalledTail(replica);
+    if (promise == Long.MAX_VALUE || stalled.isRecoveryScheduled) {
       return;
     }
+    stalled.isRecoveryScheduled = true;
     ReplicaState state = replica.getState();
-    Backoff backoff =
-        recoveryBackoffs.computeIfAbsent(
-            replica, _ -> new Backoff(minRecoveryDelay, MAX_RECOVERY_DELAY));
+
     context
         .loop()
         .schedule(
-            minRecoveryDelay.toNanos() + backoff.computeNextDelayNanos(context.loop().getRandom()),
+            minRecoveryDelay.toNanos()
+                + stalled.recoveryBackoff.computeNextDelayNanos(context.loop().getRandom()),
             () -> {
-              scheduledRecoveries.remove(replica);
+              stalled.isRecoveryScheduled = false;
               if (!replica.isRemoved()
                   && replica.getPartition().isServing()
                   && replica.getState().equals(state)) {
@@ -182,8 +216,7 @@ final class TailCompleter {
                         context,
                         replica,
                         promise,
-                        refusal ->
-                            refusals.computeIfAbsent(replica, _ -> new HashSet<>()).add(refusal),
+                        refusal -> stalled.refusals.put(refusal.zoneIndex(), refusal),
                         () -> completeTail(replica))
                     .start();
               }
@@ -315,9 +348,10 @@ final class TailCompleter {
     }
 
     private boolean hasRefusedRecovery(int zoneIndex, long memberId) {
-      return refusals
-          .getOrDefault(replica, Set.of())
-          .contains(new TailRecovery.Refusal(zoneIndex, memberId, state.position()));
+      StalledTail stalled = stalledTails.get(replica);
+      return stalled != null
+          && new TailRecovery.Refusal(zoneIndex, memberId, state.position())
+              .equals(stalled.refusals.get(zoneIndex));
     }
 
     private void finish() {
@@ -326,7 +360,7 @@ final class TailCompleter {
       }
       isFinished = true;
       if (!isRetryable && !isRecoveryNeeded() && hasUncommittedTail(replica)) {
-        blockedTails.put(replica, new BlockedTail(state, generation));
+        getOrCreateStalledTail(replica).blocked = new BlockedTail(state, generation);
       }
       runningReplicas.remove(replica);
       startWaitingCompletions();

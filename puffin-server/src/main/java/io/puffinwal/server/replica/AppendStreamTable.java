@@ -2,6 +2,7 @@ package io.puffinwal.server.replica;
 
 import io.puffinwal.server.session.Session;
 import io.puffinwal.storage.LiveLogs;
+import it.unimi.dsi.fastutil.objects.ObjectArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
@@ -28,6 +29,10 @@ final class AppendStreamTable {
   private final Map<AppendStream.Key, AppendStream> streamByKey = new HashMap<>();
   private final Map<Session, Set<AppendStream>> streamsBySession = new HashMap<>();
   private final SequencedSet<ResolvedFrame> uncommittedFrames = new LinkedHashSet<>();
+
+  /** By {@link LiveLogs#getRow}. A lookup by id would cost six more cache misses. */
+  private final ObjectArrayList<@Nullable Replica> replicasByRow = new ObjectArrayList<>();
+
   private int uncommittedWeight;
 
   AppendStreamTable(NodeContext context) {
@@ -54,11 +59,29 @@ final class AppendStreamTable {
         streamByKey.put(stream.key, stream);
         streamsBySession.computeIfAbsent(stream.key.session(), this::registerSession).add(stream);
       }
-      stream.addBinding(slot, replica, context.store().getLiveLogs().getHandle(replica.getLog()));
+      long handle = context.store().getLiveLogs().getHandle(replica.getLog());
+      replica.handle = handle;
+      replicasByRow.size(Math.max(replicasByRow.size(), LiveLogs.getRow(handle) + 1));
+      replicasByRow.set(LiveLogs.getRow(handle), replica);
+      stream.addBinding(slot, replica, handle);
     }
   }
 
-  void unbindReplica(Replica replica) {
+  /** Returns the replica of a handle that a slot has had, unless it has been removed. */
+  @Nullable Replica findReplica(long handle) {
+    Replica replica =
+        handle == LiveLogs.NO_HANDLE ? null : replicasByRow.get(LiveLogs.getRow(handle));
+    return replica != null && replica.handle == handle ? replica : null;
+  }
+
+  void removeReplica(Replica replica) {
+    unbindReplica(replica);
+    if (replica.handle != LiveLogs.NO_HANDLE) {
+      replicasByRow.set(LiveLogs.getRow(replica.handle), null);
+    }
+  }
+
+  private void unbindReplica(Replica replica) {
     AppendStream stream = replica.boundWriter == null ? null : replica.boundWriter.stream;
     if (stream != null) {
       stream.removeBinding(replica);

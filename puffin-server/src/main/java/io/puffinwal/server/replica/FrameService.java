@@ -13,7 +13,6 @@ import io.puffinwal.server.session.Dispatcher;
 import io.puffinwal.server.session.Session;
 import io.puffinwal.storage.LiveLogs;
 import io.puffinwal.storage.LogStore;
-import io.puffinwal.storage.StoredLog;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.Objects;
@@ -57,7 +56,7 @@ final class FrameService {
   }
 
   void registerHandlers(Dispatcher dispatcher) {
-    table.setRemovalListener(streams::unbindReplica);
+    table.setRemovalListener(streams::removeReplica);
     dispatcher.register(MessageType.BIND_SLOTS, BindSlots.class, this::handleBindSlots);
     dispatcher.register(MessageType.APPEND_FRAME, AppendFrame.class, this::handleFrame);
   }
@@ -116,7 +115,8 @@ final class FrameService {
       }
       if (entry < frame.getEntryCount()) {
 
-        Replica replica = entry < intactEnd ? findReplica(resolved.getHandles()[entry]) : null;
+        Replica replica =
+            entry < intactEnd ? streams.findReplica(resolved.getHandles()[entry]) : null;
         executeEntry(frame, entry, replica, admission, ack);
         if (frame.getRecordCount(entry) == 0) {
           resolved.truncationEntries.add(entry);
@@ -169,28 +169,19 @@ final class FrameService {
       }
     }
     for (int index = 0; index < observedHandles.size(); index++) {
-      Objects.requireNonNull(findReplica(observedHandles.getLong(index))).reportProgress();
+      Objects.requireNonNull(streams.findReplica(observedHandles.getLong(index))).reportProgress();
     }
   }
 
   private void commitTruncations(ResolvedFrame frame) {
     for (int index = 0; index < frame.truncationEntries.size(); index++) {
       int entry = frame.truncationEntries.getInt(index);
-      Replica replica = findReplica(frame.getHandles()[entry]);
+      Replica replica = streams.findReplica(frame.getHandles()[entry]);
       if (replica != null) {
         QuorumLogId id = replica.getId();
         Position commit = Position.ofTruncation(id.epoch(), frame.getEndIndex(entry));
-        table.store(
-            id,
-            replica,
-            ReplicaRules.applyCommit(id, replica.getState(), commit),
-            RecordBatch.createEmpty(0));
+        table.update(replica, own -> ReplicaRules.applyCommit(id, own, commit));
       }
     }
-  }
-
-  private @Nullable Replica findReplica(long handle) {
-    StoredLog log = logs.findLog(handle);
-    return log == null ? null : table.findReplica(log.getId());
   }
 }

@@ -8,6 +8,7 @@ import io.puffinwal.protocol.cluster.Membership;
 import io.puffinwal.runtime.RequestScope;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -116,9 +117,9 @@ public final class Partition {
     return missingRecordCount;
   }
 
-  /** Returns the number of replicas that lack retained records. */
-  public int countIncompleteReplicas() {
-    return incompleteReplicas.size();
+  /** Returns a view of the replicas that lack retained records. */
+  public Collection<Replica> getIncompleteReplicas() {
+    return Collections.unmodifiableSet(incompleteReplicas);
   }
 
   /** Returns each replica that lacks retained records in turn. There must be one. */

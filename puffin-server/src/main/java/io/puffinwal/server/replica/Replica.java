@@ -4,6 +4,7 @@ import io.puffinwal.protocol.Position;
 import io.puffinwal.protocol.QuorumLogId;
 import io.puffinwal.protocol.ReplicaState;
 import io.puffinwal.protocol.message.ReplicaSummary;
+import io.puffinwal.storage.LiveLogs;
 import io.puffinwal.storage.StoredLog;
 import java.util.BitSet;
 import java.util.function.Consumer;
@@ -28,6 +29,9 @@ public final class Replica {
   AppendStream.@Nullable Writer boundWriter;
 
   int boundSlot;
+
+  /** The handle of the live path, from the first binding on. */
+  long handle = LiveLogs.NO_HANDLE;
 
   long exceededLimitBytes;
   boolean isLivePathSuspended;

@@ -320,6 +320,13 @@ public final class ReplicaTable {
     store(id, replica, previous, transition.apply(previous), RecordBatch.createEmpty(0));
   }
 
+  /** Applies {@code transition} to {@code replica}, which must not have been removed. */
+  public void update(Replica replica, UnaryOperator<ReplicaState> transition) {
+    ReplicaState previous = replica.getState();
+    store(
+        replica.getId(), replica, previous, transition.apply(previous), RecordBatch.createEmpty(0));
+  }
+
   /**
    * Stores {@code state} and those of {@code records} that it retains. Returns the replica, or null
    * if there was none and there is nothing to store.
@@ -342,7 +349,7 @@ public final class ReplicaTable {
       return existing;
     }
     Replica replica = existing != null ? existing : register(store.createLog(id));
-    if (!state.isPositionAcknowledged() && replica.getPartition().isVoter()) {
+    if (existing != null && !state.isPositionAcknowledged() && replica.getPartition().isVoter()) {
       replica.earlierAcknowledged = replica.getAcknowledged();
     }
     if (records.count() == 0 && differsOnlyInCommit(previous, state)) {

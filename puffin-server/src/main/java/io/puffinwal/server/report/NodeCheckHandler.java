@@ -59,13 +59,12 @@ public record NodeCheckHandler(
   }
 
   private static boolean hasUnreadableTail(Partition partition) {
-    return partition.getMissingRecordCount() > 0
-        && partition.getReplicasAfter(null).stream()
-            .map(Replica::getLog)
-            .anyMatch(
-                log ->
-                    log.findUnreadableIndex(log.getState().commit().end())
-                        < log.getState().position().end());
+    return partition.getIncompleteReplicas().stream()
+        .map(Replica::getLog)
+        .anyMatch(
+            log ->
+                log.findUnreadableIndex(log.getState().commit().end())
+                    < log.getState().position().end());
   }
 
   private boolean hasUnreadablePage(Partition partition) {
