@@ -53,7 +53,7 @@ final class ConsumerHandle implements LogConsumer, LoopGate.PendingCall, Watcher
   private final long consumerId;
   private final RegistrationCheck registration;
   private final CursorWriter cursors;
-  private final PageBuffer buffer;
+  private final PendingPages buffer;
   private final PrefixFollower follower;
   private final Set<Scope> operations = new LinkedHashSet<>();
 
@@ -78,7 +78,7 @@ final class ConsumerHandle implements LogConsumer, LoopGate.PendingCall, Watcher
     ClientSettings settings = cluster.getSettings();
     long bufferBytes =
         Math.min(settings.totalReadAheadBytes(), READ_AHEAD_MULTIPLIER * settings.readAheadBytes());
-    buffer = new PageBuffer(bufferBytes, () -> gate.tryExecute(this::deliverPages));
+    buffer = new PendingPages(bufferBytes, () -> gate.tryExecute(this::deliverPages));
     follower =
         new PrefixFollower(
             reader, gate, readScope, consumer, registration, format2Cursors, cursors, buffer);

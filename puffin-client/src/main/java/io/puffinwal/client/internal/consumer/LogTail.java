@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 /** One tail of a consumer, which adds its pages to the buffer from the stream's event loop. */
 final class LogTail implements RetainedSubscriber {
   private final String logName;
-  private final PageBuffer buffer;
+  private final PendingPages buffer;
   private final Consumer<Throwable> onEnd;
   private volatile Flow.@Nullable Subscription subscription;
   private volatile boolean isCancelled;
@@ -21,7 +21,7 @@ final class LogTail implements RetainedSubscriber {
   /** Written only by the stream's event loop. */
   private volatile long nextSequence;
 
-  LogTail(String logName, long startSequence, PageBuffer buffer, Consumer<Throwable> onEnd) {
+  LogTail(String logName, long startSequence, PendingPages buffer, Consumer<Throwable> onEnd) {
     this.logName = logName;
     this.buffer = buffer;
     this.onEnd = onEnd;

@@ -34,7 +34,7 @@ final class PrefixFollower implements PartitionWatch.Listener {
   private final RegistrationCheck registration;
   private final Format2Cursors format2Cursors;
   private final CursorWriter cursorWriter;
-  private final PageBuffer buffer;
+  private final PendingPages buffer;
   private final Map<LogName, FollowedLog> logs = new LinkedHashMap<>();
 
   PrefixFollower(
@@ -45,7 +45,7 @@ final class PrefixFollower implements PartitionWatch.Listener {
       RegistrationCheck registration,
       Format2Cursors format2Cursors,
       CursorWriter cursorWriter,
-      PageBuffer buffer) {
+      PendingPages buffer) {
     this.reader = reader;
     this.gate = gate;
     this.scope = scope;

@@ -18,7 +18,7 @@ import java.util.concurrent.Flow;
  * and each turn reserves the size of a full page, so the buffer holds at most about twice its
  * limit.
  */
-final class PageBuffer {
+final class PendingPages {
   /** The approximate heap size of a page or a record, without payloads. */
   private static final int OBJECT_OVERHEAD_BYTES = 64;
 
@@ -33,7 +33,7 @@ final class PageBuffer {
   private long usedBytes;
 
   /** {@code onFirstPage} runs on a stream's thread whenever the buffer stops being empty. */
-  PageBuffer(long limitBytes, Runnable onFirstPage) {
+  PendingPages(long limitBytes, Runnable onFirstPage) {
     this.limitBytes = limitBytes;
     this.onFirstPage = onFirstPage;
   }
