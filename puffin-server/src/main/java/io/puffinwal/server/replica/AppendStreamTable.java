@@ -2,7 +2,7 @@ package io.puffinwal.server.replica;
 
 import io.puffinwal.server.session.Session;
 import io.puffinwal.storage.LiveLogs;
-import it.unimi.dsi.fastutil.objects.ObjectArrayList;
+import it.unimi.dsi.fastutil.objects.ObjectArrays;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
@@ -31,7 +31,7 @@ final class AppendStreamTable {
   private final SequencedSet<ResolvedFrame> uncommittedFrames = new LinkedHashSet<>();
 
   /** By {@link LiveLogs#getRow}. A lookup by id would cost six more cache misses. */
-  private final ObjectArrayList<@Nullable Replica> replicasByRow = new ObjectArrayList<>();
+  private @Nullable Replica[] replicasByRow = new Replica[0];
 
   private int uncommittedWeight;
 
@@ -61,23 +61,22 @@ final class AppendStreamTable {
       }
       long handle = context.store().getLiveLogs().getHandle(replica.getLog());
       replica.handle = handle;
-      replicasByRow.size(Math.max(replicasByRow.size(), LiveLogs.getRow(handle) + 1));
-      replicasByRow.set(LiveLogs.getRow(handle), replica);
+      replicasByRow = ObjectArrays.grow(replicasByRow, LiveLogs.getRow(handle) + 1);
+      replicasByRow[LiveLogs.getRow(handle)] = replica;
       stream.addBinding(slot, replica, handle);
     }
   }
 
   /** Returns the replica of a handle that a slot has had, unless it has been removed. */
   @Nullable Replica findReplica(long handle) {
-    Replica replica =
-        handle == LiveLogs.NO_HANDLE ? null : replicasByRow.get(LiveLogs.getRow(handle));
+    Replica replica = handle == LiveLogs.NO_HANDLE ? null : replicasByRow[LiveLogs.getRow(handle)];
     return replica != null && replica.handle == handle ? replica : null;
   }
 
   void removeReplica(Replica replica) {
     unbindReplica(replica);
     if (replica.handle != LiveLogs.NO_HANDLE) {
-      replicasByRow.set(LiveLogs.getRow(replica.handle), null);
+      replicasByRow[LiveLogs.getRow(replica.handle)] = null;
     }
   }
 
