@@ -34,15 +34,14 @@ import org.jspecify.annotations.Nullable;
 public final class AdminClient {
   static final Duration STATE_TIMEOUT = Duration.ofSeconds(2);
   private static final Duration CHANGE_TIMEOUT = Duration.ofSeconds(8);
-  private static final ChannelListener IGNORING_LISTENER = new ChannelListener() {};
 
   private final EventLoop loop;
   private final Network network;
-  private final List<NodeChannel> endpointChannels = new ArrayList<>();
+
   private final List<String> endpoints;
-  private final boolean isClusterPinned;
+  private final UUID pinnedClusterId;
   private final List<ClusterDiscovery> discoveries = new ArrayList<>();
-  private final EventLoop.Timer ticker;
+
   private @Nullable NodePool pool;
   private @Nullable ClusterState latestState;
 
@@ -59,16 +58,7 @@ public final class AdminClient {
     this.loop = loop;
     this.network = network;
     this.endpoints = endpoints;
-    isClusterPinned = !clusterId.equals(Hello.ANY_CLUSTER);
-    for (String address : endpoints) {
-      endpointChannels.add(
-          new NodeChannel(
-              loop, network, address, clusterId, "", TrafficClass.CONTROL, IGNORING_LISTENER));
-    }
-    List<NodeChannel> channels = endpointChannels;
-    ticker =
-        loop.schedulePeriodically(
-            NodeChannel.TICK, () -> channels.forEach(NodeChannel::advanceTick));
+    pinnedClusterId = clusterId;
   }
 
   /**
@@ -76,37 +66,15 @@ public final class AdminClient {
    * cluster is known, fails if the endpoints disagree about it.
    */
   public void fetchState(Consumer<ClusterState> onSuccess, Consumer<Failure> onFailure) {
-    if (latestState == null && !isClusterPinned) {
-      discoveries.removeIf(ClusterDiscovery::isClosed);
-      discoveries.add(
-          new ClusterDiscovery(
-              loop,
-              network,
-              endpoints,
-              state -> acceptState(state, "An endpoint", onSuccess, onFailure),
-              failures -> onFailure.accept(combineFailures(failures))));
-      return;
-    }
-    List<Failure> failures = new ArrayList<>();
-    List<ClusterState> states = new ArrayList<>();
-    for (NodeChannel channel : endpointChannels) {
-      requestState(
-          channel,
-          new GetClusterState(),
-          STATE_TIMEOUT,
-          state -> {
-            states.add(state);
-            if (states.size() == 1) {
-              onSuccess.accept(state);
-            }
-          },
-          failure -> {
-            failures.add(failure);
-            if (failures.size() == endpointChannels.size()) {
-              onFailure.accept(combineFailures(failures));
-            }
-          });
-    }
+    discoveries.removeIf(ClusterDiscovery::isClosed);
+    discoveries.add(
+        new ClusterDiscovery(
+            loop,
+            network,
+            endpoints,
+            latestState == null ? pinnedClusterId : latestState.clusterId(),
+            state -> acceptState(state, "An endpoint", onSuccess, onFailure),
+            failures -> onFailure.accept(combineFailures(failures))));
   }
 
   /** Collects the reports of all nodes; once more if a node knows newer memberships. */
@@ -231,9 +199,9 @@ public final class AdminClient {
   }
 
   public void close() {
-    ticker.cancel();
+
     discoveries.forEach(ClusterDiscovery::close);
-    endpointChannels.forEach(NodeChannel::close);
+
     if (pool != null) {
       pool.close();
     }
@@ -299,7 +267,7 @@ public final class AdminClient {
     }
     latestState = state;
     if (pool == null) {
-      pool = new NodePool(loop, network, state, IGNORING_LISTENER);
+      pool = new NodePool(loop, network, state, new ChannelListener() {});
     }
     pool.updateState(state);
     return state;

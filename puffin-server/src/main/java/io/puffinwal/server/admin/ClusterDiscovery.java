@@ -3,17 +3,17 @@ package io.puffinwal.server.admin;
 import io.puffinwal.protocol.cluster.ClusterState;
 import io.puffinwal.protocol.message.Failure;
 import io.puffinwal.protocol.message.GetClusterState;
-import io.puffinwal.protocol.message.Hello;
 import io.puffinwal.runtime.EventLoop;
 import io.puffinwal.runtime.Network;
 import io.puffinwal.runtime.rpc.EndpointProbe;
 import io.puffinwal.runtime.rpc.NodeChannel;
 import java.util.List;
+import java.util.UUID;
 import java.util.function.Consumer;
 
 /**
- * One attempt to find the cluster that the endpoints agree on. Calls exactly one callback, unless
- * it is closed first. Used only on its event loop.
+ * One attempt to fetch the state of a known cluster, or of the one that the endpoints agree on.
+ * Calls exactly one callback, unless it is closed first. Used only on its event loop.
  */
 final class ClusterDiscovery {
   private final Consumer<List<Failure>> onFailure;
@@ -25,6 +25,7 @@ final class ClusterDiscovery {
       EventLoop loop,
       Network network,
       List<String> endpoints,
+      UUID clusterId,
       Consumer<ClusterState> onSuccess,
       Consumer<List<Failure>> onFailure) {
     this.onFailure = onFailure;
@@ -34,7 +35,7 @@ final class ClusterDiscovery {
             loop,
             network,
             endpoints,
-            Hello.ANY_CLUSTER,
+            clusterId,
             new GetClusterState(),
             state -> {
               close();
