@@ -34,6 +34,8 @@ tests:
       - {series: 'puffin_logs_at_limit{job="puffin",instance="a1"}', values: 0x80}
       - {series: 'puffin_replica_limit_used_ratio{job="puffin",instance="a1"}', values: 0.1x80}
       - {series: 'puffin_kept_copies{job="puffin",instance="a1"}', values: 0x80}
+      - {series: 'puffin_audit_failing{job="puffin",instance="a1"}', values: 0x80}
+      - {series: 'puffin_audit_lost_entries_total{job="puffin",instance="a1"}', values: 7x80}
       - {series: 'puffin_config_reload_failing{job="puffin",instance="a1"}', values: 0x7 1 0x71}
       - {series: 'puffin_storage_damaged_records_total{job="puffin",instance="a1"}', values: 0x80}
       - {series: 'process_start_time_seconds{job="puffin",instance="a1"}', values: 0x80}
@@ -358,6 +360,19 @@ tests:
         exp_samples:
           - {labels: '{alertname="PuffinConfigReloadFailing"}', value: 1}
           - {labels: '{alertname="PuffinPermissionDenied"}', value: 1}
+  - name: one audit log cannot be written, and another has lost entries
+    interval: 15s
+    input_series:
+      - *up_a1
+      - *member_a1
+      - {series: 'puffin_audit_failing{job="puffin",instance="a1"}', values: 0x7 1x72}
+      - {series: 'puffin_audit_lost_entries_total{job="puffin",instance="b1"}', values: 0x7 900x72}
+    promql_expr_test:
+      - {expr: *ever_fired, eval_time: 1m, exp_samples: []}
+      - expr: *firing
+        eval_time: 4m
+        exp_samples:
+          - {labels: '{alertname="PuffinAuditLogFailing"}', value: 2}
   - name: certificates and ACLs need attention
     interval: 15s
     input_series:

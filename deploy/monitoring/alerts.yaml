@@ -173,6 +173,12 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} cannot use its configuration file, and keeps its previous rules."
           action: Run `puffin cluster health` to see the cause.
+      - alert: PuffinAuditLogFailing
+        expr: puffin_audit_failing == 1 or increase(puffin_audit_lost_entries_total[10m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot write its audit log, or has lost entries."
+          action: Free or repair the volume of `audit.directory`. The node's log names the error.
       - alert: PuffinHistoryKept
         # The range bridges the gaps in the series while the node restarts.
         expr: last_over_time(puffin_kept_copies[5m]) > 0

@@ -44,6 +44,10 @@ class DisasterRecoveryIT extends CommandClusterFixture {
     runner.runSuccessfully(rebuildCommand + " --yes");
     assertClusterRecovers();
     assertThat(runner.runSuccessfully(rebuildCommand).stdout()).contains("nothing was changed");
+    assertThat(
+            openCluster().getNodes().getFirst().dataDirectory().resolve("audit/a1-changes.0.jsonl"))
+        .content()
+        .contains("\"event\":\"rebuild_metadata\",\"principal\":\"");
   }
 
   @Test

@@ -76,6 +76,9 @@ final class RebuildMetadataCommand implements Runnable {
         ZooKeeperMetadataStore metadataStore =
             ZooKeeperMetadataStore.open(
                 zooKeeperOptions.createSettings(connectString), connection.getRuntime())) {
+      metadataStore.auditWritesAs(
+          "rebuild_metadata",
+          Map.of("acceptsFork", acceptsFork, "acceptsUnreachable", acceptsUnreachable));
       MetadataRebuild rebuild = prepareRebuild(connection, metadataStore);
       UUID clusterId = rebuild.getPlan().state().clusterId();
       UUID expectedClusterId = clientOptions.getClusterId().orElse(clusterId);

@@ -3,6 +3,7 @@ package io.puffinwal.cli.fault;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
+import java.nio.file.DirectoryNotEmptyException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
@@ -31,7 +32,11 @@ public final class DataDirectories {
         if (Files.isDirectory(path, LinkOption.NOFOLLOW_LINKS)) {
           deleteContents(path);
         }
-        Files.deleteIfExists(path);
+        try {
+          Files.deleteIfExists(path);
+        } catch (DirectoryNotEmptyException e) {
+          // The running node has created its audit file again.
+        }
       }
     }
   }

@@ -38,6 +38,7 @@ import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -70,6 +71,7 @@ public final class NettyRuntime implements EventLoop, Network, AutoCloseable {
   private final String threadName;
 
   private volatile @Nullable SocketThread bulkThread;
+  private volatile BiConsumer<String, String> refusalListener = (host, cause) -> {};
 
   private NettyRuntime(
       String threadName, @Nullable TlsContexts tls, Consumer<Throwable> onFatalError) {
@@ -226,6 +228,11 @@ public final class NettyRuntime implements EventLoop, Network, AutoCloseable {
   public InetSocketAddress listen(String address, Function<Connection, ConnectionListener> acceptor)
       throws IOException {
     return listen(address, Integer.MAX_VALUE, acceptor);
+  }
+
+  /** Passes the host and the cause of each failed incoming TLS handshake to {@code listener}. */
+  public void setHandshakeRefusalListener(BiConsumer<String, String> listener) {
+    refusalListener = listener;
   }
 
   /**
@@ -389,7 +396,8 @@ public final class NettyRuntime implements EventLoop, Network, AutoCloseable {
     connection.setSocketThread(bulkThread);
     if (tls != null) {
       SslHandler handler = tls.getServerContext().newHandler(ALLOCATOR, helperExecutor);
-      TlsHandshake.startIncoming(channel, handler, acceptor, connection, statistics);
+      TlsHandshake.startIncoming(
+          channel, handler, acceptor, connection, statistics, refusalListener);
     }
     configureChannel(channel, connection);
     if (tls == null) {

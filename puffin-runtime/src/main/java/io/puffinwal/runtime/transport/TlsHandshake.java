@@ -4,7 +4,9 @@ import io.netty.channel.Channel;
 import io.netty.handler.ssl.SslHandler;
 import io.puffinwal.runtime.Connection;
 import io.puffinwal.runtime.ConnectionListener;
+import java.net.InetSocketAddress;
 import java.time.Instant;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import javax.net.ssl.SSLSession;
@@ -55,15 +57,18 @@ final class TlsHandshake {
       SslHandler handler,
       Function<Connection, ConnectionListener> acceptor,
       NettyConnection connection,
-      TransportStatistics statistics) {
-    Object remoteAddress = channel.remoteAddress();
+      TransportStatistics statistics,
+      BiConsumer<String, String> refusalListener) {
+    String host =
+        channel.remoteAddress() instanceof InetSocketAddress address ? address.getHostString() : "";
     Consumer<String> onFailure =
         cause -> {
           // Refused clients retry several times a second; logging backs off exponentially.
           long count = ++statistics.handshakeFailureCount;
           if (count <= 16 || Long.bitCount(count) == 1) {
-            LOG.warn("Refused a connection from {}: {} (count={})", remoteAddress, cause, count);
+            LOG.warn("Refused a connection from {}: {} (count={})", host, cause, count);
           }
+          refusalListener.accept(host, cause);
           connection.closeWithCause(cause);
         };
     channel.pipeline().addLast(new PlaintextRefuser());

@@ -2,6 +2,7 @@ package io.puffinwal.server.config;
 
 import io.puffinwal.runtime.transport.TlsSettings;
 import io.puffinwal.server.access.AccessRule;
+import io.puffinwal.server.audit.AuditLog;
 import io.puffinwal.server.metadata.ZooKeeperSettings;
 import io.puffinwal.server.node.NodeSettings;
 import io.puffinwal.server.usage.RetentionLimits;
@@ -32,6 +33,7 @@ public record NodeConfig(
     @Nullable TlsSettings tls,
     List<AccessRule> accessRules,
     RetentionLimits limits,
+    AuditLog.Settings audit,
     NodeSettings node,
     Duration warmUpDuration,
     ConfigSource source) {}

@@ -5,6 +5,7 @@ import io.puffinwal.protocol.text.Units;
 import io.puffinwal.runtime.transport.Addresses;
 import io.puffinwal.runtime.transport.TlsSettings;
 import io.puffinwal.server.access.AccessRule;
+import io.puffinwal.server.audit.AuditLog;
 import io.puffinwal.server.controller.ControllerSettings;
 import io.puffinwal.server.metadata.ZooKeeperSettings;
 import io.puffinwal.server.node.NodeSettings;
@@ -49,6 +50,8 @@ public final class NodeConfigLoader {
           "tls.nodePrincipalPrefix",
           "access",
           "limits",
+          "audit.directory",
+          "audit.capacity",
           "repair.bytesPerSecond",
           "repair.historyGracePeriod",
           "controller.stallTimeout",
@@ -63,6 +66,7 @@ public final class NodeConfigLoader {
   private static final String DEFAULT_ADMIN_ADDRESS = "127.0.0.1:7401";
 
   public static final long MIN_CAPACITY_BYTES = 64 << 20;
+  private static final long MIN_AUDIT_CAPACITY_BYTES = 512 << 10;
 
   private final ConfigSection root;
 
@@ -119,6 +123,7 @@ public final class NodeConfigLoader {
         tls,
         readAccessRules(tls),
         readLimits(),
+        readAudit(dataDirectory, store),
         readNodeSettings(listenAddress),
         root.findValue("warmUpDuration", Units::parseDuration).orElse(DEFAULT_WARM_UP_DURATION),
         source);
@@ -151,6 +156,19 @@ public final class NodeConfigLoader {
         defaults.checkpointInterval(),
         defaults.indexFanout(),
         readDuration("storage.scrubInterval", defaults.scrubInterval()));
+  }
+
+  private AuditLog.Settings readAudit(Path dataDirectory, StoreSettings store) {
+    long capacityBytes = readByteSize("audit.capacity", store.capacityBytes() / 100);
+    if (capacityBytes < MIN_AUDIT_CAPACITY_BYTES) {
+      throw root.createError(
+          "audit.capacity", "must be at least " + Units.formatByteSize(MIN_AUDIT_CAPACITY_BYTES));
+    }
+    return new AuditLog.Settings(
+        root.hasKey("audit.directory")
+            ? root.getPath("audit.directory")
+            : dataDirectory.resolve("audit"),
+        capacityBytes);
   }
 
   private ZooKeeperSettings readZooKeeper() {

@@ -9,6 +9,7 @@ import io.puffinwal.server.metadata.ZooKeeperMetadataStore;
 import io.puffinwal.server.metadata.ZooKeeperSettings;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -42,6 +43,7 @@ public final class ClusterBootstrap implements AutoCloseable {
   public ClusterState initializeCluster(List<NodeRegistration> nodes, int partitionCount) {
     ClusterState initialState =
         InitialClusterState.create(UUID.randomUUID(), nodes, partitionCount);
+    metadataStore.auditWritesAs("init_cluster", Map.of("clusterId", initialState.clusterId()));
     return changeState(
         stored -> {
           if (stored.isEmpty()) {
@@ -61,6 +63,7 @@ public final class ClusterBootstrap implements AutoCloseable {
 
   /** Registers a node and returns the new state. Idempotent. */
   public ClusterState registerNode(NodeRegistration node) {
+    metadataStore.auditWritesAs("change_node", Map.of("request", node.toString()));
     return changeState(
         stored -> {
           StoredClusterState base = stored.orElseThrow(this::createUninitializedException);

@@ -1,8 +1,19 @@
 package io.puffinwal.server.metadata;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.puffinwal.runtime.transport.TlsFiles;
+import io.puffinwal.runtime.transport.TlsMaterial;
+import io.puffinwal.server.audit.AuditEntry;
+import io.puffinwal.server.audit.AuditLog;
 import io.puffinwal.server.metadata.EnsembleMonitor.ServerStatus;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -14,6 +25,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import javax.net.ssl.SSLContext;
 import org.apache.curator.framework.CuratorFramework;
 import org.apache.curator.framework.CuratorFrameworkFactory;
@@ -68,6 +80,7 @@ public final class ZooKeeperMetadataStore implements MetadataStore, AutoCloseabl
   private volatile @Nullable EnsembleMonitor monitor;
 
   private volatile @Nullable Stat lastClusterStat;
+  private volatile Supplier<Map<String, byte[]>> commandEntry = Map::of;
   private volatile boolean isAclPending;
   private volatile boolean isAccessDenied;
   private volatile boolean isUnprotected;
@@ -114,6 +127,20 @@ public final class ZooKeeperMetadataStore implements MetadataStore, AutoCloseabl
         .addListener((_, state) -> store.handleConnectionState(state));
     store.curator.start();
     return store;
+  }
+
+  /**
+   * Audits an operator's command that bypasses the nodes: each later write also stores its entry,
+   * in the same transaction, and the nodes copy that to their audit logs.
+   */
+  public void auditWritesAs(String event, Map<String, ?> details) {
+    String principal =
+        tlsFiles == null ? null : TlsMaterial.getPrincipal(tlsFiles.getMaterial().getCertificate());
+    Map<String, Object> allDetails = new HashMap<>(details);
+    allDetails.put("user", System.getProperty("user.name"));
+    var entry = new AuditEntry(event, principal, readHostName(), "ok", allDetails);
+    commandEntry =
+        () -> Map.of(AuditLog.COMMAND_KEY, entry.formatJson(Instant.now()).getBytes(UTF_8));
   }
 
   /** Starts to poll all servers, for {@link #listServerStatuses}. May be called once. */
@@ -322,6 +349,8 @@ public final class ZooKeeperMetadataStore implements MetadataStore, AutoCloseabl
       Map<String, byte[]> otherValueByKey,
       Consumer<WriteResult> callback) {
     CompletableFuture<WriteResult> result = new CompletableFuture<>();
+    Map<String, byte[]> valueByKey = new HashMap<>(commandEntry.get());
+    valueByKey.putAll(otherValueByKey);
     Consumer<Code> onComplete = code -> result.complete(toWriteResult(code, getPath(key)));
     submitRequest(
         result,
@@ -329,7 +358,7 @@ public final class ZooKeeperMetadataStore implements MetadataStore, AutoCloseabl
         callback,
         zooKeeper ->
             new ZnodeCompareAndSet(
-                    zooKeeper, access.getAcl(), key, expected, value, otherValueByKey, onComplete)
+                    zooKeeper, access.getAcl(), key, expected, value, valueByKey, onComplete)
                 .start());
   }
 
@@ -361,6 +390,15 @@ public final class ZooKeeperMetadataStore implements MetadataStore, AutoCloseabl
       // Curator logs the changes of the connection state.
       case BADVERSION, NODEEXISTS, NONODE, NOTEMPTY, CONNECTIONLOSS, SESSIONEXPIRED -> {}
       default -> LOGGER.warn("ZooKeeper request failed: path={} code={}", path, code);
+    }
+  }
+
+  /** Unlike {@code InetAddress.getLocalHost}, this needs no DNS entry. */
+  private static String readHostName() {
+    try {
+      return Files.readString(Path.of("/proc/sys/kernel/hostname")).strip();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 

@@ -7,6 +7,7 @@ import io.puffinwal.protocol.cluster.Release;
 import io.puffinwal.protocol.message.ClientGroup;
 import io.puffinwal.runtime.transport.NettyRuntime;
 import io.puffinwal.runtime.transport.TransportStatistics;
+import io.puffinwal.server.audit.AuditLog;
 import io.puffinwal.server.config.ConfigReloader;
 import io.puffinwal.server.hold.HeldSpace;
 import io.puffinwal.server.lifecycle.KeptCopies;
@@ -28,6 +29,7 @@ public final class NodeCollector {
   private final ZooKeeperMetadataStore zooKeeper;
   private final ConfigReloader reloader;
   private final KeptCopies keptCopies;
+  private final AuditLog auditLog;
 
   public NodeCollector(
       NettyRuntime runtime,
@@ -36,7 +38,8 @@ public final class NodeCollector {
       RequestMetrics requests,
       ZooKeeperMetadataStore zooKeeper,
       ConfigReloader reloader,
-      KeptCopies keptCopies) {
+      KeptCopies keptCopies,
+      AuditLog auditLog) {
     this.runtime = runtime;
     this.store = store;
     this.node = node;
@@ -44,6 +47,7 @@ public final class NodeCollector {
     this.zooKeeper = zooKeeper;
     this.reloader = reloader;
     this.keptCopies = keptCopies;
+    this.auditLog = auditLog;
   }
 
   /** Returns immutable snapshots. Those of the cluster and repair are absent until it serves. */
@@ -68,6 +72,12 @@ public final class NodeCollector {
         "kept_copies",
         "Copies of the data directory that await an operator",
         keptCopies.listPaths().size());
+    builder.addGauge(
+        "audit_failing", "1 while the audit log cannot be written", auditLog.isFailing() ? 1 : 0);
+    builder.addCounter(
+        "audit_lost_entries",
+        "Audit entries that exceeded the queue",
+        auditLog.getLostEntryCount());
     NodeGauges gauges = node.getGauges();
     if (gauges != null) {
       collectQueues(builder, gauges);

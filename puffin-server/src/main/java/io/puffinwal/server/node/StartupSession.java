@@ -8,6 +8,7 @@ import io.puffinwal.runtime.ConnectionListener;
 import io.puffinwal.runtime.EventLoop;
 import io.puffinwal.server.access.AccessPolicy;
 import io.puffinwal.server.lifecycle.NodeStartup;
+import io.puffinwal.server.session.SessionAudit;
 import java.time.Duration;
 import java.util.function.Supplier;
 
@@ -21,6 +22,7 @@ final class StartupSession implements ConnectionListener {
   private final Connection connection;
   private final Supplier<AccessPolicy> accessPolicy;
   private final NodeStartup startup;
+  private final SessionAudit audit;
   private final EventLoop.Timer closeTimer;
   private boolean hasAnswered;
 
@@ -28,7 +30,9 @@ final class StartupSession implements ConnectionListener {
       EventLoop loop,
       Supplier<AccessPolicy> accessPolicy,
       NodeStartup startup,
-      Connection connection) {
+      Connection connection,
+      SessionAudit audit) {
+    this.audit = audit;
     this.connection = connection;
     this.startup = startup;
     this.accessPolicy = accessPolicy;
@@ -63,6 +67,7 @@ final class StartupSession implements ConnectionListener {
   }
 
   private void refuseConnection(Failure failure) {
+    audit.recordResponse(0, failure);
     connection.send(0, failure);
     connection.close();
   }

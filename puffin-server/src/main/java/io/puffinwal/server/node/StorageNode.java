@@ -13,6 +13,7 @@ import io.puffinwal.runtime.rpc.ChannelListener;
 import io.puffinwal.runtime.rpc.NodeChannel;
 import io.puffinwal.runtime.rpc.NodePool;
 import io.puffinwal.server.access.AccessPolicy;
+import io.puffinwal.server.audit.AuditEntry;
 import io.puffinwal.server.controller.ControlPlane;
 import io.puffinwal.server.hold.CursorService;
 import io.puffinwal.server.hold.RecordReleaser;
@@ -34,6 +35,7 @@ import io.puffinwal.server.replica.ReplicaService;
 import io.puffinwal.server.replica.ReplicaTable;
 import io.puffinwal.server.report.NodeCheckHandler;
 import io.puffinwal.server.session.Dispatcher;
+import io.puffinwal.server.session.SessionAudit;
 import io.puffinwal.server.session.SessionBudget;
 import io.puffinwal.server.session.SessionLimits;
 import io.puffinwal.server.session.SessionManager;
@@ -45,6 +47,7 @@ import io.puffinwal.storage.StoredLog;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -78,6 +81,7 @@ public final class StorageNode {
   private @Nullable Services services;
   private BooleanSupplier isActiveController = () -> false;
   private Supplier<SecurityFindings> securityFindings = () -> SecurityFindings.NONE;
+  private Consumer<AuditEntry> auditLog = _ -> {};
   private AccessPolicy accessPolicy;
   private RetentionLimits retentionLimits = RetentionLimits.NONE;
   private boolean isWarmingUp;
@@ -143,6 +147,11 @@ public final class StorageNode {
     this.securityFindings = securityFindings;
   }
 
+  /** Sets the destination of the audit entries of later connections. It must not block. */
+  public void setAuditLog(Consumer<AuditEntry> auditLog) {
+    this.auditLog = auditLog;
+  }
+
   /** Replaces the environment's policy, for established connections too. */
   public void setAccessPolicy(AccessPolicy accessPolicy) {
     this.accessPolicy = accessPolicy;
@@ -161,11 +170,12 @@ public final class StorageNode {
 
   /** Returns the listener for an incoming connection. */
   public ConnectionListener acceptConnection(Connection connection) {
+    SessionAudit audit = new SessionAudit(auditLog, connection);
     if (services != null) {
-      return services.sessions.acceptConnection(connection);
+      return services.sessions.acceptConnection(connection, audit);
     }
     if (startup != null) {
-      return new StartupSession(environment.loop(), () -> accessPolicy, startup, connection);
+      return new StartupSession(environment.loop(), () -> accessPolicy, startup, connection, audit);
     }
     connection.send(0, Failure.ofUnavailable("the node is starting"));
     connection.close();

@@ -1,5 +1,7 @@
 package io.puffinwal.server.process;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.prometheus.metrics.model.snapshots.MetricSnapshot;
 import io.puffinwal.runtime.transport.NettyRuntime;
 import io.puffinwal.runtime.transport.TlsContexts;
@@ -7,6 +9,8 @@ import io.puffinwal.runtime.transport.TlsSettings;
 import io.puffinwal.server.access.AccessPolicy;
 import io.puffinwal.server.access.AccessRule;
 import io.puffinwal.server.access.RuleAccessPolicy;
+import io.puffinwal.server.audit.AuditEntry;
+import io.puffinwal.server.audit.AuditLog;
 import io.puffinwal.server.config.ConfigFiles;
 import io.puffinwal.server.config.ConfigReloader;
 import io.puffinwal.server.config.NodeConfig;
@@ -30,6 +34,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
@@ -147,6 +152,7 @@ public final class NodeServer implements AutoCloseable {
     resources.push(metadataStore);
     metadataStore.startMonitor();
     JournalStore store = openStore();
+    AuditLog auditLog = openAuditLog(metadataStore);
     RequestMetrics metrics = new RequestMetrics();
     var keptCopies = new KeptDirectories(config.dataDirectory(), runtime);
     StorageNode node =
@@ -160,6 +166,7 @@ public final class NodeServer implements AutoCloseable {
                 config.node(),
                 metrics),
             budget.sessions());
+    node.setAuditLog(auditLog::recordEntry);
     // Binding first keeps a process that cannot serve from superseding one that does.
     runtime.listen(config.listenAddress(), budget.maxSocketCount(), node::acceptConnection);
     ConfigReloader reloader =
@@ -171,7 +178,14 @@ public final class NodeServer implements AutoCloseable {
               new Components(
                   node,
                   new NodeCollector(
-                      runtime, store, node, metrics, metadataStore, reloader, keptCopies));
+                      runtime,
+                      store,
+                      node,
+                      metrics,
+                      metadataStore,
+                      reloader,
+                      keptCopies,
+                      auditLog));
           // The first collection loads classes for 25 ms, which must not delay live requests.
           components.collector.collectMetrics();
           node.setSecurityFindings(
@@ -250,6 +264,19 @@ public final class NodeServer implements AutoCloseable {
               .formatted(config.dataDirectory(), store.getNodeId(), config.nodeId()));
     }
     return store;
+  }
+
+  private AuditLog openAuditLog(ZooKeeperMetadataStore metadataStore) {
+    AuditLog auditLog = new AuditLog(config.audit(), config.nodeId());
+    resources.push(auditLog);
+    metadataStore.watch(
+        AuditLog.COMMAND_KEY, entry -> auditLog.recordCommand(new String(entry.value(), UTF_8)));
+    runtime.setHandshakeRefusalListener(
+        (host, cause) ->
+            auditLog.recordEntry(
+                new AuditEntry(
+                    "connect", null, host, "permission_denied", Map.of("cause", cause))));
+    return auditLog;
   }
 
   private void stopNode(Runnable onStopped) {

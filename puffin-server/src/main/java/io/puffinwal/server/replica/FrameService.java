@@ -32,7 +32,7 @@ final class FrameService {
      * @param replica null if the entry is unbound or corrupt
      */
     @Nullable AppendResponse executeEntry(
-        AppendFrame frame, int entry, @Nullable Replica replica, Result admission);
+        Session session, AppendFrame frame, int entry, @Nullable Replica replica, Result admission);
   }
 
   private final NodeContext context;
@@ -87,7 +87,7 @@ final class FrameService {
       FrameAcknowledger.PendingAck ack = stream.acknowledger.startAck(resolved);
       Result admission =
           table.checkSegmentAdmission(partition, header.confirmedTombstoneGeneration());
-      executeEntries(frame, resolved, admission, ack);
+      executeEntries(session, frame, resolved, admission, ack);
       streams.addUncommittedFrame(resolved);
       ack.releaseHold();
     }
@@ -95,6 +95,7 @@ final class FrameService {
   }
 
   private void executeEntries(
+      Session session,
       AppendFrame frame,
       ResolvedFrame resolved,
       Result admission,
@@ -117,7 +118,7 @@ final class FrameService {
 
         Replica replica =
             entry < intactEnd ? streams.findReplica(resolved.getHandles()[entry]) : null;
-        executeEntry(frame, entry, replica, admission, ack);
+        executeEntry(session, frame, entry, replica, admission, ack);
         if (frame.getRecordCount(entry) == 0) {
           resolved.truncationEntries.add(entry);
         }
@@ -126,6 +127,7 @@ final class FrameService {
   }
 
   private void executeEntry(
+      Session session,
       AppendFrame frame,
       int entry,
       @Nullable Replica replica,
@@ -141,7 +143,7 @@ final class FrameService {
         replica == null || duplicates == null || verifier.canVerify(replica, duplicates);
     AppendResponse refusal =
         requests.executeEntry(
-            frame, entry, isVerifiable ? replica : null, isFull ? Result.FULL : admission);
+            session, frame, entry, isVerifiable ? replica : null, isFull ? Result.FULL : admission);
     if (refusal != null) {
       ack.addRefusal(new FrameAck.Refusal(entry, slot, refusal));
     } else if (replica != null && duplicates != null) {

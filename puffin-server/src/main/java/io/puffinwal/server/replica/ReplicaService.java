@@ -75,11 +75,12 @@ public final class ReplicaService {
 
   /** See {@link FrameService.EntryExecutor}. */
   private @Nullable AppendResponse executeEntry(
-      AppendFrame frame, int entry, @Nullable Replica replica, Result admission) {
+      Session session, AppendFrame frame, int entry, @Nullable Replica replica, Result admission) {
     try {
       if (replica != null) {
         Append append = frame.expandEntry(entry, replica.getId());
-        AppendResponse response = executeAppend(replica, append, admission, /* isLive= */ true);
+        AppendResponse response =
+            executeAppend(session, replica, append, admission, /* isLive= */ true);
         return response.result() == Result.OK ? null : response;
       }
     } catch (InvalidRequestException e) {
@@ -130,6 +131,7 @@ public final class ReplicaService {
     Result result = admission.get();
     AppendResponse response =
         executeAppend(
+            session,
             result == Result.OK ? table.findReplica(append.id()) : null,
             append,
             result,
@@ -154,7 +156,7 @@ public final class ReplicaService {
   private void respondToAppend(
       Session session, long requestId, Append append, Result admission, boolean isLive) {
     Replica replica = admission == Result.OK ? table.findReplica(append.id()) : null;
-    AppendResponse response = executeAppend(replica, append, admission, isLive);
+    AppendResponse response = executeAppend(session, replica, append, admission, isLive);
     if (replica == null && admission == Result.OK) {
       // The append may have created it.
       replica = table.findReplica(append.id());
@@ -167,7 +169,11 @@ public final class ReplicaService {
    * tails use the node's reserve, while it lasts.
    */
   private AppendResponse executeAppend(
-      @Nullable Replica existing, Append append, Result admission, boolean isLive) {
+      Session session,
+      @Nullable Replica existing,
+      Append append,
+      Result admission,
+      boolean isLive) {
     QuorumLogId id = append.id();
     Partition partition = table.getPartition(id.partition());
     if (admission != Result.OK) {
@@ -199,6 +205,7 @@ public final class ReplicaService {
       records = NO_RECORDS;
     }
     Replica replica = table.store(id, existing, previous, state, records);
+    ReplicaAudit.auditAppend(session, append, previous, state);
     metrics.recordAppend(records.count(), records.getSizeBytes());
     countRefusal(result);
     return new AppendResponse(
@@ -249,7 +256,11 @@ public final class ReplicaService {
         requestId,
         seal.id(),
         seal.confirmedTombstoneGeneration(),
-        state -> ReplicaRules.applySeal(state, seal));
+        state -> {
+          ReplicaRules.Transition transition = ReplicaRules.applySeal(state, seal);
+          ReplicaAudit.auditSeal(session, seal, state, transition.result());
+          return transition;
+        });
   }
 
   private void handleTrim(Session session, long requestId, Trim trim) {

@@ -27,6 +27,8 @@ public interface Session {
 
   AccessPolicy.Rights getRights();
 
+  SessionAudit getAudit();
+
   /** Returns true if another node opened the connection. */
   boolean isPeer();
 

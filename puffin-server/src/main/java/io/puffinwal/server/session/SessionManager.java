@@ -100,8 +100,8 @@ public final class SessionManager {
     cluster.getConfirmedState().addListener(this::announceToWriters);
   }
 
-  public ConnectionListener acceptConnection(Connection connection) {
-    ServerSession session = new ServerSession(connection);
+  public ConnectionListener acceptConnection(Connection connection, SessionAudit audit) {
+    ServerSession session = new ServerSession(connection, audit);
     budget.addAccount(session.account);
     return session;
   }
@@ -198,6 +198,7 @@ public final class SessionManager {
   private final class ServerSession implements Session, ConnectionListener {
     private final long id = ++lastSessionId;
     private final SessionAccount account;
+    private final SessionAudit audit;
     private final Map<Long, RequestScope> openRequests = new HashMap<>();
     private final EventLoop.Timer silenceTimer;
     private final List<Runnable> closeListeners = new ArrayList<>();
@@ -210,7 +211,8 @@ public final class SessionManager {
     private boolean isPaused;
     private boolean isClosed;
 
-    ServerSession(Connection connection) {
+    ServerSession(Connection connection, SessionAudit audit) {
+      this.audit = audit;
       this.connection = connection;
       account = new SessionAccount(loop, budget, connection, this::disconnect);
       silenceTimer = loop.schedulePeriodically(SILENCE_CHECK_INTERVAL, this::checkSilence);
@@ -243,7 +245,9 @@ public final class SessionManager {
         account.sendMessage(requestId, new StateNotice(cluster.getConfirmedState().getVersion()));
       } else {
         account.recordRequest();
+        audit.startRequest(requestId, message);
         dispatcher.dispatch(this, requestId, message);
+        audit.finishHandler();
       }
       recordActivity();
       if (!isPaused && mustPause()) {
@@ -304,7 +308,9 @@ public final class SessionManager {
     private void refuse(Failure.Code code, String description) {
       isClosed = true;
       dispatcher.countFailure(code);
-      connection.send(0, new Failure(code, description));
+      Failure failure = new Failure(code, description);
+      audit.recordResponse(0, failure);
+      connection.send(0, failure);
       connection.close();
     }
 
@@ -337,6 +343,7 @@ public final class SessionManager {
     }
 
     void cancelRequest(long requestId) {
+      audit.abandonRequest(requestId);
       RequestScope scope = openRequests.get(requestId);
       if (scope != null) {
         scope.close();
@@ -374,6 +381,7 @@ public final class SessionManager {
       isClosed = true;
       silenceTimer.cancel();
       sessions.remove(this);
+      audit.abandonAllRequests();
       account.close();
       closeListeners.forEach(Runnable::run);
       closeListeners.clear();
@@ -381,6 +389,7 @@ public final class SessionManager {
 
     @Override
     public void respond(long requestId, Message response) {
+      audit.recordResponse(requestId, response);
       if (requestId != 0 && !isClosed) {
         account.sendMessage(requestId, response);
       }
@@ -416,6 +425,11 @@ public final class SessionManager {
     @Override
     public AccessPolicy.Rights getRights() {
       return rights;
+    }
+
+    @Override
+    public SessionAudit getAudit() {
+      return audit;
     }
 
     @Override

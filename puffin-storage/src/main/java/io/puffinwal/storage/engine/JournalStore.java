@@ -108,7 +108,8 @@ public final class JournalStore implements LogStore, AutoCloseable {
       Disk disk, UUID clusterId, String nodeId, StoreSettings settings, RandomGenerator random)
       throws IOException {
     for (String fileName : disk.listFiles().keySet()) {
-      if (!fileName.equals("lost+found")) {
+      // A node's audit log outlives its records.
+      if (!fileName.equals("lost+found") && !fileName.equals("audit")) {
         throw new IOException(
             "Data directory is not empty: file=%s. Only an empty directory can be formatted."
                 .formatted(fileName));

@@ -1,0 +1,90 @@
+package io.puffinwal.server.audit;
+
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.logging.ErrorManager;
+import java.util.logging.FileHandler;
+import java.util.logging.Formatter;
+import java.util.logging.Level;
+import java.util.logging.LogRecord;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The files {@code NAME.0.jsonl}, the newest, to {@code NAME.7.jsonl}. Unlike the {@link
+ * FileHandler} that rotates them, it throws if a write fails. Not thread-safe.
+ */
+final class RotatingFile implements AutoCloseable {
+  private static final int FILE_COUNT = 8;
+
+  private final Path directory;
+  private final String name;
+  private final long capacityBytes;
+  private @Nullable FileHandler handler;
+  private @Nullable Exception failure;
+
+  RotatingFile(Path directory, String name, long capacityBytes) {
+    this.directory = directory;
+    this.name = name;
+    this.capacityBytes = capacityBytes;
+  }
+
+  /** Hands {@code line} to the operating system. May be repeated after a failure. */
+  void appendLine(String line) throws IOException {
+    Path newestFile = directory.resolve(name + ".0.jsonl");
+    if (handler == null || failure != null || !Files.exists(newestFile)) {
+      close();
+      Files.createDirectories(directory);
+      removePartialLine(newestFile);
+      handler = openHandler();
+      failure = null;
+    }
+    handler.publish(new LogRecord(Level.INFO, line));
+    if (failure != null) {
+      throw new IOException(newestFile + ": " + failure.getMessage(), failure);
+    }
+  }
+
+  @Override
+  public void close() {
+    if (handler != null) {
+      handler.close();
+      handler = null;
+    }
+  }
+
+  /** A full disk or a power loss leaves one, and the next line would continue it. */
+  private static void removePartialLine(Path path) throws IOException {
+    try (var file = new RandomAccessFile(path.toFile(), "rw")) {
+      long endOffset = file.length();
+      for (; endOffset > 0; endOffset--) {
+        file.seek(endOffset - 1);
+        if (file.read() == '\n') {
+          break;
+        }
+      }
+      file.setLength(endOffset);
+    }
+  }
+
+  private FileHandler openHandler() throws IOException {
+    String pattern = directory.resolve(name).toString().replace("%", "%%") + ".%g.jsonl";
+    var opened = new FileHandler(pattern, capacityBytes / FILE_COUNT, FILE_COUNT, true);
+    opened.setFormatter(
+        new Formatter() {
+          @Override
+          public String format(LogRecord record) {
+            return record.getMessage() + "\n";
+          }
+        });
+    opened.setErrorManager(
+        new ErrorManager() {
+          @Override
+          public synchronized void error(String message, Exception cause, int code) {
+            failure = cause;
+          }
+        });
+    return opened;
+  }
+}
