@@ -21,6 +21,7 @@ NUMBER_FIELDS = {
     "ackedRecordsPerSecond": "acked/s",
     "worstWindowP99Ms": "worstP99",
     "failedCount": "failed",
+    "fencedCount": "fenced",
     "violationCount": "violations",
     "unverifiedLogCount": "unverified",
     "operationFailureCount": "failedOperations",

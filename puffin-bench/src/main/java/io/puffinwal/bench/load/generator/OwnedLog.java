@@ -64,6 +64,10 @@ final class OwnedLog {
     getAccounting(scheduledNanos).recordFailed(scheduledNanos, cause);
   }
 
+  private void recordFenced(long scheduledNanos) {
+    getAccounting(scheduledNanos).recordFenced(scheduledNanos, thread.getNanos());
+  }
+
   int getLogIndex() {
     return logIndex;
   }
@@ -165,8 +169,7 @@ final class OwnedLog {
   void finishLog() {
     if (countPendingRecords() > 0) {
       thread.run.addCount(
-          released ? Counter.FENCED_RECORDS : Counter.TIMED_OUT_RECORDS,
-          countPendingRecords() - unmeasuredInFlightCount);
+          Counter.TIMED_OUT_RECORDS, countPendingRecords() - unmeasuredInFlightCount);
     }
     if (takeover != null) {
       takeover.abandonTakeover();
@@ -306,7 +309,7 @@ final class OwnedLog {
     if (append.scheduledNanos == UNMEASURED) {
       unmeasuredInFlightCount--;
     } else if (isFencingExpected()) {
-      recordFailed(append.scheduledNanos, Counter.FENCED_RECORDS);
+      recordFenced(append.scheduledNanos);
     } else {
       getAccounting(append.scheduledNanos).recordFailed(append.scheduledNanos);
       thread.run.reportFailure(Counter.ERROR_RECORDS, "append", logIndex, cause);
@@ -323,7 +326,7 @@ final class OwnedLog {
       return;
     }
     while (session.failed && backlog != null && !backlog.isEmpty()) {
-      recordFailed(backlog.dequeueLong(), Counter.FENCED_RECORDS);
+      recordFenced(backlog.dequeueLong());
     }
     if (nextMove.kind() == Move.Kind.GRACEFUL && countPendingRecords() == 0) {
       closed = true;

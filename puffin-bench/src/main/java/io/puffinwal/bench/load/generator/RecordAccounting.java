@@ -7,7 +7,7 @@ import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 
 /**
  * Gives each scheduled record of one class exactly one latency: its measured latency if it is
- * acknowledged, and infinity otherwise. Confined to one generator thread.
+ * acknowledged or fenced, and infinity otherwise. Confined to one generator thread.
  */
 final class RecordAccounting {
   private static final long NANOS_PER_SECOND = 1_000_000_000;
@@ -28,6 +28,13 @@ final class RecordAccounting {
   void recordAcknowledged(long scheduledNanos, long ackedNanos, int byteCount) {
     addPending(scheduledNanos, -1);
     buffer.recordAcknowledgement(latency, scheduledNanos, ackedNanos, byteCount);
+  }
+
+  /** A planned takeover is no failure, but the wait until the writer learned of it counts. */
+  void recordFenced(long scheduledNanos, long fencedNanos) {
+    addPending(scheduledNanos, -1);
+    buffer.recordLatency(latency, scheduledNanos, fencedNanos);
+    buffer.addCount(Counter.FENCED_RECORDS, scheduledNanos, 1);
   }
 
   /** The caller counts the cause. */

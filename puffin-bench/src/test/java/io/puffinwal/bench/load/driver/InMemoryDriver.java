@@ -27,6 +27,8 @@ public final class InMemoryDriver implements LogDriver {
     REFUSE_APPENDS,
     /** Never completes an append. */
     STALL_APPENDS,
+    /** Completes no append of the first epoch, and fails them when the log is opened again. */
+    STALL_UNTIL_FENCED,
     /** Fails the appends of the first epoch from sequence 1. */
     FAIL_FIRST_WRITER,
     /** Like {@link #FAIL_FIRST_WRITER}, and reports sequence 0 after the first failure. */
@@ -38,6 +40,7 @@ public final class InMemoryDriver implements LogDriver {
   private static final class StoredLog {
     final List<byte[]> records = new ArrayList<>();
     final Map<CompletableFuture<Void>, RecordSink> followers = new HashMap<>();
+    final List<LogOwner.AppendListener> stalledAppends = new ArrayList<>();
     long epoch;
     long startSequence;
 
@@ -74,6 +77,9 @@ public final class InMemoryDriver implements LogDriver {
     if (fault == Fault.LOSE_TAIL_ON_TAKEOVER) {
       log.dropLastRecord();
     }
+    log.stalledAppends.forEach(
+        listener -> listener.onFailed(new IllegalStateException("fenced"), true));
+    log.stalledAppends.clear();
     return CompletableFuture.completedFuture(new Owner(log, ++log.epoch, log.getRange()));
   }
 
@@ -158,6 +164,8 @@ public final class InMemoryDriver implements LogDriver {
         } else if (log.epoch != epoch
             || (fault == Fault.FAIL_FIRST_WRITER && isAfterFirstRecord())) {
           listener.onFailed(new IllegalStateException("fenced"), true);
+        } else if (fault == Fault.STALL_UNTIL_FENCED && epoch == 1) {
+          log.stalledAppends.add(listener);
         } else if (fault != Fault.STALL_APPENDS) {
           storeRecord(Arrays.copyOf(payload, length));
           listener.onCommitted(nextSequence++);

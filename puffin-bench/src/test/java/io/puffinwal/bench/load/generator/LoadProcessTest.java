@@ -110,6 +110,18 @@ class LoadProcessTest {
   }
 
   @Test
+  void measuresFencedRecordUntilItsFailure() throws Exception {
+    Summary summary =
+        runWorkload(Fault.STALL_UNTIL_FENCED, 2, "massTakeovers=[{at: 500ms, logFraction: 1}]");
+
+    assertThat(summary.fencedCount()).isPositive();
+    assertThat(summary.failedCount()).isZero();
+    assertThat(summary.latencyMs().max()).isFinite();
+    assertThat(summary.latencyMs().count())
+        .isEqualTo(summary.totals().getOrDefault("acked_records", 0L) + summary.fencedCount());
+  }
+
+  @Test
   void closedLoopContinuesAfterRefusal() throws Exception {
     // A generator that is descheduled for the whole run does not reach the first refusal.
     Summary summary;
