@@ -92,7 +92,7 @@ class AuditLogIT extends CommandClusterFixture {
             "open permission_denied reader 127.0.0.1 ledger/1",
             "change_node permission_denied reader 127.0.0.1",
             "connect permission_denied stranger 127.0.0.1",
-            "connect permission_denied null 127.0.0.1");
+            "connect handshake_failed null 127.0.0.1");
   }
 
   @Test

@@ -3,6 +3,7 @@ package io.puffinwal.server.audit;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * The audit log of one node. Denials have their own queue and files, so that a client without
@@ -11,6 +12,9 @@ import java.util.Map;
 public final class AuditLog implements AutoCloseable {
   /** The key of the metadata store that holds the entry of the last command that wrote to it. */
   public static final String COMMAND_KEY = "last-command";
+
+  private static final Set<String> DENIAL_RESULTS =
+      Set.of("permission_denied", "invalid_request", "handshake_failed");
 
   /** Where the files are, and the most space that they use together. */
   public record Settings(Path directory, long capacityBytes) {}
@@ -30,14 +34,13 @@ public final class AuditLog implements AutoCloseable {
 
   public void recordEntry(AuditEntry entry) {
     Instant time = Instant.now();
-    boolean isDenial =
-        entry.result().equals("permission_denied") || entry.result().equals("invalid_request");
-    (isDenial ? denials : changes).queueLine(() -> entry.formatJson(time));
+    (DENIAL_RESULTS.contains(entry.result()) ? denials : changes)
+        .queueLine(() -> AuditFormat.formatLine(entry, time));
   }
 
   /** Copies the value of {@link #COMMAND_KEY}, which is empty or formatted already. */
   public void recordCommand(String value) {
-    value.lines().forEach(line -> changes.queueLine(() -> line));
+    changes.queueLine(() -> value);
   }
 
   public long getLostEntryCount() {

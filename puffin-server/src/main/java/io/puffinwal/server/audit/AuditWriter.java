@@ -55,7 +55,7 @@ final class AuditWriter {
   /** Writes the queued lines. A failing or blocked destination only delays the return. */
   void stopWriting() throws InterruptedException {
     isStopping = true;
-    // An empty line only wakes the thread.
+    // An empty text only wakes the thread.
     var _ = queue.offer(() -> "");
     if (!thread.join(RETRY_DELAY.multipliedBy(2)) || isFailing) {
       LOGGER.error("The audit log lacks its last entries: queuedEntryCount={}", queue.size());
@@ -66,16 +66,17 @@ final class AuditWriter {
     long reportedCount = 0;
     try (file) {
       while (!isStopping || !(isFailing || queue.isEmpty())) {
-        String line = queue.take().get();
-        if (!line.isEmpty()) {
-          writeLine(line);
-        }
+        StringBuilder lines = new StringBuilder();
+        do {
+          lines.append(queue.take().get());
+        } while (lines.length() < RotatingFile.BATCH_BYTES && !queue.isEmpty());
         long newCount = lostEntryCount.get() - reportedCount;
         if (newCount > 0) {
           reportedCount += newCount;
           var entry = new AuditEntry("entries_lost", null, "", "ok", Map.of("count", newCount));
-          writeLine(entry.formatJson(Instant.now()));
+          lines.append(AuditFormat.formatLine(entry, Instant.now()));
         }
+        writeLines(lines.toString());
         if (queue.isEmpty() && !isStopping) {
           Thread.sleep(IDLE_DELAY);
         }
@@ -85,10 +86,10 @@ final class AuditWriter {
     }
   }
 
-  private void writeLine(String line) throws InterruptedException {
+  private void writeLines(String lines) throws InterruptedException {
     do {
       try {
-        file.appendLine(line);
+        file.appendLines(lines);
         isFailing = false;
       } catch (IOException e) {
         if (!isFailing) {

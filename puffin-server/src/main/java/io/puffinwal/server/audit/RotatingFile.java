@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
  * FileHandler} that rotates them, it throws if a write fails. Not thread-safe.
  */
 final class RotatingFile implements AutoCloseable {
+  /** A file has room for one write of about this size beyond the point at which it rotates. */
+  static final int BATCH_BYTES = 8 << 10;
+
   private static final int FILE_COUNT = 8;
 
   private final Path directory;
@@ -30,8 +33,8 @@ final class RotatingFile implements AutoCloseable {
     this.capacityBytes = capacityBytes;
   }
 
-  /** Hands {@code line} to the operating system. May be repeated after a failure. */
-  void appendLine(String line) throws IOException {
+  /** Hands {@code lines} to the operating system. A retry after a failure may repeat some. */
+  void appendLines(String lines) throws IOException {
     Path newestFile = directory.resolve(name + ".0.jsonl");
     if (handler == null || failure != null || !Files.exists(newestFile)) {
       close();
@@ -40,7 +43,7 @@ final class RotatingFile implements AutoCloseable {
       handler = openHandler();
       failure = null;
     }
-    handler.publish(new LogRecord(Level.INFO, line));
+    handler.publish(new LogRecord(Level.INFO, lines));
     if (failure != null) {
       throw new IOException(newestFile + ": " + failure.getMessage(), failure);
     }
@@ -70,12 +73,13 @@ final class RotatingFile implements AutoCloseable {
 
   private FileHandler openHandler() throws IOException {
     String pattern = directory.resolve(name).toString().replace("%", "%%") + ".%g.jsonl";
-    var opened = new FileHandler(pattern, capacityBytes / FILE_COUNT, FILE_COUNT, true);
+    var opened =
+        new FileHandler(pattern, capacityBytes / FILE_COUNT - BATCH_BYTES, FILE_COUNT, true);
     opened.setFormatter(
         new Formatter() {
           @Override
           public String format(LogRecord record) {
-            return record.getMessage() + "\n";
+            return record.getMessage();
           }
         });
     opened.setErrorManager(

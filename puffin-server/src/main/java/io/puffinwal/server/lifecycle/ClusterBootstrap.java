@@ -43,7 +43,8 @@ public final class ClusterBootstrap implements AutoCloseable {
   public ClusterState initializeCluster(List<NodeRegistration> nodes, int partitionCount) {
     ClusterState initialState =
         InitialClusterState.create(UUID.randomUUID(), nodes, partitionCount);
-    metadataStore.auditWritesAs("init_cluster", Map.of("clusterId", initialState.clusterId()));
+    metadataStore.auditWritesAs(
+        "init_cluster", Map.of("clusterId", initialState.clusterId().toString()));
     return changeState(
         stored -> {
           if (stored.isEmpty()) {

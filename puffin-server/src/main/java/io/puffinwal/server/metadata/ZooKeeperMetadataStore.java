@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.puffinwal.runtime.transport.TlsFiles;
 import io.puffinwal.runtime.transport.TlsMaterial;
 import io.puffinwal.server.audit.AuditEntry;
+import io.puffinwal.server.audit.AuditFormat;
 import io.puffinwal.server.audit.AuditLog;
 import io.puffinwal.server.metadata.EnsembleMonitor.ServerStatus;
 import java.io.IOException;
@@ -140,7 +141,9 @@ public final class ZooKeeperMetadataStore implements MetadataStore, AutoCloseabl
     allDetails.put("user", System.getProperty("user.name"));
     var entry = new AuditEntry(event, principal, readHostName(), "ok", allDetails);
     commandEntry =
-        () -> Map.of(AuditLog.COMMAND_KEY, entry.formatJson(Instant.now()).getBytes(UTF_8));
+        () ->
+            Map.of(
+                AuditLog.COMMAND_KEY, AuditFormat.formatLine(entry, Instant.now()).getBytes(UTF_8));
   }
 
   /** Starts to poll all servers, for {@link #listServerStatuses}. May be called once. */

@@ -274,8 +274,7 @@ public final class NodeServer implements AutoCloseable {
     runtime.setHandshakeRefusalListener(
         (host, cause) ->
             auditLog.recordEntry(
-                new AuditEntry(
-                    "connect", null, host, "permission_denied", Map.of("cause", cause))));
+                new AuditEntry("connect", null, host, "handshake_failed", Map.of("cause", cause))));
     return auditLog;
   }
 

@@ -70,8 +70,9 @@ class AuditLogTest {
     }
 
     List<JsonNode> entries = readChanges();
-    assertThat(entries.get(1).get("event").asText()).isEqualTo("entries_lost");
-    assertThat(entries.get(1).get("count").asInt()).isEqualTo(100);
+    assertThat(entries.stream().filter(entry -> entry.get("event").asText().equals("entries_lost")))
+        .singleElement()
+        .satisfies(entry -> assertThat(entry.get("count").asInt()).isEqualTo(100));
     assertThat(entries.stream().filter(entry -> entry.has("log")).count())
         .isEqualTo(entryCount - 100);
   }
