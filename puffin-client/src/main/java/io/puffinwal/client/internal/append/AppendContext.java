@@ -1,6 +1,7 @@
 package io.puffinwal.client.internal.append;
 
 import io.puffinwal.client.internal.cluster.ClusterView;
+import io.puffinwal.client.internal.placement.DelayEstimator;
 import io.puffinwal.client.internal.placement.Placement;
 import java.util.Queue;
 
@@ -12,6 +13,7 @@ import java.util.Queue;
 record AppendContext(
     ClusterView cluster,
     Placement placement,
+    DelayEstimator delays,
     MemoryBudget budget,
     SendBudget sendBudget,
     FlushTrigger trigger,

@@ -3,9 +3,8 @@ package io.puffinwal.client.internal.append;
 import io.puffinwal.client.internal.cluster.ClusterView;
 import io.puffinwal.client.internal.cluster.Route;
 import io.puffinwal.client.internal.cluster.Watcher;
-import io.puffinwal.client.internal.placement.LagMonitor;
+import io.puffinwal.client.internal.placement.DelayEstimator;
 import io.puffinwal.client.internal.placement.Placement;
-import io.puffinwal.client.internal.placement.QuorumWaitMonitor;
 import io.puffinwal.protocol.LogName;
 import io.puffinwal.protocol.message.FrameAck;
 import io.puffinwal.protocol.message.TrafficClass;
@@ -29,8 +28,6 @@ public final class AppendScheduler implements Watcher, SegmentAppender.Scheduler
   private static final int MAX_DIRECT_STREAM_COUNT = 16;
 
   private final ClusterView cluster;
-  private final LagMonitor lagMonitor;
-  private final QuorumWaitMonitor waitMonitor;
   private final FlushTrigger trigger;
   private final AppendContext context;
   private final BacklogScheduler backlogs = new BacklogScheduler();
@@ -43,20 +40,15 @@ public final class AppendScheduler implements Watcher, SegmentAppender.Scheduler
   /** The active streams that may have something to send at the next flush. */
   private final Set<AppendStream> flushedStreams = new LinkedHashSet<>();
 
-  public AppendScheduler(
-      ClusterView cluster,
-      Placement placement,
-      LagMonitor lagMonitor,
-      QuorumWaitMonitor waitMonitor) {
-    this.waitMonitor = waitMonitor;
+  public AppendScheduler(ClusterView cluster, Placement placement, DelayEstimator delays) {
     this.cluster = cluster;
-    this.lagMonitor = lagMonitor;
     trigger = new FlushTrigger(cluster.getLoop(), this::flushStreams);
     MemoryBudget budget = new MemoryBudget(cluster.getSettings().maxPendingBytes());
     context =
         new AppendContext(
             cluster,
             placement,
+            delays,
             budget,
             new SendBudget(budget),
             trigger,
@@ -125,10 +117,9 @@ public final class AppendScheduler implements Watcher, SegmentAppender.Scheduler
     runBacklogListeners();
     // A cancelled reservation or a raised limit frees memory without a commit.
     context.budget().notifyWaitingQueues();
-    lagMonitor.checkSamples();
     // A callback may activate a stream.
     for (AppendStream stream : List.copyOf(activeStreams)) {
-      if (stream.handleTick(lagMonitor, waitMonitor) && !backlogs.hasWaitingLogs(stream)) {
+      if (stream.handleTick() && !backlogs.hasWaitingLogs(stream)) {
         activeStreams.remove(stream);
         flushedStreams.remove(stream);
       }

@@ -4,8 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.puffinwal.client.internal.cluster.ClusterView;
 import io.puffinwal.client.internal.cluster.Route;
-import io.puffinwal.client.internal.placement.LagMonitor;
-import io.puffinwal.client.internal.placement.QuorumWaitMonitor;
+import io.puffinwal.client.internal.placement.DelayEstimator;
 import io.puffinwal.protocol.cluster.Member;
 import io.puffinwal.protocol.cluster.Membership;
 import io.puffinwal.protocol.message.Failure;
@@ -38,7 +37,6 @@ final class AppendStream {
   private final FrameBuilder builder;
   private final FrameWindow window;
   private final StreamSender sender;
-  private final QuorumWaitSampler waitSampler;
   private Membership membership;
 
   /** The zones whose bits in the frames are votes in {@link #membership}. */
@@ -61,7 +59,6 @@ final class AppendStream {
             cluster.getLoop(), context.trigger(), context.sendBudget(), cluster::allocateBuffer);
     window = new FrameWindow(context, builder);
     sender = new StreamSender(cluster, route, streamId, slots, window, voters);
-    waitSampler = new QuorumWaitSampler(route);
   }
 
   Route getRoute() {
@@ -163,8 +160,7 @@ final class AppendStream {
   }
 
   /** Returns true if the stream needs no tick or flush until it is used again. */
-  boolean handleTick(LagMonitor lagMonitor, QuorumWaitMonitor waitMonitor) {
-    waitSampler.reportSamples(waitMonitor);
+  boolean handleTick() {
     // A voter that has fallen silent is no longer awaited.
     settleOldestFrames();
     Frame firstFrame = window.findFirstFrame();
@@ -179,8 +175,13 @@ final class AppendStream {
     }
     sender.sendMissingFrames();
     sender.sendWatermark(/* isForAllVoters= */ true);
+    if (isLeaving()) {
+      isIdle &= slots.requestNextMoves();
+    } else {
+      slots.restartMoves();
+      recordLags();
+    }
     if (!isIdle) {
-      offerLagSamples(lagMonitor);
       return false;
     }
     // A record may have been added just before the builder's frames were withdrawn.
@@ -198,6 +199,7 @@ final class AppendStream {
       boolean isChanged = !member.equals(previous.members().get(zoneIndex));
       if (isChanged && member.memberId() != voter.memberId) {
         setVoterIdentity(zoneIndex, member.memberId(), 0);
+        context.delays().resetDelay(member.nodeId());
       } else {
         setVoterIdentity(zoneIndex, voter.memberId, voter.generation);
       }
@@ -270,14 +272,17 @@ final class AppendStream {
     }
     long receivedNanos = cluster.getLoop().getNanoTime();
     boolean isSample = !frame.isMeasured && ack != null && frame.refusingZones == 0;
-    int partition = route.getPartition();
-    boolean isLeaving = context.placement().chooseDestination(partition) != partition;
-    // After a move, the few remaining frames would hide what caused it.
-    if (isSample && !isLeaving && route.getTrafficClass() == TrafficClass.APPEND) {
-      waitSampler.recordFrame(frame, zoneIndex, receivedNanos);
-    }
-    if (isSample) {
-      recordRoundTrip(receivedNanos - frame.sentNanos, receivedNanos);
+    boolean isLeaving = isLeaving();
+    if (isSample && route.getTrafficClass() == TrafficClass.APPEND) {
+      DelayEstimator delays = context.delays();
+      context.trigger().recordRoundTrip(receivedNanos - frame.sentNanos);
+      delays.recordRoundTrip(receivedNanos - frame.sentNanos, receivedNanos);
+      // After a move, the few remaining frames would hide what caused it.
+      if (!isLeaving) {
+        long firstAckNanos = frame.firstAckNanos - frame.sentNanos;
+        delays.recordQuorumWait(
+            route, zoneIndex, firstAckNanos, receivedNanos - frame.firstAckNanos);
+      }
     }
     // First, so that an append from a callback finds the trigger open.
     window.finishRoundTrip(frame);
@@ -329,11 +334,8 @@ final class AppendStream {
     return isSettled;
   }
 
-  private void recordRoundTrip(long latencyNanos, long nowNanos) {
-    context.trigger().recordRoundTrip(latencyNanos);
-    if (route.getTrafficClass() == TrafficClass.APPEND) {
-      cluster.getReadWindow().recordCommit(latencyNanos, nowNanos);
-    }
+  private boolean isLeaving() {
+    return context.placement().chooseDestination(route.getPartition()) != route.getPartition();
   }
 
   /** Returns the zones whose answer to every frame can be expected soon. */
@@ -407,20 +409,20 @@ final class AppendStream {
     }
   }
 
-  /** Offers a sample for each voter that trails the others. */
-  private void offerLagSamples(LagMonitor monitor) {
+  /** Follows one frame per voter from tick to tick, which adds nothing to the append path. */
+  private void recordLags() {
     // Without a spare voter the quorum follows the slowest one, so compare with the fastest.
     boolean hasSpareVoter = Integer.bitCount(route.getResponsiveZones()) > route.getQuorumSize();
     long[] ends = voters.stream().mapToLong(voter -> voter.answeredEnd).sorted().toArray();
     long expectedEnd = ends[ends.length - (hasSpareVoter ? route.getQuorumSize() : 1)];
     for (int zoneIndex = 0; zoneIndex < voters.size(); zoneIndex++) {
-      NodeChannel channel = route.getChannel(zoneIndex);
       Voter voter = voters.get(zoneIndex);
-      if (channel != null && voter.answeredEnd < expectedEnd) {
-        monitor.offerSample(
-            channel.getNodeId(),
-            () -> voter.answeredEnd >= expectedEnd || route.findZoneIndex(channel) < 0);
+      if (voter.answeredEnd >= voter.expectedEnd) {
+        voter.expectedEnd = expectedEnd;
+        voter.expectedTick = cluster.getTick();
       }
+      String nodeId = membership.members().get(zoneIndex).nodeId();
+      context.delays().recordLag(nodeId, cluster.getTick() - voter.expectedTick);
     }
   }
 
@@ -428,6 +430,7 @@ final class AppendStream {
     Voter voter = voters.get(zoneIndex);
     if (memberId != voter.memberId) {
       window.forEach(frame -> frame.clearAnswers(zoneIndex));
+      voter.expectedEnd = 0;
     }
     voter.memberId = memberId;
     voter.generation = generation;

@@ -158,7 +158,7 @@ public final class SegmentAppender
 
   @Override
   public void requestMove() {
-    if (onDrained == null) {
+    if (onDrained == null && !isClosed && queue.getSentEnd() > segment.startSequence()) {
       cluster.getLoop().execute(segment.onMisplaced());
     }
   }

@@ -3,6 +3,9 @@ package io.puffinwal.client.internal.append;
 import io.puffinwal.protocol.message.AppendResponse;
 import io.puffinwal.protocol.message.BindSlots;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.Collections;
+import java.util.Iterator;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The segments that send on one stream. A slot is never reused. Not thread-safe. */
@@ -17,7 +20,7 @@ final class SlotTable {
     /** Takes the records in flight back, because refusals leave one of them without a quorum. */
     void retryRecords();
 
-    /** Offers the log a move to the preferred partition, in a later task. */
+    /** Offers the log a move in a later task, unless it has appended nothing to this segment. */
     void requestMove();
 
     /** Stops the writer, because no retry can succeed. */
@@ -27,7 +30,11 @@ final class SlotTable {
   /** Bounds the memory that clients and nodes index by slot. */
   private static final int MAX_SLOT_COUNT = 1 << 20;
 
+  /** Spreads the moves of a thousand logs over half a second. */
+  private static final int MOVES_PER_TICK = 100;
+
   private final Int2ObjectOpenHashMap<Handler> handlers = new Int2ObjectOpenHashMap<>();
+  private @Nullable Iterator<Handler> unmovedHandlers;
   private int nextSlot;
 
   boolean isExhausted() {
@@ -45,6 +52,27 @@ final class SlotTable {
 
   void removeHandler(int slot) {
     handlers.remove(slot);
+  }
+
+  /**
+   * Offers the next logs a move, so that those with rare appends need not send one more on the old
+   * path. Returns true once all have had an offer since {@link #restartMoves}.
+   */
+  boolean requestNextMoves() {
+    if (unmovedHandlers == null) {
+      unmovedHandlers = List.copyOf(handlers.values()).iterator();
+    }
+    for (int count = 0; count < MOVES_PER_TICK && unmovedHandlers.hasNext(); count++) {
+      unmovedHandlers.next().requestMove();
+    }
+    if (!unmovedHandlers.hasNext()) {
+      unmovedHandlers = Collections.emptyIterator();
+    }
+    return !unmovedHandlers.hasNext();
+  }
+
+  void restartMoves() {
+    unmovedHandlers = null;
   }
 
   @Nullable Handler findHandler(int slot) {

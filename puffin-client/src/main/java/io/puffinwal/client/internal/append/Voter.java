@@ -28,6 +28,11 @@ final class Voter {
   /** The sequence after the last frame that the voter has answered. */
   long answeredEnd;
 
+  /** Other voters had reached this sequence at {@link #expectedTick}. */
+  long expectedEnd;
+
+  long expectedTick;
+
   /** A reader may wait at the voter for the commit of the frames below this sequence. */
   long subscribedEnd;
 

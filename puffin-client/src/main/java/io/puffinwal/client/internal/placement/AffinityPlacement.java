@@ -7,15 +7,16 @@ import io.puffinwal.client.internal.cluster.Route;
 import io.puffinwal.client.internal.cluster.Watcher;
 import io.puffinwal.client.internal.placement.PartitionRanking.Score;
 import io.puffinwal.protocol.QuorumLogId;
-import io.puffinwal.protocol.cluster.ClusterState;
 import io.puffinwal.protocol.cluster.Member;
 import io.puffinwal.protocol.cluster.NodeInfo;
 import io.puffinwal.protocol.message.DeclareLoad;
 import io.puffinwal.protocol.message.Message;
 import io.puffinwal.protocol.message.NodeLoad;
 import io.puffinwal.protocol.message.TrafficClass;
+import io.puffinwal.runtime.Backoff;
 import io.puffinwal.runtime.rpc.NodeChannel;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -23,6 +24,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -41,40 +43,39 @@ public final class AffinityPlacement implements Placement, Watcher {
   private static final int BASE_KIB_PER_SECOND = 1024;
 
   static final int TICKS_PER_SECOND = (int) (1000 / NodeChannel.TICK.toMillis());
-  private static final int MIN_POLL_INTERVAL_TICKS = TICKS_PER_SECOND;
-  private static final int MAX_POLL_INTERVAL_TICKS = 16 * TICKS_PER_SECOND;
 
   private static final Duration DECLARATION_TIMEOUT = Duration.ofSeconds(1);
   private static final int POLL_STEP_PERCENT = 3;
 
-  /** A node is left if its quorum wait is this multiple of the delay of another one in its zone. */
+  /** A node is left if its delay is this multiple of that of another one in its zone. */
   private static final int SLOWNESS_FACTOR = 2;
 
   private final ClusterView cluster;
-  private final LagMonitor lagMonitor;
-  private final QuorumWaitMonitor waitMonitor;
+  private final DelayEstimator delays;
   private final MoveRules rules = new MoveRules();
-  private final DegradationTimer degradationTimer = new DegradationTimer();
+
+  /**
+   * Overlapping polls unbalance the nodes, so their times are random, and a move does not make them
+   * more frequent (journal/writer-affinity.md).
+   */
+  private final Backoff pollBackoff = new Backoff(Duration.ofSeconds(1), Duration.ofSeconds(16));
+
+  /** The delay of each zone's node at the last poll. */
+  private final long[] polledDelayNanos = new long[Integer.SIZE];
+
   private final Set<String> declaredNodeIds = new LinkedHashSet<>();
   private List<String> reservedNodeIds = List.of();
   private int preferredPartition = -1;
   private long previousPayloadBytes;
   private long measuredKibPerSecond;
-  private int pollIntervalTicks = MIN_POLL_INTERVAL_TICKS;
   private long nextPollTick;
   private long nextDegradedPollTick;
   private int nextPollPercent = PartitionRanking.LOW_SPACE_PERCENT;
-
   private boolean isPolling;
 
-  /** The greatest quorum wait of a node in use at the last poll. */
-  private long polledWaitNanos;
-
-  public AffinityPlacement(
-      ClusterView cluster, LagMonitor lagMonitor, QuorumWaitMonitor waitMonitor) {
+  public AffinityPlacement(ClusterView cluster, DelayEstimator delays) {
     this.cluster = cluster;
-    this.lagMonitor = lagMonitor;
-    this.waitMonitor = waitMonitor;
+    this.delays = delays;
     cluster.addWatcher(this);
   }
 
@@ -83,23 +84,19 @@ public final class AffinityPlacement implements Placement, Watcher {
     if (preferredPartition < 0) {
       preferredPartition = metadataLogId.partition();
       declareLoad();
-      nextPollTick = drawPollTick(pollIntervalTicks);
+      nextPollTick = drawPollTick();
     }
-    Route route = cluster.getAppendRoute(preferredPartition);
-    boolean isUsable = !route.intersectsEveryQuorum(findDegradedZones(preferredPartition));
-    return isUsable ? preferredPartition : chooseDestination(metadataLogId.partition());
+    return isUsable(preferredPartition) ? preferredPartition : metadataLogId.partition();
   }
 
   @Override
   public int chooseDestination(int partition) {
-    if (partition == preferredPartition) {
-      return partition;
-    }
-    int degradedZones = findDegradedZones(preferredPartition);
-    boolean isBetter =
-        Integer.bitCount(degradedZones) <= Integer.bitCount(findDegradedZones(partition))
-            && !cluster.getAppendRoute(preferredPartition).intersectsEveryQuorum(degradedZones);
-    return isBetter ? preferredPartition : partition;
+    boolean isWorthMoving =
+        partition != preferredPartition
+            && isUsable(preferredPartition)
+            && Integer.bitCount(findFailedZones(preferredPartition))
+                <= Integer.bitCount(findFailedZones(partition));
+    return isWorthMoving ? preferredPartition : partition;
   }
 
   @Override
@@ -114,12 +111,11 @@ public final class AffinityPlacement implements Placement, Watcher {
     } else if (!declaredNodeIds.containsAll(listTargets(preferredPartition))) {
       declareLoad();
     }
-    degradationTimer.recordTick(findDegradedZones(preferredPartition));
     rules.recordRestart(isVoterRestarting(), tick);
     boolean isDue =
         tick >= nextPollTick
             || (tick >= nextDegradedPollTick && findSustainedZones() != 0)
-            || findGreatestWaitNanos() > SLOWNESS_FACTOR * polledWaitNanos;
+            || hasDelayGrown();
     if (isDue && !isPolling && hasWriters()) {
       isPolling = true;
       // Processes that start together tick together, and would all choose the same idle nodes.
@@ -148,8 +144,8 @@ public final class AffinityPlacement implements Placement, Watcher {
     return cluster.getCounters().get(Counters.Name.ACTIVE_WRITERS) > 0;
   }
 
-  private int findDegradedZones(int partition) {
-    return findFailedZones(partition) | findZones(partition, this::isSlow);
+  private boolean isUsable(int partition) {
+    return !cluster.getAppendRoute(partition).intersectsEveryQuorum(findFailedZones(partition));
   }
 
   /** Returns the mask of the zones whose voter is silent, missing, down, full or draining. */
@@ -172,8 +168,7 @@ public final class AffinityPlacement implements Placement, Watcher {
 
   private boolean isSlow(String nodeId) {
     NodeInfo node = cluster.getState().nodes().get(nodeId);
-    return lagMonitor.isSlow(nodeId)
-        || (node != null && node.condition() == NodeInfo.Condition.SLOW);
+    return node != null && node.condition() == NodeInfo.Condition.SLOW;
   }
 
   private boolean isWorking(String nodeId) {
@@ -184,15 +179,23 @@ public final class AffinityPlacement implements Placement, Watcher {
         && node.mode() == NodeInfo.Mode.ACTIVE;
   }
 
+  /** Returns the zones that have failed for longer than a stall, or whose node is declared slow. */
   private int findSustainedZones() {
-    return degradationTimer.findSustainedZones() | findZones(preferredPartition, this::isSlow);
+    int delayedZones = findZones(preferredPartition, nodeId -> delays.getDelayNanos(nodeId) > 0);
+    return (delayedZones & findFailedZones(preferredPartition))
+        | findZones(preferredPartition, nodeId -> !isWorking(nodeId) || isSlow(nodeId));
   }
 
-  private long findGreatestWaitNanos() {
-    return cluster.getState().getMembership(preferredPartition).members().stream()
-        .mapToLong(member -> waitMonitor.getWaitNanos(member.nodeId()))
-        .max()
-        .orElseThrow();
+  private boolean hasDelayGrown() {
+    return IntStream.range(0, cluster.getState().zones().size())
+        .anyMatch(
+            zoneIndex ->
+                delays.getDelayNanos(getPreferredNodeId(zoneIndex))
+                    > SLOWNESS_FACTOR * polledDelayNanos[zoneIndex]);
+  }
+
+  private String getPreferredNodeId(int zoneIndex) {
+    return cluster.getState().getMembership(preferredPartition).members().get(zoneIndex).nodeId();
   }
 
   /**
@@ -202,16 +205,17 @@ public final class AffinityPlacement implements Placement, Watcher {
    * @return true if the zone has a much faster node than the one in use
    */
   private boolean removeDelayedNodes(Set<String> nodeIds, int zoneIndex, LoadPoll poll) {
-    ClusterState state = cluster.getState();
-    String currentId = state.getMembership(preferredPartition).members().get(zoneIndex).nodeId();
-    long maxNanos = waitMonitor.getWaitNanos(currentId) / SLOWNESS_FACTOR;
-    Predicate<String> isInZone = nodeId -> state.getZoneIndex(nodeId) == zoneIndex;
+    String currentId = getPreferredNodeId(zoneIndex);
+    polledDelayNanos[zoneIndex] = delays.getDelayNanos(currentId);
+    long maxNanos = polledDelayNanos[zoneIndex] / SLOWNESS_FACTOR;
+    Predicate<String> isInZone = nodeId -> cluster.getState().getZoneIndex(nodeId) == zoneIndex;
     Predicate<String> isFaster =
         nodeId ->
-            Math.max(waitMonitor.getPeakNanos(nodeId), poll.getRoundTripNanos(nodeId)) < maxNanos;
+            Math.max(delays.getPeakDelayNanos(nodeId), poll.getRoundTripNanos(nodeId)) < maxNanos;
     boolean hasFasterNode = nodeIds.stream().anyMatch(isInZone.and(isFaster));
     Predicate<String> wasLeft =
-        nodeId -> !nodeId.equals(currentId) && waitMonitor.getWaitNanos(nodeId) > 0;
+        nodeId ->
+            isWorking(currentId) && !nodeId.equals(currentId) && delays.getDelayNanos(nodeId) > 0;
     nodeIds.removeIf(isInZone.and(hasFasterNode ? isFaster.negate() : wasLeft));
     return hasFasterNode;
   }
@@ -226,12 +230,8 @@ public final class AffinityPlacement implements Placement, Watcher {
     for (int zoneIndex = 0; zoneIndex < cluster.getState().zones().size(); zoneIndex++) {
       slowZones |= removeDelayedNodes(usableLoads.keySet(), zoneIndex, poll) ? 1 << zoneIndex : 0;
     }
-    polledWaitNanos = findGreatestWaitNanos();
-    // Overlapping polls unbalance the nodes, so a move must not make them more frequent
-    // (journal/writer-affinity.md).
-    pollIntervalTicks = Math.min(MAX_POLL_INTERVAL_TICKS, 2 * pollIntervalTicks);
-    nextDegradedPollTick = cluster.getTick() + MIN_POLL_INTERVAL_TICKS;
-    nextPollTick = drawPollTick(pollIntervalTicks);
+    nextDegradedPollTick = cluster.getTick() + TICKS_PER_SECOND;
+    nextPollTick = drawPollTick();
     isPolling = false;
     moveIfWorthwhile(
         new PartitionRanking(cluster.getState(), usableLoads, getOwnKibPerSecond()),
@@ -249,19 +249,22 @@ public final class AffinityPlacement implements Placement, Watcher {
     Score current = ranking.computeScore(preferredPartition);
     Score best = ranking.findBest(firstPartition, partition -> true);
     rules.recordOutage(current, best, tick);
-    int sustainedZones = degradationTimer.findSustainedZones() | slowZones;
+    int sustainedZones = findSustainedZones() | slowZones;
     int failedCount = Integer.bitCount(sustainedZones & findFailedZones(preferredPartition));
     boolean isLimited = slowZones != 0 && best.degradedCount() >= failedCount;
     Score destination = isLimited ? ranking.findBest(firstPartition, limits::permitsMove) : best;
-    MoveRules.Reason reason =
-        rules.evaluatePoll(ranking, current, destination, Integer.bitCount(sustainedZones), tick);
-    if (reason == null) {
-      return;
-    }
-    if (isLimited) {
-      reserveAndMove(destination.partition(), reason, limits);
+    int zoneCount = cluster.getState().zones().size();
+    int degradedCount = Integer.bitCount(sustainedZones);
+    if (!rules.improvesHealth(current, destination, degradedCount, zoneCount, tick)) {
+      if (slowZones != 0) {
+        scheduleRetry();
+      } else if (rules.permitsBalancing(tick) && ranking.improvesBalance(current, best)) {
+        moveTo(best.partition());
+      }
+    } else if (isLimited) {
+      reserveAndMove(destination.partition(), limits);
     } else {
-      moveTo(destination.partition(), reason);
+      leaveDegradedNode(destination.partition());
     }
   }
 
@@ -270,7 +273,7 @@ public final class AffinityPlacement implements Placement, Watcher {
    * {@code limits}. All writers of a slow node poll at about the same time, but a node handles
    * their declarations one at a time.
    */
-  private void reserveAndMove(int partition, MoveRules.Reason reason, LoadLimits limits) {
+  private void reserveAndMove(int partition, LoadLimits limits) {
     isPolling = true;
     reservedNodeIds = limits.listNewNodes(partition);
     declaredNodeIds.addAll(reservedNodeIds);
@@ -282,35 +285,35 @@ public final class AffinityPlacement implements Placement, Watcher {
           isPolling = false;
           reservedNodeIds = List.of();
           if (limits.permitsMove(partition, poll.getLoads())) {
-            moveTo(partition, reason);
+            leaveDegradedNode(partition);
           } else {
-            nextPollTick = Math.min(nextPollTick, drawRetryTick());
+            scheduleRetry();
             declareLoad();
           }
         });
   }
 
-  private void moveTo(int partition, MoveRules.Reason reason) {
-    LOG.debug(
-        "Moving segments to another partition: reason={} from={} to={}",
-        reason,
-        preferredPartition,
-        partition);
-    rules.recordMove(reason, cluster.getTick());
+  /** A delay of the destination then starts a poll, even if it is less than the one left behind. */
+  private void leaveDegradedNode(int partition) {
+    Arrays.fill(polledDelayNanos, 0);
+    moveTo(partition);
+  }
+
+  private void moveTo(int partition) {
+    LOG.debug("Moving segments to another partition: from={} to={}", preferredPartition, partition);
     preferredPartition = partition;
-    degradationTimer.recordTick(0);
     nextPollPercent = PartitionRanking.LOW_SPACE_PERCENT;
     declareLoad();
-    polledWaitNanos = reason == MoveRules.Reason.HEALTH ? 0 : polledWaitNanos;
   }
 
-  private long drawRetryTick() {
-    return drawPollTick(MIN_POLL_INTERVAL_TICKS) + MIN_POLL_INTERVAL_TICKS;
+  private void scheduleRetry() {
+    int jitterTicks = cluster.getLoop().getRandom().nextInt(TICKS_PER_SECOND);
+    nextPollTick = Math.min(nextPollTick, nextDegradedPollTick + jitterTicks);
   }
 
-  /** Random times keep writers from acting on the same poll results. */
-  private long drawPollTick(int intervalTicks) {
-    return cluster.getTick() + 1 + cluster.getLoop().getRandom().nextInt(intervalTicks);
+  private long drawPollTick() {
+    long delayNanos = pollBackoff.computeNextDelayNanos(cluster.getLoop().getRandom());
+    return cluster.getTick() + 1 + delayNanos / NodeChannel.TICK.toNanos();
   }
 
   private void measureLoad() {

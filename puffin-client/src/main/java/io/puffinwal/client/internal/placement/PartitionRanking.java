@@ -51,10 +51,6 @@ final class PartitionRanking {
     this.ownKibPerSecond = ownKibPerSecond;
   }
 
-  int getZoneCount() {
-    return state.zones().size();
-  }
-
   Score computeScore(int partition) {
     Membership membership = state.getMembership(partition);
     int degradedCount = 0;
@@ -91,7 +87,7 @@ final class PartitionRanking {
    */
   boolean improvesBalance(Score current, Score best) {
     double minGain =
-        Math.max(ownKibPerSecond / 2.0, MIN_RELATIVE_GAIN * current.cost / getZoneCount());
+        Math.max(ownKibPerSecond / 2.0, MIN_RELATIVE_GAIN * current.cost / state.zones().size());
     return current.degradedCount == 0
         && best.degradedCount == 0
         && current.cost - best.cost > minGain;

@@ -11,10 +11,9 @@ import io.puffinwal.client.internal.cluster.OperationQueue;
 import io.puffinwal.client.internal.cluster.Scope;
 import io.puffinwal.client.internal.cluster.Watcher;
 import io.puffinwal.client.internal.placement.AffinityPlacement;
+import io.puffinwal.client.internal.placement.DelayEstimator;
 import io.puffinwal.client.internal.placement.HashPlacement;
-import io.puffinwal.client.internal.placement.LagMonitor;
 import io.puffinwal.client.internal.placement.Placement;
-import io.puffinwal.client.internal.placement.QuorumWaitMonitor;
 import io.puffinwal.client.internal.reader.ReadService;
 import io.puffinwal.protocol.LogName;
 import io.puffinwal.runtime.AsyncSemaphore;
@@ -49,16 +48,15 @@ public final class WriteService implements Watcher {
   public WriteService(ClusterView cluster, LoopGate gate, ReadService reads) {
     this.cluster = cluster;
     this.gate = gate;
-    LagMonitor lagMonitor = new LagMonitor(cluster);
-    QuorumWaitMonitor waitMonitor = new QuorumWaitMonitor(cluster);
+    DelayEstimator delays = new DelayEstimator(cluster);
     AsyncSemaphore controlPermits = new AsyncSemaphore(cluster.getLoop(), CONTROL_PERMIT_COUNT);
     opens = new OperationQueue(cluster.getLoop(), controlPermits);
     Placement placement =
         switch (cluster.getSettings().placementPolicy()) {
           case HASH -> new HashPlacement(cluster);
-          case AFFINITY -> new AffinityPlacement(cluster, lagMonitor, waitMonitor);
+          case AFFINITY -> new AffinityPlacement(cluster, delays);
         };
-    scheduler = new AppendScheduler(cluster, placement, lagMonitor, waitMonitor);
+    scheduler = new AppendScheduler(cluster, placement, delays);
     budget = scheduler.getBudget();
     context =
         new WriterContext(
