@@ -15,7 +15,7 @@ import java.util.function.Consumer;
 /**
  * Writes one checkpoint: a snapshot of every log, a few at a time, between the other journal
  * entries. Once both streams and both manifests are durable, it releases the files that no snapshot
- * refers to, and those that a pass had emptied before it started. Nothing else releases files.
+ * refers to, and those that a pass had emptied before it started.
  */
 final class Checkpointer {
 

@@ -4,6 +4,7 @@ import io.puffinwal.protocol.QuorumLogId;
 import io.puffinwal.protocol.ReplicaState;
 import io.puffinwal.storage.LiveLogs;
 import io.puffinwal.storage.index.Extent;
+import io.puffinwal.storage.stream.StreamId;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,6 +16,9 @@ final class LogTable {
 
   final LiveRowTable liveRows = new LiveRowTable();
 
+  /** The lowest journal offset from which records have moved since the last checkpoint began. */
+  long minRelocatedOffset = Long.MAX_VALUE;
+
   // By slot, so that a scan of all logs reads no log's object.
   private final LongArrayList handleBySlot = new LongArrayList();
 
@@ -23,8 +27,11 @@ final class LogTable {
   /** Omits the appends of the live path since the log's last other change. */
   private final LongArrayList endIndexBySlot = new LongArrayList();
 
+  /** The log depends on no journal byte below this offset, now or later. */
+  private final LongArrayList lowOffsetBySlot = new LongArrayList();
+
   private final List<LongArrayList> columns =
-      List.of(handleBySlot, shortLivedUntilNanosBySlot, endIndexBySlot);
+      List.of(handleBySlot, shortLivedUntilNanosBySlot, endIndexBySlot, lowOffsetBySlot);
 
   /** Null during recovery. */
   private @Nullable RetentionEstimator retention;
@@ -77,6 +84,27 @@ final class LogTable {
     return selectedLogs;
   }
 
+  /**
+   * Returns an offset, at most {@code maxOffset}, below which the logs in [startSlot, endSlot)
+   * depend on no journal byte.
+   */
+  long findLowOffset(int startSlot, int endSlot, long maxOffset, long journalEndOffset) {
+    long lowOffset = maxOffset;
+    for (int slot = startSlot; slot < Math.min(endSlot, logs.size()); slot++) {
+      if (lowOffsetBySlot.getLong(slot) < lowOffset) {
+        lowOffset = Math.min(lowOffset, updateLowOffset(logs.get(slot), journalEndOffset));
+      }
+    }
+    return lowOffset;
+  }
+
+  /** Spares {@link #findLowOffset} a visit of {@code log} while another log has older records. */
+  long updateLowOffset(IndexedLog log, long journalEndOffset) {
+    long lowOffset = Math.min(journalEndOffset, log.findLowOffset(StreamId.JOURNAL));
+    lowOffsetBySlot.set(log.slot, lowOffset);
+    return lowOffset;
+  }
+
   /** Ensures that {@link #assignLogNumber} never assigns {@code logNumber}. */
   void reserveLogNumber(long logNumber) {
     nextLogNumber = Math.max(nextLogNumber, logNumber + 1);
@@ -97,6 +125,7 @@ final class LogTable {
     handleBySlot.add(LiveLogs.NO_HANDLE);
 
     endIndexBySlot.add(0);
+    lowOffsetBySlot.add(id.isMetadataLog() ? Long.MAX_VALUE : 0);
     shortLivedUntilNanosBySlot.add(Long.MIN_VALUE);
     if (retention != null) {
       retention.addLog(log);

@@ -11,6 +11,8 @@ import io.puffinwal.storage.journal.JournalWriter;
 import io.puffinwal.storage.stream.DataStream;
 import io.puffinwal.storage.stream.StreamId;
 import io.puffinwal.storage.stream.Streams;
+import java.util.ArrayList;
+import java.util.List;
 
 /** Applies changes of logs to the log table and to the journal. */
 final class LogUpdater {
@@ -54,12 +56,49 @@ final class LogUpdater {
       writeSnapshot(log);
     }
     journal.openBatch();
+    boolean isTrim = state.trimIndex() > log.getStoredStartIndex();
     table.setState(log, state);
+    if (isTrim) {
+      narrowIndex(log);
+    }
     JournalEntries.encodeState(journal.getEntries(), log.number, state);
     if (records.count() > 0 && !state.isDeleted() && !log.isMetadataLog) {
       writeChunks(log, records.slice(state.trimIndex(), state.position().end()));
     }
     log.lastWriteOffset = journal.finishWrites(1);
+  }
+
+  /** A partly trimmed node would otherwise keep the files of its trimmed records. */
+  private void narrowIndex(IndexedLog log) {
+    if (log.getExtentCount() > 0 && log.getExtent(0).isNode()) {
+      Extent node = log.getExtent(0);
+      log.replaceExtents(0, 1, node.withLowOffset(findLowOffset(log, node)));
+    }
+    table.updateLowOffset(log, streams.journal().getEndOffset());
+  }
+
+  /** Returns an offset below which {@code extent} depends on no byte, from the nodes in memory. */
+  private long findLowOffset(IndexedLog log, Extent extent) {
+    if (!extent.isNode()
+        || extent.stream() != StreamId.JOURNAL
+        || extent.offset() < streams.journal().getCachedOffset()) {
+      return extent.getLowOffset();
+    }
+    byte[] content = new byte[extent.length()];
+    streams
+        .journal()
+        .addReads(extent.offset(), content.length, content, 0, true, new ArrayList<>());
+    List<Extent> children =
+        new ReadFindings()
+            .decodeNode(log.getId(), extent, new LoadedExtents(content, List.of()), 0);
+    if (children.isEmpty()) {
+      return extent.getLowOffset();
+    }
+    long lowOffset = findLowOffset(log, children.getFirst());
+    for (Extent child : children.subList(1, children.size())) {
+      lowOffset = Math.min(lowOffset, child.getLowOffset());
+    }
+    return Math.max(lowOffset, extent.getLowOffset());
   }
 
   void writeRemoval(IndexedLog log) {

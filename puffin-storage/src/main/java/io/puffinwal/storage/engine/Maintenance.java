@@ -31,6 +31,7 @@ final class Maintenance {
   private final Compactor compactor;
   private final RunSorter sorter;
   private final SpacePolicy policy;
+  private final PrefixReclaimer reclaimer;
 
   private final DataStream journalStream;
   private final long initialJournalOffset;
@@ -76,6 +77,7 @@ final class Maintenance {
     this.policy = policy;
     compactor = new Compactor(context, policy);
     sorter = new RunSorter(context, policy);
+    reclaimer = new PrefixReclaimer(context, manifestFiles);
 
     journalStream = context.streams().journal();
     initialJournalOffset = journalStream.getEndOffset();
@@ -117,6 +119,7 @@ final class Maintenance {
     if (!isCheckpointing && (isCheckpointRequested || isCheckpointDue())) {
       startCheckpoint();
     }
+    reclaimer.startDueSweep();
     startDuePass();
   }
 
@@ -180,7 +183,7 @@ final class Maintenance {
     wasFullAtCheckpoint = isFull();
     boolean overlapsPass = isCompacting;
     Victims emptiedFiles = compactor.getEmptiedFiles();
-
+    reclaimer.handleCheckpointStart();
     new Checkpointer(
             context,
             manifestFiles,
@@ -202,6 +205,7 @@ final class Maintenance {
 
   private void finishCheckpoint(Checkpointer.Result result) {
     isCheckpointing = false;
+    reclaimer.handleCheckpointEnd();
     policy.setSnapshotBytes(result.snapshotBytes());
     startDuePass();
     // A large trim that followed its log's snapshot need not wait for a group commit or a tick.

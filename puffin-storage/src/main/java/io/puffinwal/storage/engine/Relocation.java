@@ -7,6 +7,7 @@ import io.puffinwal.storage.engine.IndexSnapshot.Entry;
 import io.puffinwal.storage.index.Extent;
 import io.puffinwal.storage.index.StreamRanges;
 import io.puffinwal.storage.stream.DataStream;
+import io.puffinwal.storage.stream.StreamId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -130,6 +131,11 @@ final class Relocation extends IndexSweep {
     }
     if (!snapshot.replacements.isEmpty() && log.findUnreadable(0) != null) {
       context.damageHandler().handleReadable(log);
+    }
+    if (!snapshot.replacements.isEmpty()) {
+      LogTable table = context.table();
+      table.minRelocatedOffset =
+          Math.min(table.minRelocatedOffset, log.findLowOffset(StreamId.JOURNAL));
     }
     for (Extent extent : snapshot.replacements) {
       if (extent.endIndex() > log.getTrimIndex()) {

@@ -56,6 +56,13 @@ public record Extent(
     return isNode() ? ((offset >>> UNIT_SHIFT) - detail) << UNIT_SHIFT : offset;
   }
 
+  /** Returns this node with a subtree that depends on no byte below {@code lowOffset}. */
+  public Extent withLowOffset(long lowOffset) {
+    long unitCount = Math.max(0, (offset >>> UNIT_SHIFT) - (lowOffset >>> UNIT_SHIFT));
+    return new Extent(
+        firstIndex, endIndex, stream, offset, length, level, unitCount, meanRecordBytes);
+  }
+
   /** Returns the offset after the last byte that the extent depends on. */
   public long getEndOffset() {
     return offset + length;

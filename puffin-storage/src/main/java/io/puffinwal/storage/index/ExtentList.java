@@ -40,6 +40,17 @@ public class ExtentList {
     return sum;
   }
 
+  /** Returns the lowest {@link Extent#getLowOffset} in {@code stream}, or Long.MAX_VALUE. */
+  public final long findLowOffset(StreamId stream) {
+    long lowOffset = Long.MAX_VALUE;
+    for (int position = getExtentCount() - 1; position >= 0; position--) {
+      if (getStream(position) == stream) {
+        lowOffset = Math.min(lowOffset, getLowOffset(position));
+      }
+    }
+    return lowOffset;
+  }
+
   /** Returns the first covered index, or Long.MAX_VALUE. */
   public final long getStoredStartIndex() {
     // Pending extents follow all others.
@@ -171,7 +182,7 @@ public class ExtentList {
   }
 
   /** Replaces the positions [from, to); the result must be ascending and disjoint. */
-  final void replaceExtents(int from, int to, Extent... extents) {
+  public final void replaceExtents(int from, int to, Extent... extents) {
     int newTo = from + extents.length;
     prepareModification(size + newTo - to);
     System.arraycopy(words, to * STRIDE, words, newTo * STRIDE, (size - to) * STRIDE);
@@ -201,6 +212,10 @@ public class ExtentList {
 
   final long getOffset(int position) {
     return words[position * STRIDE + 1] >>> 1;
+  }
+
+  final long getLowOffset(int position) {
+    return getLevel(position) == 0 ? getOffset(position) : getExtent(position).getLowOffset();
   }
 
   final StreamId getStream(int position) {

@@ -72,11 +72,7 @@ public final class NodeWriter {
     long lowOffset = Long.MAX_VALUE;
     long recordBytes = 0;
     for (int position = from; position < to; position++) {
-      long childOffset =
-          list.getLevel(position) == 0
-              ? list.getOffset(position)
-              : list.getExtent(position).getLowOffset();
-      lowOffset = Math.min(lowOffset, childOffset);
+      lowOffset = Math.min(lowOffset, list.getLowOffset(position));
       recordBytes += list.getRecordBytes(position);
     }
     long firstIndex = list.getFirstIndex(from);
@@ -85,16 +81,18 @@ public final class NodeWriter {
     long offset = stream.getEndOffset();
     ExtentCodec.encodeNode(id, offset, list, from, to, encodedNode.clear());
     stream.appendBytes(encodedNode, 0, encodedNode.writerIndex());
+    int meanRecordBytes = (int) Math.ceilDiv(recordBytes, endIndex - firstIndex);
     Extent node =
         new Extent(
-            firstIndex,
-            endIndex,
-            streamId,
-            offset,
-            encodedNode.writerIndex(),
-            level,
-            Math.max(0, (offset >>> Extent.UNIT_SHIFT) - (lowOffset >>> Extent.UNIT_SHIFT)),
-            (int) Math.ceilDiv(recordBytes, endIndex - firstIndex));
+                firstIndex,
+                endIndex,
+                streamId,
+                offset,
+                encodedNode.writerIndex(),
+                level,
+                0,
+                meanRecordBytes)
+            .withLowOffset(lowOffset);
     list.replaceExtents(from, to, node);
     return node.getRecordBytes() - recordBytes;
   }

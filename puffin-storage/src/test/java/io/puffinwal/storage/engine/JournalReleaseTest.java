@@ -25,6 +25,20 @@ class JournalReleaseTest {
           400);
 
   @Test
+  void releasesTheFilesOfAPartlyTrimmedNodeWithoutACheckpointOrARead() {
+    fixture = new StoreFixture(1, fixture.settings.withCacheBytes(4 << 20), 400);
+    appendRounds(ROUND_COUNT);
+    fixture.isStalled =
+        (method, arguments) -> method.equals("readBlocking") || arguments.contains("manifest-a");
+
+    trimAllLogs(ROUND_COUNT / 4 + 1);
+    appendRounds(ROUND_COUNT / 4);
+
+    assertThat(fixture.listFiles("journal-")).doesNotContain(FIRST_FILE);
+    assertRecordsSurvivePowerLoss();
+  }
+
+  @Test
   void releasesNothingUntilTheTrimsAreDurable() {
     appendRounds(ROUND_COUNT);
     fixture.isStalled = (_, arguments) -> arguments.contains(Disk.IoClass.JOURNAL);
