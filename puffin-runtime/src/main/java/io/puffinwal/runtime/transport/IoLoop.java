@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * slice of the scheduling groups, so a message waits for at most one. While messages or tasks are
  * left over, they compete with the slices as {@link SchedulingGroup#APPEND}.
  */
-final class IoLoop implements EventLoop {
+class IoLoop implements EventLoop {
   static final long TASK_SLICE_NANOS = 500_000;
   private static final SecureRandom ENTROPY = new SecureRandom();
 
@@ -81,7 +81,7 @@ final class IoLoop implements EventLoop {
     return nettyLoop;
   }
 
-  boolean isCurrentThread() {
+  public boolean isLoopThread() {
     return nettyLoop.inEventLoop();
   }
 
@@ -114,7 +114,7 @@ final class IoLoop implements EventLoop {
       return;
     }
     tasks.offer(task);
-    if (isWakeupRequired.get() && !isCurrentThread() && isWakeupRequired.getAndSet(false)) {
+    if (isWakeupRequired.get() && !isLoopThread() && isWakeupRequired.getAndSet(false)) {
       nettyLoop.wakeup();
     }
   }
@@ -161,8 +161,11 @@ final class IoLoop implements EventLoop {
     }
   }
 
-  /** Stops at once and discards unsent messages, which may stem from a corrupt state. */
-  void reportFatalError(Throwable cause) {
+  /**
+   * Stops at once and discards unsent messages, which may stem from a corrupt state. Must be called
+   * on the loop.
+   */
+  public void reportFatalError(Throwable cause) {
     if (!isStopped) {
       isStopped = true;
       hasFailed = true;

@@ -25,7 +25,6 @@ import io.puffinwal.runtime.Connection;
 import io.puffinwal.runtime.ConnectionListener;
 import io.puffinwal.runtime.EventLoop;
 import io.puffinwal.runtime.Network;
-import io.puffinwal.runtime.SchedulingGroup;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
@@ -42,7 +41,6 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,18 +51,18 @@ import org.jspecify.annotations.Nullable;
  * <p>{@link #execute}, {@link #listen} and {@link #close} are thread-safe. Tasks submitted after
  * the runtime has stopped are discarded.
  */
-public final class NettyRuntime implements EventLoop, Network, AutoCloseable {
+public final class NettyRuntime extends IoLoop implements Network, AutoCloseable {
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(2);
   private static final ByteBufAllocator ALLOCATOR = PooledByteBufAllocator.DEFAULT;
 
   /** Nodes run on Linux; applications that embed the client may be developed elsewhere. */
   private static final boolean HAS_EPOLL = Epoll.isAvailable();
 
-  private final FlushScheduler flushScheduler = new FlushScheduler();
+  private final FlushScheduler flushScheduler;
   private final TransportStatistics statistics = new TransportStatistics();
   private final @Nullable TlsContexts tls;
   private final ExecutorService helperExecutor;
-  private final IoLoop loop;
+
   private final HostResolver resolver;
   private final SocketSupplier sockets;
   private final ChannelGroup serverChannels;
@@ -74,22 +72,26 @@ public final class NettyRuntime implements EventLoop, Network, AutoCloseable {
   private volatile BiConsumer<String, String> refusalListener = (host, cause) -> {};
 
   private NettyRuntime(
-      String threadName, @Nullable TlsContexts tls, Consumer<Throwable> onFatalError) {
+      String threadName,
+      @Nullable TlsContexts tls,
+      FlushScheduler flushScheduler,
+      Consumer<Throwable> onFatalError) {
+    super(
+        threadName,
+        HAS_EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory(),
+        flushScheduler,
+        onFatalError);
+    this.flushScheduler = flushScheduler;
     this.threadName = threadName;
     this.tls = tls;
     helperExecutor =
         Executors.newCachedThreadPool(new DefaultThreadFactory(threadName + "-helper", true));
-    loop =
-        new IoLoop(
-            threadName,
-            HAS_EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory(),
-            flushScheduler,
-            onFatalError);
+
     resolver = new HostResolver(this, helperExecutor, InetAddress::getAllByName);
     sockets =
         new SocketSupplier(
-            loop, helperExecutor, HAS_EPOLL ? EpollSocketChannel::new : NioSocketChannel::new);
-    serverChannels = new DefaultChannelGroup(loop.getNettyLoop(), true);
+            this, helperExecutor, HAS_EPOLL ? EpollSocketChannel::new : NioSocketChannel::new);
+    serverChannels = new DefaultChannelGroup(getNettyLoop(), true);
   }
 
   /**
@@ -103,32 +105,12 @@ public final class NettyRuntime implements EventLoop, Network, AutoCloseable {
   public static NettyRuntime start(
       String threadName, @Nullable TlsSettings tlsSettings, Consumer<Throwable> onFatalError) {
     TlsContexts tls = tlsSettings == null ? null : new TlsContexts(tlsSettings);
-    NettyRuntime runtime = new NettyRuntime(threadName, tls, onFatalError);
-    runtime.loop.start();
+    NettyRuntime runtime = new NettyRuntime(threadName, tls, new FlushScheduler(), onFatalError);
+    runtime.start();
     if (runtime.tls != null) {
       runtime.scheduleTlsReload(runtime.tls);
     }
     return runtime;
-  }
-
-  @Override
-  public void execute(Runnable task) {
-    loop.execute(task);
-  }
-
-  @Override
-  public void executeInGroup(SchedulingGroup group, Runnable task) {
-    loop.executeInGroup(group, task);
-  }
-
-  @Override
-  public void deferSocketReads(long deadlineNanos) {
-    loop.deferSocketReads(deadlineNanos);
-  }
-
-  @Override
-  public boolean shouldYield() {
-    return loop.shouldYield();
   }
 
   @Override
@@ -152,28 +134,8 @@ public final class NettyRuntime implements EventLoop, Network, AutoCloseable {
   }
 
   @Override
-  public long getNanoTime() {
-    return loop.getNanoTime();
-  }
-
-  @Override
   public long getCpuNanos() {
     return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
-  }
-
-  @Override
-  public RandomGenerator getRandom() {
-    return loop.getRandom();
-  }
-
-  @Override
-  public Timer schedule(long delayNanos, Runnable task) {
-    return loop.schedule(delayNanos, task);
-  }
-
-  /** Returns true if the caller runs on the loop. */
-  public boolean isLoopThread() {
-    return loop.isCurrentThread();
   }
 
   /** Returns live counters, which may be read only on the loop. */
@@ -246,7 +208,7 @@ public final class NettyRuntime implements EventLoop, Network, AutoCloseable {
     SocketLimiter limiter = new SocketLimiter(maxSocketCount);
     ChannelFuture bind =
         new ServerBootstrap()
-            .group(loop.getNettyLoop())
+            .group(getNettyLoop())
             .channel(HAS_EPOLL ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
             .option(ChannelOption.SO_REUSEADDR, true)
             .childOption(ChannelOption.TCP_NODELAY, true)
@@ -268,19 +230,14 @@ public final class NettyRuntime implements EventLoop, Network, AutoCloseable {
     serverChannels.close();
   }
 
-  /** Stops as if {@code cause} had escaped the current task. Must be called on the loop. */
-  public void reportFatalError(Throwable cause) {
-    loop.reportFatalError(cause);
-  }
-
   /**
    * Runs the queued tasks, flushes, and closes all sockets without calling their listeners. Waits
    * for that unless it is called on the loop.
    */
   @Override
   public void close() {
-    loop.requestStop();
-    var helperShutdown = loop.getTermination().thenRun(this::stopHelperThreads);
+    requestStop();
+    var helperShutdown = getTermination().thenRun(this::stopHelperThreads);
     if (!isLoopThread()) {
       helperShutdown.join();
     }
@@ -291,10 +248,13 @@ public final class NettyRuntime implements EventLoop, Network, AutoCloseable {
     if (bulk == null) {
       NettyRuntime runtime =
           new NettyRuntime(
-              threadName + "-bulk", tls, cause -> execute(() -> reportFatalError(cause)));
-      runtime.loop.start();
+              threadName + "-bulk",
+              tls,
+              new FlushScheduler(),
+              cause -> execute(() -> reportFatalError(cause)));
+      runtime.start();
       statistics.socketThreadStatistics.add(runtime.statistics);
-      bulk = new SocketThread(loop, runtime);
+      bulk = new SocketThread(this, runtime);
       bulkThread = bulk;
     }
     return bulk;
@@ -322,7 +282,7 @@ public final class NettyRuntime implements EventLoop, Network, AutoCloseable {
       NettyConnection connection,
       @Nullable String principal,
       ByteBuf partialFrame) {
-    loop.getNettyLoop()
+    getNettyLoop()
         .register(channel)
         .addListener(
             result -> {
@@ -339,7 +299,7 @@ public final class NettyRuntime implements EventLoop, Network, AutoCloseable {
   }
 
   NettyConnection createConnection(boolean isIncoming) {
-    return new NettyConnection(loop, flushScheduler, statistics, ALLOCATOR, isIncoming);
+    return new NettyConnection(this, flushScheduler, statistics, ALLOCATOR, isIncoming);
   }
 
   private void connectChannel(
@@ -352,7 +312,7 @@ public final class NettyRuntime implements EventLoop, Network, AutoCloseable {
     }
     Bootstrap bootstrap =
         new Bootstrap()
-            .group(loop.getNettyLoop())
+            .group(getNettyLoop())
             .channelFactory(sockets)
             // The addresses are resolved. Netty's resolver would start a global thread at the
             // close.
@@ -362,10 +322,10 @@ public final class NettyRuntime implements EventLoop, Network, AutoCloseable {
             .option(ChannelOption.SO_KEEPALIVE, true)
             .handler(createInitializer(channel -> {}));
     HedgedConnect.start(
-        loop,
+        this,
         addresses,
         address -> bootstrap.connect(address, name.getPort()),
-        attempt -> loop.runGuarded(() -> handleConnectResult(connection, name, attempt)));
+        attempt -> runGuarded(() -> handleConnectResult(connection, name, attempt)));
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // Nothing was sent on the closed channel.

@@ -23,7 +23,7 @@ class SocketSupplierTest {
           loop,
           Runnable::run,
           () -> {
-            assertThat(loop.isCurrentThread()).isFalse();
+            assertThat(loop.isLoopThread()).isFalse();
             return socket;
           });
 

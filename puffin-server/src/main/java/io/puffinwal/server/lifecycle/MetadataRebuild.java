@@ -76,7 +76,7 @@ public final class MetadataRebuild {
         .thenCompose(_ -> rebuild.readKey(CopyAnnouncer.KEY))
         .thenCompose(rebuild::queryAnnouncedNode)
         .thenCompose(_ -> rebuild.readKey(StoredClusterState.KEY))
-        .thenApply(value -> rebuild.computePlan(value, acceptsUnreachable));
+        .thenApply(rebuild::computePlan);
   }
 
   public RebuildPlan getPlan() {
@@ -238,8 +238,7 @@ public final class MetadataRebuild {
         });
   }
 
-  private MetadataRebuild computePlan(
-      MetadataStore.VersionedValue value, boolean acceptsUnreachable) {
+  private MetadataRebuild computePlan(MetadataStore.VersionedValue value) {
     storeValue = value;
     StoredClusterState stored =
         value.version() == MetadataStore.ABSENT_VERSION ? null : StoredClusterState.decode(value);

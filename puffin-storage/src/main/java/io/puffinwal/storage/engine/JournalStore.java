@@ -127,12 +127,6 @@ public final class JournalStore implements LogStore, AutoCloseable {
     NodeMetadataFiles.createFiles(disk, manifest);
   }
 
-  /** Returns {@link #getNodeMetadata} without a replay. Blocks, and does not close {@code disk}. */
-  public static byte[] readNodeMetadata(Disk disk) throws IOException {
-    RetryingReader reader = new RetryingReader(disk);
-    return new NodeMetadataFiles(reader, new ManifestFiles(reader)).getValue();
-  }
-
   /**
    * Replays the journal, and finds the records of missing or replaced files. Blocks, and may run on
    * any thread. The store owns {@code disk}, and closes it if opening fails.

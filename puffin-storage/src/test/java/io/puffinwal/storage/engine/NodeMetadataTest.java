@@ -47,7 +47,8 @@ class NodeMetadataTest {
 
     fixture.disk.getContent(fileName)[24] ^= 1;
 
-    assertThat(JournalStore.readNodeMetadata(fixture.disk.open(fixture.loop))).containsExactly(2);
+    assertThat(new OfflineStore(fixture.disk.open(fixture.loop)).getNodeMetadata())
+        .containsExactly(2);
   }
 
   @Test

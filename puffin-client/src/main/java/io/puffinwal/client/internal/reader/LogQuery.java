@@ -158,7 +158,7 @@ public final class LogQuery {
                 cluster.suspectStaleState();
                 restart();
               } else if (!scope.isEnded()) {
-                onView.accept(view.withLoadedEntry(entry));
+                onView.accept(view.withEntry(entry));
               }
             });
   }

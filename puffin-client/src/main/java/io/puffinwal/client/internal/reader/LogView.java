@@ -9,6 +9,7 @@ import io.puffinwal.protocol.Position;
 import io.puffinwal.protocol.cluster.TombstoneGenerations;
 import io.puffinwal.protocol.metadatalog.MetadataEntry;
 import io.puffinwal.protocol.metadatalog.Segment;
+import io.soabase.recordbuilder.core.RecordBuilder;
 import java.util.Comparator;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param isEndExact whether the end includes every append acknowledged before the query began
  * @param confirmedTombstoneGeneration see {@link TombstoneGenerations}
  */
+@RecordBuilder
 public record LogView(
     MetadataEntry entry,
     Position metadataLogCommit,
@@ -29,7 +31,8 @@ public record LogView(
     long startSequence,
     long endSequence,
     boolean isEndExact,
-    long confirmedTombstoneGeneration) {
+    long confirmedTombstoneGeneration)
+    implements LogViewBuilder.With {
 
   private static final Comparator<MetadataEntry> OPEN_SEGMENT_ORDER =
       Comparator.comparingLong(MetadataEntry::epoch)
@@ -54,37 +57,12 @@ public record LogView(
         : null;
   }
 
-  LogView withLoadedEntry(MetadataEntry loadedEntry) {
-    return new LogView(
-        loadedEntry,
-        metadataLogCommit,
-        isDeleted,
-        startSequence,
-        endSequence,
-        isEndExact,
-        confirmedTombstoneGeneration);
-  }
-
   LogView withStart(long start) {
-    return new LogView(
-        entry,
-        metadataLogCommit,
-        isDeleted,
-        Math.max(startSequence, start),
-        Math.max(endSequence, start),
-        isEndExact,
-        confirmedTombstoneGeneration);
+    return withStartSequence(Math.max(startSequence, start)).withEnd(start, isEndExact);
   }
 
   LogView withEnd(long end, boolean isExact) {
-    return new LogView(
-        entry,
-        metadataLogCommit,
-        isDeleted,
-        startSequence,
-        Math.max(endSequence, end),
-        isExact,
-        confirmedTombstoneGeneration);
+    return withEndSequence(Math.max(endSequence, end)).withIsEndExact(isExact);
   }
 
   /**
