@@ -297,6 +297,25 @@ tests:
         eval_time: 9m
         exp_samples:
           - {labels: '{alertname="PuffinConsumerHoldsSpace"}', value: 1}
+  - name: one consumer stops and expires, one is steadily late, and one restarts for two minutes
+    interval: 15s
+    input_series:
+      - *up_a1
+      - *member_a1
+      - {series: 'puffin_consumer_lag_records{job="puffin",instance="a1",consumer="feed"}', values: 0x7 9000+9000x50 0x21}
+      - {series: 'puffin_consumer_expired{job="puffin",instance="a1",consumer="feed"}', values: 0x58 1x21}
+      - {series: 'puffin_consumer_lag_records{job="puffin",instance="a1",consumer="late"}', values: 0x7 900+100x3 900+100x3 900+100x3 900+100x3 1000x56}
+      - {series: 'puffin_consumer_lag_records{job="puffin",instance="a1",consumer="audit"}', values: 0x7 9000+9000x8 60000-20000x3 0x59}
+    promql_expr_test:
+      - {expr: *ever_fired, eval_time: 7m, exp_samples: []}
+      - expr: *firing
+        eval_time: 8m
+        exp_samples:
+          - {labels: '{alertname="PuffinConsumerFallingBehind"}', value: 1}
+      - expr: *firing
+        eval_time: 16m
+        exp_samples:
+          - {labels: '{alertname="PuffinConsumerExpired"}', value: 1}
   - name: the scrub finds damage that is not repaired
     interval: 15s
     input_series:

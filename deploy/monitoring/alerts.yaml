@@ -145,6 +145,21 @@ groups:
         annotations:
           summary: Consumer {{ $labels.consumer }} holds {{ $value | humanizePercentage }} of a node's capacity.
           action: Restart the consumer, or remove it with `puffin consumer drop`.
+      - alert: PuffinConsumerFallingBehind
+        expr: >-
+          sum by (consumer) (min_over_time(puffin_consumer_lag_records[1m]))
+          > sum by (consumer) (max_over_time(puffin_consumer_lag_records[1m] offset 2m))
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: The lag of consumer {{ $labels.consumer }} keeps growing, and it holds truncated records.
+          action: Restart it, divide its prefix among several consumers, or remove it with `puffin consumer drop`.
+      - alert: PuffinConsumerExpired
+        expr: max by (consumer) (puffin_consumer_expired) == 1
+        labels: {severity: critical}
+        annotations:
+          summary: Consumer {{ $labels.consumer }} held more than consumers.maxHeldShare, and has lost records.
+          action: Rebuild its data from another source, and remove it with `puffin consumer drop`.
       - alert: PuffinStorageFull
         expr: puffin_storage_full == 1
         for: 1m

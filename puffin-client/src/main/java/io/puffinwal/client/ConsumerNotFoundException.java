@@ -1,11 +1,17 @@
 package io.puffinwal.client;
 
-/** The consumer was never registered or has been dropped. */
-public final class ConsumerNotFoundException extends PuffinException {
+import org.jspecify.annotations.Nullable;
+
+/** The consumer was never registered, has been dropped or has expired. */
+public class ConsumerNotFoundException extends PuffinException {
   private static final long serialVersionUID = 1;
 
   /** Creates the failure for {@code consumerName}. */
   public ConsumerNotFoundException(String consumerName) {
     super("Consumer was never registered or has been dropped: consumer=" + consumerName, null);
+  }
+
+  ConsumerNotFoundException(String message, @Nullable Throwable cause) {
+    super(message, cause);
   }
 }

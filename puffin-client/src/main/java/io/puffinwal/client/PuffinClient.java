@@ -153,7 +153,8 @@ public interface PuffinClient extends AutoCloseable {
    *
    * @param name follows the rules of a log name; at most 250 bytes together with {@code logPrefix}
    * @return the consumer; fails with {@link RequestRefusedException} if {@code name} is registered
-   *     with another prefix
+   *     with another prefix, and with {@link ConsumerExpiredException} until an expired one is
+   *     dropped
    */
   CompletableFuture<LogConsumer> openConsumer(String name, String logPrefix);
 

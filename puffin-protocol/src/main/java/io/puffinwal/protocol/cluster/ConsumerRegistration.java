@@ -2,6 +2,7 @@ package io.puffinwal.protocol.cluster;
 
 import io.netty.buffer.ByteBuf;
 import io.puffinwal.protocol.ConsumerName;
+import io.puffinwal.protocol.LogName;
 import io.puffinwal.protocol.Wire;
 import java.util.List;
 import java.util.stream.Stream;
@@ -14,6 +15,8 @@ import java.util.stream.Stream;
  * @param principal the only one that may open it and commit; empty until an authenticated open
  * @param revision raised by every change, so that a delayed request does not apply
  * @param isDropping whether a drop has started since the last open. It still holds records
+ * @param isExpired whether it only marks the name of a consumer that a cap has removed. It holds no
+ *     records and cannot be opened
  * @param format2Id the id in its cursor shards of format 2, or 0 if it has none
  */
 public record ConsumerRegistration(
@@ -22,6 +25,7 @@ public record ConsumerRegistration(
     String principal,
     long revision,
     boolean isDropping,
+    boolean isExpired,
     long format2Id) {
   public ConsumerRegistration {
     ids = List.copyOf(ids);
@@ -32,10 +36,15 @@ public record ConsumerRegistration(
     return ids.get(0);
   }
 
+  /** Returns true if it holds the truncated records of {@code log}. */
+  public boolean holdsLog(LogName log) {
+    return !isExpired && name.followsLog(log);
+  }
+
   /** Returns the next revision. */
   public ConsumerRegistration createRevision(String newPrincipal, boolean newIsDropping) {
     return new ConsumerRegistration(
-        ids, name, newPrincipal, revision + 1, newIsDropping, format2Id);
+        ids, name, newPrincipal, revision + 1, newIsDropping, isExpired, format2Id);
   }
 
   /** Combines two histories' registrations of one {@link #name}. */
@@ -47,6 +56,7 @@ public record ConsumerRegistration(
         later.principal,
         later.revision,
         later.isDropping,
+        isExpired && other.isExpired,
         Math.max(format2Id, other.format2Id));
   }
 
@@ -57,6 +67,7 @@ public record ConsumerRegistration(
         Wire.readString(in),
         Wire.readVarLong(in),
         in.readBoolean(),
+        in.readBoolean(),
         Wire.readVarLong(in));
   }
 
@@ -66,7 +77,7 @@ public record ConsumerRegistration(
     Wire.writeString(out, name.logPrefix());
     Wire.writeString(out, principal);
     Wire.writeVarLong(out, revision);
-    out.writeBoolean(isDropping);
+    out.writeBoolean(isDropping).writeBoolean(isExpired);
     Wire.writeVarLong(out, format2Id);
   }
 }

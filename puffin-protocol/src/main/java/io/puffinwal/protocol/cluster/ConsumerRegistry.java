@@ -54,10 +54,7 @@ public record ConsumerRegistry(
   }
 
   public List<ConsumerRegistration> listByLog(LogName log) {
-    String logName = log.toString();
-    return registrations.stream()
-        .filter(consumer -> logName.startsWith(consumer.name().logPrefix()))
-        .toList();
+    return registrations.stream().filter(consumer -> consumer.holdsLog(log)).toList();
   }
 
   /** Adds {@code consumer}, or replaces its earlier revision. */
@@ -73,6 +70,21 @@ public record ConsumerRegistry(
         streamOthers(consumer).toList(),
         Stream.concat(droppedIds.stream(), consumer.ids().stream()).toList(),
         isMigrated);
+  }
+
+  /** Drops the consumer {@code consumerId}, if any, and marks its name under {@code newId}. */
+  public ConsumerRegistry expireConsumer(long consumerId, long newId) {
+    ConsumerRegistration consumer = findById(consumerId);
+    return consumer == null
+        ? this
+        : dropConsumer(consumer)
+            .putConsumer(
+                new ConsumerRegistration(
+                    List.of(newId), consumer.name(), consumer.principal(), 0, false, true, 0));
+  }
+
+  public List<ConsumerRegistration> listExpired(String name) {
+    return listByName(name).stream().filter(ConsumerRegistration::isExpired).toList();
   }
 
   private Stream<ConsumerRegistration> streamOthers(ConsumerRegistration consumer) {

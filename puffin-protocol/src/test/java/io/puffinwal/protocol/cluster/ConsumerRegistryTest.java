@@ -41,8 +41,19 @@ class ConsumerRegistryTest {
     assertThat(ConsumerRegistry.UNMIGRATED.mergeFork(right)).isEqualTo(right);
   }
 
+  @Test
+  void mergeKeepsAnExpiryUnlessTheConsumerWasRegisteredAgain() {
+    var registered = ConsumerRegistry.EMPTY.putConsumer(createRegistration("feed", 1L));
+    var expired = registered.expireConsumer(1, 2);
+    var registeredAgain = ConsumerRegistry.EMPTY.putConsumer(createRegistration("feed", 3L));
+
+    assertThat(registered.mergeFork(expired)).isEqualTo(expired);
+    assertThat(expired.listExpired("feed")).hasSize(1);
+    assertThat(expired.mergeFork(registeredAgain).listExpired("feed")).isEmpty();
+  }
+
   private static ConsumerRegistration createRegistration(String name, Long... ids) {
     return new ConsumerRegistration(
-        List.of(ids), new ConsumerName(name, "ledger/"), "", 0, false, 5);
+        List.of(ids), new ConsumerName(name, "ledger/"), "", 0, false, false, 5);
   }
 }

@@ -52,6 +52,7 @@ public final class NodeConfigLoader {
           "limits",
           "audit.directory",
           "audit.capacity",
+          "consumers.maxHeldShare",
           "repair.bytesPerSecond",
           "repair.historyGracePeriod",
           "controller.stallTimeout",
@@ -224,7 +225,17 @@ public final class NodeConfigLoader {
         throw limit.createError("logPrefix", "'%s' has two limits".formatted(logPrefix));
       }
     }
-    return new RetentionLimits(maxBytesByPrefix);
+    return new RetentionLimits(
+        maxBytesByPrefix,
+        root.findValue("consumers.maxHeldShare", NodeConfigLoader::parseShare).orElse(0.0));
+  }
+
+  /** The sign is required, so that the beginning of a value is not a lower cap. */
+  private static double parseShare(String text) {
+    if (!text.matches("[1-9][0-9]?%")) {
+      throw new IllegalArgumentException("'" + text + "' is not a percentage from 1% to 99%");
+    }
+    return Integer.parseInt(text.replace("%", "")) / 100.0;
   }
 
   private static String readLogPrefix(ConfigSection rule) {

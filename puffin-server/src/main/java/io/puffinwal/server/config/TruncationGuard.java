@@ -32,12 +32,13 @@ public final class TruncationGuard {
 
   private static final Logger LOGGER = LoggerFactory.getLogger(TruncationGuard.class);
   private static final String NODE_PREFIX_KEY = "tls.nodePrincipalPrefix";
+  private static final String CAP_KEY = "consumers.maxHeldShare";
   private static final String LIMIT_LABEL = "the limit for logPrefix=";
   private static final String END_MARKER_ADVICE = "end the file with the line '...'";
 
   /** The keys and sections whose absence removes a restriction, or every client's rights. */
   private static final List<String> GUARDED_KEYS =
-      List.of("tls", NODE_PREFIX_KEY, "zookeeper.tls", "zookeeper.secretFile", "access");
+      List.of("tls", NODE_PREFIX_KEY, "zookeeper.tls", "zookeeper.secretFile", "access", CAP_KEY);
 
   private final Path directory;
   private SortedSet<String> storedSettings;
@@ -157,6 +158,9 @@ public final class TruncationGuard {
     }
     if (config.zooKeeper().secretFile() != null) {
       settings.add("zookeeper.secretFile");
+    }
+    if (limits.maxHeldShare() > 0) {
+      settings.add(CAP_KEY);
     }
     for (AccessRule rule : config.accessRules()) {
       settings.add("access");

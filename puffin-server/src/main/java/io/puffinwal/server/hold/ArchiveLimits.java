@@ -32,18 +32,21 @@ final class ArchiveLimits {
     this.context = context;
   }
 
-  /** Returns the index below which {@code id} is released, or 0 until the archive is read. */
+  /** Returns the index below which {@code id} is released, or -1 until the archive is read. */
   long computeLimit(
       Replica metadataLog, MetadataEntry entry, Archive archive, QuorumLogId id, long cursor) {
     if (cursor >= archive.endSequence()) {
       return Long.MAX_VALUE;
     }
+    if (cursor <= archive.startSequence()) {
+      return 0;
+    }
     Boundary boundary = boundariesByMetadataLog.get(metadataLog);
     if (boundary == null || !boundary.appliesTo(archive, cursor)) {
-      if (cursor > archive.startSequence() && loadingMetadataLogs.add(metadataLog)) {
+      if (loadingMetadataLogs.add(metadataLog)) {
         loadBoundary(metadataLog, entry, archive, cursor);
       }
-      return 0;
+      return -1;
     }
     Segment segment = boundary.segment;
     long order =

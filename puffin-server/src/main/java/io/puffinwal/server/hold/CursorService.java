@@ -97,10 +97,11 @@ public final class CursorService {
       }
     }
     Archive archive = entry.findArchive(listed -> listed.containsEpoch(segmentId.epoch()));
-    return archive == null
-        ? UNKNOWN_LIMIT
-        : new ReleaseLimits.Limit(
-            archives.computeLimit(metadataLog, entry, archive, segmentId, minSequence), consumerId);
+    long index =
+        archive == null
+            ? -1
+            : archives.computeLimit(metadataLog, entry, archive, segmentId, minSequence);
+    return index < 0 ? UNKNOWN_LIMIT : new ReleaseLimits.Limit(index, consumerId);
   }
 
   private void handleStoreCursors(Session session, long requestId, StoreCursors request) {

@@ -2,6 +2,7 @@ package io.puffinwal.server.hold;
 
 import io.puffinwal.protocol.cluster.ConsumerRegistration;
 import io.puffinwal.protocol.cluster.ConsumerRegistry;
+import io.puffinwal.protocol.message.ReleaseLimits;
 import io.puffinwal.server.replica.Replica;
 import java.util.HashMap;
 import java.util.Map;
@@ -14,17 +15,17 @@ final class HeldSpaceTable {
   private final Map<Replica, Hold> holds = new HashMap<>();
   private final Map<Long, HeldSpace> totalsByConsumerId = new HashMap<>();
 
-  void putSegment(Replica segment, long consumerId) {
+  void putSegment(Replica segment, ReleaseLimits.Limit limit) {
     removeSegment(segment);
-    Hold hold = new Hold(consumerId, HeldSpace.measureSegment(segment));
+    Hold hold = new Hold(limit.consumerId(), HeldSpace.measureSegment(segment, limit.index()));
     holds.put(segment, hold);
-    addToTotal(consumerId, hold.space);
+    addToTotal(hold, 1);
   }
 
   void removeSegment(Replica segment) {
     Hold hold = holds.remove(segment);
     if (hold != null) {
-      addToTotal(hold.consumerId, hold.space.negate());
+      addToTotal(hold, -1);
     }
   }
 
@@ -32,16 +33,18 @@ final class HeldSpaceTable {
   Map<String, HeldSpace> listTotals(ConsumerRegistry registry) {
     Map<String, HeldSpace> totals = new TreeMap<>();
     for (ConsumerRegistration consumer : registry.registrations()) {
-      totals.merge(
-          consumer.name().name(),
-          totalsByConsumerId.getOrDefault(consumer.getId(), HeldSpace.NONE),
-          HeldSpace::add);
+      totals.merge(consumer.name().name(), getTotal(consumer), (left, right) -> left.add(right, 1));
     }
     return totals;
   }
 
-  private void addToTotal(long consumerId, HeldSpace change) {
-    totalsByConsumerId.merge(consumerId, change, HeldSpace::add);
-    totalsByConsumerId.remove(consumerId, HeldSpace.NONE);
+  HeldSpace getTotal(ConsumerRegistration consumer) {
+    return totalsByConsumerId.getOrDefault(consumer.getId(), HeldSpace.NONE);
+  }
+
+  private void addToTotal(Hold hold, int factor) {
+    HeldSpace total = totalsByConsumerId.getOrDefault(hold.consumerId, HeldSpace.NONE);
+    totalsByConsumerId.put(hold.consumerId, total.add(hold.space, factor));
+    totalsByConsumerId.remove(hold.consumerId, HeldSpace.NONE);
   }
 }

@@ -28,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
 import java.util.Set;
+import java.util.function.DoubleSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,11 +56,15 @@ public final class RecordReleaser {
   private final SequencedSet<Replica> truncatedSegments = new LinkedHashSet<>();
   private final SequencedSet<Replica> heldSegments = new LinkedHashSet<>();
   private final HeldSpaceTable heldSpace = new HeldSpaceTable();
+  private final DoubleSupplier maxHeldShare;
+  private final HoldCap cap;
   private boolean isRoundScheduled;
 
-  public RecordReleaser(NodeContext context, CursorService cursors) {
+  public RecordReleaser(NodeContext context, CursorService cursors, DoubleSupplier maxHeldShare) {
     this.context = context;
     this.cursors = cursors;
+    this.maxHeldShare = maxHeldShare;
+    cap = new HoldCap(context, heldSpace);
   }
 
   public void start() {
@@ -95,6 +100,7 @@ public final class RecordReleaser {
   }
 
   private void startRounds() {
+    cap.enforceCap(maxHeldShare.getAsDouble());
     int roundCount = Math.ceilDiv(truncatedSegments.size(), MAX_ROUND_SEGMENT_COUNT);
     for (int index = 0; index < roundCount; index++) {
       context.loop().executeInGroup(SchedulingGroup.TAIL, () -> startRound(truncatedSegments));
@@ -157,7 +163,7 @@ public final class RecordReleaser {
       Release release = new Release(segment);
       boolean hasConsumer =
           state.consumers().registrations().stream()
-              .anyMatch(consumer -> consumer.name().followsLog(id.name()));
+              .anyMatch(consumer -> consumer.holdsLog(id.name()));
       List<String> sourceIds =
           hasConsumer
               ? listResponsiveVoters(state.getMetadataLogId(id.name()).partition())
@@ -265,7 +271,7 @@ public final class RecordReleaser {
         context.table().update(segment, own -> ReplicaRules.applyTrim(own, index));
       }
       if (hasTruncatedRecords(segment)) {
-        heldSpace.putSegment(segment, release.limit.consumerId());
+        heldSpace.putSegment(segment, release.limit);
         heldSegments.add(segment);
         scheduleRounds();
       } else {

@@ -58,7 +58,8 @@ public final class RegistryMigration {
         // Not random, so that forked histories assign the same id.
         long id = register.getStableHash() >>> 1 | 1;
         long format2Id = Format2Register.decodeValue(replica.getState()).consumerId();
-        registrations.add(new ConsumerRegistration(List.of(id), name, "", 0, false, format2Id));
+        registrations.add(
+            new ConsumerRegistration(List.of(id), name, "", 0, false, false, format2Id));
       }
     }
     return registrations;

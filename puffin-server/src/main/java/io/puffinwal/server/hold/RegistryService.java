@@ -122,7 +122,8 @@ public final class RegistryService {
         return registry;
       }
       var created =
-          new ConsumerRegistration(List.of(request.consumerId()), name, principal, 0, false, 0);
+          new ConsumerRegistration(
+              List.of(request.consumerId()), name, principal, 0, false, false, 0);
       ConsumerRegistry changed = registry.putConsumer(created);
       refusal = ConsumerAccess.checkUse(session, created);
       if (refusal == null && Wire.encode(changed::encode).length > MAX_REGISTRY_BYTES) {

@@ -2,6 +2,7 @@ package io.puffinwal.server.metrics;
 
 import io.prometheus.metrics.model.snapshots.MetricSnapshot;
 import io.puffinwal.protocol.cluster.ClusterState;
+import io.puffinwal.protocol.cluster.ConsumerRegistration;
 import io.puffinwal.protocol.cluster.NodeInfo;
 import io.puffinwal.protocol.cluster.Release;
 import io.puffinwal.protocol.message.ClientGroup;
@@ -19,6 +20,7 @@ import io.puffinwal.storage.LogStore;
 import io.puffinwal.storage.StoreStatistics;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 
 /** Takes a consistent snapshot of a node's metrics. Used only on its loop. */
 public final class NodeCollector {
@@ -105,6 +107,23 @@ public final class NodeCollector {
           "consumer",
           gauges.heldSpaceByConsumer(),
           HeldSpace::recordCount);
+      builder.addGauges(
+          "consumer_lag_records",
+          "Records after the consumer's cursor in the segments that it holds",
+          "consumer",
+          gauges.heldSpaceByConsumer(),
+          HeldSpace::lagRecordCount);
+      builder.addGauges(
+          "consumer_expired",
+          "1 if the consumer has expired",
+          "consumer",
+          gauges.clusterState().consumers().registrations().stream()
+              .collect(
+                  Collectors.toMap(
+                      consumer -> consumer.name().name(),
+                      ConsumerRegistration::isExpired,
+                      Boolean::logicalOr)),
+          isExpired -> isExpired ? 1 : 0);
       collectRepair(builder, gauges.repair());
       collectCluster(builder, gauges);
     }

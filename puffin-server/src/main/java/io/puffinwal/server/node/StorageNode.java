@@ -272,7 +272,8 @@ public final class StorageNode {
     RegistryMigration.start(context);
     CursorService cursors = new CursorService(context);
     cursors.registerHandlers(dispatcher);
-    RecordReleaser releaser = new RecordReleaser(context, cursors);
+    RecordReleaser releaser =
+        new RecordReleaser(context, cursors, () -> retentionLimits.maxHeldShare());
     releaser.start();
 
     RepairService repair = new RepairService(context, settings.repair());

@@ -42,7 +42,7 @@ public final class LimitEnforcer implements ReplicaTable.SegmentListener {
    * A tracked log is in {@code checkQueue} or {@code measurementQueue}, is being measured, or has a
    * retry timer.
    */
-  private static final class LimitedLog {
+  private final class LimitedLog {
     final LogName name;
     Replica segment;
     long limitBytes;
@@ -68,7 +68,7 @@ public final class LimitEnforcer implements ReplicaTable.SegmentListener {
     }
 
     long estimateBytes() {
-      return Math.max(0, otherBytes + segment.getLog().getRetainedBytes());
+      return Math.max(0, otherBytes + limits.measureBytes(segment));
     }
   }
 
@@ -231,7 +231,7 @@ public final class LimitEnforcer implements ReplicaTable.SegmentListener {
             queueMeasurement(log);
           }
         };
-    new LogMeasurement(context, log.segment, log.zoneIndex, callback).start();
+    new LogMeasurement(context, limits, log.segment, log.zoneIndex, callback).start();
   }
 
   /** A lower bound can start a refusal, but cannot end one. */

@@ -39,6 +39,7 @@ final class LogMeasurement {
   }
 
   private final NodeContext context;
+  private final RetentionLimits limits;
   private final Replica localSegment;
   private final int zoneIndex;
   private final Callback callback;
@@ -47,15 +48,22 @@ final class LogMeasurement {
   private int pendingCount;
 
   /** Prefers the voters of the zone {@code zoneIndex}. */
-  LogMeasurement(NodeContext context, Replica localSegment, int zoneIndex, Callback callback) {
+  LogMeasurement(
+      NodeContext context,
+      RetentionLimits limits,
+      Replica localSegment,
+      int zoneIndex,
+      Callback callback) {
     this.context = context;
+    this.limits = limits;
     this.localSegment = localSegment;
     this.zoneIndex = zoneIndex;
     this.callback = callback;
   }
 
   /** Answers {@code request} from the replicas of {@code table}. */
-  static MeasureSegmentsResponse measureSegments(ReplicaTable table, MeasureSegments request) {
+  static MeasureSegmentsResponse measureSegments(
+      ReplicaTable table, RetentionLimits limits, MeasureSegments request) {
     long retainedBytes = 0;
     boolean isComplete = true;
     for (MeasureSegments.Target target : request.targets()) {
@@ -66,7 +74,7 @@ final class LogMeasurement {
       } else if (replica == null) {
         isComplete &= target.minEndIndex() == 0;
       } else if (!replica.getState().isDeleted()) {
-        retainedBytes += replica.getLog().getRetainedBytes();
+        retainedBytes += limits.measureBytes(replica);
         isComplete &=
             replica.getMissingRecordCount() == 0
                 && replica.getState().position().end() >= target.minEndIndex();
@@ -116,7 +124,7 @@ final class LogMeasurement {
     if (MetadataEntries.mayListLater(entry, localSegment.getId())) {
       isComplete = false;
     } else {
-      otherBytes = -localSegment.getLog().getRetainedBytes();
+      otherBytes = -limits.measureBytes(localSegment);
     }
     Map<String, List<MeasureSegments.Target>> targetsByNodeId = new LinkedHashMap<>();
     for (Segment segment : entry.segments()) {
@@ -139,7 +147,7 @@ final class LogMeasurement {
 
   private void requestBytes(String nodeId, MeasureSegments request) {
     if (nodeId.equals(context.table().getNodeId())) {
-      addResponse(measureSegments(context.table(), request));
+      addResponse(measureSegments(context.table(), limits, request));
     } else {
       sendRequest(nodeId, request, this::addResponse);
     }

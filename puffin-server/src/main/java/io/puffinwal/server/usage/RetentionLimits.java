@@ -1,18 +1,27 @@
 package io.puffinwal.server.usage;
 
 import io.puffinwal.protocol.LogName;
+import io.puffinwal.server.hold.HeldSpace;
+import io.puffinwal.server.replica.Replica;
 import java.util.Map;
 
 /**
  * Limits on the retained bytes of each log. The longest matching prefix applies.
  *
  * @param maxBytesByPrefix positive values; the empty prefix matches every log
+ * @param maxHeldShare the share of a node that one consumer may hold, or 0 without a cap
  */
-public record RetentionLimits(Map<String, Long> maxBytesByPrefix) {
-  public static final RetentionLimits NONE = new RetentionLimits(Map.of());
+public record RetentionLimits(Map<String, Long> maxBytesByPrefix, double maxHeldShare) {
+  public static final RetentionLimits NONE = new RetentionLimits(Map.of(), 0);
 
   public RetentionLimits {
     maxBytesByPrefix = Map.copyOf(maxBytesByPrefix);
+  }
+
+  /** Held records count only without a cap, so that with one no consumer can stop appends. */
+  long measureBytes(Replica segment) {
+    return segment.getLog().getRetainedBytes()
+        - (maxHeldShare > 0 ? HeldSpace.measureSegment(segment, 0).sizeBytes() : 0);
   }
 
   /** Returns the limit of the log {@code name}, or 0 if it has none. */

@@ -39,7 +39,9 @@ public final class UsageService {
         MessageType.MEASURE_SEGMENTS,
         MeasureSegments.class,
         (session, requestId, request) ->
-            session.respond(requestId, LogMeasurement.measureSegments(context.table(), request)));
+            session.respond(
+                requestId,
+                LogMeasurement.measureSegments(context.table(), enforcer.getLimits(), request)));
   }
 
   private void handleListing(Session session, long requestId, ListSegmentUsage request) {

@@ -162,6 +162,20 @@ class ConfigReloaderTest {
   }
 
   @Test
+  void appliesTheConsumerCapAndKeepsItWhenTheFileIsCutOff() throws IOException {
+    Files.writeString(file, INITIAL + "consumers:\n  maxHeldShare: 25%\n");
+    pollTwice();
+    Files.writeString(file, INITIAL + "consumers:\n  maxHeldShare: 2");
+    pollTwice();
+    assertThat(reloader.getError()).contains("'2' is not a percentage from 1% to 99%");
+    Files.writeString(file, INITIAL);
+    pollTwice();
+
+    assertThat(reloader.getError()).contains("consumers.maxHeldShare", "is now missing");
+    assertThat(changes).extracting(rules -> rules.limits().maxHeldShare()).containsExactly(0.25);
+  }
+
+  @Test
   void revokesRightAndKeepsLimitsWhenTheirKeyIsMissing() throws IOException {
     Files.writeString(file, INITIAL.replaceAll("limits:\n.*\n", "").replace("write", "read"));
     pollTwice();
@@ -171,7 +185,7 @@ class ConfigReloaderTest {
         .containsExactly(
             new ConfigReloader.Rules(
                 List.of(new AccessRule("ledger", AccessRule.Level.READ, "ledger/")),
-                new RetentionLimits(Map.of("zürich/", 1L << 20))));
+                new RetentionLimits(Map.of("zürich/", 1L << 20), 0)));
     assertThat(reloader.getError()).contains("write 'limits: []'");
 
     Files.writeString(file, INITIAL);

@@ -223,7 +223,7 @@ class RetentionLimitScenarioTest extends Scenario {
   }
 
   private void setLimits(Map<String, Long> maxBytesByPrefix) {
-    cluster.setRetentionLimits(new RetentionLimits(maxBytesByPrefix));
+    cluster.setRetentionLimits(new RetentionLimits(maxBytesByPrefix, 0));
   }
 
   private void commitKibibytes(SimulatedWriter writer, int recordCount) {

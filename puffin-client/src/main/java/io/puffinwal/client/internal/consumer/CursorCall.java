@@ -1,5 +1,6 @@
 package io.puffinwal.client.internal.consumer;
 
+import io.puffinwal.client.ConsumerExpiredException;
 import io.puffinwal.client.ConsumerNotFoundException;
 import io.puffinwal.client.internal.cluster.ClusterView;
 import io.puffinwal.client.internal.cluster.Scope;
@@ -92,7 +93,11 @@ final class CursorCall extends QuorumCall<StoreCursorsResponse> {
       onQuorum.run();
     } else if (consumer != null
         && isQuorum(votes, isKnownState.and(vote -> vote.result() == Result.DELETED))) {
-      scope.fail(new ConsumerNotFoundException(consumer.name().name()));
+      String name = consumer.name().name();
+      scope.fail(
+          state.consumers().listExpired(name).isEmpty()
+              ? new ConsumerNotFoundException(name)
+              : new ConsumerExpiredException(name));
     }
   }
 

@@ -1,5 +1,6 @@
 package io.puffinwal.client.internal.consumer;
 
+import io.puffinwal.client.ConsumerExpiredException;
 import io.puffinwal.client.ConsumerNotFoundException;
 import io.puffinwal.client.RequestRefusedException;
 import io.puffinwal.client.internal.cluster.ClusterView;
@@ -15,6 +16,7 @@ import io.puffinwal.protocol.message.StateNotice;
 import io.puffinwal.runtime.Backoff;
 import io.puffinwal.runtime.rpc.NodeChannel;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -57,7 +59,7 @@ final class RegistryChange {
             return;
           }
           List<Long> ids = found.stream().map(ConsumerRegistration::getId).toList();
-          step = registrations -> continueDrop(ids, onDropped);
+          step = registrations -> continueDrop(registrations, ids, onDropped);
           step.accept(found);
         };
     cluster.runWhenReady(scope, () -> startStep(0));
@@ -80,6 +82,8 @@ final class RegistryChange {
           new RequestRefusedException(
               "Consumer is registered with another prefix: consumer=%s logPrefix=%s registeredLogPrefix=%s. Drop it, or use another name."
                   .formatted(name, consumer.logPrefix(), registrations.get(0).name().logPrefix())));
+    } else if (existing.isExpired()) {
+      scope.fail(new ConsumerExpiredException(name));
     } else if (existing.isDropping() || !existing.ids().contains(acceptedId)) {
       sendChange(ChangeConsumer.Operation.OPEN, consumer, existing.getId(), existing.revision());
     } else {
@@ -87,16 +91,17 @@ final class RegistryChange {
     }
   }
 
-  private void continueDrop(List<Long> ids, Runnable onDropped) {
-    for (long id : ids) {
-      ConsumerRegistration consumer = cluster.getState().consumers().findById(id);
-      if (consumer != null) {
+  /** An expiry during the drop replaces an id. */
+  private void continueDrop(
+      List<ConsumerRegistration> registrations, List<Long> ids, Runnable onDropped) {
+    for (ConsumerRegistration consumer : registrations) {
+      if (consumer.isExpired() || !Collections.disjoint(consumer.ids(), ids)) {
         sendChange(
             consumer.isDropping()
                 ? ChangeConsumer.Operation.FINISH_DROP
                 : ChangeConsumer.Operation.START_DROP,
             consumer.name(),
-            id,
+            consumer.getId(),
             consumer.revision());
         return;
       }
