@@ -16,12 +16,12 @@ import io.puffinwal.client.internal.reader.LogQuery;
 import io.puffinwal.client.internal.reader.ReadService;
 import io.puffinwal.protocol.LogName;
 import io.puffinwal.protocol.cluster.ConsumerRegistration;
+import io.puffinwal.protocol.message.StoreCursors;
 import io.puffinwal.runtime.EventLoop;
 import java.time.Duration;
-import java.util.LinkedHashMap;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -120,18 +120,17 @@ final class ConsumerHandle implements LogConsumer, LoopGate.PendingCall, Watcher
 
   @Override
   public CompletableFuture<Void> commitPages(List<LogPage> pages) {
-    Map<LogName, Long> sequences = new LinkedHashMap<>();
-
+    List<StoreCursors.Cursor> pageEnds = new ArrayList<>(pages.size());
     for (LogPage page : pages) {
       if (!page.logName().startsWith(info.logPrefix())) {
         throw new IllegalArgumentException(
             "Page is outside the consumer's prefix: logName=%s logPrefix=%s"
                 .formatted(page.logName(), info.logPrefix()));
       }
-      sequences.merge(LogName.of(page.logName()), page.getEndSequence(), Math::max);
+      pageEnds.add(new StoreCursors.Cursor(LogName.of(page.logName()), page.getEndSequence()));
     }
 
-    return gate.submit(future -> startCommit(sequences, future));
+    return gate.submit(future -> startCommit(pageEnds, future));
   }
 
   @Override
@@ -190,7 +189,7 @@ final class ConsumerHandle implements LogConsumer, LoopGate.PendingCall, Watcher
     }
   }
 
-  private void startCommit(Map<LogName, Long> sequences, CompletableFuture<Void> future) {
+  private void startCommit(List<StoreCursors.Cursor> pageEnds, CompletableFuture<Void> future) {
     if (stopCause != null) {
       future.completeExceptionally(stopCause);
       return;
@@ -205,19 +204,21 @@ final class ConsumerHandle implements LogConsumer, LoopGate.PendingCall, Watcher
           operation.end();
           future.complete(null);
         };
-    var countdown =
-        new Countdown(
-            sequences.size(), () -> cursors.commitCursors(sequences, operation, onCommit));
-    sequences.forEach(
-        (log, sequence) ->
-            validateSequence(
-                log,
-                sequence,
-                countdown::finishStep,
-                failure -> {
-                  operation.end();
-                  future.completeExceptionally(failure);
-                }));
+    var countdown = new Countdown(1, () -> cursors.commitCursors(pageEnds, operation, onCommit));
+    for (StoreCursors.Cursor end : pageEnds) {
+      if (end.sequence() > follower.getReadEnd(end.log())) {
+        countdown.addStep();
+        validateSequence(
+            end.log(),
+            end.sequence(),
+            countdown::finishStep,
+            failure -> {
+              operation.end();
+              future.completeExceptionally(failure);
+            });
+      }
+    }
+    countdown.finishStep();
   }
 
   /**
@@ -225,10 +226,6 @@ final class ConsumerHandle implements LogConsumer, LoopGate.PendingCall, Watcher
    */
   private void validateSequence(
       LogName log, long sequence, Runnable onValid, Consumer<RuntimeException> onInvalid) {
-    if (sequence <= follower.getReadEnd(log)) {
-      onValid.run();
-      return;
-    }
     reads.queryLog(
         scope,
         log,

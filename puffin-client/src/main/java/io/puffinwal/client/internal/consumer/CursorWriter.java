@@ -28,7 +28,13 @@ final class CursorWriter {
 
   private static final class Batch {
     final Map<LogName, Long> cursors = new LinkedHashMap<>();
-    final Set<Countdown> waiters = new LinkedHashSet<>();
+    final Set<CommitGroup> groups = new LinkedHashSet<>();
+  }
+
+  /** The commits between two flushes. They finish together, so each costs nothing per partition. */
+  private static final class CommitGroup {
+    final Set<Batch> pendingBatches = new HashSet<>();
+    final Map<Scope, Runnable> callbacksByOperation = new LinkedHashMap<>();
   }
 
   private final ClusterView cluster;
@@ -36,6 +42,7 @@ final class CursorWriter {
   private final ConsumerRegistration consumer;
   private final Map<Integer, Batch> batchesByPartition = new LinkedHashMap<>();
   private final Set<Integer> busyPartitions = new HashSet<>();
+  private CommitGroup openGroup = new CommitGroup();
   private boolean isDelaying;
 
   CursorWriter(ClusterView cluster, Scope scope, ConsumerRegistration consumer) {
@@ -51,13 +58,29 @@ final class CursorWriter {
   }
 
   /** Raises the cursors, and runs {@code onCommit} unless {@code operation} ends first. */
-  void commitCursors(Map<LogName, Long> cursors, Scope operation, Runnable onCommit) {
-    Set<Batch> batches = new LinkedHashSet<>();
-    cursors.forEach((log, sequence) -> batches.add(addCursor(log, sequence)));
-    var countdown = new Countdown(batches.size(), onCommit);
-    batches.forEach(batch -> batch.waiters.add(countdown));
-    operation.addEndListener(() -> batches.forEach(batch -> batch.waiters.remove(countdown)));
+  void commitCursors(List<StoreCursors.Cursor> cursors, Scope operation, Runnable onCommit) {
+    if (cursors.isEmpty()) {
+      onCommit.run();
+      return;
+    }
+    CommitGroup group = openGroup;
+    for (StoreCursors.Cursor cursor : cursors) {
+      Batch batch = addCursor(cursor.log(), cursor.sequence());
+      if (group.pendingBatches.add(batch)) {
+        batch.groups.add(group);
+      }
+    }
+    group.callbacksByOperation.put(operation, onCommit);
+    operation.addEndListener(() -> removeCommit(group, operation));
     flushBatches();
+  }
+
+  private static void removeCommit(CommitGroup group, Scope operation) {
+    group.callbacksByOperation.remove(operation);
+    if (group.callbacksByOperation.isEmpty()) {
+      group.pendingBatches.forEach(batch -> batch.groups.remove(group));
+      group.pendingBatches.clear();
+    }
   }
 
   private Batch addCursor(LogName log, long sequence) {
@@ -72,6 +95,7 @@ final class CursorWriter {
       return;
     }
     isDelaying = true;
+    openGroup = new CommitGroup();
     long delayNanos = MIN_DELAY_NANOS;
     for (int partition : List.copyOf(batchesByPartition.keySet())) {
       if (busyPartitions.add(partition)) {
@@ -99,7 +123,11 @@ final class CursorWriter {
             .toList();
     if (cursors.isEmpty()) {
       busyPartitions.remove(partition);
-      List.copyOf(batch.waiters).forEach(Countdown::finishStep);
+      for (CommitGroup group : List.copyOf(batch.groups)) {
+        if (group.pendingBatches.remove(batch) && group.pendingBatches.isEmpty()) {
+          List.copyOf(group.callbacksByOperation.values()).forEach(Runnable::run);
+        }
+      }
     } else {
       cursors.forEach(cursor -> batch.cursors.remove(cursor.log()));
       new CursorCall(
