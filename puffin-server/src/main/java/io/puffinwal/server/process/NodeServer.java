@@ -3,6 +3,7 @@ package io.puffinwal.server.process;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.prometheus.metrics.model.snapshots.MetricSnapshot;
+import io.puffinwal.protocol.cluster.Release;
 import io.puffinwal.runtime.transport.NettyRuntime;
 import io.puffinwal.runtime.transport.TlsContexts;
 import io.puffinwal.runtime.transport.TlsSettings;
@@ -18,6 +19,7 @@ import io.puffinwal.server.config.TruncationGuard;
 import io.puffinwal.server.metadata.ClusterOperationException;
 import io.puffinwal.server.metadata.NodeRestartException;
 import io.puffinwal.server.metadata.NodeSupersededException;
+import io.puffinwal.server.metadata.StoredClusterState;
 import io.puffinwal.server.metadata.ZooKeeperMetadataStore;
 import io.puffinwal.server.metrics.NodeCollector;
 import io.puffinwal.server.metrics.RequestMetrics;
@@ -253,6 +255,18 @@ public final class NodeServer implements AutoCloseable {
       throw new IOException(
           "Data directory %s is not formatted. Check that its disk is mounted; for a new or replaced disk, run `puffin node format`."
               .formatted(config.dataDirectory()));
+    }
+    // A replay would take the journal entries of a higher level for damage.
+    StoredClusterState copy =
+        StoredClusterState.decodeCopy(DataDirectory.readNodeMetadata(config.dataDirectory()));
+    if (copy != null && copy.state().featureLevel() > Release.CURRENT.maxFeatureLevel()) {
+      throw new IOException(
+          "Data directory %s is at feature level %d, but version %s supports levels up to %d. Install a later version."
+              .formatted(
+                  config.dataDirectory(),
+                  copy.state().featureLevel(),
+                  Release.CURRENT.version(),
+                  Release.CURRENT.maxFeatureLevel()));
     }
     JournalStore store =
         DataDirectory.open(

@@ -55,6 +55,14 @@ public final class DataDirectory {
     }
   }
 
+  /** Returns the value of {@link JournalStore#getNodeMetadata} without replaying the journal. */
+  public static byte[] readNodeMetadata(Path directory) throws IOException {
+    try (FileDisk disk = FileDisk.openReadOnly(directory)) {
+      RetryingReader reader = new RetryingReader(disk);
+      return new NodeMetadataFiles(reader, new ManifestFiles(reader)).getValue();
+    }
+  }
+
   /** Opens {@code directory} read-only, and locks it until the result is closed. */
   public static OfflineStore openOffline(Path directory) throws IOException {
     requireFormatted(directory);
