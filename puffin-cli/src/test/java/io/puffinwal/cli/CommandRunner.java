@@ -7,10 +7,12 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.puffinwal.cli.local.JavaCommand;
 import io.puffinwal.cli.local.PortReservation;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -44,6 +46,8 @@ final class CommandRunner {
    * Outlives {@code local start}, so that no other cluster takes the ports of a stopped process.
    */
   private PortReservation ports;
+
+  private String classPathPrefix = "";
 
   CommandRunner(Path directory) {
     this.directory = directory;
@@ -133,6 +137,11 @@ final class CommandRunner {
         .start();
   }
 
+  /** Makes later commands, and the servers that they start, prefer the classes in {@code path}. */
+  void setPreferredClasses(Path path) {
+    classPathPrefix = path + File.pathSeparator;
+  }
+
   /** Sets an environment variable of later commands. */
   void setVariable(String name, String value) {
     environment.put(name, value);
@@ -140,9 +149,12 @@ final class CommandRunner {
 
   private ProcessBuilder createBuilder(String commandLine) {
     List<String> arguments = List.of(commandLine.strip().split(" +", -1));
-    var builder =
-        new ProcessBuilder(
+    List<String> command =
+        new ArrayList<>(
             JavaCommand.buildCommand(JavaCommand.Profile.COMMAND, List.of(), arguments));
+    int classPathIndex = command.indexOf("-cp") + 1;
+    command.set(classPathIndex, classPathPrefix + command.get(classPathIndex));
+    var builder = new ProcessBuilder(command);
     builder.environment().keySet().removeIf(name -> name.startsWith("PUFFIN_"));
     builder.environment().putAll(environment);
     return builder.directory(directory.toFile());

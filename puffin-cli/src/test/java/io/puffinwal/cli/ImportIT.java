@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -30,6 +31,11 @@ class ImportIT {
       runner.runSuccessfully("log import " + file);
 
       assertThat(runner.runSuccessfully("log read shard --from 1").stdout()).isEqualTo("b\nc\nd\n");
+      String timestampField = "\"timestampMillis\":(\\d{13})";
+      assertThat(
+              findValues(timestampField, runner.runSuccessfully("log read shard -o json").stdout()))
+          .hasSize(3)
+          .isEqualTo(findValues(timestampField, String.join("", lines)));
       assertThat(runner.runCommand("log append shard", "e\n").stdout()).isEqualTo("4\n");
       assertThat(runner.runCommand("log append empty", "z\n").stdout()).isEqualTo("2\n");
       var changed = runner.runCommand("log import " + file, "");
@@ -38,6 +44,10 @@ class ImportIT {
     } finally {
       runner.stopCluster();
     }
+  }
+
+  private static List<String> findValues(String pattern, String text) {
+    return Pattern.compile(pattern).matcher(text).results().map(match -> match.group(1)).toList();
   }
 
   private static List<String> exportCluster(Path directory) throws Exception {

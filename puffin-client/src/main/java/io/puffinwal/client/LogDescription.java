@@ -10,13 +10,36 @@ import java.util.List;
  * @param directoryPartition the partition of the metadata log, which lists the segments
  * @param directoryReplicas the metadata log's replicas, one per zone
  * @param segments the segments in sequence order
+ * @param epochs the recent epochs that committed records, and the current one, in ascending order.
+ *     Those that were opened below feature level 4 are omitted
  */
 public record LogDescription(
     String name,
     LogRange range,
     int directoryPartition,
     List<Replica> directoryReplicas,
-    List<Segment> segments) {
+    List<Segment> segments,
+    List<Epoch> epochs) {
+  /** Creates a description without epochs. */
+  public LogDescription(
+      String name,
+      LogRange range,
+      int directoryPartition,
+      List<Replica> directoryReplicas,
+      List<Segment> segments) {
+    this(name, range, directoryPartition, directoryReplicas, segments, List.of());
+  }
+
+  /**
+   * One ownership of the log, as its opener has recorded it.
+   *
+   * @param epoch its number
+   * @param startSequenceInclusive the sequence of its first record
+   * @param openTimeMillis the Unix time of the open
+   * @param principal the opener's principal; empty without TLS
+   */
+  public record Epoch(
+      long epoch, long startSequenceInclusive, long openTimeMillis, String principal) {}
 
   /**
    * Consecutive records that one epoch wrote to one partition.

@@ -1,5 +1,7 @@
 package io.puffinwal.client;
 
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Flow;
@@ -27,6 +29,37 @@ public interface LogReader {
    * acknowledged before this call, even if the writer has crashed since.
    */
   CompletableFuture<LogRange> getRange();
+
+  /**
+   * Returns the sequence at which a read from {@code time} starts: that of the first readable
+   * record whose {@link LogRecord#timestampMillis} is not earlier, or the end that the log had when
+   * the call started. It is a binary search, which reads one record per step.
+   */
+  default CompletableFuture<Long> findSequence(Instant time) {
+    return getRange().thenCompose(range -> searchRange(time.truncatedTo(ChronoUnit.MILLIS), range));
+  }
+
+  private CompletableFuture<Long> searchRange(Instant time, LogRange range) {
+    long start = range.startSequenceInclusive();
+    long end = range.endSequenceExclusive();
+    if (start >= end) {
+      return CompletableFuture.completedFuture(start);
+    }
+    long middle = (start + end) >>> 1;
+    return readRecords(middle, middle + 1, 1)
+        .thenApply(
+            records ->
+                Instant.ofEpochMilli(records.get(0).timestampMillis()).isBefore(time)
+                    ? new LogRange(range.epoch(), middle + 1, end)
+                    : new LogRange(range.epoch(), start, middle))
+        .exceptionallyCompose(
+            failure ->
+                failure.getCause() instanceof TruncatedException truncated
+                    ? CompletableFuture.completedFuture(
+                        new LogRange(range.epoch(), truncated.getStartSequence(), end))
+                    : CompletableFuture.failedFuture(failure))
+        .thenCompose(remaining -> searchRange(time, remaining));
+  }
 
   /**
    * Reads one page of consecutive records from {@code startSequenceInclusive}. The page may end

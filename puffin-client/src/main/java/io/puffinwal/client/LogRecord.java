@@ -10,9 +10,16 @@ import org.jspecify.annotations.Nullable;
  * @param sequence its index in the log
  * @param epoch the epoch of the writer that appended it
  * @param payload its bytes; the array belongs to the receiver
+ * @param timestampMillis the Unix time at which its writer accepted it, which never decreases
+ *     within a log; 0 if the writer was opened below feature level 4. {@link #equals} ignores it
  */
 @SuppressWarnings("ArrayRecordComponent") // Avoids a copy; equals compares content.
-public record LogRecord(long sequence, long epoch, byte[] payload) {
+public record LogRecord(long sequence, long epoch, byte[] payload, long timestampMillis) {
+  /** Creates a record without a timestamp. */
+  public LogRecord(long sequence, long epoch, byte[] payload) {
+    this(sequence, epoch, payload, 0);
+  }
+
   @Override
   public boolean equals(@Nullable Object other) {
     return other instanceof LogRecord record

@@ -92,6 +92,18 @@ public interface LogWriter extends AutoCloseable {
   long appendRecord(byte[] buffer, int offset, int length, AppendCallback callback);
 
   /**
+   * Like {@link #appendRecord(byte[])}, for a record that was first appended elsewhere. Its {@link
+   * LogRecord#timestampMillis} is the greater of {@code timestampMillis} and its predecessor's.
+   *
+   * @throws IllegalStateException if {@code timestampMillis} is positive, and this writer was
+   *     opened below feature level 4
+   * @throws UnsupportedOperationException only in an application's own implementation
+   */
+  default CompletableFuture<Long> importRecord(byte[] payload, long timestampMillis) {
+    throw createUnsupportedException("importRecord");
+  }
+
+  /**
    * Appends a copy of {@code payload}, and waits for capacity and then for the commit. This
    * writer's blocked callers are accepted in FIFO order; {@link #appendRecord} does not queue
    * behind them. Does not pin a virtual thread. After an interrupt, the interrupt status stays set.

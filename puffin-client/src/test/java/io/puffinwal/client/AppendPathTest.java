@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.management.ThreadMXBean;
+import io.puffinwal.protocol.message.Append;
 import io.puffinwal.protocol.message.AppendResponse;
 import io.puffinwal.protocol.message.Result;
 import io.puffinwal.protocol.message.TrafficClass;
@@ -40,7 +41,7 @@ final class AppendPathTest {
     cluster.setAppendRule(
         append -> {
           long index = append.records().firstIndex();
-          for (byte[] payload : append.records().copyPayloads()) {
+          for (byte[] payload : copyPayloads(append)) {
             int hash = Arrays.hashCode(payload);
             Integer previous = receivedHashes.put(append.id().name() + "/" + index++, hash);
             if (previous != null && previous != hash) {
@@ -106,7 +107,7 @@ final class AppendPathTest {
     cluster.setAppendRule(
         append -> {
           if (append.id().name().toString().equals("refused")) {
-            append.records().copyPayloads().forEach(resentPayload::complete);
+            copyPayloads(append).forEach(resentPayload::complete);
           }
           return append.records().count() == 0 ? Result.GAP : Result.OK;
         });
@@ -180,5 +181,15 @@ final class AppendPathTest {
     // Until the method is compiled, it allocates the checksum's state.
     Arrays.sort(allocatedBytes);
     assertThat(allocatedBytes[allocatedBytes.length / 2]).isLessThanOrEqualTo(16);
+  }
+
+  private static List<byte[]> copyPayloads(Append append) {
+    List<byte[]> payloads = new ArrayList<>();
+    append
+        .records()
+        .copyRecords(
+            append.id().getTimestampBytes(),
+            (index, payload, timestampMillis) -> payloads.add(payload));
+    return payloads;
   }
 }

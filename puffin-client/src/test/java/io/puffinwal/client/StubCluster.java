@@ -246,7 +246,7 @@ final class StubCluster implements AutoCloseable {
         ReplicaState promised = ReplicaState.EMPTY.withPromise(seal.epoch(), seal.ownerId());
         return selectRules(seal.id(), seal.epoch())
             .responseFilter
-            .apply(new StatusResponse(Result.OK, 1, 1, 0, promised, Position.ZERO, 0, 0));
+            .apply(new StatusResponse(Result.OK, 1, 1, 0, promised, Position.ZERO, 0, 0, ""));
       }
       return switch (request.getType()) {
         case HELLO -> new Welcome(Release.CURRENT.maxFeatureLevel(), clusterId, nodeId);

@@ -14,6 +14,9 @@ public record QuorumLogId(LogName name, int partition, long epoch, int ordinal)
   /** Ordinals from this one on name the archives of a log's metadata (R27). */
   public static final int FIRST_ARCHIVE_ORDINAL = 3 << 29;
 
+  /** Segments from this ordinal up to the archives' have timestamps (R28). */
+  public static final int FIRST_TIMESTAMPED_ORDINAL = 9 << 27;
+
   public static QuorumLogId ofMetadataLog(LogName name, int partitionCount) {
     int partition =
         Format2Register.isRegistration(name)
@@ -46,6 +49,15 @@ public record QuorumLogId(LogName name, int partition, long epoch, int ordinal)
   /** An archive is replicated like a segment, but holds none of the log's records. */
   public boolean isArchive() {
     return ordinal >= FIRST_ARCHIVE_ORDINAL && !isDeletedLogPage();
+  }
+
+  public boolean hasTimestamps() {
+    return ordinal >= FIRST_TIMESTAMPED_ORDINAL && ordinal < FIRST_ARCHIVE_ORDINAL;
+  }
+
+  /** Returns the size of the timestamp that ends each stored payload, or 0. */
+  public int getTimestampBytes() {
+    return hasTimestamps() ? Long.BYTES : 0;
   }
 
   public boolean isDeletedLogPage() {

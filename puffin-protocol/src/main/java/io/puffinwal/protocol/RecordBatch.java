@@ -15,6 +15,8 @@ import java.util.zip.CRC32C;
  * record = payloadLength:u32  checksum:u32  payload
  * </pre>
  *
+ * <p>In a segment with timestamps, the payload ends with {@code timestampMillis:u64} (R28).
+ *
  * <p>The checksum is the payload's CRC32C combined with the quorum log id and the record's index,
  * so a misdirected record fails verification. A batch does not own {@code data} and never moves its
  * indexes: a batch passed to a callback is valid only during that call. Keep a {@link #copy}.
@@ -23,6 +25,14 @@ import java.util.zip.CRC32C;
  */
 public record RecordBatch(long firstIndex, int count, ByteBuf data) {
   public static final int RECORD_HEADER_BYTES = 8;
+
+  /** The greatest {@code payloadLength}, which includes a timestamp. */
+  public static final int MAX_STORED_PAYLOAD_BYTES = Limits.MAX_RECORD_BYTES + Long.BYTES;
+
+  /** Receives a copy of a record's payload, and its timestamp or 0. */
+  public interface RecordConsumer {
+    void acceptRecord(long index, byte[] payload, long timestampMillis);
+  }
 
   public static RecordBatch createEmpty(long firstIndex) {
     return new RecordBatch(firstIndex, 0, Unpooled.EMPTY_BUFFER);
@@ -102,10 +112,10 @@ public record RecordBatch(long firstIndex, int count, ByteBuf data) {
     }
     for (int index = 0; index < count; index++) {
       int length = in.readInt();
-      if (length < 0 || length > Limits.MAX_RECORD_BYTES) {
+      if (length < 0 || length > MAX_STORED_PAYLOAD_BYTES) {
         throw new MalformedDataException(
             "Record length is out of range: length=%d limit=%d"
-                .formatted(length, Limits.MAX_RECORD_BYTES));
+                .formatted(length, MAX_STORED_PAYLOAD_BYTES));
       }
       in.skipBytes(4 + length);
     }
@@ -138,7 +148,7 @@ public record RecordBatch(long firstIndex, int count, ByteBuf data) {
       }
       int length = view.getInt();
       int checksum = view.getInt();
-      if (length < 0 || length > view.remaining()) {
+      if (length < id.getTimestampBytes() || length > view.remaining()) {
         return false;
       }
       crc.reset();
@@ -172,17 +182,29 @@ public record RecordBatch(long firstIndex, int count, ByteBuf data) {
     return new RecordBatch(firstIndex, count, Unpooled.wrappedBuffer(ByteBufUtil.getBytes(data)));
   }
 
-  /** Returns a copy of each payload. */
+  /** Returns a copy of each stored payload. */
   public List<byte[]> copyPayloads() {
     List<byte[]> payloads = new ArrayList<>(count);
+    copyRecords(0, (index, payload, timestampMillis) -> payloads.add(payload));
+    return payloads;
+  }
+
+  /** Passes each record to {@code consumer}; see {@link QuorumLogId#getTimestampBytes}. */
+  public void copyRecords(int timestampBytes, RecordConsumer consumer) {
     ByteBuffer view = data.nioBuffer();
     for (int index = 0, offset = view.position(); index < count; index++) {
-      byte[] payload = new byte[view.getInt(offset)];
+      int length = view.getInt(offset);
+      byte[] payload = new byte[Math.max(0, length - timestampBytes)];
       view.get(offset + RECORD_HEADER_BYTES, payload);
-      payloads.add(payload);
-      offset += RECORD_HEADER_BYTES + payload.length;
+      offset += RECORD_HEADER_BYTES + length;
+      consumer.acceptRecord(
+          firstIndex + index, payload, timestampBytes == 0 ? 0 : view.getLong(offset - Long.BYTES));
     }
-    return payloads;
+  }
+
+  /** Returns the timestamp of the last record, or 0 if there is none. */
+  public long getLastTimestampMillis(QuorumLogId id) {
+    return count > 0 && id.hasTimestamps() ? data.getLong(data.writerIndex() - Long.BYTES) : 0;
   }
 
   private int findOffsetAfter(int startOffset, long recordCount) {

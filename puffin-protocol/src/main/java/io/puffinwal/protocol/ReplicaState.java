@@ -34,6 +34,7 @@ public final class ReplicaState {
   private static final int HAS_TRUNCATION = 8;
 
   private static final int HAS_CURSORS = 16;
+  private static final int HAS_TIMESTAMP = 32;
 
   private final long promisedEpoch;
   private final long ownerId;
@@ -47,6 +48,7 @@ public final class ReplicaState {
   private final boolean isDeleted;
   private final byte[] entry;
   private final Cursors cursors;
+  private final long maxTimestampMillis;
 
   public ReplicaState(
       long promisedEpoch,
@@ -56,7 +58,7 @@ public final class ReplicaState {
       long trimIndex,
       boolean isDeleted,
       byte[] entry) {
-    this(promisedEpoch, ownerId, position, commit, trimIndex, isDeleted, entry, Cursors.NONE);
+    this(promisedEpoch, ownerId, position, commit, trimIndex, isDeleted, entry, Cursors.NONE, 0);
   }
 
   public ReplicaState(
@@ -67,7 +69,8 @@ public final class ReplicaState {
       long trimIndex,
       boolean isDeleted,
       byte[] entry,
-      Cursors cursors) {
+      Cursors cursors,
+      long maxTimestampMillis) {
     this.promisedEpoch = promisedEpoch;
     this.ownerId = ownerId;
     positionEpoch = position.epoch();
@@ -80,6 +83,7 @@ public final class ReplicaState {
     this.isDeleted = isDeleted;
     this.entry = entry;
     this.cursors = cursors;
+    this.maxTimestampMillis = maxTimestampMillis;
   }
 
   public long promisedEpoch() {
@@ -128,6 +132,11 @@ public final class ReplicaState {
     return cursors;
   }
 
+  /** R28: returns the greatest timestamp that the replica or one of its sources has accepted. */
+  public long maxTimestampMillis() {
+    return maxTimestampMillis;
+  }
+
   public static ReplicaState decode(ByteBuf in) {
     int flags = in.readUnsignedByte();
     if ((flags & DELETED) != 0) {
@@ -141,7 +150,8 @@ public final class ReplicaState {
         Wire.readVarLong(in),
         false,
         (flags & HAS_ENTRY) != 0 ? Wire.readBytes(in) : NO_ENTRY,
-        (flags & HAS_CURSORS) != 0 ? Cursors.decode(in) : Cursors.NONE);
+        (flags & HAS_CURSORS) != 0 ? Cursors.decode(in) : Cursors.NONE,
+        (flags & HAS_TIMESTAMP) != 0 ? Wire.readVarLong(in) : 0);
   }
 
   private static Position readPosition(ByteBuf in, int flags) {
@@ -161,7 +171,8 @@ public final class ReplicaState {
         (ownerId != NO_OWNER ? HAS_OWNER : 0)
             | (hasTruncation ? HAS_TRUNCATION : 0)
             | (entry.length > 0 ? HAS_ENTRY : 0)
-            | (cursors.isEmpty() ? 0 : HAS_CURSORS));
+            | (cursors.isEmpty() ? 0 : HAS_CURSORS)
+            | (maxTimestampMillis > 0 ? HAS_TIMESTAMP : 0));
     Wire.writeVarLong(out, promisedEpoch);
     if (ownerId != NO_OWNER) {
       out.writeLong(ownerId);
@@ -179,6 +190,9 @@ public final class ReplicaState {
     if (!cursors.isEmpty()) {
       cursors.encode(out);
     }
+    if (maxTimestampMillis > 0) {
+      Wire.writeVarLong(out, maxTimestampMillis);
+    }
   }
 
   /** Returns a metadata log's entry as a batch of one record, or an empty batch if it has none. */
@@ -190,29 +204,85 @@ public final class ReplicaState {
 
   public ReplicaState withPromise(long epoch, long newOwnerId) {
     return new ReplicaState(
-        epoch, newOwnerId, position(), commit(), trimIndex, isDeleted, entry, cursors);
+        epoch,
+        newOwnerId,
+        position(),
+        commit(),
+        trimIndex,
+        isDeleted,
+        entry,
+        cursors,
+        maxTimestampMillis);
   }
 
   public ReplicaState withPosition(Position newPosition, byte[] newEntry) {
     return new ReplicaState(
-        promisedEpoch, ownerId, newPosition, commit(), trimIndex, isDeleted, newEntry, cursors);
+        promisedEpoch,
+        ownerId,
+        newPosition,
+        commit(),
+        trimIndex,
+        isDeleted,
+        newEntry,
+        cursors,
+        maxTimestampMillis);
   }
 
   public ReplicaState withCommit(Position newCommit) {
     return new ReplicaState(
-        promisedEpoch, ownerId, position(), newCommit, trimIndex, isDeleted, entry, cursors);
+        promisedEpoch,
+        ownerId,
+        position(),
+        newCommit,
+        trimIndex,
+        isDeleted,
+        entry,
+        cursors,
+        maxTimestampMillis);
   }
 
   public ReplicaState withTrimIndex(long newTrimIndex) {
     return new ReplicaState(
-        promisedEpoch, ownerId, position(), commit(), newTrimIndex, isDeleted, entry, cursors);
+        promisedEpoch,
+        ownerId,
+        position(),
+        commit(),
+        newTrimIndex,
+        isDeleted,
+        entry,
+        cursors,
+        maxTimestampMillis);
   }
 
   public ReplicaState withCursors(Cursors newCursors) {
     return newCursors.equals(cursors)
         ? this
         : new ReplicaState(
-            promisedEpoch, ownerId, position(), commit(), trimIndex, isDeleted, entry, newCursors);
+            promisedEpoch,
+            ownerId,
+            position(),
+            commit(),
+            trimIndex,
+            isDeleted,
+            entry,
+            newCursors,
+            maxTimestampMillis);
+  }
+
+  /** Raises the greatest timestamp to {@code timestampMillis}, if that is higher. */
+  public ReplicaState raiseTimestamp(long timestampMillis) {
+    return timestampMillis <= maxTimestampMillis
+        ? this
+        : new ReplicaState(
+            promisedEpoch,
+            ownerId,
+            position(),
+            commit(),
+            trimIndex,
+            isDeleted,
+            entry,
+            cursors,
+            timestampMillis);
   }
 
   @Override
@@ -227,6 +297,7 @@ public final class ReplicaState {
         && commitEpoch == state.commitEpoch
         && commitEnd == state.commitEnd
         && trimIndex == state.trimIndex
+        && maxTimestampMillis == state.maxTimestampMillis
         && isDeleted == state.isDeleted
         && Arrays.equals(entry, state.entry)
         && cursors.equals(state.cursors);

@@ -1,5 +1,6 @@
 package io.puffinwal.runtime;
 
+import io.puffinwal.protocol.cluster.Release;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.concurrent.Executor;
@@ -52,8 +53,8 @@ public interface EventLoop extends Executor {
   long getNanoTime();
 
   /**
-   * Returns the calendar time, which may be wrong and may step back. Only retention may depend on
-   * it.
+   * Returns the calendar time, which may be wrong and may step back. Only retention and timestamps
+   * may depend on it.
    */
   default Instant getWallClockTime() {
     return Instant.now();
@@ -65,6 +66,11 @@ public interface EventLoop extends Executor {
    */
   default long getCpuNanos() {
     return 0;
+  }
+
+  /** Returns the release of this process. The simulator runs several. */
+  default Release getRelease() {
+    return Release.CURRENT;
   }
 
   /** Returns the source of all randomness. It differs in processes cloned from one snapshot. */

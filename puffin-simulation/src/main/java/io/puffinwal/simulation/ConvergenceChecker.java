@@ -97,7 +97,9 @@ final class ConvergenceChecker {
             new RequestScope(),
             records -> {
               pendingReadCount--;
-              List<byte[]> payloads = records.copyPayloads();
+              List<byte[]> payloads = new ArrayList<>();
+              records.copyRecords(
+                  log.getId().getTimestampBytes(), (_, payload, _) -> payloads.add(payload));
               if (!payloads.isEmpty()
                   && IntStream.range(0, payloads.size())
                       .allMatch(

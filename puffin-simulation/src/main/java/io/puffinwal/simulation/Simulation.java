@@ -1,10 +1,13 @@
 package io.puffinwal.simulation;
 
 import io.puffinwal.simulation.cluster.ClusterSettings;
+import io.puffinwal.simulation.cluster.Installations;
+import io.puffinwal.simulation.cluster.NodeOverrides;
 import io.puffinwal.simulation.cluster.SimulatedCluster;
 import io.puffinwal.simulation.cluster.SimulatedNode;
 import io.puffinwal.simulation.fault.Fault;
 import io.puffinwal.simulation.fault.FaultInjector;
+import io.puffinwal.simulation.fault.RollingUpgrade;
 import io.puffinwal.simulation.oracle.LogHistory;
 import io.puffinwal.simulation.oracle.Oracle;
 import io.puffinwal.simulation.oracle.RarePath;
@@ -43,6 +46,7 @@ public final class Simulation {
   private final RandomSource random;
   private final SimulatedCluster cluster;
   private final SeedProfile profile;
+  private final @Nullable RollingUpgrade upgrade;
 
   private Simulation(long seed, @Nullable Consumer<String> traceOutput) {
     scheduler = new Scheduler(seed, traceOutput);
@@ -50,7 +54,18 @@ public final class Simulation {
     profile = SeedProfile.drawProfile(random);
     ClusterSettings settings = RandomSettings.drawClusterSettings(random, profile);
     scheduler.writeTrace(profile, settings);
-    cluster = new SimulatedCluster(scheduler, settings);
+    RandomSource machineRandom = new RandomSource(~seed);
+    double oldFraction = machineRandom.drawChance(0.25) ? machineRandom.nextDouble(0.1, 1) : 0;
+    Duration maxClockOffset = Duration.ofSeconds(machineRandom.pickInt(0, 1, 10, 3600));
+    scheduler.writeTrace("old machines:", oldFraction, "clock offsets up to", maxClockOffset);
+    cluster =
+        new SimulatedCluster(
+            scheduler,
+            settings,
+            NodeOverrides.NONE,
+            new Installations(machineRandom, oldFraction, maxClockOffset));
+    upgrade =
+        oldFraction > 0 ? new RollingUpgrade(cluster, machineRandom, this::startClient) : null;
   }
 
   /** Runs {@code seed} on the calling thread. {@code traceOutput} receives every event's line. */
@@ -107,8 +122,14 @@ public final class Simulation {
       workload.start();
       scheduler.runFor(Duration.ofNanos(random.drawNanos(1, 300)));
       faults.start();
+      if (upgrade != null) {
+        upgrade.start();
+      }
       scheduler.runFor(Duration.ofMillis(random.nextLong(2000, 10_000) / roundCount));
       workload.stop();
+      if (upgrade != null) {
+        upgrade.stop();
+      }
       faults.stop();
       progress.checkProgress();
     }

@@ -49,6 +49,14 @@ public sealed interface Event {
   /** A reader received exactly the bytes that the writer of {@code epoch} sends for this range. */
   record RecordsRead(long epoch, long start, long end, ReadKind kind) implements Event {}
 
+  /** A record had a positive timestamp. Recorded for the first and last of a delivered range. */
+  record TimestampRead(long sequence, long timestampMillis) implements Event {}
+
+  /**
+   * A search for {@code timeMillis} returned {@code sequence} in a log that had {@code knownEnd}.
+   */
+  record SequenceFound(long timeMillis, long sequence, long knownEnd) implements Event {}
+
   /** A read up to {@code requestedEnd} completed successfully at {@code end}. */
   record RangeEnded(long requestedEnd, long end) implements Event {}
 

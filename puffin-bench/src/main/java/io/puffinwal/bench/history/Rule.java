@@ -22,6 +22,8 @@ public enum Rule {
   TRUNCATION,
   /** A consumer receives every record in order, and its acknowledged cursors are durable. */
   CONSUMER,
+  /** A record has one timestamp, none decreases within a log, and a search finds the first. */
+  TIMESTAMP,
   /** Once the faults have ended, every log can be opened and read completely. */
   PROGRESS
 }

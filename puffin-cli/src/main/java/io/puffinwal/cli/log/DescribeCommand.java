@@ -1,18 +1,20 @@
 package io.puffinwal.cli.log;
 
 import io.puffinwal.client.LogDescription;
+import io.puffinwal.client.LogDescription.Epoch;
 import io.puffinwal.client.LogDescription.Replica;
 import io.puffinwal.client.LogDescription.ReplicaStatus;
 import io.puffinwal.client.LogDescription.Segment;
 import io.puffinwal.client.PuffinClient;
 import io.puffinwal.console.ReadOnlyCommand;
 import io.puffinwal.console.Table;
+import java.time.Instant;
 import java.util.List;
 import picocli.CommandLine.Command;
 
 @Command(
     name = "describe",
-    description = "Show a log's range, segments and replicas. Never fences.",
+    description = "Show a log's range, epochs, segments and replicas. Never fences.",
     footer = {"%nExample:", "  puffin log describe shard-17 --output json"})
 final class DescribeCommand extends SingleLogCommand implements ReadOnlyCommand {
   record Result(
@@ -22,7 +24,8 @@ final class DescribeCommand extends SingleLogCommand implements ReadOnlyCommand 
       long endSequence,
       int directoryPartition,
       List<Replica> directoryReplicas,
-      List<Segment> segments) {}
+      List<Segment> segments,
+      List<Epoch> epochs) {}
 
   @Override
   void runWithClient(PuffinClient client) {
@@ -35,7 +38,8 @@ final class DescribeCommand extends SingleLogCommand implements ReadOnlyCommand 
             description.range().endSequenceExclusive(),
             description.directoryPartition(),
             description.directoryReplicas(),
-            description.segments());
+            description.segments(),
+            description.epochs());
     clientOptions.printResult(result, () -> formatTables(result));
   }
 
@@ -63,7 +67,15 @@ final class DescribeCommand extends SingleLogCommand implements ReadOnlyCommand 
       addReplicaRows(replicas, label, segment.partition(), segment.replicas());
     }
     var range = new RangeResult(result.epoch(), result.startSequence(), result.endSequence());
-    return range.formatTable() + "\n" + replicas;
+    var epochs = new Table("EPOCH", "START", "OPENED", "PRINCIPAL");
+    for (Epoch epoch : result.epochs()) {
+      epochs.addRow(
+          epoch.epoch(),
+          epoch.startSequenceInclusive(),
+          Instant.ofEpochMilli(epoch.openTimeMillis()),
+          epoch.principal());
+    }
+    return range.formatTable() + "\n" + (result.epochs().isEmpty() ? "" : epochs + "\n") + replicas;
   }
 
   private static void addReplicaRows(

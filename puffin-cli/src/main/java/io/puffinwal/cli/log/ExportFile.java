@@ -4,12 +4,14 @@ import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.core.JacksonException;
 import com.fasterxml.jackson.databind.MappingIterator;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.puffinwal.client.LogRecord;
 import io.puffinwal.client.LogWriter;
 import io.puffinwal.console.CommandException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the output of {@code node export} line by line. */
@@ -17,7 +19,11 @@ final class ExportFile implements AutoCloseable {
   /** A line without a payload states the end sequence of a log that has no records. */
   @SuppressWarnings("ArrayRecordComponent") // Never compared.
   @JsonIgnoreProperties(ignoreUnknown = true)
-  record Line(@Nullable String log, @Nullable Long sequence, byte @Nullable [] payloadBase64) {}
+  record Line(
+      @Nullable String log,
+      @Nullable Long sequence,
+      long timestampMillis,
+      byte @Nullable [] payloadBase64) {}
 
   /** The sequences [start, end) of one log. */
   record Range(long start, long end) {}
@@ -36,6 +42,7 @@ final class ExportFile implements AutoCloseable {
     Map<String, Range> ranges = new LinkedHashMap<>();
     try (ExportFile file = new ExportFile(path)) {
       String previousName = null;
+      long previousTimestampMillis = 0;
       for (Line line = file.readLine(); line != null; line = file.readLine()) {
         if (line.log == null || line.sequence == null || line.sequence < 0) {
           throw file.createLineFailure("it needs a log and a sequence");
@@ -50,6 +57,13 @@ final class ExportFile implements AutoCloseable {
           throw file.createLineFailure(
               "the payload exceeds maxBytes=" + LogWriter.MAX_PAYLOAD_BYTES);
         }
+        long minTimestampMillis = range == null ? 0 : previousTimestampMillis;
+        if (line.timestampMillis < minTimestampMillis) {
+          throw file.createLineFailure(
+              "the timestamps of log=%s decrease: timestampMillis=%d minTimestampMillis=%d"
+                  .formatted(line.log, line.timestampMillis, minTimestampMillis));
+        }
+        previousTimestampMillis = line.timestampMillis;
         long end = line.sequence + (line.payloadBase64 == null ? 0 : 1);
         ranges.put(line.log, new Range(range == null ? line.sequence : range.start, end));
         previousName = line.log;
@@ -58,11 +72,12 @@ final class ExportFile implements AutoCloseable {
     return ranges;
   }
 
-  /** Returns the payload of the next record. */
-  byte[] readPayload() throws IOException {
+  /** Returns the next record, with epoch 0. */
+  LogRecord readRecord() throws IOException {
     for (Line line = readLine(); line != null; line = readLine()) {
       if (line.payloadBase64 != null) {
-        return line.payloadBase64;
+        return new LogRecord(
+            Objects.requireNonNull(line.sequence), 0, line.payloadBase64, line.timestampMillis);
       }
     }
     throw new CommandException("the file changed during the import, or is a pipe: path=" + path);

@@ -4,6 +4,7 @@ import io.puffinwal.cli.log.ExportFile.Range;
 import io.puffinwal.client.LogNotFoundException;
 import io.puffinwal.client.LogRange;
 import io.puffinwal.client.LogReader;
+import io.puffinwal.client.LogRecord;
 import io.puffinwal.client.LogWriter;
 import io.puffinwal.client.PuffinClient;
 import io.puffinwal.client.RecordIterator;
@@ -29,7 +30,7 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "import",
     description = {
-      "Create the logs of a 'node export' file, with their sequences.",
+      "Create the logs of a 'node export' file, with their sequences and timestamps.",
       "Stops at an existing log that is not a prefix of the export. Repeating it continues an interrupted import."
     },
     footer = {"%nExample:", "  puffin log import records.jsonl"})
@@ -73,9 +74,14 @@ final class ImportCommand implements Callable<Integer> {
                 .formatted(name, writer.getSettledEndSequence(), sequence));
       }
       for (; sequence < range.end(); sequence++) {
-        byte[] payload = file.readPayload();
-        waitForCluster(writer.waitForCapacity(payload.length));
-        var _ = writer.appendRecord(payload);
+        LogRecord record = file.readRecord();
+        waitForCluster(writer.waitForCapacity(record.payload().length));
+        try {
+          var _ = writer.importRecord(record.payload(), record.timestampMillis());
+        } catch (IllegalStateException e) {
+          throw new CommandException(
+              "the export has timestamps, which need feature level 4. Run 'cluster raise-level', then repeat the import.");
+        }
       }
       waitForCluster(writer.waitForCommit());
     }
@@ -111,7 +117,11 @@ final class ImportCommand implements Callable<Integer> {
     if (isPrefix) {
       try (RecordIterator records = reader.iterateRecords(range.start(), end)) {
         while (isPrefix && records.hasNext()) {
-          isPrefix = Arrays.equals(records.next().payload(), file.readPayload());
+          LogRecord stored = records.next();
+          LogRecord exported = file.readRecord();
+          isPrefix =
+              Arrays.equals(stored.payload(), exported.payload())
+                  && stored.timestampMillis() == exported.timestampMillis();
         }
       }
     }

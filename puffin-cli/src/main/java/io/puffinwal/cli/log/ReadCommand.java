@@ -6,6 +6,7 @@ import io.puffinwal.client.LogNotFoundException;
 import io.puffinwal.client.LogReader;
 import io.puffinwal.client.LogRecord;
 import io.puffinwal.client.PuffinClient;
+import io.puffinwal.client.PuffinException;
 import io.puffinwal.client.TruncatedException;
 import io.puffinwal.client.UnavailableException;
 import io.puffinwal.console.CommandException;
@@ -15,7 +16,9 @@ import io.puffinwal.console.StandardOutput;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
+import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -25,11 +28,12 @@ import picocli.CommandLine.Option;
     name = "read",
     description = {
       "Print committed records, one per line. Never fences.",
-      "With --output json, each line has sequence, epoch and payloadBase64."
+      "With --output json, each line has sequence, epoch, timestampMillis and payloadBase64."
     },
     footer = {
       "%nExamples:",
       "  puffin log read shard-17 --from 100 --to 200",
+      "  puffin log read shard-17 --since 2027-01-08T09:30:00+01:00",
       "  puffin log read shard-17 --follow --encoding base64"
     })
 final class ReadCommand extends SingleLogCommand implements ReadOnlyCommand {
@@ -41,6 +45,13 @@ final class ReadCommand extends SingleLogCommand implements ReadOnlyCommand {
       converter = SequenceConverter.class,
       description = "The first sequence. Default: the truncation point.")
   private @Nullable Long requestedStartSequence;
+
+  @Option(
+      names = "--since",
+      paramLabel = "TIME",
+      description =
+          "Start at the first record at or after this time, such as 2027-01-08T08:30:00Z.")
+  private @Nullable Instant startTime;
 
   @Option(
       names = "--to",
@@ -61,6 +72,9 @@ final class ReadCommand extends SingleLogCommand implements ReadOnlyCommand {
 
   @Override
   void runWithClient(PuffinClient client) throws IOException, InterruptedException {
+    if (startTime != null && requestedStartSequence != null) {
+      throw new CommandException(ExitCodes.USAGE, "--from and --since exclude each other");
+    }
     nextSequence = requestedStartSequence == null ? 0 : requestedStartSequence;
     if (nextSequence > endSequence) {
       throw new CommandException(
@@ -72,6 +86,9 @@ final class ReadCommand extends SingleLogCommand implements ReadOnlyCommand {
     boolean hasReportedAbsence = false;
     do {
       try {
+        if (startTime != null) {
+          nextSequence = Math.min(endSequence, findSequence(client.openReader(name), startTime));
+        }
         printRecords(client.openReader(name), StandardOutput.openStream());
         return;
       } catch (TruncatedException e) {
@@ -90,6 +107,14 @@ final class ReadCommand extends SingleLogCommand implements ReadOnlyCommand {
         Thread.sleep(CREATION_POLL_INTERVAL);
       }
     } while (nextSequence < endSequence);
+  }
+
+  private static long findSequence(LogReader reader, Instant time) {
+    try {
+      return reader.findSequence(time).join();
+    } catch (CompletionException e) {
+      throw e.getCause() instanceof PuffinException cause ? cause : e;
+    }
   }
 
   /** A tail waits through an outage silently, which would hide a wrong endpoint. */
@@ -118,7 +143,9 @@ final class ReadCommand extends SingleLogCommand implements ReadOnlyCommand {
           return;
         }
         for (LogRecord record : records) {
-          if (record.sequence() < endSequence) {
+          // A tail can start before a time in the future.
+          if (record.sequence() < endSequence
+              && (startTime == null || record.timestampMillis() >= startTime.toEpochMilli())) {
             writeRecord(record, stdout);
           }
         }
@@ -136,6 +163,8 @@ final class ReadCommand extends SingleLogCommand implements ReadOnlyCommand {
               + record.sequence()
               + ",\"epoch\":"
               + record.epoch()
+              + ",\"timestampMillis\":"
+              + record.timestampMillis()
               + ",\"payloadBase64\":\"";
       stdout.write(prefix.getBytes(US_ASCII));
       stdout.write(RecordEncoding.BASE64.encodeRecord(record.payload()));

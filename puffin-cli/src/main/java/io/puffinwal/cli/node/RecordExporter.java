@@ -32,6 +32,7 @@ final class RecordExporter {
    *
    * @param sequence null if no given directory has a metadata entry that lists the segment
    * @param payloadBase64 null in the only line of a log without records, which has its end sequence
+   * @param timestampMillis 0 if the record has none
    * @param index the record's offset in the segment
    * @param committed false if these disks do not prove a commit; it may still have been
    *     acknowledged
@@ -44,6 +45,7 @@ final class RecordExporter {
       int segmentOrdinal,
       long index,
       boolean committed,
+      long timestampMillis,
       byte @Nullable [] payloadBase64) {}
 
   private final Map<LogName, Map<QuorumLogId, List<Replica>>> replicasByName = new TreeMap<>();
@@ -171,6 +173,7 @@ final class RecordExporter {
               segment.ordinal(),
               index,
               true,
+              0,
               null));
     }
   }
@@ -283,21 +286,25 @@ final class RecordExporter {
       if (contradiction != null) {
         return contradiction;
       }
-      for (byte[] payload : records.copyPayloads()) {
-        if (index < endIndex) {
-          exportedCount++;
-          output.accept(
-              new ExportedRecord(
-                  id.name().toString(),
-                  segment == null ? null : segment.startSequence() + index,
-                  id.epoch(),
-                  id.ordinal(),
-                  index,
-                  index < commit.end(),
-                  payload));
-        }
-        index++;
-      }
+      long commitEnd = commit.end();
+      records
+          .slice(index, endIndex)
+          .copyRecords(
+              id.getTimestampBytes(),
+              (recordIndex, payload, timestampMillis) -> {
+                exportedCount++;
+                output.accept(
+                    new ExportedRecord(
+                        id.name().toString(),
+                        segment == null ? null : segment.startSequence() + recordIndex,
+                        id.epoch(),
+                        id.ordinal(),
+                        recordIndex,
+                        recordIndex < commitEnd,
+                        timestampMillis,
+                        payload));
+              });
+      index += records.count();
     }
     return null;
   }

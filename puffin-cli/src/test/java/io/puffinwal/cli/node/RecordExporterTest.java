@@ -15,6 +15,7 @@ import io.puffinwal.protocol.cluster.NodeInfo;
 import io.puffinwal.protocol.metadatalog.Archive;
 import io.puffinwal.protocol.metadatalog.MetadataEntry;
 import io.puffinwal.protocol.metadatalog.MetadataEntryCodec;
+import io.puffinwal.protocol.metadatalog.Opening;
 import io.puffinwal.server.metadata.StoredClusterState;
 import io.puffinwal.server.replica.DeletedLogEvictor;
 import io.puffinwal.storage.LogStore;
@@ -98,7 +99,8 @@ class RecordExporterTest {
 
   @Test
   void exportsArchivedSegmentsWithAndWithoutTheirArchive() throws IOException {
-    MetadataEntry entry = MetadataEntry.NONE.startEpoch(1, 1, 0, 0).startEpoch(2, 2, 1, 1, 0);
+    MetadataEntry entry =
+        MetadataEntry.NONE.startEpoch(1, 1, 0, 0).startEpoch(2, 2, 1, 1, 0, Opening.UNKNOWN);
     Archive.Content content = entry.selectContent(1);
     Archive archive = content.createReference(2, QuorumLogId.FIRST_ARCHIVE_ORDINAL);
     QuorumLogId archiveId = archive.getId(QuorumLogId.ofMetadataLog(RETAINED_NAME, 1));

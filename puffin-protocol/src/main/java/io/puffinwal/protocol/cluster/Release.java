@@ -14,7 +14,10 @@ public record Release(String version, int maxFeatureLevel) {
   /** The level of a cluster that has migrated from the formats 1 and 2. */
   public static final int MIN_FEATURE_LEVEL = 3;
 
-  public static final Release CURRENT = new Release("0.3.0", 3);
+  /** From this level on, records have timestamps, and epochs have an opening time and principal. */
+  public static final int TIMESTAMP_FEATURE_LEVEL = 4;
+
+  public static final Release CURRENT = new Release("0.3.0", TIMESTAMP_FEATURE_LEVEL);
 
   /** The release of a node that has not started since it was registered or migrated. */
   public static final Release UNKNOWN = new Release("unknown", 0);

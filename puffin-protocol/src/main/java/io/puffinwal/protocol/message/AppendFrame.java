@@ -285,7 +285,8 @@ public final class AppendFrame implements Message {
       int length = (int) (recordHeader >>> 32);
       offset += RecordBatch.RECORD_HEADER_BYTES;
       int minLength = position + 1 == endPosition ? Math.max(0, endOffset - offset) : 0;
-      if (length < minLength || length > Math.min(endOffset - offset, Limits.MAX_RECORD_BYTES)) {
+      if (length < minLength
+          || length > Math.min(endOffset - offset, RecordBatch.MAX_STORED_PAYLOAD_BYTES)) {
         hashes[position] = Long.MIN_VALUE;
         return;
       }

@@ -10,6 +10,7 @@ import io.puffinwal.protocol.ReplicaState;
  * @param tombstoneGeneration the greatest tombstone generation that the node knows
  * @param missingRecordCount retained records that the replica has yet to copy from its peers
  * @param wallClockSeconds the Unix time on the node's clock
+ * @param principal the requester's authenticated name, or empty
  */
 public record StatusResponse(
     @Field(1) Result result,
@@ -19,5 +20,6 @@ public record StatusResponse(
     @Field(5) ReplicaState state,
     @Field(6) Position acknowledged,
     @Field(7) long missingRecordCount,
-    @Field(8) long wallClockSeconds)
+    @Field(8) long wallClockSeconds,
+    @Field(9) String principal)
     implements Message {}

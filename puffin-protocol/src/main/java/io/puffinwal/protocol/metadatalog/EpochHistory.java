@@ -33,9 +33,10 @@ public record EpochHistory(long oldestResolvableEpoch, List<Archive> archives, L
    *
    * @param expirySeconds the Unix time from which the range may be forgotten
    */
-  public record Range(long epoch, long startSequence, long endSequence, long expirySeconds) {
+  public record Range(
+      long epoch, long startSequence, long endSequence, long expirySeconds, Opening opening) {
     public Range(long epoch, long startSequence, long endSequence) {
-      this(epoch, startSequence, endSequence, UNSET_EXPIRY);
+      this(epoch, startSequence, endSequence, UNSET_EXPIRY, Opening.UNKNOWN);
     }
 
     public boolean contains(long sequence) {
@@ -56,10 +57,10 @@ public record EpochHistory(long oldestResolvableEpoch, List<Archive> archives, L
   }
 
   /** Adds a finished epoch. */
-  EpochHistory addEpoch(long epoch, long startSequence, long endSequence) {
+  EpochHistory addEpoch(long epoch, long startSequence, long endSequence, Opening opening) {
     List<Range> newRanges = new ArrayList<>(ranges);
     if (endSequence > startSequence) {
-      newRanges.add(new Range(epoch, startSequence, endSequence));
+      newRanges.add(new Range(epoch, startSequence, endSequence, UNSET_EXPIRY, opening));
     }
     return new EpochHistory(oldestResolvableEpoch, archives, List.copyOf(newRanges));
   }
@@ -80,7 +81,12 @@ public record EpochHistory(long oldestResolvableEpoch, List<Archive> archives, L
         range ->
             range.expirySeconds != UNSET_EXPIRY && range.expirySeconds <= maxExpirySeconds
                 ? range
-                : new Range(range.epoch, range.startSequence, range.endSequence, expirySeconds));
+                : new Range(
+                    range.epoch,
+                    range.startSequence,
+                    range.endSequence,
+                    expirySeconds,
+                    range.opening));
     List<Archive> newArchives = new ArrayList<>(archives);
     newArchives.replaceAll(
         archive ->

@@ -26,6 +26,8 @@ import org.jspecify.annotations.Nullable;
  *     includes the truncation of every marker that has closed a segment
  * @param retainedSequence the records below it are released, and their segments may be deleted
  *     (R26). Nodes may have released later ones too
+ * @param opening known if and only if {@code epoch} writes timestamps
+ * @param maxTimestampMillis R28: no record of a closed segment has a greater timestamp
  * @param history the epochs before {@code epoch}
  */
 public record MetadataEntry(
@@ -36,11 +38,13 @@ public record MetadataEntry(
     long retainedSequence,
     boolean isDeleted,
     List<Segment> segments,
+    Opening opening,
+    long maxTimestampMillis,
     EpochHistory history) {
 
   /** Stands for the entry of a log that was never created. */
   public static final MetadataEntry NONE =
-      new MetadataEntry(0, 0, 0, 0, 0, true, List.of(), EpochHistory.EMPTY);
+      new MetadataEntry(0, 0, 0, 0, 0, true, List.of(), Opening.UNKNOWN, 0, EpochHistory.EMPTY);
 
   /** Returns the segment that receives appends, or null if the log is deleted. */
   public @Nullable Segment findOpenSegment() {
@@ -85,14 +89,20 @@ public record MetadataEntry(
    * R9: returns the first entry of {@code newEpoch}, whose recovery settled {@code endSequence}.
    */
   public MetadataEntry startEpoch(long newEpoch, long ownerId, long endSequence, int partition) {
-    return startEpoch(newEpoch, ownerId, endSequence, newEpoch, partition);
+    return startEpoch(newEpoch, ownerId, endSequence, newEpoch, partition, Opening.UNKNOWN);
   }
 
   /** The same, for an open segment whose end was committed in {@code closingEpoch}. */
   public MetadataEntry startEpoch(
-      long newEpoch, long ownerId, long endSequence, long closingEpoch, int partition) {
+      long newEpoch,
+      long ownerId,
+      long endSequence,
+      long closingEpoch,
+      int partition,
+      Opening newOpening) {
     List<Segment> newSegments = closeSegments(endSequence, closingEpoch);
-    newSegments.add(Segment.createFirst(newEpoch, ownerId, partition, endSequence));
+    newSegments.add(
+        Segment.createFirst(newEpoch, ownerId, partition, endSequence, newOpening.isKnown()));
     return new MetadataEntry(
         newEpoch,
         endSequence,
@@ -101,7 +111,24 @@ public record MetadataEntry(
         retainedSequence,
         false,
         List.copyOf(newSegments),
-        history.addEpoch(epoch, epochStartSequence, endSequence));
+        newOpening,
+        maxTimestampMillis,
+        history.addEpoch(epoch, epochStartSequence, endSequence, opening));
+  }
+
+  /** R28: raises the greatest timestamp to {@code timestampMillis}, if that is higher. */
+  public MetadataEntry raiseTimestamp(long timestampMillis) {
+    return new MetadataEntry(
+        epoch,
+        epochStartSequence,
+        truncationPoint,
+        committedTruncationPoint,
+        retainedSequence,
+        isDeleted,
+        segments,
+        opening,
+        Math.max(maxTimestampMillis, timestampMillis),
+        history);
   }
 
   /**
@@ -183,6 +210,8 @@ public record MetadataEntry(
         Math.max(retainedSequence, Math.min(sequence, truncationPoint)),
         isDeleted,
         segments,
+        opening,
+        maxTimestampMillis,
         history);
   }
 
@@ -217,6 +246,8 @@ public record MetadataEntry(
         retainedSequence,
         isDeleted,
         List.copyOf(newSegments),
+        opening,
+        maxTimestampMillis,
         newHistory);
   }
 
@@ -242,6 +273,8 @@ public record MetadataEntry(
         retainedSequence,
         newIsDeleted,
         List.copyOf(newSegments),
+        opening,
+        maxTimestampMillis,
         history);
   }
 }

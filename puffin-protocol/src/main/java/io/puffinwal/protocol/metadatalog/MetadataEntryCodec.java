@@ -13,34 +13,36 @@ import java.util.Arrays;
 import java.util.List;
 
 /**
- * Format 3 of a {@link MetadataEntry}. Every field without a type is a varint. A delta is relative
- * to the previous element's epoch, end or expiry, and to 0 for the first element. Format 2 has no
- * archives. Format 1 also has no heldCount, ownerId or expiryDelta. The heldCount is
- * truncationPoint - retainedSequence.
+ * Format 4 of a {@link MetadataEntry}. Every field without a type is a varint. A delta is relative
+ * to the previous element's epoch, end or expiry, and to 0 for the first element. Format 3, which
+ * is written unless an opening is known, has no opening ({@link OpeningCodec}) or maxTimestamp.
+ * Format 2 also has no archives. Format 1 also has no heldCount, ownerId or expiryDelta. The
+ * heldCount is truncationPoint - retainedSequence.
  *
  * <pre>
  * entry   = formatVersion:u8  isDeleted  epoch  epochStartSequence  committedTruncationPoint
- *           truncationDelta  heldCount  segmentCount  segment*
+ *           truncationDelta  heldCount  segmentCount  segment*  opening  maxTimestamp
  *           archiveCount  archive*  oldestResolvableEpoch  rangeCount  range*
  * archive = epoch  ordinal  firstEpochDelta  (lastEpoch - firstEpoch)  startDelta  recordCount
  *           segmentCount  rangeCount  expirySeconds
  * content = formatVersion:u8  segmentCount  segment*  rangeCount  range*
  * segment = epochDelta  ordinal  partition  startDelta  recordCount  closing  ownerId:u64
  * closing = 0 if the segment is open, else 1 + closingEpoch - epoch
- * range   = epochDelta  startDelta  recordCount  expiryDelta (zigzag-encoded)
+ * range   = epochDelta  startDelta  recordCount  expiryDelta (zigzag-encoded)  opening
  * </pre>
  */
 public final class MetadataEntryCodec {
-  private static final int FORMAT_VERSION = 3;
+  private static final int FORMAT_VERSION = 4;
   private static final int HEADER_FIELD_COUNT = 7;
 
   private MetadataEntryCodec() {}
 
   /** Returns the payload of the metadata log record that holds {@code entry}. */
   public static byte[] encode(MetadataEntry entry) {
+    boolean hasOpenings = entry.opening().isKnown();
     return Wire.encode(
         out -> {
-          out.writeByte(FORMAT_VERSION);
+          out.writeByte(hasOpenings ? FORMAT_VERSION : 3);
           writeFields(
               out,
               entry.isDeleted() ? 1 : 0,
@@ -50,19 +52,24 @@ public final class MetadataEntryCodec {
               entry.truncationPoint() - entry.committedTruncationPoint(),
               entry.truncationPoint() - entry.retainedSequence());
           writeSegments(out, entry.segments());
+          if (hasOpenings) {
+            new OpeningCodec().writeOpening(out, entry.opening());
+            Wire.writeVarLong(out, entry.maxTimestampMillis());
+          }
           writeArchives(out, entry.history().archives());
           writeFields(out, entry.history().oldestResolvableEpoch());
-          writeRanges(out, entry.history().ranges());
+          writeRanges(out, entry.history().ranges(), hasOpenings);
         });
   }
 
   /** Returns the payload of an archive's record. */
   public static byte[] encodeArchive(Archive.Content content) {
+    boolean hasOpenings = content.ranges().stream().anyMatch(range -> range.opening().isKnown());
     return Wire.encode(
         out -> {
-          out.writeByte(FORMAT_VERSION);
+          out.writeByte(hasOpenings ? FORMAT_VERSION : 3);
           writeSegments(out, content.segments());
-          writeRanges(out, content.ranges());
+          writeRanges(out, content.ranges(), hasOpenings);
         });
   }
 
@@ -183,19 +190,24 @@ public final class MetadataEntryCodec {
     }
   }
 
-  private static void writeRanges(ByteBuf out, List<EpochHistory.Range> ranges) {
+  private static void writeRanges(
+      ByteBuf out, List<EpochHistory.Range> ranges, boolean hasOpenings) {
     writeFields(out, ranges.size());
+    OpeningCodec openings = new OpeningCodec();
     long previousEpoch = 0;
     long previousEnd = 0;
     long previousExpiry = 0;
     for (EpochHistory.Range range : ranges) {
-      long expiryDelta = range.expirySeconds() - previousExpiry;
+
       writeFields(
           out,
           range.epoch() - previousEpoch,
           range.startSequence() - previousEnd,
-          range.endSequence() - range.startSequence(),
-          (expiryDelta << 1) ^ (expiryDelta >> 63));
+          range.endSequence() - range.startSequence());
+      writeZigzag(out, range.expirySeconds() - previousExpiry);
+      if (hasOpenings) {
+        openings.writeOpening(out, range.opening());
+      }
       previousExpiry = range.expirySeconds();
       previousEpoch = range.epoch();
       previousEnd = range.endSequence();
@@ -206,6 +218,15 @@ public final class MetadataEntryCodec {
     for (long value : values) {
       Wire.writeVarLong(out, value);
     }
+  }
+
+  static void writeZigzag(ByteBuf out, long value) {
+    Wire.writeVarLong(out, (value << 1) ^ (value >> 63));
+  }
+
+  static long readZigzag(ByteBuf in) {
+    long value = Wire.readVarLong(in);
+    return (value >>> 1) ^ -(value & 1);
   }
 
   private static int readFormatVersion(ByteBuf in) {
@@ -236,6 +257,8 @@ public final class MetadataEntryCodec {
             truncationPoint - heldCount,
             isDeleted,
             readSegments(in, formatVersion),
+            formatVersion < 4 ? Opening.UNKNOWN : new OpeningCodec().readOpening(in),
+            formatVersion < 4 ? 0 : Wire.readVarLong(in),
             readHistory(in, formatVersion, includesRanges));
     checkInvariants(entry);
     return entry;
@@ -304,6 +327,7 @@ public final class MetadataEntryCodec {
 
   private static List<EpochHistory.Range> readRanges(ByteBuf in, int formatVersion) {
     List<EpochHistory.Range> ranges = new ArrayList<>();
+    OpeningCodec openings = new OpeningCodec();
     long expiry = EpochHistory.UNSET_EXPIRY;
     long epoch = 0;
     long end = 0;
@@ -312,12 +336,12 @@ public final class MetadataEntryCodec {
       long start = readDelta(in, end);
       end = readDelta(in, start);
       if (formatVersion > 1) {
-        long zigzagDelta = Wire.readVarLong(in);
-        expiry += (zigzagDelta >>> 1) ^ -(zigzagDelta & 1);
+        expiry += readZigzag(in);
         check(
             expiry >= 0 && expiry <= Instant.MAX.getEpochSecond(), "an expiry is not a valid time");
       }
-      ranges.add(new EpochHistory.Range(epoch, start, end, expiry));
+      Opening opening = formatVersion < 4 ? Opening.UNKNOWN : openings.readOpening(in);
+      ranges.add(new EpochHistory.Range(epoch, start, end, expiry, opening));
     }
     return List.copyOf(ranges);
   }
@@ -366,7 +390,7 @@ public final class MetadataEntryCodec {
     }
   }
 
-  private static void check(boolean isValid, String problem) {
+  static void check(boolean isValid, String problem) {
     if (!isValid) {
       throw new MalformedDataException("Invalid metadata entry: " + problem);
     }

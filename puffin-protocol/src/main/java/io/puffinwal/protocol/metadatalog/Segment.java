@@ -23,12 +23,16 @@ public record Segment(
     long closingEpoch) {
 
   /**
-   * R10: an epoch's ordinals start at 30 bits of its random owner id. Two histories (R22) can grant
-   * the same epoch, and must not store different records under one segment id.
+   * R10: an epoch's ordinals start at 30 bits of its random owner id, or at 28 with timestamps. Two
+   * histories (R22) can grant the same epoch, and must not store different records under one
+   * segment id.
    */
-  static Segment createFirst(long epoch, long ownerId, int partition, long startSequence) {
-    return createOpen(
-        epoch, (int) (ownerId >>> (Long.SIZE - 30)), ownerId, partition, startSequence);
+  static Segment createFirst(
+      long epoch, long ownerId, int partition, long startSequence, boolean hasTimestamps) {
+    int randomBits = (int) (ownerId >>> (Long.SIZE - 30));
+    int ordinal =
+        hasTimestamps ? QuorumLogId.FIRST_TIMESTAMPED_ORDINAL + randomBits / 4 : randomBits;
+    return createOpen(epoch, ordinal, ownerId, partition, startSequence);
   }
 
   static Segment createOpen(

@@ -156,10 +156,12 @@ final class MetadataEntryTest {
     long wrongExpirySeconds = Duration.ofDays(3650).toSeconds();
     var history =
         new EpochHistory(
-            0, List.of(), List.of(new EpochHistory.Range(1, 0, 1, wrongExpirySeconds)));
+            0,
+            List.of(),
+            List.of(new EpochHistory.Range(1, 0, 1, wrongExpirySeconds, Opening.UNKNOWN)));
 
     assertThat(history.expireRanges(1, 1, Instant.EPOCH, Duration.ofSeconds(60)).ranges())
-        .containsExactly(new EpochHistory.Range(1, 0, 1, 61));
+        .containsExactly(new EpochHistory.Range(1, 0, 1, 61, Opening.UNKNOWN));
   }
 
   @Test
@@ -212,9 +214,9 @@ final class MetadataEntryTest {
 
   @Test
   void refusesALaterFormat() {
-    assertThatThrownBy(() -> MetadataEntryCodec.decode(new byte[] {4}))
+    assertThatThrownBy(() -> MetadataEntryCodec.decode(new byte[] {5}))
         .isInstanceOf(MalformedDataException.class)
-        .hasMessageContaining("version=4");
+        .hasMessageContaining("version=5");
   }
 
   private static MetadataEntry createFormat1Entry() {

@@ -105,7 +105,7 @@ public final class NodeChannel {
     hello =
         new Hello(
             Release.MIN_FEATURE_LEVEL,
-            Release.CURRENT.maxFeatureLevel(),
+            loop.getRelease().maxFeatureLevel(),
             clusterId,
             nodeId,
             trafficClass);

@@ -3,7 +3,6 @@ package io.puffinwal.server.lifecycle;
 import io.puffinwal.protocol.cluster.ClusterState;
 import io.puffinwal.protocol.cluster.ClusterStateCodec;
 import io.puffinwal.protocol.cluster.NodeInfo;
-import io.puffinwal.protocol.cluster.Release;
 import io.puffinwal.protocol.message.MessageType;
 import io.puffinwal.protocol.message.NodeMetadata;
 import io.puffinwal.runtime.Backoff;
@@ -341,14 +340,14 @@ public final class NodeStartup {
                   .formatted(nodeId, store.getClusterId(), state.clusterId())));
       return false;
     }
-    if (state.featureLevel() > Release.CURRENT.maxFeatureLevel()) {
+    if (state.featureLevel() > loop.getRelease().maxFeatureLevel()) {
       fail(
           new ClusterOperationException(
               "Node %s has version %s, which supports feature levels up to %d, but the cluster is at level %d. Install a later version."
                   .formatted(
                       nodeId,
-                      Release.CURRENT.version(),
-                      Release.CURRENT.maxFeatureLevel(),
+                      loop.getRelease().version(),
+                      loop.getRelease().maxFeatureLevel(),
                       state.featureLevel())));
       return false;
     }
@@ -406,7 +405,7 @@ public final class NodeStartup {
             state
                 .getNode(nodeId)
                 .withIncarnation(state.version() + 1, advertisedAddress)
-                .withRelease(Release.CURRENT));
+                .withRelease(loop.getRelease()));
   }
 
   private ClusterState vacateVoters(ClusterState state, boolean isLost) {
@@ -482,7 +481,7 @@ public final class NodeStartup {
               "Node {} serves: incarnation={} version={} featureLevel={}",
               nodeId,
               stored.state().version(),
-              Release.CURRENT.version(),
+              loop.getRelease().version(),
               stored.state().featureLevel());
           onStarted.accept(stateStore);
         });

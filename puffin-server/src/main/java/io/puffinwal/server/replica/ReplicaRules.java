@@ -93,7 +93,9 @@ public final class ReplicaRules {
     if (position.end() < state.commit().end()) {
       return new Transition(Result.FENCED, state);
     }
-    return new Transition(Result.OK, state.withPosition(position, entry));
+    return new Transition(
+        Result.OK,
+        state.withPosition(position, entry).raiseTimestamp(records.getLastTimestampMillis(id)));
   }
 
   /** R5 and R6. A metadata log cannot skip without the entry at {@code commit}. */
@@ -118,7 +120,10 @@ public final class ReplicaRules {
         peer.commit().equals(peer.position())
             ? skipToCommit(state, peer.commit(), peer.entry())
             : applyCommit(id, state, peer.commit());
-    committed = committed.withCursors(state.cursors().mergeWith(peer.cursors()));
+    committed =
+        committed
+            .withCursors(state.cursors().mergeWith(peer.cursors()))
+            .raiseTimestamp(peer.maxTimestampMillis());
     return id.isMetadataLog() && peer.trimIndex() > committed.trimIndex()
         ? committed.withTrimIndex(peer.trimIndex())
         : applyTrim(committed, peer.trimIndex());
@@ -148,7 +153,8 @@ public final class ReplicaRules {
         isContradicted ? left.trimIndex() : Math.max(left.trimIndex(), right.trimIndex()),
         false,
         isContradicted ? left.entry() : donor.entry(),
-        left.cursors().mergeWith(right.cursors()));
+        left.cursors().mergeWith(right.cursors()),
+        Math.max(left.maxTimestampMillis(), right.maxTimestampMillis()));
   }
 
   /**

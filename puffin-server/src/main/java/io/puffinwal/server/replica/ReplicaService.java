@@ -24,6 +24,7 @@ import io.puffinwal.server.session.Dispatcher;
 import io.puffinwal.server.session.InvalidRequestException;
 import io.puffinwal.server.session.Session;
 import io.puffinwal.storage.LogStore;
+import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -331,7 +332,8 @@ public final class ReplicaService {
             ReplicaTable.getStateOrEmpty(replica),
             replica == null ? Position.ZERO : replica.getAcknowledged(),
             replica == null ? 0 : replica.getMissingRecordCount(),
-            Math.max(0, loop.getWallClockTime().getEpochSecond())));
+            Math.max(0, loop.getWallClockTime().getEpochSecond()),
+            Objects.requireNonNullElse(session.getPrincipal(), "")));
   }
 
   private void countRefusal(Result result) {

@@ -486,6 +486,7 @@ public final class ReplicaTable {
         && state.ownerId() == previous.ownerId()
         && state.trimIndex() == previous.trimIndex()
         && state.cursors().equals(previous.cursors())
+        && state.maxTimestampMillis() == previous.maxTimestampMillis()
         && state.isDeleted() == previous.isDeleted();
   }
 

@@ -57,6 +57,7 @@ class StoredClusterStateTest {
         .isEqualTo(
             ClusterStates.completeJoins(base.state(), _ -> true)
                 .withVersion(1)
+                .withFeatureLevel(3)
                 .withConsumers(ConsumerRegistry.UNMIGRATED));
     assertThat(appendWrites(stored, 1).isAcceptableAfter(stored)).isTrue();
     assertThat(stored.isAcceptableAfter(appendWrites(stored, 1))).isFalse();

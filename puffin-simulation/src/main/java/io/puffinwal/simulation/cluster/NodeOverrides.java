@@ -18,6 +18,6 @@ public record NodeOverrides(
     NodeMetrics metrics,
     boolean isChecked,
     @Nullable BiConsumer<String, Throwable> onFatalError) {
-  static final NodeOverrides NONE =
+  public static final NodeOverrides NONE =
       new NodeOverrides(AccessPolicy.ALLOW_ALL, NodeMetrics.NONE, true, null);
 }

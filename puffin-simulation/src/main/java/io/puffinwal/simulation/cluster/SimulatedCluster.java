@@ -34,6 +34,7 @@ public final class SimulatedCluster {
   static final UUID CLUSTER_ID = new UUID(1, 1);
 
   final NodeOverrides overrides;
+  private final Installations installations;
   private final Scheduler scheduler;
   private final ClusterSettings settings;
   private final SimulatedNetwork network;
@@ -55,6 +56,15 @@ public final class SimulatedCluster {
   }
 
   public SimulatedCluster(Scheduler scheduler, ClusterSettings settings, NodeOverrides overrides) {
+    this(scheduler, settings, overrides, Installations.createCurrent());
+  }
+
+  public SimulatedCluster(
+      Scheduler scheduler,
+      ClusterSettings settings,
+      NodeOverrides overrides,
+      Installations installations) {
+    this.installations = installations;
     this.overrides = overrides;
     this.scheduler = scheduler;
     this.settings = settings;
@@ -81,9 +91,10 @@ public final class SimulatedCluster {
     metadata.putState(
         StoredClusterState.createFirst(
             InitialClusterState.create(
-                CLUSTER_ID,
-                nodes.stream().map(SimulatedNode::getRegistration).toList(),
-                settings.partitionCount())));
+                    CLUSTER_ID,
+                    nodes.stream().map(SimulatedNode::getRegistration).toList(),
+                    settings.partitionCount())
+                .withFeatureLevel(installations.getInitialFeatureLevel())));
     nodes.forEach(SimulatedNode::start);
     operator = new Operator(this);
     if (overrides.onFatalError() == null) {
@@ -111,6 +122,10 @@ public final class SimulatedCluster {
 
   public SimulatedMetadataService getMetadata() {
     return metadata;
+  }
+
+  public Installations getInstallations() {
+    return installations;
   }
 
   public Operator getOperator() {
@@ -313,7 +328,9 @@ public final class SimulatedCluster {
 
   public SimulatedProcess createProcess(Host host) {
     double clockError = settings.maxClockError() * (2 * scheduler.getRandom().nextDouble() - 1);
-    return new SimulatedProcess(scheduler, host, 1 + clockError);
+    SimulatedProcess process = new SimulatedProcess(scheduler, host, 1 + clockError);
+    installations.configureProcess(process);
+    return process;
   }
 
   static String getZoneName(int zoneIndex) {

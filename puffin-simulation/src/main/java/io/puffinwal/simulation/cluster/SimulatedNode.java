@@ -1,9 +1,11 @@
 package io.puffinwal.simulation.cluster;
 
 import io.puffinwal.protocol.cluster.NodeInfo;
+import io.puffinwal.protocol.cluster.Release;
 import io.puffinwal.runtime.Connection;
 import io.puffinwal.runtime.ConnectionListener;
 import io.puffinwal.server.lifecycle.NodeRegistration;
+import io.puffinwal.server.metadata.ClusterOperationException;
 import io.puffinwal.server.metadata.NodeRestartException;
 import io.puffinwal.server.metadata.NodeSupersededException;
 import io.puffinwal.server.metadata.StoredClusterState;
@@ -138,6 +140,7 @@ public final class SimulatedNode {
       scheduleRestart();
       return;
     }
+    history.setRelease(process.getRelease());
     StorageNode node =
         new StorageNode(
             new NodeEnvironment(
@@ -292,6 +295,10 @@ public final class SimulatedNode {
             || cluster.getState().nodes().containsKey(id))) {
       oracle.countPath(RarePath.SUPERSEDED_PROCESS_STOPPED);
       isRetired = true;
+    } else if (cause instanceof ClusterOperationException
+        && getProcess().getRelease().maxFeatureLevel() < oracle.getMaxFeatureLevel()) {
+      oracle.countPath(RarePath.OLD_NODE_REFUSED);
+      cluster.getInstallations().installRelease(host, Release.CURRENT);
     } else if (cause instanceof IOException && diskCondition.hasChangedFiles()) {
       oracle.countPath(RarePath.NODE_STOPPED_ON_DISK_ERROR);
     } else if (cause instanceof IOException && injectedWriteFailureCount > 0) {

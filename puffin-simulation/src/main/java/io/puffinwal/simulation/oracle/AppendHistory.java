@@ -21,6 +21,9 @@ public final class AppendHistory {
   long index;
   boolean isAcknowledged;
 
+  /** Known once a replica stores the record; 0 in a segment without timestamps. */
+  long timestampMillis;
+
   AppendHistory(LogHistory log, long epoch, long sequence, byte[] payload, int zoneCount) {
     this.log = log;
     this.epoch = epoch;
@@ -51,6 +54,10 @@ public final class AppendHistory {
 
   public long getSequence() {
     return sequence;
+  }
+
+  public long getTimestampMillis() {
+    return timestampMillis;
   }
 
   /** Returns the bytes, which the caller must not modify. */

@@ -243,7 +243,9 @@ public final class LogHistory {
       if (proveEnd(record.sequence() + 1)) {
         AppendHistory append = getCommittedAppend(record.sequence());
         oracle.require(
-            append.epoch == record.epoch() && Arrays.equals(append.payload, record.payload()),
+            append.epoch == record.epoch()
+                && append.timestampMillis == record.timestampMillis()
+                && Arrays.equals(append.payload, record.payload()),
             Invariant.RECORD_IDENTITY,
             "Read",
             record,
@@ -251,6 +253,26 @@ public final class LogHistory {
             append);
       }
     }
+  }
+
+  /** Checks the result of a search for {@code timeMillis} that started at {@code before}. */
+  public void checkFoundSequence(Bounds before, long timeMillis, long sequence) {
+    checkNotTruncated(before, sequence);
+    if (!proveEnd(sequence)) {
+      return;
+    }
+    boolean isInside = sequence < before.endSequence;
+    oracle.countPathIf(isInside && sequence > requestedStart, RarePath.SEQUENCE_FOUND_BY_TIME);
+    oracle.require(
+        (!isInside || getCommittedAppend(sequence).timestampMillis >= timeMillis)
+            && (sequence <= requestedStart
+                || getCommittedAppend(sequence - 1).timestampMillis < timeMillis),
+        Invariant.TIMESTAMP,
+        "A search has not found the first record of its time:",
+        name,
+        timeMillis,
+        sequence,
+        before);
   }
 
   /** Checks that an operation which started at {@code before} may report a missing log. */
@@ -393,6 +415,12 @@ public final class LogHistory {
           "An absent append became committed:",
           append);
       append.outcome = AppendOutcome.COMMITTED;
+      oracle.require(
+          sequence == 0 || committedAppends.getLast().timestampMillis <= append.timestampMillis,
+          Invariant.TIMESTAMP,
+          "The timestamp decreases:",
+          append,
+          append.timestampMillis);
       committedAppends.add(append);
       checkDurability(append);
     }

@@ -44,6 +44,7 @@ public final class Oracle {
   final List<Map<LogName, ReplicaState>> pageContents = new ArrayList<>();
 
   private boolean ignoresViolations;
+  private int maxFeatureLevel;
 
   public Oracle(Scheduler scheduler, int zoneCount) {
     this.scheduler = scheduler;
@@ -87,7 +88,13 @@ public final class Oracle {
 
   /** Checks a cluster state that the metadata store has just accepted. */
   public void checkClusterState(ClusterState state) {
+    maxFeatureLevel = Math.max(maxFeatureLevel, state.featureLevel());
     membershipChecker.checkState(state);
+  }
+
+  /** Returns the highest feature level that any history has had. */
+  public int getMaxFeatureLevel() {
+    return maxFeatureLevel;
   }
 
   public ClusterState getClusterState() {

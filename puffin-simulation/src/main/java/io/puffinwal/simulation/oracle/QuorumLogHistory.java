@@ -6,7 +6,9 @@ import io.puffinwal.protocol.RecordBatch;
 import io.puffinwal.protocol.ReplicaState;
 import io.puffinwal.protocol.cluster.ClusterState;
 import io.puffinwal.protocol.cluster.Member;
+import io.puffinwal.protocol.cluster.Release;
 import io.puffinwal.protocol.message.Seal;
+import io.puffinwal.protocol.metadatalog.MetadataEntry;
 import io.puffinwal.protocol.metadatalog.MetadataEntryCodec;
 import io.puffinwal.simulation.runtime.Violation.Invariant;
 import java.util.Arrays;
@@ -138,7 +140,18 @@ final class QuorumLogHistory {
     byte[] entry = entryByPosition.get(position);
     if (entry != null && entry.length > 0 && !id.name().isRegister()) {
       byte[] payload = Arrays.copyOfRange(entry, RecordBatch.RECORD_HEADER_BYTES, entry.length);
-      getLog().addCommittedStart(MetadataEntryCodec.decode(payload).truncationPoint());
+      MetadataEntry decoded = MetadataEntryCodec.decode(payload);
+      getLog().addCommittedStart(decoded.truncationPoint());
+      oracle.require(
+          !decoded.opening().isKnown()
+              || oracle.getMaxFeatureLevel() >= Release.TIMESTAMP_FEATURE_LEVEL,
+          Invariant.FEATURE_LEVEL,
+          "An entry has an opening below its feature level:",
+          id);
+      oracle.countPathIf(
+          decoded.maxTimestampMillis() > decoded.opening().timeMillis()
+              && decoded.getKnownEndSequence() == decoded.epochStartSequence(),
+          RarePath.TIMESTAMP_RAISED_BY_EARLIER_EPOCH);
     }
   }
 
@@ -317,27 +330,28 @@ final class QuorumLogHistory {
 
   /** Checks that {@code records} are a writer's own bytes, and learns where they are stored. */
   void checkRecords(RecordBatch records) {
-    LogHistory log = oracle.getLog(id.name().toString());
-    long index = records.firstIndex();
-    for (byte[] payload : records.copyPayloads()) {
-      AppendHistory append = log.findAppend(id.epoch(), AppendHistory.readSequence(payload));
-      if (append != null && append.segment == null && !hasAppend(index)) {
-        append.segment = this;
-        append.index = index;
-        appendByIndex.put(index, append);
-      }
-      oracle.require(
-          append != null
-              && appendByIndex.get(index) == append
-              && Arrays.equals(append.payload, payload),
-          Invariant.RECORD_IDENTITY,
-          "A replica stores a foreign or misplaced record:",
-          id,
-          "index =",
-          index,
-          append);
-      index++;
+    records.copyRecords(id.getTimestampBytes(), this::checkRecord);
+  }
+
+  private void checkRecord(long index, byte[] payload, long timestampMillis) {
+    AppendHistory append = getLog().findAppend(id.epoch(), AppendHistory.readSequence(payload));
+    if (append != null && append.segment == null && !hasAppend(index)) {
+      append.segment = this;
+      append.index = index;
+      append.timestampMillis = timestampMillis;
+      appendByIndex.put(index, append);
     }
+    oracle.require(
+        append != null
+            && appendByIndex.get(index) == append
+            && Arrays.equals(append.payload, payload)
+            && append.timestampMillis == timestampMillis,
+        Invariant.RECORD_IDENTITY,
+        "A replica stores a foreign or misplaced record:",
+        id,
+        "index =",
+        index,
+        append);
   }
 
   /** Once a later epoch has committed its marker in a segment, the end is final (P3). */

@@ -1,5 +1,6 @@
 package io.puffinwal.simulation.runtime;
 
+import io.puffinwal.protocol.cluster.Release;
 import io.puffinwal.runtime.EventLoop;
 import io.puffinwal.runtime.SchedulingGroup;
 import io.puffinwal.runtime.TaskScheduler;
@@ -26,6 +27,7 @@ public final class SimulatedProcess implements EventLoop {
   private long clockStepNanos;
   private long cpuNanos;
   private CpuCost cpuCost = CpuCost.NONE;
+  private Release release = Release.CURRENT;
 
   /** The simulated time at which the work so far is finished. */
   private long busyUntilNanos;
@@ -76,6 +78,16 @@ public final class SimulatedProcess implements EventLoop {
   @Override
   public long getCpuNanos() {
     return cpuNanos;
+  }
+
+  @Override
+  public Release getRelease() {
+    return release;
+  }
+
+  /** Must precede the first event. */
+  public void setRelease(Release newRelease) {
+    release = newRelease;
   }
 
   public void setCpuCost(CpuCost cost) {

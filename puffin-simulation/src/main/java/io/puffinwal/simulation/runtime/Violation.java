@@ -18,6 +18,8 @@ public final class Violation extends RuntimeException {
     LINEARIZABLE_TAIL,
     TRUNCATION,
     CONSUMER,
+    TIMESTAMP,
+    FEATURE_LEVEL,
     SINGLE_OWNER,
     REPLICA_STATE,
     PROMISE,

@@ -198,9 +198,15 @@ public final class RandomWorkload {
                   ? 0
                   : Math.max(1, log.getMaxSealEpoch() + random.nextInt(-1, 4)));
       case GET_RANGE -> client.getRange(log);
-      case READ ->
-          client.readRecords(
-              log, startSequence, endSequence, (int) random.drawLogUniform(1, 1 << 16));
+      case READ -> {
+        int maxBytes = (int) random.drawLogUniform(1, 1 << 16);
+        if (maxBytes % 3 == 0 && startSequence < log.getBounds().endSequence()) {
+          client.findSequence(
+              log, log.getCommittedAppend(startSequence).getTimestampMillis() + maxBytes % 2);
+        } else {
+          client.readRecords(log, startSequence, endSequence, maxBytes);
+        }
+      }
       case REPLAY -> {
         if (hasStreamCapacity) {
           client.replayRecords(log, startSequence, endSequence);

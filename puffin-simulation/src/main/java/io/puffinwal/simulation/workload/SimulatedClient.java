@@ -25,6 +25,7 @@ import io.puffinwal.simulation.oracle.RarePath;
 import io.puffinwal.simulation.runtime.Scheduler;
 import io.puffinwal.simulation.runtime.SimulatedProcess;
 import io.puffinwal.simulation.runtime.Violation.Invariant;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -166,6 +167,18 @@ public final class SimulatedClient {
           return records;
         },
         failure -> checkReadFailure(log, before, startSequence, failure));
+  }
+
+  public Operation<Long> findSequence(LogHistory log, long timeMillis) {
+    LogHistory.Bounds before = log.getBounds();
+    return trackCall(
+        "find " + log.getName() + " time=" + timeMillis,
+        client.openReader(log.getName()).findSequence(Instant.ofEpochMilli(timeMillis)),
+        sequence -> {
+          log.checkFoundSequence(before, timeMillis, sequence);
+          return sequence;
+        },
+        failure -> checkReadFailure(log, before, -1, failure));
   }
 
   public RecordStream replayRecords(LogHistory log, long startSequence, long endSequence) {

@@ -17,7 +17,7 @@ import org.junit.jupiter.api.RepeatedTest;
 
 /** The sizes and rates that {@code puffin log top} shows. */
 class LogUsageScenarioTest extends Scenario {
-  private static final int RECORD_BYTES = 100 + RecordBatch.RECORD_HEADER_BYTES;
+  private static final int RECORD_BYTES = 100 + RecordBatch.RECORD_HEADER_BYTES + Long.BYTES;
 
   @RepeatedTest(SEED_COUNT)
   void sumsSegmentsOnceAndNamesTheLastWriterWhileAZoneIsDown() {

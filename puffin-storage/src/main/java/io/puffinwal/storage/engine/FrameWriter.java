@@ -34,6 +34,9 @@ final class FrameWriter implements LiveLogs {
   /** The journal offset that corresponds to offset 0 of the current frame's buffer. */
   private long frameOffset;
 
+  /** The value of the open batch's last timestamp entry, or 0. */
+  private long batchTimestampMillis;
+
   FrameWriter(LogTable table, DataStream stream, JournalWriter journal, LogUpdater updater) {
     rows = table.liveRows;
     this.table = table;
@@ -76,7 +79,9 @@ final class FrameWriter implements LiveLogs {
       return startEntry;
     }
 
+    long previousBatchOffset = batchOffset;
     batchOffset = journal.openBatch();
+    batchTimestampMillis = batchOffset == previousBatchOffset ? batchTimestampMillis : 0;
     int startOffset = frame.getRecordOffset(startEntry);
     frameOffset = stream.getEndOffset() - startOffset;
     int storedEnd = startEntry;
@@ -112,6 +117,10 @@ final class FrameWriter implements LiveLogs {
     long[] page = rows.getPage(handle);
     int base = LiveRowTable.getBase(handle);
     long committedCount = LiveRow.advanceCommit(page, base, frame.getCommitEnd(entry));
+    if (page[base + LiveRow.MAX_TIMESTAMP] != LiveRow.NO_TIMESTAMPS) {
+      raiseTimestamp(
+          page, base, frame.getBuffer().getLong(frame.getRecordOffset(entry + 1) - Long.BYTES));
+    }
     int remainingCount = frame.getRecordCount(entry);
     int offset = frame.getRecordOffset(entry);
     do {
@@ -127,6 +136,16 @@ final class FrameWriter implements LiveLogs {
       remainingCount -= recordCount;
     } while (remainingCount > 0);
     return committedCount;
+  }
+
+  /** Most appends of a batch have the timestamp of their predecessor, and add no entry. */
+  private void raiseTimestamp(long[] page, int base, long timestampMillis) {
+    long maxMillis = Math.max(page[base + LiveRow.MAX_TIMESTAMP], timestampMillis);
+    page[base + LiveRow.MAX_TIMESTAMP] = maxMillis;
+    if (maxMillis != batchTimestampMillis) {
+      batchTimestampMillis = maxMillis;
+      JournalEntries.encodeTimestamp(journal.getEntries(), maxMillis);
+    }
   }
 
   private void addChunk(long[] page, int base, int recordCount, long offset, int length) {

@@ -77,6 +77,7 @@ final class IndexedLog extends ExtentList implements StoredLog {
   private long truncationIndex = Position.NO_TRUNCATION;
   private long committedTruncationIndex = Position.NO_TRUNCATION;
   private long trimIndex;
+  private long maxTimestampMillis;
   private boolean isDeleted;
   private byte[] entry = ReplicaState.EMPTY.entry();
   private Cursors cursors = Cursors.NONE;
@@ -95,9 +96,11 @@ final class IndexedLog extends ExtentList implements StoredLog {
   public ReplicaState getState() {
     long liveEnd = positionEnd;
     long liveCommitEnd = commitEnd;
+    long liveTimestampMillis = maxTimestampMillis;
     if (livePage != null && livePage[liveBase + LiveRow.LIVE_END] != LiveRow.NOT_LIVE) {
       liveEnd = livePage[liveBase + LiveRow.LIVE_END];
       liveCommitEnd = Math.max(commitEnd, livePage[liveBase + LiveRow.COMMIT_END]);
+      liveTimestampMillis = Math.max(0, livePage[liveBase + LiveRow.MAX_TIMESTAMP]);
     }
     return new ReplicaState(
         promisedEpoch,
@@ -110,7 +113,8 @@ final class IndexedLog extends ExtentList implements StoredLog {
         trimIndex,
         isDeleted,
         entry,
-        cursors);
+        cursors,
+        liveTimestampMillis);
   }
 
   @SuppressWarnings("ReferenceEquality")
@@ -125,6 +129,7 @@ final class IndexedLog extends ExtentList implements StoredLog {
     truncationIndex = state.position().truncationIndex();
     committedTruncationIndex = state.commit().truncationIndex();
     trimIndex = state.trimIndex();
+    maxTimestampMillis = state.maxTimestampMillis();
     isDeleted = state.isDeleted();
     updateLiveRow();
     // Even an unchanged reference would mark this object for the collector to scan.
@@ -160,6 +165,8 @@ final class IndexedLog extends ExtentList implements StoredLog {
       livePage[liveBase + LiveRow.LIVE_END] = isOpen ? positionEnd : LiveRow.NOT_LIVE;
       livePage[liveBase + LiveRow.COMMIT_END] = commitEnd;
       livePage[liveBase + LiveRow.LOG_NUMBER] = number;
+      livePage[liveBase + LiveRow.MAX_TIMESTAMP] =
+          id.hasTimestamps() ? maxTimestampMillis : LiveRow.NO_TIMESTAMPS;
     }
   }
 

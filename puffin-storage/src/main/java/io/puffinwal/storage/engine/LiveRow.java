@@ -12,6 +12,7 @@ import io.puffinwal.storage.index.ExtentList;
  */
 final class LiveRow {
   static final long NOT_LIVE = -1;
+  static final long NO_TIMESTAMPS = -1;
 
   static final int STABLE_ID_HASH = 0;
 
@@ -32,8 +33,11 @@ final class LiveRow {
 
   static final int IS_OBSERVED = 7;
 
+  /** The greatest timestamp (R28), or {@link #NO_TIMESTAMPS}. */
+  static final int MAX_TIMESTAMP = 8;
+
   /** Two words per pending chunk: {@code offset:64 | recordCount:32 length:32}. */
-  private static final int CHUNKS = 8;
+  private static final int CHUNKS = 9;
 
   static final int MAX_PENDING_COUNT = 8;
   static final int WORD_COUNT = CHUNKS + 2 * MAX_PENDING_COUNT;

@@ -226,7 +226,7 @@ record Recovery(
     }
 
     @Override
-    public void handleAppend(long logNumber, long commitEnd, Extent chunk) {
+    public void handleAppend(long logNumber, long commitEnd, long timestampMillis, Extent chunk) {
       table.reserveLogNumber(logNumber);
       IndexedLog log = logsByNumber.get(logNumber);
       if (log == null || log.isMetadataLog) {
@@ -247,7 +247,11 @@ record Recovery(
       Position position = new Position(epoch, chunk.endIndex(), state.position().truncationIndex());
       log.setState(
           new ReplicaState(
-              epoch, state.ownerId(), position, commit, state.trimIndex(), false, state.entry()));
+                  epoch, state.ownerId(), position, commit, state.trimIndex(), false, state.entry())
+              .raiseTimestamp(
+                  Math.max(
+                      state.maxTimestampMillis(),
+                      log.getId().hasTimestamps() ? timestampMillis : 0)));
       table.putExtent(log, chunk);
     }
 

@@ -25,6 +25,7 @@ import java.util.List;
  * 7 append   = logNumber uncommittedCount chunk               (a live append; implies the state)
  * 8 verified = count stamp:u64*                              (begins a checkpoint)
  * 9 unreadable = logNumber startIndex endIndex                (follows that log's snapshot)
+ * 10 timestamp = millis             (of the batch's later appends to segments with timestamps)
  * 64 + uncommittedCount = logNumber firstIndex (8 * length + recordCount - 1)
  *                                           (an append whose chunk follows the previous append's)
  * </pre>
@@ -42,6 +43,7 @@ public final class JournalEntries {
   private static final int APPEND = 7;
   private static final int VERIFIED_FILES = 8;
   private static final int UNREADABLE = 9;
+  private static final int TIMESTAMP = 10;
   private static final int ADJACENT_APPEND = 64;
 
   /** A range of the journal whose entries are damaged or missing. */
@@ -57,7 +59,7 @@ public final class JournalEntries {
     default void handleChunk(Extent chunk) {}
 
     /** The creating epoch has appended {@code chunk} at the log's position. */
-    default void handleAppend(long logNumber, long commitEnd, Extent chunk) {}
+    default void handleAppend(long logNumber, long commitEnd, long timestampMillis, Extent chunk) {}
 
     default void handleRemoval(long logNumber) {}
 
@@ -120,6 +122,10 @@ public final class JournalEntries {
     Wire.writeVarLongs(out, firstIndex, recordCount, offsetInBatch, length);
   }
 
+  public static void encodeTimestamp(ByteBuf out, long timestampMillis) {
+    Wire.writeVarLong(out.writeByte(TIMESTAMP), timestampMillis);
+  }
+
   public static void encodeRemoval(ByteBuf out, long logNumber) {
     Wire.writeVarLong(out.writeByte(REMOVAL), logNumber);
   }
@@ -159,10 +165,14 @@ public final class JournalEntries {
         entries,
         in -> {
           long appendEndOffset = -1;
+          long timestampMillis = 0;
           while (in.isReadable()) {
             int type = in.readUnsignedByte();
             if (type == APPEND || type >= ADJACENT_APPEND) {
-              appendEndOffset = decodeAppend(in, type, batchOffset, appendEndOffset, handler);
+              appendEndOffset =
+                  decodeAppend(in, type, batchOffset, appendEndOffset, timestampMillis, handler);
+            } else if (type == TIMESTAMP) {
+              timestampMillis = Wire.readVarLong(in);
             } else {
               decodeEntry(in, type, batchOffset, handler);
             }
@@ -173,14 +183,19 @@ public final class JournalEntries {
 
   /** Returns the end offset of the append's chunk. */
   private static long decodeAppend(
-      ByteBuf in, int type, long batchOffset, long adjacentOffset, Handler handler) {
+      ByteBuf in,
+      int type,
+      long batchOffset,
+      long adjacentOffset,
+      long timestampMillis,
+      Handler handler) {
     long logNumber = Wire.readVarLong(in);
     long uncommittedCount = type == APPEND ? Wire.readVarLong(in) : type - ADJACENT_APPEND;
     Extent chunk =
         type == APPEND
             ? decodeChunk(in, batchOffset, adjacentOffset)
             : decodeAdjacentChunk(in, adjacentOffset);
-    handler.handleAppend(logNumber, chunk.firstIndex() - uncommittedCount, chunk);
+    handler.handleAppend(logNumber, chunk.firstIndex() - uncommittedCount, timestampMillis, chunk);
     return chunk.getEndOffset();
   }
 

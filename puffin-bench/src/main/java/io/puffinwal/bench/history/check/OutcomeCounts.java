@@ -15,7 +15,9 @@ import io.puffinwal.bench.history.Event.Opened;
 import io.puffinwal.bench.history.Event.QuorumLost;
 import io.puffinwal.bench.history.Event.RecordsRead;
 import io.puffinwal.bench.history.Event.Resolved;
+import io.puffinwal.bench.history.Event.SequenceFound;
 import io.puffinwal.bench.history.Event.TailQueried;
+import io.puffinwal.bench.history.Event.TimestampRead;
 import io.puffinwal.bench.history.Event.Truncated;
 import io.puffinwal.bench.history.Event.TruncationReported;
 import io.puffinwal.bench.history.Event.Unresolved;
@@ -79,6 +81,8 @@ final class OutcomeCounts {
           addCount("read." + formatName(read.kind()), read.end() - read.start());
       case Unresolved unresolved ->
           addCount(unresolved.expired() ? "resolve.expired" : "resolve.unknown", 1);
+      case TimestampRead _ -> addCount("timestamp.read", 1);
+      case SequenceFound _ -> addCount("timestamp.search", 1);
       case ConsumerOpened _ -> addCount("consumer.open", 1);
       case Consumed consumed -> addCount("consumer.read", consumed.end() - consumed.start());
       case CursorCommitted _ -> addCount("consumer.commit", 1);

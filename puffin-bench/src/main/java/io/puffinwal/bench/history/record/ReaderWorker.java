@@ -1,9 +1,11 @@
 package io.puffinwal.bench.history.record;
 
+import io.puffinwal.bench.history.Event;
 import io.puffinwal.bench.history.Event.ReadKind;
 import io.puffinwal.bench.history.HistoryWriter;
 import io.puffinwal.client.LogRange;
 import io.puffinwal.client.LogRecord;
+import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.random.RandomGenerator;
@@ -38,7 +40,7 @@ final class ReaderWorker {
       case 0 ->
           tailLog(log, Math.max(start, range.get().endSequenceExclusive() - MAX_READ_RECORDS));
       case 1, 2 -> resolveAppends(log, range.get(), start);
-      case 3, 4, 5 -> readPage(log, start, end);
+      case 3, 4, 5 -> readPage(log, range.get(), start, end);
       default -> {
         try (var read = new RecordedRead(log, ReadKind.RANGE, start, end)) {
           if (random.nextInt(THROWING_REPLAY_INTERVAL) == 0) {
@@ -62,7 +64,8 @@ final class ReaderWorker {
     };
   }
 
-  private void readPage(RecordedLog log, long start, long end) throws InterruptedException {
+  private void readPage(RecordedLog log, LogRange range, long start, long end)
+      throws InterruptedException {
     try (var read = new RecordedRead(log, ReadKind.RANGE, start, end)) {
       Optional<List<LogRecord>> page =
           log.waitForResult(
@@ -73,6 +76,28 @@ final class ReaderWorker {
         read.onComplete();
       } else {
         page.ifPresent(read::onNext);
+      }
+      if (page.isPresent() && !page.get().isEmpty() && page.get().getLast().timestampMillis() > 0) {
+        findSequence(log, range, page.get().getLast().timestampMillis() + random.nextInt(2));
+      }
+    }
+  }
+
+  /** Searches for a time, and reads the result and its predecessor for the checker. */
+  private static void findSequence(RecordedLog log, LogRange range, long timeMillis)
+      throws InterruptedException {
+    Optional<Long> sequence =
+        log.waitForResult(
+            "find",
+            HistoryWriter.getTimeMicros(),
+            log.openReader().findSequence(Instant.ofEpochMilli(timeMillis)));
+    if (sequence.isPresent()) {
+      log.writeEvent(
+          new Event.SequenceFound(timeMillis, sequence.get(), range.endSequenceExclusive()));
+      long start = Math.max(0, sequence.get() - 1);
+      try (var read = new RecordedRead(log, ReadKind.RANGE, start, start + 2)) {
+        log.openReader().replayRecords(start, start + 2).subscribe(read);
+        read.waitForCompletion();
       }
     }
   }

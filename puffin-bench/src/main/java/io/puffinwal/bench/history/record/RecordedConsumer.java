@@ -132,6 +132,7 @@ final class RecordedConsumer implements AutoCloseable {
       }
       long previousEnd = receivedEndsByLog.getOrDefault(log.name(), 0L);
       receivedEndsByLog.put(log.name(), end);
+      log.writeTimestamp(first);
       log.writeEvent(
           openStartMicros,
           new Event.Consumed(name, previousEnd, first.epoch(), first.sequence(), end));

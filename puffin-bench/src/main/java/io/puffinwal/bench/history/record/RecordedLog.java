@@ -190,6 +190,12 @@ record RecordedLog(String name, PuffinClient client, HistoryWriter history, Dura
     }
   }
 
+  void writeTimestamp(LogRecord record) {
+    if (record.timestampMillis() > 0) {
+      writeEvent(new Event.TimestampRead(record.sequence(), record.timestampMillis()));
+    }
+  }
+
   void writeAnomaly(Rule rule, String description) {
     writeEvent(new Event.Anomaly(rule, description));
   }

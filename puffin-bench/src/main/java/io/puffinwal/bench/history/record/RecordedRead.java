@@ -7,6 +7,7 @@ import io.puffinwal.bench.history.Rule;
 import io.puffinwal.client.LogRecord;
 import io.puffinwal.client.TruncatedException;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.Flow;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -33,6 +34,7 @@ final class RecordedRead implements Flow.Subscriber<List<LogRecord>>, AutoClosea
   private long runStart;
   private long nextSequence;
   private long runEpoch;
+  private @Nullable LogRecord lastRecord;
   private long lastWriteMicros = startMicros;
 
   RecordedRead(RecordedLog log, ReadKind kind, long start, long requestedEnd) {
@@ -154,12 +156,20 @@ final class RecordedRead implements Flow.Subscriber<List<LogRecord>>, AutoClosea
       runStart = record.sequence();
       runEpoch = record.epoch();
     }
+    if (lastRecord != null && record.timestampMillis() < lastRecord.timestampMillis()) {
+      log.writeAnomaly(Rule.TIMESTAMP, "The timestamp decreased at " + record);
+    }
+    if (record.sequence() == runStart) {
+      log.writeTimestamp(record);
+    }
+    lastRecord = record;
     nextSequence = record.sequence() + 1;
   }
 
   private void writeRun() {
     if (runStart < nextSequence) {
       log.writeEvent(startMicros, new Event.RecordsRead(runEpoch, runStart, nextSequence, kind));
+      log.writeTimestamp(Objects.requireNonNull(lastRecord));
       runStart = nextSequence;
       lastWriteMicros = HistoryWriter.getTimeMicros();
     }

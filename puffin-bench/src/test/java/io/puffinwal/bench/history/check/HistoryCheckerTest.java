@@ -235,6 +235,30 @@ class HistoryCheckerTest {
     assertViolated(Rule.P4);
   }
 
+  @ParameterizedTest
+  @MethodSource("generateTimestampViolations")
+  void detectsWrongTimestampOrSearchResult(Event event) {
+    Stream.of(
+            new Event.TimestampRead(2, 100),
+            new Event.TimestampRead(6, 100),
+            new Event.TimestampRead(12, 200),
+            // Records 2 to 4 may be truncated, and 12 was appended after the second search.
+            new Event.SequenceFound(100, 5, 12),
+            new Event.SequenceFound(300, 12, 12))
+        .forEach(valid -> history.add(createEntry(READER, 150, valid)));
+    assertThat(checkHistory().passed()).isTrue();
+    history.add(createEntry(READER, 160, event));
+    assertViolated(Rule.TIMESTAMP);
+  }
+
+  static Stream<Event> generateTimestampViolations() {
+    return Stream.of(
+        new Event.TimestampRead(6, 101),
+        new Event.TimestampRead(13, 199),
+        new Event.SequenceFound(100, 7, 20),
+        new Event.SequenceFound(201, 12, 20));
+  }
+
   @Test
   void detectsMissingFinalRead() {
     history.removeIf(entry -> entry.event().equals(new FinalReadCompleted(4)));

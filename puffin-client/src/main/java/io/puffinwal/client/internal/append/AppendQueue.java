@@ -45,12 +45,17 @@ public final class AppendQueue implements Frame.Source {
 
   private final AppendContext context;
   private final CommitQueue commits;
+
+  /** Null in an epoch without timestamps. Set before the queue is shared. */
+  private @Nullable LogClock clock;
+
   private final int maxInFlightCount;
   private final int maxPendingCount;
 
   // Guarded by this.
   private final PendingAppendList backlog = new PendingAppendList();
   private long acceptedEnd;
+  private long lastTimestampMillis = PendingAppend.NO_TIMESTAMP;
   private long acceptedPayloadBytes;
   private int backlogCount;
   private long backlogPayloadBytes;
@@ -92,15 +97,34 @@ public final class AppendQueue implements Frame.Source {
     acceptedEnd = startSequence;
   }
 
+  /** R28: gives all records timestamps from {@code minMillis} on. Precedes the first append. */
+  public synchronized void enableTimestamps(LogClock newClock, long minMillis) {
+    clock = newClock;
+    lastTimestampMillis = minMillis;
+    commits.timestampBytes = Long.BYTES;
+  }
+
   /** Implements {@link LogWriter#appendRecord} for valid arguments. Thread-safe. */
   public long appendRecord(byte[] buffer, int offset, int length, AppendCallback callback) {
-    int crc = computeCrc(buffer, offset, length);
+    return appendRecord(
+        buffer, offset, length, clock == null ? 0 : clock.getTimeMillis(), callback);
+  }
+
+  /** R28: the record gets the greater of {@code timeMillis} and its predecessor's. Thread-safe. */
+  public long appendRecord(
+      byte[] buffer, int offset, int length, long timeMillis, AppendCallback callback) {
+    CRC32C payloadCrc = new CRC32C();
+    payloadCrc.update(buffer, offset, length);
     long sequence;
     synchronized (this) {
-      sequence = tryAddToFrame(buffer, offset, length, crc, callback);
+      long timestampMillis =
+          clock == null ? PendingAppend.NO_TIMESTAMP : Math.max(lastTimestampMillis, timeMillis);
+      int crc = finishCrc(payloadCrc, timestampMillis);
+      sequence = tryAddToFrame(buffer, offset, length, timestampMillis, crc, callback);
       if (sequence < 0) {
-        sequence = addToBacklog(buffer, offset, length, crc, callback);
+        sequence = addToBacklog(buffer, offset, length, timestampMillis, crc, callback);
       }
+      lastTimestampMillis = timestampMillis;
     }
     FlushTrigger trigger = context.trigger();
     trigger.handleAppend();
@@ -140,6 +164,11 @@ public final class AppendQueue implements Frame.Source {
   /** Thread-safe. */
   public synchronized long getAcceptedEnd() {
     return acceptedEnd;
+  }
+
+  /** R28: no accepted record has a greater timestamp. Thread-safe. */
+  public synchronized long getLastTimestampMillis() {
+    return lastTimestampMillis;
   }
 
   /** Thread-safe. */
@@ -258,7 +287,9 @@ public final class AppendQueue implements Frame.Source {
   /** Returns false if the backlog's first record no longer matches its checksum. */
   synchronized boolean isFirstRecordIntact() {
     PendingAppend append = requireNonNull(backlog.getFirst());
-    return append.crc == computeCrc(append.payload, 0, append.payloadBytes);
+    CRC32C crc = new CRC32C();
+    crc.update(append.payload, 0, append.payloadBytes);
+    return append.crc == finishCrc(crc, append.timestampMillis);
   }
 
   /** Returns the sequence after the last record that has ever been in a frame. */
@@ -310,7 +341,7 @@ public final class AppendQueue implements Frame.Source {
   /** Returns true if the records in flight and those that may follow now are bulk traffic. */
   synchronized boolean exceedsLiveBytes() {
     long byteCount = getInFlightBytes();
-    if (byteCount + backlogPayloadBytes + (long) backlogCount * RecordBatch.RECORD_HEADER_BYTES
+    if (byteCount + backlogPayloadBytes + (long) backlogCount * getRecordOverheadBytes()
         <= MAX_LIVE_BYTES) {
       return false;
     }
@@ -361,7 +392,7 @@ public final class AppendQueue implements Frame.Source {
     long windowEnd = Math.min(maxEnd, commits.getCommittedEnd() + maxInFlightCount);
     long byteCount = getInFlightBytes();
     for (PendingAppend append = backlog.getFirst(); append != null; append = append.next) {
-      byteCount += RecordBatch.RECORD_HEADER_BYTES + append.payloadBytes;
+      byteCount += getRecordOverheadBytes() + append.payloadBytes;
       if (append.sequence >= windowEnd || byteCount > Limits.MAX_TAIL_BYTES) {
         return append.sequence;
       }
@@ -369,15 +400,23 @@ public final class AppendQueue implements Frame.Source {
     return acceptedEnd;
   }
 
-  private static int computeCrc(byte[] buffer, int offset, int length) {
-    CRC32C crc = new CRC32C();
-    crc.update(buffer, offset, length);
+  private static int finishCrc(CRC32C crc, long timestampMillis) {
+    if (timestampMillis != PendingAppend.NO_TIMESTAMP) {
+      for (int shift = Long.SIZE - Byte.SIZE; shift >= 0; shift -= Byte.SIZE) {
+        crc.update((int) (timestampMillis >>> shift));
+      }
+    }
     return (int) crc.getValue();
   }
 
   /** Returns the record's sequence, or -1 if it needs {@link #addToBacklog}. */
   private long tryAddToFrame(
-      byte[] buffer, int offset, int length, int crc, AppendCallback callback) {
+      byte[] buffer,
+      int offset,
+      int length,
+      long timestampMillis,
+      int crc,
+      AppendCallback callback) {
     FrameBuilder frames = directFrames;
     int memoryBytes = length + MemoryBudget.OVERHEAD_BYTES_PER_APPEND;
     long pendingBytes = getPendingBytes();
@@ -388,7 +427,8 @@ public final class AppendQueue implements Frame.Source {
         || !context.budget().tryReserve(memoryBytes, pendingBytes)) {
       return -1;
     }
-    if (!frames.tryAddRecord(this, acceptedEnd, buffer, offset, length, crc, callback)) {
+    if (!frames.tryAddRecord(
+        this, acceptedEnd, buffer, offset, length, timestampMillis, crc, callback)) {
       context.budget().cancelReservation(memoryBytes);
       return -1;
     }
@@ -397,7 +437,12 @@ public final class AppendQueue implements Frame.Source {
   }
 
   private long addToBacklog(
-      byte[] buffer, int offset, int length, int crc, AppendCallback callback) {
+      byte[] buffer,
+      int offset,
+      int length,
+      long timestampMillis,
+      int crc,
+      AppendCallback callback) {
     if (stopCause != null) {
       throw new AppendRejectedException(stopCause);
     }
@@ -405,7 +450,8 @@ public final class AppendQueue implements Frame.Source {
     reserveCapacity(memoryBytes);
     try {
       byte[] payload = Arrays.copyOfRange(buffer, offset, offset + length);
-      PendingAppend append = new PendingAppend(acceptedEnd, length, crc, payload, callback);
+      PendingAppend append =
+          new PendingAppend(acceptedEnd, length, timestampMillis, crc, payload, callback);
       if (backlogCount == 0) {
         context.backlogListeners().add(listener);
       }
@@ -437,6 +483,10 @@ public final class AppendQueue implements Frame.Source {
         : new QueueFullException(name, "maxPendingBytesPerIoThread", budget.getLimitBytes());
   }
 
+  private int getRecordOverheadBytes() {
+    return RecordBatch.RECORD_HEADER_BYTES + commits.timestampBytes;
+  }
+
   private long getFramedEnd() {
     return acceptedEnd - backlogCount;
   }
@@ -453,7 +503,7 @@ public final class AppendQueue implements Frame.Source {
   private long getInFlightBytes() {
     long payloadBytes =
         acceptedPayloadBytes - backlogPayloadBytes - commits.getReleasedPayloadBytes();
-    return payloadBytes + (countPendingAppends() - backlogCount) * RecordBatch.RECORD_HEADER_BYTES;
+    return payloadBytes + (countPendingAppends() - backlogCount) * getRecordOverheadBytes();
   }
 
   boolean hasRecordsInFrames() {

@@ -28,6 +28,9 @@ final class CommitQueue {
 
   private record CommitWaiter(long endSequence, Consumer<@Nullable PuffinException> callback) {}
 
+  /** The size of the timestamp after each payload, or 0. */
+  int timestampBytes;
+
   private final LogName name;
   private final MemoryBudget budget;
   private final Counters counters;

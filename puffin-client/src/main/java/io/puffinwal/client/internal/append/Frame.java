@@ -60,7 +60,10 @@ final class Frame {
 
   /** The capacity that a frame needs besides the payload of its only record. */
   static final int OVERHEAD_BYTES =
-      AppendFrame.HEADER_BYTES + RecordBatch.RECORD_HEADER_BYTES + AppendFrame.ENTRY_BYTES;
+      AppendFrame.HEADER_BYTES
+          + RecordBatch.RECORD_HEADER_BYTES
+          + Long.BYTES
+          + AppendFrame.ENTRY_BYTES;
 
   private static final byte[] NO_PAYLOAD = new byte[0];
   private static final int RECORD_INDEX_BITS = 16;
@@ -200,7 +203,7 @@ final class Frame {
   }
 
   boolean hasSpace(int payloadBytes) {
-    int requiredBytes = payloadBytes + RecordBatch.RECORD_HEADER_BYTES + AppendFrame.ENTRY_BYTES;
+    int requiredBytes = payloadBytes + OVERHEAD_BYTES - AppendFrame.HEADER_BYTES;
     return recordCount + truncations.size() < queues.length
         && getSizeBytes() + requiredBytes <= getCapacityBytes();
   }
@@ -212,15 +215,21 @@ final class Frame {
       byte[] payload,
       int offset,
       int length,
+      long timestampMillis,
       int crc,
       AppendCallback callback) {
     int count = recordCount;
     long index = recordSequence - source.getSegmentStart();
     int payloadOffset = offsets[count] + RecordBatch.RECORD_HEADER_BYTES;
-    view.putInt(offsets[count], length);
+    int storedBytes = length;
+    if (timestampMillis != PendingAppend.NO_TIMESTAMP) {
+      view.putLong(payloadOffset + length, timestampMillis);
+      storedBytes += Long.BYTES;
+    }
+    view.putInt(offsets[count], storedBytes);
     view.putInt(offsets[count] + 4, crc ^ RecordBatch.hashIdentity(source.getSegmentHash(), index));
     view.put(payloadOffset, payload, offset, length);
-    offsets[count + 1] = payloadOffset + length;
+    offsets[count + 1] = payloadOffset + storedBytes;
     queues[count] = source.getCommits();
     callbacks[count] = callback;
     sequences[count] = recordSequence;
@@ -362,14 +371,22 @@ final class Frame {
     int crc =
         view.getInt(offsets[index] + 4)
             ^ RecordBatch.hashIdentity(queue.getSegmentHash(), indexes[index]);
+    long timestampMillis =
+        queues[index].timestampBytes == 0
+            ? PendingAppend.NO_TIMESTAMP
+            : view.getLong(offsets[index + 1] - Long.BYTES);
     queue.addReturned(
-        new PendingAppend(sequences[index], length, crc, payload, callbacks[index]),
+        new PendingAppend(
+            sequences[index], length, timestampMillis, crc, payload, callbacks[index]),
         previousLocations[index]);
     states[index] = RecordState.FINISHED;
     returnedCount++;
   }
 
   private int getPayloadBytes(int index) {
-    return offsets[index + 1] - offsets[index] - RecordBatch.RECORD_HEADER_BYTES;
+    return offsets[index + 1]
+        - offsets[index]
+        - RecordBatch.RECORD_HEADER_BYTES
+        - queues[index].timestampBytes;
   }
 }

@@ -53,11 +53,12 @@ final class FrameBuilder {
       byte[] payload,
       int offset,
       int length,
+      long timestampMillis,
       int crc,
       AppendCallback callback) {
     Frame frame = findFrame(length);
     if (frame != null) {
-      frame.addRecord(source, sequence, payload, offset, length, crc, callback);
+      frame.addRecord(source, sequence, payload, offset, length, timestampMillis, crc, callback);
     }
     return frame != null;
   }
@@ -107,6 +108,7 @@ final class FrameBuilder {
           append.payload,
           0,
           append.payloadBytes,
+          append.timestampMillis,
           append.crc,
           append.callback);
       count++;

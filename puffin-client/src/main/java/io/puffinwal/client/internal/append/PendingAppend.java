@@ -5,10 +5,16 @@ import org.jspecify.annotations.Nullable;
 
 /** An accepted append whose payload is on the heap: not sent yet, or returned from its frame. */
 final class PendingAppend {
+  /** The timestamp of the records of a segment without timestamps. */
+  static final long NO_TIMESTAMP = -1;
+
   final long sequence;
   final int payloadBytes;
 
-  /** The CRC32C of the payload that the application passed. It is never computed again. */
+  /** The timestamp, or {@link #NO_TIMESTAMP}. */
+  final long timestampMillis;
+
+  /** The CRC32C of the application's payload and the timestamp. It is never computed again. */
   final int crc;
 
   /** Empty if the record is never sent again. */
@@ -17,9 +23,16 @@ final class PendingAppend {
   final AppendCallback callback;
   @Nullable PendingAppend next;
 
-  PendingAppend(long sequence, int payloadBytes, int crc, byte[] payload, AppendCallback callback) {
+  PendingAppend(
+      long sequence,
+      int payloadBytes,
+      long timestampMillis,
+      int crc,
+      byte[] payload,
+      AppendCallback callback) {
     this.sequence = sequence;
     this.payloadBytes = payloadBytes;
+    this.timestampMillis = timestampMillis;
     this.crc = crc;
     this.payload = payload;
     this.callback = callback;

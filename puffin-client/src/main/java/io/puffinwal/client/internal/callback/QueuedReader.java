@@ -4,6 +4,7 @@ import io.puffinwal.client.LogRange;
 import io.puffinwal.client.LogReader;
 import io.puffinwal.client.LogRecord;
 import io.puffinwal.client.RecordIterator;
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Flow;
@@ -18,6 +19,11 @@ record QueuedReader(LogReader reader, CallbackQueue queue) implements LogReader 
   @Override
   public CompletableFuture<LogRange> getRange() {
     return queue.wrapFuture(reader.getRange());
+  }
+
+  @Override
+  public CompletableFuture<Long> findSequence(Instant time) {
+    return queue.wrapFuture(reader.findSequence(time));
   }
 
   @Override

@@ -52,6 +52,11 @@ final class QueuedWriter implements LogWriter {
   }
 
   @Override
+  public CompletableFuture<Long> importRecord(byte[] payload, long timestampMillis) {
+    return queue.wrapFuture(writer.importRecord(payload, timestampMillis));
+  }
+
+  @Override
   public long appendRecordBlocking(byte[] payload, Duration timeout) {
     try {
       return writer.appendRecordBlocking(payload, timeout);

@@ -54,6 +54,8 @@ public final class SegmentRecovery extends QuorumCall<StatusResponse> {
   /** The shortest tail that any quorum of the grants so far determines. */
   private long shortestEnd;
 
+  private long maxTimestampMillis;
+
   /** Prepares the seal of a segment, which may start before the opener has won its epoch. */
   public SegmentRecovery(
       ClusterView cluster, Scope scope, Seal seal, TombstoneGenerationLease lease) {
@@ -68,6 +70,11 @@ public final class SegmentRecovery extends QuorumCall<StatusResponse> {
 
   public QuorumLogId getId() {
     return id;
+  }
+
+  /** R28: once the tail is settled, none of the segment's records has a greater timestamp. */
+  public long getMaxTimestampMillis() {
+    return maxTimestampMillis;
   }
 
   /**
@@ -128,6 +135,7 @@ public final class SegmentRecovery extends QuorumCall<StatusResponse> {
       positions.add(state.position());
       greatest = Position.max(greatest, state.position());
       commit = Position.mergeCommits(commit, state.commit());
+      maxTimestampMillis = Math.max(maxTimestampMillis, state.maxTimestampMillis());
     }
     if (votes.size() < route.getQuorumSize()) {
       return;

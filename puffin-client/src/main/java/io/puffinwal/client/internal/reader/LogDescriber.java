@@ -9,6 +9,8 @@ import io.puffinwal.protocol.message.GetStatus;
 import io.puffinwal.protocol.message.Message;
 import io.puffinwal.protocol.message.Result;
 import io.puffinwal.protocol.message.StatusResponse;
+import io.puffinwal.protocol.metadatalog.EpochHistory;
+import io.puffinwal.protocol.metadatalog.MetadataEntry;
 import io.puffinwal.protocol.metadatalog.Segment;
 import io.puffinwal.runtime.rpc.NodeChannel;
 import java.time.Duration;
@@ -16,6 +18,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /** Asks every replica of a log's metadata log and segments for its state, once. Not thread-safe. */
 final class LogDescriber {
@@ -110,7 +113,23 @@ final class LogDescriber {
               view.getRange(),
               metadataLogId.partition(),
               metadataLogReplicas,
-              List.copyOf(segments)));
+              List.copyOf(segments),
+              listEpochs(view.entry())));
     }
+  }
+
+  private static List<LogDescription.Epoch> listEpochs(MetadataEntry entry) {
+    var current =
+        new EpochHistory.Range(entry.epoch(), entry.epochStartSequence(), 0, 0, entry.opening());
+    return Stream.concat(entry.history().ranges().stream(), Stream.of(current))
+        .filter(range -> range.opening().isKnown())
+        .map(
+            range ->
+                new LogDescription.Epoch(
+                    range.epoch(),
+                    range.startSequence(),
+                    range.opening().timeMillis(),
+                    range.opening().principal()))
+        .toList();
   }
 }

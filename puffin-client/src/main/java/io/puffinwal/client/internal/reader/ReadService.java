@@ -271,16 +271,18 @@ public final class ReadService {
         scope,
         request,
         requester,
-        batch -> onRecords.accept(convertRecords(request.segment(), batch)),
+        batch -> onRecords.accept(convertRecords(request.name(), request.segment(), batch)),
         onDiscarded);
   }
 
-  List<LogRecord> convertRecords(Segment segment, RecordBatch batch) {
+  List<LogRecord> convertRecords(LogName name, Segment segment, RecordBatch batch) {
     List<LogRecord> records = new ArrayList<>(batch.count());
-    long sequence = segment.startSequence() + batch.firstIndex();
-    for (byte[] payload : batch.copyPayloads()) {
-      records.add(new LogRecord(sequence++, segment.epoch(), payload));
-    }
+    batch.copyRecords(
+        segment.getId(name).getTimestampBytes(),
+        (index, payload, timestampMillis) ->
+            records.add(
+                new LogRecord(
+                    segment.startSequence() + index, segment.epoch(), payload, timestampMillis)));
     cluster.getCounters().add(Counters.Name.READ_RECORDS, records.size());
     return Collections.unmodifiableList(records);
   }

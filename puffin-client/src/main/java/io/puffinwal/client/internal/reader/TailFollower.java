@@ -298,7 +298,7 @@ final class TailFollower {
         return;
       }
       usedCreditBytes += records.getSizeBytes();
-      stream.addRecords(service.convertRecords(segment, records));
+      stream.addRecords(service.convertRecords(name, segment, records));
       stream.advance();
       renewTombstoneGeneration();
     }

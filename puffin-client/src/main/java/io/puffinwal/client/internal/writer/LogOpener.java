@@ -1,7 +1,10 @@
 package io.puffinwal.client.internal.writer;
 
+import static java.util.Objects.requireNonNull;
+
 import io.puffinwal.client.FencedException;
 import io.puffinwal.client.PuffinException;
+import io.puffinwal.client.internal.append.LogClock;
 import io.puffinwal.client.internal.cluster.ClusterView;
 import io.puffinwal.client.internal.cluster.Scope;
 import io.puffinwal.client.internal.quorum.AppendCall;
@@ -18,11 +21,13 @@ import io.puffinwal.protocol.Position;
 import io.puffinwal.protocol.QuorumLogId;
 import io.puffinwal.protocol.RecoveryEpochs;
 import io.puffinwal.protocol.ReplicaState;
+import io.puffinwal.protocol.cluster.Release;
 import io.puffinwal.protocol.message.Message;
 import io.puffinwal.protocol.message.Result;
 import io.puffinwal.protocol.message.Seal;
 import io.puffinwal.protocol.message.StatusResponse;
 import io.puffinwal.protocol.metadatalog.MetadataEntry;
+import io.puffinwal.protocol.metadatalog.Opening;
 import io.puffinwal.protocol.metadatalog.Segment;
 import io.puffinwal.runtime.Backoff;
 import java.time.Instant;
@@ -30,7 +35,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -140,6 +144,8 @@ final class LogOpener {
 
     private @Nullable SegmentRecovery recovery;
     private boolean isSealed;
+    private final long startNanos;
+    private @Nullable LogClock clock;
 
     Attempt(long epoch) {
       super(
@@ -148,6 +154,7 @@ final class LogOpener {
           metadataLogId.partition(),
           StatusResponse.class);
       this.epoch = epoch;
+      startNanos = cluster.getLoop().getNanoTime();
       tombstoneGeneration = cluster.getState().tombstoneGeneration();
     }
 
@@ -322,22 +329,21 @@ final class LogOpener {
         entry = entry.confirmTruncation(entry.truncationPoint());
         cleaner.deleteSegments(entry);
       }
-      recoverSegment(entry, cleaner, computeMedianTime(grants), donor.position().end() + 1, commit);
-    }
-
-    /** Returns a time that no single wrong clock, of this process or of a node, determines. */
-    private Instant computeMedianTime(List<Vote<StatusResponse>> grants) {
-      long[] seconds =
-          LongStream.concat(
-                  LongStream.of(cluster.getLoop().getWallClockTime().getEpochSecond()),
-                  grants.stream().mapToLong(grant -> grant.response().wallClockSeconds()))
-              .sorted()
-              .toArray();
-      return Instant.ofEpochSecond(seconds[(seconds.length - 1) / 2]);
+      clock = LogClock.startClock(cluster.getLoop(), startNanos, grants);
+      recoverSegment(
+          entry,
+          cleaner,
+          new Opening(clock.startMillis(), grants.get(0).response().principal()),
+          donor.position().end() + 1,
+          commit);
     }
 
     private void recoverSegment(
-        MetadataEntry entry, SegmentCleaner cleaner, Instant now, long entryEnd, Position commit) {
+        MetadataEntry entry,
+        SegmentCleaner cleaner,
+        Opening opening,
+        long entryEnd,
+        Position commit) {
       Segment segment = entry.findOpenSegment();
       long startSequence = segment == null ? entry.truncationPoint() : segment.startSequence();
       Consumer<Position> onSettled =
@@ -349,13 +355,27 @@ final class LogOpener {
               return;
             }
             int partition = context.placement().choosePartition(metadataLogId);
+            // The entry may be from an opener that knew a later cluster state.
+            boolean hasTimestamps =
+                entry.opening().isKnown()
+                    || cluster.getState().featureLevel() >= Release.TIMESTAMP_FEATURE_LEVEL;
             MetadataEntry next =
                 cleaner
                     .removeDeleted(entry)
                     .confirmTruncation(
                         segment == null ? 0 : segment.getTruncationPoint(end.truncationIndex()))
-                    .startEpoch(epoch, ownerId, startSequence + end.end(), end.epoch(), partition)
-                    .expireOutcomes(now, cluster.getSettings().outcomeRetention());
+                    .raiseTimestamp(
+                        segment == null ? 0 : requireNonNull(recovery).getMaxTimestampMillis())
+                    .startEpoch(
+                        epoch,
+                        ownerId,
+                        startSequence + end.end(),
+                        end.epoch(),
+                        partition,
+                        hasTimestamps ? opening : Opening.UNKNOWN)
+                    .expireOutcomes(
+                        Instant.ofEpochMilli(opening.timeMillis()),
+                        cluster.getSettings().outcomeRetention());
             new EntryCompactor(
                     cluster,
                     scope,
@@ -386,7 +406,9 @@ final class LogOpener {
           commit,
           () -> {
             finish();
-            onOpened.accept(new OpenedLog(metadataLogId, entry, position, tombstoneGeneration));
+            onOpened.accept(
+                new OpenedLog(
+                    metadataLogId, entry, position, tombstoneGeneration, requireNonNull(clock)));
           },
           (grants, reservedEnd) -> repeatEntry(entry, grants, reservedEnd, commit));
     }

@@ -1,5 +1,6 @@
 package io.puffinwal.client.internal.writer;
 
+import io.puffinwal.client.internal.append.LogClock;
 import io.puffinwal.protocol.Position;
 import io.puffinwal.protocol.QuorumLogId;
 import io.puffinwal.protocol.metadatalog.MetadataEntry;
@@ -9,4 +10,5 @@ record OpenedLog(
     QuorumLogId metadataLogId,
     MetadataEntry entry,
     Position position,
-    long confirmedTombstoneGeneration) {}
+    long confirmedTombstoneGeneration,
+    LogClock clock) {}

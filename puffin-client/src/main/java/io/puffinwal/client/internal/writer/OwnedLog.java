@@ -90,6 +90,9 @@ final class OwnedLog implements LoopGate.PendingCall {
     name = metadataLogId.name();
     epoch = log.entry().epoch();
     queue = context.scheduler().createQueue(name, log.entry().epochStartSequence());
+    if (log.entry().opening().isKnown()) {
+      queue.enableTimestamps(log.clock(), log.entry().maxTimestampMillis());
+    }
     lease =
         new TombstoneGenerationLease(
             cluster,
@@ -190,6 +193,7 @@ final class OwnedLog implements LoopGate.PendingCall {
               entry ->
                   entry
                       .truncateBelow(truncationPoint)
+                      .raiseTimestamp(queue.getLastTimestampMillis())
                       .rollSegment(queue.getCommittedEnd(), partition),
               this::finishRoll);
         });
@@ -280,7 +284,7 @@ final class OwnedLog implements LoopGate.PendingCall {
     appender.close();
     cancelLeaseRegistration();
     metadataLog.updateEntry(
-        entry -> entry.deleteLog(endSequence),
+        entry -> entry.raiseTimestamp(queue.getLastTimestampMillis()).deleteLog(endSequence),
         () -> {
           operation.end();
           truncations.confirmTruncation(endSequence);

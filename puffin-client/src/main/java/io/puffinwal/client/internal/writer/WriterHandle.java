@@ -3,6 +3,7 @@ package io.puffinwal.client.internal.writer;
 import static java.util.Objects.requireNonNull;
 
 import io.puffinwal.client.AppendCallback;
+import io.puffinwal.client.AppendRejectedException;
 import io.puffinwal.client.ClosedException;
 import io.puffinwal.client.LogRecord;
 import io.puffinwal.client.LogWriter;
@@ -116,6 +117,23 @@ public final class WriterHandle implements LogWriter {
     Objects.checkFromIndexSize(offset, length, buffer.length);
     checkPayloadBytes(length);
     return queue.appendRecord(buffer, offset, length, requireNonNull(callback));
+  }
+
+  @Override
+  public CompletableFuture<Long> importRecord(byte[] payload, long timestampMillis) {
+    checkPayloadBytes(payload.length);
+    if (timestampMillis > 0 && !openedEntry.opening().isKnown()) {
+      throw new IllegalStateException(
+          "Writer was opened at a feature level without timestamps: log=%s. Run 'puffin cluster raise-level', and open the log again."
+              .formatted(name));
+    }
+    AppendFuture future = new AppendFuture();
+    try {
+      queue.appendRecord(payload, 0, payload.length, timestampMillis, future);
+    } catch (AppendRejectedException e) {
+      future.completeExceptionally(e);
+    }
+    return future;
   }
 
   @Override

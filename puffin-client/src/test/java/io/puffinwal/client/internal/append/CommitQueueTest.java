@@ -19,7 +19,7 @@ final class CommitQueueTest {
     CommitQueue queue =
         new CommitQueue(new MemoryBudget(1 << 20), new Counters(), LogName.of("log"), 0, () -> {});
     PendingAppendList unsent = new PendingAppendList();
-    unsent.addLast(new PendingAppend(2, 0, 0, new byte[0], NO_CALLBACK));
+    unsent.addLast(new PendingAppend(2, 0, 0, 0, new byte[0], NO_CALLBACK));
     List<String> outcomes = new ArrayList<>();
     for (int endSequence : new int[] {3, 1, 2}) {
       queue.waitForCommit(
