@@ -14,7 +14,7 @@ import connections
 
 SIGNALS = {"pause": signal.SIGSTOP, "kill": signal.SIGKILL, "restart": signal.SIGTERM}
 IO_KINDS = ("slow-disk", "slow-node", "slow-path", "narrow-path")
-KINDS = (*SIGNALS, *IO_KINDS, "external")
+KINDS = (*SIGNALS, *IO_KINDS, "external", "add")
 SLOW_DISK_SETTINGS = "50000 0 0 0"
 HELP = (
     "KIND:TARGET@START+DURATION, in seconds of the measured interval, such as pause:a@20+30. "

@@ -50,6 +50,14 @@ class Layout:
         """Returns one node per zone, so that the writers divide evenly among the nodes."""
         return self.nodes[writer_index % self.nodes_per_zone :: self.nodes_per_zone]
 
+    def list_client_flags(self, writer_index: int, tls_directory: Path | None) -> list:
+        flags = ["--endpoints", ",".join(node.address for node in self.list_peers(writer_index))]
+        if tls_directory:
+            key_file = tls_directory / "bench.pem"
+            flags += ["--tls-certificate", key_file, "--tls-key", key_file]
+            flags += ["--tls-ca", tls_directory / "ca.crt"]
+        return flags
+
     def issue_certificates(self, puffin: Path, directory: Path) -> None:
         command = [puffin, "certificate", "issue", "--directory", directory]
         subprocess.run([*command, "--principal", "bench"], check=True)

@@ -6,10 +6,16 @@ import json
 import os
 import subprocess
 import time
+import urllib.request
 from pathlib import Path
 
 import faults
 from machine_layout import ZONES, Layout, Node
+
+
+def parse_metrics(text: str) -> dict[str, float]:
+    rows = (line.rsplit(" ", 1) for line in text.splitlines() if line.startswith("puffin_"))
+    return {series: float(value) for series, value in rows}
 
 
 class MachineServers(faults.Processes):
@@ -21,6 +27,7 @@ class MachineServers(faults.Processes):
         self.environment = os.environ | faults.create_environment(options.fault, directory)
         self.processes: dict[str, subprocess.Popen] = {}
         self.node_ticks_by_pid: dict[int, int] = {}
+        self.start_figures: dict[str, float] = {}
 
     def start_servers(self) -> None:
         if self.options.system == "puffin":
@@ -33,6 +40,7 @@ class MachineServers(faults.Processes):
 
     def start_puffin(self) -> None:
         addresses = self.layout.zookeeper_addresses
+        add_seconds = {f.target: f.start_second for f in self.options.fault if f.kind == "add"}
         if self.node in self.layout.first_nodes:
             ensemble = [f"{number}={address}" for number, address in enumerate(addresses, 1)]
             command = [self.puffin, "zookeeper", "start", "--plaintext", "--bootstrap"]
@@ -40,12 +48,36 @@ class MachineServers(faults.Processes):
             self.start_zookeeper(command)
         if self.node == self.layout.nodes[0]:
             command = [self.puffin, "cluster", "init", "--zookeeper", ",".join(addresses)]
-            command += [f"--node={node.id}={node.zone}/{node.address}" for node in self.layout.nodes]
+            nodes = [node for node in self.layout.nodes if node.id not in add_seconds]
+            command += [f"--node={node.id}={node.zone}/{node.address}" for node in nodes]
             self.retry_command(command)
+        if self.node.id in add_seconds:
+            faults.sleep_until(self.options.start_time + add_seconds[self.node.id])
+            command = [self.puffin, "node", "add", f"{self.node.id}={self.node.zone}/{self.node.address}"]
+            self.retry_command(command + self.layout.list_client_flags(0, self.options.tls))
         config_path = self.directory / "node.yaml"
         config_path.write_text(json.dumps(self.create_node_config(), indent=2))
         self.retry_command([self.puffin, "node", "format", "--config", config_path])
+        if self.options.node_lead:
+            faults.sleep_until(self.options.start_time - self.options.warm_up - self.options.node_lead)
         self.start_server(self.node.id, [self.puffin, "node", "start", "--config", config_path])
+        self.measure_start(self.node.id in add_seconds)
+
+    def measure_start(self, is_added: bool) -> None:
+        """Records when the node is ready or, if it was added under load, stores its first record."""
+        metric = "puffin_appended_records_total" if is_added else "puffin_ready"
+        started_time = time.time()
+        while time.time() < self.options.start_time + (self.options.duration if is_added else 0):
+            with contextlib.suppress(OSError):  # The node does not listen yet.
+                if parse_metrics(self.fetch_metrics()).get(metric):
+                    key = "firstAppendSeconds" if is_added else "readySeconds"
+                    self.start_figures[key] = time.time() - started_time
+                    return
+            time.sleep(0.5)
+
+    def fetch_metrics(self) -> str:
+        with urllib.request.urlopen(f"http://{self.node.admin_address}/metrics", timeout=5) as response:
+            return response.read().decode()
 
     def create_node_config(self) -> dict[str, object]:
         config = {
@@ -106,8 +138,8 @@ class MachineServers(faults.Processes):
         del self.processes[name]
 
     def delay_retry(self, name: str) -> None:
-        if time.time() > self.options.start_time:
-            raise SystemExit(f"error: not ready by --start-time; see {self.get_log_path(name)}")
+        if time.time() > self.options.start_time + self.options.duration:
+            raise SystemExit(f"error: not ready by the end of the load; see {self.get_log_path(name)}")
         time.sleep(0.5)
 
     def select_processes(self, target: str) -> dict[str, subprocess.Popen]:
@@ -128,6 +160,8 @@ class MachineServers(faults.Processes):
 
     def sum_node_ticks(self) -> int:
         """Returns the CPU ticks of the node's current and earlier processes."""
+        if self.node.id not in self.processes:
+            return 0
         pid = self.processes[self.node.id].pid
         with contextlib.suppress(FileNotFoundError, ProcessLookupError):
             fields = Path(f"/proc/{pid}/stat").read_text().rsplit(")", 1)[1].split()

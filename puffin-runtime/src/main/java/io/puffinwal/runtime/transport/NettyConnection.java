@@ -380,6 +380,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
       setTrafficClass(hello.trafficClass());
     }
     try {
+      statistics.receivedMessageCounts[message.getType().getCode()]++;
       listener.handleMessage(requestId, message);
     } catch (Throwable cause) {
       loop.reportFatalError(cause);

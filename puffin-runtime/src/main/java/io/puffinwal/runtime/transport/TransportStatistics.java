@@ -1,5 +1,6 @@
 package io.puffinwal.runtime.transport;
 
+import io.puffinwal.protocol.message.MessageType;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -18,6 +19,7 @@ public final class TransportStatistics {
   long queuedBytes;
   long malformedFrameCount;
   long handshakeFailureCount;
+  final long[] receivedMessageCounts = new long[MessageType.CODE_COUNT];
   private @Nullable CertificateValidity expiringPeer;
   private Instant expiringPeerDeadline = Instant.EPOCH;
 
@@ -54,6 +56,10 @@ public final class TransportStatistics {
 
   public long getReceivedBytes() {
     return sumCounter(counters -> counters.receivedBytes);
+  }
+
+  public long getReceivedMessageCount(MessageType type) {
+    return sumCounter(counters -> counters.receivedMessageCounts[type.getCode()]);
   }
 
   /** Returns the bytes of all connections that the operating system has not accepted yet. */

@@ -79,6 +79,20 @@ final class SnapshotBuilder {
     addCounter(name, help, (double) value);
   }
 
+  /** Adds a counter with one series per constant of an enum. */
+  <T extends Enum<T>> void addCounters(
+      String name, String help, String label, T[] constants, ToDoubleFunction<T> getValue) {
+    CounterSnapshot.Builder builder = CounterSnapshot.builder().name(PREFIX + name).help(help);
+    for (T constant : constants) {
+      builder.dataPoint(
+          CounterDataPointSnapshot.builder()
+              .labels(Labels.of(label, formatLabel(constant)))
+              .value(getValue.applyAsDouble(constant))
+              .build());
+    }
+    snapshots.add(builder.build());
+  }
+
   void addSnapshot(MetricSnapshot snapshot) {
     snapshots.add(snapshot);
   }
