@@ -98,6 +98,10 @@ public final class BatchingClusterStateStore implements ClusterStateStore {
     var store = new BatchingClusterStateStore(loop, metadataStore, nodeId, publisher, onFatalError);
     metadataStore.watch(StoredStateDelta.KEY, store::handleWatchedValue);
     store.scheduleVerification();
+    Consumer<ClusterState> updateRole =
+        state -> metadataStore.setController(state.controllerNodeId().equals(nodeId));
+    store.addListener(updateRole);
+    updateRole.accept(initial.state());
     return store;
   }
 

@@ -10,12 +10,13 @@ import java.net.Proxy;
 import java.net.Socket;
 import java.net.UnknownHostException;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import javax.net.ssl.SSLContext;
@@ -28,24 +29,21 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Polls every server of a connect string with ZooKeeper's four-letter commands. A session shows the
- * state of only one of them. Thread-safe; no method blocks.
+ * state of only one of them. The controller polls often, so that a failure is seen at once. Another
+ * node only verifies its own paths, and polls often just while it reports a problem, so that it
+ * reports none that has ended. Thread-safe; no method blocks.
  */
 public final class EnsembleMonitor implements AutoCloseable {
   /** The gauge that {@code puffin zookeeper start} adds to the response to {@code mntr}. */
   public static final String RELOAD_FAILING_GAUGE = "tls_reload_failing";
 
   private static final Logger LOGGER = LoggerFactory.getLogger(EnsembleMonitor.class);
-  private static final long MIN_INTERVAL_MILLIS = 2000;
-  private static final long MAX_INTERVAL_MILLIS = 30_000;
-
-  /** Limits the polls of all nodes together to about 20 per second and server. */
-  private static final long INTERVAL_PER_CONNECTION_MILLIS = 50;
+  private static final Duration INTERVAL = Duration.ofSeconds(2);
+  private static final int INTERVALS_PER_VERIFICATION = 30;
 
   private static final int MAX_RESPONSE_BYTES = 1 << 20;
   private static final Pattern SERVING_STATE =
       Pattern.compile("(?:zk_server_state|Mode:)\\s(?:leader|follower|observer|standalone)");
-  private static final Pattern CONNECTION_COUNT =
-      Pattern.compile("(?:zk_num_alive_connections|Connections:)\\s(\\d{1,9})");
 
   /**
    * The result of polling one IP address of a server.
@@ -58,10 +56,9 @@ public final class EnsembleMonitor implements AutoCloseable {
       String server,
       @Nullable String error,
       @Nullable CertificateValidity certificate,
-      boolean isReloadFailing,
-      int connectionCount) {
+      boolean isReloadFailing) {
     static ServerStatus ofError(String server, String error) {
-      return new ServerStatus(server, error, null, false, 0);
+      return new ServerStatus(server, error, null, false);
     }
 
     public boolean isUnavailable() {
@@ -72,13 +69,14 @@ public final class EnsembleMonitor implements AutoCloseable {
   private final @Nullable SSLContext sslContext;
   private final Map<String, List<ServerStatus>> statusesByServer = new ConcurrentSkipListMap<>();
   private final List<Thread> threads;
+  private volatile boolean isController;
 
   /** Starts to poll. Each server has its own thread, so a timeout delays no other's status. */
   EnsembleMonitor(String connectString, @Nullable SSLContext sslContext) {
     this.sslContext = sslContext;
     for (InetSocketAddress address : new ConnectStringParser(connectString).getServerAddresses()) {
       String server = Addresses.format(address.getHostString(), address.getPort());
-      statusesByServer.put(server, List.of(ServerStatus.ofError(server, "not polled yet")));
+      statusesByServer.put(server, List.of());
     }
     Thread.Builder builder = Thread.ofPlatform().name("zookeeper-monitor-", 0).daemon();
     threads =
@@ -87,9 +85,23 @@ public final class EnsembleMonitor implements AutoCloseable {
             .toList();
   }
 
-  /** Returns the latest status of every address of every server. */
+  void setController(boolean isController) {
+    this.isController = isController;
+  }
+
+  /**
+   * Returns the latest status of every address of every server. Only the controller reports a
+   * server that it has yet to poll.
+   */
   public List<ServerStatus> listStatuses() {
-    return statusesByServer.values().stream().flatMap(List::stream).toList();
+    List<ServerStatus> result = new ArrayList<>();
+    statusesByServer.forEach(
+        (server, statuses) ->
+            result.addAll(
+                statuses.isEmpty() && isController
+                    ? List.of(ServerStatus.ofError(server, "not polled yet"))
+                    : statuses));
+    return result;
   }
 
   @Override
@@ -108,10 +120,12 @@ public final class EnsembleMonitor implements AutoCloseable {
           LOGGER.warn("ZooKeeper server {} is unavailable: {}", server, unavailable.get().error());
         }
         wasAvailable = unavailable.isEmpty();
-        long connectionCount =
-            listStatuses().stream().mapToLong(ServerStatus::connectionCount).sum();
-        long intervalMillis = connectionCount * INTERVAL_PER_CONNECTION_MILLIS;
-        Thread.sleep(Math.clamp(intervalMillis, MIN_INTERVAL_MILLIS, MAX_INTERVAL_MILLIS));
+        boolean hasProblem =
+            !wasAvailable || statuses.stream().anyMatch(ServerStatus::isReloadFailing);
+        int intervalCount = 0;
+        do {
+          Thread.sleep(INTERVAL);
+        } while (!hasProblem && !isController && ++intervalCount < INTERVALS_PER_VERIFICATION);
       }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
@@ -187,14 +201,12 @@ public final class EnsembleMonitor implements AutoCloseable {
 
   private static ServerStatus parseResponse(
       String server, @Nullable CertificateValidity certificate, String response) {
-    Matcher connectionCount = CONNECTION_COUNT.matcher(response);
     return new ServerStatus(
         server,
         SERVING_STATE.matcher(response).find()
             ? null
             : response.lines().findFirst().orElse("empty response"),
         certificate,
-        response.contains("zk_" + RELOAD_FAILING_GAUGE + "\t1"),
-        connectionCount.find() ? Integer.parseInt(connectionCount.group(1)) : 0);
+        response.contains("zk_" + RELOAD_FAILING_GAUGE + "\t1"));
   }
 }

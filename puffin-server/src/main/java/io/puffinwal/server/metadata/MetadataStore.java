@@ -58,6 +58,9 @@ public interface MetadataStore {
     return List.of();
   }
 
+  /** Only the controller keeps {@link #listUnavailableServers} current within seconds. */
+  default void setController(boolean isController) {}
+
   /** Reads a value at least as recent as this call, or yields null if the store is unreachable. */
   void read(String key, Consumer<@Nullable VersionedValue> callback);
 

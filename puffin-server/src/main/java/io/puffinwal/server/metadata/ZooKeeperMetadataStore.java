@@ -162,6 +162,14 @@ public final class ZooKeeperMetadataStore implements MetadataStore, AutoCloseabl
   }
 
   @Override
+  public void setController(boolean isController) {
+    EnsembleMonitor currentMonitor = monitor;
+    if (currentMonitor != null) {
+      currentMonitor.setController(isController);
+    }
+  }
+
+  @Override
   public List<String> listUnavailableServers() {
     return listServerStatuses().stream()
         .filter(ServerStatus::isUnavailable)

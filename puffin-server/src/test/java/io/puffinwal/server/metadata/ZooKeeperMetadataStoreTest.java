@@ -12,6 +12,10 @@ import io.puffinwal.server.lifecycle.ClusterBootstrap;
 import io.puffinwal.server.lifecycle.NodeRegistration;
 import io.puffinwal.server.metadata.MetadataStore.VersionedValue;
 import io.puffinwal.server.metadata.MetadataStore.WriteResult;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.SocketTimeoutException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -320,6 +324,7 @@ class ZooKeeperMetadataStoreTest {
   void reportsStoppedServer() throws Exception {
     try (var store = openStore(server.getConnectString())) {
       store.startMonitor();
+      store.setController(true);
       while (!store.isConnected() || !store.listUnavailableServers().isEmpty()) {
         Thread.sleep(50);
       }
@@ -330,6 +335,37 @@ class ZooKeeperMetadataStoreTest {
         Thread.sleep(50);
       }
       assertThat(store.listUnavailableServers()).containsExactly(server.getConnectString());
+    }
+  }
+
+  @Test
+  void reportsUnpolledServerOnlyAsController() throws Exception {
+    try (var silentServer = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
+        var monitor = new EnsembleMonitor("127.0.0.1:" + silentServer.getLocalPort(), null)) {
+      assertThat(monitor.listStatuses()).isEmpty();
+
+      monitor.setController(true);
+
+      assertThat(monitor.listStatuses()).singleElement().matches(status -> status.isUnavailable());
+    }
+  }
+
+  /** The first response is an error, and shows the connection count of a large cluster. */
+  @Test
+  void pollsAgainSoonOnlyWhileServerIsUnavailable() throws Exception {
+    try (var fakeServer = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
+        var monitor = new EnsembleMonitor("127.0.0.1:" + fakeServer.getLocalPort(), null)) {
+      fakeServer.setSoTimeout(15_000);
+      for (String response : List.of("zk_num_alive_connections\t900", "zk_server_state\tleader")) {
+        try (var socket = fakeServer.accept()) {
+          socket.getInputStream().readNBytes(4);
+          socket.getOutputStream().write(response.getBytes(StandardCharsets.US_ASCII));
+        }
+      }
+
+      fakeServer.setSoTimeout(5000);
+      assertThatThrownBy(fakeServer::accept).isInstanceOf(SocketTimeoutException.class);
+      assertThat(monitor.listStatuses()).singleElement().matches(status -> !status.isUnavailable());
     }
   }
 
