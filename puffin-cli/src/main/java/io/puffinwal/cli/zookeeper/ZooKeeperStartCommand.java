@@ -5,6 +5,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.puffinwal.console.CommandException;
 import io.puffinwal.console.ExitCodes;
+import io.puffinwal.protocol.Limits;
 import io.puffinwal.server.metadata.ZooKeeperSettings;
 import io.puffinwal.server.process.AsyncLogStream;
 import java.io.IOException;
@@ -181,6 +182,8 @@ final class ZooKeeperStartCommand implements Callable<Integer> {
     properties.setProperty("minSessionTimeout", "1000");
     properties.setProperty("maxSessionTimeout", "60000");
     properties.setProperty("maxClientCnxns", "0");
+    // All nodes connect at once after an election. The default is 50.
+    properties.setProperty("clientPortListenBacklog", Integer.toString(Limits.MAX_NODE_COUNT));
     properties.setProperty("standaloneEnabled", "false");
     properties.setProperty("db.autocreate", "false");
     // A server that was restored from a snapshot can make the ensemble reuse transaction ids. A

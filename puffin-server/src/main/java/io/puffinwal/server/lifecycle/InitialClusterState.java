@@ -40,7 +40,9 @@ public final class InitialClusterState {
       throw new ClusterOperationException(
           "The nodes are in %d zones, %s: expected 3, 5 or 7".formatted(zones.size(), zones));
     }
-    ClusterState state = new ClusterState(clusterId, 0, 0, "", zones, new TreeMap<>(), List.of());
+    // The number of partitions limits that of the nodes.
+    var unassigned = Collections.nCopies(partitionCount, Membership.createInitial(List.of()));
+    ClusterState state = new ClusterState(clusterId, 0, 0, "", zones, new TreeMap<>(), unassigned);
     for (NodeRegistration node : nodes) {
       if (state.nodes().containsKey(node.id())) {
         throw new ClusterOperationException("Node id %s is listed twice".formatted(node.id()));

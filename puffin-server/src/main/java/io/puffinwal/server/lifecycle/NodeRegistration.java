@@ -18,6 +18,15 @@ public record NodeRegistration(String id, String zone, String address) {
   private static final Pattern NAME_PATTERN = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,62}");
   private static final int MAX_HOST_LENGTH = 255;
 
+  /** One request of 1 MiB, less the consumers, the delta and the lineage's minimum. */
+  private static final int NODES_AND_PARTITIONS_BYTES = 860_000;
+
+  // Encoded sizes with the longest names, a full lineage, and four former members and four nodes of
+  // the commit set per zone.
+  private static final int MAX_NODE_BYTES = 500;
+  private static final int MAX_PARTITION_BYTES = 15;
+  private static final int MAX_MEMBER_BYTES = 23;
+
   public NodeRegistration {
     validateName("node id", id);
     validateName("zone", zone);
@@ -52,11 +61,11 @@ public record NodeRegistration(String id, String zone, String address) {
           "Unknown zone '%s' of node %s: the cluster's zones are %s"
               .formatted(zone, id, state.zones()));
     }
-    if (state.nodes().size() >= Limits.MAX_NODE_COUNT) {
+    int maxNodeCount = computeMaxNodeCount(state.zones().size(), state.partitions().size());
+    if (state.nodes().size() >= maxNodeCount) {
       throw new ClusterOperationException(
-          ("Cannot register node %s: a cluster holds at most %d nodes, so that its state fits in one "
-                  + "ZooKeeper request. Decommission a node, or create another cluster.")
-              .formatted(id, Limits.MAX_NODE_COUNT));
+          "Cannot register node %s: a cluster with these zones and partitions holds at most %d nodes, so that its state fits in one ZooKeeper request. Decommission a node, or create another cluster."
+              .formatted(id, maxNodeCount));
     }
     for (NodeInfo node : state.nodes().values()) {
       if (node.address().equals(address)) {
@@ -71,7 +80,14 @@ public record NodeRegistration(String id, String zone, String address) {
     return state.withNode(added.raiseMinDiskIncarnation(state.version() + 1));
   }
 
-  private static boolean isValidAddress(String address) {
+  /** Keeps the largest possible state, with its delta, below ZooKeeper's {@code jute.maxbuffer}. */
+  static int computeMaxNodeCount(int zoneCount, int partitionCount) {
+    int partitionBytes = partitionCount * (MAX_PARTITION_BYTES + zoneCount * MAX_MEMBER_BYTES);
+    return Math.min(
+        (NODES_AND_PARTITIONS_BYTES - partitionBytes) / MAX_NODE_BYTES, Limits.MAX_NODE_COUNT);
+  }
+
+  static boolean isValidAddress(String address) {
     try {
       InetSocketAddress parsed = Addresses.parse(address);
       return parsed.getPort() > 0 && parsed.getHostString().length() <= MAX_HOST_LENGTH;

@@ -10,12 +10,14 @@ import io.puffinwal.protocol.cluster.Member;
 import io.puffinwal.protocol.cluster.Membership;
 import io.puffinwal.protocol.cluster.NodeInfo;
 import io.puffinwal.server.fixture.ClusterStates;
+import io.puffinwal.server.metadata.Lineage;
 import io.puffinwal.server.metadata.StoredClusterState;
 import java.util.Collections;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.zookeeper.client.ZKClientConfig;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -40,15 +42,16 @@ class InitialClusterStateTest {
 
   /**
    * The longest names, counters of 2^40, and in every partition four pending sets, and four former
-   * members and {@code zoneEntryCount} nodes of the commit set per zone. Four is the limit.
+   * members and four nodes of the commit set per zone, with a full lineage, consumers and delta.
    */
   @ParameterizedTest
-  @CsvSource({"3,4", "5,4", "7,2"})
-  void keepsLargestStateWithinOneZooKeeperRequest(int zoneCount, int zoneEntryCount) {
+  @CsvSource({"3,1024", "3,4096", "5,4096", "7,1024", "7,4096"})
+  void keepsLargestStateWithinOneZooKeeperRequest(int zoneCount, int partitionCount) {
     long counter = 1L << 40;
     List<String> zones = IntStream.range(0, zoneCount).mapToObj("%063d"::formatted).toList();
     var nodes = new TreeMap<String, NodeInfo>();
-    for (int index = 0; index < Limits.MAX_NODE_COUNT; index++) {
+    int nodeCount = NodeRegistration.computeMaxNodeCount(zoneCount, partitionCount);
+    for (int index = 0; index < nodeCount; index++) {
       String id = "%063d".formatted(index);
       nodes.put(
           id,
@@ -61,7 +64,7 @@ class InitialClusterStateTest {
               NodeInfo.Condition.HEALTHY));
     }
     String lastId = nodes.lastKey();
-    int entryCount = zoneEntryCount * zoneCount;
+    int entryCount = 4 * zoneCount;
     long fullMask = (1L << entryCount) - 1;
     var membership =
         new Membership(
@@ -83,9 +86,20 @@ class InitialClusterStateTest {
             lastId,
             zones,
             nodes,
-            Collections.nCopies(Limits.MAX_PARTITION_COUNT, membership));
+            Collections.nCopies(partitionCount, membership));
 
-    assertThat(StoredClusterState.createFirst(state).encodeValue()).hasSizeLessThan(1_000_000);
+    var write = new Lineage.Write(-1, counter);
+    var lineage =
+        new Lineage(counter, Collections.nCopies(256 + 4 * nodeCount, write), write, List.of());
+    StoredClusterState first = StoredClusterState.createFirst(state);
+    var stored = new StoredClusterState(state, first.ages(), lineage, first.rollback(), 0);
+    int consumerBytes = 128 << 10;
+    int deltaBytes = 40_000;
+    int requestOverheadBytes = 2000;
+
+    assertThat(stored.encodeValue().length + consumerBytes + deltaBytes + requestOverheadBytes)
+        .isLessThan(ZKClientConfig.CLIENT_MAX_PACKET_LENGTH_DEFAULT);
+    assertThat(nodeCount).isGreaterThan(250);
   }
 
   @Test
@@ -98,6 +112,8 @@ class InitialClusterStateTest {
         .hasMessageContaining("at most 1024 nodes");
     assertThatThrownBy(() -> ClusterStates.createInitial(3, Limits.MAX_NODE_COUNT / 3 + 1, 8))
         .hasMessageContaining("at most 1024 nodes");
+    assertThatThrownBy(() -> ClusterStates.createInitial(7, 50, Limits.MAX_PARTITION_COUNT))
+        .hasMessageContaining("at most 278 nodes");
   }
 
   @ParameterizedTest
