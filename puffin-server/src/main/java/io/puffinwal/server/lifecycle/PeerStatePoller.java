@@ -36,16 +36,17 @@ final class PeerStatePoller {
     // The offset from this node's own index spreads the polls of all nodes over all peers.
     List<String> nodeIds = List.copyOf(stateStore.getState().nodes().keySet());
     int offset = 1 + Math.floorMod(pollCount++, nodeIds.size() - 1);
-    fetchState(nodeIds.get((nodeIds.indexOf(nodeId) + offset) % nodeIds.size()));
+    fetchState(nodeIds.get((nodeIds.indexOf(nodeId) + offset) % nodeIds.size()), () -> {});
   }
 
-  void fetchState(String peerId) {
+  void fetchState(String peerId, Runnable onComplete) {
     peers
         .getChannel(peerId, TrafficClass.CONTROL)
         .request(
             new GetNodeMetadata(),
             TIMEOUT,
             response -> {
+              onComplete.run();
               if (NodeMetadataQuery.checkResponse(response) instanceof NodeMetadata metadata) {
                 StoredClusterState state = StoredClusterState.decodeCopy(metadata.storedState());
                 if (state != null) {

@@ -53,6 +53,8 @@ final class StateConfirmer {
   /** Requests for versions that this node has not stored yet, in the order of their deadlines. */
   private final ArrayDeque<DeferredRequest> deferredRequests = new ArrayDeque<>();
 
+  private long nextFetchNanos;
+
   StateConfirmer(
       EventLoop loop,
       String nodeId,
@@ -64,6 +66,7 @@ final class StateConfirmer {
     this.store = store;
     this.peers = peers;
     this.poller = poller;
+    nextFetchNanos = loop.getNanoTime();
   }
 
   void start(Dispatcher dispatcher) {
@@ -88,14 +91,24 @@ final class StateConfirmer {
             session, requestId, request, nowNanos + NodePool.PEER_REQUEST_TIMEOUT.toNanos());
     if (!tryRespond(deferred)) {
       deferredRequests.add(deferred);
-      loop.schedule(WATCH_TIMEOUT.toNanos(), () -> fetchMissingState(request));
+      loop.schedule(WATCH_TIMEOUT.toNanos(), () -> fetchMissingState(deferred));
     }
   }
 
-  private void fetchMissingState(ConfirmState request) {
-    if (store.getLatest().state().version() < request.version()
-        && store.getState().nodes().containsKey(request.holderNodeId())) {
-      poller.fetchState(request.holderNodeId());
+  /** One fetch at a time, unless it stalls: several peers ask for each state. */
+  private void fetchMissingState(DeferredRequest deferred) {
+    ConfirmState request = deferred.request;
+    long nowNanos = loop.getNanoTime();
+    if (store.getLatest().state().version() >= request.version()
+        || !store.getState().nodes().containsKey(request.holderNodeId())
+        || nowNanos - deferred.deadlineNanos > 0) {
+      return;
+    }
+    if (nowNanos - nextFetchNanos < 0) {
+      loop.schedule(WATCH_TIMEOUT.toNanos(), () -> fetchMissingState(deferred));
+    } else {
+      nextFetchNanos = nowNanos + RETRY_DELAY.toNanos();
+      poller.fetchState(request.holderNodeId(), () -> nextFetchNanos = loop.getNanoTime());
     }
   }
 
