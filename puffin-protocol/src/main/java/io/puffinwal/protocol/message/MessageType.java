@@ -50,6 +50,8 @@ public enum MessageType {
   IDENTIFY_CLIENT(61, Right.CONNECT),
   IDENTIFY_PEER(60, Right.PEER),
   CONFIRM_STATE(70, Right.PEER),
+  RECORD_START(74, Right.PEER),
+  RECORD_JOINS(75, Right.PEER),
   JOIN_READ(30, Right.PEER),
   RELAY(31, Right.PEER),
   COMPARE_DIGESTS(71, Right.PEER),
@@ -67,7 +69,6 @@ public enum MessageType {
   OPEN_SEGMENTS(124, Right.NONE),
 
   // Codes 40-59: node reports and administration.
-  REPORT_SLOW_NODE(40, Right.WRITE_ANY),
   GET_NODE_REPORT(41, Right.CONNECT),
   PROBE_NODE(42, Right.PEER),
   NODE_REPORT(43, Right.NONE),
@@ -103,7 +104,9 @@ public enum MessageType {
     PEER
   }
 
-  private static final @Nullable MessageType[] TYPE_BY_CODE = new MessageType[256];
+  public static final int CODE_COUNT = 256;
+
+  private static final @Nullable MessageType[] TYPE_BY_CODE = new MessageType[CODE_COUNT];
 
   static {
     for (MessageType type : values()) {
@@ -131,7 +134,7 @@ public enum MessageType {
     return MessageCodec.decodeMessage(type, in);
   }
 
-  int getCode() {
+  public int getCode() {
     return code;
   }
 

@@ -1,7 +1,5 @@
 package io.puffinwal.protocol.message;
 
-import java.util.List;
-
 /**
  * A node's own measurements, for the controller and for health checks.
  *
@@ -14,8 +12,6 @@ import java.util.List;
  * @param unsynchronizedCount partitions whose state it has not yet delivered to every other voter
  * @param missingRecordCount retained records that its voters have yet to copy
  * @param metadataRefusal why the node refuses the metadata store's content, or empty
- * @param slowPeers the nodes that writers have continuously reported to this node as slow: one
- *     entry for each reporting host, at most two per node
  */
 public record NodeReport(
     @Field(1) long generationSum,
@@ -31,6 +27,5 @@ public record NodeReport(
     @Field(11) int unsynchronizedCount,
     @Field(12) long missingRecordCount,
     @Field(13) long repairedBytes,
-    @Field(14) String metadataRefusal,
-    @Field(15) List<ReportSlowNode> slowPeers)
+    @Field(14) String metadataRefusal)
     implements Message {}

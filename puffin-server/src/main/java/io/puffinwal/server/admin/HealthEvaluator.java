@@ -6,7 +6,6 @@ import io.puffinwal.protocol.cluster.Membership;
 import io.puffinwal.protocol.cluster.NodeInfo;
 import io.puffinwal.protocol.message.NodeCheck;
 import io.puffinwal.protocol.message.NodeReport;
-import io.puffinwal.server.report.LatencyComparison;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -15,8 +14,9 @@ import java.util.TreeSet;
 import java.util.stream.Collectors;
 
 /**
- * Derives a {@link HealthReport} from a poll. It uses the nodes' own answers and not the published
- * conditions, which are stale during an outage of the metadata store.
+ * Derives a {@link HealthReport} from a poll. It uses the nodes' own answers, because the published
+ * conditions are stale during an outage of the metadata store. Only slowness, which endangers no
+ * record and which some node of a large cluster always shows, is left to the controller's judgment.
  */
 public final class HealthEvaluator {
   private static final int MAX_LISTED_PARTITIONS = 5;
@@ -42,9 +42,7 @@ public final class HealthEvaluator {
     checkQuorums();
     checkVacancies();
     checkMetadata();
-    LatencyComparison comparison =
-        new LatencyComparison(poll.reports().values(), LatencyComparison.DEFAULT_THRESHOLD);
-    nodes.forEach(status -> checkNode(status, comparison));
+    nodes.forEach(this::checkNode);
     checkReplication(nodes);
     causes.addAll(FailureDomainCheck.checkControlPlane(poll));
     warnings.addAll(FailureDomainCheck.findSharedMachines(poll));
@@ -139,7 +137,7 @@ public final class HealthEvaluator {
     }
   }
 
-  private void checkNode(NodeStatus status, LatencyComparison comparison) {
+  private void checkNode(NodeStatus status) {
     int partitionCount = status.voterCount() + status.joiningCount();
     List<HealthCause> findings = partitionCount > 0 ? causes : warnings;
     String subject =
@@ -172,14 +170,13 @@ public final class HealthEvaluator {
               "%s is full: usedBytes=%d capacityBytes=%d. Truncate logs or add nodes."
                   .formatted(subject, report.usedBytes(), report.capacityBytes())));
     }
-    comparison
-        .describeLatency(report)
-        .or(() -> comparison.describeLag(status.node().id(), 0))
-        .ifPresent(
-            evidence ->
-                findings.add(
-                    new HealthCause(
-                        HealthCause.Kind.NODE_SLOW, subject + " is slow: " + evidence)));
+    if (status.node().condition() == NodeInfo.Condition.SLOW) {
+      findings.add(
+          new HealthCause(
+              HealthCause.Kind.NODE_SLOW,
+              "%s is slow: latencyMicros=%d syncLatencyMicros=%d"
+                  .formatted(subject, report.latencyMicros(), report.syncLatencyMicros())));
+    }
     if (report.damagedRecordCount() > 0) {
       warnings.add(
           new HealthCause(

@@ -4,7 +4,6 @@ import io.puffinwal.protocol.message.ClusterStateResponse;
 import io.puffinwal.protocol.message.GetNodeReport;
 import io.puffinwal.protocol.message.MessageType;
 import io.puffinwal.protocol.message.ProbeNode;
-import io.puffinwal.protocol.message.ReportSlowNode;
 import io.puffinwal.protocol.message.TrafficClass;
 import io.puffinwal.runtime.EventLoop;
 import io.puffinwal.runtime.rpc.NodePool;
@@ -44,10 +43,6 @@ public final class ControlPlane {
     Controller controller = new Controller(loop, nodeId, stateStore, peers, reporter, settings);
     controller.start();
 
-    registry.accept(
-        MessageType.REPORT_SLOW_NODE,
-        (session, requestId, request) ->
-            reporter.recordLagReport(session.getRemoteHost(), (ReportSlowNode) request));
     registry.accept(
         MessageType.GET_NODE_REPORT,
         (session, requestId, request) ->

@@ -34,13 +34,13 @@ final class Controller {
   /** A follower probes the controller once it has missed a heartbeat. */
   private static final int MISSED_HEARTBEAT_TICKS = 2;
 
-  /** A controller whose write takes longer than this stops its heartbeats. */
+  /** A controller stops its heartbeats if one attempt to write takes longer than this. */
   private static final int BLOCKED_WRITE_TICKS = 10;
 
   private static final int BALANCE_INTERVAL_TICKS = 5;
 
-  /** Claims are spread over one more tick for every so many nodes, to limit conflicting writes. */
-  private static final int CLAIMS_PER_TICK = 16;
+  /** This many nodes of each zone are always ready to claim the role. */
+  private static final int CANDIDATE_COUNT = 3;
 
   /** All that decides whether a partition moves. */
   private record PlacementInput(ClusterState state, List<NodeAssessment> assessments) {}
@@ -57,6 +57,10 @@ final class Controller {
 
   private @Nullable PlacementInput settledInput;
   private ClusterState lastState;
+
+  /** The number of running nodes that precede this one in its zone. */
+  private long candidateRank;
+
   private long tick;
   private long heartbeatTick;
   private long heartbeatCount;
@@ -83,6 +87,7 @@ final class Controller {
 
   void start() {
     stateStore.addListener(this::handleState);
+    handleState(lastState);
 
     loop.schedulePeriodically(ControllerSettings.TICK, this::advanceTick);
   }
@@ -126,6 +131,11 @@ final class Controller {
     if (detector != null) {
       logChanges(lastState, state, detector);
     }
+    String zone = state.getNode(nodeId).zone();
+    candidateRank =
+        state.nodes().headMap(nodeId).values().stream()
+            .filter(node -> node.zone().equals(zone) && node.condition() != NodeInfo.Condition.DOWN)
+            .count();
     lastState = state;
   }
 
@@ -135,8 +145,11 @@ final class Controller {
     backoff.advanceTick(state);
     monitor.advanceTick(state, isActive());
     if (isController(state)) {
+      monitor.probeZones(state);
       controlCluster(state);
-    } else {
+    } else if (candidateRank < CANDIDATE_COUNT || tick - heartbeatTick > candidateRank) {
+      // One more node per zone and tick, so that the probes do not prolong a controller's stall.
+      monitor.probeZones(state);
       followController(state);
     }
   }
@@ -153,9 +166,7 @@ final class Controller {
         }
       }
     }
-    if (!isWriting
-        && isControllerMissing(state)
-        && loop.getRandom().nextInt(1 + state.nodes().size() / CLAIMS_PER_TICK) == 0) {
+    if (!isWriting && isControllerMissing(state)) {
       writeChange(
           current -> isControllerMissing(current) ? current.withController(nodeId) : current);
     }
@@ -229,7 +240,13 @@ final class Controller {
   private void writeChange(UnaryOperator<ClusterState> change) {
     isWriting = true;
     writeStartTick = tick;
-    stateStore.update(change, () -> isWriting = false);
+    stateStore.update(
+        state -> {
+          // The store has answered. Another controller would conflict with the same writers.
+          writeStartTick = tick;
+          return change.apply(state);
+        },
+        () -> isWriting = false);
   }
 
   private boolean isController(ClusterState state) {

@@ -1,6 +1,5 @@
 package io.puffinwal.server.controller;
 
-import io.puffinwal.server.report.LatencyComparison;
 import io.soabase.recordbuilder.core.RecordBuilder;
 import java.time.Duration;
 
@@ -31,7 +30,7 @@ public record ControllerSettings(
           Duration.ofSeconds(30),
           Duration.ofMillis(700),
           Duration.ofSeconds(10),
-          LatencyComparison.DEFAULT_THRESHOLD,
+          Duration.ofMillis(10),
           Duration.ofSeconds(10));
 
   /** The controller counts these instead of elapsed time, so its own pause expires nothing. */

@@ -9,6 +9,7 @@ import io.puffinwal.server.placement.NodeAssessment;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
@@ -27,7 +28,6 @@ final class FailureDetector {
   /** What is remembered about a node between ticks. */
   private static final class Observation {
     NodeInfo.Condition condition = NodeInfo.Condition.HEALTHY;
-    String evidence = "";
     boolean isSuspect;
     long healthyTicks;
     long fullTicks;
@@ -57,7 +57,7 @@ final class FailureDetector {
     this.settings = settings;
     this.monitor = monitor;
     this.backoff = backoff;
-    outliers = new OutlierDetector(settings, monitor, backoff);
+    outliers = new OutlierDetector(settings, backoff);
   }
 
   /** Returns the assessments of the last tick. */
@@ -67,7 +67,14 @@ final class FailureDetector {
 
   /** Returns why the node has its observed condition. */
   String describeCondition(String nodeId) {
-    return getObservation(nodeId).evidence;
+    return switch (getObservation(nodeId).condition) {
+      case HEALTHY -> "it responds normally";
+      case FULL -> "it refuses new records";
+      case DOWN ->
+          "no response for %d ms"
+              .formatted(monitor.getSilentTicks(nodeId) * ControllerSettings.TICK.toMillis());
+      case SLOW -> outliers.describeLatency(Objects.requireNonNull(monitor.getReport(nodeId)));
+    };
   }
 
   void advanceTick(ClusterState state) {
@@ -144,21 +151,16 @@ final class FailureDetector {
     observation.isSuspect = report == null || silentTicks >= PeerMonitor.SUSPECT_TICKS;
     if (silentTicks >= settings.getStallTicks()) {
       observation.condition = NodeInfo.Condition.DOWN;
-      observation.evidence =
-          "no response for " + silentTicks * ControllerSettings.TICK.toMillis() + " ms";
     } else if (observation.fullTicks >= settings.getStallTicks()) {
       observation.condition = NodeInfo.Condition.FULL;
-      observation.evidence = "it refuses new records";
     } else if (verdict.isFaulty()
         || (verdict.severity() > 1 && node.condition() == NodeInfo.Condition.SLOW)) {
       // Writers leave a node that is published as slow, so publishing needs a replacement's
       // evidence.
       observation.condition = NodeInfo.Condition.SLOW;
-      observation.evidence = verdict.evidence();
       observation.isSuspect |= verdict.isDegrading();
     } else {
       observation.condition = NodeInfo.Condition.HEALTHY;
-      observation.evidence = "it responds normally";
       observation.isSuspect |= observation.fullTicks > 0 || verdict.isDiskSlow();
     }
     observation.healthyTicks = isDegraded(observation) ? 0 : observation.healthyTicks + 1;

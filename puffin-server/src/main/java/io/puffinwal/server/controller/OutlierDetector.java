@@ -1,10 +1,10 @@
 package io.puffinwal.server.controller;
 
 import io.puffinwal.protocol.message.NodeReport;
-import io.puffinwal.server.report.LatencyComparison;
 import java.util.HashMap;
+import java.util.Locale;
 import java.util.Map;
-import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Decides which nodes are slow because of a fault of their own. Replacing a node that is only busy
@@ -12,6 +12,9 @@ import java.util.Optional;
  * counts at once; any other slowness must last, and load must not explain it. Not thread-safe.
  */
 final class OutlierDetector {
+  /** The limit is this multiple of the median, so an overload of all nodes singles out none. */
+  private static final int MEDIAN_FACTOR = 4;
+
   /** A disk at this multiple of the limit is faulty without a further delay. */
   private static final int SEVERE_FACTOR = 2;
 
@@ -32,23 +35,20 @@ final class OutlierDetector {
    * @param isDegrading true if its fsync latency is still rising, so {@code severity} is too low
    * @param isLagging true if it was slow in the last few seconds, so it has no spare capacity
    * @param severity its latency as a multiple of the limit
-   * @param evidence why it last counted as slow
    */
   record Verdict(
       boolean isFaulty,
       boolean isDiskSlow,
       boolean isDegrading,
       boolean isLagging,
-      double severity,
-      String evidence) {
-    static final Verdict NONE = new Verdict(false, false, false, false, 0, "");
+      double severity) {
+    static final Verdict NONE = new Verdict(false, false, false, false, 0);
   }
 
   private static final class History {
     /** Rises in each slow tick and falls in each other one, so intermittent slowness adds up. */
     long slowTicks;
 
-    long lagReportExpiryTick;
     long laggingEndTick;
     long faultEndTick;
 
@@ -59,15 +59,14 @@ final class OutlierDetector {
   }
 
   private final ControllerSettings settings;
-  private final PeerMonitor monitor;
   private final RecoveryBackoff backoff;
   private final Map<String, History> historyByNodeId = new HashMap<>();
   private Map<String, NodeReport> reports = Map.of();
+  private long medianMicros;
   private long tick;
 
-  OutlierDetector(ControllerSettings settings, PeerMonitor monitor, RecoveryBackoff backoff) {
+  OutlierDetector(ControllerSettings settings, RecoveryBackoff backoff) {
     this.settings = settings;
-    this.monitor = monitor;
     this.backoff = backoff;
   }
 
@@ -76,8 +75,24 @@ final class OutlierDetector {
     tick++;
     reports = newReports;
     historyByNodeId.keySet().retainAll(reports.keySet());
-    var comparison = new LatencyComparison(reports.values(), settings.slowSyncThreshold());
-    reports.forEach((nodeId, report) -> evaluateNode(nodeId, report, comparison));
+    // An idle disk has no latency to compare with.
+    long[] latencies =
+        reports.values().stream()
+            .filter(report -> report.syncLatencyMicros() > 0)
+            .mapToLong(report -> Math.max(report.syncLatencyMicros(), report.latencyMicros()))
+            .sorted()
+            .toArray();
+    medianMicros = latencies.length == 0 ? 0 : latencies[(latencies.length - 1) / 2];
+    reports.forEach(this::evaluateNode);
+  }
+
+  String describeLatency(NodeReport report) {
+    return String.format(
+        Locale.ROOT,
+        "queue delay and fsync take %.1f ms, the cluster's median is %.1f ms; fsync takes %.1f ms",
+        report.latencyMicros() / 1e3,
+        medianMicros / 1e3,
+        report.syncLatencyMicros() / 1e3);
   }
 
   Verdict getVerdict(String nodeId) {
@@ -85,22 +100,15 @@ final class OutlierDetector {
     return history == null ? Verdict.NONE : history.verdict;
   }
 
-  private void evaluateNode(String nodeId, NodeReport report, LatencyComparison comparison) {
+  private void evaluateNode(String nodeId, NodeReport report) {
     History history = historyByNodeId.computeIfAbsent(nodeId, key -> new History());
     long sustainedTicks = settings.getMildSlownessTicks();
-    Optional<String> lag = comparison.describeLag(nodeId, monitor.getProbeLatencyMicros(nodeId));
-    Optional<String> evidence = comparison.describeLatency(report).or(() -> lag);
-    history.slowTicks =
-        Math.clamp(history.slowTicks + (evidence.isPresent() ? 1 : -1), 0, sustainedTicks);
-    if (evidence.isPresent()) {
+    double severity = computeSeverity(report.latencyMicros());
+    double diskSeverity = computeSeverity(report.syncLatencyMicros());
+    history.slowTicks = Math.clamp(history.slowTicks + (severity > 1 ? 1 : -1), 0, sustainedTicks);
+    if (severity > 1) {
       history.laggingEndTick = tick + sustainedTicks;
     }
-    if (lag.isPresent()) {
-      history.lagReportExpiryTick = tick + settings.getRecentSlownessTicks();
-    }
-
-    double severity = comparison.computeSeverity(report.latencyMicros());
-    double diskSeverity = comparison.computeSeverity(report.syncLatencyMicros());
     boolean isDiskSlow = diskSeverity > 1;
     boolean isSustained = history.slowTicks == sustainedTicks;
     boolean isOutlier = severity > 1 && severity >= computeRequiredSeverity(nodeId);
@@ -111,9 +119,9 @@ final class OutlierDetector {
       if (isOutlier && (isSustained || Math.min(severity, diskSeverity) >= SEVERE_FACTOR)) {
         history.faultEndTick = tick + 1;
       }
-    } else if (isSustained && (isOutlier || isOnlyReportedNode(history)) && !isBusy(report)) {
+    } else if (isSustained && isOutlier && !isBusy(report)) {
       // An idle disk is probed, but a lack of CPU time shows only under load.
-      history.faultEndTick = tick + (isOutlier ? settings.getRecentSlownessTicks() : 1);
+      history.faultEndTick = tick + settings.getRecentSlownessTicks();
     }
     history.verdict =
         new Verdict(
@@ -121,8 +129,14 @@ final class OutlierDetector {
             isDiskSlow,
             isDiskSlow && diskSeverity > DEGRADING_FACTOR * severity,
             tick < history.laggingEndTick,
-            severity,
-            evidence.orElse(history.verdict.evidence()));
+            severity);
+  }
+
+  /** Returns {@code latencyMicros} as a multiple of the limit; above 1 it is an outlier. */
+  private double computeSeverity(long latencyMicros) {
+    long thresholdMicros = TimeUnit.MICROSECONDS.convert(settings.slowSyncThreshold());
+    return (double) latencyMicros
+        / Math.max(1, Math.max(thresholdMicros, MEDIAN_FACTOR * medianMicros));
   }
 
   /** When slowness moves from node to node, the cause is load, and a substitute makes it worse. */
@@ -130,12 +144,6 @@ final class OutlierDetector {
     long doublingCount =
         backoff.countOtherSlowNodes(nodeId) / Math.max(1, reports.size() / NODES_PER_DOUBLING);
     return 1 << Math.min(MAX_SEVERITY_DOUBLING_COUNT, doublingCount);
-  }
-
-  /** Lag reports have no median, so they single out a node only if they name no other. */
-  private boolean isOnlyReportedNode(History own) {
-    return historyByNodeId.values().stream()
-        .allMatch(history -> (tick < history.lagReportExpiryTick) == (history == own));
   }
 
   private boolean isBusy(NodeReport own) {

@@ -14,7 +14,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -35,15 +34,15 @@ final class PeerMonitor {
 
   private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(1);
 
-  /** A node that has been observed in every tick since {@code firstTick}. */
+  /** A process that has been observed in every tick since {@code firstTick}. */
   private static final class Peer {
-    final long firstTick;
+    long firstTick;
+    long incarnation = -1;
     long observedTick;
     long probedTick = -1;
     long heardTick = -1;
     long directlyHeardTick = -1;
     long reportProbeTick = -1;
-    long directLatencyNanos;
     @Nullable NodeReport report;
 
     Peer(long firstTick) {
@@ -72,10 +71,7 @@ final class PeerMonitor {
     this.localReport = localReport;
   }
 
-  /**
-   * Starts a tick: forgets the nodes that the last one did not observe, and probes the indirect
-   * probers.
-   */
+  /** Starts a tick, and forgets the nodes that the last one did not observe. */
   void advanceTick(ClusterState state, boolean isActiveController) {
     peerById.values().removeIf(peer -> peer.observedTick < tick);
     seenNodeIds.retainAll(state.nodes().keySet());
@@ -93,6 +89,10 @@ final class PeerMonitor {
     if (heardZones.size() <= state.zones().size() / 2) {
       isolatedTick = tick;
     }
+  }
+
+  /** Probes the indirect prober of each zone, which also shows whether this node is isolated. */
+  void probeZones(ClusterState state) {
     for (String zone : state.zones()) {
       chooseIndirectProber(state, zone);
     }
@@ -115,6 +115,11 @@ final class PeerMonitor {
 
   void probeNode(NodeInfo node) {
     Peer peer = probeDirectly(node.id());
+    if (peer.incarnation >= 0 && peer.incarnation != node.incarnation()) {
+      // The silence was that of an earlier process, and the connection may still lead to that one.
+      peer.firstTick = tick;
+    }
+    peer.incarnation = node.incarnation();
     boolean isDue = getSilentTicks(node.id()) < SLOW_PROBE_TICKS || tick % SLOW_PROBE_TICKS == 0;
     if (isDue && tick - Math.max(peer.firstTick, peer.directlyHeardTick) >= INDIRECT_PROBE_TICKS) {
       // A node that only its own zone reaches is of no use to a quorum.
@@ -169,11 +174,6 @@ final class PeerMonitor {
     return getPeer(nodeId).reportProbeTick;
   }
 
-  /** Returns the round-trip time of the last direct probe that the node answered, or 0. */
-  long getProbeLatencyMicros(String nodeId) {
-    return TimeUnit.NANOSECONDS.toMicros(getPeer(nodeId).directLatencyNanos);
-  }
-
   /** Keeps an indirect prober while it answers; otherwise tries another node of the zone. */
   private void chooseIndirectProber(ClusterState state, String zone) {
     String indirectProberId = indirectProberIdByZone.get(zone);
@@ -214,18 +214,13 @@ final class PeerMonitor {
 
   private void sendProbe(String recipientId, String nodeId, Peer peer) {
     long probeTick = tick;
-    long startNanos = loop.getNanoTime();
     pool.getChannel(recipientId, TrafficClass.CONTROL)
         .request(
             new ProbeNode(nodeId, activeControllerId),
             PROBE_TIMEOUT,
             response -> {
               if (response instanceof NodeReport report) {
-                boolean isDirect = recipientId.equals(nodeId);
-                if (isDirect) {
-                  peer.directLatencyNanos = loop.getNanoTime() - startNanos;
-                }
-                recordReport(nodeId, peer, report, probeTick, isDirect);
+                recordReport(nodeId, peer, report, probeTick, recipientId.equals(nodeId));
               }
             });
   }

@@ -104,10 +104,12 @@ public record Lineage(long horizonVersion, List<Write> writes, Write lastJoin, L
   /** Returns true if this history is known to include every join of {@code other}. */
   public boolean includesJoins(Lineage other) {
     Write join = other.lastJoin;
-    // Below the horizon, includesWrite only assumes descent.
-    return join.version == 0
-        || join.equals(lastJoin)
-        || (join.version > horizonVersion && includesWrite(join));
+    return join.version == 0 || join.equals(lastJoin) || provesDescentFrom(join);
+  }
+
+  /** Unlike {@link #includesWrite}, this does not assume descent below the horizon. */
+  public boolean provesDescentFrom(Write write) {
+    return write.version > horizonVersion && includesWrite(write);
   }
 
   /** Returns the write that created the state. */

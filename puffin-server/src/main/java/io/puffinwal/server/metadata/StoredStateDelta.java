@@ -75,8 +75,7 @@ public final class StoredStateDelta {
     }
     ByteBuf in = body.duplicate();
     Lineage recent = Lineage.decode(in);
-    Lineage.Write baseWrite = base.lineage().getLastWrite();
-    if (baseWrite.version() <= recent.horizonVersion() || !recent.includesWrite(baseWrite)) {
+    if (!recent.provesDescentFrom(base.lineage().getLastWrite())) {
       return null;
     }
     ClusterState state = ClusterStateCodec.applyChanges(base.state(), version, in);

@@ -13,7 +13,7 @@ import io.soabase.recordbuilder.core.RecordBuilder;
  * @param isEvictable true if the node is unhealthy and its partitions may be given to substitutes
  * @param isInBackoff true if the node has recovered too recently to receive partitions back
  * @param hasFreeSpace true if the node has room for other nodes' records
- * @param isLagging true if writers have just had to wait for the node, whatever the cause
+ * @param isLagging true if its latency has just exceeded the limit, whatever the cause
  * @param severity a {@code SLOW} node's latency as a multiple of the limit, otherwise 0
  */
 @RecordBuilder

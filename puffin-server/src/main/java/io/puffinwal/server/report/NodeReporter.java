@@ -4,7 +4,6 @@ import io.puffinwal.protocol.cluster.ClusterState;
 import io.puffinwal.protocol.cluster.Membership;
 import io.puffinwal.protocol.cluster.NodeInfo;
 import io.puffinwal.protocol.message.NodeReport;
-import io.puffinwal.protocol.message.ReportSlowNode;
 import io.puffinwal.runtime.EventLoop;
 import io.puffinwal.server.metadata.ClusterStateStore;
 import io.puffinwal.server.metadata.MetadataRefusal;
@@ -31,7 +30,6 @@ public final class NodeReporter {
   private final ClusterStateStore stateStore;
   private final Supplier<RepairStatus> repairStatus;
   private final HealthSignal signal;
-  private final WriterLagReports lagReports;
   private ClusterState state;
   private long generationSum;
   private StoreStatistics lastStatistics;
@@ -51,7 +49,6 @@ public final class NodeReporter {
     this.repairStatus = repairStatus;
     generationSum = sumGenerations(state);
     signal = new HealthSignal((int) Math.max(1, stallTimeout.dividedBy(SAMPLE_INTERVAL)));
-    lagReports = new WriterLagReports(stallTimeout);
     lastStatistics = store.getStatistics();
     lastSampleNanos = loop.getNanoTime();
   }
@@ -77,13 +74,6 @@ public final class NodeReporter {
     return state.partitions().stream().mapToLong(Membership::generation).sum();
   }
 
-  /** Records a writer's report, unless it names an unregistered node. */
-  public void recordLagReport(String writerHost, ReportSlowNode report) {
-    if (state.nodes().containsKey(report.nodeId())) {
-      lagReports.addReport(writerHost, report, loop.getNanoTime());
-    }
-  }
-
   public NodeReport createReport(boolean isActiveController) {
     RepairStatus repair = repairStatus.get();
     return new NodeReport(
@@ -100,8 +90,7 @@ public final class NodeReporter {
         repair.unsynchronizedCount(),
         repair.missingRecordCount(),
         repair.repairedBytes(),
-        stateStore.findRefusal().map(MetadataRefusal::formatMessage).orElse(""),
-        lagReports.listSustained(loop.getNanoTime()));
+        stateStore.findRefusal().map(MetadataRefusal::formatMessage).orElse(""));
   }
 
   private void updateState(ClusterState newState) {

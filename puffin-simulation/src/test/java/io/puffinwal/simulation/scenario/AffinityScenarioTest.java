@@ -58,7 +58,6 @@ class AffinityScenarioTest extends AffinityScenario {
   void writerLeavesANodeThatOnlyItSeesAsSlow() {
     startWriters(3, 1, 64, PlacementPolicy.AFFINITY);
     SimulatedNode node = findUsedNode();
-    dropMessages(matchType(MessageType.REPORT_SLOW_NODE));
     dropMessages(
         matchType(MessageType.APPEND_RESPONSE)
             .and(delivery -> delivery.sender() == node.getProcess()));

@@ -342,8 +342,7 @@ class AdminClientTest {
         unsynchronizedCount,
         missingCount,
         report.repairedBytes(),
-        report.metadataRefusal(),
-        report.slowPeers());
+        report.metadataRefusal());
   }
 
   private HealthReport checkHealth() {

@@ -6,11 +6,17 @@ import io.puffinwal.protocol.cluster.ClusterState;
 import io.puffinwal.protocol.cluster.Member;
 import io.puffinwal.protocol.cluster.NodeInfo;
 import io.puffinwal.protocol.message.CheckRanges;
+import io.puffinwal.protocol.message.NodeReport;
+import io.puffinwal.protocol.message.ProbeNode;
 import io.puffinwal.simulation.cluster.SimulatedNode;
 import io.puffinwal.simulation.runtime.Host;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -296,6 +302,72 @@ class ControllerTest {
     runSeconds(4);
     assertThat(cluster.getControllerId()).isNotEqualTo(controllerId);
     assertThat(cluster.countPartitions(stalledId)).isZero();
+  }
+
+  @Test
+  void keepsRoleWhileItsWritesConflict() {
+    String controllerId = cluster.getControllerId();
+    cluster.pauseNode(controllerId.equals("b1") ? "c1" : "b1");
+    List<String> heartbeatIds = new ArrayList<>();
+    observeProbes(controllerId::equals, probe -> heartbeatIds.add(probe.activeControllerId()));
+
+    for (int writeIndex = 0; writeIndex < 20_000; writeIndex++) {
+      cluster.changeState(state -> state.withTombstoneGeneration(state.tombstoneGeneration() + 1));
+      cluster.runFor(Duration.ofNanos(150_000));
+    }
+
+    assertThat(heartbeatIds).containsOnly(controllerId);
+  }
+
+  @Test
+  void keepsRestartedNodeWhoseProbesHaveYetToReconnect() {
+    String nodeId = cluster.getControllerId().equals("b1") ? "c1" : "b1";
+    Runnable deliverReports =
+        cluster
+            .machines
+            .getNetwork()
+            .addDropFilter(
+                delivery ->
+                    delivery.message() instanceof NodeReport
+                        && delivery.sender().getHost().name().equals(nodeId));
+    cluster.killNode(nodeId);
+    cluster.runFor(Duration.ofMillis(500));
+    cluster.restartNode(nodeId);
+    ClusterState expectedState = cluster.getState();
+
+    cluster.runFor(Duration.ofMillis(400));
+    deliverReports.run();
+    runSeconds(2);
+
+    assertThat(cluster.getState()).isEqualTo(expectedState);
+  }
+
+  @Test
+  void probesFromOnlyThreeNodesPerZoneWhileControllerIsActive() {
+    cluster = ScriptedCluster.startWithBusyDisks(1, 10, 90);
+    runSeconds(2);
+    Set<String> senderIds = new HashSet<>();
+    observeProbes(
+        senderId -> !senderId.equals(cluster.getControllerId()) && senderIds.add(senderId),
+        _ -> {});
+
+    runSeconds(2);
+
+    assertThat(senderIds).hasSizeBetween(8, 9);
+  }
+
+  private void observeProbes(Predicate<String> isSender, Consumer<ProbeNode> observer) {
+    cluster
+        .machines
+        .getNetwork()
+        .addDropFilter(
+            delivery -> {
+              if (delivery.message() instanceof ProbeNode probe
+                  && isSender.test(delivery.sender().getHost().name())) {
+                observer.accept(probe);
+              }
+              return false;
+            });
   }
 
   @Test

@@ -21,7 +21,6 @@ import io.puffinwal.protocol.message.NodeLoad;
 import io.puffinwal.protocol.message.NodeReport;
 import io.puffinwal.protocol.message.Read;
 import io.puffinwal.protocol.message.Records;
-import io.puffinwal.protocol.message.ReportSlowNode;
 import io.puffinwal.protocol.message.Result;
 import io.puffinwal.protocol.message.Seal;
 import io.puffinwal.protocol.message.StatusResponse;
@@ -108,11 +107,9 @@ class FaultyClientTest {
   @Test
   void acceptsPlacementAdviceOnlyFromWriters() {
     SimulatedNode node = startCluster(1).getNode("a0");
-    for (Message advice : List.of(new DeclareLoad(1000, 0), new ReportSlowNode("b0", 1000))) {
-      RawClient reader = new RawClient(node, "reader");
-      reader.sendRequest(2, advice);
-      assertFailure(reader, Failure.Code.PERMISSION_DENIED);
-    }
+    RawClient reader = new RawClient(node, "reader");
+    reader.sendRequest(2, new DeclareLoad(1000, 0));
+    assertFailure(reader, Failure.Code.PERMISSION_DENIED);
 
     RawClient writer = new RawClient(node, "writer");
     writer.sendRequest(2, new DeclareLoad(1, 0));
