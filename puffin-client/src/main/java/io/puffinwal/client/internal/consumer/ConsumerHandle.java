@@ -16,7 +16,6 @@ import io.puffinwal.client.internal.reader.LogQuery;
 import io.puffinwal.client.internal.reader.ReadService;
 import io.puffinwal.protocol.LogName;
 import io.puffinwal.protocol.cluster.ConsumerRegistration;
-import io.puffinwal.protocol.message.StoreCursors;
 import io.puffinwal.runtime.EventLoop;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -120,17 +119,16 @@ final class ConsumerHandle implements LogConsumer, LoopGate.PendingCall, Watcher
 
   @Override
   public CompletableFuture<Void> commitPages(List<LogPage> pages) {
-    List<StoreCursors.Cursor> pageEnds = new ArrayList<>(pages.size());
-    for (LogPage page : pages) {
+    List<LogPage> ownPages = List.copyOf(pages);
+    for (LogPage page : ownPages) {
       if (!page.logName().startsWith(info.logPrefix())) {
         throw new IllegalArgumentException(
             "Page is outside the consumer's prefix: logName=%s logPrefix=%s"
                 .formatted(page.logName(), info.logPrefix()));
       }
-      pageEnds.add(new StoreCursors.Cursor(LogName.of(page.logName()), page.getEndSequence()));
     }
 
-    return gate.submit(future -> startCommit(pageEnds, future));
+    return gate.submit(future -> startCommit(ownPages, future));
   }
 
   @Override
@@ -189,7 +187,7 @@ final class ConsumerHandle implements LogConsumer, LoopGate.PendingCall, Watcher
     }
   }
 
-  private void startCommit(List<StoreCursors.Cursor> pageEnds, CompletableFuture<Void> future) {
+  private void startCommit(List<LogPage> pages, CompletableFuture<Void> future) {
     if (stopCause != null) {
       future.completeExceptionally(stopCause);
       return;
@@ -204,19 +202,29 @@ final class ConsumerHandle implements LogConsumer, LoopGate.PendingCall, Watcher
           operation.end();
           future.complete(null);
         };
-    var countdown = new Countdown(1, () -> cursors.commitCursors(pageEnds, operation, onCommit));
-    for (StoreCursors.Cursor end : pageEnds) {
-      if (end.sequence() > follower.getReadEnd(end.log())) {
+    List<CursorWriter.Advance> advances = new ArrayList<>(pages.size());
+    var countdown = new Countdown(1, () -> cursors.commitCursors(advances, operation, onCommit));
+    Consumer<RuntimeException> onInvalid =
+        failure -> {
+          operation.end();
+          future.completeExceptionally(failure);
+        };
+    for (LogPage page : pages) {
+      long sequence = page.getEndSequence();
+      CursorWriter.LogCursor cursor = follower.findCursor(page.logName(), sequence);
+      if (cursor == null) {
+        LogName log;
+        try {
+          log = LogName.of(page.logName());
+        } catch (IllegalArgumentException e) {
+          onInvalid.accept(e);
+          return;
+        }
+        cursor = new CursorWriter.LogCursor(log);
         countdown.addStep();
-        validateSequence(
-            end.log(),
-            end.sequence(),
-            countdown::finishStep,
-            failure -> {
-              operation.end();
-              future.completeExceptionally(failure);
-            });
+        validateSequence(log, sequence, countdown::finishStep, onInvalid);
       }
+      advances.add(new CursorWriter.Advance(cursor, sequence));
     }
     countdown.finishStep();
   }

@@ -7,12 +7,15 @@ import io.puffinwal.client.internal.cluster.Scope;
 import io.puffinwal.protocol.LogName;
 import io.puffinwal.protocol.cluster.ConsumerRegistration;
 import io.puffinwal.protocol.message.StoreCursors;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Commits the cursors of one running consumer. Each partition has at most one batch in flight,
@@ -26,8 +29,24 @@ final class CursorWriter {
   private static final long MIN_DELAY_NANOS = 50_000_000;
   private static final long MAX_DELAY_NANOS = 1_000_000_000;
 
+  /** The cursor of one log. Its follower keeps it, so that a commit needs no further lookup. */
+  static final class LogCursor {
+    private final LogName log;
+    private long sequence;
+
+    /** The batch that has yet to send it. */
+    private @Nullable Batch batch;
+
+    LogCursor(LogName log) {
+      this.log = log;
+    }
+  }
+
+  /** A request to raise {@code cursor}. */
+  record Advance(LogCursor cursor, long sequence) {}
+
   private static final class Batch {
-    final Map<LogName, Long> cursors = new LinkedHashMap<>();
+    final ArrayDeque<LogCursor> cursors = new ArrayDeque<>();
     final Set<CommitGroup> groups = new LinkedHashSet<>();
   }
 
@@ -52,20 +71,20 @@ final class CursorWriter {
   }
 
   /** Raises a cursor with a later flush. */
-  void queueCursor(LogName log, long sequence) {
-    addCursor(log, sequence);
+  void queueCursor(LogCursor cursor, long sequence) {
+    addCursor(cursor, sequence);
     flushBatches();
   }
 
   /** Raises the cursors, and runs {@code onCommit} unless {@code operation} ends first. */
-  void commitCursors(List<StoreCursors.Cursor> cursors, Scope operation, Runnable onCommit) {
-    if (cursors.isEmpty()) {
+  void commitCursors(List<Advance> advances, Scope operation, Runnable onCommit) {
+    if (advances.isEmpty()) {
       onCommit.run();
       return;
     }
     CommitGroup group = openGroup;
-    for (StoreCursors.Cursor cursor : cursors) {
-      Batch batch = addCursor(cursor.log(), cursor.sequence());
+    for (Advance advance : advances) {
+      Batch batch = addCursor(advance.cursor, advance.sequence);
       if (group.pendingBatches.add(batch)) {
         batch.groups.add(group);
       }
@@ -83,11 +102,14 @@ final class CursorWriter {
     }
   }
 
-  private Batch addCursor(LogName log, long sequence) {
-    int partition = cluster.getState().getMetadataLogId(log).partition();
-    Batch batch = batchesByPartition.computeIfAbsent(partition, key -> new Batch());
-    batch.cursors.merge(log, sequence, Math::max);
-    return batch;
+  private Batch addCursor(LogCursor cursor, long sequence) {
+    cursor.sequence = Math.max(cursor.sequence, sequence);
+    if (cursor.batch == null) {
+      int partition = cluster.getState().getMetadataLogId(cursor.log).partition();
+      cursor.batch = batchesByPartition.computeIfAbsent(partition, key -> new Batch());
+      cursor.batch.cursors.add(cursor);
+    }
+    return cursor.batch;
   }
 
   private void flushBatches() {
@@ -116,11 +138,12 @@ final class CursorWriter {
 
   /** Sends the next request of {@code batch}, or completes it. */
   private void sendBatch(int partition, Batch batch) {
-    List<StoreCursors.Cursor> cursors =
-        batch.cursors.entrySet().stream()
-            .limit(StoreCursors.MAX_CURSOR_COUNT)
-            .map(cursor -> new StoreCursors.Cursor(cursor.getKey(), cursor.getValue()))
-            .toList();
+    List<StoreCursors.Cursor> cursors = new ArrayList<>();
+    while (!batch.cursors.isEmpty() && cursors.size() < StoreCursors.MAX_CURSOR_COUNT) {
+      LogCursor cursor = batch.cursors.remove();
+      cursor.batch = null;
+      cursors.add(new StoreCursors.Cursor(cursor.log, cursor.sequence));
+    }
     if (cursors.isEmpty()) {
       busyPartitions.remove(partition);
       for (CommitGroup group : List.copyOf(batch.groups)) {
@@ -129,7 +152,6 @@ final class CursorWriter {
         }
       }
     } else {
-      cursors.forEach(cursor -> batch.cursors.remove(cursor.log()));
       new CursorCall(
               cluster, scope, partition, consumer, cursors, 0, () -> sendBatch(partition, batch))
           .start();

@@ -35,7 +35,7 @@ final class PrefixFollower implements PartitionWatch.Listener {
   private final Format2Cursors format2Cursors;
   private final CursorWriter cursorWriter;
   private final PendingPages buffer;
-  private final Map<LogName, FollowedLog> logs = new LinkedHashMap<>();
+  private final Map<String, FollowedLog> logs = new LinkedHashMap<>();
 
   PrefixFollower(
       CursorReader reader,
@@ -65,15 +65,15 @@ final class PrefixFollower implements PartitionWatch.Listener {
     }
   }
 
-  /** Returns the sequence after the records that were read from {@code log}, or 0. */
-  long getReadEnd(LogName log) {
-    FollowedLog followed = logs.get(log);
-    return followed == null ? 0 : followed.getNextSequence();
+  /** Returns the cursor of {@code logName} if its records below {@code sequence} were read. */
+  CursorWriter.@Nullable LogCursor findCursor(String logName, long sequence) {
+    FollowedLog followed = logs.get(logName);
+    return followed != null && sequence <= followed.getNextSequence() ? followed.cursor : null;
   }
 
   @Override
   public void handleListedLog(LogName log, ReplicaState metadataLog) {
-    if (logs.containsKey(log)) {
+    if (logs.containsKey(log.toString())) {
       handleChangedLog(log);
     } else if (!CursorReader.isAbsent(metadataLog)) {
       addLog(log).resumeAt(metadataLog);
@@ -82,7 +82,7 @@ final class PrefixFollower implements PartitionWatch.Listener {
 
   @Override
   public void handleChangedLog(LogName log) {
-    FollowedLog followed = logs.get(log);
+    FollowedLog followed = logs.get(log.toString());
     if (followed == null) {
       addLog(log).readMetadataLog();
     } else if (followed.isIdle) {
@@ -94,13 +94,18 @@ final class PrefixFollower implements PartitionWatch.Listener {
 
   private FollowedLog addLog(LogName log) {
     FollowedLog followed = new FollowedLog(log);
-    logs.put(log, followed);
+    logs.put(followed.logName, followed);
     return followed;
   }
 
   /** A log that has a tail or is about to get one, unless it is idle. */
   private final class FollowedLog {
     private final LogName name;
+
+    /** The same instance as in its pages, so that their lookups compare no characters. */
+    private final String logName;
+
+    private final CursorWriter.LogCursor cursor;
     private final Backoff backoff = new Backoff(Duration.ofMillis(1), Duration.ofSeconds(1));
     private @Nullable LogTail tail;
     private long startSequence;
@@ -114,6 +119,8 @@ final class PrefixFollower implements PartitionWatch.Listener {
 
     FollowedLog(LogName name) {
       this.name = name;
+      logName = name.toString();
+      cursor = new CursorWriter.LogCursor(name);
     }
 
     long getNextSequence() {
@@ -137,7 +144,7 @@ final class PrefixFollower implements PartitionWatch.Listener {
         if (hasChanged) {
           readMetadataLog();
         } else if (tail == null || metadataLog.commit().equals(metadataLog.position())) {
-          logs.remove(name);
+          logs.remove(logName);
         } else {
           isIdle = true;
         }
@@ -147,11 +154,11 @@ final class PrefixFollower implements PartitionWatch.Listener {
       if (entry == null) {
         return;
       }
-      long cursor = format2Cursors.getCursor(consumer, name, metadataLog.cursors());
-      if (cursor > metadataLog.cursors().getSequence(consumer.ids())) {
-        cursorWriter.queueCursor(name, cursor);
+      long cursorSequence = format2Cursors.getCursor(consumer, name, metadataLog.cursors());
+      if (cursorSequence > metadataLog.cursors().getSequence(consumer.ids())) {
+        cursorWriter.queueCursor(cursor, cursorSequence);
       }
-      startSequence = Math.max(getNextSequence(), cursor);
+      startSequence = Math.max(getNextSequence(), cursorSequence);
       long removalVersion = metadataLog.cursors().getRemovalVersion();
       LongConsumer onStored = stored -> skipTo(stored, removalVersion);
       if (hasFailed) {
@@ -181,10 +188,7 @@ final class PrefixFollower implements PartitionWatch.Listener {
       long sequence = startSequence;
       var newTail =
           new LogTail(
-              name.toString(),
-              sequence,
-              buffer,
-              cause -> gate.tryExecute(() -> handleTailEnd(cause)));
+              logName, sequence, buffer, cause -> gate.tryExecute(() -> handleTailEnd(cause)));
       tail = newTail;
       // One task per tail lets the earlier ones start, so that the client adds reader threads.
       gate.tryExecute(
