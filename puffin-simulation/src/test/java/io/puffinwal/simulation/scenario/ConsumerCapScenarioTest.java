@@ -20,7 +20,9 @@ import org.junit.jupiter.api.RepeatedTest;
 /** R26: the cap on what a consumer holds. The oracle takes an expiry for a drop. */
 class ConsumerCapScenarioTest extends ConsumerScenario {
   private static final int CAP_RECORD_COUNT = 200;
-  private static final int RECORD_BYTES = 108;
+
+  /** The payload, the header and the timestamp. */
+  private static final int RECORD_BYTES = 116;
 
   /** The final check opens every consumer. */
   @AfterEach
