@@ -55,6 +55,10 @@ class MachineServers(faults.Processes):
             faults.sleep_until(self.options.start_time + add_seconds[self.node.id])
             command = [self.puffin, "node", "add", f"{self.node.id}={self.node.zone}/{self.node.address}"]
             self.retry_command(command + self.layout.list_client_flags(0, self.options.tls))
+        tls_directory = self.options.tls
+        if tls_directory and not (tls_directory / f"puffin-node-{self.node.id}.pem").exists():
+            command = [self.puffin, "certificate", "issue", "--directory", tls_directory]
+            self.retry_command([*command, "--node", self.node.id, "--host", self.node.host])
         config_path = self.directory / "node.yaml"
         config_path.write_text(json.dumps(self.create_node_config(), indent=2))
         self.retry_command([self.puffin, "node", "format", "--config", config_path])

@@ -6,9 +6,13 @@ import io.puffinwal.protocol.cluster.Membership;
 import io.puffinwal.protocol.cluster.NodeInfo;
 import io.puffinwal.protocol.message.NodeCheck;
 import io.puffinwal.protocol.message.NodeReport;
+import io.puffinwal.server.controller.ControllerSettings;
+import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Locale;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
@@ -23,12 +27,14 @@ public final class HealthEvaluator {
 
   private final ClusterPoll poll;
   private final ClusterState state;
+  private final boolean hasController;
   private final List<HealthCause> causes = new ArrayList<>();
   private final List<HealthCause> warnings = new ArrayList<>();
 
   private HealthEvaluator(ClusterPoll poll) {
     this.poll = poll;
     state = poll.state();
+    hasController = poll.reports().values().stream().anyMatch(NodeReport::isActiveController);
   }
 
   /** A pure function. */
@@ -170,12 +176,19 @@ public final class HealthEvaluator {
               "%s is full: usedBytes=%d capacityBytes=%d. Truncate logs or add nodes."
                   .formatted(subject, report.usedBytes(), report.capacityBytes())));
     }
-    if (status.node().condition() == NodeInfo.Condition.SLOW) {
+    Duration latency = Duration.of(report.latencyMicros(), ChronoUnit.MICROS);
+    if (hasController
+        ? status.node().condition() == NodeInfo.Condition.SLOW
+        : latency.compareTo(ControllerSettings.DEFAULT.slowSyncThreshold()) > 0) {
       findings.add(
           new HealthCause(
               HealthCause.Kind.NODE_SLOW,
-              "%s is slow: latencyMicros=%d syncLatencyMicros=%d"
-                  .formatted(subject, report.latencyMicros(), report.syncLatencyMicros())));
+              String.format(
+                  Locale.ROOT,
+                  "%s is slow: queue delay and fsync take %.1f ms; fsync takes %.1f ms",
+                  subject,
+                  report.latencyMicros() / 1e3,
+                  report.syncLatencyMicros() / 1e3)));
     }
     if (report.damagedRecordCount() > 0) {
       warnings.add(
