@@ -6,6 +6,7 @@ import io.puffinwal.protocol.cluster.ConsumerRegistration;
 import io.puffinwal.protocol.cluster.NodeInfo;
 import io.puffinwal.protocol.cluster.Release;
 import io.puffinwal.protocol.message.ClientGroup;
+import io.puffinwal.protocol.message.MessageType;
 import io.puffinwal.runtime.transport.NettyRuntime;
 import io.puffinwal.runtime.transport.TransportStatistics;
 import io.puffinwal.server.audit.AuditLog;
@@ -150,6 +151,12 @@ public final class NodeCollector {
     builder.addGauge("network_connections", "Open connections", statistics.getConnectionCount());
     builder.addGauge("network_queued_bytes", "Unsent bytes", statistics.getQueuedBytes());
     builder.addCounter("network_writes", "Socket writes", statistics.getWriteCount());
+    builder.addCounters(
+        "network_received_messages",
+        "Requests and responses received",
+        "type",
+        MessageType.values(),
+        type -> (double) statistics.getReceivedMessageCount(type));
     builder.addCounter("network_sent_bytes", "Frame bytes sent", statistics.getSentBytes());
     builder.addCounter(
         "network_received_bytes", "Frame bytes received", statistics.getReceivedBytes());
