@@ -13,6 +13,9 @@ import io.puffinwal.runtime.EventLoop;
 import io.puffinwal.runtime.RequestScope;
 import io.puffinwal.runtime.SchedulingGroup;
 import io.puffinwal.server.replica.NodeContext;
+import io.puffinwal.server.replica.NodeMetrics;
+import io.puffinwal.server.replica.Partition;
+import io.puffinwal.server.replica.ProgressListener;
 import io.puffinwal.server.replica.Replica;
 import io.puffinwal.server.replica.ReplicaTable;
 import io.puffinwal.server.session.Dispatcher;
@@ -24,13 +27,13 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.SequencedSet;
-import java.util.Set;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Pushes committed records to tailing readers as the commit position advances. */
+/**
+ * Pushes committed records to tails and consumers. A subscription that has kept up gets them from
+ * the frame that commits, and any other reads them from the store; see journal/frame-pushes.md.
+ */
 public final class SubscriptionService implements ReplicaTable.Observer {
   /** A subscription that is further behind is replaying, and must not delay the tailing ones. */
   private static final int MAX_TAILING_LAG_RECORDS = 4096;
@@ -48,7 +51,11 @@ public final class SubscriptionService implements ReplicaTable.Observer {
     int readCount;
   }
 
-  private static final class Subscription {
+  /**
+   * The subscriptions of one log form a list. Its replica refers to the first, because each further
+   * object would cost every push a cache miss.
+   */
+  private final class Subscription implements ProgressListener {
     final SessionSubscriptions siblings;
     final Session session;
     final long requestId;
@@ -59,6 +66,11 @@ public final class SubscriptionService implements ReplicaTable.Observer {
     long creditBytes;
     boolean isReading;
     boolean hasReadSlot;
+    boolean isRemoved;
+    @Nullable Subscription previous;
+
+    /** Stays after the removal, because a push may end its subscription. */
+    @Nullable Subscription next;
 
     Subscription(
         SessionSubscriptions siblings,
@@ -75,22 +87,13 @@ public final class SubscriptionService implements ReplicaTable.Observer {
       confirmedTombstoneGeneration = request.confirmedTombstoneGeneration();
       creditBytes = request.creditBytes();
     }
-  }
-
-  /** The subscriptions of one log. Its replica refers to them, so a commit needs no lookup. */
-  private final class LogSubscriptions implements Consumer<Replica> {
-    final Set<Subscription> members = LinkedHashSet.newLinkedHashSet(1);
-
-    /** A push may end its subscription, so pushes iterate over this copy. Null after a change. */
-    Subscription @Nullable [] snapshot;
 
     @Override
-    public void accept(Replica replica) {
-      if (snapshot == null) {
-        snapshot = members.toArray(Subscription[]::new);
-      }
-      for (Subscription subscription : snapshot) {
-        pushRecords(subscription, replica);
+    public void handleProgress(Replica replica, @Nullable RecordBatch records) {
+      for (Subscription member = this; member != null; member = member.next) {
+        if (records == null || !tryPushRecords(member, replica, records)) {
+          pushRecords(member, replica);
+        }
       }
     }
   }
@@ -98,10 +101,11 @@ public final class SubscriptionService implements ReplicaTable.Observer {
   private final EventLoop loop;
   private final ReplicaTable table;
   private final ReadService reads;
+  private final NodeMetrics metrics;
   private final IsolationMonitor isolation;
   private final LogWatchService watches;
 
-  private final Map<QuorumLogId, LogSubscriptions> subscriptionsByLog = new HashMap<>();
+  private final Map<QuorumLogId, Subscription> firstSubscriptionsByLog = new HashMap<>();
 
   private final Map<Session, SessionSubscriptions> subscriptionsBySession = new LinkedHashMap<>();
 
@@ -112,6 +116,7 @@ public final class SubscriptionService implements ReplicaTable.Observer {
     this.reads = reads;
     loop = context.loop();
     table = context.table();
+    metrics = context.metrics();
     isolation = new IsolationMonitor(context, this::requestAdmissionScan);
     watches = new LogWatchService(context, isolation);
   }
@@ -123,8 +128,8 @@ public final class SubscriptionService implements ReplicaTable.Observer {
   }
 
   @Override
-  public @Nullable Consumer<Replica> findProgressListener(QuorumLogId id) {
-    return subscriptionsByLog.get(id);
+  public @Nullable ProgressListener findProgressListener(QuorumLogId id) {
+    return firstSubscriptionsByLog.get(id);
   }
 
   private void handleSubscribe(Session session, long requestId, Subscribe request) {
@@ -141,10 +146,10 @@ public final class SubscriptionService implements ReplicaTable.Observer {
         subscriptionsBySession.computeIfAbsent(session, this::registerSession);
     Subscription subscription = new Subscription(siblings, session, requestId, request, scope);
     siblings.byRequestId.put(requestId, subscription);
-    LogSubscriptions subscriptions =
-        subscriptionsByLog.computeIfAbsent(request.id(), id -> new LogSubscriptions());
-    subscriptions.members.add(subscription);
-    subscriptions.snapshot = null;
+    subscription.next = firstSubscriptionsByLog.put(request.id(), subscription);
+    if (subscription.next != null) {
+      subscription.next.previous = subscription;
+    }
     scope.openChild(() -> remove(subscription));
     updateObserved(request.id());
     pushRecords(subscription, table.findReplica(request.id()));
@@ -166,6 +171,33 @@ public final class SubscriptionService implements ReplicaTable.Observer {
     subscription.confirmedTombstoneGeneration =
         Math.max(subscription.confirmedTombstoneGeneration, grant.confirmedTombstoneGeneration());
     pushRecords(subscription, table.findReplica(subscription.id));
+  }
+
+  /** Returns false if the subscription needs a read, or may have to end. */
+  private boolean tryPushRecords(Subscription subscription, Replica replica, RecordBatch records) {
+    if (subscription.nextIndex != records.firstIndex()) {
+      return subscription.nextIndex >= records.getEndIndex();
+    }
+    Partition partition = replica.getPartition();
+    if (subscription.isReading
+        || subscription.isRemoved
+        || subscription.creditBytes <= 0
+        || !subscription.session.isWritable()
+        || isolation.isIsolated(partition.getIndex())
+        || table.checkSegmentAdmission(partition, subscription.confirmedTombstoneGeneration)
+            != Result.OK) {
+      return false;
+    }
+    metrics.recordRead(records.getSizeBytes());
+    subscription.session.setResponseGroup(SchedulingGroup.TAIL);
+    sendRecords(subscription, new Records(Result.OK, records));
+    return true;
+  }
+
+  private static void sendRecords(Subscription subscription, Records response) {
+    subscription.nextIndex = response.records().getEndIndex();
+    subscription.creditBytes -= response.records().getSizeBytes();
+    subscription.session.respond(subscription.requestId, response);
   }
 
   private void pushRecords(Subscription subscription, @Nullable Replica replica) {
@@ -228,9 +260,7 @@ public final class SubscriptionService implements ReplicaTable.Observer {
       end(subscription, response);
       return;
     }
-    subscription.nextIndex = response.records().getEndIndex();
-    subscription.creditBytes -= response.records().getSizeBytes();
-    subscription.session.respond(subscription.requestId, response);
+    sendRecords(subscription, response);
     pushRecords(subscription, table.findReplica(subscription.id));
   }
 
@@ -309,16 +339,19 @@ public final class SubscriptionService implements ReplicaTable.Observer {
   }
 
   private void remove(Subscription subscription) {
+    subscription.isRemoved = true;
+    if (subscription.next != null) {
+      subscription.next.previous = subscription.previous;
+    }
+    if (subscription.previous != null) {
+      subscription.previous.next = subscription.next;
+    } else {
+      firstSubscriptionsByLog.compute(subscription.id, (_, _) -> subscription.next);
+      updateObserved(subscription.id);
+    }
     subscription.siblings.byRequestId.remove(subscription.requestId);
     subscription.siblings.waiting.remove(subscription);
     releaseReadSlot(subscription);
-    LogSubscriptions remaining = Objects.requireNonNull(subscriptionsByLog.get(subscription.id));
-    remaining.members.remove(subscription);
-    remaining.snapshot = null;
-    if (remaining.members.isEmpty()) {
-      subscriptionsByLog.remove(subscription.id);
-      updateObserved(subscription.id);
-    }
   }
 
   private void updateObserved(QuorumLogId id) {

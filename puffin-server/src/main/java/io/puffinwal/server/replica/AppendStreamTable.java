@@ -17,13 +17,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class AppendStreamTable {
   /**
-   * Bounds the frames that wait for a watermark to about 8 MB. Beyond it the oldest is forgotten,
-   * and its replicas learn the commit as they do after a lost message.
+   * Bounds the frames that wait for a watermark. Beyond it the oldest is forgotten, and its
+   * replicas learn the commit as they do after a lost message.
    */
-  private static final int MAX_UNCOMMITTED_WEIGHT = 1 << 19;
-
-  /** The memory of a waiting frame itself, in entries. */
-  private static final int FRAME_WEIGHT = 12;
+  static final int MAX_UNCOMMITTED_BYTES = 12 << 20;
 
   private final NodeContext context;
   private final Map<AppendStream.Key, AppendStream> streamByKey = new HashMap<>();
@@ -33,7 +30,7 @@ final class AppendStreamTable {
   /** By {@link LiveLogs#getRow}. A lookup by id would cost six more cache misses. */
   private @Nullable Replica[] replicasByRow = new Replica[0];
 
-  private int uncommittedWeight;
+  private int uncommittedBytes;
 
   AppendStreamTable(NodeContext context) {
     this.context = context;
@@ -91,14 +88,18 @@ final class AppendStreamTable {
     }
   }
 
+  int getUncommittedBytes() {
+    return uncommittedBytes;
+  }
+
   /** Retains {@code frame} for its stream's watermark, unless a later one is retained already. */
   void addUncommittedFrame(ResolvedFrame frame) {
     ResolvedFrame last = frame.stream.uncommittedFrames.peekLast();
     if (frame.stream.hasBindings() && (last == null || last.sequence < frame.sequence)) {
       frame.stream.uncommittedFrames.add(frame);
       uncommittedFrames.add(frame);
-      uncommittedWeight += FRAME_WEIGHT + frame.getEntryCount();
-      while (uncommittedWeight > MAX_UNCOMMITTED_WEIGHT) {
+      uncommittedBytes += frame.getSizeBytes();
+      while (uncommittedBytes > MAX_UNCOMMITTED_BYTES) {
         removeFirstFrame(uncommittedFrames.getFirst().stream);
       }
     }
@@ -117,7 +118,7 @@ final class AppendStreamTable {
   private void removeFirstFrame(AppendStream stream) {
     ResolvedFrame frame = stream.uncommittedFrames.removeFirst();
     uncommittedFrames.remove(frame);
-    uncommittedWeight -= FRAME_WEIGHT + frame.getEntryCount();
+    uncommittedBytes -= frame.getSizeBytes();
   }
 
   private Set<AppendStream> registerSession(Session session) {

@@ -9,13 +9,12 @@ import io.puffinwal.protocol.message.BindSlots;
 import io.puffinwal.protocol.message.FrameAck;
 import io.puffinwal.protocol.message.MessageType;
 import io.puffinwal.protocol.message.Result;
+import io.puffinwal.runtime.SchedulingGroup;
 import io.puffinwal.server.session.Dispatcher;
 import io.puffinwal.server.session.Session;
 import io.puffinwal.storage.LiveLogs;
 import io.puffinwal.storage.LogStore;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.longs.LongList;
-import java.util.Objects;
+import it.unimi.dsi.fastutil.ints.IntList;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,6 +43,7 @@ final class FrameService {
   private final DuplicateVerifier verifier;
 
   private final long[] committedCounts = new long[AppendFrame.MAX_ENTRY_COUNT];
+  private int queuedPushBytes;
 
   FrameService(NodeContext context, EntryExecutor requests) {
     this.context = context;
@@ -112,6 +112,9 @@ final class FrameService {
         int storedEnd =
             logs.appendEntries(frame, resolved.getHandles(), entry, intactEnd, committedCounts);
         resolved.recordAppends(frame, entry, storedEnd, committedCounts, context.metrics());
+        if (resolved.hasSubscribers() && hasSpaceForPushes()) {
+          resolved.copyRecords(frame, entry, storedEnd);
+        }
         entry = storedEnd;
       }
       if (entry < frame.getEntryCount()) {
@@ -162,16 +165,45 @@ final class FrameService {
 
   /** R5. The watermark says nothing about the frames below its start, so they are only dropped. */
   private void applyWatermark(AppendStream stream, Partition partition, AppendFrame.Header header) {
-    LongList observedHandles = new LongArrayList();
     ResolvedFrame frame;
     while ((frame = streams.pollFrameBelow(stream, header.committedEnd())) != null) {
       if (frame.sequence >= header.committedStart() && partition.isVoter()) {
-        frame.commitEntries(observedHandles);
+        pushEntries(frame, frame.commitEntries());
         commitTruncations(frame);
       }
     }
-    for (int index = 0; index < observedHandles.size(); index++) {
-      Objects.requireNonNull(streams.findReplica(observedHandles.getLong(index))).reportProgress();
+  }
+
+  /** Copies take at most half of the memory for frames. Subscribers then read from the store. */
+  private boolean hasSpaceForPushes() {
+    return streams.getUncommittedBytes() + queuedPushBytes
+        < AppendStreamTable.MAX_UNCOMMITTED_BYTES / 2;
+  }
+
+  /** Pushes run in their own group, so that many subscribers do not delay appends. */
+  private void pushEntries(ResolvedFrame frame, IntList entries) {
+    if (queuedPushBytes > AppendStreamTable.MAX_UNCOMMITTED_BYTES) {
+      reportCommits(frame, entries);
+    } else if (!entries.isEmpty()) {
+      queuedPushBytes += frame.getSizeBytes();
+      context
+          .loop()
+          .executeInGroup(
+              SchedulingGroup.TAIL,
+              () -> {
+                queuedPushBytes -= frame.getSizeBytes();
+                reportCommits(frame, entries);
+              });
+    }
+  }
+
+  private void reportCommits(ResolvedFrame frame, IntList entries) {
+    for (int index = 0; index < entries.size(); index++) {
+      int entry = entries.getInt(index);
+      Replica replica = streams.findReplica(frame.getHandles()[entry]);
+      if (replica != null) {
+        replica.reportProgress(frame.findRecords(entry));
+      }
     }
   }
 

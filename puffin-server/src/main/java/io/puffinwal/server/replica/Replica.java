@@ -2,12 +2,12 @@ package io.puffinwal.server.replica;
 
 import io.puffinwal.protocol.Position;
 import io.puffinwal.protocol.QuorumLogId;
+import io.puffinwal.protocol.RecordBatch;
 import io.puffinwal.protocol.ReplicaState;
 import io.puffinwal.protocol.message.ReplicaSummary;
 import io.puffinwal.storage.LiveLogs;
 import io.puffinwal.storage.StoredLog;
 import java.util.BitSet;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One quorum log on this node. All changes go through {@link ReplicaTable}. */
@@ -19,7 +19,7 @@ public final class Replica {
   Position earlierAcknowledged = Position.ZERO;
 
   long missingRecordCount;
-  @Nullable Consumer<Replica> progressListener;
+  @Nullable ProgressListener progressListener;
   boolean isRemoved;
 
   /** The next replica of its bucket in {@link PartitionDigests}. */
@@ -86,7 +86,7 @@ public final class Replica {
   }
 
   /** Sets the listener that runs when the commit position advances or the log is deleted. */
-  public void setProgressListener(@Nullable Consumer<Replica> listener) {
+  public void setProgressListener(@Nullable ProgressListener listener) {
     progressListener = listener;
     log.setObserved(isObserved());
   }
@@ -113,9 +113,9 @@ public final class Replica {
     return progressListener != null;
   }
 
-  void reportProgress() {
+  void reportProgress(@Nullable RecordBatch records) {
     if (progressListener != null) {
-      progressListener.accept(this);
+      progressListener.handleProgress(this, records);
     }
   }
 

@@ -25,7 +25,7 @@ public final class ReplicaTable {
   /** Watches individual replicas. */
   public interface Observer {
     /** Returns the progress listener of a replica that is being created, if it has one. */
-    @Nullable Consumer<Replica> findProgressListener(QuorumLogId id);
+    @Nullable ProgressListener findProgressListener(QuorumLogId id);
   }
 
   /** Receives two states of one quorum log that contradict each other (R22). */
@@ -279,7 +279,7 @@ public final class ReplicaTable {
   }
 
   /** Returns the result of {@link #checkAdmission} for every segment of {@code partition}. */
-  Result checkSegmentAdmission(Partition partition, long confirmedTombstoneGeneration) {
+  public Result checkSegmentAdmission(Partition partition, long confirmedTombstoneGeneration) {
     if (!partition.isServing()) {
       return Result.NOT_VOTER;
     }
@@ -382,7 +382,7 @@ public final class ReplicaTable {
       truncationListener.accept(replica);
     }
     if (replica.isObserved() && (state.isDeleted() || state.commit().isAfter(previous.commit()))) {
-      replica.reportProgress();
+      replica.reportProgress(null);
     }
     return replica;
   }

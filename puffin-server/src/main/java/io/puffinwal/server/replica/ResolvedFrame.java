@@ -1,16 +1,22 @@
 package io.puffinwal.server.replica;
 
+import io.netty.buffer.Unpooled;
+import io.puffinwal.protocol.RecordBatch;
 import io.puffinwal.protocol.message.AppendFrame;
 import io.puffinwal.storage.LiveLogs;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
-import it.unimi.dsi.fastutil.longs.LongList;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The logs that a frame's entries name, and the live path's loops over them. It outlives the
  * frame's bytes, until the commit watermark passes it. Not thread-safe.
  */
 final class ResolvedFrame {
+  private static final int OVERHEAD_BYTES = 288;
+  private static final int ENTRY_BYTES = 3 * Long.BYTES;
+  private static final int COPY_OVERHEAD_BYTES = 128;
+
   final AppendStream stream;
   final long sequence;
 
@@ -26,6 +32,11 @@ final class ResolvedFrame {
   private final long[] stableIdHashes;
   private final long[] endIndexes;
   private boolean hasSubscribers;
+
+  /** By entry, the stored records of observed logs. A read costs ten times as much as this copy. */
+  private @Nullable RecordBatch @Nullable [] copies;
+
+  private int copiedBytes;
 
   ResolvedFrame(AppendStream stream, LiveLogs logs, PartitionDigests digests, AppendFrame frame) {
     this.stream = stream;
@@ -87,20 +98,43 @@ final class ResolvedFrame {
         frame.getRecordOffset(endEntry) - frame.getRecordOffset(startEntry));
   }
 
-  /**
-   * Applies the writer's statement that all entries are committed.
-   *
-   * @param observedHandles receives the observed logs whose commit position has advanced
-   */
-  void commitEntries(LongList observedHandles) {
+  /** Keeps the records of the observed logs among the stored entries [startEntry, endEntry). */
+  void copyRecords(AppendFrame frame, int startEntry, int endEntry) {
+    copies = copies == null ? new RecordBatch[handles.length] : copies;
+    for (int entry = startEntry; entry < endEntry; entry++) {
+      if (logs.isObserved(handles[entry])) {
+        byte[] bytes = new byte[frame.getRecordOffset(entry + 1) - frame.getRecordOffset(entry)];
+        frame.getBuffer().get(frame.getRecordOffset(entry), bytes);
+        copies[entry] =
+            new RecordBatch(
+                frame.getFirstIndex(entry),
+                frame.getRecordCount(entry),
+                Unpooled.wrappedBuffer(bytes));
+        copiedBytes += COPY_OVERHEAD_BYTES + bytes.length;
+      }
+    }
+  }
 
+  @Nullable RecordBatch findRecords(int entry) {
+    return copies == null ? null : copies[entry];
+  }
+
+  /** Estimates the heap that this frame retains. */
+  int getSizeBytes() {
+    return OVERHEAD_BYTES + ENTRY_BYTES * handles.length + copiedBytes;
+  }
+
+  /** Applies the writer's statement that all entries are committed. Returns the observed ones. */
+  IntList commitEntries() {
+    IntList observedEntries = new IntArrayList();
     for (int entry = 0; entry < endIndexes.length; entry++) {
       long handle = handles[entry];
       long addedCount = logs.advanceCommit(handle, endIndexes[entry]);
       digests.recordProgress(stableIdHashes[entry], 0, addedCount);
-      if (logs.isObserved(handle) && addedCount > 0) {
-        observedHandles.add(handle);
+      if (logs.isObserved(handle)) {
+        observedEntries.add(entry);
       }
     }
+    return observedEntries;
   }
 }

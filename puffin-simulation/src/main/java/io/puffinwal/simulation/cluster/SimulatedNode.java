@@ -202,6 +202,10 @@ public final class SimulatedNode {
                 }));
   }
 
+  public long getStoreReadCount() {
+    return history.getReadCount();
+  }
+
   void reloadRetentionLimits() {
     Instance running = instance;
     if (running != null) {

@@ -66,6 +66,7 @@ public final class DiskHistory {
 
   private @Nullable LogStore store;
   private boolean mustDeclareLoss;
+  private long readCount;
 
   /** True if the model was taken from a damaged store while read errors hid some of its records. */
   private boolean mayLackRecords;
@@ -139,6 +140,15 @@ public final class DiskHistory {
   /** Sets whether the opened store is damaged or behind its recorded mark (R20). */
   public void setMustDeclareLoss(boolean isRequired) {
     mustDeclareLoss = isRequired;
+  }
+
+  /** Returns the number of calls of {@link LogStore#readRecords}. */
+  public long getReadCount() {
+    return readCount;
+  }
+
+  void countRead() {
+    readCount++;
   }
 
   /** Returns a view of {@code openedStore} that checks and records every write. */

@@ -136,6 +136,7 @@ final class ObservedStore implements LogStore {
       SchedulingGroup group,
       RequestScope scope,
       Consumer<RecordBatch> callback) {
+    history.countRead();
     store.readRecords(
         log, startIndexInclusive, endIndexExclusive, maxBytes, group, scope, callback);
   }

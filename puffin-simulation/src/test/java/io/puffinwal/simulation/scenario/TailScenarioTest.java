@@ -9,6 +9,8 @@ import io.puffinwal.simulation.workload.RecordStream;
 import io.puffinwal.simulation.workload.SimulatedClient;
 import io.puffinwal.simulation.workload.SimulatedWriter;
 import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.Tag;
@@ -39,6 +41,36 @@ class TailScenarioTest extends Scenario {
 
     assertThat(measureDelivery()).isLessThan(Duration.ofMillis(400));
     assertThat(queries.getCount()).isZero();
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void tailsThatKeepUpCauseNoReadWhileOthersLeave() {
+    List<RecordStream> others = Stream.generate(() -> reader.tailRecords(log, 1)).limit(4).toList();
+    runMillis(200);
+    long readCount = getVoter(ZONE_A).getStoreReadCount();
+
+    for (int index : new int[] {1, 3, 0, 2}) {
+      commitRecords(writer, 3);
+      runMillis(200);
+      assertThat(others.get(index).getNextSequence())
+          .isEqualTo(tail.getNextSequence())
+          .isEqualTo(writer.getCommittedEndSequence());
+      others.get(index).cancel();
+    }
+
+    assertThat(measureDelivery()).isLessThan(Duration.ofMillis(20));
+    assertThat(getVoter(ZONE_A).getStoreReadCount()).isEqualTo(readCount);
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void receivesARecordWhoseCommitArrivesWithARecordThatDoesNotCommit() {
+    commitRecords(writer, 1);
+    disconnect(writer.getClient(), ZONE_B, ZONE_C);
+    sendRecords(writer, 1);
+
+    runMillis(200);
+
+    assertThat(tail.getNextSequence()).isEqualTo(2);
   }
 
   @RepeatedTest(SEED_COUNT)
