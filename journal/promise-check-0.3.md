@@ -68,7 +68,7 @@ Worse observations:
 
 ## Seeds of `verify faults`
 
-Nine seeds ran on 6aa37f09, each on its own 4-core machine with 16 GB. [The manual](../docs/verification.md#result-on-one-machine) has the totals of the eight that passed:
+Nine seeds ran on 6aa37f09, each on its own 4-core machine with 16 GB. [The last section](#result-on-one-machine) has the totals of the eight that passed:
 30043-30045 with disk faults, and 30046, 30048 and 30052-30054 with all kinds. Odd seeds had two nodes per zone.
 
 **Seed 30047 did not finish.** The kernel killed the client of `STALL_READS` for lack of memory, after 29 faults. No node exited, and there was no final read. The check of its partial
@@ -123,3 +123,30 @@ random seeds rarely or never reach this fault.
 ## Not exercised
 
 Stepped clocks, failed fsyncs, full volumes, five zones, limits per log, reloads, expired outcomes, and an upgrade on separate machines.
+
+## Result on separate machines
+
+The commands of [On your own cluster](../docs/verification.md#on-your-own-cluster) ran for 465 s on twelve virtual machines, with mutual TLS. Each of three zones had two 4-core nodes
+of 3 GiB capacity, a 1-core ZooKeeper server and a 4-core client. Three nodes had a `storage.cacheSize` of 32 MiB and a 20 s scrub interval.
+Each client ran `verify record --rate 4000` and a probe, which is not in the repository. The sections above have the schedule, two
+earlier runs, what was not exercised, and a fix of leases that all these runs precede.
+
+| Measure | Result |
+|---|---|
+| Faults | Kills, partitions, power losses of all machines, a writer paused for 20 s, a slow disk, lost, duplicated and reordered packets, a rolled-back zone, a wiped zone and the loss of all ZooKeeper data |
+| Violations | 0 in 3,695,391 committed, 382,033 rejected and 61,268 unknown appends, 20,005 takeovers and 5,627,390 deliveries to consumers. No node exited by itself |
+| Violations in the probe | 0 in 979,560 committed blocking appends, 28,744 calls of `verifyOwnership`, 371 late registrations and 132 drops of consumers with a backlog |
+| A zone is down, and then one node of each other zone loses power | Commits never stopped for more than 0.6 s |
+| All servers lose power | Commits resumed 5 to 7 s after the processes were started |
+| A zone is rolled back, or wiped, while the only other copy of its latest records is unreachable | Appends wait, and nothing is lost. Commits resumed within 1 s after that copy became reachable |
+
+## Result of an upgrade
+
+Local six-node clusters of 0.1.0 and 0.2.0 were upgraded by the [changelog's steps](../CHANGELOG.md#upgrade). Each was upgraded once after a clean stop, and once after
+a kill under load and a second kill during the migration. All 509,351 records, 20,584 outcomes and 400 cursors were unchanged, as were all ranges. The ledger example of 0.2.0 compiles
+and runs unchanged.
+
+## Result on one machine
+
+`verify faults --tls --duration 240s --node-capacity 384MiB --rate 6000 --logs 128` ran with nine seeds, each on an overloaded 4-core machine with 16 GB and one or two nodes per zone.
+Eight passed, with 117 faults and 7,349,374 committed appends. The ninth did not finish, because `STALL_READS` with six nodes needs a larger machine.

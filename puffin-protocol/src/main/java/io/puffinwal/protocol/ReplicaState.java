@@ -2,6 +2,7 @@ package io.puffinwal.protocol;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.soabase.recordbuilder.core.RecordBuilder;
 import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -12,10 +13,30 @@ import org.jspecify.annotations.Nullable;
  * <p>Invariants: {@code commit <= position}, {@code position.epoch <= promisedEpoch}, {@code
  * commit.end <= position.end} and, in a segment, {@code trimIndex <= commit.end}.
  *
- * <p>The positions are stored as their fields. Every append reads a state that is no longer in the
- * processor's cache, and each further object would be a further miss.
+ * @param ownerId the opener that holds the promised epoch, or {@link #NO_OWNER}
+ * @param commit the greatest position known to be committed
+ * @param trimIndex the index below which records are discarded; see also {@link RecoveryEnds}
+ * @param isDeleted true for a segment's tombstone, which overrides all other state (R15)
+ * @param entry a metadata log's last record, encoded; each is a snapshot, so no earlier one is
+ *     kept. Empty for a segment and for a metadata log without entries. The caller must not modify
+ *     it
+ * @param cursors R26: the cursors of a metadata log's consumers, which no promise fences
+ * @param maxTimestampMillis R28: the greatest timestamp that the replica or one of its sources has
+ *     accepted
  */
-public final class ReplicaState {
+@RecordBuilder
+@SuppressWarnings("ArrayRecordComponent") // equals compares its content.
+public record ReplicaState(
+    long promisedEpoch,
+    long ownerId,
+    Position position,
+    Position commit,
+    long trimIndex,
+    boolean isDeleted,
+    byte[] entry,
+    Cursors cursors,
+    long maxTimestampMillis)
+    implements ReplicaStateBuilder.With {
   public static final long NO_OWNER = 0;
   private static final byte[] NO_ENTRY = {};
 
@@ -36,20 +57,6 @@ public final class ReplicaState {
   private static final int HAS_CURSORS = 16;
   private static final int HAS_TIMESTAMP = 32;
 
-  private final long promisedEpoch;
-  private final long ownerId;
-  private final long positionEpoch;
-  private final long positionEnd;
-  private final long truncationIndex;
-  private final long commitEpoch;
-  private final long commitEnd;
-  private final long committedTruncationIndex;
-  private final long trimIndex;
-  private final boolean isDeleted;
-  private final byte[] entry;
-  private final Cursors cursors;
-  private final long maxTimestampMillis;
-
   public ReplicaState(
       long promisedEpoch,
       long ownerId,
@@ -61,80 +68,9 @@ public final class ReplicaState {
     this(promisedEpoch, ownerId, position, commit, trimIndex, isDeleted, entry, Cursors.NONE, 0);
   }
 
-  public ReplicaState(
-      long promisedEpoch,
-      long ownerId,
-      Position position,
-      Position commit,
-      long trimIndex,
-      boolean isDeleted,
-      byte[] entry,
-      Cursors cursors,
-      long maxTimestampMillis) {
-    this.promisedEpoch = promisedEpoch;
-    this.ownerId = ownerId;
-    positionEpoch = position.epoch();
-    positionEnd = position.end();
-    truncationIndex = position.truncationIndex();
-    commitEpoch = commit.epoch();
-    commitEnd = commit.end();
-    committedTruncationIndex = commit.truncationIndex();
-    this.trimIndex = trimIndex;
-    this.isDeleted = isDeleted;
-    this.entry = entry;
-    this.cursors = cursors;
-    this.maxTimestampMillis = maxTimestampMillis;
-  }
-
-  public long promisedEpoch() {
-    return promisedEpoch;
-  }
-
-  /** Returns the opener that holds the promised epoch, or {@link #NO_OWNER}. */
-  public long ownerId() {
-    return ownerId;
-  }
-
-  public Position position() {
-    return new Position(positionEpoch, positionEnd, truncationIndex);
-  }
-
   /** R5: returns true if the replica acknowledges its position: it has promised no later ballot. */
   public boolean isPositionAcknowledged() {
-    return promisedEpoch == positionEpoch && positionEnd >= trimIndex && !isDeleted;
-  }
-
-  /** Returns the greatest position known to be committed. */
-  public Position commit() {
-    return new Position(commitEpoch, commitEnd, committedTruncationIndex);
-  }
-
-  /** Returns the index below which records are discarded; see also {@link RecoveryEnds}. */
-  public long trimIndex() {
-    return trimIndex;
-  }
-
-  /** Returns true for a segment's tombstone, which overrides all other state (R15). */
-  public boolean isDeleted() {
-    return isDeleted;
-  }
-
-  /**
-   * Returns a metadata log's last record, encoded; each is a snapshot, so no earlier one is kept.
-   * Empty for a segment and for a metadata log without entries. The caller must not modify it.
-   */
-  public byte[] entry() {
-    return entry;
-  }
-
-  /** R26: returns the cursors of a metadata log's consumers, which no promise fences. */
-  public Cursors cursors() {
-    return cursors;
-  }
-
-  /** R28: returns the greatest timestamp that the replica or one of its sources has accepted. */
-  public long maxTimestampMillis() {
-    return maxTimestampMillis;
+    return promisedEpoch == position.epoch() && position.end() >= trimIndex && !isDeleted;
   }
 
   public static ReplicaState decode(ByteBuf in) {
@@ -166,7 +102,7 @@ public final class ReplicaState {
       return;
     }
     boolean hasTruncation =
-        Math.max(truncationIndex, committedTruncationIndex) != Position.NO_TRUNCATION;
+        Math.max(position.truncationIndex(), commit.truncationIndex()) != Position.NO_TRUNCATION;
     out.writeByte(
         (ownerId != NO_OWNER ? HAS_OWNER : 0)
             | (hasTruncation ? HAS_TRUNCATION : 0)
@@ -178,10 +114,10 @@ public final class ReplicaState {
       out.writeLong(ownerId);
     }
     if (hasTruncation) {
-      position().encode(out);
-      commit().encode(out);
+      position.encode(out);
+      commit.encode(out);
     } else {
-      Wire.writeVarLongs(out, positionEpoch, positionEnd, commitEpoch, commitEnd);
+      Wire.writeVarLongs(out, position.epoch(), position.end(), commit.epoch(), commit.end());
     }
     Wire.writeVarLong(out, trimIndex);
     if (entry.length > 0) {
@@ -198,91 +134,21 @@ public final class ReplicaState {
   /** Returns a metadata log's entry as a batch of one record, or an empty batch if it has none. */
   public RecordBatch getEntryBatch() {
     return entry.length == 0
-        ? RecordBatch.createEmpty(positionEnd)
-        : new RecordBatch(positionEnd - 1, 1, Unpooled.wrappedBuffer(entry));
+        ? RecordBatch.createEmpty(position.end())
+        : new RecordBatch(position.end() - 1, 1, Unpooled.wrappedBuffer(entry));
   }
 
   public ReplicaState withPromise(long epoch, long newOwnerId) {
-    return new ReplicaState(
-        epoch,
-        newOwnerId,
-        position(),
-        commit(),
-        trimIndex,
-        isDeleted,
-        entry,
-        cursors,
-        maxTimestampMillis);
+    return withPromisedEpoch(epoch).withOwnerId(newOwnerId);
   }
 
   public ReplicaState withPosition(Position newPosition, byte[] newEntry) {
-    return new ReplicaState(
-        promisedEpoch,
-        ownerId,
-        newPosition,
-        commit(),
-        trimIndex,
-        isDeleted,
-        newEntry,
-        cursors,
-        maxTimestampMillis);
-  }
-
-  public ReplicaState withCommit(Position newCommit) {
-    return new ReplicaState(
-        promisedEpoch,
-        ownerId,
-        position(),
-        newCommit,
-        trimIndex,
-        isDeleted,
-        entry,
-        cursors,
-        maxTimestampMillis);
-  }
-
-  public ReplicaState withTrimIndex(long newTrimIndex) {
-    return new ReplicaState(
-        promisedEpoch,
-        ownerId,
-        position(),
-        commit(),
-        newTrimIndex,
-        isDeleted,
-        entry,
-        cursors,
-        maxTimestampMillis);
-  }
-
-  public ReplicaState withCursors(Cursors newCursors) {
-    return newCursors.equals(cursors)
-        ? this
-        : new ReplicaState(
-            promisedEpoch,
-            ownerId,
-            position(),
-            commit(),
-            trimIndex,
-            isDeleted,
-            entry,
-            newCursors,
-            maxTimestampMillis);
+    return withPosition(newPosition).withEntry(newEntry);
   }
 
   /** Raises the greatest timestamp to {@code timestampMillis}, if that is higher. */
   public ReplicaState raiseTimestamp(long timestampMillis) {
-    return timestampMillis <= maxTimestampMillis
-        ? this
-        : new ReplicaState(
-            promisedEpoch,
-            ownerId,
-            position(),
-            commit(),
-            trimIndex,
-            isDeleted,
-            entry,
-            cursors,
-            timestampMillis);
+    return timestampMillis <= maxTimestampMillis ? this : withMaxTimestampMillis(timestampMillis);
   }
 
   @Override
@@ -290,12 +156,8 @@ public final class ReplicaState {
     return other instanceof ReplicaState state
         && promisedEpoch == state.promisedEpoch
         && ownerId == state.ownerId
-        && positionEpoch == state.positionEpoch
-        && positionEnd == state.positionEnd
-        && truncationIndex == state.truncationIndex
-        && committedTruncationIndex == state.committedTruncationIndex
-        && commitEpoch == state.commitEpoch
-        && commitEnd == state.commitEnd
+        && position.equals(state.position)
+        && commit.equals(state.commit)
         && trimIndex == state.trimIndex
         && maxTimestampMillis == state.maxTimestampMillis
         && isDeleted == state.isDeleted
@@ -305,7 +167,7 @@ public final class ReplicaState {
 
   @Override
   public int hashCode() {
-    return Objects.hash(promisedEpoch, position(), commit(), trimIndex);
+    return Objects.hash(promisedEpoch, position, commit, trimIndex);
   }
 
   @Override
@@ -313,6 +175,6 @@ public final class ReplicaState {
     return isDeleted
         ? "tombstone"
         : "promisedEpoch=%d position=%s commit=%s trimIndex=%d"
-            .formatted(promisedEpoch, position(), commit(), trimIndex);
+            .formatted(promisedEpoch, position, commit, trimIndex);
   }
 }

@@ -2,6 +2,7 @@ package io.puffinwal.protocol.metadatalog;
 
 import io.puffinwal.protocol.Position;
 import io.puffinwal.protocol.QuorumLogId;
+import io.soabase.recordbuilder.core.RecordBuilder;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -12,6 +13,7 @@ import java.util.List;
  * @param epoch the epoch whose opener wrote the archive
  * @param expirySeconds the latest expiry of its ranges
  */
+@RecordBuilder
 public record Archive(
     long epoch,
     int ordinal,
@@ -21,7 +23,8 @@ public record Archive(
     long endSequence,
     int segmentCount,
     int rangeCount,
-    long expirySeconds) {
+    long expirySeconds)
+    implements ArchiveBuilder.With {
 
   /** The committed position of every archive's quorum log. */
   public Position getCommit() {
@@ -76,18 +79,5 @@ public record Archive(
   /** Returns true if it lists a segment that may have records from {@code sequence} on. */
   public boolean hasSegmentsFrom(long sequence) {
     return segmentCount > 0 && endSequence > sequence;
-  }
-
-  Archive withExpiry(long newExpirySeconds) {
-    return new Archive(
-        epoch,
-        ordinal,
-        firstEpoch,
-        lastEpoch,
-        startSequence,
-        endSequence,
-        segmentCount,
-        rangeCount,
-        newExpirySeconds);
   }
 }

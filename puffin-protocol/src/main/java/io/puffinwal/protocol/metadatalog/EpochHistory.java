@@ -92,7 +92,7 @@ public record EpochHistory(long oldestResolvableEpoch, List<Archive> archives, L
         archive ->
             archive.expirySeconds() <= maxExpirySeconds
                 ? archive
-                : archive.withExpiry(expirySeconds));
+                : archive.withExpirySeconds(expirySeconds));
     long oldestEpoch = oldestResolvableEpoch;
     long laterCount = ranges.size() + archives.stream().mapToLong(Archive::rangeCount).sum();
     while (!newArchives.isEmpty()) {

@@ -2,6 +2,7 @@ package io.puffinwal.protocol.metadatalog;
 
 import static java.util.Objects.requireNonNull;
 
+import io.soabase.recordbuilder.core.RecordBuilder;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -30,6 +31,7 @@ import org.jspecify.annotations.Nullable;
  * @param maxTimestampMillis R28: no record of a closed segment has a greater timestamp
  * @param history the epochs before {@code epoch}
  */
+@RecordBuilder
 public record MetadataEntry(
     long epoch,
     long epochStartSequence,
@@ -40,7 +42,8 @@ public record MetadataEntry(
     List<Segment> segments,
     Opening opening,
     long maxTimestampMillis,
-    EpochHistory history) {
+    EpochHistory history)
+    implements MetadataEntryBuilder.With {
 
   /** Stands for the entry of a log that was never created. */
   public static final MetadataEntry NONE =
@@ -118,17 +121,7 @@ public record MetadataEntry(
 
   /** R28: raises the greatest timestamp to {@code timestampMillis}, if that is higher. */
   public MetadataEntry raiseTimestamp(long timestampMillis) {
-    return new MetadataEntry(
-        epoch,
-        epochStartSequence,
-        truncationPoint,
-        committedTruncationPoint,
-        retainedSequence,
-        isDeleted,
-        segments,
-        opening,
-        Math.max(maxTimestampMillis, timestampMillis),
-        history);
+    return withMaxTimestampMillis(Math.max(maxTimestampMillis, timestampMillis));
   }
 
   /**
@@ -191,64 +184,40 @@ public record MetadataEntry(
     newSegments.add(
         Segment.createOpen(
             epoch, previous.ordinal() + 1, previous.ownerId(), partition, endSequence));
-    return replace(truncationPoint, committedTruncationPoint, false, newSegments);
+    return withSegments(List.copyOf(newSegments));
   }
 
   /** R14: raises the truncation point to {@code sequence}, if that is higher. */
   public MetadataEntry truncateBelow(long sequence) {
-    return replace(
-        Math.max(truncationPoint, sequence), committedTruncationPoint, isDeleted, segments);
+    return withTruncationPoint(Math.max(truncationPoint, sequence));
   }
 
   /** R26: raises the retained sequence to {@code sequence}, but not above the truncation point. */
   public MetadataEntry releaseBelow(long sequence) {
-    return new MetadataEntry(
-        epoch,
-        epochStartSequence,
-        truncationPoint,
-        committedTruncationPoint,
-        Math.max(retainedSequence, Math.min(sequence, truncationPoint)),
-        isDeleted,
-        segments,
-        opening,
-        maxTimestampMillis,
-        history);
+    return withRetainedSequence(Math.max(retainedSequence, Math.min(sequence, truncationPoint)));
   }
 
   /** R14: closes the open segment at {@code endSequence}, and truncates and releases everything. */
   public MetadataEntry deleteLog(long endSequence) {
-    return replace(endSequence, committedTruncationPoint, true, closeSegments(endSequence, epoch))
+    return withSegments(List.copyOf(closeSegments(endSequence, epoch)))
+        .withIsDeleted(true)
+        .withTruncationPoint(endSequence)
         .releaseBelow(endSequence);
   }
 
   /** Records that a truncation point of {@code sequence} is known to be committed. */
   public MetadataEntry confirmTruncation(long sequence) {
-    return replace(
-        Math.max(truncationPoint, sequence),
-        Math.max(committedTruncationPoint, sequence),
-        isDeleted,
-        segments);
+    return truncateBelow(sequence)
+        .withCommittedTruncationPoint(Math.max(committedTruncationPoint, sequence));
   }
 
   /** Removes the segments that match {@code hasTombstone}. */
   public MetadataEntry removeSegments(Predicate<Segment> hasTombstone) {
-    List<Segment> remaining = new ArrayList<>(segments);
-    remaining.removeIf(hasTombstone);
-    return replace(truncationPoint, committedTruncationPoint, isDeleted, remaining);
+    return withSegments(segments.stream().filter(hasTombstone.negate()).toList());
   }
 
   private MetadataEntry replaceHistory(List<Segment> newSegments, EpochHistory newHistory) {
-    return new MetadataEntry(
-        epoch,
-        epochStartSequence,
-        truncationPoint,
-        committedTruncationPoint,
-        retainedSequence,
-        isDeleted,
-        List.copyOf(newSegments),
-        opening,
-        maxTimestampMillis,
-        newHistory);
+    return withSegments(List.copyOf(newSegments)).withHistory(newHistory);
   }
 
   private List<Segment> closeSegments(long endSequence, long closingEpoch) {
@@ -258,23 +227,5 @@ public record MetadataEntry(
       closed.set(closed.size() - 1, openSegment.close(endSequence, closingEpoch));
     }
     return closed;
-  }
-
-  private MetadataEntry replace(
-      long newTruncationPoint,
-      long newCommittedPoint,
-      boolean newIsDeleted,
-      List<Segment> newSegments) {
-    return new MetadataEntry(
-        epoch,
-        epochStartSequence,
-        newTruncationPoint,
-        newCommittedPoint,
-        retainedSequence,
-        newIsDeleted,
-        List.copyOf(newSegments),
-        opening,
-        maxTimestampMillis,
-        history);
   }
 }

@@ -92,7 +92,7 @@ public final class MetadataEntryCodec {
             && content.segments().stream().allMatch(Segment::isClosed)
             && content
                 .createReference(archive.epoch(), archive.ordinal())
-                .withExpiry(archive.expirySeconds())
+                .withExpirySeconds(archive.expirySeconds())
                 .equals(archive),
         "an archive differs from its reference");
     return content;

@@ -149,14 +149,9 @@ public final class NodeConfigLoader {
           "storage.capacity", "must be at least " + Units.formatByteSize(MIN_CAPACITY_BYTES));
     }
     StoreSettings defaults = StoreSettings.createDefault(capacityBytes);
-    return new StoreSettings(
-        capacityBytes,
-        defaults.fileBytes(),
-        readByteSize("storage.cacheSize", defaults.cacheBytes()),
-        defaults.checkpointBytes(),
-        defaults.checkpointInterval(),
-        defaults.indexFanout(),
-        readDuration("storage.scrubInterval", defaults.scrubInterval()));
+    return defaults
+        .withCacheBytes(readByteSize("storage.cacheSize", defaults.cacheBytes()))
+        .withScrubInterval(readDuration("storage.scrubInterval", defaults.scrubInterval()));
   }
 
   private AuditLog.Settings readAudit(Path dataDirectory, StoreSettings store) {

@@ -73,7 +73,17 @@ public final class NodeStartup {
   private boolean hasLoggedOutage;
   private boolean isStopped;
 
-  private NodeStartup(
+  /**
+   * Prepares the start of the node whose disk is {@code store}.
+   *
+   * @param whenDurable runs a task once all writes so far are durable
+   * @param expectedZone the zone of this machine, if the configuration states it
+   * @param onFatalError called at most once, with a {@link ClusterOperationException} if the start
+   *     is refused, a {@link NodeSupersededException} if the node is removed or started elsewhere,
+   *     or a {@link NodeRestartException}
+   * @param onStarted called when the node may serve
+   */
+  public NodeStartup(
       EventLoop loop,
       Network network,
       LogStore store,
@@ -103,39 +113,9 @@ public final class NodeStartup {
   /**
    * Starts the sequence, which waits for as long as the metadata store is unreachable, empty or
    * older than the disk.
-   *
-   * @param whenDurable runs a task once all writes so far are durable
-   * @param expectedZone the zone of this machine, if the configuration states it
-   * @param onFatalError called at most once, with a {@link ClusterOperationException} if the start
-   *     is refused, a {@link NodeSupersededException} if the node is removed or started elsewhere,
-   *     or a {@link NodeRestartException}
-   * @param onStarted called when the node may serve
    */
-  public static NodeStartup start(
-      EventLoop loop,
-      Network network,
-      LogStore store,
-      Consumer<Runnable> whenDurable,
-      MetadataStore metadataStore,
-      KeptCopies keptCopies,
-      String advertisedAddress,
-      @Nullable String expectedZone,
-      Consumer<Throwable> onFatalError,
-      Consumer<ClusterStateStore> onStarted) {
-    var startup =
-        new NodeStartup(
-            loop,
-            network,
-            store,
-            whenDurable,
-            metadataStore,
-            keptCopies,
-            advertisedAddress,
-            expectedZone,
-            onFatalError,
-            onStarted);
-    startup.readMetadata();
-    return startup;
+  public void start() {
+    readMetadata();
   }
 
   /**

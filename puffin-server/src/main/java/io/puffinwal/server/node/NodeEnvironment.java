@@ -2,7 +2,6 @@ package io.puffinwal.server.node;
 
 import io.puffinwal.runtime.EventLoop;
 import io.puffinwal.runtime.Network;
-import io.puffinwal.runtime.transport.NettyRuntime;
 import io.puffinwal.server.access.AccessPolicy;
 import io.puffinwal.server.lifecycle.KeptCopies;
 import io.puffinwal.server.metadata.MetadataStore;
@@ -24,25 +23,4 @@ public record NodeEnvironment(
     AccessPolicy accessPolicy,
     NodeSettings settings,
     NodeMetrics metrics,
-    Consumer<Throwable> onFatalError) {
-  /** Returns the environment of a node whose thread and sockets are those of {@code runtime}. */
-  public static NodeEnvironment createOnRuntime(
-      NettyRuntime runtime,
-      LogStore store,
-      MetadataStore metadataStore,
-      KeptCopies keptCopies,
-      AccessPolicy accessPolicy,
-      NodeSettings settings,
-      NodeMetrics metrics) {
-    return new NodeEnvironment(
-        runtime,
-        runtime,
-        store,
-        metadataStore,
-        keptCopies,
-        accessPolicy,
-        settings,
-        metrics,
-        runtime::reportFatalError);
-  }
-}
+    Consumer<Throwable> onFatalError) {}

@@ -1,8 +1,6 @@
 package io.puffinwal.server.node;
 
-import io.puffinwal.protocol.message.Failure;
 import io.puffinwal.protocol.message.IdentifyPeer;
-import io.puffinwal.protocol.message.Message;
 import io.puffinwal.protocol.message.MessageType;
 import io.puffinwal.protocol.message.SecurityFindings;
 import io.puffinwal.protocol.message.TrafficClass;
@@ -45,7 +43,6 @@ import io.puffinwal.server.usage.UsageService;
 import io.puffinwal.storage.LogStore;
 import io.puffinwal.storage.StoredLog;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -77,7 +74,7 @@ public final class StorageNode {
   private final NodeEnvironment environment;
   private final SessionLimits sessionLimits;
   private final DurabilityQueue durability;
-  private @Nullable NodeStartup startup;
+  private final NodeStartup startup;
   private @Nullable Services services;
   private BooleanSupplier isActiveController = () -> false;
   private Supplier<SecurityFindings> securityFindings = () -> SecurityFindings.NONE;
@@ -97,13 +94,8 @@ public final class StorageNode {
     accessPolicy = environment.accessPolicy();
     durability =
         new DurabilityQueue(environment.loop(), environment.store(), environment.metrics());
-  }
-
-  /** Verifies the disk against the metadata store (R20), then serves and joins its partitions. */
-  public void start() {
-    environment.store().setListener(new StoreListener());
     startup =
-        NodeStartup.start(
+        new NodeStartup(
             environment.loop(),
             environment.network(),
             environment.store(),
@@ -114,6 +106,12 @@ public final class StorageNode {
             environment.settings().zone(),
             environment.onFatalError(),
             this::startServices);
+  }
+
+  /** Verifies the disk against the metadata store (R20), then serves and joins its partitions. */
+  public void start() {
+    environment.store().setListener(new StoreListener());
+    startup.start();
   }
 
   /**
@@ -135,11 +133,7 @@ public final class StorageNode {
 
   /** Records the final disk mark, then calls {@code onStopped}. Close the connections first. */
   public void stop(Runnable onStopped) {
-    if (startup == null) {
-      onStopped.run();
-    } else {
-      startup.stop(onStopped);
-    }
+    startup.stop(onStopped);
   }
 
   /** Sets the source of the findings about certificates and ACLs that health checks receive. */
@@ -174,18 +168,8 @@ public final class StorageNode {
     if (services != null) {
       return services.sessions.acceptConnection(connection, audit);
     }
-    if (startup != null) {
-      return new StartupSession(environment.loop(), () -> accessPolicy, startup, connection, audit);
-    }
-    connection.send(0, Failure.ofUnavailable("the node is starting"));
-    connection.close();
-    return new ConnectionListener() {
-      @Override
-      public void handleMessage(long requestId, Message message) {}
 
-      @Override
-      public void handleClose(String cause) {}
-    };
+    return new StartupSession(environment.loop(), () -> accessPolicy, startup, connection, audit);
   }
 
   /** Returns true once the node serves and has joined every partition that is assigned to it. */
@@ -247,7 +231,7 @@ public final class StorageNode {
     SessionManager sessions =
         new SessionManager(
             loop, table.getNodeId(), cluster, accessPolicy, dispatcher, budget, this::isOverloaded);
-    Objects.requireNonNull(startup).startStateExchange(dispatcher, peers);
+    startup.startStateExchange(dispatcher, peers);
     new ReplicaService(context).registerHandlers(dispatcher);
     for (MessageType type :
         List.of(MessageType.SEAL, MessageType.APPEND, MessageType.TRIM, MessageType.DELETE)) {

@@ -78,8 +78,6 @@ public final class NodeServer implements AutoCloseable {
         ProcessBudget.divideResources(
             ProcessResources.readLimits(), config.store(), config.cacheBytes());
     runtime = NettyRuntime.start("puffin-node", config.tls(), this::handleFatalError);
-    // With fewer than four cores, a further thread only competes with the loop and the journal.
-
   }
 
   /**
@@ -159,14 +157,16 @@ public final class NodeServer implements AutoCloseable {
     var keptCopies = new KeptDirectories(config.dataDirectory(), runtime);
     StorageNode node =
         new StorageNode(
-            NodeEnvironment.createOnRuntime(
+            new NodeEnvironment(
+                runtime,
                 runtime,
                 store,
                 metadataStore,
                 keptCopies,
                 createAccessPolicy(config.accessRules()),
                 config.node(),
-                metrics),
+                metrics,
+                runtime::reportFatalError),
             budget.sessions());
     node.setAuditLog(auditLog::recordEntry);
     // Binding first keeps a process that cannot serve from superseding one that does.

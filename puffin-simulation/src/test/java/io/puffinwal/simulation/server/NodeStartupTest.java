@@ -85,7 +85,7 @@ class NodeStartupTest extends MetadataFixture {
 
     void start() {
       startup =
-          NodeStartup.start(
+          new NodeStartup(
               loop,
               network.createEndpoint(loop),
               store,
@@ -96,6 +96,7 @@ class NodeStartupTest extends MetadataFixture {
               zone,
               error -> fatalError = error,
               started -> stateStore = started);
+      startup.start();
     }
   }
 
