@@ -21,6 +21,8 @@ class ImportIT {
       var gap = runner.runCommand("log import " + file, "");
       gap.assertExitCode(1);
       assertThat(gap.stderr()).contains("record 3", "expectedSequence=2");
+      assertThat(runner.runCommand("log import /dev/null").assertExitCode(1).stderr())
+          .contains("not a regular file");
       assertThat(runner.runSuccessfully("log list").stdout()).doesNotContain("empty");
 
       // An interrupted import, and two repetitions. The file has a BOM and CRLF line ends.

@@ -145,6 +145,15 @@ public interface LogWriter extends AutoCloseable {
    */
   CompletableFuture<Void> waitForCapacity(int payloadBytes);
 
+  /**
+   * Returns this writer's latency and queue depth. Performs no I/O.
+   *
+   * @throws UnsupportedOperationException only in an application's own implementation
+   */
+  default WriterMetrics getMetrics() {
+    throw createUnsupportedException("getMetrics");
+  }
+
   /** Returns true while pending appends cannot commit because the log's replicas have no space. */
   boolean isStorageFull();
 

@@ -12,6 +12,7 @@ import io.puffinwal.console.ClientOptions;
 import io.puffinwal.console.CommandException;
 import io.puffinwal.console.ExitCodes;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -42,6 +43,11 @@ final class ImportCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
+    if (!Files.isRegularFile(path)) {
+      throw new CommandException(
+          "%s is not a regular file. The import reads its input twice, so it cannot use a pipe."
+              .formatted(path));
+    }
     Map<String, Range> ranges = ExportFile.readRanges(path);
     Map<String, Long> firstSequences = new HashMap<>();
     ranges.forEach((name, range) -> firstSequences.put(name, range.start()));

@@ -12,6 +12,7 @@ import picocli.CommandLine.Command;
       ReadCommand.class,
       ListCommand.class,
       TopCommand.class,
+      SlowCommand.class,
       DescribeCommand.class,
       RecoverCommand.class,
       ResolveCommand.class,

@@ -88,6 +88,9 @@ public enum MessageType {
   SEGMENT_USAGE_PAGE(47, Right.NONE),
   MEASURE_SEGMENTS(48, Right.PEER),
   MEASURE_SEGMENTS_RESPONSE(49, Right.NONE),
+  LIST_SLOW_LOGS(130, Right.CONNECT),
+  /** Also the request in which a writer answers a node. */
+  SLOW_LOGS(131, Right.WRITE_ANY),
   ;
 
   /** What the sender of a message to a node must be allowed to do. */

@@ -7,6 +7,7 @@ import io.puffinwal.protocol.message.Failure;
 import io.puffinwal.protocol.message.GetClusterState;
 import io.puffinwal.protocol.message.GetNodeReport;
 import io.puffinwal.protocol.message.Hello;
+import io.puffinwal.protocol.message.ListSlowLogs;
 import io.puffinwal.protocol.message.Message;
 import io.puffinwal.protocol.message.NodeReport;
 import io.puffinwal.protocol.message.RaiseFeatureLevel;
@@ -21,7 +22,9 @@ import io.puffinwal.runtime.rpc.NodePool;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -102,6 +105,28 @@ public final class AdminClient {
                         prefix,
                         second -> onSuccess.accept(UsageReport.fromSamples(first, second)),
                         onFailure)),
+        onFailure);
+  }
+
+  /** Yields each node's response to {@link ListSlowLogs}, which may be a failure. */
+  public void listSlowLogs(Consumer<Map<String, Message>> onSuccess, Consumer<Failure> onFailure) {
+    fetchState(
+        state -> {
+          Map<String, Message> responses = new TreeMap<>();
+          for (String nodeId : state.nodes().keySet()) {
+            getPool()
+                .getChannel(nodeId, TrafficClass.CONTROL)
+                .request(
+                    new ListSlowLogs(),
+                    CHANGE_TIMEOUT,
+                    response -> {
+                      responses.put(nodeId, response);
+                      if (responses.size() == state.nodes().size()) {
+                        onSuccess.accept(responses);
+                      }
+                    });
+          }
+        },
         onFailure);
   }
 

@@ -4,6 +4,7 @@ import io.puffinwal.protocol.cluster.ClusterState;
 import io.puffinwal.protocol.cluster.NodeInfo;
 import io.puffinwal.protocol.message.ChangeNode;
 import io.puffinwal.protocol.message.Failure;
+import io.puffinwal.protocol.message.Message;
 import io.puffinwal.runtime.Backoff;
 import io.puffinwal.runtime.EventLoop;
 import io.puffinwal.runtime.Network;
@@ -12,6 +13,7 @@ import io.puffinwal.server.metadata.ClusterOperationException;
 import io.puffinwal.server.metadata.MetadataStore;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
@@ -60,6 +62,11 @@ public final class ClusterAdmin implements AutoCloseable {
     return execute(
         (onSuccess, onFailure) -> client.measureUsage(prefix, interval, onSuccess, onFailure),
         false);
+  }
+
+  /** See {@link AdminClient#listSlowLogs}. */
+  public Map<String, Message> listSlowLogs() {
+    return execute(client::listSlowLogs, false);
   }
 
   /** Registers a node. It receives partitions once it has been formatted and started. */

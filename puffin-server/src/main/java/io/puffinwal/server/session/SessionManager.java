@@ -96,6 +96,7 @@ public final class SessionManager {
         (session, requestId, request) ->
             session.respond(
                 requestId, cluster.getConfirmedState().describeChanges((GetClusterDelta) request)));
+    new SlowLogService(loop, sessions).registerHandlers(dispatcher);
     cluster.addListener(state -> closeOlderSessions(state.featureLevel()));
     cluster.getConfirmedState().addListener(this::announceToWriters);
   }

@@ -8,6 +8,7 @@ import io.puffinwal.client.LogWriter;
 import io.puffinwal.client.PuffinException;
 import io.puffinwal.client.QueueFullException;
 import io.puffinwal.client.StorageFullException;
+import io.puffinwal.client.WriterMetrics;
 import io.puffinwal.client.internal.cluster.ClientSettings;
 import io.puffinwal.client.internal.quorum.LeaseGroup;
 import io.puffinwal.protocol.Limits;
@@ -15,6 +16,7 @@ import io.puffinwal.protocol.LogName;
 import io.puffinwal.protocol.RecordBatch;
 import io.puffinwal.protocol.cluster.TombstoneGenerations;
 import io.puffinwal.protocol.message.BindSlots;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Optional;
@@ -89,6 +91,7 @@ public final class AppendQueue implements Frame.Source {
     maxInFlightCount = Math.min(maxPendingCount, settings.maxInFlightAppendsPerLog());
     commits =
         new CommitQueue(
+            context.cluster().getLoop(),
             context.budget(),
             context.cluster().getCounters(),
             name,
@@ -125,6 +128,7 @@ public final class AppendQueue implements Frame.Source {
         sequence = addToBacklog(buffer, offset, length, timestampMillis, crc, callback);
       }
       lastTimestampMillis = timestampMillis;
+      commits.offerSample(sequence);
     }
     FlushTrigger trigger = context.trigger();
     trigger.handleAppend();
@@ -174,6 +178,21 @@ public final class AppendQueue implements Frame.Source {
   /** Thread-safe. */
   public synchronized boolean isStorageFull() {
     return isStorageFull;
+  }
+
+  public LogName getName() {
+    return commits.getName();
+  }
+
+  /** Thread-safe. */
+  public synchronized WriterMetrics getMetrics() {
+    long pendingCount = countPendingAppends();
+    return stopCause != null
+        ? new WriterMetrics(Duration.ZERO, 0, 0)
+        : new WriterMetrics(
+            Duration.ofNanos(commits.getLatencyNanos(pendingCount > 0)),
+            pendingCount,
+            getPendingBytes());
   }
 
   /** Returns what an append would throw while {@link #isStorageFull}. Thread-safe. */

@@ -4,9 +4,12 @@ import io.puffinwal.client.AppendCallback;
 import io.puffinwal.client.AppendRejectedException;
 import io.puffinwal.client.OutcomeUnknownException;
 import io.puffinwal.client.PuffinException;
+import io.puffinwal.client.WriterMetrics;
 import io.puffinwal.client.internal.cluster.ApplicationCalls;
 import io.puffinwal.client.internal.cluster.Counters;
 import io.puffinwal.protocol.LogName;
+import io.puffinwal.runtime.EventLoop;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.PriorityQueue;
 import java.util.concurrent.atomic.AtomicLongFieldUpdater;
@@ -26,11 +29,14 @@ final class CommitQueue {
   private static final AtomicLongFieldUpdater<CommitQueue> RELEASED_PAYLOAD_BYTES =
       AtomicLongFieldUpdater.newUpdater(CommitQueue.class, "releasedPayloadBytes");
 
+  private static final long LATENCY_WINDOW_NANOS = Duration.ofSeconds(10).toNanos();
+
   private record CommitWaiter(long endSequence, Consumer<@Nullable PuffinException> callback) {}
 
   /** The size of the timestamp after each payload, or 0. */
   int timestampBytes;
 
+  private final EventLoop loop;
   private final LogName name;
   private final MemoryBudget budget;
   private final Counters counters;
@@ -39,12 +45,26 @@ final class CommitQueue {
   private volatile long committedEnd;
   private volatile long releasedPayloadBytes;
 
+  /** The append whose latency is being measured, unless it is committed. */
+  private volatile long sampleSequence = -1;
+
+  // Published by sampleSequence and committedEnd. The first is when the sample started or ended.
+  private long sampleNanos;
+  private long maxLatencyNanos;
+  private long maxLatencyEndNanos;
+
   private boolean isObserved;
   private @Nullable PriorityQueue<CommitWaiter> waiters;
   private @Nullable PuffinException firstFailure;
 
   CommitQueue(
-      MemoryBudget budget, Counters counters, LogName name, long startSequence, Runnable observer) {
+      EventLoop loop,
+      MemoryBudget budget,
+      Counters counters,
+      LogName name,
+      long startSequence,
+      Runnable observer) {
+    this.loop = loop;
     this.name = name;
     this.observer = observer;
     this.budget = budget;
@@ -66,6 +86,32 @@ final class CommitQueue {
     return releasedPayloadBytes;
   }
 
+  /** Measures an accepted append unless an earlier one is. Needs the append queue's lock. */
+  void offerSample(long sequence) {
+    if (sampleSequence < committedEnd) {
+      sampleNanos = loop.getNanoTime();
+      sampleSequence = sequence;
+    }
+  }
+
+  /** Implements {@link WriterMetrics#latency}. Needs the append queue's lock. */
+  long getLatencyNanos(boolean hasPendingAppends) {
+    long nowNanos = loop.getNanoTime();
+    return Math.max(
+        hasPendingAppends ? nowNanos - sampleNanos : 0,
+        nowNanos - maxLatencyEndNanos < LATENCY_WINDOW_NANOS ? maxLatencyNanos : 0);
+  }
+
+  private void finishSample() {
+    long nowNanos = loop.getNanoTime();
+    if (nowNanos - sampleNanos >= maxLatencyNanos
+        || nowNanos - maxLatencyEndNanos >= LATENCY_WINDOW_NANOS) {
+      maxLatencyNanos = nowNanos - sampleNanos;
+      maxLatencyEndNanos = nowNanos;
+    }
+    sampleNanos = nowNanos;
+  }
+
   /** Runs the observer after the next commit. */
   void observeNextCommit() {
     isObserved = true;
@@ -74,6 +120,9 @@ final class CommitQueue {
   /** Commits the oldest pending append. The caller then calls {@link #notifyObservers}. */
   void commitRecord(int payloadBytes, AppendCallback callback) {
     long sequence = committedEnd;
+    if (sequence == sampleSequence) {
+      finishSample();
+    }
     COMMITTED_END.lazySet(this, sequence + 1);
     counters.add(Counters.Name.COMMITTED_APPENDS, 1);
     counters.add(Counters.Name.COMMITTED_PAYLOAD_BYTES, payloadBytes);

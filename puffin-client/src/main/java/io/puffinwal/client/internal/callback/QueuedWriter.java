@@ -8,6 +8,7 @@ import io.puffinwal.client.PuffinException;
 import io.puffinwal.client.QueueFullException;
 import io.puffinwal.client.RecordIterator;
 import io.puffinwal.client.StorageFullException;
+import io.puffinwal.client.WriterMetrics;
 import io.puffinwal.client.internal.cluster.AppendFuture;
 import java.time.Duration;
 import java.util.List;
@@ -108,6 +109,11 @@ final class QueuedWriter implements LogWriter {
   @Override
   public CompletableFuture<Void> waitForCapacity(int payloadBytes) {
     return queue.wrapFuture(writer.waitForCapacity(payloadBytes));
+  }
+
+  @Override
+  public WriterMetrics getMetrics() {
+    return writer.getMetrics();
   }
 
   @Override

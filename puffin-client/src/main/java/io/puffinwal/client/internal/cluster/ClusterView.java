@@ -18,6 +18,7 @@ import io.puffinwal.protocol.message.FrameAck;
 import io.puffinwal.protocol.message.GetClusterDelta;
 import io.puffinwal.protocol.message.Hello;
 import io.puffinwal.protocol.message.IdentifyClient;
+import io.puffinwal.protocol.message.ListSlowLogs;
 import io.puffinwal.protocol.message.Message;
 import io.puffinwal.protocol.message.Ping;
 import io.puffinwal.protocol.message.StateNotice;
@@ -82,6 +83,7 @@ public final class ClusterView implements ChannelListener {
   private final List<Scope> newlyWaitingScopes = new ArrayList<>();
 
   private BiConsumer<NodeChannel, FrameAck> frameAckHandler = (channel, ack) -> {};
+  private Consumer<NodeChannel> slowLogsHandler = channel -> {};
   private EventLoop.@Nullable Timer ticker;
   private @Nullable EndpointProbe endpointProbe;
   private volatile @Nullable ClusterState state;
@@ -241,6 +243,10 @@ public final class ClusterView implements ChannelListener {
     frameAckHandler = handler;
   }
 
+  public void setSlowLogsHandler(Consumer<NodeChannel> handler) {
+    slowLogsHandler = handler;
+  }
+
   /** Returns a channel that is valid until the next state change. */
   public NodeChannel getChannel(String nodeId, TrafficClass trafficClass) {
     return requireNonNull(pool).getChannel(nodeId, trafficClass);
@@ -293,6 +299,8 @@ public final class ClusterView implements ChannelListener {
       streams.dispatch(channel, streamId, message);
     } else if (message instanceof FrameAck ack) {
       frameAckHandler.accept(channel, ack);
+    } else if (message instanceof ListSlowLogs) {
+      slowLogsHandler.accept(channel);
     } else if (message instanceof StateNotice notice && notice.version() > getState().version()) {
       newerVersionByNodeId.put(channel.getNodeId(), notice.version());
       fetchState();

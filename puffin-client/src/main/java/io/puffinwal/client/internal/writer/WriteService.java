@@ -69,6 +69,7 @@ public final class WriteService implements Watcher {
             new LinkedHashMap<>(),
             placement,
             new HashSet<>());
+    cluster.setSlowLogsHandler(new SlowLogReporter(cluster.getLoop(), logs)::handleRequest);
     cluster.addWatcher(this);
   }
 

@@ -10,6 +10,7 @@ import io.puffinwal.client.LogWriter;
 import io.puffinwal.client.PuffinException;
 import io.puffinwal.client.RecordIterator;
 import io.puffinwal.client.StorageFullException;
+import io.puffinwal.client.WriterMetrics;
 import io.puffinwal.client.internal.append.AppendQueue;
 import io.puffinwal.client.internal.cluster.AppendFuture;
 import io.puffinwal.client.internal.cluster.ClientFuture;
@@ -160,6 +161,11 @@ public final class WriterHandle implements LogWriter {
         .submit(
             future -> queue.waitForCapacity(payloadBytes, future),
             (future, cause) -> future.complete(null));
+  }
+
+  @Override
+  public WriterMetrics getMetrics() {
+    return queue.getMetrics();
   }
 
   @Override
