@@ -7,7 +7,7 @@ import io.puffinwal.client.PuffinClient;
 import org.HdrHistogram.Histogram;
 import org.HdrHistogram.SynchronizedHistogram;
 
-// The clients of run-consumers.
+// The clients of consumers.py.
 //   write LOG_COUNT RECORD_BYTES RATE SECONDS SKEW START_DELAY_SECONDS
 //   follow LOG_COUNT RECORD_BYTES PAUSE_SECONDS
 // The follower verifies and commits every record. An empty record ends a log.

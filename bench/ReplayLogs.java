@@ -3,7 +3,7 @@ import io.puffinwal.client.LogRecord;
 import io.puffinwal.client.LogWriter;
 import io.puffinwal.client.PuffinClient;
 
-// The client of run-reads.
+// The client of reads.py.
 //   write LOG_COUNT RECORD_BYTES RECORD_COUNT SKEW    interleaves records; a SKEW of 1 is uniform
 //   resume LOG_COUNT RECORD_BYTES SKEW                fills the nodes, and truncates the largest log
 //   replay|tail LOG_COUNT RECORD_BYTES CLIENT_COUNT   reads all logs at once from zone a

@@ -1,5 +1,5 @@
 // Measures append latency while stopped consumers hold every log's truncated records.
-// See bench/run-consumers --stopped.
+// See bench/run-scenario consumers --stopped.
 import io.puffinwal.client.LogPage;
 import io.puffinwal.client.LogWriter;
 import io.puffinwal.client.PuffinClient;

@@ -39,7 +39,7 @@ void main(String[] args) throws Exception {
           });
     }
     while (System.nanoTime() < endNanos) {
-      Thread.sleep(10_000);
+      TimeUnit.NANOSECONDS.sleep(Math.min(10_000_000_000L, endNanos - System.nanoTime()));
       IO.println("seconds=" + (System.nanoTime() - startNanos) / 1_000_000_000L + " " + counts);
     }
     System.exit(0);

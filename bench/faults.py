@@ -1,29 +1,47 @@
-"""Fault schedules for run-summary and run-machine."""
+"""The faults of all benchmark scripts, and their schedule.
+
+A fault is an action and a target. `puffin verify faults` joins the same two in one name: KILL_ZONE
+is kill:a here, and STOP_NODE is stop:a1.
+"""
 
 import argparse
+import math
+import random
 import re
 import signal
 import subprocess
 import threading
 import time
 from collections.abc import Iterable
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 
 import connections
 
-SIGNALS = {"pause": signal.SIGSTOP, "kill": signal.SIGKILL, "restart": signal.SIGTERM}
+SIGNALS = {"pause": signal.SIGSTOP, "kill": signal.SIGKILL, "stop": signal.SIGTERM}
 IO_KINDS = ("slow-disk", "slow-node", "slow-path", "narrow-path")
-KINDS = (*SIGNALS, *IO_KINDS, "external", "add")
+KINDS = (*SIGNALS, *IO_KINDS, "starve", "add", "replace", "external")
 SLOW_DISK_SETTINGS = "50000 0 0 0"
+SECONDS_PATTERN = r"\d+(?:\.\d+)?"
+# Only a script that sees all nodes can select one by its state.
+DYNAMIC_TARGET_PATTERN = r"busiest-[abc]|controller"
+FAULT_PATTERN = (
+    rf"([a-z-]+):([abc]\d*|zookeeper-[abc]|{DYNAMIC_TARGET_PATTERN})"
+    rf"@({SECONDS_PATTERN})(?:\+({SECONDS_PATTERN}))?"
+)
 HELP = (
-    "KIND:TARGET@START+DURATION, in seconds of the measured interval, such as pause:a@20+30. "
-    f"KIND is one of {', '.join(KINDS)}; TARGET is a zone (a) or a node (a1). Repeatable"
+    "KIND:TARGET@START[+DURATION], in seconds of the measured interval, such as pause:a@20+30. "
+    f"KIND is one of {', '.join(KINDS)}. TARGET is a zone (a), a node (a1), zookeeper-a, "
+    "busiest-a or controller. Without DURATION, the fault does not end. Repeatable"
 )
 
 
 class Processes:
     """The servers and writers on this machine. By default there are none."""
+
+    def resolve_target(self, target: str) -> str:
+        """Returns the node that a dynamic target stands for now, and any other target itself."""
+        return target
 
     def list_pids(self, target: str) -> list[int]:
         return []
@@ -42,6 +60,12 @@ class Processes:
     def restart_servers(self, target: str) -> None:
         """Waits until the target's processes have exited, then starts them."""
 
+    def replace_servers(self, target: str) -> None:
+        """For each of the target's nodes, adds a new one and decommissions the old one."""
+
+    def observe_failure(self, target: str) -> None:
+        """Called when a fault starts that lasts long enough for a substitution."""
+
 
 @dataclass(frozen=True)
 class Fault:
@@ -50,27 +74,45 @@ class Fault:
     start_second: float
     end_second: float
 
+    @property
+    def is_long(self) -> bool:
+        return self.end_second - self.start_second >= 2
+
 
 def parse_fault(text: str) -> Fault:
-    match = re.fullmatch(r"([a-z-]+):([abc]\d*)@(\d+(?:\.\d+)?)\+(\d+(?:\.\d+)?)", text)
+    # "restart" is the documented name of a stop that ends.
+    match = re.fullmatch(FAULT_PATTERN, re.sub(r"^restart:", "stop:", text))
     if not match or match[1] not in KINDS:
         raise argparse.ArgumentTypeError(f"'{text}' is not {HELP}")
-    return Fault(match[1], match[2], float(match[3]), float(match[3]) + float(match[4]))
+    start_second = float(match[3])
+    return Fault(match[1], match[2], start_second, start_second + float(match[4] or math.inf))
 
 
 def validate_faults(
-    parser: argparse.ArgumentParser, faults: Iterable[Fault], nodes_per_zone: int
+    parser: argparse.ArgumentParser,
+    faults: Iterable[Fault],
+    nodes_per_zone: int,
+    is_one_machine: bool = False,
 ) -> None:
     for fault in faults:
-        if not 1 <= int(fault.target[1:] or 1) <= nodes_per_zone:
+        node_number = re.fullmatch(r"[abc](\d+)", fault.target)
+        if node_number and not 1 <= int(node_number[1]) <= nodes_per_zone:
             parser.error(f"--fault names node {fault.target}; a zone has {nodes_per_zone} nodes")
+        is_endless = math.isinf(fault.end_second)
+        if is_endless and fault.kind in ("stop", "starve"):
+            parser.error(f"--fault {fault.kind} needs a duration")
+        is_dynamic = re.fullmatch(DYNAMIC_TARGET_PATTERN, fault.target)
+        if not is_one_machine and (is_dynamic or is_endless or fault.kind == "replace"):
+            parser.error("on several machines, --fault needs a fixed target and a duration, "
+                         "and cannot replace a node")
+        if is_one_machine and fault.kind == "add":
+            parser.error("--fault add needs bench/run-machine")
 
 
 def list_phase_starts(faults: Iterable[Fault]) -> list[int]:
-    """Returns the seconds at which a fault of at least 2 s starts or ends."""
-    long_faults = [fault for fault in faults if fault.end_second - fault.start_second >= 2]
-    seconds = [(fault.start_second, fault.end_second) for fault in long_faults]
-    return sorted({int(second) for pair in seconds for second in pair})
+    """Returns the seconds at which a long fault starts or ends."""
+    seconds = [(fault.start_second, fault.end_second) for fault in faults if fault.is_long]
+    return sorted({int(second) for pair in seconds for second in pair if math.isfinite(second)})
 
 
 def list_zone_outages(faults: Iterable[Fault]) -> list[list[int]]:
@@ -78,7 +120,7 @@ def list_zone_outages(faults: Iterable[Fault]) -> list[list[int]]:
     return [
         ["abc".index(fault.target), int(fault.start_second), int(fault.end_second)]
         for fault in faults
-        if len(fault.target) == 1 and fault.kind not in IO_KINDS
+        if len(fault.target) == 1 and fault.kind in (*SIGNALS, "external")
     ]
 
 
@@ -116,14 +158,34 @@ def plan_io_fault(fault: Fault, processes: Processes, start_time: float) -> dict
     return dict.fromkeys(pids if fault.kind == "slow-node" else [busiest_pid], settings)
 
 
+def starve_processes(fault: Fault, processes: Processes, start_time: float) -> None:
+    """Pauses the target for a third of the time, in random slices of 10 to 50 ms."""
+    generator = random.Random(fault.target)
+    while time.time() < start_time + fault.end_second:
+        processes.send_signal(fault.target, signal.SIGSTOP)
+        time.sleep(generator.uniform(0.01, 0.05))
+        processes.send_signal(fault.target, signal.SIGCONT)
+        time.sleep(generator.uniform(0.02, 0.1))
+
+
 def run_fault(fault: Fault, processes: Processes, start_time: float, directory: Path) -> None:
-    """Blocks until the fault has ended. directory is that of create_environment."""
+    """Blocks until the fault has ended, if it does. directory is that of create_environment."""
+    sleep_until(start_time + fault.start_second - 1)
+    fault = replace(fault, target=processes.resolve_target(fault.target))
     settings_by_pid = plan_io_fault(fault, processes, start_time) if fault.kind in IO_KINDS else {}
     sleep_until(start_time + fault.start_second)
     for pid, settings in settings_by_pid.items():
         (directory / str(pid)).write_text(settings)
     if fault.kind in SIGNALS:
         processes.send_signal(fault.target, SIGNALS[fault.kind])
+    if fault.kind == "replace":
+        processes.replace_servers(fault.target)
+    elif fault.is_long:
+        processes.observe_failure(fault.target)
+    if fault.kind == "starve":
+        starve_processes(fault, processes, start_time)
+    if math.isinf(fault.end_second):
+        return
     sleep_until(start_time + fault.end_second)
     for pid in settings_by_pid:
         (directory / str(pid)).unlink()

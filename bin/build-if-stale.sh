@@ -1,3 +1,4 @@
+# shellcheck shell=bash disable=SC2154 # The caller sets home, lib and module.
 # Sourced by the launchers in a checkout.
 # Rebuilds $lib, the jars of $module, if a source file is newer than it.
 

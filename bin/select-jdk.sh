@@ -1,3 +1,4 @@
+# shellcheck shell=bash
 # Sourced by the scripts in this directory. Exports JAVA_HOME of a JDK 25 or later, or exits.
 
 is_supported_jdk() {

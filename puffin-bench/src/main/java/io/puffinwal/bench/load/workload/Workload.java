@@ -8,7 +8,7 @@ import java.util.List;
 
 /**
  * The contents of a workload file. Field names are the file's keys and initial values are its
- * defaults; docs/benchmarking.md describes each. Not modified once a run has started.
+ * defaults; workloads/reference.yaml describes each. Not modified once a run has started.
  */
 public final class Workload {
   /** The record header plus one word of content derived from it. */

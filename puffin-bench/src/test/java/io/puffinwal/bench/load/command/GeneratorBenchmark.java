@@ -10,7 +10,16 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Spec;
 
-/** Measures the generator alone, with the flags of {@code bench run}. See docs/benchmarking.md. */
+/**
+ * Measures the generator alone, with the flags of {@code bench run}.
+ *
+ * <pre>{@code
+ * mvn -q -Dquick -pl puffin-bench -am test-compile
+ * bin/java-server @conf/jvm/common.options @conf/jvm/server.options \
+ *   -cp puffin-bench/target/test-classes:build/lib/\* \
+ *   io.puffinwal.bench.load.command.GeneratorBenchmark --rate 1200000
+ * }</pre>
+ */
 @Command
 public final class GeneratorBenchmark implements Callable<Integer> {
   @Spec CommandSpec command;

@@ -36,6 +36,17 @@ class WorkloadFileTest {
   }
 
   @Test
+  void referenceFileHasTheDefaults() {
+    Workload reference =
+        WorkloadFile.readWorkload(
+            Path.of(System.getProperty("puffin.home"), "workloads/reference.yaml"));
+    reference.description = "";
+
+    assertThat(WorkloadFile.describeWorkload(reference))
+        .isEqualTo(WorkloadFile.describeWorkload(new Workload()));
+  }
+
+  @Test
   void refusesEndlessFile() {
     assertThatThrownBy(() -> WorkloadFile.readWorkload(Path.of("/dev/zero")))
         .hasMessageContaining("/dev/zero is too large");

@@ -1,22 +1,25 @@
-#!/usr/bin/env python3
 """Measures a node's memory and disk use in a local cluster of three nodes under `puffin bench run`.
 
 Prints one JSON line per sample of node a1, then one per workload. Further flags go to every
 `puffin bench run`. The cluster directory is created under $TMPDIR.
 """
 
-import argparse
 import json
 import os
 import re
 import signal
 import subprocess
-import sys
-import tempfile
 import time
 from pathlib import Path
 
-from local_cluster import HOME, PUFFIN, Cluster, measure_live_heap_bytes, wait_until
+from local_cluster import (
+    HOME,
+    create_parser,
+    measure_live_heap_bytes,
+    require_success,
+    start_cluster,
+    wait_until,
+)
 
 NODE_ID = "a1"
 METRICS = {
@@ -43,7 +46,8 @@ def print_sample(cluster, label, includes_heap):
     node = cluster.nodes[NODE_ID]
     sample = {"sample": label, "loadAverage": round(os.getloadavg()[0])}
     sample |= {key: int(cluster.read_metric(NODE_ID, name) or 0) for key, name in METRICS.items()}
-    disk_usage = subprocess.run(["du", "-sB1", node["dataDirectory"]], stdout=subprocess.PIPE)
+    du_command = ["du", "-sB1", node["dataDirectory"]]
+    disk_usage = subprocess.run(du_command, stdout=subprocess.PIPE, check=False)
     sample["directoryBytes"] = int(disk_usage.stdout.split()[0])
     status = Path(f"/proc/{node['pid']}/status").read_text()
     sample["residentBytes"] = int(re.search(r"VmRSS:\s*(\d+)", status)[1]) << 10
@@ -54,12 +58,10 @@ def print_sample(cluster, label, includes_heap):
 
 def run_workloads(cluster, names, run_flags, interval_seconds, includes_heap):
     """Runs the workloads concurrently, and samples the node until all have ended."""
-    command = [PUFFIN, "bench", "run", "--output", "json", "--keep-logs", *run_flags, "--workload"]
+    command = ["bench", "run", "--output", "json", "--keep-logs", *run_flags, "--workload"]
     writers = [
-        subprocess.Popen(
-            [*command, HOME / f"workloads/endurance/{name}.yaml"],
-            env=cluster.environment,
-            stdout=subprocess.PIPE,
+        cluster.start_command(
+            *command, HOME / f"workloads/endurance/{name}.yaml", stdout=subprocess.PIPE
         )
         for name in names
     ]
@@ -70,7 +72,7 @@ def run_workloads(cluster, names, run_flags, interval_seconds, includes_heap):
             elapsed_seconds += 1
             if elapsed_seconds % interval_seconds == 0:
                 print_sample(cluster, f"{elapsed_seconds}s", includes_heap)
-        for name, writer in zip(names, writers):
+        for name, writer in zip(names, writers, strict=True):
             summary = json.load(writer.stdout)
             result = {"workload": name} | {key: summary.get(key) for key in SUMMARY_KEYS}
             print(json.dumps(result), flush=True)
@@ -108,10 +110,8 @@ def measure_restart(cluster, run_flags):
 
 def measure_deleted_logs(cluster, _):
     print_sample(cluster, "empty", True)
-    java = Path(f"/proc/{cluster.nodes[NODE_ID]['pid']}/exe").resolve()
-    command = [java, "-cp", HOME / "build/lib/*", HOME / "bench/DeleteLogs.java"]
     for start, end in [(0, 300_000), (300_000, 1_000_000)]:
-        subprocess.run([*command, str(start), str(end)], env=cluster.environment, check=True)
+        require_success(cluster.start_client("DeleteLogs.java", start, end))
         # The segments' tombstones expire after three tombstone generations of 30 s.
         time.sleep(100)
         print_sample(cluster, f"{end} logs", True)
@@ -138,24 +138,12 @@ SCENARIOS = {
 }
 
 
-def main():
-    parser = argparse.ArgumentParser(description=__doc__, allow_abbrev=False)
+def run_measurement(arguments: list[str]) -> None:
+    parser = create_parser("endurance", __doc__)
     parser.add_argument("scenario", choices=SCENARIOS)
-    parser.add_argument("--base-port", type=int, default=12000)
     parser.add_argument("--node-capacity")
-    options, run_flags = parser.parse_known_args()
+    options, run_flags = parser.parse_known_args(arguments)
     run_scenario, default_capacity = SCENARIOS[options.scenario]
     capacity = options.node_capacity or default_capacity
-    signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
-    with tempfile.TemporaryDirectory(prefix="puffin-run-endurance.") as directory:
-        cluster = Cluster(Path(directory, "cluster"), options.base_port, capacity, 1)
-        try:
-            cluster.start_processes()
-            run_scenario(cluster, run_flags)
-        finally:
-            cluster.print_node_logs()
-            cluster.stop_processes()
-
-
-if __name__ == "__main__":
-    main()
+    with start_cluster(options, "--node-capacity", capacity) as cluster:
+        run_scenario(cluster, run_flags)

@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """Fills a local cluster of three nodes with interleaved logs, then measures reads under live load.
 
 The phases are `replay` and `tail`, which read the logs at once from one node and verify every byte,
@@ -8,7 +7,6 @@ over the worst 10 s of the phase, or the whole of a shorter one. The cluster dir
 under $TMPDIR.
 """
 
-import argparse
 import json
 import math
 import re
@@ -16,14 +14,12 @@ import shutil
 import signal
 import subprocess
 import sys
-import tempfile
 import time
 from datetime import datetime
 from pathlib import Path
 
-import local_cluster
 import report
-from local_cluster import HOME, Cluster, wait_until
+from local_cluster import create_parser, start_cluster, wait_until
 
 REPAIRED_BYTES = "puffin_repaired_bytes_total"
 
@@ -34,21 +30,14 @@ class Run:
     def __init__(self, cluster, options):
         self.cluster = cluster
         self.options = options
-        self.java = Path(f"/proc/{cluster.nodes['a1']['pid']}/exe").resolve()
         self.result_directory = cluster.directory / "results"
         self.live_start_time = 0.0
 
-    def start_process(self, command, **keywords):
-        environment = self.cluster.environment
-        process = subprocess.Popen(list(map(str, command)), env=environment, **keywords)
-        self.cluster.added_processes.append(process)
-        return process
-
     def start_client(self, mode, log_count, *arguments):
-        command = [self.java, "-Xms2g", "-Xmx2g", "-XX:+UseParallelGC", "-XX:+AlwaysPreTouch"]
-        command += ["--enable-native-access=ALL-UNNAMED", "-cp", self.options.class_path]
-        command += [HOME / "bench/ReplayLogs.java", mode, log_count, self.options.record_bytes]
-        return self.start_process([*command, *arguments], stdout=subprocess.PIPE)
+        return self.cluster.start_client(
+            "ReplayLogs.java", mode, log_count, self.options.record_bytes, *arguments,
+            jvm_options=["-XX:+UseParallelGC", "-XX:+AlwaysPreTouch"], stdout=subprocess.PIPE,
+        )
 
     def write_logs(self):
         options = self.options
@@ -58,12 +47,12 @@ class Run:
         wait_until(self.cluster.is_repaired, 600, 0.2)
 
     def start_live_load(self):
-        command = [local_cluster.PUFFIN, "bench", "run", "--logs", 3334, "--duration", "900s"]
+        command = ["bench", "run", "--logs", 3334, "--duration", "900s"]
         command += ["--rate", self.options.rate, "--warm-up", "6s"]
         command += ["--result-directory", self.result_directory]
         progress_path = self.cluster.directory / "progress.log"
         with open(progress_path, "w") as progress:
-            self.start_process(command, stdout=subprocess.DEVNULL, stderr=progress)
+            self.cluster.start_command(*command, stdout=subprocess.DEVNULL, stderr=progress)
         wait_until(lambda: "\nmeasured" in progress_path.read_text(), poll_seconds=0.2)
         start_text = re.search(r"Measuring for \d+ s from (\S+),", progress_path.read_text())[1]
         self.live_start_time = datetime.fromisoformat(start_text).timestamp()
@@ -102,7 +91,7 @@ class Run:
         cluster = self.cluster
         node = cluster.nodes["b1"]
         cluster.send_signal("b1", signal.SIGKILL)
-        wait_until(lambda: not Path(f"/proc/{node['pid']}/exe").exists())
+        cluster.wait_for_exit("b1")
         shutil.rmtree(node["dataDirectory"])
         cluster.run_command("node", "format", "--config", str(cluster.directory / "b1.yaml"))
         cluster.start_node("b1")
@@ -136,8 +125,8 @@ class Run:
         )
 
 
-def parse_options():
-    parser = argparse.ArgumentParser(description=__doc__, allow_abbrev=False)
+def parse_options(arguments):
+    parser = create_parser("reads", __doc__)
     phases = ["replay", "tail", "repair", "repair-with-replay", "repair-with-tail"]
     phases += ["scrub", "resume"]
     parser.add_argument("phases", nargs="+", choices=phases)
@@ -150,45 +139,33 @@ def parse_options():
     parser.add_argument("--rate", type=int, default=100_000, help="live appends per second")
     parser.add_argument("--cache-size", help="storage.cacheSize of the nodes")
     parser.add_argument("--node-capacity", default="8GiB")
-    parser.add_argument("--base-port", type=int, default=12000)
     parser.add_argument("--timeout", type=int, default=600, help="seconds for a repair or resume")
-    parser.add_argument("--home", type=Path, default=HOME, help="the built version to measure")
-    options = parser.parse_args()
-    library = "lib" if (options.home / "lib").exists() else "build/lib"
-    options.class_path = options.home / library / "*"
-    return options
+    return parser.parse_args(arguments)
 
 
-def main():
-    options = parse_options()
-    local_cluster.PUFFIN = str(options.home / "bin/puffin")
-    signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
-    with tempfile.TemporaryDirectory(prefix="puffin-run-reads.") as directory:
-        cluster = Cluster(Path(directory, "cluster"), options.base_port, options.node_capacity, 1)
-        if options.cache_size:
-            cluster.environment["PUFFIN_CONFIG_STORAGE_CACHE_SIZE"] = options.cache_size
-        if "scrub" in options.phases:
-            cluster.environment["PUFFIN_CONFIG_STORAGE_SCRUB_INTERVAL"] = "1s"
-        try:
-            cluster.start_processes()
-            run = Run(cluster, options)
-            run.write_logs()
-            if options.rate:
-                run.start_live_load()
-            for phase in options.phases:
-                if phase.startswith("repair"):
-                    result = run.measure_repair(phase.partition("-with-")[2])
-                elif phase == "scrub":
-                    result = run.measure_scrub()
-                elif phase == "resume":
-                    result = run.measure_resume()
-                else:
-                    result = run.measure_read(run.start_reader(phase))
-                print(json.dumps({"phase": phase, **result}), flush=True)
-        finally:
-            cluster.print_node_logs()
-            cluster.stop_processes()
-
-
-if __name__ == "__main__":
-    main()
+def run_measurement(arguments: list[str]) -> int:
+    options = parse_options(arguments)
+    variables = {}
+    if options.cache_size:
+        variables["PUFFIN_CONFIG_STORAGE_CACHE_SIZE"] = options.cache_size
+    if "scrub" in options.phases:
+        variables["PUFFIN_CONFIG_STORAGE_SCRUB_INTERVAL"] = "1s"
+    has_failed = False
+    with start_cluster(options, "--node-capacity", options.node_capacity, **variables) as cluster:
+        run = Run(cluster, options)
+        run.write_logs()
+        if options.rate:
+            run.start_live_load()
+        for phase in options.phases:
+            if phase.startswith("repair"):
+                result = run.measure_repair(phase.partition("-with-")[2])
+            elif phase == "scrub":
+                result = run.measure_scrub()
+            elif phase == "resume":
+                result = run.measure_resume()
+            else:
+                result = run.measure_read(run.start_reader(phase))
+            line = json.dumps({"phase": phase, **result})
+            print(line, flush=True)
+            has_failed |= "hasFailed" in line
+    return int(has_failed)

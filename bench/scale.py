@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """Compares cluster sizes at an equal load per node and per writer.
 
 Without --host, everything runs on this machine and the comparison is printed. On several machines,
@@ -7,9 +6,7 @@ repeat it there with --summarize. Further flags go to bench/run-machine. See doc
 """
 
 import argparse
-import signal
 import subprocess
-import sys
 import time
 from pathlib import Path
 
@@ -21,8 +18,8 @@ LOCAL_HOST = "127.0.0.1"
 PAUSE_SECONDS = 5
 
 
-def parse_options() -> tuple[argparse.Namespace, list[str]]:
-    parser = argparse.ArgumentParser(description=__doc__, allow_abbrev=False,
+def parse_options(arguments: list[str]) -> tuple[argparse.Namespace, list[str]]:
+    parser = argparse.ArgumentParser("bench/run-scenario scale", description=__doc__, allow_abbrev=False,
                                      formatter_class=argparse.ArgumentDefaultsHelpFormatter)
     add_flag = parser.add_argument
     add_flag("--sizes", default="9,36", help="node counts, each a multiple of 3")
@@ -41,7 +38,7 @@ def parse_options() -> tuple[argparse.Namespace, list[str]]:
     add_flag("--linger", type=int, default=15, help="seconds for the final check")
     add_flag("--output-directory", type=Path, default="results", help="gets a directory size-N")
     add_flag("--summarize", action="store_true", help="only prints the results under that directory")
-    return parser.parse_known_args()
+    return parser.parse_known_args(arguments)
 
 
 def spread_roles(hosts: str, role_count: int) -> list[str]:
@@ -87,9 +84,8 @@ def print_comparison(directory: Path, node_counts: list[int]) -> int:
     return exit_code
 
 
-def main() -> int:
-    options, flags = parse_options()
-    signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
+def run_measurement(arguments: list[str]) -> int:
+    options, flags = parse_options(arguments)
     node_counts = [int(size) for size in options.sizes.split(",")]
     lead_seconds = options.set_up + options.node_start + options.writer_start + options.warm_up
     size_seconds = lead_seconds + options.duration + options.linger + PAUSE_SECONDS
@@ -100,6 +96,3 @@ def main() -> int:
     if options.summarize or options.host == LOCAL_HOST:
         return print_comparison(options.output_directory, node_counts)
     return 0
-
-
-sys.exit(main())
