@@ -81,7 +81,7 @@ class PuffinCommandTest {
     String text =
         """
         nodeId: a1
-        storage: {directory: data, capacity: 1GiB}
+        storage: {directory: data, capacity: 1GiB, allowVolatile: true}
         zookeeper.connectString: 127.0.0.1:2181
         tls.certificateFile: puffin-node-a1.pem
         tls.privateKeyFile: puffin-node-a1.pem
@@ -92,6 +92,17 @@ class PuffinCommandTest {
     assertThat(executeCommand("node check --config " + file)).isEqualTo(expectedExitCode);
     assertThat(stdout.toString() + stderr).contains(expectedOutput);
     assertThat(directory.resolve("data")).doesNotExist();
+  }
+
+  @Test
+  void checkRefusesAMountOnWhichTheNodeWouldNotStart(@TempDir Path directory) throws IOException {
+    Path file =
+        Files.writeString(
+            directory.resolve("node.yaml"),
+            "nodeId: a1\nstorage: {directory: /dev/shm/absent, capacity: 1GiB}\nzookeeper.connectString: 127.0.0.1:2181\n");
+
+    assertThat(executeCommand("node check --config " + file)).isEqualTo(1);
+    assertThat(stderr.toString()).contains("volatile file system");
   }
 
   @ParameterizedTest

@@ -5,6 +5,8 @@ import io.puffinwal.console.OutputOptions;
 import io.puffinwal.console.ReadOnlyCommand;
 import io.puffinwal.server.config.ConfigFiles;
 import io.puffinwal.server.config.NodeConfig;
+import io.puffinwal.storage.disk.VolatileStorage;
+import java.io.IOException;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -13,7 +15,7 @@ import picocli.CommandLine.Mixin;
 @Command(
     name = "check",
     description = {
-      "Check a node's configuration, and the certificates and secret that it names.",
+      "Check a node's configuration, the certificates and secret that it names, and its data mount.",
       "Changes nothing and connects to nothing, so the node may be running or not yet formatted."
     },
     footer = {"%nExample:", "  puffin node check --config /etc/puffin/node.yaml.new"})
@@ -22,9 +24,12 @@ final class CheckCommand implements Callable<Integer>, ReadOnlyCommand {
   @Mixin private OutputOptions outputOptions;
 
   @Override
-  public Integer call() {
+  public Integer call() throws IOException {
     NodeConfig config = configOptions.loadConfig();
     ConfigFiles.checkFiles(config);
+    if (!config.isVolatileStorageAllowed()) {
+      VolatileStorage.requireDurable(config.dataDirectory());
+    }
     int ruleCount = config.accessRules().size();
     int limitCount = config.limits().maxBytesByPrefix().size();
     outputOptions.printResult(
