@@ -4,6 +4,7 @@ import io.puffinwal.runtime.Backoff;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -68,19 +69,20 @@ public interface MetadataStore {
    * Sets {@code key} if both its version and its value equal {@code expected}. The version alone
    * does not identify a value, because a restored or erased store assigns versions again.
    */
-  void compareAndSet(
-      String key, VersionedValue expected, byte[] value, Consumer<WriteResult> callback);
+  default void compareAndSet(
+      String key, VersionedValue expected, byte[] value, Consumer<WriteResult> callback) {
+    compareAndSet(key, expected, value, Map.of(), callback);
+  }
 
   /**
-   * Like {@link #compareAndSet}, and sets {@code secondKey}, whatever its version, atomically with
-   * it. An absent {@code secondKey} may be created with an empty value even if the write fails.
+   * Also sets the keys of {@code otherValueByKey}, whatever their versions, atomically with {@code
+   * key}. An absent one may be created with an empty value even if the write fails.
    */
-  void compareAndSetBoth(
+  void compareAndSet(
       String key,
       VersionedValue expected,
       byte[] value,
-      String secondKey,
-      byte[] secondValue,
+      Map<String, byte[]> otherValueByKey,
       Consumer<WriteResult> callback);
 
   /**

@@ -6,6 +6,7 @@ import io.puffinwal.protocol.cluster.ClusterState;
 import io.puffinwal.protocol.cluster.ClusterStateCodec;
 import io.puffinwal.protocol.cluster.NodeInfo;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -129,12 +130,11 @@ public record StoredClusterState(
       Rollback newRollback,
       long flagId) {
     var flagged = new StoredClusterState(state, ages, lineage, newRollback, keyVersion + 1);
-    metadataStore.compareAndSetBoth(
+    metadataStore.compareAndSet(
         KEY,
         expected,
         Wire.encode(out -> out.writeBytes(flagged.encodeValue()).writeLong(flagId)),
-        StoredStateDelta.KEY,
-        StoredStateDelta.encodeValue(flagged),
+        Map.of(StoredStateDelta.KEY, StoredStateDelta.encodeValue(flagged)),
         _ -> {});
   }
 
@@ -191,12 +191,11 @@ public record StoredClusterState(
       MetadataStore metadataStore,
       MetadataStore.VersionedValue expected,
       Consumer<MetadataStore.WriteResult> callback) {
-    metadataStore.compareAndSetBoth(
+    metadataStore.compareAndSet(
         KEY,
         expected,
         encodeValue(),
-        StoredStateDelta.KEY,
-        StoredStateDelta.encodeValue(this),
+        Map.of(StoredStateDelta.KEY, StoredStateDelta.encodeValue(this)),
         callback);
   }
 }

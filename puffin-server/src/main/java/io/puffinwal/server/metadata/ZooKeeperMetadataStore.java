@@ -239,19 +239,23 @@ public final class ZooKeeperMetadataStore implements MetadataStore, AutoCloseabl
 
   @Override
   public void compareAndSet(
-      String key, VersionedValue expected, byte[] value, Consumer<WriteResult> callback) {
-    submitWrite(key, expected, value, Map.of(), callback);
-  }
-
-  @Override
-  public void compareAndSetBoth(
       String key,
       VersionedValue expected,
       byte[] value,
-      String secondKey,
-      byte[] secondValue,
+      Map<String, byte[]> otherValueByKey,
       Consumer<WriteResult> callback) {
-    submitWrite(key, expected, value, Map.of(secondKey, secondValue), callback);
+    CompletableFuture<WriteResult> result = new CompletableFuture<>();
+    Map<String, byte[]> valueByKey = new HashMap<>(commandEntry.get());
+    valueByKey.putAll(otherValueByKey);
+    Consumer<Code> onComplete = code -> result.complete(toWriteResult(code, getPath(key)));
+    submitRequest(
+        result,
+        WriteResult.UNKNOWN,
+        callback,
+        zooKeeper ->
+            new ZnodeCompareAndSet(
+                    zooKeeper, access.getAcl(), key, expected, value, valueByKey, onComplete)
+                .start());
   }
 
   @Override
@@ -351,26 +355,6 @@ public final class ZooKeeperMetadataStore implements MetadataStore, AutoCloseabl
     if (!isClosed) {
       callbackExecutor.execute(callback);
     }
-  }
-
-  private void submitWrite(
-      String key,
-      VersionedValue expected,
-      byte[] value,
-      Map<String, byte[]> otherValueByKey,
-      Consumer<WriteResult> callback) {
-    CompletableFuture<WriteResult> result = new CompletableFuture<>();
-    Map<String, byte[]> valueByKey = new HashMap<>(commandEntry.get());
-    valueByKey.putAll(otherValueByKey);
-    Consumer<Code> onComplete = code -> result.complete(toWriteResult(code, getPath(key)));
-    submitRequest(
-        result,
-        WriteResult.UNKNOWN,
-        callback,
-        zooKeeper ->
-            new ZnodeCompareAndSet(
-                    zooKeeper, access.getAcl(), key, expected, value, valueByKey, onComplete)
-                .start());
   }
 
   private WriteResult toWriteResult(Code code, String path) {

@@ -35,9 +35,7 @@ final class SnapshotBuilder {
 
   /** Adds a gauge with the value 1, which queries join to other series for its label. */
   void addInfo(String name, String help, String label, String labelValue) {
-    var point = GaugeDataPointSnapshot.builder().labels(Labels.of(label, labelValue)).value(1);
-    snapshots.add(
-        GaugeSnapshot.builder().name(PREFIX + name).help(help).dataPoint(point.build()).build());
+    addGauges(name, help, label, Map.of(labelValue, 1.0), value -> value);
   }
 
   /** Adds a gauge with one series per key of {@code values}, whose number must be bounded. */

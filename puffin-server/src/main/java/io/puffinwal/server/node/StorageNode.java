@@ -20,7 +20,7 @@ import io.puffinwal.server.hold.RegistryService;
 import io.puffinwal.server.join.JoinService;
 import io.puffinwal.server.lifecycle.NodeStartup;
 import io.puffinwal.server.metadata.ClusterStateStore;
-import io.puffinwal.server.read.ReadService;
+import io.puffinwal.server.read.ReplicaReader;
 import io.puffinwal.server.read.SubscriptionService;
 import io.puffinwal.server.repair.RepairService;
 import io.puffinwal.server.replica.DeletedLogEvictor;
@@ -247,7 +247,7 @@ public final class StorageNode {
     new UsageService(context, limits).registerHandlers(dispatcher);
     LoadService loads = new LoadService(context);
     loads.start(dispatcher);
-    ReadService reads = new ReadService(context, budget.getBufferMemory());
+    ReplicaReader reads = new ReplicaReader(context, budget.getBufferMemory());
     reads.registerHandlers(dispatcher);
     SubscriptionService subscriptions = new SubscriptionService(context, reads);
     subscriptions.registerHandlers(dispatcher);

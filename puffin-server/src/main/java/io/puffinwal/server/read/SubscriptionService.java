@@ -100,7 +100,7 @@ public final class SubscriptionService implements ReplicaTable.Observer {
 
   private final EventLoop loop;
   private final ReplicaTable table;
-  private final ReadService reads;
+  private final ReplicaReader reads;
   private final NodeMetrics metrics;
   private final IsolationMonitor isolation;
   private final LogWatchService watches;
@@ -112,7 +112,7 @@ public final class SubscriptionService implements ReplicaTable.Observer {
   private boolean isScanRunning;
   private boolean isScanRequested;
 
-  public SubscriptionService(NodeContext context, ReadService reads) {
+  public SubscriptionService(NodeContext context, ReplicaReader reads) {
     this.reads = reads;
     loop = context.loop();
     table = context.table();

@@ -39,7 +39,7 @@ final class FrameService {
   private final LogStore store;
   private final LiveLogs logs;
   private final EntryExecutor requests;
-  private final AppendStreamTable streams;
+  private final InboundStreamTable streams;
   private final DuplicateVerifier verifier;
 
   private final long[] committedCounts = new long[AppendFrame.MAX_ENTRY_COUNT];
@@ -51,7 +51,7 @@ final class FrameService {
     table = context.table();
     store = context.store();
     logs = store.getLiveLogs();
-    streams = new AppendStreamTable(context);
+    streams = new InboundStreamTable(context);
     verifier = new DuplicateVerifier(context);
   }
 
@@ -63,7 +63,7 @@ final class FrameService {
 
   /** Skips a binding that is not allowed. The writer learns the cause from an empty append. */
   private void handleBindSlots(Session session, long requestId, BindSlots request) {
-    AppendStream stream = streams.getStream(session, request.streamId(), request.partition());
+    InboundStream stream = streams.getStream(session, request.streamId(), request.partition());
     for (BindSlots.Binding binding : request.bindings()) {
       QuorumLogId id = binding.id();
       if (stream.findHandle(binding.slot()) == LiveLogs.NO_HANDLE
@@ -81,7 +81,7 @@ final class FrameService {
 
     AppendFrame.Header header = frame.getHeader();
     Partition partition = table.getPartition(header.partition());
-    AppendStream stream = streams.getStream(session, header.streamId(), header.partition());
+    InboundStream stream = streams.getStream(session, header.streamId(), header.partition());
     if (frame.getEntryCount() > 0) {
       ResolvedFrame resolved = new ResolvedFrame(stream, logs, partition.getDigests(), frame);
       FrameAcknowledger.PendingAck ack = stream.acknowledger.startAck(resolved);
@@ -164,7 +164,8 @@ final class FrameService {
   }
 
   /** R5. The watermark says nothing about the frames below its start, so they are only dropped. */
-  private void applyWatermark(AppendStream stream, Partition partition, AppendFrame.Header header) {
+  private void applyWatermark(
+      InboundStream stream, Partition partition, AppendFrame.Header header) {
     ResolvedFrame frame;
     while ((frame = streams.pollFrameBelow(stream, header.committedEnd())) != null) {
       if (frame.sequence >= header.committedStart() && partition.isVoter()) {
@@ -177,12 +178,12 @@ final class FrameService {
   /** Copies take at most half of the memory for frames. Subscribers then read from the store. */
   private boolean hasSpaceForPushes() {
     return streams.getUncommittedBytes() + queuedPushBytes
-        < AppendStreamTable.MAX_UNCOMMITTED_BYTES / 2;
+        < InboundStreamTable.MAX_UNCOMMITTED_BYTES / 2;
   }
 
   /** Pushes run in their own group, so that many subscribers do not delay appends. */
   private void pushEntries(ResolvedFrame frame, IntList entries) {
-    if (queuedPushBytes > AppendStreamTable.MAX_UNCOMMITTED_BYTES) {
+    if (queuedPushBytes > InboundStreamTable.MAX_UNCOMMITTED_BYTES) {
       reportCommits(frame, entries);
     } else if (!entries.isEmpty()) {
       queuedPushBytes += frame.getSizeBytes();

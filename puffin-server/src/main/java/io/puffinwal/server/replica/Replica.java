@@ -26,7 +26,7 @@ public final class Replica {
   @Nullable Replica nextInBucket;
 
   /** The stream whose frames name this replica by {@link #boundSlot}. It may have ended. */
-  AppendStream.@Nullable Writer boundWriter;
+  InboundStream.@Nullable Writer boundWriter;
 
   int boundSlot;
 

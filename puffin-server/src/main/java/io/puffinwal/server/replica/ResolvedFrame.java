@@ -17,7 +17,7 @@ final class ResolvedFrame {
   private static final int ENTRY_BYTES = 3 * Long.BYTES;
   private static final int COPY_OVERHEAD_BYTES = 128;
 
-  final AppendStream stream;
+  final InboundStream stream;
   final long sequence;
 
   /** The entries without records, whose end is a truncation index. */
@@ -38,7 +38,7 @@ final class ResolvedFrame {
 
   private int copiedBytes;
 
-  ResolvedFrame(AppendStream stream, LiveLogs logs, PartitionDigests digests, AppendFrame frame) {
+  ResolvedFrame(InboundStream stream, LiveLogs logs, PartitionDigests digests, AppendFrame frame) {
     this.stream = stream;
     this.logs = logs;
     this.digests = digests;

@@ -27,28 +27,17 @@ final class MemoryMetadataStore implements MetadataStore {
 
   @Override
   public void compareAndSet(
-      String key, VersionedValue expected, byte[] value, Consumer<WriteResult> callback) {
-    if (!getValue(key).equals(expected)) {
-      loop.execute(() -> callback.accept(WriteResult.CONFLICT));
-      return;
-    }
-    values.put(key, new VersionedValue(value, expected.version() + 1));
-    loop.execute(() -> callback.accept(WriteResult.SUCCESS));
-    listenersByKey.getOrDefault(key, List.of()).forEach(listener -> read(key, listener));
-  }
-
-  @Override
-  public void compareAndSetBoth(
       String key,
       VersionedValue expected,
       byte[] value,
-      String secondKey,
-      byte[] secondValue,
+      Map<String, byte[]> otherValueByKey,
       Consumer<WriteResult> callback) {
-    if (getValue(key).equals(expected)) {
-      compareAndSet(secondKey, getValue(secondKey), secondValue, _ -> {});
+    boolean isApplied = getValue(key).equals(expected);
+    loop.execute(() -> callback.accept(isApplied ? WriteResult.SUCCESS : WriteResult.CONFLICT));
+    if (isApplied) {
+      putValue(key, value);
+      otherValueByKey.forEach(this::putValue);
     }
-    compareAndSet(key, expected, value, callback);
   }
 
   @Override
@@ -61,5 +50,10 @@ final class MemoryMetadataStore implements MetadataStore {
 
   private VersionedValue getValue(String key) {
     return values.getOrDefault(key, VersionedValue.ABSENT);
+  }
+
+  private void putValue(String key, byte[] value) {
+    values.put(key, new VersionedValue(value, getValue(key).version() + 1));
+    listenersByKey.getOrDefault(key, List.of()).forEach(listener -> read(key, listener));
   }
 }

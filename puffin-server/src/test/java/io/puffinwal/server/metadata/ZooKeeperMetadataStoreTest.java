@@ -21,6 +21,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Base64;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -420,7 +421,7 @@ class ZooKeeperMetadataStoreTest {
         store,
         key,
         createValue(value, expected.version() + 1),
-        callback -> store.compareAndSetBoth(key, expected, bytes, secondKey, bytes, callback));
+        callback -> store.compareAndSet(key, expected, bytes, Map.of(secondKey, bytes), callback));
   }
 
   private static WriteResult writeValue(MetadataStore store, VersionedValue expected, int value)

@@ -210,23 +210,16 @@ public final class SimulatedMetadataService {
 
     @Override
     public void compareAndSet(
-        String key, VersionedValue expected, byte[] value, Consumer<WriteResult> callback) {
-      submitWrite(key, () -> applyWrite(key, expected, value), callback);
-    }
-
-    @Override
-    public void compareAndSetBoth(
         String key,
         VersionedValue expected,
         byte[] value,
-        String secondKey,
-        byte[] secondValue,
+        Map<String, byte[]> otherValueByKey,
         Consumer<WriteResult> callback) {
       BooleanSupplier write =
           () -> {
             boolean isApplied = applyWrite(key, expected, value);
             if (isApplied) {
-              putValue(secondKey, secondValue);
+              otherValueByKey.forEach(SimulatedMetadataService.this::putValue);
             }
             return isApplied;
           };

@@ -25,7 +25,7 @@ import io.puffinwal.storage.ReadCost;
 import java.util.function.Consumer;
 
 /** Serves the records that this node stores, as a voter or as a former member. */
-public final class ReadService {
+public final class ReplicaReader {
   /** Added to a response's estimated size, with an eighth of it, so that most reads stay whole. */
   private static final int SIZE_MARGIN_BYTES = 4 << 10;
 
@@ -40,7 +40,7 @@ public final class ReadService {
   private final ReadScheduler scheduler;
 
   /** Reads reserve the bytes of their responses from {@code bufferMemory}. */
-  public ReadService(NodeContext context, AsyncSemaphore bufferMemory) {
+  public ReplicaReader(NodeContext context, AsyncSemaphore bufferMemory) {
     loop = context.loop();
     table = context.table();
     store = context.store();

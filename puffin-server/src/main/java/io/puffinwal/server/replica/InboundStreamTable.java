@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * The streams of a node. A stream exists while it has a binding and its session is open. A replica
  * has at most one binding, so the replica limit bounds this table too. Not thread-safe.
  */
-final class AppendStreamTable {
+final class InboundStreamTable {
   /**
    * Bounds the frames that wait for a watermark. Beyond it the oldest is forgotten, and its
    * replicas learn the commit as they do after a lost message.
@@ -23,8 +23,8 @@ final class AppendStreamTable {
   static final int MAX_UNCOMMITTED_BYTES = 12 << 20;
 
   private final NodeContext context;
-  private final Map<AppendStream.Key, AppendStream> streamByKey = new HashMap<>();
-  private final Map<Session, Set<AppendStream>> streamsBySession = new HashMap<>();
+  private final Map<InboundStream.Key, InboundStream> streamByKey = new HashMap<>();
+  private final Map<Session, Set<InboundStream>> streamsBySession = new HashMap<>();
   private final SequencedSet<ResolvedFrame> uncommittedFrames = new LinkedHashSet<>();
 
   /** By {@link LiveLogs#getRow}. A lookup by id would cost six more cache misses. */
@@ -32,24 +32,24 @@ final class AppendStreamTable {
 
   private int uncommittedBytes;
 
-  AppendStreamTable(NodeContext context) {
+  InboundStreamTable(NodeContext context) {
     this.context = context;
   }
 
   /** Returns the stream, or a new one that enters the table with its first binding. */
-  AppendStream getStream(Session session, long streamId, int partition) {
-    AppendStream.Key key = new AppendStream.Key(session, streamId, partition);
-    AppendStream stream = streamByKey.get(key);
+  InboundStream getStream(Session session, long streamId, int partition) {
+    InboundStream.Key key = new InboundStream.Key(session, streamId, partition);
+    InboundStream stream = streamByKey.get(key);
     return stream != null
         ? stream
-        : new AppendStream(
+        : new InboundStream(
             key,
             new FrameAcknowledger(
                 context, session, streamId, context.table().getPartition(partition)));
   }
 
   /** Replaces the binding of {@code replica}. A slot that is in use keeps its replica. */
-  void bindSlot(AppendStream stream, int slot, Replica replica) {
+  void bindSlot(InboundStream stream, int slot, Replica replica) {
     if (stream.findHandle(slot) == LiveLogs.NO_HANDLE) {
       unbindReplica(replica);
       if (!stream.hasBindings()) {
@@ -78,7 +78,7 @@ final class AppendStreamTable {
   }
 
   private void unbindReplica(Replica replica) {
-    AppendStream stream = replica.boundWriter == null ? null : replica.boundWriter.stream;
+    InboundStream stream = replica.boundWriter == null ? null : replica.boundWriter.stream;
     if (stream != null) {
       stream.removeBinding(replica);
       if (!stream.hasBindings()) {
@@ -106,7 +106,7 @@ final class AppendStreamTable {
   }
 
   /** Removes and returns the stream's first retained frame if it is below {@code endSequence}. */
-  @Nullable ResolvedFrame pollFrameBelow(AppendStream stream, long endSequence) {
+  @Nullable ResolvedFrame pollFrameBelow(InboundStream stream, long endSequence) {
     ResolvedFrame frame = stream.uncommittedFrames.peekFirst();
     if (frame == null || frame.sequence >= endSequence) {
       return null;
@@ -115,26 +115,26 @@ final class AppendStreamTable {
     return frame;
   }
 
-  private void removeFirstFrame(AppendStream stream) {
+  private void removeFirstFrame(InboundStream stream) {
     ResolvedFrame frame = stream.uncommittedFrames.removeFirst();
     uncommittedFrames.remove(frame);
     uncommittedBytes -= frame.getSizeBytes();
   }
 
-  private Set<AppendStream> registerSession(Session session) {
+  private Set<InboundStream> registerSession(Session session) {
     session.addCloseListener(() -> detachSession(session));
     return new LinkedHashSet<>();
   }
 
   /** Takes constant time per stream: the replicas keep their references to its writer. */
   private void detachSession(Session session) {
-    for (AppendStream stream : Objects.requireNonNull(streamsBySession.remove(session))) {
+    for (InboundStream stream : Objects.requireNonNull(streamsBySession.remove(session))) {
       stream.writer.stream = null;
       removeStream(stream);
     }
   }
 
-  private void removeStream(AppendStream stream) {
+  private void removeStream(InboundStream stream) {
     streamByKey.remove(stream.key, stream);
     while (!stream.uncommittedFrames.isEmpty()) {
       removeFirstFrame(stream);

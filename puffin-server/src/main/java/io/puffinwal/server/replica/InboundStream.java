@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * nothing, so a cloned process that repeats the stream's id cannot use the slots, acknowledgements
  * or watermark of another. Not thread-safe.
  */
-final class AppendStream {
+final class InboundStream {
   record Key(Session session, long streamId, int partition) {
     // The generated methods use method handles, which take 20 us per frame until they are compiled.
     @Override
@@ -34,9 +34,9 @@ final class AppendStream {
   static final class Writer {
     final String principal;
     final String host;
-    @Nullable AppendStream stream;
+    @Nullable InboundStream stream;
 
-    Writer(Session session, AppendStream stream) {
+    Writer(Session session, InboundStream stream) {
       principal = Objects.requireNonNullElse(session.getPrincipal(), "");
       host = session.getRemoteHost();
       this.stream = stream;
@@ -52,7 +52,7 @@ final class AppendStream {
 
   private final Int2LongMap slots = new Int2LongOpenHashMap(0);
 
-  AppendStream(Key key, FrameAcknowledger acknowledger) {
+  InboundStream(Key key, FrameAcknowledger acknowledger) {
     this.key = key;
     writer = new Writer(key.session(), this);
     this.acknowledger = acknowledger;
