@@ -38,10 +38,10 @@ void main(String[] args) throws Exception {
             }
           });
     }
-    while (System.nanoTime() < endNanos) {
+    do {
       TimeUnit.NANOSECONDS.sleep(Math.min(10_000_000_000L, endNanos - System.nanoTime()));
       IO.println("seconds=" + (System.nanoTime() - startNanos) / 1_000_000_000L + " " + counts);
-    }
+    } while (System.nanoTime() < endNanos);
     System.exit(0);
   }
 }
