@@ -143,6 +143,8 @@ a zone with a mass takeover, a writer that wakes after a 20 s pause, and one slo
 | Entry | Date | Result | Status |
 |---|---|---|---|
 | [health-check](health-check.md) | 2027-01-08 | A passing health check must mean that the next zone may be taken down | Holds |
+| [audit-log](audit-log.md) | 2027-01-08 | Every replica records opens and deletions as JSON lines; complete through 13,334 takeovers at once | Holds |
+| [slow-logs](slow-logs.md) | 2027-01-08 | A writer samples one append per log, and the operator polls the writers on demand | Holds |
 | [process-budget](process-budget.md) | 2027-01-08 | Memory, descriptors and connections have one budget per node, so one client cannot stop two zones | Holds |
 | [replica-limit](replica-limit.md) | 2027-01-08 | Every replica counts against the heap, and long logs are refused first | Holds |
 | [retention-limits](retention-limits.md) | 2027-01-08 | Logs have size limits, `log top` names the largest, and access rules are reloaded | Partly superseded by [truncated-configuration](truncated-configuration.md) |
@@ -182,6 +184,7 @@ a zone with a mass takeover, a writer that wakes after a 20 s pause, and one slo
 | Entry | Date | Result | Status |
 |---|---|---|---|
 | [load-generator](load-generator.md) | 2027-01-06 | The generator runs an open loop, counts failures as infinite latency and verifies what it reads | Holds |
+| [bench-scripts](bench-scripts.md) | 2027-01-08 | One entry point and one list of faults for the scripts; why maxima were infinite without a failure | Holds |
 | [benchmark-method](benchmark-method.md) | 2027-01-08 | The generator adds no pauses of its own, and each phase has a bare TCP baseline | Holds |
 | [append-stages](append-stages.md) | 2027-01-08 | The client attributes an append's latency to its stages | Holds |
 | [bookkeeper-comparison](bookkeeper-comparison.md) | 2027-01-06 | How BookKeeper is driven and tuned under the same generator | Holds |

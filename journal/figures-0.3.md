@@ -35,7 +35,7 @@ No append or operation failed.
 | Node CPU | 10.1, 10.1, 10.2 | 7.34, 7.34, 6.99 |
 | Library CPU | 5.23, 5.81, 6.05 | 4.68, 4.76, 4.63 |
 
-The infinite maxima were not investigated. The p99 of each second of the fault scenario was:
+The infinite maxima are explained in [bench-scripts](bench-scripts.md). The p99 of each second of the fault scenario was:
 
 ```text
 9ff66016  9.86 9.6 8.16 53 24.7 9.98 9.54 9.41 8.45 22.3 21.6 21.1 21.4 21.2 21.5 21.8 21.6 21.5 21 20.9 16.5
