@@ -10,6 +10,7 @@ import io.puffinwal.simulation.oracle.RarePath;
 import io.puffinwal.simulation.workload.RecordStream;
 import io.puffinwal.simulation.workload.SimulatedClient;
 import io.puffinwal.simulation.workload.SimulatedWriter;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.RepeatedTest;
@@ -43,6 +44,28 @@ class LeaseScenarioTest extends Scenario {
     assertThat(countPath(RarePath.RESULT_EXPIRED_ERA)).isZero();
     commitRecords(writers.getFirst(), 1);
     waitUntil(() -> tails.getFirst().getNextSequence() == 1);
+  }
+
+  @RepeatedTest(2)
+  void firstRenewalOfManyLogsOutlastsNoLeaseWhenResponsesAreSlow() {
+    startCluster(createLargeSettings(1).withPartitionCount(1));
+    SimulatedClient client = startClient();
+
+    List<SimulatedWriter> writers =
+        openAll(
+            client,
+            IntStream.range(0, 4000)
+                .mapToObj(index -> cluster.getOracle().getLog("shard" + index))
+                .toList());
+    HeldMessages queries =
+        recordMessages(matchSender(client).and(matchType(MessageType.GET_STATUS)));
+    // One page of 64 segments per round trip would need 19 s, and a generation lasts 10 s.
+    network.setSendDelay(client.getProcess().getHost(), Duration.ofMillis(300));
+    runMillis(35_000);
+    network.setSendDelay(client.getProcess().getHost(), Duration.ZERO);
+
+    commitRecords(writers.getLast(), 1);
+    assertThat(queries.getCount()).isZero();
   }
 
   @RepeatedTest(SEED_COUNT)

@@ -12,6 +12,7 @@ import io.puffinwal.protocol.message.RenewLeases;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -125,8 +126,11 @@ final class LeaseRenewer {
     private final long generation = cluster.getState().tombstoneGeneration();
     private final SegmentSet members = set;
 
-    /** The indexes that the latest quorum has reported as open. */
+    /** The indexes that a quorum has reported as open to the round's first request. */
     private BitSet openIndexes = new BitSet();
+
+    private int unansweredPageCount;
+    private boolean areAllPagesSent;
 
     void start() {
       if (members.group.getConfirmedGeneration() != generation - 1) {
@@ -134,7 +138,8 @@ final class LeaseRenewer {
       }
       requestOpenIndexes(
           List.of(),
-          () -> {
+          indexes -> {
+            openIndexes = indexes;
             BitSet missingIndexes = (BitSet) members.groupedIndexes.clone();
             missingIndexes.andNot(openIndexes);
             renewPage(missingIndexes, 0, this::renewGroup);
@@ -146,7 +151,11 @@ final class LeaseRenewer {
       renewPage(members.ungroupedIndexes, 0, () -> {});
     }
 
-    /** Renews the leases of {@code indexes} one by one, and then runs {@code onDone}. */
+    /**
+     * Renews the leases of {@code indexes} one by one, and then runs {@code onDone}. A page does
+     * not wait for its predecessor's response: under overload the round would outlast the leases,
+     * and each would then add a request to its metadata log.
+     */
     private void renewPage(BitSet indexes, int startIndex, Runnable onDone) {
       if (scope.isEnded()) {
         return;
@@ -158,35 +167,36 @@ final class LeaseRenewer {
         if (segment != null && isRenewable(segment) && !openIndexes.get(index)) {
           additions.add(new RenewLeases.Addition(index, segment.id()));
         } else {
-          renewLease(index);
+          renewLease(index, openIndexes);
         }
         index = indexes.nextSetBit(index + 1);
       }
       int nextIndex = index;
-      Runnable finishPage =
-          () -> {
-            additions.forEach(addition -> renewLease(addition.index()));
-            if (nextIndex < 0) {
+      areAllPagesSent = nextIndex < 0;
+      if (!areAllPagesSent) {
+        cluster.getLoop().schedule(PAGE_DELAY_NANOS, () -> renewPage(indexes, nextIndex, onDone));
+      }
+      unansweredPageCount++;
+      Consumer<BitSet> finishPage =
+          newIndexes -> {
+            additions.forEach(addition -> renewLease(addition.index(), newIndexes));
+            if (--unansweredPageCount == 0 && areAllPagesSent) {
               onDone.run();
-            } else {
-              cluster
-                  .getLoop()
-                  .schedule(PAGE_DELAY_NANOS, () -> renewPage(indexes, nextIndex, onDone));
             }
           };
       if (additions.isEmpty()) {
-        finishPage.run();
+        finishPage.accept(openIndexes);
       } else {
         requestOpenIndexes(additions, finishPage);
       }
     }
 
-    private void renewLease(int index) {
+    private void renewLease(int index, BitSet reportedIndexes) {
       OpenSegment segment = members.registrations.get(index).segment;
       if (segment == null) {
         members.groupedIndexes.clear(index);
         members.ungroupedIndexes.clear(index);
-      } else if (isRenewable(segment) && openIndexes.get(index)) {
+      } else if (isRenewable(segment) && reportedIndexes.get(index)) {
         segment.lease().confirm(generation);
         members.changeGroup(index, segment, /* isGrouped= */ true);
       } else {
@@ -200,8 +210,9 @@ final class LeaseRenewer {
       return segment.lease().getConfirmedTombstoneGeneration() == generation - 1;
     }
 
-    /** Runs {@code onResponse} after a quorum has replaced {@link #openIndexes}. */
-    private void requestOpenIndexes(List<RenewLeases.Addition> additions, Runnable onResponse) {
+    /** Passes the indexes that a quorum reports as open to {@code onIndexes}. */
+    private void requestOpenIndexes(
+        List<RenewLeases.Addition> additions, Consumer<BitSet> onIndexes) {
       RenewLeases request = new RenewLeases(partition, members.id, generation - 1, additions);
       new QuorumCall<>(cluster, scope, partition, OpenSegments.class) {
         @Override
@@ -213,9 +224,9 @@ final class LeaseRenewer {
         protected void evaluateVotes(List<Vote<OpenSegments>> votes) {
           if (votes.size() >= route.getQuorumSize()) {
             finish();
-            openIndexes = BitSet.valueOf(votes.get(0).response().bitmap());
-            votes.forEach(vote -> openIndexes.and(BitSet.valueOf(vote.response().bitmap())));
-            onResponse.run();
+            BitSet indexes = BitSet.valueOf(votes.get(0).response().bitmap());
+            votes.forEach(vote -> indexes.and(BitSet.valueOf(vote.response().bitmap())));
+            onIndexes.accept(indexes);
           }
         }
       }.start();
