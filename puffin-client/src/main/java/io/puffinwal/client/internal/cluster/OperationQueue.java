@@ -14,12 +14,12 @@ import io.puffinwal.runtime.SchedulingGroup;
  */
 public final class OperationQueue {
   private final EventLoop loop;
-  private final AsyncSemaphore semaphore;
+
   private final AsyncSemaphore.Requester requester;
 
   public OperationQueue(EventLoop loop, AsyncSemaphore semaphore) {
     this.loop = loop;
-    this.semaphore = semaphore;
+
     requester = semaphore.createRequester();
   }
 
@@ -38,16 +38,6 @@ public final class OperationQueue {
           root.endQueueWait(loop.getNanoTime());
           runWithPermit(scope, permit, body);
         });
-  }
-
-  /** Like {@link #submit}, but runs {@code body} during this call if a permit is free. */
-  public void runOrSubmit(Scope scope, Runnable body) {
-    AsyncSemaphore.Permit permit = semaphore.tryAcquirePermit(SchedulingGroup.RECOVERY, 1);
-    if (permit == null) {
-      submit(scope, body);
-    } else {
-      runWithPermit(scope, permit, body);
-    }
   }
 
   private static void runWithPermit(Scope scope, AsyncSemaphore.Permit permit, Runnable body) {

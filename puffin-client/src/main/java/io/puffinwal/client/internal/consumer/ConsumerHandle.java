@@ -95,9 +95,6 @@ final class ConsumerHandle implements LogConsumer, LoopGate.PendingCall, Watcher
   }
 
   @Override
-  public void handleTick() {}
-
-  @Override
   public void handleStateChange() {
     if (cluster.getState().consumers().findById(consumerId) == null) {
       registration.confirmRegistration(cluster.getState().version(), () -> {});

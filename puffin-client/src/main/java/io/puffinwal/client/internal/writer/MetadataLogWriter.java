@@ -2,7 +2,6 @@ package io.puffinwal.client.internal.writer;
 
 import io.puffinwal.client.RequestRefusedException;
 import io.puffinwal.client.internal.cluster.ClusterView;
-import io.puffinwal.client.internal.cluster.OperationQueue;
 import io.puffinwal.client.internal.cluster.Scope;
 import io.puffinwal.client.internal.quorum.AppendCall;
 import io.puffinwal.client.internal.quorum.ReservationCall;
@@ -20,7 +19,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.ObjLongConsumer;
 import java.util.function.UnaryOperator;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Commits the changes that a log's owner makes to its metadata entry. At most one entry is in
@@ -41,9 +39,6 @@ final class MetadataLogWriter {
   private List<Runnable> waitingCallbacks = List.of();
 
   private boolean isInFlight;
-
-  /** Waits for or holds a permit until the next entry commits. */
-  private @Nullable Scope permitScope;
 
   /** {@code onCleanupDue} requests a later call of {@link #deleteObsoleteSegments}. */
   MetadataLogWriter(ClusterView cluster, Scope scope, OpenedLog log, Runnable onCleanupDue) {
@@ -109,28 +104,13 @@ final class MetadataLogWriter {
 
   /** Applies {@code change}, and runs {@code onCommit} once an entry with it is committed. */
   void updateEntry(UnaryOperator<MetadataEntry> change, Runnable onCommit) {
-    addChange(change, onCommit);
-    sendEntry();
-  }
 
-  /**
-   * Like {@link #updateEntry}, but waits for a permit of {@code queue} unless another entry
-   * precedes or carries the change.
-   */
-  void queueUpdate(OperationQueue queue, UnaryOperator<MetadataEntry> change, Runnable onCommit) {
-    addChange(change, onCommit);
-    if (!isInFlight && permitScope == null) {
-      permitScope = scope.createChild();
-      queue.runOrSubmit(permitScope, this::sendEntry);
-    }
-  }
-
-  private void addChange(UnaryOperator<MetadataEntry> change, Runnable onCommit) {
     latestEntry = change.apply(latestEntry);
     if (waitingCallbacks.isEmpty()) {
       waitingCallbacks = new ArrayList<>(1);
     }
     waitingCallbacks.add(onCommit);
+    sendEntry();
   }
 
   void deleteObsoleteSegments() {
@@ -158,16 +138,12 @@ final class MetadataLogWriter {
     Position position = new Position(commit.epoch(), end);
     appendEntry(
         cluster,
-        permitScope == null ? scope : permitScope,
+        scope,
         metadataLogId,
         entry,
         position,
         commit,
         () -> {
-          if (permitScope != null) {
-            permitScope.end();
-            permitScope = null;
-          }
           committedEntry = entry;
           commit = position;
           deleteObsoleteSegments();

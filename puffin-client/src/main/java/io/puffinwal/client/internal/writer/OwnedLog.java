@@ -153,10 +153,8 @@ final class OwnedLog implements LoopGate.PendingCall {
   /** R26: lets the segments below {@code sequence}, which nodes have released, be deleted. */
   private void commitRelease(long sequence) {
     long truncationPoint = truncations.getCommittedPoint();
-    metadataLog.queueUpdate(
-        context.truncations(),
-        entry -> entry.truncateBelow(truncationPoint).releaseBelow(sequence),
-        () -> {});
+    metadataLog.updateEntry(
+        entry -> entry.truncateBelow(truncationPoint).releaseBelow(sequence), () -> {});
     if (!isDeleting && sequence >= getOpenSegment().startSequence()) {
       releases = null;
     }

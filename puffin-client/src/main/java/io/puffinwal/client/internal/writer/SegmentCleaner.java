@@ -16,25 +16,21 @@ import java.util.Map;
  * forever, so they outlive the writer until the operation timeout. Not thread-safe.
  */
 final class SegmentCleaner {
-  /** Bounds the burst when one truncation makes thousands of segments obsolete. */
-  private static final int MAX_RUNNING_DELETIONS = 64;
 
   private final ClusterView cluster;
   private final LogName name;
-  private final Runnable onIncomplete;
+  private final Runnable onFailure;
 
   /** True if a quorum holds the tombstone, false while the deletion is running. */
   private Map<Segment, Boolean> isDeletedBySegment = Map.of();
-
-  private int runningDeletionCount;
 
   SegmentCleaner(ClusterView cluster, LogName name) {
     this(cluster, name, () -> {});
   }
 
-  /** {@code onIncomplete} runs when {@link #deleteSegments} may have left a segment undeleted. */
-  SegmentCleaner(ClusterView cluster, LogName name, Runnable onIncomplete) {
-    this.onIncomplete = onIncomplete;
+  /** {@code onFailure} runs when the deletion of a segment has failed. */
+  SegmentCleaner(ClusterView cluster, LogName name, Runnable onFailure) {
+    this.onFailure = onFailure;
     this.cluster = cluster;
     this.name = name;
   }
@@ -48,21 +44,20 @@ final class SegmentCleaner {
 
   /** Deletes what {@code committedEntry} allows and is not done or in progress. */
   void deleteSegments(MetadataEntry committedEntry) {
-    if (!isDeletedBySegment.isEmpty() && runningDeletionCount == 0) {
+    if (!isDeletedBySegment.isEmpty()) {
       isDeletedBySegment.keySet().retainAll(new HashSet<>(committedEntry.segments()));
     }
     for (Segment segment : committedEntry.segments()) {
-      if (runningDeletionCount < MAX_RUNNING_DELETIONS
-          && segment.isObsolete(committedEntry.retainedSequence())
+      if (segment.isObsolete(committedEntry.retainedSequence())
           && !isDeletedBySegment.containsKey(segment)) {
         isDeletedBySegment = isDeletedBySegment.isEmpty() ? new HashMap<>(2) : isDeletedBySegment;
         isDeletedBySegment.put(segment, false);
-        deleteSegment(segment, committedEntry);
+        deleteSegment(segment);
       }
     }
   }
 
-  private void deleteSegment(Segment segment, MetadataEntry committedEntry) {
+  private void deleteSegment(Segment segment) {
     Scope scope =
         cluster
             .getOperations()
@@ -71,22 +66,16 @@ final class SegmentCleaner {
                 name,
                 failure -> {
                   isDeletedBySegment.remove(segment);
-                  onIncomplete.run();
+                  onFailure.run();
                 });
-    runningDeletionCount++;
-    scope.addEndListener(() -> runningDeletionCount--);
+
     new StatusCall(
             cluster,
             scope,
             new Delete(segment.getId(name)),
             votes -> {
-              boolean wasLimited = runningDeletionCount == MAX_RUNNING_DELETIONS;
-              isDeletedBySegment.put(segment, true);
+              isDeletedBySegment.replace(segment, true);
               scope.end();
-              if (wasLimited) {
-                onIncomplete.run();
-                deleteSegments(committedEntry);
-              }
             })
         .start();
   }

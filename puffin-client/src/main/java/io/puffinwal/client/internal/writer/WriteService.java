@@ -31,8 +31,8 @@ import java.util.function.Consumer;
  * objects that never change.
  */
 public final class WriteService implements Watcher {
-  /** Half of these opens and truncations run at once. At 30 ms each, that is 34,000 per second. */
-  private static final int CONTROL_PERMIT_COUNT = 2048;
+  /** Half of these opens run at once. At 30 ms each, that is 34,000 per second. */
+  private static final int OPEN_PERMIT_COUNT = 2048;
 
   private final ClusterView cluster;
   private final LoopGate gate;
@@ -49,8 +49,9 @@ public final class WriteService implements Watcher {
     this.cluster = cluster;
     this.gate = gate;
     DelayEstimator delays = new DelayEstimator(cluster);
-    AsyncSemaphore controlPermits = new AsyncSemaphore(cluster.getLoop(), CONTROL_PERMIT_COUNT);
-    opens = new OperationQueue(cluster.getLoop(), controlPermits);
+    opens =
+        new OperationQueue(
+            cluster.getLoop(), new AsyncSemaphore(cluster.getLoop(), OPEN_PERMIT_COUNT));
     Placement placement =
         switch (cluster.getSettings().placementPolicy()) {
           case HASH -> new HashPlacement(cluster);
@@ -65,7 +66,6 @@ public final class WriteService implements Watcher {
             reads,
             scheduler,
             new AdmissionQueue(this::waitForMemory),
-            new OperationQueue(cluster.getLoop(), controlPermits),
             new LinkedHashMap<>(),
             placement,
             new HashSet<>());

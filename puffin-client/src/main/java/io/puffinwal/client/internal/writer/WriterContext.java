@@ -3,7 +3,6 @@ package io.puffinwal.client.internal.writer;
 import io.puffinwal.client.internal.append.AppendScheduler;
 import io.puffinwal.client.internal.cluster.ClusterView;
 import io.puffinwal.client.internal.cluster.LoopGate;
-import io.puffinwal.client.internal.cluster.OperationQueue;
 import io.puffinwal.client.internal.cluster.Scope;
 import io.puffinwal.client.internal.placement.Placement;
 import io.puffinwal.client.internal.reader.ReadService;
@@ -17,7 +16,6 @@ record WriterContext(
     ReadService reads,
     AppendScheduler scheduler,
     AdmissionQueue memoryWaiters,
-    OperationQueue truncations,
     Map<Integer, LeaseRenewer> leaseRenewers,
     Placement placement,
     Set<Scope> rollingScopes) {}
