@@ -48,8 +48,8 @@ final class OwnedLog implements LoopGate.PendingCall {
   /** A log's appends wait during its move, so it must not queue behind many others. */
   private static final int MAX_CONCURRENT_MOVE_COUNT = 128;
 
-  /** Spreads the cleanups that follow a mass takeover, and delays the retry of one. */
-  private static final long MAX_CLEANUP_DELAY_NANOS = 10_000_000_000L;
+  /** A cleanup waits one to two times as long, so it neither joins nor repeats a mass takeover. */
+  private static final long CLEANUP_DELAY_NANOS = 10_000_000_000L;
 
   private final WriterContext context;
   private final ClusterView cluster;
@@ -133,7 +133,9 @@ final class OwnedLog implements LoopGate.PendingCall {
     if (cleanupTimer == null && !scope.isEnded()) {
       EventLoop loop = cluster.getLoop();
       cleanupTimer =
-          loop.schedule(loop.getRandom().nextLong(MAX_CLEANUP_DELAY_NANOS), this::resumeCleanup);
+          loop.schedule(
+              loop.getRandom().nextLong(CLEANUP_DELAY_NANOS, 2 * CLEANUP_DELAY_NANOS),
+              this::resumeCleanup);
     }
   }
 
