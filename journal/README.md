@@ -178,6 +178,7 @@ a zone with a mass takeover, a writer that wakes after a 20 s pause, and one slo
 | [speed-review](speed-review.md) | 2027-01-08 | A review and instrumented runs of the speed changes of 0.2 found two stalls of opens, but no wrong answer | Partly superseded by [node-deletions](node-deletions.md) and [client-thread-count](client-thread-count.md) |
 | [flaky-tests](flaky-tests.md) | 2027-01-08 | The races behind tests that failed rarely, and what still depends on speed | Holds |
 | [manual-trial](manual-trial.md) | 2027-01-08 | An application written from the manual alone worked, and showed gaps in the manual | Holds |
+| [core-size](core-size.md) | 2027-01-08 | A search for code to delete found 700 lines. The rejected candidates, and the script that counts lines and tuning constants | Holds |
 
 ## Measurements
 
