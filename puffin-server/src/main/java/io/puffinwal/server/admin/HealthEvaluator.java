@@ -6,9 +6,6 @@ import io.puffinwal.protocol.cluster.Membership;
 import io.puffinwal.protocol.cluster.NodeInfo;
 import io.puffinwal.protocol.message.NodeCheck;
 import io.puffinwal.protocol.message.NodeReport;
-import io.puffinwal.server.controller.ControllerSettings;
-import java.time.Duration;
-import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -24,6 +21,9 @@ import java.util.stream.Collectors;
  */
 public final class HealthEvaluator {
   private static final int MAX_LISTED_PARTITIONS = 5;
+
+  /** Applies only without a controller, when the check fails anyway. */
+  private static final long UNJUDGED_LATENCY_LIMIT_MICROS = 10_000;
 
   private final ClusterPoll poll;
   private final ClusterState state;
@@ -176,10 +176,9 @@ public final class HealthEvaluator {
               "%s is full: usedBytes=%d capacityBytes=%d. Truncate logs or add nodes."
                   .formatted(subject, report.usedBytes(), report.capacityBytes())));
     }
-    Duration latency = Duration.of(report.latencyMicros(), ChronoUnit.MICROS);
     if (hasController
         ? status.node().condition() == NodeInfo.Condition.SLOW
-        : latency.compareTo(ControllerSettings.DEFAULT.slowSyncThreshold()) > 0) {
+        : report.latencyMicros() > UNJUDGED_LATENCY_LIMIT_MICROS) {
       findings.add(
           new HealthCause(
               HealthCause.Kind.NODE_SLOW,
