@@ -6,10 +6,10 @@ import io.puffinwal.client.LogConsumer;
 import io.puffinwal.client.LogPage;
 import io.puffinwal.client.PuffinException;
 import io.puffinwal.client.internal.cluster.ApplicationCalls;
+import io.puffinwal.client.internal.cluster.CallDispatcher;
 import io.puffinwal.client.internal.cluster.ClientFuture;
 import io.puffinwal.client.internal.cluster.ClientSettings;
 import io.puffinwal.client.internal.cluster.ClusterView;
-import io.puffinwal.client.internal.cluster.LoopGate;
 import io.puffinwal.client.internal.cluster.Scope;
 import io.puffinwal.client.internal.cluster.Watcher;
 import io.puffinwal.client.internal.reader.LogQuery;
@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * A running consumer. The methods of {@link LogConsumer} are thread-safe, and the others run on its
  * event loop.
  */
-final class ConsumerHandle implements LogConsumer, LoopGate.PendingCall, Watcher {
+final class ConsumerHandle implements LogConsumer, CallDispatcher.PendingCall, Watcher {
   private static final Duration MAX_WAIT = Duration.ofDays(1);
 
   /** The buffer is as large as the read-ahead of this many replays. */
@@ -39,7 +39,7 @@ final class ConsumerHandle implements LogConsumer, LoopGate.PendingCall, Watcher
   private record Poll(CompletableFuture<List<LogPage>> future, EventLoop.Timer timer) {}
 
   private final ClusterView cluster;
-  private final LoopGate gate;
+  private final CallDispatcher dispatcher;
   private final ReadService reads;
   private final Thread loopThread = Thread.currentThread();
   private final ConsumerInfo info;
@@ -64,10 +64,10 @@ final class ConsumerHandle implements LogConsumer, LoopGate.PendingCall, Watcher
 
   ConsumerHandle(
       CursorReader reader,
-      LoopGate gate,
+      CallDispatcher dispatcher,
       ConsumerRegistration consumer,
       Format2Cursors format2Cursors) {
-    this.gate = gate;
+    this.dispatcher = dispatcher;
     cluster = reader.cluster();
     reads = reader.reads();
     info = new ConsumerInfo(consumer.name().name(), consumer.name().logPrefix());
@@ -77,15 +77,15 @@ final class ConsumerHandle implements LogConsumer, LoopGate.PendingCall, Watcher
     ClientSettings settings = cluster.getSettings();
     long bufferBytes =
         Math.min(settings.totalReadAheadBytes(), READ_AHEAD_MULTIPLIER * settings.readAheadBytes());
-    buffer = new PendingPages(bufferBytes, () -> gate.tryExecute(this::deliverPages));
+    buffer = new PendingPages(bufferBytes, () -> dispatcher.tryExecute(this::deliverPages));
     follower =
         new PrefixFollower(
-            reader, gate, readScope, consumer, registration, format2Cursors, cursors, buffer);
+            reader, dispatcher, readScope, consumer, registration, format2Cursors, cursors, buffer);
   }
 
   /** Starts to read, and completes the open's {@code future}. */
   void start(CompletableFuture<LogConsumer> future) {
-    gate.registerCall(this);
+    dispatcher.registerCall(this);
     cluster.addWatcher(this);
     follower.start();
     handleStateChange();
@@ -111,7 +111,7 @@ final class ConsumerHandle implements LogConsumer, LoopGate.PendingCall, Watcher
     if (maxWait.isNegative() || maxWait.compareTo(MAX_WAIT) > 0) {
       throw new IllegalArgumentException("maxWait must be from 0 to 1 day: value=" + maxWait);
     }
-    return gate.submit(future -> startPoll(maxWait, future));
+    return dispatcher.submit(future -> startPoll(maxWait, future));
   }
 
   @Override
@@ -125,12 +125,12 @@ final class ConsumerHandle implements LogConsumer, LoopGate.PendingCall, Watcher
       }
     }
 
-    return gate.submit(future -> startCommit(ownPages, future));
+    return dispatcher.submit(future -> startCommit(ownPages, future));
   }
 
   @Override
   public void close() {
-    gate.tryExecute(this::startClose);
+    dispatcher.tryExecute(this::startClose);
     if (!ApplicationCalls.isIoThread() && !Thread.currentThread().equals(loopThread)) {
       // A copy, because a ClientFuture refuses to block a callback's thread.
       var stopped = new CompletableFuture<Void>();
@@ -273,6 +273,6 @@ final class ConsumerHandle implements LogConsumer, LoopGate.PendingCall, Watcher
     List.copyOf(operations).forEach(operation -> operation.fail(cause));
     termination.complete(null);
     cluster.removeWatcher(this);
-    gate.unregisterCall(this);
+    dispatcher.unregisterCall(this);
   }
 }

@@ -5,8 +5,8 @@ import io.puffinwal.client.ConsumerInfo;
 import io.puffinwal.client.ConsumerNotFoundException;
 import io.puffinwal.client.LogConsumer;
 import io.puffinwal.client.LogNotFoundException;
+import io.puffinwal.client.internal.cluster.CallDispatcher;
 import io.puffinwal.client.internal.cluster.ClusterView;
-import io.puffinwal.client.internal.cluster.LoopGate;
 import io.puffinwal.client.internal.cluster.Scope;
 import io.puffinwal.client.internal.reader.ReadService;
 import io.puffinwal.protocol.ConsumerName;
@@ -26,13 +26,13 @@ import org.jspecify.annotations.Nullable;
 /** Runs the client's calls that open, describe and drop consumers. Not thread-safe. */
 public final class ConsumerService {
   private final ClusterView cluster;
-  private final LoopGate gate;
+  private final CallDispatcher dispatcher;
   private final ReadService reads;
   private final CursorReader reader;
 
-  public ConsumerService(ClusterView cluster, LoopGate gate, ReadService reads) {
+  public ConsumerService(ClusterView cluster, CallDispatcher dispatcher, ReadService reads) {
     this.cluster = cluster;
-    this.gate = gate;
+    this.dispatcher = dispatcher;
     this.reads = reads;
     reader = new CursorReader(cluster, reads);
   }
@@ -50,7 +50,8 @@ public final class ConsumerService {
                     null,
                     format2Cursors -> {
                       scope.end();
-                      new ConsumerHandle(reader, gate, consumer, format2Cursors).start(future);
+                      new ConsumerHandle(reader, dispatcher, consumer, format2Cursors)
+                          .start(future);
                     }));
   }
 

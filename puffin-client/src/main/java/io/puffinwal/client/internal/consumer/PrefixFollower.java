@@ -5,8 +5,8 @@ import io.puffinwal.client.LogNotFoundException;
 import io.puffinwal.client.PuffinException;
 import io.puffinwal.client.TruncatedException;
 import io.puffinwal.client.UnavailableException;
+import io.puffinwal.client.internal.cluster.CallDispatcher;
 import io.puffinwal.client.internal.cluster.ClusterView;
-import io.puffinwal.client.internal.cluster.LoopGate;
 import io.puffinwal.client.internal.cluster.Scope;
 import io.puffinwal.client.internal.quorum.EntryDecoder;
 import io.puffinwal.protocol.LogName;
@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class PrefixFollower implements PartitionWatch.Listener {
   private final ClusterView cluster;
-  private final LoopGate gate;
+  private final CallDispatcher dispatcher;
   private final CursorReader reader;
   private final Scope scope;
   private final ConsumerRegistration consumer;
@@ -39,7 +39,7 @@ final class PrefixFollower implements PartitionWatch.Listener {
 
   PrefixFollower(
       CursorReader reader,
-      LoopGate gate,
+      CallDispatcher dispatcher,
       Scope scope,
       ConsumerRegistration consumer,
       RegistrationCheck registration,
@@ -47,7 +47,7 @@ final class PrefixFollower implements PartitionWatch.Listener {
       CursorWriter cursorWriter,
       PendingPages buffer) {
     this.reader = reader;
-    this.gate = gate;
+    this.dispatcher = dispatcher;
     this.scope = scope;
     this.consumer = consumer;
     this.registration = registration;
@@ -188,10 +188,13 @@ final class PrefixFollower implements PartitionWatch.Listener {
       long sequence = startSequence;
       var newTail =
           new LogTail(
-              logName, sequence, buffer, cause -> gate.tryExecute(() -> handleTailEnd(cause)));
+              logName,
+              sequence,
+              buffer,
+              cause -> dispatcher.tryExecute(() -> handleTailEnd(cause)));
       tail = newTail;
       // One task per tail lets the earlier ones start, so that the client adds reader threads.
-      gate.tryExecute(
+      dispatcher.tryExecute(
           () -> reader.reads().openReader(name).tailRecords(sequence).subscribe(newTail));
     }
 

@@ -139,7 +139,7 @@ public class ClientCore implements PuffinClient {
     LogName logName = LogName.of(name);
     ClientShard shard = pool.selectReaderShard(logName);
     return shard
-        .gate()
+        .dispatcher()
         .submit(future -> shard.reads().resolveAppend(logName, epoch, sequence, future));
   }
 
@@ -149,14 +149,14 @@ public class ClientCore implements PuffinClient {
       LogName.of(prefix);
     }
     ClientShard shard = pool.getShards().get(0);
-    return shard.gate().submit(future -> shard.reads().listLogs(prefix, future));
+    return shard.dispatcher().submit(future -> shard.reads().listLogs(prefix, future));
   }
 
   @Override
   public CompletableFuture<LogDescription> describeLog(String name) {
     LogName logName = LogName.of(name);
     ClientShard shard = pool.selectReaderShard(logName);
-    return shard.gate().submit(future -> shard.reads().describeLog(logName, future));
+    return shard.dispatcher().submit(future -> shard.reads().describeLog(logName, future));
   }
 
   @Override
@@ -264,16 +264,17 @@ public class ClientCore implements PuffinClient {
       BiConsumer<ConsumerService, CompletableFuture<T>> call) {
     ClientShard shard = getReaderPool().getShards().get(0);
     return shard
-        .gate()
+        .dispatcher()
         .submit(
             future ->
                 call.accept(
-                    new ConsumerService(shard.cluster(), shard.gate(), shard.reads()), future));
+                    new ConsumerService(shard.cluster(), shard.dispatcher(), shard.reads()),
+                    future));
   }
 
   private ReaderHandle createReader(LogName name) {
     ClientShard shard = getReaderPool().selectReaderShard(name);
-    return new ReaderHandle(shard.gate(), shard.reads(), name);
+    return new ReaderHandle(shard.dispatcher(), shard.reads(), name);
   }
 
   private CompletableFuture<LogWriter> submitOpen(

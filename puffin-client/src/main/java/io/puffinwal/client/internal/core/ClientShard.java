@@ -2,10 +2,10 @@ package io.puffinwal.client.internal.core;
 
 import io.puffinwal.client.LogWriter;
 import io.puffinwal.client.PuffinException;
+import io.puffinwal.client.internal.cluster.CallDispatcher;
 import io.puffinwal.client.internal.cluster.ClientSettings;
 import io.puffinwal.client.internal.cluster.ClusterView;
 import io.puffinwal.client.internal.cluster.Counters;
-import io.puffinwal.client.internal.cluster.LoopGate;
 import io.puffinwal.client.internal.cluster.Scope;
 import io.puffinwal.client.internal.reader.ReadService;
 import io.puffinwal.client.internal.reader.SharedReadState;
@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The deterministic client of one event loop. Its methods may be called from any thread. */
 record ClientShard(
-    LoopGate gate,
+    CallDispatcher dispatcher,
     ClusterView cluster,
     ReadService reads,
     WriteService writes,
@@ -36,23 +36,25 @@ record ClientShard(
       AtomicReference<UUID> clusterId,
       SharedReadState sharedReads,
       @Nullable ClusterView sibling) {
-    LoopGate gate = new LoopGate(loop);
+    CallDispatcher dispatcher = new CallDispatcher(loop);
     ClusterView cluster = new ClusterView(loop, network, settings, clusterId, sharedReads.window());
     ReadService reads = new ReadService(cluster, sharedReads);
-    WriteService writes = new WriteService(cluster, gate, reads);
-    cluster.addWatcher(gate);
-    gate.tryExecute(() -> cluster.start(sibling));
-    return new ClientShard(gate, cluster, reads, writes, new AtomicInteger());
+    WriteService writes = new WriteService(cluster, dispatcher, reads);
+    cluster.addWatcher(dispatcher);
+    dispatcher.tryExecute(() -> cluster.start(sibling));
+    return new ClientShard(dispatcher, cluster, reads, writes, new AtomicInteger());
   }
 
   CompletableFuture<LogWriter> openWriter(
       LogName name, long epoch, @Nullable CompletionStage<?> release) {
     pendingOpenCount.incrementAndGet();
     CompletableFuture<LogWriter> opened =
-        gate.submit(
+        dispatcher.submit(
             future -> {
               Executor barrier =
-                  release == null ? Runnable::run : new ReleaseBarrier(cluster, gate, release);
+                  release == null
+                      ? Runnable::run
+                      : new ReleaseBarrier(cluster, dispatcher, release);
               writes.openWriter(name, epoch, barrier, future);
             });
     opened.whenComplete((writer, failure) -> pendingOpenCount.decrementAndGet()).isDone();
@@ -68,7 +70,7 @@ record ClientShard(
                 .nodes()
                 .keySet()
                 .forEach(nodeId -> cluster.getChannel(nodeId, trafficClass).connect());
-    gate.tryExecute(() -> cluster.runWhenReady(new Scope(cause -> {}), connect));
+    dispatcher.tryExecute(() -> cluster.runWhenReady(new Scope(cause -> {}), connect));
   }
 
   /** Returns the number of writers that are open or being opened. */
@@ -82,13 +84,13 @@ record ClientShard(
 
   /** Fails everything that is pending with {@code cause}, then runs {@code onClosed}. */
   void close(PuffinException cause, Runnable onClosed) {
-    gate.close(
+    dispatcher.close(
         cause,
         () -> {
           writes.close(cause);
           reads.close(cause);
           // Before the channels close, which a call would report as unreachable nodes.
-          gate.abortPendingCalls();
+          dispatcher.abortPendingCalls();
           cluster.close(cause);
           onClosed.run();
         });

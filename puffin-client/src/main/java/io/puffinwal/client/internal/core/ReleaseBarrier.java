@@ -1,7 +1,7 @@
 package io.puffinwal.client.internal.core;
 
+import io.puffinwal.client.internal.cluster.CallDispatcher;
 import io.puffinwal.client.internal.cluster.ClusterView;
-import io.puffinwal.client.internal.cluster.LoopGate;
 import io.puffinwal.runtime.EventLoop;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.Executor;
@@ -16,10 +16,10 @@ final class ReleaseBarrier implements Executor {
   private @Nullable Runnable delayedTask;
   private boolean isReleased;
 
-  ReleaseBarrier(ClusterView cluster, LoopGate gate, CompletionStage<?> release) {
+  ReleaseBarrier(ClusterView cluster, CallDispatcher dispatcher, CompletionStage<?> release) {
     long timeoutNanos = cluster.getSettings().operationTimeout().toNanos() / 2;
     timer = cluster.getLoop().schedule(timeoutNanos, this::runDelayedTask);
-    release.whenComplete((result, failure) -> gate.tryExecute(this::runDelayedTask));
+    release.whenComplete((result, failure) -> dispatcher.tryExecute(this::runDelayedTask));
   }
 
   @Override

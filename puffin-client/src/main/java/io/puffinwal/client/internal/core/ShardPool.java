@@ -66,7 +66,7 @@ final class ShardPool {
   /** Replaces the task that {@link #closeShards} queued, for a loop that has failed. */
   void abortShard(int index) {
     if (index < shards.size()) {
-      shards.get(index).gate().abortPendingCalls();
+      shards.get(index).dispatcher().abortPendingCalls();
     }
     transports.get(index).onClosed().run();
   }

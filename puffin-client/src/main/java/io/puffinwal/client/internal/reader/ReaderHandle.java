@@ -6,7 +6,7 @@ import io.puffinwal.client.LogRange;
 import io.puffinwal.client.LogReader;
 import io.puffinwal.client.LogRecord;
 import io.puffinwal.client.RecordIterator;
-import io.puffinwal.client.internal.cluster.LoopGate;
+import io.puffinwal.client.internal.cluster.CallDispatcher;
 import io.puffinwal.protocol.LogName;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -16,12 +16,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Validates the arguments of a {@link LogReader} and passes its calls to the event loop. */
 public final class ReaderHandle implements LogReader {
-  private final LoopGate gate;
+  private final CallDispatcher dispatcher;
   private final ReadService service;
   private final LogName name;
 
-  public ReaderHandle(LoopGate gate, ReadService service, LogName name) {
-    this.gate = gate;
+  public ReaderHandle(CallDispatcher dispatcher, ReadService service, LogName name) {
+    this.dispatcher = dispatcher;
     this.service = service;
     this.name = name;
   }
@@ -33,7 +33,7 @@ public final class ReaderHandle implements LogReader {
 
   @Override
   public CompletableFuture<LogRange> getRange() {
-    return gate.submit(future -> service.getRange(name, future));
+    return dispatcher.submit(future -> service.getRange(name, future));
   }
 
   @Override
@@ -43,7 +43,7 @@ public final class ReaderHandle implements LogReader {
     if (maxBytes < 1) {
       throw new IllegalArgumentException("maxBytes must be at least 1: value=" + maxBytes);
     }
-    return gate.submit(
+    return dispatcher.submit(
         future ->
             service.readRecords(
                 name, startSequenceInclusive, endSequenceExclusive, maxBytes, future));
@@ -82,9 +82,10 @@ public final class ReaderHandle implements LogReader {
     checkRange(start, end);
     return subscriber -> {
       RecordStream stream =
-          new RecordStream(gate, service, name, start, end, isTailing, requireNonNull(subscriber));
+          new RecordStream(
+              dispatcher, service, name, start, end, isTailing, requireNonNull(subscriber));
       LogView view = knownView.get();
-      gate.startStream(stream, () -> stream.start(view));
+      dispatcher.startStream(stream, () -> stream.start(view));
     };
   }
 

@@ -7,7 +7,7 @@ import io.puffinwal.client.PuffinException;
 import io.puffinwal.client.TruncatedException;
 import io.puffinwal.client.UnavailableException;
 import io.puffinwal.client.internal.cluster.ApplicationCalls;
-import io.puffinwal.client.internal.cluster.LoopGate;
+import io.puffinwal.client.internal.cluster.CallDispatcher;
 import io.puffinwal.client.internal.cluster.Scope;
 import io.puffinwal.protocol.LogName;
 import io.puffinwal.protocol.metadatalog.Archive;
@@ -26,11 +26,11 @@ import org.jspecify.annotations.Nullable;
  * to be committed; after them, a {@link TailFollower} receives pushes. The methods of {@link
  * Flow.Subscription} are thread-safe, and the others run on the event loop.
  */
-final class RecordStream implements Flow.Subscription, LoopGate.PendingCall {
+final class RecordStream implements Flow.Subscription, CallDispatcher.PendingCall {
   /** A blocked replay keeps its permit this long, which paces the start of thousands of them. */
   private static final long BLOCKED_PERMIT_NANOS = 1_000_000;
 
-  private final LoopGate gate;
+  private final CallDispatcher dispatcher;
   private final ReadService service;
   private final LogName name;
   private final Flow.Subscriber<? super List<LogRecord>> subscriber;
@@ -61,14 +61,14 @@ final class RecordStream implements Flow.Subscription, LoopGate.PendingCall {
   private boolean isStalled;
 
   RecordStream(
-      LoopGate gate,
+      CallDispatcher dispatcher,
       ReadService service,
       LogName name,
       long startSequence,
       long endSequence,
       boolean isTailing,
       Flow.Subscriber<? super List<LogRecord>> subscriber) {
-    this.gate = gate;
+    this.dispatcher = dispatcher;
     this.service = service;
     this.name = name;
     this.endSequence = endSequence;
@@ -84,22 +84,22 @@ final class RecordStream implements Flow.Subscription, LoopGate.PendingCall {
   @Override
   public void request(long count) {
     if (count < 1) {
-      gate.executeStreamTask(
+      dispatcher.executeStreamTask(
           () ->
               endWithError(
                   new IllegalArgumentException("Demand must be at least 1: count=" + count)));
     } else if (demand.getAndUpdate(old -> old + count < 0 ? Long.MAX_VALUE : old + count) == 0) {
-      gate.executeStreamTask(this::advance);
+      dispatcher.executeStreamTask(this::advance);
     }
   }
 
   @Override
   public void cancel() {
     isCancelled = true;
-    gate.executeStreamTask(
+    dispatcher.executeStreamTask(
         () -> {
           scope.end();
-          gate.unregisterCall(this);
+          dispatcher.unregisterCall(this);
         });
   }
 
@@ -393,7 +393,7 @@ final class RecordStream implements Flow.Subscription, LoopGate.PendingCall {
       }
       ApplicationCalls.clearInterrupt();
     }
-    gate.unregisterCall(this);
+    dispatcher.unregisterCall(this);
   }
 
   /** A subscriber that throws receives its own exception in {@code onError}. */

@@ -8,10 +8,10 @@ import io.puffinwal.client.PuffinException;
 import io.puffinwal.client.internal.append.AppendQueue;
 import io.puffinwal.client.internal.append.OpenSegment;
 import io.puffinwal.client.internal.append.SegmentAppender;
+import io.puffinwal.client.internal.cluster.CallDispatcher;
 import io.puffinwal.client.internal.cluster.ClientFuture;
 import io.puffinwal.client.internal.cluster.ClusterView;
 import io.puffinwal.client.internal.cluster.Counters;
-import io.puffinwal.client.internal.cluster.LoopGate;
 import io.puffinwal.client.internal.cluster.Route;
 import io.puffinwal.client.internal.cluster.Scope;
 import io.puffinwal.client.internal.consumer.DeletionWait;
@@ -39,7 +39,7 @@ import org.slf4j.LoggerFactory;
  * any state -&gt; terminated (closed, deleted or refused)
  * </pre>
  */
-final class OwnedLog implements LoopGate.PendingCall {
+final class OwnedLog implements CallDispatcher.PendingCall {
   private static final Logger LOG = LoggerFactory.getLogger(OwnedLog.class);
 
   /** Optional rolls must not grow the entry of a log that is never truncated without bound. */
@@ -426,6 +426,6 @@ final class OwnedLog implements LoopGate.PendingCall {
     queue.failAppends(epoch, requireNonNull(stopCause), areSentAbsent);
     onTerminated.accept(this);
     termination.complete(stopCause);
-    context.gate().unregisterCall(this);
+    context.dispatcher().unregisterCall(this);
   }
 }

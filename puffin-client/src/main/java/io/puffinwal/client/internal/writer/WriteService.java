@@ -4,9 +4,9 @@ import io.puffinwal.client.LogWriter;
 import io.puffinwal.client.PuffinException;
 import io.puffinwal.client.internal.append.AppendScheduler;
 import io.puffinwal.client.internal.append.MemoryBudget;
+import io.puffinwal.client.internal.cluster.CallDispatcher;
 import io.puffinwal.client.internal.cluster.ClusterView;
 import io.puffinwal.client.internal.cluster.Counters;
-import io.puffinwal.client.internal.cluster.LoopGate;
 import io.puffinwal.client.internal.cluster.OperationQueue;
 import io.puffinwal.client.internal.cluster.Scope;
 import io.puffinwal.client.internal.cluster.Watcher;
@@ -35,7 +35,7 @@ public final class WriteService implements Watcher {
   private static final int OPEN_PERMIT_COUNT = 2048;
 
   private final ClusterView cluster;
-  private final LoopGate gate;
+  private final CallDispatcher dispatcher;
   private final MemoryBudget budget;
   private final AppendScheduler scheduler;
   private final OperationQueue opens;
@@ -45,9 +45,9 @@ public final class WriteService implements Watcher {
 
   private long tombstoneGeneration;
 
-  public WriteService(ClusterView cluster, LoopGate gate, ReadService reads) {
+  public WriteService(ClusterView cluster, CallDispatcher dispatcher, ReadService reads) {
     this.cluster = cluster;
-    this.gate = gate;
+    this.dispatcher = dispatcher;
     DelayEstimator delays = new DelayEstimator(cluster);
     opens =
         new OperationQueue(
@@ -62,7 +62,7 @@ public final class WriteService implements Watcher {
     context =
         new WriterContext(
             cluster,
-            gate,
+            dispatcher,
             reads,
             scheduler,
             new AdmissionQueue(this::waitForMemory),
@@ -82,7 +82,7 @@ public final class WriteService implements Watcher {
         opened -> {
           operation.end();
           OwnedLog log = new OwnedLog(context, opened, this::removeLog);
-          gate.registerCall(log);
+          dispatcher.registerCall(log);
           logs.add(log);
           cluster.getCounters().add(Counters.Name.OPENED_WRITERS, 1);
           cluster.getCounters().add(Counters.Name.ACTIVE_WRITERS, 1);
@@ -126,7 +126,7 @@ public final class WriteService implements Watcher {
   }
 
   private CompletableFuture<Void> waitForMemory(int payloadBytes) {
-    return gate.submit(
+    return dispatcher.submit(
         future -> budget.waitForMemory(payloadBytes, () -> future.complete(null)),
         (future, cause) -> future.complete(null));
   }

@@ -1,8 +1,8 @@
 package io.puffinwal.client.internal.writer;
 
 import io.puffinwal.client.internal.append.AppendScheduler;
+import io.puffinwal.client.internal.cluster.CallDispatcher;
 import io.puffinwal.client.internal.cluster.ClusterView;
-import io.puffinwal.client.internal.cluster.LoopGate;
 import io.puffinwal.client.internal.cluster.Scope;
 import io.puffinwal.client.internal.placement.Placement;
 import io.puffinwal.client.internal.reader.ReadService;
@@ -12,7 +12,7 @@ import java.util.Set;
 /** What the writers of one event loop share. */
 record WriterContext(
     ClusterView cluster,
-    LoopGate gate,
+    CallDispatcher dispatcher,
     ReadService reads,
     AppendScheduler scheduler,
     AdmissionQueue memoryWaiters,

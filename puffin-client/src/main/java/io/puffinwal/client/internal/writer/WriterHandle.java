@@ -145,7 +145,7 @@ public final class WriterHandle implements LogWriter {
 
   @Override
   public CompletableFuture<Void> verifyOwnership() {
-    return context.gate().submit(log::verifyOwnership);
+    return context.dispatcher().submit(log::verifyOwnership);
   }
 
   @Override
@@ -157,7 +157,7 @@ public final class WriterHandle implements LogWriter {
       return completed;
     }
     return context
-        .gate()
+        .dispatcher()
         .submit(
             future -> queue.waitForCapacity(payloadBytes, future),
             (future, cause) -> future.complete(null));
@@ -194,7 +194,7 @@ public final class WriterHandle implements LogWriter {
                 });
     // After termination, the queue no longer changes and any thread may read it.
     return context
-        .gate()
+        .dispatcher()
         .submit(
             wait,
             (future, cause) -> {
@@ -210,7 +210,7 @@ public final class WriterHandle implements LogWriter {
           "Truncation point must be from 0 to the committed end: log=%s startSequenceInclusive=%d committedEndSequence=%d"
               .formatted(name, startSequenceInclusive, committedEnd));
     }
-    return context.gate().submit(future -> log.truncateLog(startSequenceInclusive, future));
+    return context.dispatcher().submit(future -> log.truncateLog(startSequenceInclusive, future));
   }
 
   @Override
@@ -225,7 +225,9 @@ public final class WriterHandle implements LogWriter {
       failed.completeExceptionally(earlierCause);
       return failed;
     }
-    return context.gate().submit(future -> log.deleteLog(queue.getAcceptedEnd(), cause, future));
+    return context
+        .dispatcher()
+        .submit(future -> log.deleteLog(queue.getAcceptedEnd(), cause, future));
   }
 
   @Override
@@ -238,12 +240,12 @@ public final class WriterHandle implements LogWriter {
     ClosedException cause =
         new ClosedException("Writer is closed: log=" + name + " epoch=" + epoch + ".");
     queue.stopAccepting(cause);
-    context.gate().tryExecute(() -> log.terminate(cause));
+    context.dispatcher().tryExecute(() -> log.terminate(cause));
   }
 
   /** R11, for tests: moves the log to {@code partition}, unless it is moving or has stopped. */
   public void rollSegment(int partition) {
-    context.gate().tryExecute(() -> log.rollSegment(partition));
+    context.dispatcher().tryExecute(() -> log.rollSegment(partition));
   }
 
   private void checkPayloadBytes(int length) {

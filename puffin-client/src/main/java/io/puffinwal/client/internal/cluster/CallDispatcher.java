@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * after its last signal. {@link #abortPendingCalls} therefore ends all of them, at whichever
  * statement an error has stopped the loop.
  */
-public final class LoopGate implements Watcher {
+public final class CallDispatcher implements Watcher {
   /** A future, stream or writer whose end the application waits for. */
   public interface PendingCall {
     /** Ends the call without using the network. Idempotent, and resumes if it was interrupted. */
@@ -41,7 +41,7 @@ public final class LoopGate implements Watcher {
   private final Set<PendingCall> pendingCalls = new LinkedHashSet<>();
   private @Nullable PuffinException closeCause;
 
-  public LoopGate(EventLoop loop) {
+  public CallDispatcher(EventLoop loop) {
     this.loop = loop;
   }
 
