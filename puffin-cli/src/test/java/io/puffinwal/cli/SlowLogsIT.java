@@ -39,19 +39,19 @@ class SlowLogsIT extends CommandClusterFixture {
       others.forEach(CompletableFuture::join);
       LogWriter limited = client.openWriter("limited").join();
       assertThat(limited.getMetrics()).isEqualTo(new WriterMetrics(Duration.ZERO, 0, 0));
-      while (!limited.isStorageFull()) {
-        if (limited.getMetrics().pendingAppendCount() == 0) {
-          var _ = limited.appendRecord(new byte[64 << 10]);
-        }
-        Thread.sleep(5);
-      }
-      Duration earlierLatency = limited.getMetrics().latency();
-      others.stream()
-          .map(open -> open.join().appendRecord(new byte[1]))
-          .toList()
-          .forEach(CompletableFuture::join);
+      Duration earlierLatency;
+      JsonNode rows;
+      // Each node notices the limit by itself, so the first refused append may still commit.
+      do {
+        appendUntilRefused(limited);
+        earlierLatency = limited.getMetrics().latency();
+        others.stream()
+            .map(open -> open.join().appendRecord(new byte[1]))
+            .toList()
+            .forEach(CompletableFuture::join);
+        rows = runner.waitForOutput("log slow -o json", "\"name\"").parseJson();
+      } while (limited.getMetrics().pendingAppendCount() == 0);
 
-      JsonNode rows = runner.waitForOutput("log slow -o json", "limited").parseJson();
       assertThat(rows.get(0).get("name").asText()).isEqualTo("limited");
       assertThat(rows.get(0).get("pendingAppendCount").asInt()).isEqualTo(1);
       assertThat(rows.get(0).get("writerPrincipal").asText()).isEqualTo("operator");
@@ -65,6 +65,15 @@ class SlowLogsIT extends CommandClusterFixture {
       runner.setVariable("PUFFIN_TLS_CERTIFICATE", files.certificateFile().toString());
       runner.setVariable("PUFFIN_TLS_KEY", files.privateKeyFile().toString());
       assertThat(runner.waitForOutput("log slow", "LATENCY").stdout()).doesNotContain("limited");
+    }
+  }
+
+  private static void appendUntilRefused(LogWriter writer) throws InterruptedException {
+    while (!writer.isStorageFull()) {
+      if (writer.getMetrics().pendingAppendCount() == 0) {
+        var _ = writer.appendRecord(new byte[64 << 10]);
+      }
+      Thread.sleep(5);
     }
   }
 }
