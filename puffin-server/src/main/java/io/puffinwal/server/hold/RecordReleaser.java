@@ -257,27 +257,32 @@ public final class RecordReleaser {
           membership.selectZones(
               member -> member.isVoter() && agreeingNodeIds.contains(member.nodeId()));
       if (Integer.bitCount(agreeingZoneMask) >= membership.getQuorumSize()) {
-        releases.removeIf(this::tryTrimSegment);
+        releases.removeIf(this::tryScheduleTrim);
       }
     }
 
-    private boolean tryTrimSegment(Release release) {
-      Replica segment = release.segment;
-      if (release.limit == null || !segment.getPartition().isVoter()) {
-        return false;
+    /** One socket read can answer many rounds, whose trims would delay appends by milliseconds. */
+    private boolean tryScheduleTrim(Release release) {
+      ReleaseLimits.Limit limit = release.limit;
+      if (limit != null) {
+        context.loop().executeInGroup(SchedulingGroup.TAIL, () -> trimSegment(release, limit));
       }
-      if (hasTruncatedRecords(segment)) {
-        long index = Math.min(release.truncationIndex, release.limit.index());
+      return limit != null;
+    }
+
+    private void trimSegment(Release release, ReleaseLimits.Limit limit) {
+      Replica segment = release.segment;
+      if (segment.getPartition().isVoter() && hasTruncatedRecords(segment)) {
+        long index = Math.min(release.truncationIndex, limit.index());
         context.table().update(segment, own -> ReplicaRules.applyTrim(own, index));
       }
       if (hasTruncatedRecords(segment)) {
-        heldSpace.putSegment(segment, release.limit);
+        heldSpace.putSegment(segment, limit);
         heldSegments.add(segment);
         scheduleRounds();
       } else {
         heldSpace.removeSegment(segment);
       }
-      return true;
     }
   }
 }
