@@ -13,11 +13,12 @@ import java.util.concurrent.atomic.AtomicBoolean;
  * its pages, which can block for milliseconds in a virtual machine. Thread-safe.
  */
 final class BufferPreallocator {
-  /** The spares are refilled once half are used, which amortizes the thread's wakeup. */
-  private static final int SPARE_COUNT = 64;
+  /**
+   * Buffers are slices of one allocation, which amortizes its alignment and the thread's wakeup.
+   */
+  private static final int SLAB_BUFFER_COUNT = 16;
 
-  /** A slab amortizes the alignment, but zeroing it delays safepoints. */
-  private static final int SLAB_BUFFER_COUNT = 4;
+  private static final int MIN_SPARE_COUNT = 3 * SLAB_BUFFER_COUNT;
 
   private final Executor executor;
   private final Map<Integer, Queue<ByteBuffer>> sparesBySize = new ConcurrentHashMap<>();
@@ -32,7 +33,7 @@ final class BufferPreallocator {
     Queue<ByteBuffer> spares =
         sparesBySize.computeIfAbsent(sizeBytes, _ -> new LinkedBlockingQueue<>());
     ByteBuffer spare = spares.poll();
-    if (spares.size() < SPARE_COUNT / 2 && isAllocating.compareAndSet(false, true)) {
+    if (spares.size() < MIN_SPARE_COUNT && isAllocating.compareAndSet(false, true)) {
       executor.execute(() -> allocateSpares(spares, sizeBytes));
     }
     return spare != null ? spare : DirectIo.allocateAlignedBuffer(sizeBytes);
@@ -40,8 +41,8 @@ final class BufferPreallocator {
 
   private void allocateSpares(Queue<ByteBuffer> spares, int sizeBytes) {
     try {
-      while (spares.size() < SPARE_COUNT) {
-        ByteBuffer slab = DirectIo.allocateAlignedBuffer(SLAB_BUFFER_COUNT * sizeBytes);
+      while (spares.size() < MIN_SPARE_COUNT) {
+        ByteBuffer slab = NativeMemory.allocateHugePages(SLAB_BUFFER_COUNT * sizeBytes);
         for (int index = 0; index < SLAB_BUFFER_COUNT; index++) {
           spares.add(slab.slice(index * sizeBytes, sizeBytes));
         }

@@ -2,8 +2,6 @@ package io.puffinwal.storage.disk;
 
 import java.io.IOException;
 import java.lang.foreign.Arena;
-import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
 import java.lang.foreign.ValueLayout;
 import java.lang.invoke.MethodHandle;
 import java.nio.file.Path;
@@ -13,11 +11,12 @@ import java.nio.file.Path;
 final class SpaceAllocator {
   private static final int O_RDWR = 2;
   private static final MethodHandle OPEN =
-      linkFunction("open", ValueLayout.JAVA_INT, ValueLayout.ADDRESS, ValueLayout.JAVA_INT);
+      NativeMemory.linkFunction(
+          "open", ValueLayout.JAVA_INT, ValueLayout.ADDRESS, ValueLayout.JAVA_INT);
   private static final MethodHandle CLOSE =
-      linkFunction("close", ValueLayout.JAVA_INT, ValueLayout.JAVA_INT);
+      NativeMemory.linkFunction("close", ValueLayout.JAVA_INT, ValueLayout.JAVA_INT);
   private static final MethodHandle FALLOCATE =
-      linkFunction(
+      NativeMemory.linkFunction(
           "posix_fallocate",
           ValueLayout.JAVA_INT,
           ValueLayout.JAVA_INT,
@@ -25,13 +24,6 @@ final class SpaceAllocator {
           ValueLayout.JAVA_LONG);
 
   private SpaceAllocator() {}
-
-  private static MethodHandle linkFunction(
-      String name, ValueLayout result, ValueLayout... parameters) {
-    Linker linker = Linker.nativeLinker();
-    return linker.downcallHandle(
-        linker.defaultLookup().findOrThrow(name), FunctionDescriptor.of(result, parameters));
-  }
 
   /** Allocates the first {@code sizeBytes} of {@code file}, so that no write there needs space. */
   static void allocateSpace(Path file, long sizeBytes) throws IOException {
