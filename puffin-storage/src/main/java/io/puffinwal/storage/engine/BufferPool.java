@@ -1,7 +1,6 @@
 package io.puffinwal.storage.engine;
 
 import java.util.ArrayDeque;
-import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -20,17 +19,11 @@ final class BufferPool {
 
   private long idleBytes;
 
-  /** Returns an array whose first {@code length} bytes are zero. It may be longer. */
+  /** Returns an array of at least {@code length} arbitrary bytes. */
   byte[] acquireBuffer(int length) {
     int sizeBytes = Integer.highestOneBit(Math.max(length, MIN_BUFFER_BYTES) * 2 - 1);
     byte[] buffer = takeIdleBuffer(sizeBytes);
-    if (buffer == null) {
-      return new byte[sizeBytes];
-    }
-
-    // A missing file's range is left unchanged, and an earlier copy of it would pass its checksum.
-    Arrays.fill(buffer, 0, length, (byte) 0);
-    return buffer;
+    return buffer == null ? new byte[sizeBytes] : buffer;
   }
 
   private synchronized byte @Nullable [] takeIdleBuffer(int sizeBytes) {

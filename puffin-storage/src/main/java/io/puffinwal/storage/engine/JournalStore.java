@@ -87,13 +87,11 @@ public final class JournalStore implements LogStore, AutoCloseable {
             new TaskRunner(loop, disk, latch));
     policy = new SpacePolicy(settings, streams.pool());
     volumeMonitor = new VolumeMonitor(context, disk, policy);
-    TaskRunner memoryTasks = context.tasks().createMemoryRunner();
     for (SchedulingGroup group : SchedulingGroup.values()) {
-      readsByGroup.put(group, new ReadBatcher(context, context.reader(), group, memoryTasks));
+      readsByGroup.put(group, new ReadBatcher(context, context.reader(), group));
     }
     uncachedReads =
-        new ReadBatcher(
-            context, context.reader().withoutCache(), SchedulingGroup.MAINTENANCE, memoryTasks);
+        new ReadBatcher(context, context.reader().withoutCache(), SchedulingGroup.MAINTENANCE);
     retrier = new ReadRetrier(context, uncachedReads);
     fileMonitor = new FileMonitor(context, disk, uncachedReads, recovery, this::rewriteState);
     maintenance = new Maintenance(context, recovery.manifestFiles(), policy, fileMonitor);

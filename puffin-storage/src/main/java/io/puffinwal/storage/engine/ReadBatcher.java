@@ -10,9 +10,10 @@ import java.util.Iterator;
 import java.util.List;
 
 /**
- * The queued reads of one scheduling group. Whenever the group gets a thread, one task takes as
- * many of them as fit in a batch; neighboring logs of a sorted run then share disk requests. Used
- * only on the event loop.
+ * The queued disk reads of one scheduling group. Whenever the group gets a thread, one task takes
+ * as many of them as fit in a batch; neighboring logs of a sorted run then share disk requests.
+ * Reads from memory bypass this queue, so they never wait for the disk. Used only on the event
+ * loop.
  */
 final class ReadBatcher {
   /** Up to this size, a read from memory costs the loop less than its handoff to a task. */
@@ -41,42 +42,30 @@ final class ReadBatcher {
     }
   }
 
-  private static final class RequestQueue {
-    final ArrayDeque<Request> requests = new ArrayDeque<>();
-    final TaskRunner tasks;
-    boolean isWaitingForThread;
-
-    RequestQueue(TaskRunner tasks) {
-      this.tasks = tasks;
-    }
-  }
-
   private final StoreContext context;
   private final ExtentReader reader;
   private final SchedulingGroup group;
-  private final RequestQueue diskQueue;
-  private final RequestQueue memoryQueue;
+  private final TaskRunner tasks;
+  private final ArrayDeque<Request> requests = new ArrayDeque<>();
+  private boolean isWaitingForThread;
 
-  /** Reads from memory use the threads of {@code memoryTasks}, so they never wait for the disk. */
-  ReadBatcher(
-      StoreContext context, ExtentReader reader, SchedulingGroup group, TaskRunner memoryTasks) {
+  ReadBatcher(StoreContext context, ExtentReader reader, SchedulingGroup group) {
     this.context = context;
     this.reader = reader;
     this.group = group;
-    diskQueue = new RequestQueue(context.tasks().createRunner(group));
-    memoryQueue = new RequestQueue(memoryTasks.createRunner(group));
+    tasks = context.tasks().createRunner(group);
   }
 
   void submitRead(Request request) {
     RecordRead read = createRead(request);
-    if (read.getCost().diskRequestCount() == 0
-        && read.getCost().responseBytes() <= MAX_INLINE_BYTES) {
+    if (read.getCost().diskRequestCount() > 0) {
+      requests.add(request);
+      requestThread();
+    } else if (read.getCost().responseBytes() > MAX_INLINE_BYTES) {
+      runBatch(List.of(request), List.of(read), () -> {});
+    } else {
       RecordRead.performReads(List.of(read), reader);
       deliverRecords(request, read);
-    } else {
-      RequestQueue queue = read.getCost().diskRequestCount() == 0 ? memoryQueue : diskQueue;
-      queue.requests.add(request);
-      requestThread(queue);
     }
   }
 
@@ -85,15 +74,14 @@ final class ReadBatcher {
         reader, request.log(), request.startIndex(), request.endIndex(), request.maxBytes());
   }
 
-  private void requestThread(RequestQueue queue) {
-    if (!queue.isWaitingForThread && !queue.requests.isEmpty()) {
-      queue.isWaitingForThread = true;
-      queue.tasks.acquireThread(permit -> startBatch(queue, permit));
+  private void requestThread() {
+    if (!isWaitingForThread && !requests.isEmpty()) {
+      isWaitingForThread = true;
+      tasks.acquireThread(this::startBatch);
     }
   }
 
-  private void startBatch(RequestQueue queue, AsyncSemaphore.Permit permit) {
-    ArrayDeque<Request> requests = queue.requests;
+  private void startBatch(AsyncSemaphore.Permit permit) {
     List<Request> batch = new ArrayList<>();
     List<RecordRead> reads = new ArrayList<>();
     for (long costBytes = 0; !requests.isEmpty(); ) {
@@ -113,16 +101,20 @@ final class ReadBatcher {
       batch.add(request);
       reads.add(read);
     }
+    runBatch(batch, reads, permit::release);
+    isWaitingForThread = false;
+    requestThread();
+  }
+
+  private void runBatch(List<Request> batch, List<RecordRead> reads, Runnable onFinished) {
     long releaseCount = context.streams().pool().getReleaseCount();
-    queue.tasks.runTask(
-        permit,
+    tasks.runTask(
+        onFinished,
         () -> {
           RecordRead.performReads(reads, reader);
           return reads;
         },
         _ -> finishReads(batch.iterator(), reads.iterator(), releaseCount));
-    queue.isWaitingForThread = false;
-    requestThread(queue);
   }
 
   private void finishReads(Iterator<Request> batch, Iterator<RecordRead> reads, long releaseCount) {

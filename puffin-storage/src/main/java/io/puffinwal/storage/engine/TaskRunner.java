@@ -15,6 +15,7 @@ import java.util.function.Supplier;
  * within one. Used only on the loop.
  */
 final class TaskRunner {
+  /** The threads that no task may occupy while it can wait for the disk. */
   private static final int MEMORY_THREAD_COUNT = 4;
 
   private final EventLoop loop;
@@ -48,14 +49,6 @@ final class TaskRunner {
     requester = threads.createRequester();
   }
 
-  /**
-   * Returns a runner on the remaining threads, for tasks that never wait for the disk. Call it
-   * once.
-   */
-  TaskRunner createMemoryRunner() {
-    return new TaskRunner(loop, disk, latch, new AsyncSemaphore(loop, MEMORY_THREAD_COUNT), group);
-  }
-
   /** Returns another runner on the same threads. */
   TaskRunner createRunner(SchedulingGroup otherGroup) {
     return new TaskRunner(loop, disk, latch, threads, otherGroup);
@@ -63,18 +56,21 @@ final class TaskRunner {
 
   /** {@code completion} runs on the event loop, unless the store has stopped by then. */
   <T> void runTask(Supplier<T> task, Consumer<T> completion) {
-    acquireThread(permit -> runTask(permit, task, completion));
+    acquireThread(permit -> runTask(permit::release, task, completion));
   }
 
-  /** Runs {@code task} with a permit from {@link #acquireThread}, and releases that. */
-  <T> void runTask(AsyncSemaphore.Permit permit, Supplier<T> task, Consumer<T> completion) {
+  /**
+   * Runs {@code task} at once, and {@code onFinished} before its completion. The task must either
+   * never wait for the disk, or have a permit from {@link #acquireThread}.
+   */
+  <T> void runTask(Runnable onFinished, Supplier<T> task, Consumer<T> completion) {
     disk.runTask(
         task,
         result ->
             loop.executeInGroup(
                 group,
                 () -> {
-                  permit.release();
+                  onFinished.run();
                   if (!latch.isStopped()) {
                     completion.accept(result);
                   }

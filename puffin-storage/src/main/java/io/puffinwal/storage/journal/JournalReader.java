@@ -74,8 +74,6 @@ final class JournalReader {
     int index = Math.clamp(startOffset - number * windowBytes, 0, windowBytes);
     List<Disk.Read> reads = new ArrayList<>();
     files.addReads(number * windowBytes + index, windowBytes - index, content, index, reads);
-    Arrays.fill(
-        content, index + reads.stream().mapToInt(Disk.Read::length).sum(), windowBytes, (byte) 0);
     windows[(int) (number % windows.length)] =
         new Window(number, content, reader.disk().startReads(reads));
   }

@@ -6,6 +6,7 @@ import io.puffinwal.storage.disk.Disk;
 import io.puffinwal.storage.disk.Disk.Read;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.List;
 import java.util.zip.CRC32C;
 
@@ -234,7 +235,7 @@ public final class DataStream {
 
   /**
    * Copies the buffered part of a range to {@code destination} and adds the rest to {@code reads}.
-   * Parts that do not exist are left unchanged or zeroed.
+   * Parts that do not exist are zeroed.
    *
    * @param isCacheAllowed false to read every durable byte from the disk
    */
@@ -249,9 +250,13 @@ public final class DataStream {
     while (true) {
       long bufferedOffset = isCacheAllowed ? buffer.getStartOffset() : getDurableOffset();
       int diskLength = Math.clamp(bufferedOffset - offset, 0, length);
+      boolean isBeyondEnd = offset + length > getEndOffset();
+      if (isBeyondEnd) {
+        Arrays.fill(destination, destinationOffset, destinationOffset + length, (byte) 0);
+      }
       // The copy fails if the event loop evicts a page meanwhile.
       if (diskLength == length
-          || offset + length > getEndOffset()
+          || isBeyondEnd
           || buffer.tryCopyBytes(
               offset + diskLength,
               length - diskLength,

@@ -5,6 +5,7 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectAVLTreeMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectSortedMap;
 import it.unimi.dsi.fastutil.longs.LongAVLTreeSet;
 import it.unimi.dsi.fastutil.longs.LongSortedSet;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -63,7 +64,10 @@ public final class StreamFiles {
     return isComplete(offset / fileBytes) ? offset : Math.ceilDiv(offset, fileBytes) * fileBytes;
   }
 
-  /** Adds the reads of a stream range to {@code reads}, except for parts that no file has. */
+  /**
+   * Adds the reads of a stream range to {@code reads}. Parts that no file has are zeroed, because
+   * an earlier copy of them in {@code destination} would pass its checksum.
+   */
   public void addReads(
       long offset, int length, byte[] destination, int destinationOffset, List<Read> reads) {
     for (int done = 0; done < length; ) {
@@ -71,11 +75,12 @@ public final class StreamFiles {
       int partLength = (int) Math.min(length - done, fileBytes - fileOffset);
       String fileName = findFileName((offset + done) / fileBytes);
       long sizeBytes = truncatedSizes.getOrDefault((offset + done) / fileBytes, (long) fileBytes);
-      if (fileName != null && fileOffset < sizeBytes) {
-        int readLength = (int) Math.min(partLength, sizeBytes - fileOffset);
-        reads.add(
-            new Read(fileName, fileOffset, readLength, destination, destinationOffset + done));
+      int readLength = fileName == null ? 0 : Math.clamp(sizeBytes - fileOffset, 0, partLength);
+      int start = destinationOffset + done;
+      if (fileName != null && readLength > 0) {
+        reads.add(new Read(fileName, fileOffset, readLength, destination, start));
       }
+      Arrays.fill(destination, start + readLength, start + partLength, (byte) 0);
       done += partLength;
     }
   }

@@ -6,13 +6,20 @@ import io.puffinwal.protocol.RecordBatch;
 import io.puffinwal.runtime.RequestScope;
 import io.puffinwal.runtime.SchedulingGroup;
 import io.puffinwal.storage.StoredLog;
+import io.puffinwal.storage.disk.Disk;
+import io.puffinwal.storage.index.Extent;
+import io.puffinwal.storage.stream.StreamFiles;
+import io.puffinwal.storage.stream.StreamId;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ReadBufferTest {
   private final StoreFixture fixture =
@@ -34,15 +41,24 @@ class ReadBufferTest {
     fixture.assertContent(log.getId(), results.getLast());
   }
 
-  @Test
-  void zeroesAReusedBufferSoThatAnUnreadableRangeFailsItsChecksum() {
-    BufferPool pool = new BufferPool();
-    byte[] buffer = pool.acquireBuffer(5000);
+  @ParameterizedTest
+  @ValueSource(ints = {-1, 0, 300})
+  void neverTakesTheRecordsOfAMissingRangeFromAReusedBuffer(int remainingBytes) {
+    StoredLog log = writeColdLogs(1, 10).getFirst();
+    Extent chunk = ((IndexedLog) log).getExtent(0);
+    String fileName = StreamId.JOURNAL.getFileName(0);
+    Map<String, Long> fileSizes =
+        remainingBytes < 0 ? Map.of() : Map.of(fileName, chunk.offset() + remainingBytes);
+    byte[] buffer = new byte[chunk.length()];
     Arrays.fill(buffer, (byte) 1);
+    List<Disk.Read> reads = new ArrayList<>();
 
-    pool.releaseBuffer(buffer);
+    new StreamFiles(StreamId.JOURNAL, fixture.settings.fileBytes(), fileSizes)
+        .addReads(chunk.offset(), buffer.length, buffer, 0, reads);
 
-    assertThat(pool.acquireBuffer(6000)).isSameAs(buffer).startsWith(new byte[6000]);
+    int readBytes = Math.max(0, remainingBytes);
+    assertThat(reads.stream().mapToInt(Disk.Read::length).sum()).isEqualTo(readBytes);
+    assertThat(Arrays.copyOfRange(buffer, readBytes, buffer.length)).isNotEmpty().containsOnly(0);
   }
 
   @Test
