@@ -47,7 +47,7 @@ final class FrameWriter implements LiveLogs {
 
   @Override
   public long getHandle(StoredLog log) {
-    return table.getLiveHandle((IndexedLog) log);
+    return rows.getHandle((IndexedLog) log);
   }
 
   @Override

@@ -2,7 +2,6 @@ package io.puffinwal.storage.engine;
 
 import io.puffinwal.protocol.QuorumLogId;
 import io.puffinwal.protocol.ReplicaState;
-import io.puffinwal.storage.LiveLogs;
 import io.puffinwal.storage.index.Extent;
 import io.puffinwal.storage.stream.StreamId;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -20,18 +19,12 @@ final class LogTable {
   long minRelocatedOffset = Long.MAX_VALUE;
 
   // By slot, so that a scan of all logs reads no log's object.
-  private final LongArrayList handleBySlot = new LongArrayList();
-
   private final LongArrayList shortLivedUntilNanosBySlot = new LongArrayList();
-
-  /** Omits the appends of the live path since the log's last other change. */
-  private final LongArrayList endIndexBySlot = new LongArrayList();
 
   /** The log depends on no journal byte below this offset, now or later. */
   private final LongArrayList lowOffsetBySlot = new LongArrayList();
 
-  private final List<LongArrayList> columns =
-      List.of(handleBySlot, shortLivedUntilNanosBySlot, endIndexBySlot, lowOffsetBySlot);
+  private final List<LongArrayList> columns = List.of(shortLivedUntilNanosBySlot, lowOffsetBySlot);
 
   /** Null during recovery. */
   private @Nullable RetentionEstimator retention;
@@ -59,25 +52,17 @@ final class LogTable {
     return logs.size();
   }
 
-  /** Gives {@code log} a {@link LiveRow} unless it has one. */
-  long getLiveHandle(IndexedLog log) {
-    long handle = liveRows.getHandle(log);
-    handleBySlot.set(log.slot, handle);
-    return handle;
-  }
-
   /** Returns a snapshot. */
   List<IndexedLog> listLogs() {
     // A typed array would load every log to check its class.
     return new ArrayList<>(logs);
   }
 
-  /** Like {@link #listLogs}, but omits most logs whose records are short-lived or absent. */
+  /** Like {@link #listLogs}, but omits metadata logs and most logs with short-lived records. */
   List<IndexedLog> listPossiblyLongLivedLogs(long nowNanos) {
     List<IndexedLog> selectedLogs = new ArrayList<>();
     for (int slot = 0; slot < logs.size(); slot++) {
-      if (shortLivedUntilNanosBySlot.getLong(slot) <= nowNanos
-          && (handleBySlot.getLong(slot) | endIndexBySlot.getLong(slot)) != 0) {
+      if (shortLivedUntilNanosBySlot.getLong(slot) <= nowNanos) {
         selectedLogs.add(logs.get(slot));
       }
     }
@@ -122,11 +107,8 @@ final class LogTable {
     IndexedLog log = new IndexedLog(id);
     log.slot = logs.size();
     logs.add(log);
-    handleBySlot.add(LiveLogs.NO_HANDLE);
-
-    endIndexBySlot.add(0);
     lowOffsetBySlot.add(id.isMetadataLog() ? Long.MAX_VALUE : 0);
-    shortLivedUntilNanosBySlot.add(Long.MIN_VALUE);
+    shortLivedUntilNanosBySlot.add(id.isMetadataLog() ? Long.MAX_VALUE : Long.MIN_VALUE);
     if (retention != null) {
       retention.addLog(log);
     }
@@ -157,8 +139,6 @@ final class LogTable {
       trimRecords(log, state.trimIndex());
     }
     discardRecords(log, state.isDeleted() ? 0 : state.position().end(), Long.MAX_VALUE);
-
-    endIndexBySlot.set(log.slot, log.getStoredEndIndex());
   }
 
   private void trimRecords(IndexedLog log, long trimIndex) {
@@ -184,7 +164,6 @@ final class LogTable {
       liveBytes -= replacedBytes;
       log.overwriteCount++;
     }
-    endIndexBySlot.set(log.slot, log.getStoredEndIndex());
     log.clearUnreadable(extent.firstIndex(), extent.endIndex());
   }
 

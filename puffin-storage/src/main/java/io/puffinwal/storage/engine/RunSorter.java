@@ -143,8 +143,7 @@ final class RunSorter {
     long cachedOffset = journal.getCachedOffset();
     long startOffset =
         includesBacklog ? Math.max(backlogOffset, journal.getStartOffset()) : cachedOffset;
-    SortCandidates candidates =
-        new SortCandidates(context.reader(), startOffset, cachedOffset, getExpiryOffset());
+    SortCandidates candidates = new SortCandidates(startOffset, cachedOffset, getExpiryOffset());
     Runnable continuePass =
         includesBacklog
             ? () -> sortBacklog(candidates, startOffset, cachedOffset, onComplete)

@@ -24,13 +24,11 @@ final class SortCandidates {
   long backlogStartOffset = Long.MAX_VALUE;
   long backlogChunkCount;
 
-  private final ExtentReader reader;
   private final StreamRanges backlogRange;
   private final StreamRanges expiringRange;
 
   /** The backlog is [startOffset, cachedOffset), and [cachedOffset, expiryOffset) is expiring. */
-  SortCandidates(ExtentReader reader, long startOffset, long cachedOffset, long expiryOffset) {
-    this.reader = reader;
+  SortCandidates(long startOffset, long cachedOffset, long expiryOffset) {
     backlogRange = StreamRanges.ofRange(StreamId.JOURNAL, startOffset, cachedOffset);
     expiringRange = StreamRanges.ofRange(StreamId.JOURNAL, cachedOffset, expiryOffset);
   }
@@ -41,13 +39,12 @@ final class SortCandidates {
     long chunkCount = 0;
     for (int position = 0; position < log.getExtentCount(); position++) {
       Extent extent = log.getExtent(position);
-      if (backlogRange.overlaps(extent) && hasRecordIn(backlogRange, log, extent)) {
+      if (backlogRange.overlaps(extent)) {
         backlogOffset = Math.min(backlogOffset, extent.getLowOffset());
         double share = (double) backlogRange.estimateRecordBytes(extent) / extent.getRecordBytes();
         chunkCount += Math.round(share * extent.estimateChunkCount());
       }
-      isExpiring =
-          isExpiring || (expiringRange.overlaps(extent) && hasRecordIn(expiringRange, log, extent));
+      isExpiring |= expiringRange.overlaps(extent);
     }
     if ((isExpiring || backlogOffset != Long.MAX_VALUE) && isScattered(log)) {
       if (isExpiring) {
@@ -59,30 +56,6 @@ final class SortCandidates {
         backlogChunkCount += chunkCount;
       }
     }
-  }
-
-  /**
-   * A node also spans its trimmed records, and the distance from its last record to itself. Returns
-   * false if nodes in memory show that no record of {@code extent} is in {@code range}, provided
-   * that the records were written in order.
-   */
-  private boolean hasRecordIn(StreamRanges range, IndexedLog log, Extent extent) {
-    long lowOffset = extent.getLowOffset();
-    boolean isTrimmed = extent.firstIndex() > 0 && extent.firstIndex() == log.getTrimIndex();
-    if (!extent.isNode()
-        || extent.offset() < reader.getCachedOffset()
-        || (!isTrimmed && range.countBytes(lowOffset, lowOffset + 1) > 0)) {
-      return true;
-    }
-    LoadedExtents node = reader.loadExtents(List.of(extent));
-    List<Extent> children = new ReadFindings().decodeNode(log.getId(), extent, node, 0);
-    reader.releaseContent(node.content());
-    for (Extent child : children.reversed()) {
-      if (range.overlaps(child)) {
-        return hasRecordIn(range, log, child);
-      }
-    }
-    return false;
   }
 
   /**
