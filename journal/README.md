@@ -75,7 +75,8 @@ a zone with a mass takeover, a writer that wakes after a 20 s pause, and one slo
 | [append-loop](append-loop.md) | 2027-01-08 | A lagging voter must not cost more per record, or an overload outlasts its cause | Partly superseded by [node-deletions](node-deletions.md) |
 | [commit-interval](commit-interval.md) | 2027-01-08 | A busy node spaces its group commits and defers socket reads, which saves 10 to 17% of its CPU time | Holds |
 | [receive-threads](receive-threads.md) | 2027-01-08 | Receive threads raised the saturation rate by a quarter, and cost CPU time below it | Superseded by [node-deletions](node-deletions.md) |
-| [node-deletions](node-deletions.md) | 2027-01-08 | Receive threads, prefetchers and early file release gain nothing at the designed load. Deleting them costs peak rate and 1.2 GB of disk | Holds |
+| [node-deletions](node-deletions.md) | 2027-01-08 | Receive threads, prefetchers and early file release gain nothing at the designed load. Deleting them costs peak rate and 1.2 GB of disk | Partly superseded by [prefix-release](prefix-release.md) |
+| [prefix-release](prefix-release.md) | 2027-01-08 | Exact low offsets restore the footprint of 0.2.0, and trims in time slices most of its p99. Where a node's CPU time goes, and why reads keep four stages | Holds |
 | [fixed-costs](fixed-costs.md) | 2027-01-08 | At a low rate, system calls set the cost of a record. Only a delay would lower it, and none was added | Holds |
 | [many-logs](many-logs.md) | 2027-01-08 | Several pauses with 400,000 logs were removed, but 400,000 records/s were missed | Partly superseded by [event-driven-calls](event-driven-calls.md), [truncation-in-segment](truncation-in-segment.md) and [lease-renewal](lease-renewal.md) |
 | [single-machine-speed](single-machine-speed.md) | 2027-01-06 | The first steps to 200,000 records/s: more client I/O threads, and less work in the node's loop | Partly superseded by [node-deletions](node-deletions.md) and [client-thread-count](client-thread-count.md) |
@@ -119,7 +120,7 @@ a zone with a mass takeover, a writer that wakes after a 20 s pause, and one slo
 | [space-reclamation](space-reclamation.md) | 2027-01-08 | Compaction takes the emptiest files, and a full node keeps a reserve | Partly superseded by [full-volume-and-damaged-files](full-volume-and-damaged-files.md) |
 | [disk-footprint](disk-footprint.md) | 2027-01-06 | A volume slowed down above 12 GB of distinct blocks, so files were released between checkpoints | Superseded by [node-deletions](node-deletions.md) |
 | [repeated-load-footprint](repeated-load-footprint.md) | 2027-01-08 | The pages of deleted logs enlarged the footprint of a repeated load, so they count as long-lived | Partly superseded by [node-deletions](node-deletions.md) |
-| [memory-tier](memory-tier.md) | 2027-01-08 | The memory tier grows with the journal, without a throttle | Partly superseded by [node-deletions](node-deletions.md) |
+| [memory-tier](memory-tier.md) | 2027-01-08 | The memory tier grows with the journal, without a throttle | Holds |
 | [storage-costs](storage-costs.md) | 2027-01-08 | Checkpoints and scans of all logs were made cheaper for the event loop | Partly superseded by [node-deletions](node-deletions.md) |
 | [storage-faults](storage-faults.md) | 2027-01-08 | Read errors, batches of an earlier start and missing files no longer lose records | Partly superseded by [verification-evidence](verification-evidence.md) |
 | [verification-evidence](verification-evidence.md) | 2027-01-08 | A checkpoint holds a stamp of each verified file, so health cannot pass on a damaged copy | Holds |
@@ -192,7 +193,7 @@ a zone with a mass takeover, a writer that wakes after a 20 s pause, and one slo
 | [baseline](baseline.md) | 2027-01-06 | The first version did not sustain 200,000 records/s | Holds |
 | [release-figures](release-figures.md) | 2027-01-08 | The figures of 0.1 on one machine | Superseded by [figures-0.2](figures-0.2.md) |
 | [figures-0.2](figures-0.2.md) | 2027-01-08 | The figures of 0.2 on one machine, with those of replay, repair and one store | Figures superseded by [the manual](../docs/performance.md) |
-| [figures-0.3](figures-0.3.md) | 2027-01-08 | 0.3 alternating with 0.2.0 on one machine: it leaves a slow path, but has a higher p99 at 400,000 records/s and stalls longer on a slow disk | Holds |
+| [figures-0.3](figures-0.3.md) | 2027-01-08 | 0.3 alternating with 0.2.0 on one machine: it leaves a slow path, but has a higher p99 at 400,000 records/s and stalls longer on a slow disk | Partly superseded by [prefix-release](prefix-release.md) |
 | [healing-figures](healing-figures.md) | 2027-01-08 | The healing times of builds before append frames | Figures superseded by [the manual](../docs/membership.md) |
 | [fault-latency](fault-latency.md) | 2027-01-08 | Heap growth, deoptimization and cluster states set the latency during faults. A zone loss still missed 10 ms | Holds |
 | [cluster-scale](cluster-scale.md) | 2027-01-06 | 36 nodes carried 1.2M records/s, but the network's own floor was above the latency target | Partly superseded by [cluster-tail-latency](cluster-tail-latency.md) |

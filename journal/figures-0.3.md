@@ -1,3 +1,5 @@
+Superseded in part by [prefix-release](prefix-release.md): `peak` and `cpu` were measured again.
+
 # Figures of 0.3 on one machine
 
 2027-01-08

@@ -1,5 +1,3 @@
-Superseded in part by [node-deletions](node-deletions.md): it no longer uses huge pages.
-
 # Growing the memory tier
 
 ## Problem

@@ -1,3 +1,5 @@
+Superseded in part by [prefix-release](prefix-release.md): early file release and huge pages are back.
+
 # Deleting the node's mechanisms that gain nothing at the designed load
 
 2027-01-08

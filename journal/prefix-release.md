@@ -61,7 +61,7 @@ The nodes took 18.6, 18.7 and 18.1 us per record, against 21.6, 19.5 and 18.9. A
 ## Result
 
 One 32-vCPU VM, alternating, 0.2.0 first: `bench/run-scenario peak --rate 400000 --duration 14s`, then `bench/run-scenario cpu`. The new commit also has
-other changes of that day, among them a cheaper lookup of a truncation's replica.
+other changes of that day, among them a cheaper lookup of a truncation's replica. The output of these runs was cut before their verification counts.
 
 | Measure | 0.2.0 | Now |
 |---|---|---|
@@ -106,7 +106,13 @@ These parts were redundant, and are deleted:
 
 `bench/run-scenario reads replay replay replay --megabytes 1400 --rate 0` on one 8-vCPU VM, in MB/s:
 
-READTABLE
+| Version | `--cache-size 256MiB` | `2GiB` |
+|---|---|---|
+| Before | 542, 613, 643; 554, 639, 627 | 627, 811, 743; 566, 766, 801 |
+| After, with huge pages | 621, 688, 721; 627, 677, 661 | 738, 791, 880; 689, 726, 792 |
+| 0.2.0 | 599, 716, 776; 764, 808, 845 | 659, 762, 890; 760, 962, 1,076 |
+
+The three deletions were not measured one by one. In the second round 0.2.0 was about a fifth faster, and the cause was not found.
 
 The frame checksum of pages was about 2% of the samples of replay and sorting together, and stays. One node serves six times the 100 MB/s that it needs to replay a lost zone in 10 s at
 300,000 records/s, although without TLS or live load. So its copies are unlikely to be what limits that replay. It was not measured again on separate machines.
