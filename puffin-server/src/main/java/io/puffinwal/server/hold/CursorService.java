@@ -123,7 +123,8 @@ public final class CursorService {
     RequestScope scope = session.openRequest(requestId);
     if (scope != null) {
       var write = new CursorWrite(session, requestId, request, scope);
-      context.loop().executeInGroup(SchedulingGroup.TAIL, write::start);
+      // A flush of thousands of cursors would delay the pushes behind it in their group.
+      context.loop().executeInGroup(SchedulingGroup.BULK, write::start);
     }
   }
 

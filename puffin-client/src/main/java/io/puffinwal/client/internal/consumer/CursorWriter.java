@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class CursorWriter {
   /** A node writes a log's state for each cursor, so the delay between flushes grows with them. */
-  private static final long DELAY_NANOS_PER_CURSOR = 100_000;
+  private static final long DELAY_NANOS_PER_CURSOR = 20_000;
 
   private static final long MIN_DELAY_NANOS = 50_000_000;
   private static final long MAX_DELAY_NANOS = 1_000_000_000;
