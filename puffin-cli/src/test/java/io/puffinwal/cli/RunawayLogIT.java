@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.puffinwal.client.ConsumerExpiredException;
 import io.puffinwal.client.LogRecord;
 import io.puffinwal.client.LogWriter;
 import io.puffinwal.client.PuffinClient;
@@ -63,6 +64,30 @@ class RunawayLogIT extends CommandClusterFixture {
       checkLimit(runaway, quiet, operator);
       checkInvalidFile(quiet);
       checkRevocation(client, runaway, quiet, operator);
+    }
+  }
+
+  @Test
+  void capExpiresAStoppedConsumerUntilItIsDropped() throws Exception {
+    startCluster();
+    writeRules("consumers:\n  maxHeldShare: 1%\n");
+    waitForNodeOutput("Reloaded");
+
+    try (PuffinClient client = createClient(issueCertificate("operator"))) {
+      client.openConsumer("warehouse", "ledger/").get().close();
+      LogWriter writer = client.openWriter("ledger/runaway").get();
+      writer.truncateLog(writer.appendRecord(PAYLOAD).get() + 1).get();
+      waitForMetric("puffin_consumer_lag_records{consumer=\"warehouse\"} 1");
+      while (client.listLogCursors("ledger/runaway").get().size() == 1) {
+        writer.truncateLog(writer.appendRecord(PAYLOAD).get() + 1).get();
+      }
+
+      waitForMetric("puffin_consumer_expired{consumer=\"warehouse\"} 1");
+      assertThatThrownBy(() -> client.openConsumer("warehouse", "ledger/").get())
+          .hasCauseInstanceOf(ConsumerExpiredException.class);
+      assertThat(runner.runSuccessfully("consumer list").stdout()).contains("warehouse");
+      runner.runSuccessfully("consumer drop warehouse --yes");
+      client.openConsumer("warehouse", "ledger/").get().close();
     }
   }
 
