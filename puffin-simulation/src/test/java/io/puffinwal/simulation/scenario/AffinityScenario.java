@@ -55,11 +55,12 @@ abstract class AffinityScenario extends Scenario {
   }
 
   private void startAppending(SimulatedClient client) {
+    List<SimulatedWriter> writers = List.copyOf(client.listWriters());
     client
         .getProcess()
         .schedulePeriodically(
             Duration.ofMillis(25),
-            () -> scheduler.getRandom().pickElement(client.listWriters()).appendRecord(16));
+            () -> scheduler.getRandom().pickElement(writers).appendRecord(16));
   }
 
   /** Runs for one second, and returns the nodes that each client sent records to. */

@@ -7,6 +7,7 @@ import io.puffinwal.protocol.message.MessageType;
 import io.puffinwal.simulation.cluster.SimulatedNode;
 import io.puffinwal.simulation.runtime.NetworkProfile;
 import io.puffinwal.simulation.runtime.SimulatedProcess;
+import io.puffinwal.simulation.workload.SimulatedClient;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -44,7 +45,7 @@ class StarvedNodeScenarioTest extends AffinityScenario {
     assertThat(countClientsByNode()).doesNotContainKey(node.getId());
   }
 
-  /** The delay is below the limits of the controller and of the lag monitor. */
+  /** The delay is below the limits of the controller and of a whole tick. */
   @RepeatedTest(SEED_COUNT)
   void writerStartsToLeaveAPathThatIs15MillisSlowerWithin300Millis() {
     SimulatedNode node = startWriterAndIsolateZone();
@@ -56,6 +57,40 @@ class StarvedNodeScenarioTest extends AffinityScenario {
     runMillis(2000);
     assertThat(countClientsByNode()).doesNotContainKey(node.getId());
     assertThat(countRolls()).isEqualTo(LOGS_PER_CLIENT);
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void writerReturnsToANodeWhoseDelayHasEndedWhenTheOtherOneSlowsDown() {
+    startWriters(2, 1, 64, PlacementPolicy.AFFINITY);
+    SimulatedNode firstNode = findBusiestNode(ZONE_A);
+    isolateZone(ZONE_C);
+    runMillis(5000);
+    AtomicLong firstDelayMillis = new AtomicLong(30);
+    delayAppendResponses(firstNode, firstDelayMillis::get);
+    runMillis(1000);
+    firstDelayMillis.set(0);
+    runMillis(1000);
+    SimulatedNode secondNode = findBusiestNode(ZONE_A);
+    assertThat(secondNode).isNotSameAs(firstNode);
+
+    delayAppendResponses(secondNode, () -> 15);
+    runMillis(500);
+
+    assertThat(countClientsByNode()).containsKey(firstNode.getId()).hasSize(2);
+  }
+
+  @RepeatedTest(SEED_COUNT)
+  void logWithOneAppendLeavesASlowPathButAnUnusedLogStays() {
+    SimulatedNode node = startWriterAndIsolateZone();
+    SimulatedClient client = clients.getFirst();
+    waitForValue(client.openWriter(cluster.getOracle().getLog("unused"), 0));
+    waitForValue(client.openWriter(cluster.getOracle().getLog("rare"), 0)).appendRecord(16);
+    runMillis(100);
+
+    delayAppendResponses(node, () -> 15);
+    runMillis(2000);
+
+    assertThat(countRolls()).isEqualTo(LOGS_PER_CLIENT + 1);
   }
 
   @RepeatedTest(SEED_COUNT)

@@ -42,7 +42,8 @@ public final class AppendScheduler implements Watcher, SegmentAppender.Scheduler
 
   public AppendScheduler(ClusterView cluster, Placement placement, DelayEstimator delays) {
     this.cluster = cluster;
-    trigger = new FlushTrigger(cluster.getLoop(), this::flushStreams);
+    trigger =
+        new FlushTrigger(cluster.getLoop(), delays::getMeanRoundTripNanos, this::flushStreams);
     MemoryBudget budget = new MemoryBudget(cluster.getSettings().maxPendingBytes());
     context =
         new AppendContext(

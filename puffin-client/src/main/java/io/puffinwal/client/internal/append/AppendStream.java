@@ -275,7 +275,6 @@ final class AppendStream {
     boolean isLeaving = isLeaving();
     if (isSample && route.getTrafficClass() == TrafficClass.APPEND) {
       DelayEstimator delays = context.delays();
-      context.trigger().recordRoundTrip(receivedNanos - frame.sentNanos);
       delays.recordRoundTrip(receivedNanos - frame.sentNanos, receivedNanos);
       // After a move, the few remaining frames would hide what caused it.
       if (!isLeaving) {

@@ -3,32 +3,31 @@ package io.puffinwal.client.internal.append;
 import io.puffinwal.runtime.EventLoop;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Decides when one event loop sends its accepted appends: at once while little is in flight, and
  * otherwise when the acknowledgement of the earlier flushes arrives. A deadline bounds that wait,
  * so a long round trip has a few evenly spaced flushes in flight. The alternatives are in
- * journal/flush-trigger.md.
+ * journal/flush-trigger.md and journal/delay-estimator.md.
  *
  * <p>Only the methods that say so are thread-safe.
  */
 final class FlushTrigger {
-  /** Makes the flush rate fall when the round trip grows, as it does in a congested network. */
+  /** Each flush costs system calls and wake-ups here and on every voter, whatever its size. */
   private static final int FLUSHES_PER_ROUND_TRIP = 3;
-
-  /** A round trip up to this multiple of the least one is propagation and jitter, not queueing. */
-  private static final int UNCONGESTED_ROUND_TRIP_FACTOR = 2;
 
   /** Few records in flight come from callers that wait for them, and no batch would grow. */
   private static final long DELAY_PER_RECORD_NANOS = 100_000;
 
-  private static final long MAX_BATCH_DELAY_NANOS = 700_000;
-  private static final long MAX_DELAY_NANOS = 4_000_000;
+  // The range of the deadline while many records are in flight.
+  private static final long MIN_DEADLINE_NANOS = 700_000;
+  private static final long MAX_DEADLINE_NANOS = 2_000_000;
 
   /**
    * Callers that wait for their own appends add nothing late in a wait. After this many such waits
-   * in a row, short waits are skipped for 64 times as many flushes.
+   * in a row, waits are skipped for 64 times as many flushes.
    */
   private static final int CLOSED_LOOP_WAIT_COUNT = 8;
 
@@ -36,6 +35,7 @@ final class FlushTrigger {
   private static final long MAX_UNDELAYED_WINDOW_COUNT = 16;
 
   private final EventLoop loop;
+  private final LongSupplier meanRoundTripNanos;
   private final Runnable flush;
   private final Runnable flushTask = this::runFlush;
   private final Runnable deadlineTask = this::endDelay;
@@ -52,12 +52,11 @@ final class FlushTrigger {
   private EventLoop.@Nullable Timer deadlineTimer;
   private long delayNanos;
   private long lastFlushNanos;
-  private long roundTripNanos;
-  private long minRoundTripNanos = MAX_DELAY_NANOS;
   private boolean hasSentRecords;
 
-  FlushTrigger(EventLoop loop, Runnable flush) {
+  FlushTrigger(EventLoop loop, LongSupplier meanRoundTripNanos, Runnable flush) {
     this.loop = loop;
+    this.meanRoundTripNanos = meanRoundTripNanos;
     this.flush = flush;
     lastFlushNanos = loop.getNanoTime();
     lastAppendNanos.set(lastFlushNanos);
@@ -119,13 +118,6 @@ final class FlushTrigger {
     hasSentRecords = true;
   }
 
-  /** Adds the time from a flush to its commit to a moving average. */
-  void recordRoundTrip(long nanos) {
-    minRoundTripNanos = Math.min(minRoundTripNanos, nanos);
-    roundTripNanos +=
-        (Math.min(nanos, FLUSHES_PER_ROUND_TRIP * MAX_DELAY_NANOS) - roundTripNanos) / 8;
-  }
-
   /** Counts sent records whose acknowledgement has arrived or is no longer expected. */
   void recordSettled(int recordCount) {
     addInFlightRecords(-recordCount);
@@ -154,13 +146,11 @@ final class FlushTrigger {
   }
 
   private long computeDelayNanos() {
-    long batchNanos = Math.min(inFlightRecordCount * DELAY_PER_RECORD_NANOS, MAX_BATCH_DELAY_NANOS);
-    long queueingNanos = roundTripNanos - UNCONGESTED_ROUND_TRIP_FACTOR * minRoundTripNanos;
-    long nanos =
-        Math.max(batchNanos, Math.min(queueingNanos, roundTripNanos / FLUSHES_PER_ROUND_TRIP));
-    return batchNanos == 0 || (undelayedFlushCount > 0 && nanos <= MAX_BATCH_DELAY_NANOS)
+    long spacingNanos = meanRoundTripNanos.getAsLong() / FLUSHES_PER_ROUND_TRIP;
+    long deadlineNanos = Math.max(MIN_DEADLINE_NANOS, Math.min(MAX_DEADLINE_NANOS, spacingNanos));
+    return undelayedFlushCount > 0
         ? 0
-        : nanos;
+        : Math.min(inFlightRecordCount * DELAY_PER_RECORD_NANOS, deadlineNanos);
   }
 
   /** Judges a wait that has delayed records, before any callback causes further appends. */

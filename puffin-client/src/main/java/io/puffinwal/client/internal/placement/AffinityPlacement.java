@@ -68,6 +68,7 @@ public final class AffinityPlacement implements Placement, Watcher {
   private int preferredPartition = -1;
   private long previousPayloadBytes;
   private long measuredKibPerSecond;
+  private long startedNodeCount;
   private long nextPollTick;
   private long nextDegradedPollTick;
   private int nextPollPercent = PartitionRanking.LOW_SPACE_PERCENT;
@@ -107,6 +108,7 @@ public final class AffinityPlacement implements Placement, Watcher {
     long tick = cluster.getTick();
     if (tick % TICKS_PER_SECOND == 0) {
       measureLoad();
+      checkStartedNodes();
       declareLoad();
     } else if (!declaredNodeIds.containsAll(listTargets(preferredPartition))) {
       declareLoad();
@@ -133,6 +135,17 @@ public final class AffinityPlacement implements Placement, Watcher {
     nodeIds.removeIf(
         nodeId -> (findZones(preferredPartition, nodeId::equals) & ~responsiveZones) != 0);
     LoadPoll.start(cluster, nodeIds, this::createDeclaration, this::handlePoll);
+  }
+
+  /** A node that has started for the first time is idle, so polls become frequent again. */
+  private void checkStartedNodes() {
+    long count =
+        cluster.getState().nodes().values().stream().filter(node -> node.incarnation() > 0).count();
+    if (startedNodeCount > 0 && count > startedNodeCount) {
+      pollBackoff.resetDelay();
+      nextPollTick = drawPollTick();
+    }
+    startedNodeCount = count;
   }
 
   private boolean isVoterRestarting() {
@@ -211,7 +224,8 @@ public final class AffinityPlacement implements Placement, Watcher {
     Predicate<String> isInZone = nodeId -> cluster.getState().getZoneIndex(nodeId) == zoneIndex;
     Predicate<String> isFaster =
         nodeId ->
-            Math.max(delays.getPeakDelayNanos(nodeId), poll.getRoundTripNanos(nodeId)) < maxNanos;
+            Math.max(delays.getPeakDelayNanos(nodeId, currentId), poll.getRoundTripNanos(nodeId))
+                < maxNanos;
     boolean hasFasterNode = nodeIds.stream().anyMatch(isInZone.and(isFaster));
     Predicate<String> wasLeft =
         nodeId ->
@@ -301,6 +315,11 @@ public final class AffinityPlacement implements Placement, Watcher {
 
   private void moveTo(int partition) {
     LOG.debug("Moving segments to another partition: from={} to={}", preferredPartition, partition);
+    // The last delay of a node that is used again would cause another move before its next sample.
+    List<String> previousNodeIds = listTargets(preferredPartition);
+    listTargets(partition).stream()
+        .filter(nodeId -> !previousNodeIds.contains(nodeId))
+        .forEach(delays::resetDelay);
     preferredPartition = partition;
     nextPollPercent = PartitionRanking.LOW_SPACE_PERCENT;
     declareLoad();

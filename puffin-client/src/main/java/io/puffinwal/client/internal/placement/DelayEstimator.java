@@ -61,6 +61,12 @@ public final class DelayEstimator implements Watcher {
     final DelayHistory lags = new DelayHistory(SUSTAINED_LAG_TICKS);
     long lastSampleTick;
 
+    /** The number of ticks with a commit since the last significant wait or lag. */
+    long undelayedSampleCount;
+
+    /** The end of the last whole second without a delay. */
+    long undelayedTick;
+
     // The observations of the current tick.
     int frameCount;
     long totalWaitNanos;
@@ -81,9 +87,7 @@ public final class DelayEstimator implements Watcher {
 
   /** Records the time from sending a frame to its commit at {@code nowNanos}. */
   public void recordRoundTrip(long roundTripNanos, long nowNanos) {
-    // The bound keeps one stall from raising the mean for many frames.
-    long boundNanos = Math.max(MIN_WAIT_NANOS, 2 * meanRoundTripNanos);
-    meanRoundTripNanos += (Math.min(roundTripNanos, boundNanos) - meanRoundTripNanos) / 8;
+    meanRoundTripNanos += (roundTripNanos - meanRoundTripNanos) / 8;
     cluster.getReadWindow().recordCommit(roundTripNanos, nowNanos);
   }
 
@@ -110,7 +114,7 @@ public final class DelayEstimator implements Watcher {
     delay.lagTicks = Math.max(delay.lagTicks, lagTicks);
   }
 
-  /** Discards the samples of a node that has joined again since. */
+  /** Discards the samples of a node that this client uses again. */
   public void resetDelay(String nodeId) {
     delayByNodeId.remove(nodeId);
   }
@@ -128,11 +132,14 @@ public final class DelayEstimator implements Watcher {
 
   /**
    * Returns the greatest sample of a delay that recurs, otherwise 0. Destinations are judged by
-   * this, so that writers do not alternate between equally slow nodes.
+   * this, so that writers do not alternate between equally slow nodes. If {@code currentNodeId} has
+   * been fast since, the delay did not follow this writer, and may have ended, so it is ignored.
    */
-  long getPeakDelayNanos(String nodeId) {
+  long getPeakDelayNanos(String nodeId, String currentNodeId) {
     NodeDelay delay = delayByNodeId.getOrDefault(nodeId, NO_DELAY);
-    return Math.max(delay.waits.peakNanos, delay.lags.peakNanos);
+    return delay.lastSampleTick < delayByNodeId.getOrDefault(currentNodeId, NO_DELAY).undelayedTick
+        ? 0
+        : Math.max(delay.waits.peakNanos, delay.lags.peakNanos);
   }
 
   @Override
@@ -144,6 +151,11 @@ public final class DelayEstimator implements Watcher {
             delay.totalWaitNanos
                 > Math.max(MIN_WAIT_NANOS * delay.frameCount, delay.totalFirstAckNanos);
         delay.waits.addSample(isSignificant ? delay.totalWaitNanos / delay.frameCount : 0);
+        delay.undelayedSampleCount =
+            isSignificant || delay.lagTicks > 0 ? 0 : delay.undelayedSampleCount + 1;
+        if (delay.undelayedSampleCount >= AffinityPlacement.TICKS_PER_SECOND) {
+          delay.undelayedTick = cluster.getTick();
+        }
       }
       if (delay.lagTicks >= 0) {
         delay.lags.addSample(delay.lagTicks * NodeChannel.TICK.toNanos());

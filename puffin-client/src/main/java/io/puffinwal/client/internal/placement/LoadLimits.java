@@ -75,11 +75,18 @@ final class LoadLimits {
     return limitByNodeId;
   }
 
+  /**
+   * The source's other writers may have declared their load twice, to reserve a destination, so no
+   * node counts with more than one writer above the source.
+   */
   private long computeMeanLoad(int zoneIndex) {
+    NodeLoad source = polledLoads.get(currentMembers.get(zoneIndex).nodeId());
+    long maxLoad =
+        source == null ? Long.MAX_VALUE : source.otherKibPerSecond() + 2 * ownKibPerSecond;
     LongSummaryStatistics loads =
         polledLoads.entrySet().stream()
             .filter(entry -> state.getZoneIndex(entry.getKey()) == zoneIndex)
-            .mapToLong(entry -> entry.getValue().otherKibPerSecond())
+            .mapToLong(entry -> Math.min(maxLoad, entry.getValue().otherKibPerSecond()))
             .summaryStatistics();
     return (loads.getSum() + ownKibPerSecond) / loads.getCount();
   }

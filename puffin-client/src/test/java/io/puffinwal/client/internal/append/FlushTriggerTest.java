@@ -14,9 +14,10 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 final class FlushTriggerTest {
   private final ManualLoop loop = new ManualLoop(new SplittableRandom(1));
-  private final FlushTrigger trigger = new FlushTrigger(loop, this::sendRecords);
   private final List<Long> flushMicros = new ArrayList<>();
   private long roundTripMicros = 400;
+  private final FlushTrigger trigger =
+      new FlushTrigger(loop, () -> 1000 * roundTripMicros, this::sendRecords);
   private int unsentRecordCount;
   private boolean isClosedLoop;
   private int committedCount;
@@ -76,24 +77,12 @@ final class FlushTriggerTest {
   }
 
   @ParameterizedTest
-  @CsvSource({
-    "1000, 3000, 50, 1000",
-    "1000, 3000, 700, 1000",
-    "2500, 7500, 50, 2500",
-    "2500, 7500, 700, 2500",
-    "40000, 40000, 50, 4000",
-    "2500, 5000, 50, 700",
-    "2500, 6000, 50, 1000"
-  })
-  void spacesFlushesByUpToAThirdOfACongestedRoundTripAtAnyRate(
-      long minRoundTripMicros,
-      long newRoundTripMicros,
-      long appendIntervalMicros,
-      long expectedIntervalMicros) {
-    trigger.recordRoundTrip(1000 * minRoundTripMicros);
+  @CsvSource({"1500, 700", "3000, 1000", "4500, 1500", "40000, 2000"})
+  void spacesFlushesByAThirdOfTheRoundTripWithinTheDeadlinesRange(
+      long newRoundTripMicros, long expectedIntervalMicros) {
     roundTripMicros = newRoundTripMicros;
     while (loop.getNanoTime() < 2_000_000_000L) {
-      appendRecords(1, appendIntervalMicros);
+      appendRecords(1, 50);
     }
     loop.runFor(Duration.ofMillis(4));
 
@@ -116,7 +105,6 @@ final class FlushTriggerTest {
     loop.schedule(
         1000 * roundTripMicros,
         () -> {
-          trigger.recordRoundTrip(1000 * roundTripMicros);
           trigger.recordSettled(recordCount);
           committedCount += recordCount;
           if (isClosedLoop) {
