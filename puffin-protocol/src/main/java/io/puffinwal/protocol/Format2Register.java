@@ -58,8 +58,7 @@ public record Format2Register(long consumerId, Map<LogName, Long> cursors) {
       return state.entry().length == 0
           ? EMPTY
           : Wire.decode(
-              Unpooled.wrappedBuffer(state.getEntryBatch().copyPayloads().get(0)),
-              Format2Register::readValue);
+              Unpooled.wrappedBuffer(state.copyEntryPayload()), Format2Register::readValue);
     } catch (MalformedDataException e) {
       return EMPTY;
     }

@@ -138,6 +138,12 @@ public record ReplicaState(
         : new RecordBatch(position.end() - 1, 1, Unpooled.wrappedBuffer(entry));
   }
 
+  /** Returns the bytes after the entry's header, which a faulty peer may have cut or falsified. */
+  public byte[] copyEntryPayload() {
+    return Arrays.copyOfRange(
+        entry, Math.min(entry.length, RecordBatch.RECORD_HEADER_BYTES), entry.length);
+  }
+
   public ReplicaState withPromise(long epoch, long newOwnerId) {
     return withPromisedEpoch(epoch).withOwnerId(newOwnerId);
   }

@@ -1,9 +1,9 @@
 package io.puffinwal.server.replica;
 
+import io.netty.buffer.Unpooled;
 import io.puffinwal.protocol.MalformedDataException;
 import io.puffinwal.protocol.Position;
 import io.puffinwal.protocol.QuorumLogId;
-import io.puffinwal.protocol.RecordBatch;
 import io.puffinwal.protocol.ReplicaState;
 import io.puffinwal.protocol.metadatalog.MetadataEntryCodec;
 import io.puffinwal.protocol.metadatalog.Segment;
@@ -110,8 +110,7 @@ public final class ConflictRules {
 
   private static @Nullable List<Segment> decodeSegments(ReplicaState state) {
     try {
-      return MetadataEntryCodec.decodeSegments(
-          state.getEntryBatch().data().skipBytes(RecordBatch.RECORD_HEADER_BYTES));
+      return MetadataEntryCodec.decodeSegments(Unpooled.wrappedBuffer(state.copyEntryPayload()));
     } catch (MalformedDataException e) {
       // A client of a later format, or a faulty one, wrote it. Clients report that when they read
       // it.

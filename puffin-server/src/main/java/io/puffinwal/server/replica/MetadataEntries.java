@@ -9,7 +9,6 @@ import io.puffinwal.protocol.metadatalog.MetadataEntry;
 import io.puffinwal.protocol.metadatalog.MetadataEntryCodec;
 import io.puffinwal.protocol.metadatalog.Segment;
 import io.puffinwal.runtime.rpc.ArchiveLoader;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** What a node concludes from the last entry of a metadata log. */
@@ -24,8 +23,7 @@ public final class MetadataEntries {
       return null;
     }
     try {
-      List<byte[]> payloads = metadataLog.getEntryBatch().copyPayloads();
-      return payloads.isEmpty() ? null : MetadataEntryCodec.decode(payloads.getFirst());
+      return MetadataEntryCodec.decode(metadataLog.copyEntryPayload());
     } catch (MalformedDataException e) {
       // A client of a later format, or a faulty one, wrote it. It proves nothing.
       return null;

@@ -21,6 +21,7 @@ import io.puffinwal.simulation.workload.Operation;
 import io.puffinwal.simulation.workload.SimulatedClient;
 import io.puffinwal.simulation.workload.SimulatedWriter;
 import io.puffinwal.storage.StoredLog;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -299,7 +300,14 @@ class DeletionScenarioTest extends Scenario {
    */
   private Append addRecords(Append relayed) {
     List<byte[]> payloads =
-        log.listAcceptedAppends().stream().map(AppendHistory::getPayload).toList();
+        log.listAcceptedAppends().stream()
+            .map(
+                append ->
+                    ByteBuffer.allocate(append.getPayload().length + Long.BYTES)
+                        .put(append.getPayload())
+                        .putLong(append.getTimestampMillis())
+                        .array())
+            .toList();
     RecordBatch tail =
         RecordBatch.create(relayed.id(), 0, payloads)
             .slice(relayed.commit().end(), relayed.records().getEndIndex());

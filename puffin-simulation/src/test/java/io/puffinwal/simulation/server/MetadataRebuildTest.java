@@ -602,7 +602,9 @@ class MetadataRebuildTest {
             new Read(id, 0, 1, 1 << 10),
             TIMEOUT,
             response -> payloads.complete(((Records) response).records().copyPayloads()));
-    return waitForResult(payloads).stream().map(payload -> new String(payload, UTF_8)).toList();
+    return waitForResult(payloads).stream()
+        .map(payload -> new String(payload, 0, payload.length - id.getTimestampBytes(), UTF_8))
+        .toList();
   }
 
   private MetadataRebuild previewRebuildOfErasedStore() {
