@@ -26,6 +26,9 @@ import java.util.zip.CRC32C;
 public record RecordBatch(long firstIndex, int count, ByteBuf data) {
   public static final int RECORD_HEADER_BYTES = 8;
 
+  /** The greatest {@code firstIndex} that a decoder accepts. */
+  public static final long MAX_INDEX = Long.MAX_VALUE / 2;
+
   /** The greatest {@code payloadLength}, which includes a timestamp. */
   public static final int MAX_STORED_PAYLOAD_BYTES = Limits.MAX_RECORD_BYTES + Long.BYTES;
 
@@ -107,7 +110,7 @@ public record RecordBatch(long firstIndex, int count, ByteBuf data) {
 
   /** Consumes {@code count} records, checking their lengths and the range of their indexes. */
   public static void skipRecords(ByteBuf in, long firstIndex, int count) {
-    if (firstIndex > Long.MAX_VALUE / 2) {
+    if (firstIndex > MAX_INDEX) {
       throw new MalformedDataException("Record index is too large: firstIndex=" + firstIndex);
     }
     for (int index = 0; index < count; index++) {

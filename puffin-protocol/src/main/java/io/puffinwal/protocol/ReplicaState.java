@@ -152,9 +152,14 @@ public record ReplicaState(
     return withPosition(newPosition).withEntry(newEntry);
   }
 
-  /** Raises the greatest timestamp to {@code timestampMillis}, if that is higher. */
+  /**
+   * Raises the greatest timestamp to {@code timestampMillis}, if that is higher. A tombstone has
+   * none.
+   */
   public ReplicaState raiseTimestamp(long timestampMillis) {
-    return timestampMillis <= maxTimestampMillis ? this : withMaxTimestampMillis(timestampMillis);
+    return timestampMillis <= maxTimestampMillis || isDeleted
+        ? this
+        : withMaxTimestampMillis(timestampMillis);
   }
 
   @Override

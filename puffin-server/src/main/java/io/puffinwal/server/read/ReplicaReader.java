@@ -176,13 +176,14 @@ public final class ReplicaReader {
       return new Records(Result.DELETED, RecordBatch.createEmpty(0));
     }
     if (startIndex < state.trimIndex()) {
-      return new Records(Result.TRIMMED, RecordBatch.createEmpty(state.trimIndex()));
+      return createEmptyResponse(Result.TRIMMED, state.trimIndex());
     }
     long storedIndex =
         replica == null ? Long.MAX_VALUE : replica.getLog().findStoredIndex(startIndex);
-    return new Records(
-        Result.NOT_STORED,
-        RecordBatch.createEmpty(
-            Math.min(storedIndex, Math.min(read.endIndexExclusive(), Long.MAX_VALUE / 2))));
+    return createEmptyResponse(Result.NOT_STORED, Math.min(storedIndex, read.endIndexExclusive()));
+  }
+
+  private static Records createEmptyResponse(Result result, long index) {
+    return new Records(result, RecordBatch.createEmpty(Math.min(index, RecordBatch.MAX_INDEX)));
   }
 }

@@ -48,8 +48,10 @@ public final class AppendQueue implements Frame.Source {
   private final AppendContext context;
   private final CommitQueue commits;
 
-  /** Null in an epoch without timestamps. Set before the queue is shared. */
-  private @Nullable LogClock clock;
+  // Set before the queue is shared. A LogClock object would cost each append a cache miss.
+  private boolean hasTimestamps;
+  private long clockStartMillis;
+  private long clockStartNanos;
 
   private final int maxInFlightCount;
   private final int maxPendingCount;
@@ -101,16 +103,23 @@ public final class AppendQueue implements Frame.Source {
   }
 
   /** R28: gives all records timestamps from {@code minMillis} on. Precedes the first append. */
-  public synchronized void enableTimestamps(LogClock newClock, long minMillis) {
-    clock = newClock;
+  public synchronized void enableTimestamps(LogClock clock, long minMillis) {
+    hasTimestamps = true;
+    clockStartMillis = clock.startMillis();
+    clockStartNanos = clock.startNanos();
     lastTimestampMillis = minMillis;
     commits.timestampBytes = Long.BYTES;
   }
 
   /** Implements {@link LogWriter#appendRecord} for valid arguments. Thread-safe. */
   public long appendRecord(byte[] buffer, int offset, int length, AppendCallback callback) {
+    long elapsedNanos = context.cluster().getLoop().getNanoTime() - clockStartNanos;
     return appendRecord(
-        buffer, offset, length, clock == null ? 0 : clock.getTimeMillis(), callback);
+        buffer,
+        offset,
+        length,
+        clockStartMillis + elapsedNanos / LogClock.NANOS_PER_MILLI,
+        callback);
   }
 
   /** R28: the record gets the greater of {@code timeMillis} and its predecessor's. Thread-safe. */
@@ -121,7 +130,7 @@ public final class AppendQueue implements Frame.Source {
     long sequence;
     synchronized (this) {
       long timestampMillis =
-          clock == null ? PendingAppend.NO_TIMESTAMP : Math.max(lastTimestampMillis, timeMillis);
+          hasTimestamps ? Math.max(lastTimestampMillis, timeMillis) : PendingAppend.NO_TIMESTAMP;
       int crc = finishCrc(payloadCrc, timestampMillis);
       sequence = tryAddToFrame(buffer, offset, length, timestampMillis, crc, callback);
       if (sequence < 0) {

@@ -11,10 +11,12 @@ import java.util.stream.LongStream;
 
 /**
  * R28: the time of one epoch. It starts at a value that no single wrong clock, of this process or
- * of a node, determines, and then follows the monotonic clock. Thread-safe.
+ * of a node, determines, and then follows the monotonic clock.
+ *
+ * @param startMillis the Unix time at {@code startNanos}, which is positive
  */
-public record LogClock(EventLoop loop, long startMillis, long startNanos) {
-  private static final long NANOS_PER_MILLI = 1_000_000;
+public record LogClock(long startMillis, long startNanos) {
+  static final long NANOS_PER_MILLI = 1_000_000;
 
   /**
    * Starts at the median of the wall clocks. A node's clock counts as this process's time, moved
@@ -36,13 +38,7 @@ public record LogClock(EventLoop loop, long startMillis, long startNanos) {
     long[] millis =
         LongStream.concat(LongStream.of(now.toEpochMilli()), nodeMillis).sorted().toArray();
     return new LogClock(
-        loop,
         Math.max(1, millis[(millis.length - 1) / 2]),
         nowNanos - now.getLong(ChronoField.NANO_OF_SECOND) % NANOS_PER_MILLI);
-  }
-
-  /** Returns the Unix time, which is positive. */
-  public long getTimeMillis() {
-    return startMillis + (loop.getNanoTime() - startNanos) / NANOS_PER_MILLI;
   }
 }
