@@ -75,7 +75,8 @@ class LogCommandsIT {
 
     assertThat(readLines("binary --encoding base64")).isEqualTo("AAr/\n");
     assertThat(readLines("binary --output json"))
-        .isEqualTo("{\"sequence\":0,\"epoch\":1,\"payloadBase64\":\"AAr/\"}\n");
+        .matches(
+            "\\{\"sequence\":0,\"epoch\":1,\"timestampMillis\":\\d{13},\"payloadBase64\":\"AAr/\"}\n");
   }
 
   @Test
