@@ -54,7 +54,8 @@ Giving several timeouts one name would lower the number of constants, but would 
 ## Names
 
 The server's `AppendStream`, `ReadService` and `Placement` are now `InboundStream`, `ReplicaReader` and `PartitionPlanner`, and the consumer's `PageBuffer` is `PendingPages`.
-`MAX_FUTILE_PASS_COUNT` is `MAX_INEFFECTIVE_PASS_COUNT`, and `lastUrgentMoveTick` is `lastFailoverTick`. `LoopGate` and `EXPIRED_ERA` are not yet renamed.
+`MAX_FUTILE_PASS_COUNT` is `MAX_INEFFECTIVE_PASS_COUNT`, and `lastUrgentMoveTick` is `lastFailoverTick`.
+`LoopGate` is `CallDispatcher`, and `EXPIRED_ERA` is `EXPIRED_GENERATION`.
 Documented names stay: the metric label `expired_era`, `directoryPartition`, `directoryReplicas` and `isStorageFull`.
 
 ## Counting
@@ -66,7 +67,7 @@ a format. Literals inside methods and the defaults in settings records are not c
 |---|---|---|---|---|---|---|
 | 9ff66016 | 60,818 | 525 | 425 | 18 | 9 | 17 |
 | e5e59fbb | 65,588 | 536 | 423 | 18 | 14 | 18 |
-| 9528b1a7 | 67,247 | 544 | 428 | 18 | 15 | 17 |
+| 94968874 | 67,268 | 546 | 429 | 17 | 15 | 17 |
 
 The last row includes timestamps, the audit log and the other work of that day. **Neither goal was reached.**
 

@@ -6,7 +6,7 @@ package io.puffinwal.protocol.message;
  *
  * @param nodeId the sender, from which the receiver reads the records of a segment that it lacks
  * @param tombstoneGeneration the greatest tombstone generation that the sender knows; a receiver
- *     that knows a greater one answers EXPIRED_ERA
+ *     that knows a greater one answers EXPIRED_GENERATION
  */
 public record Relay(
     @Field(1) String nodeId, @Field(2) long tombstoneGeneration, @Field(3) Append append)

@@ -18,7 +18,7 @@ public enum Result {
    * The request's confirmed tombstone generation has expired; confirm the segment with its metadata
    * log.
    */
-  EXPIRED_ERA,
+  EXPIRED_GENERATION,
   /** The node has no space for new records. */
   FULL,
   /** The first requested record is below the trim index. */

@@ -4,8 +4,8 @@ import io.puffinwal.protocol.Position;
 import io.puffinwal.protocol.ReplicaState;
 
 /**
- * A replica's durable state. With the results NOT_VOTER and EXPIRED_ERA the state is empty and
- * means nothing.
+ * A replica's durable state. With the results NOT_VOTER and EXPIRED_GENERATION the state is empty
+ * and means nothing.
  *
  * @param tombstoneGeneration the greatest tombstone generation that the node knows
  * @param missingRecordCount retained records that the replica has yet to copy from its peers

@@ -54,7 +54,9 @@ public final class RequestMetrics implements NodeMetrics {
   public RequestMetrics() {
     for (Result result : Result.values()) {
       if (result != Result.OK) {
-        rejectionByResult.put(result, rejections.labelValues(formatLabel(result)));
+        // Dashboards depend on the released label.
+        String label = result == Result.EXPIRED_GENERATION ? "expired_era" : formatLabel(result);
+        rejectionByResult.put(result, rejections.labelValues(label));
       }
     }
     for (Failure.Code code : Failure.Code.values()) {

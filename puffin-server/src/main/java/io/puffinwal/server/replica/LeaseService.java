@@ -38,7 +38,7 @@ final class LeaseService {
     // The answer confirms the next generation, which may belong to a history that was lost.
     Result result =
         request.confirmedTombstoneGeneration() >= table.getTombstoneGeneration()
-            ? Result.EXPIRED_ERA
+            ? Result.EXPIRED_GENERATION
             : table.checkSegmentAdmission(partition, request.confirmedTombstoneGeneration());
     BitSet openIndexes =
         result == Result.OK ? addSegments(session, partition, request) : new BitSet();

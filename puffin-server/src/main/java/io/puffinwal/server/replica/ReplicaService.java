@@ -104,7 +104,7 @@ public final class ReplicaService {
         relay.nodeId(),
         () ->
             relay.tombstoneGeneration() < table.getTombstoneGeneration()
-                ? Result.EXPIRED_ERA
+                ? Result.EXPIRED_GENERATION
                 : table.checkAdmission(relay.append().id(), relay.tombstoneGeneration()));
   }
 

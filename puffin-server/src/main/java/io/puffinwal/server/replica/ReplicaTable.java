@@ -284,7 +284,7 @@ public final class ReplicaTable {
       return Result.NOT_VOTER;
     }
     return TombstoneGenerations.isExpired(confirmedTombstoneGeneration, tombstoneGeneration)
-        ? Result.EXPIRED_ERA
+        ? Result.EXPIRED_GENERATION
         : Result.OK;
   }
 

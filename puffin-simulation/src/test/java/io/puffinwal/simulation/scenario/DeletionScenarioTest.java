@@ -50,7 +50,7 @@ class DeletionScenarioTest extends Scenario {
 
     assertThat(append.getOutcome()).isEqualTo(AppendOutcome.ABSENT);
     assertThat(countPath(RarePath.REQUEST_AFTER_TOMBSTONE_EXPIRY)).isPositive();
-    assertThat(countPath(RarePath.RESULT_EXPIRED_ERA)).isPositive();
+    assertThat(countPath(RarePath.RESULT_EXPIRED_GENERATION)).isPositive();
   }
 
   @RepeatedTest(SEED_COUNT)

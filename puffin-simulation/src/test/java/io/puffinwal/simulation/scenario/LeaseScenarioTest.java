@@ -41,7 +41,7 @@ class LeaseScenarioTest extends Scenario {
     assertThat(renewals.getCount()).isBetween(3, 3 * 5 * cluster.getState().partitions().size());
     commitRecords(writers.getLast(), 1);
     assertThat(queries.getCount()).isZero();
-    assertThat(countPath(RarePath.RESULT_EXPIRED_ERA)).isZero();
+    assertThat(countPath(RarePath.RESULT_EXPIRED_GENERATION)).isZero();
     commitRecords(writers.getFirst(), 1);
     waitUntil(() -> tails.getFirst().getNextSequence() == 1);
   }

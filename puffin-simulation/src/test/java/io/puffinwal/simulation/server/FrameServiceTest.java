@@ -306,7 +306,7 @@ class FrameServiceTest {
 
     sendFrame(writer, new AppendFrame.Header(0, STREAM_ID, 1, 0, 0, 0), createEntry(0, 1));
 
-    assertAck(writer, 0, 2, Result.EXPIRED_ERA);
+    assertAck(writer, 0, 2, Result.EXPIRED_GENERATION);
     assertThat(getState(FIRST_ID).position().end()).isEqualTo(1);
   }
 

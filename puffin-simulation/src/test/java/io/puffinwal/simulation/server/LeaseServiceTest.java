@@ -88,7 +88,7 @@ class LeaseServiceTest {
 
     Message response = request(writer, new RenewLeases(0, SET_ID, generation, List.of()));
 
-    assertThat(((OpenSegments) response).result()).isEqualTo(Result.EXPIRED_ERA);
+    assertThat(((OpenSegments) response).result()).isEqualTo(Result.EXPIRED_GENERATION);
     assertThat(((OpenSegments) response).bitmap()).isEmpty();
   }
 
@@ -103,7 +103,7 @@ class LeaseServiceTest {
     RecordBatch record = RecordBatch.create(id, 0, List.of(new byte[] {1}));
     request(writer, new Append(id, 1, new Position(1, 1), ANY_GENERATION, record));
 
-    assertThat(((Records) reader.getLastResponse()).result()).isEqualTo(Result.EXPIRED_ERA);
+    assertThat(((Records) reader.getLastResponse()).result()).isEqualTo(Result.EXPIRED_GENERATION);
   }
 
   /** Returns the generation that has expired. */

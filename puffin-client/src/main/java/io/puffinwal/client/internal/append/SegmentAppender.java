@@ -130,7 +130,7 @@ public final class SegmentAppender
               .scope()
               .fail(AppendCall.createFencedException(id, id.epoch(), response.promisedEpoch()));
       case CONFLICT -> failWriter(SegmentRetry.describeConflict(id));
-      case EXPIRED_ERA -> {
+      case EXPIRED_GENERATION -> {
         cluster.suspectStaleState();
         segment.lease().renew();
       }

@@ -261,10 +261,10 @@ public abstract class QuorumCall<R extends Message> extends CallScheduler.Call {
   }
 
   private void handleVote(Slot slot, Member member, Vote<R> vote) {
-    if (vote.result() == Result.NOT_VOTER || vote.result() == Result.EXPIRED_ERA) {
+    if (vote.result() == Result.NOT_VOTER || vote.result() == Result.EXPIRED_GENERATION) {
       cluster.suspectStaleState();
       recordRefusal(slot, member.nodeId() + " answered " + vote.result());
-      if (vote.result() == Result.EXPIRED_ERA) {
+      if (vote.result() == Result.EXPIRED_GENERATION) {
         handleExpiredTombstoneGeneration();
       }
     } else if (vote.result() == Result.FULL) {
