@@ -69,7 +69,7 @@ a zone with a mass takeover, a writer that wakes after a 20 s pause, and one slo
 | Entry | Date | Result | Status |
 |---|---|---|---|
 | [transport-batching](transport-batching.md) | 2027-01-06 | State machines run on the I/O thread, and frames are encoded straight into socket buffers | Partly superseded by [flush-trigger](flush-trigger.md) |
-| [flush-trigger](flush-trigger.md) | 2027-01-08 | A writer sends at once if nothing is in flight, and otherwise waits briefly for the acknowledgement | Holds |
+| [flush-trigger](flush-trigger.md) | 2027-01-08 | A writer sends at once if nothing is in flight, and otherwise waits briefly for the acknowledgement | Partly superseded by [delay-estimator](delay-estimator.md) |
 | [append-batches](append-batches.md) | 2027-01-06 | One message carried the appends of 64 logs, each of which the node handled by itself | Superseded by [append-frames](append-frames.md) |
 | [append-frames](append-frames.md) | 2027-01-08 | The frame is the node's unit of work, from the socket to the journal and the acknowledgement | Holds |
 | [append-loop](append-loop.md) | 2027-01-08 | A lagging voter must not cost more per record, or an overload outlasts its cause | Partly superseded by [node-deletions](node-deletions.md) |
@@ -97,12 +97,14 @@ a zone with a mass takeover, a writer that wakes after a 20 s pause, and one slo
 | [client-thread-count](client-thread-count.md) | 2027-01-08 | The client starts an I/O thread per 1,000 writers, whatever the load | Holds |
 | [writer-affinity](writer-affinity.md) | 2027-01-06 | Each I/O thread writes to one node per zone, and writers balance themselves without a coordinator | Partly superseded by [health-signal](health-signal.md) and [slow-paths](slow-paths.md) |
 | [hedging](hedging.md) | 2027-01-08 | Long stalls belong to single network paths, so frames were repeated on a second connection | Partly superseded by [one-replication-path](one-replication-path.md), [read-window](read-window.md) and [slow-paths](slow-paths.md) |
-| [slow-paths](slow-paths.md) | 2027-01-08 | Writers leave a slow node or path by the measured wait of their commits. The hedging of frames is deleted | Holds |
+| [slow-paths](slow-paths.md) | 2027-01-08 | Writers leave a slow node or path by the measured wait of their commits. The hedging of frames is deleted | Partly superseded by [delay-estimator](delay-estimator.md) |
+| [delay-estimator](delay-estimator.md) | 2027-01-08 | One estimator feeds flushes, the read window and moves. Short episodes on single network paths set the p99 of a zone loss, which still misses its target | Holds |
 | [connection-liveness](connection-liveness.md) | 2027-01-06 | A connection that loses all packets is replaced, which cuts the stall after a partition to 0.2 s | Holds |
 | [fairness](fairness.md) | 2027-01-06 | Hot logs must leave memory free for cold ones, which raised Jain's index under overload from 0.41 to 0.98 | Holds |
 | [client-isolation](client-isolation.md) | 2027-01-08 | An application's failing callback cannot change the outcome of an append | Partly superseded by [event-driven-calls](event-driven-calls.md) |
 | [blocking-client](blocking-client.md) | 2027-01-08 | The client has blocking calls, a callback executor and an ownership check | Partly superseded by [truncation-in-segment](truncation-in-segment.md) |
-| [planned-handover](planned-handover.md) | 2027-01-08 | With a warm client and standbys, a deploy pauses a log for a median of 26-29 ms instead of over 1 s. The p99 targets are missed | Holds |
+| [planned-handover](planned-handover.md) | 2027-01-08 | With a warm client and standbys, a deploy pauses a log for a median of 26-29 ms instead of over 1 s. The p99 targets are missed | Figures superseded by [handover-floor](handover-floor.md) |
+| [handover-floor](handover-floor.md) | 2027-01-08 | One handover costs its three round trips, and a mass takeover is bound by cold code. A longer warm-up gained nothing between machines | Holds |
 | [cluster-identity](cluster-identity.md) | 2027-01-08 | A client refuses endpoints that belong to two clusters | Holds |
 | [host-names](host-names.md) | 2027-01-08 | The client tries all addresses of a name, and survives changed addresses and DNS outages | Holds |
 | [client-shading](client-shading.md) | 2027-01-08 | The client's jar contains a relocated Netty, at no measurable cost | Holds |

@@ -1,3 +1,5 @@
+Superseded in part by [delay-estimator](delay-estimator.md): the deadline is a third of the round trip, without a baseline.
+
 # When a writer flushes
 
 ## Problem

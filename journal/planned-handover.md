@@ -1,3 +1,5 @@
+Its figures are superseded by [handover-floor](handover-floor.md).
+
 # Planned handover
 
 2027-01-08

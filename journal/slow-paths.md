@@ -1,3 +1,5 @@
+Superseded in part by [delay-estimator](delay-estimator.md): one estimator measures waits and lags, and rarely written logs move too.
+
 # Leaving slow paths, and deleting the hedge
 
 2027-01-08
