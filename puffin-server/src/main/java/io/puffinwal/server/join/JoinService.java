@@ -2,8 +2,14 @@ package io.puffinwal.server.join;
 
 import io.puffinwal.protocol.cluster.ClusterState;
 import io.puffinwal.protocol.cluster.Membership;
+import io.puffinwal.protocol.message.RecordJoins;
+import io.puffinwal.protocol.message.StateNotice;
+import io.puffinwal.protocol.message.TrafficClass;
 import io.puffinwal.runtime.AsyncSemaphore;
 import io.puffinwal.runtime.SchedulingGroup;
+import io.puffinwal.runtime.rpc.NodeChannel;
+import io.puffinwal.server.lifecycle.NodeTransitions;
+import io.puffinwal.server.metadata.Lineage;
 import io.puffinwal.server.replica.NodeContext;
 import io.puffinwal.server.replica.Partition;
 import java.time.Duration;
@@ -50,6 +56,9 @@ public final class JoinService {
 
   /** Finished copies wait this long for others, because each new state is sent to every client. */
   private static final Duration COMPLETION_BATCH_DELAY = Duration.ofMillis(100);
+
+  /** A controller whose write takes longer gives up its role. */
+  private static final Duration CONTROLLER_TIMEOUT = Duration.ofSeconds(1);
 
   /** Bounds a shutdown's wait for a barrier, which cannot finish without the metadata store. */
   private static final Duration SHUTDOWN_BARRIER_TIMEOUT = Duration.ofSeconds(5);
@@ -269,21 +278,45 @@ public final class JoinService {
     hasUrgentResult = false;
     List<PartitionJoin> batch = finishedJoins;
     finishedJoins = new ArrayList<>();
-    context
-        .cluster()
-        .update(state -> completeJoins(state, batch), () -> batch.forEach(this::abandon));
+    ClusterState state = context.cluster().getState();
+    String nodeId = context.table().getNodeId();
+    String controllerId = state.controllerNodeId();
+    NodeChannel channel = context.peers().getChannel(controllerId, TrafficClass.CONTROL);
+    if (controllerId.equals(nodeId) || !channel.isResponsive()) {
+      writeJoins(batch);
+      return;
+    }
+    // The controller batches the results of all nodes. Whatever it answers, the node's own write
+    // follows for those that its state does not show, and so no copy of the request stays valid.
+    Lineage.Write base = context.cluster().getLastWrite();
+    channel.request(
+        new RecordJoins(nodeId, base.version(), base.writerId(), listResults(state, batch)),
+        CONTROLLER_TIMEOUT,
+        response ->
+            context
+                .loop()
+                .schedule(
+                    response instanceof StateNotice ? COMPLETION_BATCH_DELAY.toNanos() : 0,
+                    () -> writeJoins(batch)));
   }
 
-  private ClusterState completeJoins(ClusterState state, List<PartitionJoin> batch) {
-    List<Membership> partitions = new ArrayList<>(state.partitions());
-    boolean hasChanged = false;
-    for (PartitionJoin join : batch) {
-      int index = join.getPartition().getIndex();
-      if (join.isValidFor(partitions.get(index))) {
-        partitions.set(index, join.applyResult(partitions.get(index)));
-        hasChanged = true;
-      }
+  private void writeJoins(List<PartitionJoin> batch) {
+    if (batch.stream().noneMatch(PartitionJoin::isUnrecorded)) {
+      batch.forEach(this::abandon);
+      return;
     }
-    return hasChanged ? state.withPartitions(partitions) : state;
+    String nodeId = context.table().getNodeId();
+    context
+        .cluster()
+        .update(
+            state -> NodeTransitions.applyJoins(state, nodeId, listResults(state, batch)),
+            () -> batch.forEach(this::abandon));
+  }
+
+  private static List<RecordJoins.Join> listResults(ClusterState state, List<PartitionJoin> batch) {
+    return batch.stream()
+        .filter(join -> join.isValidFor(state.getMembership(join.getPartition().getIndex())))
+        .map(PartitionJoin::describeResult)
+        .toList();
   }
 }

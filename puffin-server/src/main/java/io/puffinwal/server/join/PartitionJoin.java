@@ -8,6 +8,7 @@ import io.puffinwal.protocol.ReplicaState;
 import io.puffinwal.protocol.cluster.CommitSet;
 import io.puffinwal.protocol.cluster.Member;
 import io.puffinwal.protocol.cluster.Membership;
+import io.puffinwal.protocol.message.RecordJoins;
 import io.puffinwal.runtime.RequestScope;
 import io.puffinwal.runtime.SchedulingGroup;
 import io.puffinwal.server.replica.DeletedLogTable;
@@ -89,11 +90,13 @@ final class PartitionJoin {
         && current.generation() == membership.generation();
   }
 
-  /** Records the durable result in {@code current}, for which this attempt must be valid. */
-  Membership applyResult(Membership current) {
-    return isBarrier
-        ? current.completeBarrier(table.getZoneIndex())
-        : current.completeJoin(table.getZoneIndex());
+  /** Returns true if the node's state permits this attempt's result, and does not show it. */
+  boolean isUnrecorded() {
+    return isValidFor(partition.getMembership()) && (!isBarrier || partition.needsBarrier());
+  }
+
+  RecordJoins.Join describeResult() {
+    return new RecordJoins.Join(partition.getIndex(), membership.generation());
   }
 
   void cancel() {
