@@ -46,9 +46,11 @@ public final class NodeChannel {
   public static final int MAX_QUEUED_BYTES = 8 << 20;
 
   private static final int BUSY_PING_TICKS = 2;
-  private static final int IDLE_PING_TICKS = 20;
 
-  /** A node closes a connection on which it receives nothing, however much it sends. */
+  /**
+   * A node closes a connection on which it receives nothing, however much it sends. An idle channel
+   * sends nothing else, because a process may have one to every node.
+   */
   private static final int KEEPALIVE_TICKS = 100;
 
   private static final int UNRESPONSIVE_TICKS = 4;
@@ -87,6 +89,7 @@ public final class NodeChannel {
   private long tick;
   private long lastSendTick;
   private long reconnectTick;
+  private boolean isNodeRetired;
   private boolean isClosed;
 
   /** Creates a channel to {@code nodeId}, or to any node at {@code address} if that is empty. */
@@ -254,12 +257,27 @@ public final class NodeChannel {
     }
   }
 
+  /**
+   * While the node is down and votes nowhere, an unused channel rarely reconnects. Each attempt
+   * would cost the node's next process a handshake before it can serve.
+   */
+  void setNodeRetired(boolean isNodeRetired) {
+    this.isNodeRetired = isNodeRetired;
+  }
+
+  /** A silent connection to a node that has started again may lead to its previous process. */
+  void handleNodeRestart() {
+    if (!isResponsive()) {
+      disconnect(createFailure("the node has restarted"));
+    }
+  }
+
   /** Expires requests, probes a silent node and reconnects after a failure. */
   public void advanceTick() {
     tick++;
     if (session != null) {
       session.checkLiveness();
-    } else if (lastFailure != null) {
+    } else if (lastFailure != null && (!isNodeRetired || tick % KEEPALIVE_TICKS == 0)) {
       connect();
     }
     List<PendingRequest> expired = new ArrayList<>();
@@ -361,7 +379,7 @@ public final class NodeChannel {
         if (++pingAgeTicks % UNRESPONSIVE_TICKS == 0 && isVerified) {
           connection.send(0, new Ping());
         }
-      } else if (++silentTicks >= (isAwaitingResponse ? BUSY_PING_TICKS : IDLE_PING_TICKS)
+      } else if ((++silentTicks >= BUSY_PING_TICKS && isAwaitingResponse)
           || tick % KEEPALIVE_TICKS == 0) {
         connection.send(0, new Ping());
         pingAgeTicks = 0;

@@ -1,15 +1,18 @@
 package io.puffinwal.runtime.rpc;
 
 import io.puffinwal.protocol.cluster.ClusterState;
+import io.puffinwal.protocol.cluster.Member;
 import io.puffinwal.protocol.cluster.NodeInfo;
 import io.puffinwal.protocol.message.TrafficClass;
 import io.puffinwal.runtime.EventLoop;
 import io.puffinwal.runtime.Network;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** The {@link NodeChannel}s to all registered nodes, created on demand. Not thread-safe. */
 public final class NodePool {
@@ -78,16 +81,43 @@ public final class NodePool {
 
   /** Closes the channels to nodes that have been removed or have another address. */
   public void updateState(ClusterState newState) {
+    ClusterState previous = state;
     state = newState;
+    Set<String> retiredNodeIds = findRetiredNodeIds(newState);
     List<NodeChannel> obsolete = new ArrayList<>();
+    List<NodeChannel> restarted = new ArrayList<>();
     for (NodeChannel channel : listChannels()) {
       NodeInfo node = newState.nodes().get(channel.getNodeId());
       if (node == null || !node.address().equals(channel.getAddress())) {
         channelsByNodeId.remove(channel.getNodeId());
         obsolete.add(channel);
+      } else if (node.incarnation() != previous.getNode(node.id()).incarnation()) {
+        restarted.add(channel);
       }
+      channel.setNodeRetired(retiredNodeIds.contains(channel.getNodeId()));
     }
     obsolete.forEach(NodeChannel::close);
+    restarted.forEach(NodeChannel::handleNodeRestart);
+  }
+
+  /** Returns the nodes that are down and vote nowhere. */
+  private static Set<String> findRetiredNodeIds(ClusterState state) {
+    Set<String> nodeIds = new HashSet<>();
+    for (NodeInfo node : state.nodes().values()) {
+      if (node.condition() == NodeInfo.Condition.DOWN) {
+        nodeIds.add(node.id());
+      }
+    }
+    for (int partition = 0;
+        partition < state.partitions().size() && !nodeIds.isEmpty();
+        partition++) {
+      for (Member member : state.getMembership(partition).members()) {
+        if (member.isVoter()) {
+          nodeIds.remove(member.nodeId());
+        }
+      }
+    }
+    return nodeIds;
   }
 
   /** Returns a snapshot of the channels created so far. */

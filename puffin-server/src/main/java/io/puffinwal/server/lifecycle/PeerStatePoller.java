@@ -10,13 +10,16 @@ import java.time.Duration;
 import java.util.List;
 
 /**
- * Fetches the cluster state from each peer in turn while a node cannot use the metadata store. The
- * node thus remains a source for joins, and learns that it was superseded or that the history has
- * forked. Not thread-safe.
+ * Fetches the cluster state from a few peers in turn while a node cannot use the metadata store.
+ * The node thus remains a source for joins, and learns that it was superseded or that the history
+ * has forked. Not thread-safe.
  */
 final class PeerStatePoller {
   static final Duration INTERVAL = Duration.ofMillis(200);
   private static final Duration TIMEOUT = Duration.ofSeconds(2);
+
+  /** They are evenly spaced in the node list. Each one that is ever asked keeps a connection. */
+  private static final int MAX_PEER_COUNT = 8;
 
   private final String nodeId;
   private final BatchingClusterStateStore stateStore;
@@ -35,7 +38,8 @@ final class PeerStatePoller {
     }
     // The offset from this node's own index spreads the polls of all nodes over all peers.
     List<String> nodeIds = List.copyOf(stateStore.getState().nodes().keySet());
-    int offset = 1 + Math.floorMod(pollCount++, nodeIds.size() - 1);
+    int peerCount = Math.min(MAX_PEER_COUNT, nodeIds.size() - 1);
+    int offset = 1 + Math.floorMod(pollCount++, peerCount) * (nodeIds.size() - 1) / peerCount;
     fetchState(nodeIds.get((nodeIds.indexOf(nodeId) + offset) % nodeIds.size()), () -> {});
   }
 

@@ -13,11 +13,13 @@ import io.puffinwal.protocol.message.Failure;
 import io.puffinwal.protocol.message.Message;
 import io.puffinwal.protocol.message.Ping;
 import io.puffinwal.protocol.message.Read;
+import io.puffinwal.protocol.message.StateNotice;
 import io.puffinwal.protocol.message.Subscribe;
 import io.puffinwal.protocol.message.TrafficClass;
 import io.puffinwal.protocol.message.Welcome;
 import io.puffinwal.runtime.Connection;
 import io.puffinwal.runtime.ConnectionListener;
+import io.puffinwal.runtime.Network;
 import io.puffinwal.runtime.rpc.ChannelListener;
 import io.puffinwal.runtime.rpc.NodeChannel;
 import io.puffinwal.runtime.rpc.NodePool;
@@ -26,11 +28,14 @@ import io.puffinwal.testing.ManualLoop;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.UUID;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** When a {@link NodeChannel} replaces the connection to a node that has become silent. */
 final class ChannelLivenessTest {
@@ -145,6 +150,68 @@ final class ChannelLivenessTest {
             NodePool.MIN_QUEUE_BUDGET_BYTES / 2,
             NodePool.MIN_QUEUE_BUDGET_BYTES + 30 * SilentConnection.MESSAGE_BYTES);
     assertThat(pool.getChannel("a1", TrafficClass.CONTROL).send(1, new Ping())).isTrue();
+  }
+
+  @Test
+  void pingsIdleConnectionOnlyAsKeepalive() {
+    SilentConnection connection = connections.get(0);
+    connection.listener.handleMessage(0, new StateNotice(1));
+    connection.sentCount = 0;
+
+    loop.runFor(Duration.ofMillis(4900));
+    assertThat(connection.sentCount).isZero();
+
+    loop.runFor(Duration.ofMillis(200));
+    assertThat(connection.sentCount).isOne();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"DOWN,false,1,3", "DOWN,true,20,200", "HEALTHY,false,20,200"})
+  void rarelyReconnectsOnlyToNodeThatIsDownAndVotesNowhere(
+      NodeInfo.Condition condition, boolean isVoter, int minAttemptCount, int maxAttemptCount) {
+    List<String> addresses = new ArrayList<>();
+    Network refusingNetwork =
+        (address, _, listener) -> {
+          addresses.add(address);
+          loop.execute(() -> listener.handleClose("connection refused"));
+          return new SilentConnection(listener);
+        };
+    ClusterState state = createState(1, condition, isVoter);
+    NodePool pool = new NodePool(loop, refusingNetwork, state, new ChannelListener() {});
+    pool.getChannel("a1", TrafficClass.CONTROL).connect();
+    pool.updateState(state);
+
+    loop.runFor(Duration.ofSeconds(10));
+
+    assertThat(addresses).hasSizeBetween(minAttemptCount, maxAttemptCount);
+  }
+
+  @Test
+  void replacesSilentConnectionWhenItsNodeRestarts() {
+    ClusterState state = createState(1, NodeInfo.Condition.HEALTHY, true);
+    NodePool pool = new NodePool(loop, this::connect, state, new ChannelListener() {});
+    pool.getChannel("a1", TrafficClass.CONTROL).connect();
+    loop.runFor(Duration.ofSeconds(1));
+    assertThat(connections).hasSize(2);
+
+    pool.updateState(createState(2, NodeInfo.Condition.HEALTHY, true));
+    loop.runFor(Duration.ofMillis(200));
+
+    assertThat(connections).hasSize(3);
+  }
+
+  private static ClusterState createState(
+      long incarnation, NodeInfo.Condition condition, boolean isVoter) {
+    var node = new NodeInfo("a1", "a", "a1:1", incarnation, NodeInfo.Mode.ACTIVE, condition);
+    Membership vacant = Membership.createInitial(List.of("a1"));
+    return new ClusterState(
+        CLUSTER_ID,
+        incarnation,
+        0,
+        "",
+        List.of("a"),
+        new TreeMap<>(Map.of("a1", node)),
+        List.of(isVoter ? vacant.completeJoin(0) : vacant));
   }
 
   private void evictConnection() {
