@@ -5,13 +5,17 @@ import io.puffinwal.protocol.cluster.ClusterStateCodec;
 import io.puffinwal.protocol.cluster.NodeInfo;
 import io.puffinwal.protocol.message.MessageType;
 import io.puffinwal.protocol.message.NodeMetadata;
+import io.puffinwal.protocol.message.RecordStart;
+import io.puffinwal.protocol.message.TrafficClass;
 import io.puffinwal.runtime.Backoff;
 import io.puffinwal.runtime.EventLoop;
 import io.puffinwal.runtime.Network;
+import io.puffinwal.runtime.rpc.ChannelListener;
 import io.puffinwal.runtime.rpc.NodePool;
 import io.puffinwal.server.metadata.BatchingClusterStateStore;
 import io.puffinwal.server.metadata.ClusterOperationException;
 import io.puffinwal.server.metadata.ClusterStateStore;
+import io.puffinwal.server.metadata.Lineage;
 import io.puffinwal.server.metadata.MetadataRefusal;
 import io.puffinwal.server.metadata.MetadataStore;
 import io.puffinwal.server.metadata.NodeRestartException;
@@ -21,7 +25,9 @@ import io.puffinwal.server.session.Dispatcher;
 import io.puffinwal.storage.DiskMark;
 import io.puffinwal.storage.LogStore;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -36,7 +42,8 @@ import org.slf4j.LoggerFactory;
  *       does not descend from the copy on the disk (R23). Copy the disk if the state requires it
  *       (R22).
  *   <li>In one write, raise the incarnation and vacate the node's voters, as lost if the disk is
- *       behind the mark or damaged.
+ *       behind the mark or damaged. After a conflict, a node that has just started makes that
+ *       write.
  *   <li>Claim the mark's entry, on condition that it has not changed since step 1.
  *   <li>Store the cluster state, begin the incarnation on disk and record its first mark.
  * </ol>
@@ -70,6 +77,11 @@ public final class NodeStartup {
   private @Nullable MarkRecorder markRecorder;
   private @Nullable BatchingClusterStateStore stateStore;
   private EventLoop.@Nullable Timer markTimer;
+
+  /** The version that the first conflicting write was based on. */
+  private long conflictVersion = Long.MAX_VALUE;
+
+  private boolean hasJustConflicted;
   private boolean hasLoggedOutage;
   private boolean isStopped;
 
@@ -147,6 +159,7 @@ public final class NodeStartup {
     loop.schedulePeriodically(PeerStatePoller.INTERVAL, poller::pollNextPeer);
     loop.schedulePeriodically(PeerStatePoller.INTERVAL, this::handleRefusal);
     new StateConfirmer(loop, nodeId, stateStore, peers, poller).start(dispatcher);
+    new TransitionRecorder(stateStore, this::createNodeMetadata).registerHandlers(dispatcher);
   }
 
   private void handleRefusal() {
@@ -261,52 +274,107 @@ public final class NodeStartup {
       MetadataStore.VersionedValue stateValue,
       StoredClusterState stored) {
     DiskMark recordedMark = RecordedMark.decode(markValue).mark();
-    // The last condition needs no mark, which a rebuilt metadata store lacks.
-    boolean isLost =
-        store.hasLostState()
-            || store.getDurableMark().compareTo(recordedMark) < 0
-            || (isDiskEmpty() && hasJoinedPartition(stored.state()));
+    Lineage.Write base = stored.lineage().getLastWrite();
+    var start =
+        new RecordStart(
+            nodeId,
+            base.version(),
+            base.writerId(),
+            advertisedAddress,
+            loop.getRelease(),
+            store.hasLostState() || store.getDurableMark().compareTo(recordedMark) < 0,
+            isDiskEmpty());
+    // Nodes that conflict together choose the same one, and it is known to have run a moment ago.
+    Optional<NodeInfo> recorder =
+        stored.state().nodes().values().stream()
+            .filter(node -> node.incarnation() > conflictVersion && !node.id().equals(nodeId))
+            .min(Comparator.comparingLong(NodeInfo::incarnation));
+    Consumer<StoredClusterState> onRecorded = started -> claimMark(markValue, start, started);
+    if (hasJustConflicted && recorder.isPresent()) {
+      hasJustConflicted = false;
+      forwardStart(recorder.get().id(), start, stored, onRecorded);
+      return;
+    }
     // A start that a restore has undone can have the same content. With the same writer id, this
     // process would accept that history, and vote as members that it has not joined.
     StoredClusterState successor =
-        stored.createSuccessor(restartNode(stored.state(), isLost), loop.getRandom().nextLong());
-    RecordedMark claim = new RecordedMark(successor.state().version(), recordedMark);
-    Runnable onClaimed =
-        () -> {
-          if (isLost) {
-            LOGGER.warn(
-                "The disk of node {} is empty, rolled back or damaged; its members are lost and "
-                    + "rejoin from the other zones: diskMark={} recordedMark={} hasLostState={}",
-                nodeId,
-                store.getDurableMark(),
-                recordedMark,
-                store.hasLostState());
-          }
-          beginIncarnation(successor, claim, markValue.version() + 1);
-        };
+        stored.createSuccessor(
+            NodeTransitions.applyStart(stored.state(), start), loop.getRandom().nextLong());
     successor.write(
         metadataStore,
         stateValue,
-        continueOnSuccess(
-            () ->
-                metadataStore.compareAndSet(
-                    RecordedMark.getKey(nodeId),
-                    markValue,
-                    claim.encode(),
-                    continueOnSuccess(onClaimed))));
+        result -> {
+          hasJustConflicted = result == MetadataStore.WriteResult.CONFLICT;
+          conflictVersion = Math.min(conflictVersion, base.version());
+          continueIf(
+              result == MetadataStore.WriteResult.SUCCESS, () -> onRecorded.accept(successor));
+        });
   }
 
-  private Consumer<MetadataStore.WriteResult> continueOnSuccess(Runnable nextStep) {
-    return result -> {
-      if (isStopped) {
-        return;
-      }
-      if (result == MetadataStore.WriteResult.SUCCESS) {
-        nextStep.run();
-      } else {
-        backoff.scheduleRetry(loop, this::readMetadata);
-      }
-    };
+  private void forwardStart(
+      String recorderId,
+      RecordStart start,
+      StoredClusterState base,
+      Consumer<StoredClusterState> onRecorded) {
+    var pool = new NodePool(loop, network, base.state(), new ChannelListener() {});
+    pool.getChannel(recorderId, TrafficClass.CONTROL)
+        .request(
+            start,
+            NodePool.PEER_REQUEST_TIMEOUT,
+            response -> {
+              loop.execute(pool::close);
+              StoredClusterState started =
+                  NodeMetadataQuery.checkResponse(response) instanceof NodeMetadata metadata
+                      ? StoredClusterState.decodeCopy(metadata.storedState())
+                      : null;
+              continueIf(
+                  started != null && isVerifiedBy(base, started),
+                  () -> onRecorded.accept(Objects.requireNonNull(started)));
+            });
+  }
+
+  /** Returns true if what step 1 has concluded from {@code base} holds for {@code started} too. */
+  private boolean isVerifiedBy(StoredClusterState base, StoredClusterState started) {
+    NodeInfo node = started.state().nodes().get(nodeId);
+    return started.isAcceptableAfter(base)
+        && started.state().featureLevel() == base.state().featureLevel()
+        && node != null
+        && node.incarnation() > base.state().version()
+        && node.minDiskIncarnation() == base.state().getNode(nodeId).minDiskIncarnation();
+  }
+
+  private void claimMark(
+      MetadataStore.VersionedValue markValue, RecordStart start, StoredClusterState started) {
+    DiskMark recordedMark = RecordedMark.decode(markValue).mark();
+    var claim = new RecordedMark(started.state().getNode(nodeId).incarnation(), recordedMark);
+    if (NodeTransitions.isLost(started.state(), start)) {
+      LOGGER.warn(
+          "The disk of node {} is empty, rolled back or damaged; its members are lost and "
+              + "rejoin from the other zones: diskMark={} recordedMark={} hasLostState={}",
+          nodeId,
+          store.getDurableMark(),
+          recordedMark,
+          store.hasLostState());
+    }
+    metadataStore.compareAndSet(
+        RecordedMark.getKey(nodeId),
+        markValue,
+        claim.encode(),
+        result ->
+            continueIf(
+                result == MetadataStore.WriteResult.SUCCESS,
+                () -> beginIncarnation(started, claim, markValue.version() + 1)));
+  }
+
+  private void continueIf(boolean isAcknowledged, Runnable nextStep) {
+    if (isStopped) {
+      return;
+    }
+    if (isAcknowledged) {
+      nextStep.run();
+    } else {
+      backoff.scheduleRetry(loop, this::readMetadata);
+    }
   }
 
   /** Returns true if the node may start on {@code stored}. Otherwise the start fails or waits. */
@@ -373,29 +441,6 @@ public final class NodeStartup {
     backoff.scheduleRetry(loop, this::readMetadata);
   }
 
-  private boolean hasJoinedPartition(ClusterState state) {
-    return state.partitions().stream()
-        .flatMap(membership -> membership.members().stream())
-        .anyMatch(member -> member.nodeId().equals(nodeId) && member.memberId() > 0);
-  }
-
-  private ClusterState restartNode(ClusterState state, boolean isLost) {
-    return vacateVoters(state, isLost)
-        .withNode(
-            state
-                .getNode(nodeId)
-                .withIncarnation(state.version() + 1, advertisedAddress)
-                .withRelease(loop.getRelease()));
-  }
-
-  private ClusterState vacateVoters(ClusterState state, boolean isLost) {
-    int zoneIndex = state.getZoneIndex(nodeId);
-    return state.withPartitions(
-        state.partitions().stream()
-            .map(membership -> membership.restartNode(zoneIndex, nodeId, isLost))
-            .toList());
-  }
-
   private void announceShutdown(StoredClusterState known, int attemptCount, Runnable onComplete) {
     metadataStore.read(
         StoredClusterState.KEY,
@@ -413,7 +458,7 @@ public final class NodeStartup {
             return;
           }
           stored
-              .createSuccessor(vacateVoters(stored.state(), false))
+              .createSuccessor(NodeTransitions.vacateVoters(stored.state(), nodeId, false))
               .write(
                   metadataStore,
                   value,
@@ -460,7 +505,7 @@ public final class NodeStartup {
           LOGGER.info(
               "Node {} serves: incarnation={} version={} featureLevel={}",
               nodeId,
-              stored.state().version(),
+              stored.state().getNode(nodeId).incarnation(),
               loop.getRelease().version(),
               stored.state().featureLevel());
           onStarted.accept(stateStore);

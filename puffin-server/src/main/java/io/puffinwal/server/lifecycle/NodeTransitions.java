@@ -13,10 +13,7 @@ public final class NodeTransitions {
 
   /** R21: raises the node's incarnation to the next version, and vacates its voters. */
   static ClusterState applyStart(ClusterState state, RecordStart start) {
-    // An empty disk is detected without a mark too, which a rebuilt metadata store lacks.
-    boolean isLost =
-        start.isLost() || (start.isDiskEmpty() && hasJoinedPartition(state, start.nodeId()));
-    return vacateVoters(state, start.nodeId(), isLost)
+    return vacateVoters(state, start.nodeId(), isLost(state, start))
         .withNode(
             state
                 .getNode(start.nodeId())
@@ -51,9 +48,13 @@ public final class NodeTransitions {
     return state.withPartitions(partitions);
   }
 
-  static boolean hasJoinedPartition(ClusterState state, String nodeId) {
-    return state.partitions().stream()
-        .flatMap(membership -> membership.members().stream())
-        .anyMatch(member -> member.nodeId().equals(nodeId) && member.memberId() > 0);
+  /** R20. An empty disk is detected without a mark too, which a rebuilt metadata store lacks. */
+  static boolean isLost(ClusterState state, RecordStart start) {
+    return start.isLost()
+        || (start.isDiskEmpty()
+            && state.partitions().stream()
+                .flatMap(membership -> membership.members().stream())
+                .anyMatch(
+                    member -> member.nodeId().equals(start.nodeId()) && member.memberId() > 0));
   }
 }
