@@ -3,6 +3,7 @@ package io.puffinwal.simulation.server;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.puffinwal.protocol.cluster.ClusterState;
+import io.puffinwal.protocol.cluster.NodeInfo;
 import io.puffinwal.protocol.cluster.Release;
 import io.puffinwal.protocol.message.Failure;
 import io.puffinwal.protocol.message.Message;
@@ -27,10 +28,11 @@ class BatchedTransitionsTest {
   private ScriptedCluster cluster = ScriptedCluster.startWithBusyDisks(1, 3, 9);
 
   @Test
-  void startsAndJoinsWithFewerWritesThanNodes() {
+  void startsAllNodesWithFewWrites() {
     cluster = ScriptedCluster.startWithBusyDisks(1, NODES_PER_ZONE, 256);
 
-    assertThat(cluster.getState().version()).isLessThan(3 * NODES_PER_ZONE);
+    assertThat(cluster.getState().nodes().values().stream().map(NodeInfo::incarnation).distinct())
+        .hasSizeLessThan(NODES_PER_ZONE);
   }
 
   @Test
