@@ -267,8 +267,11 @@ public final class NodeChannel {
 
   /** A silent connection to a node that has started again may lead to its previous process. */
   void handleNodeRestart() {
-    if (!isResponsive()) {
+    if (session != null
+        && Math.max(session.silentTicks, session.pingAgeTicks) >= UNRESPONSIVE_TICKS) {
       disconnect(createFailure("the node has restarted"));
+      reconnectTick = tick;
+      connect();
     }
   }
 
