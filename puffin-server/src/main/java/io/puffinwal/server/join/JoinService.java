@@ -3,12 +3,12 @@ package io.puffinwal.server.join;
 import io.puffinwal.protocol.cluster.ClusterState;
 import io.puffinwal.protocol.cluster.Membership;
 import io.puffinwal.protocol.message.RecordJoins;
-import io.puffinwal.protocol.message.StateNotice;
 import io.puffinwal.protocol.message.TrafficClass;
 import io.puffinwal.runtime.AsyncSemaphore;
 import io.puffinwal.runtime.SchedulingGroup;
 import io.puffinwal.runtime.rpc.NodeChannel;
 import io.puffinwal.server.lifecycle.NodeTransitions;
+import io.puffinwal.server.metadata.ClusterStateStore;
 import io.puffinwal.server.metadata.Lineage;
 import io.puffinwal.server.replica.NodeContext;
 import io.puffinwal.server.replica.Partition;
@@ -57,7 +57,10 @@ public final class JoinService {
   /** Finished copies wait this long for others, because each new state is sent to every client. */
   private static final Duration COMPLETION_BATCH_DELAY = Duration.ofMillis(100);
 
-  /** A controller whose write takes longer gives up its role. */
+  /** A node's own write conflicts with the controller's, and so prolongs an overload. */
+  private static final int MAX_CONTROLLER_ATTEMPTS = 4;
+
+  /** A silent controller has been replaced by then. */
   private static final Duration CONTROLLER_TIMEOUT = Duration.ofSeconds(1);
 
   /** Bounds a shutdown's wait for a barrier, which cannot finish without the metadata store. */
@@ -278,39 +281,40 @@ public final class JoinService {
     hasUrgentResult = false;
     List<PartitionJoin> batch = finishedJoins;
     finishedJoins = new ArrayList<>();
-    ClusterState state = context.cluster().getState();
-    String nodeId = context.table().getNodeId();
-    String controllerId = state.controllerNodeId();
-    NodeChannel channel = context.peers().getChannel(controllerId, TrafficClass.CONTROL);
-    if (controllerId.equals(nodeId) || !channel.isResponsive()) {
-      writeJoins(batch);
-      return;
-    }
-    // The controller batches the results of all nodes. Whatever it answers, the node's own write
-    // follows for those that its state does not show, and so no copy of the request stays valid.
-    Lineage.Write base = context.cluster().getLastWrite();
-    channel.request(
-        new RecordJoins(nodeId, base.version(), base.writerId(), listResults(state, batch)),
-        CONTROLLER_TIMEOUT,
-        response ->
-            context
-                .loop()
-                .schedule(
-                    response instanceof StateNotice ? COMPLETION_BATCH_DELAY.toNanos() : 0,
-                    () -> writeJoins(batch)));
+    recordJoins(batch, 0);
   }
 
-  private void writeJoins(List<PartitionJoin> batch) {
+  /**
+   * The controller batches the results of all nodes. Whatever it answers, a result is kept until
+   * this node's state shows it or its own write has ended, so that no request stays valid.
+   */
+  private void recordJoins(List<PartitionJoin> batch, int attemptCount) {
     if (batch.stream().noneMatch(PartitionJoin::isUnrecorded)) {
       batch.forEach(this::abandon);
       return;
     }
+    ClusterStateStore cluster = context.cluster();
     String nodeId = context.table().getNodeId();
-    context
-        .cluster()
-        .update(
-            state -> NodeTransitions.applyJoins(state, nodeId, listResults(state, batch)),
-            () -> batch.forEach(this::abandon));
+    String controllerId = cluster.getState().controllerNodeId();
+    NodeChannel channel = context.peers().getChannel(controllerId, TrafficClass.CONTROL);
+    if (attemptCount == MAX_CONTROLLER_ATTEMPTS
+        || controllerId.equals(nodeId)
+        || channel.getLastFailure() != null) {
+      cluster.update(
+          state -> NodeTransitions.applyJoins(state, nodeId, listResults(state, batch)),
+          () -> batch.forEach(this::abandon));
+      return;
+    }
+    Lineage.Write base = cluster.getLastWrite();
+    channel.request(
+        new RecordJoins(
+            nodeId, base.version(), base.writerId(), listResults(cluster.getState(), batch)),
+        CONTROLLER_TIMEOUT,
+        _ ->
+            context
+                .loop()
+                .schedule(
+                    COMPLETION_BATCH_DELAY.toNanos(), () -> recordJoins(batch, attemptCount + 1)));
   }
 
   private static List<RecordJoins.Join> listResults(ClusterState state, List<PartitionJoin> batch) {

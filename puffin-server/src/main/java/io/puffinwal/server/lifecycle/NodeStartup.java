@@ -11,6 +11,7 @@ import io.puffinwal.runtime.Backoff;
 import io.puffinwal.runtime.EventLoop;
 import io.puffinwal.runtime.Network;
 import io.puffinwal.runtime.rpc.ChannelListener;
+import io.puffinwal.runtime.rpc.NodeChannel;
 import io.puffinwal.runtime.rpc.NodePool;
 import io.puffinwal.server.metadata.BatchingClusterStateStore;
 import io.puffinwal.server.metadata.ClusterOperationException;
@@ -29,6 +30,7 @@ import java.util.Comparator;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -42,8 +44,7 @@ import org.slf4j.LoggerFactory;
  *       does not descend from the copy on the disk (R23). Copy the disk if the state requires it
  *       (R22).
  *   <li>In one write, raise the incarnation and vacate the node's voters, as lost if the disk is
- *       behind the mark or damaged. After a conflict, a node that has just started makes that
- *       write.
+ *       behind the mark or damaged. After a conflict, a running node makes that write.
  *   <li>Claim the mark's entry, on condition that it has not changed since step 1.
  *   <li>Store the cluster state, begin the incarnation on disk and record its first mark.
  * </ol>
@@ -57,6 +58,7 @@ public final class NodeStartup {
   private static final Logger LOGGER = LoggerFactory.getLogger(NodeStartup.class);
   private static final Duration MARK_INTERVAL = Duration.ofMillis(500);
   private static final int MAX_SHUTDOWN_ATTEMPTS = 8;
+  private static final int FORWARDS_PER_CONFLICT = 3;
 
   private final EventLoop loop;
   private final Network network;
@@ -81,7 +83,10 @@ public final class NodeStartup {
   /** The version that the first conflicting write was based on. */
   private long conflictVersion = Long.MAX_VALUE;
 
-  private boolean hasJustConflicted;
+  /** How often other nodes are asked to write the start before this one tries again. */
+  private int remainingForwardCount;
+
+  private String silentRecorderId = "";
   private boolean hasLoggedOutage;
   private boolean isStopped;
 
@@ -284,15 +289,11 @@ public final class NodeStartup {
             loop.getRelease(),
             store.hasLostState() || store.getDurableMark().compareTo(recordedMark) < 0,
             isDiskEmpty());
-    // Nodes that conflict together choose the same one, and it is known to have run a moment ago.
-    Optional<NodeInfo> recorder =
-        stored.state().nodes().values().stream()
-            .filter(node -> node.incarnation() > conflictVersion && !node.id().equals(nodeId))
-            .min(Comparator.comparingLong(NodeInfo::incarnation));
+    Optional<String> recorderId = chooseRecorder(stored.state());
     Consumer<StoredClusterState> onRecorded = started -> claimMark(markValue, start, started);
-    if (hasJustConflicted && recorder.isPresent()) {
-      hasJustConflicted = false;
-      forwardStart(recorder.get().id(), start, stored, onRecorded);
+    if (remainingForwardCount > 0 && recorderId.isPresent()) {
+      remainingForwardCount--;
+      forwardStart(recorderId.get(), start, stored, onRecorded);
       return;
     }
     // A start that a restore has undone can have the same content. With the same writer id, this
@@ -304,11 +305,29 @@ public final class NodeStartup {
         metadataStore,
         stateValue,
         result -> {
-          hasJustConflicted = result == MetadataStore.WriteResult.CONFLICT;
+          remainingForwardCount =
+              result == MetadataStore.WriteResult.CONFLICT ? FORWARDS_PER_CONFLICT : 0;
           conflictVersion = Math.min(conflictVersion, base.version());
           continueIf(
               result == MetadataStore.WriteResult.SUCCESS, () -> onRecorded.accept(successor));
         });
+  }
+
+  /**
+   * Prefers the controller, which no other writer can outpace. If the whole cluster starts, it may
+   * be dead, while the earliest node since the first conflict has run a moment ago.
+   */
+  private Optional<String> chooseRecorder(ClusterState state) {
+    Stream<String> controllerId =
+        Stream.of(state.controllerNodeId()).filter(state.nodes()::containsKey);
+    Stream<String> startedIds =
+        state.nodes().values().stream()
+            .filter(node -> node.incarnation() > conflictVersion)
+            .sorted(Comparator.comparingLong(NodeInfo::incarnation))
+            .map(NodeInfo::id);
+    return Stream.concat(controllerId, startedIds)
+        .filter(id -> !id.equals(nodeId) && !id.equals(silentRecorderId))
+        .findFirst();
   }
 
   private void forwardStart(
@@ -317,20 +336,21 @@ public final class NodeStartup {
       StoredClusterState base,
       Consumer<StoredClusterState> onRecorded) {
     var pool = new NodePool(loop, network, base.state(), new ChannelListener() {});
-    pool.getChannel(recorderId, TrafficClass.CONTROL)
-        .request(
-            start,
-            NodePool.PEER_REQUEST_TIMEOUT,
-            response -> {
-              loop.execute(pool::close);
-              StoredClusterState started =
-                  NodeMetadataQuery.checkResponse(response) instanceof NodeMetadata metadata
-                      ? StoredClusterState.decodeCopy(metadata.storedState())
-                      : null;
-              continueIf(
-                  started != null && isVerifiedBy(base, started),
-                  () -> onRecorded.accept(Objects.requireNonNull(started)));
-            });
+    NodeChannel channel = pool.getChannel(recorderId, TrafficClass.CONTROL);
+    channel.request(
+        start,
+        NodePool.PEER_REQUEST_TIMEOUT,
+        response -> {
+          silentRecorderId = channel.isResponsive() ? silentRecorderId : recorderId;
+          loop.execute(pool::close);
+          StoredClusterState started =
+              NodeMetadataQuery.checkResponse(response) instanceof NodeMetadata metadata
+                  ? StoredClusterState.decodeCopy(metadata.storedState())
+                  : null;
+          continueIf(
+              started != null && isVerifiedBy(base, started),
+              () -> onRecorded.accept(Objects.requireNonNull(started)));
+        });
   }
 
   /** Returns true if what step 1 has concluded from {@code base} holds for {@code started} too. */
