@@ -74,6 +74,10 @@ public final class NodeChannel {
   private final Hello hello;
   private final ChannelListener listener;
   private final Backoff reconnectBackoff = new Backoff(TICK, TICK.multipliedBy(5));
+
+  /** A refusal, such as a starting node's, has cost both ends a TLS handshake. */
+  private final Backoff refusalBackoff = new Backoff(TICK, Duration.ofSeconds(2));
+
   private LongObjectMap<PendingRequest> pendingRequests = new LongObjectHashMap<>();
 
   /** In the order of their deadlines. An answered request stays until it is the first. */
@@ -270,9 +274,9 @@ public final class NodeChannel {
     if (session != null
         && Math.max(session.silentTicks, session.pingAgeTicks) >= UNRESPONSIVE_TICKS) {
       disconnect(createFailure("the node has restarted"));
-      reconnectTick = tick;
-      connect();
     }
+    refusalBackoff.resetDelay();
+    reconnectTick = tick;
   }
 
   /** Expires requests, probes a silent node and reconnects after a failure. */
@@ -403,6 +407,9 @@ public final class NodeChannel {
           // Reconnecting would evict another connection, so the channel waits for its next use.
           lastFailure = null;
           reconnectTick = tick;
+        } else if (!isVerified) {
+          reconnectTick =
+              tick + 1 + refusalBackoff.computeNextDelayNanos(loop.getRandom()) / TICK.toNanos();
         }
         return;
       }
@@ -434,6 +441,7 @@ public final class NodeChannel {
         isVerified = true;
         pingAgeTicks = -1;
         reconnectBackoff.resetDelay();
+        refusalBackoff.resetDelay();
         lastFailure = null;
         listener.handleConnect(NodeChannel.this);
       }

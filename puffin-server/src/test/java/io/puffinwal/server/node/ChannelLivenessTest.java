@@ -187,6 +187,28 @@ final class ChannelLivenessTest {
   }
 
   @Test
+  void rarelyReconnectsToStartingNodeUntilItsStartIsRecorded() {
+    List<String> addresses = new ArrayList<>();
+    Network startingNode =
+        (address, _, listener) -> {
+          addresses.add(address);
+          loop.execute(() -> listener.handleMessage(0, Failure.ofUnavailable("starting")));
+          return new SilentConnection(listener);
+        };
+    ClusterState state = createState(1, NodeInfo.Condition.HEALTHY, true);
+    NodePool pool = new NodePool(loop, startingNode, state, new ChannelListener() {});
+    pool.getChannel("a1", TrafficClass.CONTROL).connect();
+    loop.runFor(Duration.ofSeconds(20));
+    assertThat(addresses).hasSizeBetween(10, 35);
+    addresses.clear();
+
+    pool.updateState(createState(2, NodeInfo.Condition.HEALTHY, true));
+    loop.runFor(Duration.ofMillis(250));
+
+    assertThat(addresses).hasSizeGreaterThan(1);
+  }
+
+  @Test
   void replacesSilentConnectionWhenItsNodeRestarts() {
     ClusterState state = createState(1, NodeInfo.Condition.HEALTHY, true);
     NodePool pool = new NodePool(loop, this::connect, state, new ChannelListener() {});

@@ -19,6 +19,10 @@ public final class SubscriptionTable implements Watcher {
     void handleChannelLoss();
   }
 
+  /** Bounds the pings of a client that follows logs on many nodes. They then take turns. */
+  private static final int MAX_PINGS_PER_TICK = 4;
+
+  private int nextPingIndex;
   private final Map<NodeChannel, Set<Subscription>> subscriptionsByChannel = new LinkedHashMap<>();
 
   public void addSubscription(NodeChannel channel, Subscription subscription) {
@@ -34,9 +38,13 @@ public final class SubscriptionTable implements Watcher {
 
   @Override
   public void handleTick() {
-    for (NodeChannel channel : List.copyOf(subscriptionsByChannel.keySet())) {
-      // Pushes are not responses, so the channel would otherwise probe only once per second.
-      channel.expectMessage();
+    List<NodeChannel> channels = List.copyOf(subscriptionsByChannel.keySet());
+    for (int count = Math.min(MAX_PINGS_PER_TICK, channels.size()); count > 0; count--) {
+      nextPingIndex = (nextPingIndex + 1) % channels.size();
+      // Pushes are not responses, so the channel would otherwise send only its keepalive.
+      channels.get(nextPingIndex).expectMessage();
+    }
+    for (NodeChannel channel : channels) {
       if (!channel.isResponsive()) {
         endSubscriptions(channel);
       }
