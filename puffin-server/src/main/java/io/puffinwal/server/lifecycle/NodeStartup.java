@@ -60,6 +60,9 @@ public final class NodeStartup {
   private static final int MAX_SHUTDOWN_ATTEMPTS = 8;
   private static final int FORWARDS_PER_CONFLICT = 3;
 
+  /** Long, because a start that is written after the timeout must be repeated. */
+  private static final Duration FORWARD_TIMEOUT = Duration.ofSeconds(10);
+
   private final EventLoop loop;
   private final Network network;
   private final LogStore store;
@@ -76,6 +79,7 @@ public final class NodeStartup {
   private final CopyAnnouncer announcer;
   private final HistoryKeeper keeper;
   private @Nullable MetadataRefusal refusal;
+  private @Nullable NodePool recorders;
   private @Nullable MarkRecorder markRecorder;
   private @Nullable BatchingClusterStateStore stateStore;
   private EventLoop.@Nullable Timer markTimer;
@@ -319,7 +323,7 @@ public final class NodeStartup {
    */
   private Optional<String> chooseRecorder(ClusterState state) {
     Stream<String> controllerId =
-        Stream.of(state.controllerNodeId()).filter(state.nodes()::containsKey);
+        Stream.of(state.controllerNodeId()).filter(id -> !id.isEmpty());
     Stream<String> startedIds =
         state.nodes().values().stream()
             .filter(node -> node.incarnation() > conflictVersion)
@@ -335,14 +339,16 @@ public final class NodeStartup {
       RecordStart start,
       StoredClusterState base,
       Consumer<StoredClusterState> onRecorded) {
-    var pool = new NodePool(loop, network, base.state(), new ChannelListener() {});
-    NodeChannel channel = pool.getChannel(recorderId, TrafficClass.CONTROL);
+    if (recorders == null) {
+      recorders = new NodePool(loop, network, base.state(), new ChannelListener() {});
+    }
+    recorders.updateState(base.state());
+    NodeChannel channel = recorders.getChannel(recorderId, TrafficClass.CONTROL);
     channel.request(
         start,
-        NodePool.PEER_REQUEST_TIMEOUT,
+        FORWARD_TIMEOUT,
         response -> {
           silentRecorderId = channel.isResponsive() ? silentRecorderId : recorderId;
-          loop.execute(pool::close);
           StoredClusterState started =
               NodeMetadataQuery.checkResponse(response) instanceof NodeMetadata metadata
                   ? StoredClusterState.decodeCopy(metadata.storedState())
@@ -496,6 +502,7 @@ public final class NodeStartup {
   private void beginIncarnation(StoredClusterState stored, RecordedMark claim, int markKeyVersion) {
     MarkRecorder recorder =
         new MarkRecorder(store, metadataStore, claim, markKeyVersion, this::handleMarkFailure);
+    closeRecorders();
     backoff.resetDelay();
     store.writeNodeMetadata(
         stored.encodeValue(),
@@ -550,8 +557,15 @@ public final class NodeStartup {
     }
   }
 
+  private void closeRecorders() {
+    if (recorders != null) {
+      recorders.close();
+    }
+  }
+
   private void stopTimers() {
     isStopped = true;
+    closeRecorders();
     if (markTimer != null) {
       markTimer.cancel();
     }
