@@ -79,4 +79,7 @@ Three changes followed:
 - A starting node keeps its connection to the recorder, instead of making one per request.
 - It waits 10 s instead of 3 s, because a start that is written after the timeout must be repeated.
 
+Preferring the controller unconditionally delayed the restart of a whole cluster without its zone by 5 s, which existing scenarios found. It is now used
+only once it has answered a handshake.
+
 **These three have not run on 288 real nodes**, and the target of 15 s for them is not met by any measurement.

@@ -6,12 +6,9 @@ import io.puffinwal.protocol.cluster.NodeInfo;
 import io.puffinwal.protocol.message.MessageType;
 import io.puffinwal.protocol.message.NodeMetadata;
 import io.puffinwal.protocol.message.RecordStart;
-import io.puffinwal.protocol.message.TrafficClass;
 import io.puffinwal.runtime.Backoff;
 import io.puffinwal.runtime.EventLoop;
 import io.puffinwal.runtime.Network;
-import io.puffinwal.runtime.rpc.ChannelListener;
-import io.puffinwal.runtime.rpc.NodeChannel;
 import io.puffinwal.runtime.rpc.NodePool;
 import io.puffinwal.server.metadata.BatchingClusterStateStore;
 import io.puffinwal.server.metadata.ClusterOperationException;
@@ -26,11 +23,8 @@ import io.puffinwal.server.session.Dispatcher;
 import io.puffinwal.storage.DiskMark;
 import io.puffinwal.storage.LogStore;
 import java.time.Duration;
-import java.util.Comparator;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -58,10 +52,6 @@ public final class NodeStartup {
   private static final Logger LOGGER = LoggerFactory.getLogger(NodeStartup.class);
   private static final Duration MARK_INTERVAL = Duration.ofMillis(500);
   private static final int MAX_SHUTDOWN_ATTEMPTS = 8;
-  private static final int FORWARDS_PER_CONFLICT = 3;
-
-  /** Long, because a start that is written after the timeout must be repeated. */
-  private static final Duration FORWARD_TIMEOUT = Duration.ofSeconds(10);
 
   private final EventLoop loop;
   private final Network network;
@@ -79,18 +69,10 @@ public final class NodeStartup {
   private final CopyAnnouncer announcer;
   private final HistoryKeeper keeper;
   private @Nullable MetadataRefusal refusal;
-  private @Nullable NodePool recorders;
+  private @Nullable StartForwarder forwarder;
   private @Nullable MarkRecorder markRecorder;
   private @Nullable BatchingClusterStateStore stateStore;
   private EventLoop.@Nullable Timer markTimer;
-
-  /** The version that the first conflicting write was based on. */
-  private long conflictVersion = Long.MAX_VALUE;
-
-  /** How often other nodes are asked to write the start before this one tries again. */
-  private int remainingForwardCount;
-
-  private String silentRecorderId = "";
   private boolean hasLoggedOutage;
   private boolean isStopped;
 
@@ -293,11 +275,12 @@ public final class NodeStartup {
             loop.getRelease(),
             store.hasLostState() || store.getDurableMark().compareTo(recordedMark) < 0,
             isDiskEmpty());
-    Optional<String> recorderId = chooseRecorder(stored.state());
-    Consumer<StoredClusterState> onRecorded = started -> claimMark(markValue, start, started);
-    if (remainingForwardCount > 0 && recorderId.isPresent()) {
-      remainingForwardCount--;
-      forwardStart(recorderId.get(), start, stored, onRecorded);
+    Consumer<@Nullable StoredClusterState> onWritten =
+        started ->
+            continueIf(
+                started != null,
+                () -> claimMark(markValue, start, Objects.requireNonNull(started)));
+    if (forwarder != null && forwarder.tryForward(start, stored, onWritten)) {
       return;
     }
     // A start that a restore has undone can have the same content. With the same writer id, this
@@ -309,64 +292,13 @@ public final class NodeStartup {
         metadataStore,
         stateValue,
         result -> {
-          remainingForwardCount =
-              result == MetadataStore.WriteResult.CONFLICT ? FORWARDS_PER_CONFLICT : 0;
-          conflictVersion = Math.min(conflictVersion, base.version());
-          continueIf(
-              result == MetadataStore.WriteResult.SUCCESS, () -> onRecorded.accept(successor));
+          if (result == MetadataStore.WriteResult.CONFLICT && !isStopped) {
+            forwarder =
+                forwarder == null ? new StartForwarder(loop, network, stored.state()) : forwarder;
+            forwarder.recordConflict(stored.state());
+          }
+          onWritten.accept(result == MetadataStore.WriteResult.SUCCESS ? successor : null);
         });
-  }
-
-  /**
-   * Prefers the controller, which no other writer can outpace. If the whole cluster starts, it may
-   * be dead, while the earliest node since the first conflict has run a moment ago.
-   */
-  private Optional<String> chooseRecorder(ClusterState state) {
-    Stream<String> controllerId =
-        Stream.of(state.controllerNodeId()).filter(id -> !id.isEmpty());
-    Stream<String> startedIds =
-        state.nodes().values().stream()
-            .filter(node -> node.incarnation() > conflictVersion)
-            .sorted(Comparator.comparingLong(NodeInfo::incarnation))
-            .map(NodeInfo::id);
-    return Stream.concat(controllerId, startedIds)
-        .filter(id -> !id.equals(nodeId) && !id.equals(silentRecorderId))
-        .findFirst();
-  }
-
-  private void forwardStart(
-      String recorderId,
-      RecordStart start,
-      StoredClusterState base,
-      Consumer<StoredClusterState> onRecorded) {
-    if (recorders == null) {
-      recorders = new NodePool(loop, network, base.state(), new ChannelListener() {});
-    }
-    recorders.updateState(base.state());
-    NodeChannel channel = recorders.getChannel(recorderId, TrafficClass.CONTROL);
-    channel.request(
-        start,
-        FORWARD_TIMEOUT,
-        response -> {
-          silentRecorderId = channel.isResponsive() ? silentRecorderId : recorderId;
-          StoredClusterState started =
-              NodeMetadataQuery.checkResponse(response) instanceof NodeMetadata metadata
-                  ? StoredClusterState.decodeCopy(metadata.storedState())
-                  : null;
-          continueIf(
-              started != null && isVerifiedBy(base, started),
-              () -> onRecorded.accept(Objects.requireNonNull(started)));
-        });
-  }
-
-  /** Returns true if what step 1 has concluded from {@code base} holds for {@code started} too. */
-  private boolean isVerifiedBy(StoredClusterState base, StoredClusterState started) {
-    NodeInfo node = started.state().nodes().get(nodeId);
-    return started.isAcceptableAfter(base)
-        && started.state().featureLevel() == base.state().featureLevel()
-        && node != null
-        && node.incarnation() > base.state().version()
-        && node.minDiskIncarnation() == base.state().getNode(nodeId).minDiskIncarnation();
   }
 
   private void claimMark(
@@ -502,7 +434,7 @@ public final class NodeStartup {
   private void beginIncarnation(StoredClusterState stored, RecordedMark claim, int markKeyVersion) {
     MarkRecorder recorder =
         new MarkRecorder(store, metadataStore, claim, markKeyVersion, this::handleMarkFailure);
-    closeRecorders();
+    closeForwarder();
     backoff.resetDelay();
     store.writeNodeMetadata(
         stored.encodeValue(),
@@ -557,15 +489,15 @@ public final class NodeStartup {
     }
   }
 
-  private void closeRecorders() {
-    if (recorders != null) {
-      recorders.close();
+  private void closeForwarder() {
+    if (forwarder != null) {
+      forwarder.close();
     }
   }
 
   private void stopTimers() {
     isStopped = true;
-    closeRecorders();
+    closeForwarder();
     if (markTimer != null) {
       markTimer.cancel();
     }

@@ -1,0 +1,124 @@
+package io.puffinwal.server.lifecycle;
+
+import io.puffinwal.protocol.cluster.ClusterState;
+import io.puffinwal.protocol.cluster.NodeInfo;
+import io.puffinwal.protocol.message.Failure;
+import io.puffinwal.protocol.message.Message;
+import io.puffinwal.protocol.message.NodeMetadata;
+import io.puffinwal.protocol.message.RecordStart;
+import io.puffinwal.protocol.message.TrafficClass;
+import io.puffinwal.runtime.EventLoop;
+import io.puffinwal.runtime.Network;
+import io.puffinwal.runtime.rpc.ChannelListener;
+import io.puffinwal.runtime.rpc.NodeChannel;
+import io.puffinwal.runtime.rpc.NodePool;
+import io.puffinwal.server.metadata.StoredClusterState;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Asks a running node's {@link TransitionRecorder} to write this node's start, after the node's own
+ * write has conflicted. Not thread-safe.
+ */
+final class StartForwarder implements ChannelListener {
+  private static final int REQUESTS_PER_CONFLICT = 3;
+
+  /** Long, because a start that is written after the timeout must be repeated. */
+  private static final Duration CONTROLLER_TIMEOUT = Duration.ofSeconds(10);
+
+  private final EventLoop loop;
+  private final NodePool pool;
+  private final long conflictVersion;
+  private final Set<String> connectedNodeIds = new HashSet<>();
+  private int remainingRequestCount;
+
+  /** {@code state} is the base of the first conflicting write. */
+  StartForwarder(EventLoop loop, Network network, ClusterState state) {
+    this.loop = loop;
+    pool = new NodePool(loop, network, state, this);
+    conflictVersion = state.version();
+  }
+
+  void recordConflict(ClusterState state) {
+    remainingRequestCount = REQUESTS_PER_CONFLICT;
+    connectToController(state);
+  }
+
+  /**
+   * Returns false if the node should write the start itself. Otherwise {@code callback} receives a
+   * state with the start, or null if the outcome is unknown.
+   */
+  boolean tryForward(
+      RecordStart start, StoredClusterState base, Consumer<@Nullable StoredClusterState> callback) {
+    ClusterState state = base.state();
+    connectToController(state);
+    // No other writer can outpace the controller, but it may be dead if the whole cluster starts.
+    // The earliest node since the first conflict has run a moment ago.
+    boolean hasController = connectedNodeIds.contains(state.controllerNodeId());
+    Optional<String> recorderId =
+        hasController
+            ? Optional.of(state.controllerNodeId())
+            : state.nodes().values().stream()
+                .filter(node -> node.incarnation() > conflictVersion)
+                .min(Comparator.comparingLong(NodeInfo::incarnation))
+                .map(NodeInfo::id);
+    if (remainingRequestCount == 0 || recorderId.isEmpty()) {
+      return false;
+    }
+    long startNanos = loop.getNanoTime();
+    pool.getChannel(recorderId.get(), TrafficClass.CONTROL)
+        .request(
+            start,
+            hasController ? CONTROLLER_TIMEOUT : NodePool.PEER_REQUEST_TIMEOUT,
+            response -> {
+              boolean wasSlow =
+                  loop.getNanoTime() - startNanos >= NodePool.PEER_REQUEST_TIMEOUT.toNanos();
+              remainingRequestCount = wasSlow ? 0 : remainingRequestCount - 1;
+              callback.accept(findStartedState(start.nodeId(), base, response));
+            });
+    return true;
+  }
+
+  void close() {
+    pool.close();
+  }
+
+  @Override
+  public void handleConnect(NodeChannel channel) {
+    connectedNodeIds.add(channel.getNodeId());
+  }
+
+  @Override
+  public void handleDisconnect(NodeChannel channel, Failure cause) {
+    connectedNodeIds.remove(channel.getNodeId());
+  }
+
+  private void connectToController(ClusterState state) {
+    pool.updateState(state);
+    pool.getChannel(state.controllerNodeId(), TrafficClass.CONTROL).connect();
+  }
+
+  /** What the node has concluded from {@code base} must hold for the returned state too. */
+  private static @Nullable StoredClusterState findStartedState(
+      String nodeId, StoredClusterState base, Message response) {
+    StoredClusterState started =
+        NodeMetadataQuery.checkResponse(response) instanceof NodeMetadata metadata
+            ? StoredClusterState.decodeCopy(metadata.storedState())
+            : null;
+    if (started == null || !started.isAcceptableAfter(base)) {
+      return null;
+    }
+    NodeInfo node = started.state().nodes().get(nodeId);
+    boolean isVerified =
+        node != null
+            && node.incarnation() > base.state().version()
+            && node.minDiskIncarnation() == base.state().getNode(nodeId).minDiskIncarnation()
+            && started.state().featureLevel() == base.state().featureLevel();
+    return isVerified ? started : null;
+  }
+}
