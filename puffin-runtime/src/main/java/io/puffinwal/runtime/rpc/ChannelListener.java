@@ -6,6 +6,11 @@ import io.puffinwal.protocol.message.StateNotice;
 
 /** Receives the events of {@link NodeChannel}s that are not responses to requests. */
 public interface ChannelListener {
+  /** Returns false if an idle channel need not notice within a second that its node is silent. */
+  default boolean needsIdlePings() {
+    return true;
+  }
+
   /** Handles a message with a stream id, or with id 0 such as a {@link StateNotice}. */
   default void handleStreamMessage(NodeChannel channel, long streamId, Message message) {}
 

@@ -46,11 +46,9 @@ public final class NodeChannel {
   public static final int MAX_QUEUED_BYTES = 8 << 20;
 
   private static final int BUSY_PING_TICKS = 2;
+  private static final int IDLE_PING_TICKS = 20;
 
-  /**
-   * A node closes a connection on which it receives nothing, however much it sends. An idle channel
-   * sends nothing else, because a process may have one to every node.
-   */
+  /** A node closes a connection on which it receives nothing, however much it sends. */
   private static final int KEEPALIVE_TICKS = 100;
 
   private static final int UNRESPONSIVE_TICKS = 4;
@@ -387,6 +385,7 @@ public final class NodeChannel {
           connection.send(0, new Ping());
         }
       } else if ((++silentTicks >= BUSY_PING_TICKS && isAwaitingResponse)
+          || (silentTicks >= IDLE_PING_TICKS && listener.needsIdlePings())
           || tick % KEEPALIVE_TICKS == 0) {
         connection.send(0, new Ping());
         pingAgeTicks = 0;

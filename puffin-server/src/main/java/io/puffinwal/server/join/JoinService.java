@@ -1,7 +1,9 @@
 package io.puffinwal.server.join;
 
 import io.puffinwal.protocol.cluster.ClusterState;
+import io.puffinwal.protocol.cluster.Member;
 import io.puffinwal.protocol.cluster.Membership;
+import io.puffinwal.protocol.message.Failure;
 import io.puffinwal.protocol.message.RecordJoins;
 import io.puffinwal.protocol.message.TrafficClass;
 import io.puffinwal.runtime.AsyncSemaphore;
@@ -56,6 +58,9 @@ public final class JoinService {
 
   /** Finished copies wait this long for others, because each new state is sent to every client. */
   private static final Duration COMPLETION_BATCH_DELAY = Duration.ofMillis(100);
+
+  /** So few nodes rarely conflict, and their own writes do not depend on the controller. */
+  private static final int MAX_DIRECT_WRITER_COUNT = 3;
 
   /** A node's own write conflicts with the controller's, and so prolongs an overload. */
   private static final int MAX_CONTROLLER_ATTEMPTS = 4;
@@ -298,6 +303,7 @@ public final class JoinService {
     String controllerId = cluster.getState().controllerNodeId();
     NodeChannel channel = context.peers().getChannel(controllerId, TrafficClass.CONTROL);
     if (attemptCount == MAX_CONTROLLER_ATTEMPTS
+        || countWritingNodes(cluster.getState()) <= MAX_DIRECT_WRITER_COUNT
         || controllerId.equals(nodeId)
         || channel.getLastFailure() != null) {
       cluster.update(
@@ -306,15 +312,32 @@ public final class JoinService {
       return;
     }
     Lineage.Write base = cluster.getLastWrite();
+    long deadlineNanos = context.loop().getNanoTime() + CONTROLLER_TIMEOUT.toNanos();
     channel.request(
         new RecordJoins(
             nodeId, base.version(), base.writerId(), listResults(cluster.getState(), batch)),
         CONTROLLER_TIMEOUT,
-        _ ->
-            context
-                .loop()
-                .schedule(
-                    COMPLETION_BATCH_DELAY.toNanos(), () -> recordJoins(batch, attemptCount + 1)));
+        response -> {
+          boolean isRefused =
+              response instanceof Failure && context.loop().getNanoTime() - deadlineNanos < 0;
+          context
+              .loop()
+              .schedule(
+                  isRefused ? 0 : COMPLETION_BATCH_DELAY.toNanos(),
+                  () -> recordJoins(batch, isRefused ? MAX_CONTROLLER_ATTEMPTS : attemptCount + 1));
+        });
+  }
+
+  /** Returns the number of nodes that have yet to record a join or their part of a barrier. */
+  private static long countWritingNodes(ClusterState state) {
+    return state.partitions().stream()
+        .flatMap(
+            membership ->
+                membership.members().stream()
+                    .filter(member -> member.isVoter() == membership.needsBarrier()))
+        .map(Member::targetNodeId)
+        .distinct()
+        .count();
   }
 
   private static List<RecordJoins.Join> listResults(ClusterState state, List<PartitionJoin> batch) {

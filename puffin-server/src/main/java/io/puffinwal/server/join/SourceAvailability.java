@@ -60,7 +60,7 @@ final class SourceAvailability {
     if (nodeId.equals(context.table().getNodeId())) {
       return true;
     }
-    // An unused channel counts as responsive, and an idle one is rarely probed.
+    // An unused channel counts as responsive, and an idle one is probed only once per second.
     NodeChannel channel = context.peers().getChannel(nodeId, TrafficClass.CONTROL);
     channel.connect();
     channel.expectMessage();

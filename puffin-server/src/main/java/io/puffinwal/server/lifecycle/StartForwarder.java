@@ -71,16 +71,17 @@ final class StartForwarder implements ChannelListener {
       return false;
     }
     long startNanos = loop.getNanoTime();
-    pool.getChannel(recorderId.get(), TrafficClass.CONTROL)
-        .request(
-            start,
-            hasController ? CONTROLLER_TIMEOUT : NodePool.PEER_REQUEST_TIMEOUT,
-            response -> {
-              boolean wasSlow =
-                  loop.getNanoTime() - startNanos >= NodePool.PEER_REQUEST_TIMEOUT.toNanos();
-              remainingRequestCount = wasSlow ? 0 : remainingRequestCount - 1;
-              callback.accept(findStartedState(start.nodeId(), base, response));
-            });
+    NodeChannel channel = pool.getChannel(recorderId.get(), TrafficClass.CONTROL);
+    channel.request(
+        start,
+        hasController ? CONTROLLER_TIMEOUT : NodePool.PEER_REQUEST_TIMEOUT,
+        response -> {
+          boolean wasSlow =
+              loop.getNanoTime() - startNanos >= NodePool.PEER_REQUEST_TIMEOUT.toNanos();
+          remainingRequestCount =
+              wasSlow || channel.getLastFailure() != null ? 0 : remainingRequestCount - 1;
+          callback.accept(findStartedState(start.nodeId(), base, response));
+        });
     return true;
   }
 

@@ -56,6 +56,10 @@ record TransitionRecorder(BatchingClusterStateStore store, Supplier<NodeMetadata
     if (request.joins().stream().anyMatch(join -> join.partition() >= partitionCount)) {
       throw new InvalidRequestException("A partition exceeds partitionCount=" + partitionCount);
     }
+    if (!store.isFollowingMetadataStore()) {
+      session.respond(requestId, Failure.ofUnavailable("the node cannot use the metadata store"));
+      return;
+    }
     var base = new Lineage.Write(request.baseWriterId(), request.baseVersion());
     store.update(
         state ->

@@ -44,6 +44,7 @@ final class ChannelLivenessTest {
   private final ManualLoop loop = new ManualLoop(new SplittableRandom(1));
   private final List<SilentConnection> connections = new ArrayList<>();
   private NodeChannel channel;
+  private boolean needsIdlePings = true;
 
   @BeforeEach
   void sendRequest() {
@@ -55,7 +56,12 @@ final class ChannelLivenessTest {
             CLUSTER_ID,
             "a1",
             TrafficClass.APPEND,
-            new ChannelListener() {});
+            new ChannelListener() {
+              @Override
+              public boolean needsIdlePings() {
+                return needsIdlePings;
+              }
+            });
     loop.schedulePeriodically(NodeChannel.TICK, channel::advanceTick);
     channel.connect();
     connections
@@ -153,7 +159,8 @@ final class ChannelLivenessTest {
   }
 
   @Test
-  void pingsIdleConnectionOnlyAsKeepalive() {
+  void pingsIdleConnectionOfClientOnlyAsKeepalive() {
+    needsIdlePings = false;
     SilentConnection connection = connections.get(0);
     connection.listener.handleMessage(0, new StateNotice(1));
     connection.sentCount = 0;

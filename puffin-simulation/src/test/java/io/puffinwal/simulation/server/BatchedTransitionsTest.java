@@ -3,9 +3,11 @@ package io.puffinwal.simulation.server;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.puffinwal.protocol.cluster.ClusterState;
+import io.puffinwal.protocol.cluster.Membership;
 import io.puffinwal.protocol.cluster.NodeInfo;
 import io.puffinwal.protocol.cluster.Release;
 import io.puffinwal.protocol.message.Failure;
+import io.puffinwal.protocol.message.JoinRead;
 import io.puffinwal.protocol.message.Message;
 import io.puffinwal.protocol.message.NodeMetadata;
 import io.puffinwal.protocol.message.RecordJoins;
@@ -13,9 +15,9 @@ import io.puffinwal.protocol.message.RecordStart;
 import io.puffinwal.server.metadata.Lineage;
 import io.puffinwal.server.metadata.StoredClusterState;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
@@ -114,13 +116,19 @@ class BatchedTransitionsTest {
   void writesJoinsOnlyOfTheCurrentProcessHistoryAndGeneration() {
     String nodeId = findFollowerId();
     Lineage.Write oldWrite = getLastWrite();
-    List<RecordJoins> requests = new ArrayList<>();
-    dropMessages(message -> message instanceof RecordJoins request && requests.add(request));
+    dropMessages(message -> message instanceof JoinRead);
     cluster.startNode(nodeId);
-    cluster.waitUntil(() -> !requests.isEmpty(), TIMEOUT);
-    RecordJoins valid = requests.getFirst();
+    cluster.runFor(Duration.ofMillis(200));
+    List<Membership> partitions = cluster.getState().partitions();
+    int partition =
+        IntStream.range(0, partitions.size())
+            .filter(index -> partitions.get(index).countVoters() == 2)
+            .findFirst()
+            .orElseThrow();
+    var join = new RecordJoins.Join(partition, partitions.get(partition).generation());
+    var valid =
+        new RecordJoins(nodeId, getLastWrite().version(), getLastWrite().writerId(), List.of(join));
     var expectedPartitions = cluster.getState().partitions();
-    RecordJoins.Join join = valid.joins().getFirst();
 
     send(new RecordJoins(nodeId, oldWrite.version(), oldWrite.writerId(), valid.joins()));
     send(new RecordJoins(nodeId, valid.baseVersion(), valid.baseWriterId() + 1, valid.joins()));

@@ -307,6 +307,12 @@ public final class ClusterView implements ChannelListener {
     }
   }
 
+  /** A client may be connected to every node, and it hedges its requests anyway. */
+  @Override
+  public boolean needsIdlePings() {
+    return false;
+  }
+
   @Override
   public void handleConnect(NodeChannel channel) {
     stopEndpointProbe();
