@@ -172,6 +172,8 @@ final class TailFollower {
     }
     returnTimer = null;
     zoneOffset = 0;
+    // No query runs until every voter has been tried again.
+    backoff.resetDelay();
     cancelSubscriptions();
     scheduleRetry();
   }
