@@ -1,3 +1,5 @@
+Superseded in part by [no-scans](no-scans.md): the client no longer stores a renewal in each log, and its pages do not wait for each other.
+
 # One lease renewal per partition
 
 2027-01-08. Changes R15. [tombstone-expiry](tombstone-expiry.md) explains the generations, which stay.

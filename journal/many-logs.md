@@ -1,4 +1,4 @@
-Superseded in part by [event-driven-calls](event-driven-calls.md), [truncation-in-segment](truncation-in-segment.md) and [lease-renewal](lease-renewal.md): the client's calls, truncations and leases have changed.
+Superseded in part by [event-driven-calls](event-driven-calls.md), [truncation-in-segment](truncation-in-segment.md) and [lease-renewal](lease-renewal.md): the client's calls, truncations and leases have changed. See also [many-logs-profile](many-logs-profile.md).
 
 # Pauses and feedback with 400,000 logs
 

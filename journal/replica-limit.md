@@ -34,3 +34,24 @@ A first version counted a log's segments by a lookup in every partition, for eac
 | `hold` | All nodes exit after 118,726 takeovers | Appends are refused after 61,738. Nodes stay at or below 96,404 replicas through 124,239 takeovers, and 318 opens time out at the last limit |
 
 The first case needs 60 to 90 s of tombstones. No run lasted a day: by calculation, the archives and entries of a day add about 23,000 to its replicas, of a limit of about 86,000.
+
+## A day's takeovers, and why held segments stay on the heap
+
+The customer's 20 takeovers per second are 1.73 million a day. We ran that number in 440 s, with zone c killed: 40,000 logs, 4,000 takeovers per second, each with an append and a truncation,
+on nodes with 1 GiB of heap on one 8-core VM. No outcome expires within a day, so the history is that of a whole day, and there are 200 times as many tombstones at a time.
+
+| | Replicas | Live heap |
+|---|---|---|
+| From 170 s to the end, after 1,760,689 takeovers without a failure | 419,000 to 521,000, with the tombstones' period of 30 s | 445 MB at the end |
+| 100 s later | 195,376 | 250 MB |
+
+The limit was about 700,000. The remaining replicas are the metadata logs, the last segments and the archives.
+
+Paging held segments to disk, like deleted logs, was assessed again and is not built.
+
+- **It is not cheap.** A deleted log's state is final and has no records, so a page can replace it. A held segment has extents, and every checkpoint, compaction and scrub finds live bytes by visiting them.
+  Its trim index also moves with each cursor. Paging needs an index on disk that those three can traverse, and the digests, joins and repair would have to read it.
+- **The disk fills first.** Refusals start at 3/4 of one replica per 1.5 KiB of heap, which is two million at 4 GiB. With a disk of 2 TB, the heap binds only if the mean held segment is below 1 MB.
+  The customer writes 60 MB between two takeovers. Behind an abandoned consumer, a node that stores 100 MB/s fills that disk in 5.6 hours, and then holds 33,000 segments in 23 MB of heap.
+- **A smaller replica would gain little.** A histogram of 780,000 replicas showed 184 B for the store's object, 64 B for the node's, about 100 B for the id and name, 66 B in two maps, and a live row of 192 B for
+  each segment that has been written. Freeing a closed segment's row would save a quarter. It also showed an unneeded position of 32 B in every replica, which is removed.

@@ -1,0 +1,47 @@
+# Recovery from a loss of quorum and from a burst
+
+2027-01-08
+
+## Problem and method
+
+At 60% of its capacity, a cluster should return to its normal latency after a 10 s loss of quorum, and after 10 s at twice its capacity, in 20 of 20 runs and also on starved cores. Only three runs had been made.
+**That target is missed.**
+
+Three nodes, their ZooKeeper servers and one writer share an 8-core VM, or two of its cores. Each run is a fresh cluster with both faults. On eight cores:
+
+```sh
+bench/run-scenario custom --logs 40000 --rate 180000 --io-threads 1 --warm-up 10s --duration 55s \
+  --fault pause:a@5+10 --fault pause:b@5+10 \
+  --set 'rateCurve=[{at: 0s, factor: 1}, {at: 30s, factor: 1}, {at: 30001ms, factor: 3.33}, {at: 40s, factor: 3.33}, {at: 40001ms, factor: 1}]'
+```
+
+On two cores the rate is 36,000, the warm-up takes 20 s, and 30 s follow each fault instead of 15. Two or three such clusters ran at once, on separate cores and one volume, with 768 MiB of direct memory per node.
+The capacities, 300,000 and 60,000 records/s, come from single runs with a rising rate. The recovery time ends at the first second whose records have a p99 below 100 ms.
+
+## A renewal that outlasted its leases
+
+In the first three starved runs, one was still overloaded 70 s after the loss of quorum. In a profile of another slow run, the writer was handling refusals of expired leases and asking the metadata logs.
+A segment's first renewal names it, 64 per request, and each request waited for the previous response. 40,000 logs need 625 round trips, which exceed a generation as soon as one takes 50 ms.
+All remaining leases then expired, their frames were refused, and each log added a quorum call to the overload.
+
+The pages are now sent every 5 ms, without waiting. `LeaseScenarioTest` has the case, with 4,000 logs and a delay of 300 ms; it fails with the earlier code.
+
+## Results
+
+No run had a violation or an unverified log. Each run refused records during its faults, and had failed operations: from 1 to 7,318.
+
+| | Runs | Recovered from the loss before the burst | Recovered from the burst before the end |
+|---|---|---|---|
+| Eight cores, before that fix | 20 | 17, in 4 to 13 s | 19, in 2 to 8 s |
+| Two cores, before it | 3 | 2, in 22 and 23 s | 2 |
+| Two cores, after it | 28 | 24, in 12 to 26 s | 28, in 1 to 22 s |
+| The same, with a node capacity of 2 GiB | 3 | 2, in 22 and 26 s | 1, in 12 s |
+
+Two more starved runs ended because the three clusters had filled their volume. The 28 runs are 16 of one build and 12 of a later one. The series on eight cores was not repeated after the fix.
+
+No run livelocked: those that had not recovered at their end were catching up by 0.5 to 1 s per second. On two cores, the 360,000 records of the loss need 15 s of the spare capacity, so 24 of the 28 runs met the target of twice that time.
+On eight cores, the client's 256 MiB need about 2 s, so nearly every run missed it. The generator also queues up to 10 s of the hottest logs' records, which drain 64 at a time.
+
+- **The load was often above 60%.** Two seconds before the first fault, 14 of the 20 runs on eight cores were still behind from their start, including the three that recovered late. The JVMs are cold, and the memory tier's first page faults took 1.3 cores in a calibration run.
+- **Two of the slow starved runs were profiled.** Neither had expired leases among its larger costs. The nodes' compilers had a third of the nodes' CPU time, and background tasks a third or more of their loops: anti-entropy, the search for stalled tails, checkpoints and sorting.
+  Appends and these tasks compete for cores across processes, which a loop's weights do not see. That was not changed.
