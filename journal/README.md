@@ -46,7 +46,7 @@ a zone with a mass takeover, a writer that wakes after a 20 s pause, and one slo
 |---|---|---|---|
 | [metadata-layout](metadata-layout.md) | 2027-01-06 | The cluster state is one value in ZooKeeper, changed by batched compare-and-sets | Holds |
 | [state-deltas](state-deltas.md) | 2027-01-06 | Clients and nodes download only the changes of the cluster state | Holds |
-| [state-spread](state-spread.md) | 2027-01-08 | A node fetches a new state from a peer, so a silent ZooKeeper server stops no commit | Holds |
+| [state-spread](state-spread.md) | 2027-01-08 | A node fetches a new state from a peer, so a silent ZooKeeper server stops no commit | Partly superseded by [cluster-size](cluster-size.md) |
 | [disk-identity](disk-identity.md) | 2027-01-06 | Every start vacates the node's voters and compares its disk with a mark in ZooKeeper | Holds |
 | [commit-set](commit-set.md) | 2027-01-08 | A join needs sufficient sources, and no timeout relaxes that | Partly superseded by [standbys](standbys.md) |
 | [standbys](standbys.md) | 2027-01-08 | Standbys and witnesses close a loss after two zone outages, and let a node be replaced while a zone is down | Holds |
@@ -54,8 +54,8 @@ a zone with a mass takeover, a writer that wakes after a 20 s pause, and one slo
 | [metadata-rollback](metadata-rollback.md) | 2027-01-08 | Nodes accept only cluster states that descend from their own, so ZooKeeper's data may be lost | Partly superseded by [standbys](standbys.md), [kept-histories](kept-histories.md) and [in-process-restart](in-process-restart.md) |
 | [kept-histories](kept-histories.md) | 2027-01-08 | A node copies a disk that an operator has given up before it changes it | Partly superseded by [unique-segment-ids](unique-segment-ids.md) |
 | [in-process-restart](in-process-restart.md) | 2027-01-08 | A node restarts within its process after a fork or a disk error, instead of exiting | Holds |
-| [controller](controller.md) | 2027-01-06 | The controller replaces a stalled voter in 0.74 s of simulated time, and ignores short stalls and general overload | Partly superseded by [health-signal](health-signal.md) and [standbys](standbys.md) |
-| [health-signal](health-signal.md) | 2027-01-08 | One latency signal and one detector decide that a node is slow | Partly superseded by [slow-paths](slow-paths.md) |
+| [controller](controller.md) | 2027-01-06 | The controller replaces a stalled voter in 0.74 s of simulated time, and ignores short stalls and general overload | Partly superseded by [health-signal](health-signal.md), [standbys](standbys.md) and [cluster-size](cluster-size.md) |
+| [health-signal](health-signal.md) | 2027-01-08 | One latency signal and one detector decide that a node is slow | Partly superseded by [slow-paths](slow-paths.md) and [cluster-size](cluster-size.md) |
 | [join-order](join-order.md) | 2027-01-08 | Partitions that writers use are joined first | Holds |
 | [restart-quorum](restart-quorum.md) | 2027-01-08 | Partitions without a quorum are joined first, and during the warm-up | Partly superseded by [commit-set](commit-set.md) |
 | [node-restart](node-restart.md) | 2027-01-08 | The warm-up, not the journal's replay, dominates the restart of a loaded node | Holds |
@@ -145,7 +145,7 @@ a zone with a mass takeover, a writer that wakes after a 20 s pause, and one slo
 
 | Entry | Date | Result | Status |
 |---|---|---|---|
-| [health-check](health-check.md) | 2027-01-08 | A passing health check must mean that the next zone may be taken down | Holds |
+| [health-check](health-check.md) | 2027-01-08 | A passing health check must mean that the next zone may be taken down | Partly superseded by [cluster-size](cluster-size.md) |
 | [audit-log](audit-log.md) | 2027-01-08 | Every replica records opens and deletions as JSON lines; complete through 13,334 takeovers at once | Holds |
 | [slow-logs](slow-logs.md) | 2027-01-08 | A writer samples one append per log, and the operator polls the writers on demand | Holds |
 | [process-budget](process-budget.md) | 2027-01-08 | Memory, descriptors and connections have one budget per node, so one client cannot stop two zones | Holds |
@@ -176,7 +176,7 @@ a zone with a mass takeover, a writer that wakes after a 20 s pause, and one slo
 | [simulator-fault-coverage](simulator-fault-coverage.md) | 2027-01-08 | 250,000 seeds had missed real losses because of missing faults and exemptions. It lists what is simulated | Partly superseded by [outage-sequences](outage-sequences.md) |
 | [outage-sequences](outage-sequences.md) | 2027-01-08 | Overlapping outages with a progress check found 165 stalls and two losses in 3,000 sequences of the old membership rule | Holds |
 | [mutation-check](mutation-check.md) | 2027-01-06 | The simulator catches deliberate mistakes in the production code, the first 39 within 800 seeds | Holds |
-| [scale-simulation](scale-simulation.md) | 2027-01-06 | With 300 nodes and 1,000 writers, the first limit was the fan-out of cluster state changes | Partly superseded by [state-deltas](state-deltas.md) |
+| [scale-simulation](scale-simulation.md) | 2027-01-06 | With 300 nodes and 1,000 writers, the first limit was the fan-out of cluster state changes | Partly superseded by [state-deltas](state-deltas.md) and [cluster-size](cluster-size.md) |
 | [final-review](final-review.md) | 2027-01-06 | Reviews of the first release found faults with libraries and harmful requests, but no wrong answer | Holds |
 | [speed-review](speed-review.md) | 2027-01-08 | A review and instrumented runs of the speed changes of 0.2 found two stalls of opens, but no wrong answer | Partly superseded by [node-deletions](node-deletions.md) and [client-thread-count](client-thread-count.md) |
 | [flaky-tests](flaky-tests.md) | 2027-01-08 | The races behind tests that failed rarely, and what still depends on speed | Holds |
@@ -199,4 +199,6 @@ a zone with a mass takeover, a writer that wakes after a 20 s pause, and one slo
 | [healing-figures](healing-figures.md) | 2027-01-08 | The healing times of builds before append frames | Figures superseded by [the manual](../docs/membership.md) |
 | [fault-latency](fault-latency.md) | 2027-01-08 | Heap growth, deoptimization and cluster states set the latency during faults. A zone loss still missed 10 ms | Holds |
 | [cluster-scale](cluster-scale.md) | 2027-01-06 | 36 nodes carried 1.2M records/s, but the network's own floor was above the latency target | Partly superseded by [cluster-tail-latency](cluster-tail-latency.md) |
+| [batched-transitions](batched-transitions.md) | 2027-01-08 | Another node writes starts, joins and barriers in batches. 288 real nodes still missed the target for their start | Holds |
+| [cluster-size](cluster-size.md) | 2027-01-08 | Fewer pings, probes and polls. CPU time per record is within 5% from 9 to 36 nodes, but 144 overloaded their writers | Holds |
 | [cluster-tail-latency](cluster-tail-latency.md) | 2027-01-06 | Runs on separate machines, with each writer's latency set beside its hosts' stolen CPU time and retransmissions | Figures superseded by [the manual](../docs/performance-cluster.md) |

@@ -36,14 +36,16 @@ The request is sent by the new process, so the generation is still written after
 the start. The node uses it only if it descends from the verified state, and has the same feature level and the same demand for a kept copy.
 
 A request can be delayed like a write with an unknown outcome. A joiner therefore keeps its result until its own state shows it, and writes
-it itself after four requests, or at once if it cannot connect to the controller. After either write the generation has moved on, and a late copy does nothing. A
+it itself after four requests, or at once if the controller refuses or cannot be reached. If at most three nodes have results to write, each writes its own: they
+rarely conflict, and a joiner that was cut off from the controller had waited 4 s for nothing. After either write the generation has moved on, and a late copy does nothing. A
 late part of a barrier sets a bit that is already set.
 
-A node without a ZooKeeper session can now complete joins and barriers through the controller.
+Random seeds cover both requests, because every simulated cluster starts all its nodes at once. `BatchedTransitionsTest` covers competing starts, an unknown
+outcome, an earlier process, another history and an old generation.
 
 ## In the simulator
 
-`bin/simulate --scale 300 300`, seed 0, one run each. The second column had the first design for starts. Each cell has the state changes, the
+`bin/simulate --scale 300 300`, seed 0, one run each. The second column had the first design for starts, and sent all joins to the controller. Each cell has the state changes, the
 attempts and the simulated time.
 
 | Phase | Before | Batched |

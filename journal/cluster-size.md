@@ -12,7 +12,7 @@ controller that changed eight times in 35 s. Nothing showed which messages those
 
 | What grew | Change | Evidence |
 |---|---|---|
-| Every idle connection was pinged once a second | Only the keepalive remains, every 5 s. A silent connection is replaced when its node's incarnation changes | With the next row, 448 to 91 messages/s on the median idle node of 300 (simulated) |
+| Every idle connection was pinged once a second | A client sends only the keepalive, every 5 s. A silent connection is replaced when its node's incarnation changes | With the next row, 448 to 91 messages/s on the median idle node of 300 (simulated), while nodes omitted these pings too. They need them, so the gain is now smaller: without them, repair took 5 s to copy a record, and an isolated node kept a reader waiting for 5 s |
 | Every node probed one node of each zone ten times a second, to be ready to claim the controller's role. When heartbeats stopped, all of them probed the controller | Three nodes per zone do. One more per zone joins them in each tick without a heartbeat, which replaces the random delay of claims | The median node no longer probes |
 | Every process tried to reconnect to every dead node about six times a second | An unused channel to a node that is down and votes nowhere tries every 5 s | By reading; not measured by itself |
 | A reader pinged every node that it followed up to eight times a second | At most 80 pings a second, in turn | 23, 118 and 410 pings/s per node at 9, 36 and 144 nodes before the change; not measured after it. A reader on 48 nodes notices a silent one up to 0.6 s later |
@@ -44,7 +44,7 @@ because none was healthy.
 
 ## Comparison of sizes
 
-One run each, before the bound on a reader's pings. Every node had a 2-vCPU virtual machine, and two writers shared another. TLS, `customer-3s.yaml`, and per
+One run each, before the bound on a reader's pings, and without idle pings between nodes. Every node had a 2-vCPU virtual machine, and two writers shared another. TLS, `customer-3s.yaml`, and per
 node 2,000 records/s, 1,400 logs and two thirds of a writer. The 25 s that were measured followed 35 s of warm-up, so the CPU time probably still includes compilation.
 
 | Nodes | CPU per record | Messages received per record | Socket writes per record | Connections per node | p50 of the median writer machine | Failed appends |
@@ -69,6 +69,9 @@ A zone that grew from three to six nodes under this load stored records on the n
 rose from about 45 ms to 118 ms in one second.
 
 The run of 288 nodes with 96 writers and 400,000 logs never reached its load, because the start failed.
+
+The changed random draws also exposed a tail that waited 1.7 s for a record while every node was isolated. After its return to the preferred zone it tried each voter
+at the longest backoff before it queried. The return now resets that backoff.
 
 ## The next limits
 

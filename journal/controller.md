@@ -1,3 +1,4 @@
+Superseded in part by [cluster-size](cluster-size.md): writers send no lag reports, and only three nodes per zone watch the controller.
 Superseded in part by [health-signal](health-signal.md) and [standbys](standbys.md): there is one outlier detector, and a partition without a quorum ignores the limits on substitution.
 
 # The controller: fast substitution without churn

@@ -1,3 +1,5 @@
+Superseded in part by [cluster-size](cluster-size.md): only a node that is marked as slow fails the check, and mainly the controller polls ZooKeeper.
+
 # What a passing health check must mean
 
 ## Problem

@@ -1,3 +1,4 @@
+Superseded in part by [cluster-size](cluster-size.md): writers send no lag reports, and health uses the controller's verdict.
 Superseded in part by [slow-paths](slow-paths.md): writers also measure how long their commits wait for each voter.
 
 # One health signal and one outlier detector

@@ -1,3 +1,4 @@
+Superseded in part by [cluster-size](cluster-size.md): it has the later counts, and runs on machines.
 Superseded in part by [state-deltas](state-deltas.md): only changes are downloaded.
 
 # 300 nodes and 1,000 writers by simulation

@@ -1,3 +1,5 @@
+Superseded in part by [cluster-size](cluster-size.md): a node fetches from one peer at a time.
+
 # A cluster state that only one zone knows
 
 ## Problem
