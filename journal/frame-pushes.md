@@ -66,6 +66,16 @@ On 32 quiet cores, alternating with 0.2.0, `10000 300000 35` on tmpfs without TL
 
 The median meets its target in every run, and p99 in two of three. Commits are still slower than in 0.2.0, which wrote many cursors as one record.
 
+On the VM with 8 cores, `10000 100000 35 1000` has records of 1 KB. The builds alternated:
+
+| Build | Delivery p50, ms | p99, ms | Commit p50, ms |
+|---|---|---|---|
+| 0.2.0 | 210, 378, 504 | 625, 3,018, 1,990 | 129, 128, 127 |
+| This change | 10.0, 3.3, 5.6 | 6,401, 806, 4,756 | 190, 171, 179 |
+
+Here p99 is worse than in 0.2.0 in two of three pairs. The backlog of the start lasted 20 to 24 s; in the last 6 s, p99 was 7-35 ms. An earlier run on a busy host gave 2.6; 9.3 s, against
+0.8; 2.0 s for 0.2.0 two minutes later. One more run at 300,000 records/s of 100 B gave 0.6; 6.4 s and had caught up only at its end. Why 0.2.0 has a smaller backlog at the start was not found.
+
 ## What remains
 
 - **The catch-up.** The benchmark creates its logs and starts at the full rate with five cold JVMs. On the VM, the compilers then take every core, the backlog reaches 10 s, and it is read partly from disk for 10 to 28 s, or longer on a busy host. That decides the
