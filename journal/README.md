@@ -38,7 +38,9 @@ a zone with a mass takeover, a writer that wakes after a 20 s pause, and one slo
 |---|---|---|---|
 | [consumers](consumers.md) | 2027-01-08 | Owners held records for consumers, whose registrations and cursors were registers in quorum logs | Superseded by [consumer-holds](consumer-holds.md) |
 | [consumer-holds](consumer-holds.md) | 2027-01-08 | Nodes decide what to release. Beside 50 stopped consumers, append p99 fell from over 100 ms to 5 ms; commits became slower | Holds |
-| [consumer-delivery](consumer-delivery.md) | 2027-01-08 | Delivery of 300,000 records/s to one consumer saturates a node's loop, and misses its 10 ms target | Holds |
+| [consumer-delivery](consumer-delivery.md) | 2027-01-08 | Delivery of 300,000 records/s to one consumer saturates a node's loop, and misses its 10 ms target | Superseded by [frame-pushes](frame-pushes.md) |
+| [frame-pushes](frame-pushes.md) | 2027-01-08 | Nodes push records from the frame that commits. The median delivery to a consumer of 10,000 logs fell from 600 ms to 4 ms; catching up is still slow | Holds |
+| [consumer-cap](consumer-cap.md) | 2027-01-08 | An optional cap expires a consumer that holds too much of a node, and its opens fail until it is dropped | Holds |
 
 ## Membership and the metadata store
 

@@ -1,3 +1,5 @@
+Superseded by [frame-pushes](frame-pushes.md).
+
 # Delivery to a consumer of 10,000 logs
 
 **Problem.** `bench/run-consumers 10000 300000 35` delivered every record at the offered rate, but seconds late. The
