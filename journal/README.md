@@ -24,7 +24,7 @@ a zone with a mass takeover, a writer that wakes after a 20 s pause, and one slo
 | [truncation-in-segment](truncation-in-segment.md) | 2027-01-08 | A truncation travels in the append frames. A writer talks to 3 nodes instead of 12, but it still costs more than a record | Holds |
 | [control-batching](control-batching.md) | 2027-01-08 | Truncations were batched in the client; one message for many would have saved at most 5% of a node's loop | Superseded by [truncation-in-segment](truncation-in-segment.md) |
 | [tombstone-expiry](tombstone-expiry.md) | 2027-01-06 | Tombstones expire by a counter in the cluster state, not by a clock | Partly superseded by [lease-renewal](lease-renewal.md) |
-| [lease-renewal](lease-renewal.md) | 2027-01-08 | One bitmap per partition renews all leases: 12 requests instead of 480,000 for 40,000 idle logs | Holds |
+| [lease-renewal](lease-renewal.md) | 2027-01-08 | One bitmap per partition renews all leases: 12 requests instead of 480,000 for 40,000 idle logs | Partly superseded by [no-scans](no-scans.md) |
 | [lost-commit-positions](lost-commit-positions.md) | 2027-01-08 | Nodes derive a closed segment's lost commit position from the metadata entry | Holds |
 | [deleted-logs](deleted-logs.md) | 2027-01-08 | The metadata of deleted logs moves from the heap to pages on disk | Holds |
 | [cloned-processes](cloned-processes.md) | 2027-01-08 | A stream's state belongs to one connection, which keeps clones apart. A snapshot with an open writer remains unsafe | Holds |
@@ -81,6 +81,7 @@ a zone with a mass takeover, a writer that wakes after a 20 s pause, and one slo
 | [prefix-release](prefix-release.md) | 2027-01-08 | Exact low offsets restore the footprint of 0.2.0, and trims in time slices most of its p99. Where a node's CPU time goes, and why reads keep four stages | Holds |
 | [fixed-costs](fixed-costs.md) | 2027-01-08 | At a low rate, system calls set the cost of a record. Only a delay would lower it, and none was added | Holds |
 | [many-logs](many-logs.md) | 2027-01-08 | Several pauses with 400,000 logs were removed, but 400,000 records/s were missed | Partly superseded by [event-driven-calls](event-driven-calls.md), [truncation-in-segment](truncation-in-segment.md) and [lease-renewal](lease-renewal.md) |
+| [many-logs-profile](many-logs-profile.md) | 2027-01-08 | With 400,000 logs, truncations and checkpoints saturate a node's loop, and the target is missed. A truncation costs a node 7.3 us instead of 9.5 | Holds |
 | [single-machine-speed](single-machine-speed.md) | 2027-01-06 | The first steps to 200,000 records/s: more client I/O threads, and less work in the node's loop | Partly superseded by [node-deletions](node-deletions.md) and [client-thread-count](client-thread-count.md) |
 | [congestion-control](congestion-control.md) | 2027-01-08 | Sockets selected Reno, because BBR paced large frames on loopback | Superseded by [default-congestion-control](default-congestion-control.md) |
 | [default-congestion-control](default-congestion-control.md) | 2027-01-08 | Reno showed no gain between machines and failed on some systems, so sockets use the system's default | Holds |
@@ -95,6 +96,8 @@ a zone with a mass takeover, a writer that wakes after a 20 s pause, and one slo
 | [overload](overload.md) | 2027-01-06 | A stalled writer sends a probe instead of its whole tail | Partly superseded by [one-replication-path](one-replication-path.md) |
 | [one-replication-path](one-replication-path.md) | 2027-01-08 | Only frames carry records. Recovery from a 10 s loss of quorum takes 3-4 s instead of 7-13 s | Holds |
 | [event-driven-calls](event-driven-calls.md) | 2027-01-08 | Calls wait for events and queued ones do not time out, which removes a livelock with many logs | Holds |
+| [no-scans](no-scans.md) | 2027-01-08 | No timer of the client visits all logs, because leases share one generation. It lists the visits that remain on a node | Holds |
+| [overload-recovery](overload-recovery.md) | 2027-01-08 | 17 of 20 runs on eight cores and 24 of 28 on two recovered from a loss of quorum in the time observed. A slow lease renewal had sustained the overload | Holds |
 | [client-threads](client-threads.md) | 2027-01-08 | System calls set the floor of the client's CPU time, above its target of 2.5 us per record | Partly superseded by [client-thread-count](client-thread-count.md) |
 | [client-thread-count](client-thread-count.md) | 2027-01-08 | The client starts an I/O thread per 1,000 writers, whatever the load | Holds |
 | [writer-affinity](writer-affinity.md) | 2027-01-06 | Each I/O thread writes to one node per zone, and writers balance themselves without a coordinator | Partly superseded by [health-signal](health-signal.md) and [slow-paths](slow-paths.md) |
@@ -151,7 +154,7 @@ a zone with a mass takeover, a writer that wakes after a 20 s pause, and one slo
 | [audit-log](audit-log.md) | 2027-01-08 | Every replica records opens and deletions as JSON lines; complete through 13,334 takeovers at once | Holds |
 | [slow-logs](slow-logs.md) | 2027-01-08 | A writer samples one append per log, and the operator polls the writers on demand | Holds |
 | [process-budget](process-budget.md) | 2027-01-08 | Memory, descriptors and connections have one budget per node, so one client cannot stop two zones | Holds |
-| [replica-limit](replica-limit.md) | 2027-01-08 | Every replica counts against the heap, and long logs are refused first | Holds |
+| [replica-limit](replica-limit.md) | 2027-01-08 | Every replica counts against the heap, and long logs are refused first. A day's takeovers fit in 1 GiB with a zone down | Holds |
 | [retention-limits](retention-limits.md) | 2027-01-08 | Logs have size limits, `log top` names the largest, and access rules are reloaded | Partly superseded by [truncated-configuration](truncated-configuration.md) |
 | [truncated-configuration](truncated-configuration.md) | 2027-01-08 | A node refuses a configuration whose ambiguous end would remove a restriction | Holds |
 | [tls](tls.md) | 2027-01-06 | Mutual TLS separates nodes from applications, and reached 76 to 81% of the plaintext rate | Partly superseded by [certificate-validation](certificate-validation.md) and [retention-limits](retention-limits.md) |
