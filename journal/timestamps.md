@@ -57,7 +57,7 @@ The build before timestamps alternated with the same build plus timestamps, five
 | 100 B, 200,000/s | Without | 2.63 (2.60-2.66) | 3.52 (3.49-3.58) | 6.15 | 2.1-2.2 |
 | | With | 2.67 (2.63-2.70) | 3.58 (3.50-3.62) | 6.25, +1.6% | 2.1 |
 
-The margin at 100 B is within the noise: the first four pairs alone gave +2.4%. Disk writes grew by 0.9% and about 4%.
+The margin at 100 B is within the noise: the first four pairs alone gave +2.4%. A sixth pair, which the table omits, gave -3.1% at 1 KB and +0.6% at 100 B. Disk writes grew by 0.9% and about 4%.
 
 The first version kept the clock in an object per log. While other VMs loaded the host, it cost the client 0.5 us per record, probably in cache misses, so the
 queue now holds the clock's two numbers. On a quiet host the two versions cannot be told apart. Adding the timestamp to the CRC from an array was no faster

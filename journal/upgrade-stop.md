@@ -28,7 +28,7 @@ with five records of 1 KB in each log. The time runs from the old client's last 
 | Procedure | First log, s | Last log, s |
 |---|---|---|
 | Restart ZooKeeper too, wait for health, then start the application | 12.9, 14.0, 16.2 | 18.6, 20.3, 22.2 |
-| Leave ZooKeeper running, and start the application with the nodes | 9.0, 9.4 | 13.4, 14.3 |
+| Leave ZooKeeper running, and start the application with the nodes | 9.0, 9.4, 14.2 | 13.4, 14.3, 22.6 |
 
 The changelog now has the second procedure, and `node check` finds a refused configuration or mount beforehand. Other runs of the second procedure, most with tracing or on a busier host, took 15-20 s.
 Its parts are 0.6 s for the stop, 3 s until the nodes serve, 5 s for the joins and 4-5 s for the opens of one cold client. The two or four partitions with all the segments are joined last, because
@@ -37,9 +37,9 @@ each of their pages waits behind the small joins.
 | Experiment, on the traced build | Last log, s | Conclusion |
 |---|---|---|
 | None | 16.6-19.6 | |
-| No ordinary join while a join restores a quorum | 13.8-18.4 | Looked like a gain, but a version with a guard for silent sources took 13.6, 13.8 and 15.6 beside the untraced build's 13.4 and 14.3. Not adopted |
+| No ordinary join while a join restores a quorum | 13.8-18.4 | Looked like a gain, but a version with a guard for silent sources took 13.6, 13.8 and 15.6 beside the untraced build's 13.4, 14.3 and 22.6. The noise is too large to decide, and it delays third voters. Not adopted |
 | Pages of 8,192 replicas | 13.9-18.2 | Within the noise |
 | The large partitions first; 1,024 joins at once; no warm-up | 14.9-18.2 | No gain |
 | Nodes with only the C1 compiler | 11.4, 12.4 | The largest part is cold code: seven JVMs compile on 8 cores. Not a setting for a running node |
 
-A deployment with a machine per node and many writers has less work per process. It was not measured.
+The VM's speed varied with its host's load, so the procedures' ranges overlap. A deployment with a machine per node and many writers has less work per process. It was not measured.
