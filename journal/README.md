@@ -31,6 +31,8 @@ a zone with a mass takeover, a writer that wakes after a 20 s pause, and one slo
 | [unique-segment-ids](unique-segment-ids.md) | 2027-01-08 | A segment's id includes random bits, so two histories never share one | Holds |
 | [message-schema](message-schema.md) | 2027-01-08 | Control messages use the Protocol Buffers encoding with a generated codec, because the libraries start too slowly | Holds |
 | [feature-level](feature-level.md) | 2027-01-08 | One number in the cluster state selects the formats, so that later upgrades need no stop | Holds |
+| [timestamps](timestamps.md) | 2027-01-08 | Replicas keep their greatest timestamp, so none decreases after a takeover. They cost 0.7% of the CPU time at 1 KB, and about 2% at 100 B | Holds |
+| [upgrade-stop](upgrade-stop.md) | 2027-01-08 | A rolling upgrade and rollback had no failed append. The last full stop takes 13-23 s for 40,000 logs, and misses its 10 s target | Holds |
 
 ## Consumers
 
