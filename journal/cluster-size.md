@@ -18,7 +18,7 @@ controller that changed eight times in 35 s. Nothing showed which messages those
 | A reader pinged every node that it followed up to eight times a second | At most 80 pings a second, in turn | 23, 118 and 410 pings/s per node at 9, 36 and 144 nodes before the change; not measured after it. A reader on 48 nodes notices a silent one up to 0.6 s later |
 | A node without ZooKeeper polled all peers in turn, and kept each connection | Eight peers | By reading |
 | A lagging node fetched one state from up to four peers | One fetch at a time, or another after 100 ms | By reading |
-| Every node polled every ZooKeeper server, at an interval that grew to 14 s. Health showed a 4 s pause for that long, and every starting node reported all servers | The controller polls every 2 s. Other nodes verify their own paths once a minute, and poll every 2 s only while they report a problem | Tests with a fake server; not repeated on 288 nodes |
+| Every node polled every ZooKeeper server, at an interval that grew to 14 s. Health showed a 4 s pause for that long, and every starting node reported all servers | The controller and each zone's first node poll every 2 s. Other nodes verify their own paths once a minute, and poll every 2 s only while they report a problem | Tests with a fake server; not repeated on 288 nodes |
 
 Not built: closing unused connections. A takeover needs the nodes of its log's metadata partition, which are any nodes, and a handshake costs more
 than minutes of keepalives.

@@ -98,10 +98,8 @@ public final class BatchingClusterStateStore implements ClusterStateStore {
     var store = new BatchingClusterStateStore(loop, metadataStore, nodeId, publisher, onFatalError);
     metadataStore.watch(StoredStateDelta.KEY, store::handleWatchedValue);
     store.scheduleVerification();
-    Consumer<ClusterState> updateRole =
-        state -> metadataStore.setController(state.controllerNodeId().equals(nodeId));
-    store.addListener(updateRole);
-    updateRole.accept(initial.state());
+    store.addListener(store::updatePolling);
+    store.updatePolling(initial.state());
     return store;
   }
 
@@ -187,6 +185,15 @@ public final class BatchingClusterStateStore implements ClusterStateStore {
   public void close() {
     isStopped = true;
     publisher.close();
+  }
+
+  /** The controller is known to run, and each zone's first node covers that zone's paths. */
+  private void updatePolling(ClusterState state) {
+    String zone = state.getNode(nodeId).zone();
+    metadataStore.setFrequentPolling(
+        state.controllerNodeId().equals(nodeId)
+            || state.nodes().headMap(nodeId).values().stream()
+                .noneMatch(node -> node.zone().equals(zone)));
   }
 
   private void scheduleVerification() {

@@ -29,7 +29,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Polls every server of a connect string with ZooKeeper's four-letter commands. A session shows the
- * state of only one of them. The controller polls often, so that a failure is seen at once. Another
+ * state of only one of them. A few nodes poll often, so that a failure is seen at once. Another
  * node only verifies its own paths, and polls often just while it reports a problem, so that it
  * reports none that has ended. Thread-safe; no method blocks.
  */
@@ -69,7 +69,7 @@ public final class EnsembleMonitor implements AutoCloseable {
   private final @Nullable SSLContext sslContext;
   private final Map<String, List<ServerStatus>> statusesByServer = new ConcurrentSkipListMap<>();
   private final List<Thread> threads;
-  private volatile boolean isController;
+  private volatile boolean isFrequent;
 
   /** Starts to poll. Each server has its own thread, so a timeout delays no other's status. */
   EnsembleMonitor(String connectString, @Nullable SSLContext sslContext) {
@@ -85,12 +85,12 @@ public final class EnsembleMonitor implements AutoCloseable {
             .toList();
   }
 
-  void setController(boolean isController) {
-    this.isController = isController;
+  void setFrequentPolling(boolean isFrequent) {
+    this.isFrequent = isFrequent;
   }
 
   /**
-   * Returns the latest status of every address of every server. Only the controller reports a
+   * Returns the latest status of every address of every server. Only a frequent poller reports a
    * server that it has yet to poll.
    */
   public List<ServerStatus> listStatuses() {
@@ -98,7 +98,7 @@ public final class EnsembleMonitor implements AutoCloseable {
     statusesByServer.forEach(
         (server, statuses) ->
             result.addAll(
-                statuses.isEmpty() && isController
+                statuses.isEmpty() && isFrequent
                     ? List.of(ServerStatus.ofError(server, "not polled yet"))
                     : statuses));
     return result;
@@ -125,7 +125,7 @@ public final class EnsembleMonitor implements AutoCloseable {
         int intervalCount = 0;
         do {
           Thread.sleep(INTERVAL);
-        } while (!hasProblem && !isController && ++intervalCount < INTERVALS_PER_VERIFICATION);
+        } while (!hasProblem && !isFrequent && ++intervalCount < INTERVALS_PER_VERIFICATION);
       }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();

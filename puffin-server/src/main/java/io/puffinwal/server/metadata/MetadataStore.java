@@ -59,8 +59,8 @@ public interface MetadataStore {
     return List.of();
   }
 
-  /** Only the controller keeps {@link #listUnavailableServers} current within seconds. */
-  default void setController(boolean isController) {}
+  /** Only a frequent poller keeps {@link #listUnavailableServers} current within seconds. */
+  default void setFrequentPolling(boolean isFrequent) {}
 
   /** Reads a value at least as recent as this call, or yields null if the store is unreachable. */
   void read(String key, Consumer<@Nullable VersionedValue> callback);

@@ -162,10 +162,10 @@ public final class ZooKeeperMetadataStore implements MetadataStore, AutoCloseabl
   }
 
   @Override
-  public void setController(boolean isController) {
+  public void setFrequentPolling(boolean isFrequent) {
     EnsembleMonitor currentMonitor = monitor;
     if (currentMonitor != null) {
-      currentMonitor.setController(isController);
+      currentMonitor.setFrequentPolling(isFrequent);
     }
   }
 

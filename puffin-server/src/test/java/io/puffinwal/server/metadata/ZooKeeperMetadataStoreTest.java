@@ -325,7 +325,7 @@ class ZooKeeperMetadataStoreTest {
   void reportsStoppedServer() throws Exception {
     try (var store = openStore(server.getConnectString())) {
       store.startMonitor();
-      store.setController(true);
+      store.setFrequentPolling(true);
       while (!store.isConnected() || !store.listUnavailableServers().isEmpty()) {
         Thread.sleep(50);
       }
@@ -340,12 +340,12 @@ class ZooKeeperMetadataStoreTest {
   }
 
   @Test
-  void reportsUnpolledServerOnlyAsController() throws Exception {
+  void reportsUnpolledServerOnlyIfPollingFrequently() throws Exception {
     try (var silentServer = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
         var monitor = new EnsembleMonitor("127.0.0.1:" + silentServer.getLocalPort(), null)) {
       assertThat(monitor.listStatuses()).isEmpty();
 
-      monitor.setController(true);
+      monitor.setFrequentPolling(true);
 
       assertThat(monitor.listStatuses()).singleElement().matches(status -> status.isUnavailable());
     }
