@@ -70,7 +70,8 @@ public final class ConflictRules {
     boolean isListCommitted =
         earlier.commit().equals(earlier.position())
             || earlierSegments.stream()
-                .anyMatch(segment -> !segment.isClosed() && hasRecords.test(segment));
+                .filter(segment -> !segment.isClosed() && hasRecords.test(segment))
+                .anyMatch(segment -> !mayPrecedeCommit(later.position(), laterSegments, segment));
     // Each epoch adds its first entry after all committed ones.
     long committedCount = Math.max(earlier.commit().end(), isListCommitted ? 1 : 0);
     if (hasPositionConflict || later.position().end() <= committedCount) {
@@ -89,6 +90,16 @@ public final class ConflictRules {
       }
     }
     return false;
+  }
+
+  /**
+   * R25: nodes may recover an older entry within the epoch of {@code segment}. Its opener then
+   * repeats its own entry at a still later position, and only that one commits.
+   */
+  private static boolean mayPrecedeCommit(
+      Position position, List<Segment> listedSegments, Segment segment) {
+    return position.epoch() == segment.epoch()
+        && listedSegments.stream().allMatch(listed -> listed.epoch() < segment.epoch());
   }
 
   private static boolean precedesSegment(Segment left, Segment right) {

@@ -64,6 +64,18 @@ class ConflictRulesTest {
   }
 
   @Test
+  void acceptsARecoveredEntryBetweenAnOpenersEntryAndItsRepetition() {
+    ReplicaState refused = createCommitted(SECOND, 2).withCommit(new Position(1, 1));
+    ReplicaState recovered = createCommitted(FIRST, new Position(2, 1L << 33));
+    ReplicaState rival = createCommitted(FIRST.startEpoch(2, 23, 5, 0), recovered.position());
+    ReplicaState skipping = createCommitted(FIRST, new Position(3, 1L << 33));
+
+    assertThat(ConflictRules.areContradictory(ID, refused, recovered, _ -> true)).isFalse();
+    assertThat(ConflictRules.areContradictory(ID, refused, rival, _ -> true)).isTrue();
+    assertThat(ConflictRules.areContradictory(ID, refused, skipping, _ -> true)).isTrue();
+  }
+
+  @Test
   void detectsTwoFirstEntries() {
     ReplicaState first = createCommitted(MetadataEntry.NONE.startEpoch(10, 11, 0, 0), 1);
     ReplicaState rival = createCommitted(MetadataEntry.NONE.startEpoch(20, 22, 0, 0), 1);
@@ -90,11 +102,14 @@ class ConflictRulesTest {
   }
 
   private static ReplicaState createCommitted(MetadataEntry entry, long entryCount) {
-    Position position = new Position(entry.epoch(), entryCount);
+    return createCommitted(entry, new Position(entry.epoch(), entryCount));
+  }
+
+  private static ReplicaState createCommitted(MetadataEntry entry, Position position) {
     RecordBatch batch =
-        RecordBatch.create(ID, entryCount - 1, List.of(MetadataEntryCodec.encode(entry)));
+        RecordBatch.create(ID, position.end() - 1, List.of(MetadataEntryCodec.encode(entry)));
     return new ReplicaState(
-        entry.epoch(),
+        position.epoch(),
         ReplicaState.NO_OWNER,
         position,
         position,
