@@ -80,7 +80,7 @@ a zone with a mass takeover, a writer that wakes after a 20 s pause, and one slo
 | [commit-interval](commit-interval.md) | 2027-01-08 | A busy node spaces its group commits and defers socket reads, which saves 10 to 17% of its CPU time | Holds |
 | [receive-threads](receive-threads.md) | 2027-01-08 | Receive threads raised the saturation rate by a quarter, and cost CPU time below it | Superseded by [node-deletions](node-deletions.md) |
 | [node-deletions](node-deletions.md) | 2027-01-08 | Receive threads, prefetchers and early file release gain nothing at the designed load. Deleting them costs peak rate and 1.2 GB of disk | Partly superseded by [prefix-release](prefix-release.md) |
-| [prefix-release](prefix-release.md) | 2027-01-08 | Exact low offsets restore the footprint of 0.2.0, and trims in time slices most of its p99. Where a node's CPU time goes, and why reads keep four stages | Holds |
+| [prefix-release](prefix-release.md) | 2027-01-08 | Exact low offsets restore the footprint of 0.2.0, and trims in time slices most of its p99 at 400,000 records/s. At 550,000 the loop is overloaded. Where a node's CPU time goes, and why reads keep four stages | Holds |
 | [fixed-costs](fixed-costs.md) | 2027-01-08 | At a low rate, system calls set the cost of a record. Only a delay would lower it, and none was added | Holds |
 | [many-logs](many-logs.md) | 2027-01-08 | Several pauses with 400,000 logs were removed, but 400,000 records/s were missed | Partly superseded by [event-driven-calls](event-driven-calls.md), [truncation-in-segment](truncation-in-segment.md) and [lease-renewal](lease-renewal.md) |
 | [many-logs-profile](many-logs-profile.md) | 2027-01-08 | With 400,000 logs, truncations and checkpoints saturate a node's loop, and the target is missed. A truncation costs a node 7.3 us instead of 9.5 | Holds |

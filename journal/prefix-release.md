@@ -76,6 +76,23 @@ other changes of that day, among them a cheaper lookup of a truncation's replica
 Both versions stall in `cpu`, when the disk's write time rises to 7 ms. Its live records alone span 10 GB of a disk that slows down near 12 GB.
 At 400,000 records/s the p99 is still up to 1.4 ms higher, with a third less CPU time. The loop is 73% busy, against 58% beside receive threads.
 
+## What remains: 550,000 records/s
+
+A second VM ran `peak --rate 550000 --duration 10s` and `cpu --rate 150000` on 5818fbd3, which has later changes too. No run found a violation.
+
+| Measure | 0.2.0 | 5818fbd3 |
+|---|---|---|
+| 550,000/s: p99, ms | 6.56, 11.1, 5.31 | **inf, 1,491, inf** |
+| Acknowledged/s | 550,000 in each | 529,000; 544,000; 480,000 |
+| Failed appends | 0, 0, 0 | **82,185; 0; 689,766** |
+| Loop, % busy | 70, 76, 65 | 97, 93, 96 |
+| 150,000/s: worst 10 s p99, ms | 4.96, 3.81, 4.58 | 3.97, 3.68, 3.74 |
+| Node CPU, us per record | 14.1, 12.9, 14.0 | 14.3, 13.3, 14.0 |
+
+**This regression is not removed.** Without receive threads the loop saturates at this rate, and the result is worse than the 14 to 44 ms [measured after their deletion](node-deletions.md).
+Whether the VM or later changes cause that difference was not isolated. The next steps are receive threads as a start-up setting, or cheaper truncations, which visit a replica four times.
+At 150,000 records/s the CPU time equals that of 0.2.0, twice the target.
+
 ## Where the CPU time goes at 150,000 records/s
 
 One node on an 8-vCPU VM, 20 s into the measurement, with async-profiler. The first sweep is included.
