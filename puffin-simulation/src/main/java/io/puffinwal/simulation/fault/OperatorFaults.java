@@ -58,7 +58,7 @@ final class OperatorFaults {
         changeNode(ChangeNode.of(ChangeNode.Operation.DRAIN, node.getId()));
         if (!hasDrained) {
           hasDrained = true;
-          undrainLastNodes();
+          restoreUsableNodes();
         }
       }
       case UNDRAIN -> changeNode(ChangeNode.of(ChangeNode.Operation.UNDRAIN, node.getId()));
@@ -130,12 +130,15 @@ final class OperatorFaults {
         closeAfter(admin));
   }
 
-  /** A drain may take effect after the other nodes of its zone have been destroyed. */
-  private void undrainLastNodes() {
-    scheduler.schedule(DRAIN_CHECK_INTERVAL.toNanos(), this::undrainLastNodes);
+  /** A drain or a removal may take effect after the other nodes of its zone have been destroyed. */
+  private void restoreUsableNodes() {
+    scheduler.schedule(DRAIN_CHECK_INTERVAL.toNanos(), this::restoreUsableNodes);
     for (SimulatedNode node : cluster.listNodes()) {
       if (!node.isRetired() && cluster.countUsableNodes(node) == 0) {
         changeNode(ChangeNode.of(ChangeNode.Operation.UNDRAIN, node.getId()));
+      } else if (cluster.isMetadataVerified()
+          && cluster.listZoneNodes(node).stream().allMatch(SimulatedNode::isRetired)) {
+        cluster.addNode(node.getHost().zoneIndex());
       }
     }
   }
