@@ -23,6 +23,7 @@ Earlier ones are in [simulator-bugs](simulator-bugs.md). A seed reproduces its r
 | 44000792 on cc008da5 | `NO_UNEXPECTED_ERROR` | A running consumer received a restored state without its registration, and reported a drop that had not happened | It fails only after a quorum has that state. `ConsumerScenarioTest` |
 | 3947 on 6a286ea0 | `CONSUMER` | The fix above undid that for 21009451, which relied on an instance failing as soon as it had the state of the removal. While the drop was being confirmed, the instance took its removed cursor for 0 | The client's own state no longer decides anything. The voters answer whether they have the registration: a quorum of every partition must, before a skip or the use of cursors with a removal, and a quorum without it is the drop. `ConsumerScenarioTest` |
 | 43084484 on 46516b6a | `PROGRESS` | An archive's segments were released only together, when the cursor reached its end. The archive's later records had been released before the consumer registered, so its cursor could advance only with a new record, which the full nodes refused | The voter that answers for the cursors reads the archive once, and keeps only the segment at the cursor. Committing the skip instead would have needed a running consumer, and reading the archive in every round 2,560 reads a second. The seed passes on its commit with this fix. `ArchiveScenarioTest` |
+| 46609603 on 94968874 | `PROGRESS` | One voter accepted an opener's first entry late, after the other two had recovered the previous entry at a reserved end of the same epoch. The opener repeated its entry at a later end, and appended. A delayed summary then showed the first copy, and the records seemed to prove *that* position committed. The recovered entry therefore looked like a fork, and the partition stopped. Nothing was lost | Records prove nothing against an older epoch's entry that stands within their own epoch. Dropping the evidence for every reserved end was simpler, but would miss a rival opener there. `ConflictRulesTest` |
 
 Seed 44009865 on 6a286ea0 failed `STORE_RECOVERY`, and the store was wrong. A record spanned four files, of which one was deleted. A start had a transient read error in another
 of them, so it kept the record as unreadable, and its checkpoint no longer listed the deleted file. The next start counted the record as stored. No read could have returned it, because
@@ -43,3 +44,4 @@ Seeds 45000000 to 45099999 pass on 6a286ea0. The five runs before it each found 
 | 23102761 on b3a02e1f | A paused process died with a read in its queue. Its connection then never answered with a reset, so the controller noticed the node's return only at its 5 s timeout | The death of a process reschedules that arrival |
 | 23312028 on b3a02e1f | As 22105495. It also showed a weakness that remains: the controller removed a node that had just restarted and rejoined, because its probes had not reconnected yet. A zone failed within the same 100 ms, which is a waiting case | None |
 | 40086654 on 6aa37f09 | A segment was deleted in generation 7, while no quorum existed. An unnoticed rollback then lost the generations after 4, and a node forgot the tombstone when the new history reached 7. No node could know the lost number, and the segment's last lease had generation 3 | After a restore, the tombstone must outlast the restored generation and every lease that is sent, before or after it expires |
+| 56010903 on 94968874 or a neighbor | The operator removed a zone's last running node 0.1 s after its other node was destroyed. The progress check then demanded a voter in a zone without a machine | The simulated operator adds a node to such a zone |
