@@ -45,3 +45,29 @@ On eight cores, the client's 256 MiB need about 2 s, so nearly every run missed 
 - **The load was often above 60%.** Two seconds before the first fault, 14 of the 20 runs on eight cores were still behind from their start, including the three that recovered late. The JVMs are cold, and the memory tier's first page faults took 1.3 cores in a calibration run.
 - **Two of the slow starved runs were profiled.** Neither had expired leases among its larger costs. The nodes' compilers had a third of the nodes' CPU time, and background tasks a third or more of their loops: anti-entropy, the search for stalled tails, checkpoints and sorting.
   Appends and these tasks compete for cores across processes, which a loop's weights do not see. That was not changed.
+
+## One frame per record during a stall
+
+**Symptom.** `OverloadScenarioTest` failed after the nodes' starvation: no append had committed 20 s after its end. The test had passed a few commits earlier, and passed again a few commits later, but only with its own seed.
+
+**Cause.** I counted the messages by type and the CPU time of each process per simulated second. No append was stuck. While no quorum answered, the writer kept flushing, and sent 1,000 frames a second with one record each.
+The send queues limit bytes, and these frames have few. The limit on a stream's frame memory did not apply either, because a stalled stream moves its frames to the heap.
+Each reconnect then sent 17,000 to 21,000 frames and 6,000 bindings to a node, which took the node 6 to 10 s and the writer 6 to 7 s. That exceeds the 5 s after which a silent connection is closed, so the retransmission repeated itself.
+
+**Change.** A stream whose oldest frame has had no quorum of answers for three ticks counts as congested once it has sent a frame in the current tick. Its records wait in their logs' backlogs, and are sent together after the next tick or acknowledgement.
+`SendPolicyScenarioTest` has the case; the earlier code sends 50 frames for its 50 records.
+
+The table gives the whole simulated seconds from the end of the fault to the last backlog older than 200 ms.
+
+| Rule | Starved nodes | Loss of quorum | Starved writer |
+|---|---|---|---|
+| Before | 6 of 8 seeds fail; 13 and 14 s in the others | 11 and 12 s (2 seeds) | 12 s (seeds 1 and 3) |
+| At most 256 frames in flight | 1 to 2 s (4 seeds) | Not run | Not run |
+| No new records while stalled | 1 to 3 s (5 seeds) | 1 s (5 seeds) | 0 to 12 s (5 seeds) |
+| **One flush per tick while stalled** | 1 to 6 s (8 seeds) | 1 to 2 s (8 seeds) | 0 to 12 s (8 seeds) |
+
+The limit of 256 is a new constant. Sending nothing made `DirectMemoryTest` hang, which expects every record to reach the nodes without an acknowledgement. With one flush per tick, the voters that still answer receive every record, as before.
+
+**Wrong guesses.** I first suspected the new pages of the lease renewal, but the tombstone generation was still 0 when the test failed. I then suspected the new flush spacing, but the earlier rule also flushed at least every 4 ms. I did not bisect the commits.
+
+**Not changed.** A stream that advances slowly, without a stall, still sends a frame per flush, and so do truncations during a stall. The runs on real processes above were not repeated.

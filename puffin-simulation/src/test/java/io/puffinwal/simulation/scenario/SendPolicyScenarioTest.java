@@ -79,6 +79,24 @@ class SendPolicyScenarioTest extends Scenario {
         .containsAll(timelySequences.subList(0, timelySequences.size() - 20));
   }
 
+  @RepeatedTest(SEED_COUNT)
+  void flushesOncePerTickWhileNoQuorumAnswers() {
+    List<SimulatedNode> pausedNodes = List.of(getVoter(ZONE_B), getVoter(ZONE_C));
+    pausedNodes.forEach(node -> node.getProcess().pause());
+    sendRecords(writer, 1);
+    runMillis(300);
+    List<Long> sequences = recordFrames(matchReceiverZones(ZONE_A));
+
+    List<AppendHistory> appends = appendForMillis(100);
+    runMillis(100);
+
+    // The 50 records span up to three ticks, and a flush of their size has up to two frames.
+    assertThat(sequences).hasSizeBetween(2, 7);
+    assertThat(appends).allMatch(append -> storesRecord(getVoter(ZONE_A), append));
+    pausedNodes.forEach(node -> node.getProcess().resume());
+    commitRecords(writer, 1);
+  }
+
   /** The lost frame commits after later ones, so its log announces its own commit position. */
   @RepeatedTest(SEED_COUNT)
   void lostFrameDelaysNoOtherLogAndIsAnnouncedAfterItsRecords() {

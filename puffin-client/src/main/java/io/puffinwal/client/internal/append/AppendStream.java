@@ -47,6 +47,7 @@ final class AppendStream {
 
   private long stalledSequence = -1;
   private int stalledTicks;
+  private long endSequenceAtTick;
 
   AppendStream(AppendContext context, Route route, long streamId) {
     this.context = context;
@@ -77,9 +78,21 @@ final class AppendStream {
     return sender;
   }
 
-  /** Returns true if further records must wait in their logs until an acknowledgement arrives. */
+  /**
+   * Returns true if further records must wait in their logs until an acknowledgement or a tick.
+   * While a stream is stalled, each flush would add a small frame that cannot commit yet and that
+   * every reconnect sends again, so it flushes once per tick (journal/overload-recovery.md).
+   */
   boolean isCongested() {
-    return route.isCongested() || window.isMemoryExhausted();
+    return route.isCongested()
+        || window.isMemoryExhausted()
+        || (isStalledWithoutQuorum() && window.getEndSequence() > endSequenceAtTick);
+  }
+
+  private boolean isStalledWithoutQuorum() {
+    Frame frame = stalledTicks < STALL_TICKS ? null : window.findFrame(stalledSequence);
+    return frame != null
+        && !route.isQuorum((frame.acknowledgedZones | frame.refusingZones) & votingZones);
   }
 
   /** Sends the builder's frames, and the watermark if a reader waits for it. */
@@ -167,6 +180,7 @@ final class AppendStream {
     boolean isIdle = builder.trimMemory() && firstFrame == null;
     stalledTicks = window.getStartSequence() == stalledSequence ? stalledTicks + 1 : 1;
     stalledSequence = firstFrame == null ? -1 : firstFrame.sequence;
+    endSequenceAtTick = window.getEndSequence();
     if (firstFrame != null && stalledTicks >= STALL_TICKS) {
       handleStall(firstFrame);
     }
