@@ -62,3 +62,10 @@ calling thread, and 8.3, 6.7, 3.1, 1.3 and 1.0 us on the writing one. The cost o
   without the log and four other changes. Entries are now streamed and written in batches of 8 KiB. That step was not measured by itself.
 - The entry class referred to Jackson, which the test kit's nodes lack, and the test kit's tests hung.
 - A failed TLS handshake was recorded as `permission_denied`, but health checks abandon handshakes in every start. It now has its own result.
+
+## A power loss erased most entries
+
+The first version only handed its lines to the operating system, on the assumption that a takeover's two or three nodes do not crash together. The independent check cut the
+power of all machines: 9,157 of 16,186 opens were then in no node's log, and three nodes had lost even their `node_start`, so nothing marked the loss. Every batch is now synced
+on the audit thread. A sync once a second would cost less in a mass takeover, but needs a timer and still loses that second. The cost was not measured by itself; the figures above precede it.
+A denials file also kept a tail of zero bytes until its next entry, so both files are now repaired at the start.

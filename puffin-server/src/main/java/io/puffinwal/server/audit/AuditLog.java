@@ -30,6 +30,8 @@ public final class AuditLog implements AutoCloseable {
     denials =
         new AuditWriter(new RotatingFile(settings.directory(), nodeId + "-denials", shareBytes));
     recordEntry(new AuditEntry("node_start", null, "", "ok", Map.of()));
+    // A file's first write removes the partial line of a power loss.
+    denials.queueLine(() -> "");
   }
 
   public void recordEntry(AuditEntry entry) {

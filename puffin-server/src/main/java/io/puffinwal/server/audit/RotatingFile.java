@@ -2,8 +2,10 @@ package io.puffinwal.server.audit;
 
 import java.io.IOException;
 import java.io.RandomAccessFile;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.logging.ErrorManager;
 import java.util.logging.FileHandler;
 import java.util.logging.Formatter;
@@ -33,7 +35,7 @@ final class RotatingFile implements AutoCloseable {
     this.capacityBytes = capacityBytes;
   }
 
-  /** Hands {@code lines} to the operating system. A retry after a failure may repeat some. */
+  /** Writes {@code lines} durably. A retry after a failure may repeat some. */
   void appendLines(String lines) throws IOException {
     Path newestFile = directory.resolve(name + ".0.jsonl");
     if (handler == null || failure != null || !Files.exists(newestFile)) {
@@ -43,7 +45,11 @@ final class RotatingFile implements AutoCloseable {
       handler = openHandler();
       failure = null;
     }
-    handler.publish(new LogRecord(Level.INFO, lines));
+    // Opened first, because the handler renames a file that the lines fill.
+    try (FileChannel channel = FileChannel.open(newestFile, StandardOpenOption.WRITE)) {
+      handler.publish(new LogRecord(Level.INFO, lines));
+      channel.force(false);
+    }
     if (failure != null) {
       throw new IOException(newestFile + ": " + failure.getMessage(), failure);
     }

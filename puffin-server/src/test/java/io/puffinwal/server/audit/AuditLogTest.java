@@ -12,6 +12,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
+import jdk.jfr.Recording;
+import jdk.jfr.consumer.RecordingFile;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -95,6 +97,35 @@ class AuditLogTest {
     openLog(LARGE_CAPACITY_BYTES).close();
 
     assertThat(readEvents()).containsExactly("open", "node_start", "node_stop");
+  }
+
+  @Test
+  void removesAPartialDenialAlthoughNoDenialFollows() throws Exception {
+    Path denialsFile = directory.resolve("a1-denials.0.jsonl");
+    Files.writeString(denialsFile, "{\"event\":\"open\"}\n\0\0\0");
+
+    try (AuditLog _ = openLog(LARGE_CAPACITY_BYTES)) {
+      waitUntil(() -> !Files.readString(denialsFile).contains("\0"));
+    }
+
+    assertThat(Files.readAllLines(denialsFile)).containsExactly("{\"event\":\"open\"}");
+  }
+
+  @Test
+  void syncsEveryWrite() throws IOException {
+    Path recordingFile = directory.resolve("syncs.jfr");
+    try (var file = new RotatingFile(directory, "a1-changes", LARGE_CAPACITY_BYTES);
+        var recording = new Recording()) {
+      recording.enable("jdk.FileForce").withoutThreshold();
+      recording.start();
+      file.appendLines("{}\n");
+      file.appendLines("{}\n");
+      recording.dump(recordingFile);
+    }
+
+    assertThat(RecordingFile.readAllEvents(recordingFile))
+        .filteredOn(event -> getChangesFile().toString().equals(event.getString("path")))
+        .hasSize(2);
   }
 
   @Test
