@@ -45,3 +45,4 @@ Seeds 45000000 to 45099999 pass on 6a286ea0. The five runs before it each found 
 | 23312028 on b3a02e1f | As 22105495. It also showed a weakness that remains: the controller removed a node that had just restarted and rejoined, because its probes had not reconnected yet. A zone failed within the same 100 ms, which is a waiting case | None |
 | 40086654 on 6aa37f09 | A segment was deleted in generation 7, while no quorum existed. An unnoticed rollback then lost the generations after 4, and a node forgot the tombstone when the new history reached 7. No node could know the lost number, and the segment's last lease had generation 3 | After a restore, the tombstone must outlast the restored generation and every lease that is sent, before or after it expires |
 | 56010903 on 94968874 or a neighbor | The operator removed a zone's last running node 0.1 s after its other node was destroyed. The progress check then demanded a voter in a zone without a machine | The simulated operator adds a node to such a zone |
+| 3099 on cf1898b6 | A clone on a rolled-back disk waited 1.8 s for a delayed metadata read, while its original passed the health check. It took over just as the next phase rolled back another zone, so two zones had lost their state, and the partition rightly waited | Every node's current process must serve before that health check |

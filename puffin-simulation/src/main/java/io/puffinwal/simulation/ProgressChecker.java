@@ -84,6 +84,7 @@ public final class ProgressChecker {
     }
     waitUntilResolved(this::findLaggingStream);
     waitUntilResolved(this::findLaggingConsumer);
+    waitUntilResolved(this::findStartingNode);
     ConvergenceChecker convergence = new ConvergenceChecker(cluster);
     waitUntilResolved(convergence::findIncompleteRepair);
     waitUntilResolved(cluster.getOperator()::findHealthProblem);
@@ -95,6 +96,15 @@ public final class ProgressChecker {
   void waitForAllVoters() {
     waitUntilResolved(
         () -> cluster.hasAllVoters() ? null : "A partition lacks voters: " + cluster.getState());
+  }
+
+  /** A clone that starts after the health check would be a disk fault of the next phase. */
+  private @Nullable String findStartingNode() {
+    return cluster.listNodes().stream()
+        .filter(node -> !node.isRetired() && node.getGauges() == null)
+        .map(node -> node + " does not serve")
+        .findFirst()
+        .orElse(null);
   }
 
   /** Either way, the owners must then release every truncated record, also on full disks. */
