@@ -150,3 +150,103 @@ and runs unchanged.
 
 `verify faults --tls --duration 240s --node-capacity 384MiB --rate 6000 --logs 128` ran with nine seeds, each on an overloaded 4-core machine with 16 GB and one or two nodes per zone.
 Eight passed, with 117 faults and 7,349,374 committed appends. The ninth did not finish, because `STALL_READS` with six nodes needs a larger machine.
+
+## Second check: the release candidates
+
+2027-01-08. Timestamps, pushed deliveries, the consumer cap, the audit log, batched starts, standbys and planned handovers came after the runs above.
+A model that wrote none of them repeated the check on the same kinds of machines.
+
+**No history showed a violation. Run 4 showed that the audit log was never synced**, and run 5 confirms the fix.
+
+### Schedule
+
+Times are in seconds. Each disk fault required a successful health check. The recorders' clocks were not stepped, because the checker compares them.
+
+| Time | Fault |
+|---|---|
+| 0-35 | None |
+| 35, 52 | Zone b's nodes are killed, their disks are copied, and they restart. a1 is paused for 4 s |
+| 62 | A client is paused for 20 s, while c2's disk has 30 operations/s and 2 MiB/s for 15 s |
+| 85 | The clocks of a1 and c2 step by +300 and -300 s. Those of two ZooKeeper machines, which also run writers, step by +3,600 and -300 s |
+| 98-135 | Zone c and its client are isolated, and its nodes lose power. b1 and then a2 lose power. Zone c returns before them |
+| 152 | All nodes and ZooKeeper servers lose power |
+| 184-225 | All zones are isolated for 12 s. Zone b's packets are lost for 6 s. The machines are split for 7 s, with one node of each zone on each side |
+| 230-242 | All nodes' clocks are 60 s ahead. Afterwards, a1 is 300 s behind and c2 is 300 s ahead |
+| 263 | Zone c is isolated for 4 s. Zone b returns on the copies, while zone a is isolated for 17 s |
+| 323 | Zone a is isolated for 4 s. Zone c returns empty, while zone b is isolated for 17 s |
+| 355-378 | The nodes lose 1% of their packets, duplicate 5% and reorder 10% for 16 s, while a1 restarts. A recorder and b2 are killed |
+| 392 | All twelve machines lose power. The recorders then run for 28 s more, and the final read runs with zone a down |
+
+### Results
+
+The recorder takes over through standbys, searches by time and records the timestamps at the ends of each read. It never calls `handOverLogs` or `prepareTakeovers`,
+and sets no cap, so a second probe covers those. The probes keep their models in memory, and end before the last power loss.
+
+| | Run 4, 0bea28a0 | Run 5, 0e112fa0 |
+|---|---|---|
+| Violations; in the probes; nodes that exited by themselves | 0; 0; 0 | 0; 0; 0 |
+| P1-P3: committed / rejected / unknown | 3,067,211 / 287,629 / 51,417 | 3,115,533 / 307,174 / 53,362 |
+| EPOCH: takeovers; fenced writers | 15,910; 6,379 | 16,358; 6,669 |
+| P4: resolved as committed; as absent | 8,428; 27,347 | 8,354; 26,302 |
+| P5: intervals without a majority | 5 | 5 |
+| TAIL, TRUNCATION: queries; truncations; deletions | 53,683; 1,796; 658 | 52,598; 1,847; 700 |
+| CONSUMER: deliveries; of truncated records | 4,538,585; 420,836 | 4,513,558; 387,970 |
+| TIMESTAMP: timestamps read; searches | 177,593; 8,906 | 174,471; 8,330 |
+| The first probe's commits; late registrations; drops with a backlog | 677,072; 269; 80 | 677,953; 266; 92 |
+| Logs moved by `handOverLogs`. Each standby received exactly the records up to its settled end. In over a quarter of the calls, one release hung, failed or did not stop the owner | 4,232 | 4,604 |
+| Records that a tail and a range read returned with the committed bytes and the same timestamp, as did the standbys | 294,219 | 266,665 |
+| Searches by time, compared with all records of the log | 2,136 | 2,316 |
+| Records of writers with right and stepped clocks in four shared logs. No timestamp decreased | 12,393 | 11,887 |
+| Consumers that expired at a cap of 15%. None skipped a record, and a prompt consumer of the same log never expired | 8 | 6 |
+| The recorders' successful opens that the audit logs of a majority of zones contain | **1,777 of 16,186** | 16,631 of 16,631 |
+| The same for the probe's handovers | **0 of 4,232** | 4,604 of 4,604 |
+| Longest stop of all commits with a zone down and a further power loss | 1.2 s | Below 0.6 s |
+| From the start of all servers to the first commit | 10.8 and 6.0 s | 7.6 and 5.5 s |
+| From the request to end a partition without a majority to the first commit | Up to 0.8 s | Up to 1.3 s |
+
+Worse observations:
+
+1. **The audit log of run 4 had no trace of 9,157 opens.** It was never synced, and these machines write back late. Three nodes lost even their earlier
+   `node_start` entries, so nothing marked the loss. Three files of denials ended in NUL bytes, because only a file's first write removed a partial line.
+   Each batch is now synced, and both files are repaired at the start. The cost of those syncs for append latency was not measured here.
+2. **Two wrong clocks shift timestamps.** A writer that was 3,600 s ahead and one node of six that was 300 s ahead gave timestamps 301 s ahead, which the log's later owners
+   then repeat. An open takes the median of its own clock and those of the nodes that granted it. The manual had promised the time of a majority of nodes,
+   and now promises only that no single wrong clock shifts them.
+3. In the 10.8 s, ZooKeeper took 7.1 s to form a quorum, on one core that also started a probe's JVM. The last node served 2.8 s later, and commits followed in 0.8 s.
+   Run 5 started that probe later. Every other stop of over 5 s was an injected loss of the majority.
+4. During the 7 s split, commits fell to about a tenth. Only partitions with two voters on a client's side can commit, and the recorder's loop is closed.
+5. The 1.2 s were not traced.
+
+Not exercised: the loss of ZooKeeper's data, which runs 2 and 3 covered before starts were batched; batches of more than six starts; mixed releases; denied rights in the audit log;
+latency between zones; F1, the customer's rate and the latency target; and the list [above](#not-exercised), except stepped clocks.
+
+### Upgrades to 0bea28a0
+
+The procedure of [Upgrades](#upgrades) was repeated, with a further comparison after `cluster raise-level`. The two cases with kills also passed on 94968874. None was repeated on 0e112fa0.
+
+| Release | Stop | Records | Outcomes | Differences |
+|---|---|---|---|---|
+| 5cb4566, format 1 | Clean | 126,918 | 5,178 | 0 |
+| 5cb4566 | kill -9 under load, and again in the migration | 126,889 | 5,155 | 0 |
+| 9ff66016, format 2 | Clean | 128,280 | 5,128 | 0 |
+| 9ff66016 | kill -9 under load, and again in the migration | 130,018 | 5,130 | 0 |
+
+The consumers of format 2 received every record from their cursors on. The examples of 0.2.0 compile unchanged, and the ledger's feed has exactly 3,500 rows across the upgrade.
+The changelog lacked the step `cluster raise-level`, and the manual lacked the lower node limit for many zones and partitions. Both were added.
+
+### Review of the changed tests
+
+The review covered every modified or deleted test and the simulator from e5e59fbb to 0e112fa0. No check of safety became weaker.
+
+| Change | Judgement |
+|---|---|
+| The oracle separates a record's timestamp from its payload | Stricter: it compares both, and checks their order. A third of the random page reads became searches |
+| The simulated operator adds a node to a zone that has no machine | Right: that is the manual's remedy, and no check changed |
+| The progress check waits until every node serves | Right, and stricter. In seed 3099, a rolled-back clone took over after the last health check, and a second zone was rolled back 1 s later. Waiting was correct |
+| `ReadBufferTest` checks the zeroing of missing ranges where it now happens | As strict |
+| `LeaseCountsTest` is deleted, and `FlushTriggerTest` has other intervals | They follow deleted mechanisms |
+| `LaggingNodeTest` lost its cases with writers' lag reports | **Less coverage**: no test has a cluster near its capacity any more |
+
+The deleted cases near capacity were ported for a trial: each of 36 nodes is paused for 60 ms of every 100 while it has more partitions than its capacity.
+The controller then marked nodes as slow 29 times in five minutes, against the old test's limit of 1. It replaced a stalled node within 2 s, but not a disk with a latency of 50 ms.
+e5e59fbb fails in the same two ways under that load, also with 29, so this is an **open weakness and no regression**. The old test had only reported lag, without causing any.
