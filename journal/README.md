@@ -99,7 +99,7 @@ a zone with a mass takeover, a writer that wakes after a 20 s pause, and one slo
 | [one-replication-path](one-replication-path.md) | 2027-01-08 | Only frames carry records. Recovery from a 10 s loss of quorum takes 3-4 s instead of 7-13 s | Holds |
 | [event-driven-calls](event-driven-calls.md) | 2027-01-08 | Calls wait for events and queued ones do not time out, which removes a livelock with many logs | Holds |
 | [no-scans](no-scans.md) | 2027-01-08 | No timer of the client visits all logs, because leases share one generation. It lists the visits that remain on a node | Holds |
-| [overload-recovery](overload-recovery.md) | 2027-01-08 | 17 of 20 runs on eight cores and 24 of 28 on two recovered from a loss of quorum in the time observed. A slow lease renewal had sustained the overload | Holds |
+| [overload-recovery](overload-recovery.md) | 2027-01-08 | 17 of 20 runs on eight cores and 24 of 28 on two recovered from a loss of quorum in the time observed. A slow lease renewal, and the resending of thousands of tiny frames, had sustained overloads | Holds |
 | [client-threads](client-threads.md) | 2027-01-08 | System calls set the floor of the client's CPU time, above its target of 2.5 us per record | Partly superseded by [client-thread-count](client-thread-count.md) |
 | [client-thread-count](client-thread-count.md) | 2027-01-08 | The client starts an I/O thread per 1,000 writers, whatever the load | Holds |
 | [writer-affinity](writer-affinity.md) | 2027-01-06 | Each I/O thread writes to one node per zone, and writers balance themselves without a coordinator | Partly superseded by [health-signal](health-signal.md) and [slow-paths](slow-paths.md) |
@@ -208,4 +208,5 @@ a zone with a mass takeover, a writer that wakes after a 20 s pause, and one slo
 | [cluster-scale](cluster-scale.md) | 2027-01-06 | 36 nodes carried 1.2M records/s, but the network's own floor was above the latency target | Partly superseded by [cluster-tail-latency](cluster-tail-latency.md) |
 | [batched-transitions](batched-transitions.md) | 2027-01-08 | Another node writes starts, joins and barriers in batches. 288 real nodes still missed the target for their start | Holds |
 | [cluster-size](cluster-size.md) | 2027-01-08 | Fewer pings, probes and polls. CPU time per record is within 5% from 9 to 36 nodes, but 144 overloaded their writers | Holds |
+| [full-load-0.3](full-load-0.3.md) | 2027-01-08 | 36 nodes carried 1.2M records/s through a zone loss, with a worst p99 of 145 ms beside a probe of 63. 288 nodes needed 72 s to start | Holds |
 | [cluster-tail-latency](cluster-tail-latency.md) | 2027-01-06 | Runs on separate machines, with each writer's latency set beside its hosts' stolen CPU time and retransmissions | Figures superseded by [the manual](../docs/performance-cluster.md) |

@@ -84,4 +84,4 @@ Three changes followed:
 Preferring the controller unconditionally delayed the restart of a whole cluster without its zone by 5 s, which existing scenarios found. It is now used
 only once it has answered a handshake.
 
-**These three have not run on 288 real nodes**, and the target of 15 s for them is not met by any measurement.
+With these three, [288 real nodes still needed 72 s](full-load-0.3.md#288-nodes), against a target of 15 s.
