@@ -55,3 +55,17 @@ measured.
 
 Every earlier alert needed a series to exist. `absent(up)` covers losing all targets, and comparing the count of targets
 with the registered nodes covers losing some.
+
+## A server that never votes again
+
+`RollbackIT` failed once with one server unavailable for three minutes. The machine had just run out of memory, so the first guess was a killed process. But the server was alive. ZooKeeper 3.9.6
+reads its `leader` field twice when a vote arrives, and the leader had resigned in between. The thread that receives votes died of a `NullPointerException`, which ZooKeeper only logs.
+The server then looked for a leader for ever, and one more zone's loss would have ended the ensemble's quorum.
+
+| Option | Assessment |
+|---|---|
+| Exit on an uncaught exception | Needs a supervisor |
+| Never clear the field | ZooKeeper then takes a follower for a leader |
+| **Restart the election when that thread dies** | Chosen. ZooKeeper does the same after a reconfiguration. `ElectionRestartTest` hangs without it |
+
+An ensemble that was not started by `puffin zookeeper start` still has the race; `cluster health` reports such a server.

@@ -11,6 +11,7 @@ import org.apache.zookeeper.server.DataTree;
 import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
 import org.apache.zookeeper.server.quorum.QuorumPeer;
 import org.apache.zookeeper.server.quorum.QuorumPeerMain;
+import org.slf4j.LoggerFactory;
 
 /**
  * A ZooKeeper server whose snapshots, transaction logs and epochs survive a power loss.
@@ -30,6 +31,13 @@ final class DurableQuorumPeerMain extends QuorumPeerMain {
   @Override
   protected QuorumPeer getQuorumPeer() throws SaslException {
     return new QuorumPeer() {
+      @Override
+      public synchronized void start() {
+        Thread.setDefaultUncaughtExceptionHandler(
+            (thread, cause) -> handleThreadFailure(this, thread, cause));
+        super.start();
+      }
+
       @Override
       public void setTxnFactory(FileTxnSnapLog ignored) {
         try {
@@ -51,6 +59,17 @@ final class DurableQuorumPeerMain extends QuorumPeerMain {
         FileDisk.syncDirectory(getTxnFactory().getSnapDir().toPath());
       }
     };
+  }
+
+  /**
+   * A vote that arrives while a leader resigns can end the thread that receives votes. The server
+   * would then never join an ensemble again; see journal/zookeeper-operation.md.
+   */
+  private static void handleThreadFailure(QuorumPeer peer, Thread thread, Throwable cause) {
+    LoggerFactory.getLogger(DurableQuorumPeerMain.class).error("Thread {} died", thread, cause);
+    if (thread.getName().equals("WorkerReceiver[myid=%d]".formatted(peer.getMyId()))) {
+      peer.restartLeaderElection(/* qvOLD= */ null, peer.getQuorumVerifier());
+    }
   }
 
   private static final class DurableSnapLog extends FileTxnSnapLog {
