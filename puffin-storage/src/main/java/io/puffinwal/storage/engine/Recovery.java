@@ -36,7 +36,7 @@ import org.jspecify.annotations.Nullable;
  * What a data directory holds after replaying its journal.
  *
  * @param hasLostState true if the journal has a gap that no later start has reported, or the
- *     manifest or the node metadata is lost
+ *     manifest or the node metadata is lost, or the journal lacks the manifest's checkpoint
  * @param fingerprints those of the checkpoint
  * @param verifiedStamps those of the checkpoint
  * @param unreadableRanges those of the checkpoint; a read error may have hidden their damage
@@ -82,8 +82,11 @@ record Recovery(
     if (!scan.gaps().isEmpty()) {
       replayer.table.reserveLogNumber(scan.endOffset());
     }
+    boolean isCheckpointMissing =
+        isCheckpointMissing(manifest.checkpoint(), replayer.completedCheckpoints, scan);
     boolean hasLostState =
         !replayer.reportedGaps.containsAll(scan.gaps())
+            || isCheckpointMissing
             || manifestFiles.isRebuilt()
             || (scan.startCount() > 0 && nodeMetadata.getIntactCopyCount() == 0);
     return new Recovery(
@@ -95,11 +98,30 @@ record Recovery(
         replayer.table,
         scan,
         replayer.fingerprints,
-        replayer.verifiedStamps == null || !scan.gaps().isEmpty()
+        replayer.verifiedStamps == null || !scan.gaps().isEmpty() || isCheckpointMissing
             ? Set.of()
             : replayer.verifiedStamps,
         replayer.unreadableRanges,
         hasLostState);
+  }
+
+  /**
+   * Returns true if the range of {@code checkpoint} is intact but lacks its completion entry. The
+   * manifest then comes from a diverged copy of the directory, and the replay may have started
+   * after some snapshots. The initial checkpoint and those of format 1 have no such entry.
+   */
+  private static boolean isCheckpointMissing(
+      Manifest.Checkpoint checkpoint,
+      List<Manifest.Checkpoint> completedCheckpoints,
+      JournalScanner.Result scan) {
+    return !checkpoint.equals(Manifest.Checkpoint.INITIAL)
+        && !scan.hasFormat1Batch()
+        && scan.gaps().stream().noneMatch(gap -> gap.startOffset() < checkpoint.endOffset())
+        && completedCheckpoints.stream()
+            .noneMatch(
+                completed ->
+                    completed.startOffset() == checkpoint.startOffset()
+                        && completed.archiveEndOffset() <= checkpoint.archiveEndOffset());
   }
 
   /** Returns true if the replay has read the whole file, or the checkpoint has its stamp. */
@@ -182,6 +204,7 @@ record Recovery(
     private final Long2ObjectOpenHashMap<IndexedLog> logsByNumber = new Long2ObjectOpenHashMap<>();
     private final Map<QuorumLogId, IndexedLog> logsById = new HashMap<>();
     private final List<FileVerifier.Range> unreadableRanges = new ArrayList<>();
+    private final List<Manifest.Checkpoint> completedCheckpoints = new ArrayList<>();
     private List<Gap> reportedGaps = List.of();
     private List<Fingerprint> fingerprints = List.of();
     private @Nullable Set<Long> verifiedStamps;
@@ -289,6 +312,7 @@ record Recovery(
     @Override
     public void handleCheckpoint(
         Manifest.Checkpoint checkpoint, List<Fingerprint> checkpointFingerprints) {
+      completedCheckpoints.add(checkpoint);
       if (fingerprints.isEmpty()) {
         fingerprints = checkpointFingerprints;
       }

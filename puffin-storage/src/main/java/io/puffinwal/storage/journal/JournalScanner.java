@@ -45,6 +45,7 @@ public final class JournalScanner {
    * @param lastHeaderCrc what the next batch is chained to
    * @param startCount the highest that the manifest or any header has
    * @param suspectFiles the numbers of the files that overlap a gap or damaged data
+   * @param hasFormat1Batch true if the replay includes a batch of format 1
    */
   public record Result(
       long endOffset,
@@ -53,7 +54,8 @@ public final class JournalScanner {
       boolean hasTornWrite,
       int lastHeaderCrc,
       int startCount,
-      LongSortedSet suspectFiles) {}
+      LongSortedSet suspectFiles,
+      boolean hasFormat1Batch) {}
 
   private final Disk disk;
   private final StreamFiles files;
@@ -86,6 +88,7 @@ public final class JournalScanner {
     long writtenOffset = recordedEndOffset;
     int startCount = manifest.start().count();
     boolean hasTornWrite = false;
+    boolean hasFormat1Batch = false;
     BatchHeader lastHeader = null;
     for (BatchHeader header = findNextHeader(null); header != null; ) {
       boolean isDataIntact =
@@ -112,6 +115,7 @@ public final class JournalScanner {
         appliedOffset = header.getEndOffset(blockBytes);
         endOffset = appliedOffset;
         lastHeader = header;
+        hasFormat1Batch |= header.startCount() == Format1.START_COUNT;
       } else {
         endOffset = header.offset();
         hasTornWrite = !wasDurable;
@@ -129,7 +133,15 @@ public final class JournalScanner {
       syncFilesFrom(lastHeader.offset());
     }
     int lastHeaderCrc = lastHeader == null ? 0 : lastHeader.computeCrc();
-    return new Result(endOffset, mark, gaps, hasTornWrite, lastHeaderCrc, startCount, suspectFiles);
+    return new Result(
+        endOffset,
+        mark,
+        gaps,
+        hasTornWrite,
+        lastHeaderCrc,
+        startCount,
+        suspectFiles,
+        hasFormat1Batch);
   }
 
   /**

@@ -10,6 +10,7 @@ import io.puffinwal.protocol.ReplicaState;
 import io.puffinwal.storage.DiskMark;
 import io.puffinwal.storage.StoredLog;
 import io.puffinwal.storage.disk.MemoryDisk;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
@@ -93,6 +94,44 @@ class StaleBatchTest {
     fixture.openStore();
 
     assertThat(fixture.store.hasLostState()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"manifest-a", "manifest-b"})
+  void reportsLostStateIfAManifestComesFromACloneOfTheDirectory(String fileName) {
+    MemoryDisk.Snapshot snapshot = fixture.disk.createSnapshot();
+    fixture.restartAfterPowerLoss();
+    for (int batch = 0; batch < LOG_COUNT; batch++) {
+      fixture.appendRecords(fixture.getOrCreateLog(0), 3);
+      fixture.waitUntilDurable();
+    }
+    restartWithCheckpoint();
+    byte[] cloneManifest = fixture.disk.getContent(fileName).clone();
+    int cloneEndOffset = getEndOffset();
+    fixture.disk.losePower();
+    fixture.disk.restoreSnapshot(snapshot);
+    // The start count equals the clone's, but the last checkpoint has a lower offset.
+    restartWithoutCheckpoint();
+    restartWithCheckpoint();
+    while (getEndOffset() < cloneEndOffset + 1024) {
+      fixture.appendRecords(fixture.getOrCreateLog(0), 1);
+      fixture.waitUntilDurable();
+    }
+    fixture.disk.losePower();
+    fixture.disk.replaceFile(fileName, cloneManifest);
+
+    fixture.openStore();
+
+    assertThat(fixture.store.hasLostState()).isTrue();
+    restartWithCheckpoint();
+    fixture.restartAfterPowerLoss();
+    assertThat(fixture.store.hasLostState()).isFalse();
+  }
+
+  private void restartWithCheckpoint() {
+    fixture.isStalled = (_, _) -> false;
+    fixture.restartAfterPowerLoss();
+    fixture.loop.runFor(Duration.ofMillis(50));
   }
 
   private void writeFirstBatch(long ownerId) {
