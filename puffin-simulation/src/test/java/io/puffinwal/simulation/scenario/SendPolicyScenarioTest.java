@@ -7,6 +7,7 @@ import io.puffinwal.protocol.message.AppendFrame;
 import io.puffinwal.protocol.message.Commit;
 import io.puffinwal.protocol.message.FrameAck;
 import io.puffinwal.protocol.message.MessageType;
+import io.puffinwal.protocol.message.Result;
 import io.puffinwal.simulation.cluster.SimulatedNode;
 import io.puffinwal.simulation.oracle.AppendHistory;
 import io.puffinwal.simulation.oracle.RarePath;
@@ -95,6 +96,33 @@ class SendPolicyScenarioTest extends Scenario {
     assertThat(appends).allMatch(append -> storesRecord(getVoter(ZONE_A), append));
     pausedNodes.forEach(node -> node.getProcess().resume());
     commitRecords(writer, 1);
+  }
+
+  /** Zone c's acknowledgement is no vote after its removal, and zone b refuses the old frame. */
+  @RepeatedTest(SEED_COUNT)
+  void retriesRefusedRecordThatARemovedVoterHasAcknowledged() {
+    suspendRepair();
+    Predicate<Delivery> isFrame = delivery -> delivery.message() instanceof AppendFrame;
+    Runnable stopDroppingForZoneA = dropMessages(isFrame.and(matchReceiverZones(ZONE_A)));
+    Runnable stopDroppingForZoneB = dropMessages(isFrame.and(matchReceiverZones(ZONE_B)));
+    AppendHistory append = sendRecords(writer, 1).getFirst();
+    runMillis(50);
+    assertThat(storesRecord(getVoter(ZONE_C), append)).isTrue();
+    getVoter(ZONE_C).getProcess().pause();
+    waitForCommitSet(ZONE_A, ZONE_B);
+    runMillis(2000);
+    stopDroppingForZoneA.run();
+    // The frame's tombstone generation expires.
+    runMillis(35_000);
+    assertThat(storesRecord(getVoter(ZONE_A), append)).isTrue();
+    assertThat(append.isAcknowledged()).isFalse();
+
+    stopDroppingForZoneB.run();
+    runMillis(3000);
+
+    assertThat(refusals)
+        .anyMatch(refusal -> refusal.response().result() == Result.EXPIRED_GENERATION);
+    assertThat(append.isAcknowledged()).isTrue();
   }
 
   /** The lost frame commits after later ones, so its log announces its own commit position. */

@@ -314,7 +314,7 @@ final class AppendStream {
         }
         frame.commitRun(start, end);
       } else if ((frame.refusingZones & ~acceptingZones) != 0
-          && !route.isQuorum(acceptingZones | awaitedZones)) {
+          && !route.isQuorum((acceptingZones & votingZones) | awaitedZones)) {
         requireNonNull(slots.findHandler(frame.getSlot(start))).retryRecords();
       }
     }
