@@ -294,7 +294,9 @@ public final class NodeStartup {
         result -> {
           if (result == MetadataStore.WriteResult.CONFLICT && !isStopped) {
             forwarder =
-                forwarder == null ? new StartForwarder(loop, network, stored.state()) : forwarder;
+                forwarder == null
+                    ? new StartForwarder(loop, network, metadataStore, stored.state())
+                    : forwarder;
             forwarder.recordConflict(stored.state());
           }
           onWritten.accept(result == MetadataStore.WriteResult.SUCCESS ? successor : null);

@@ -9,9 +9,11 @@ import io.puffinwal.protocol.message.RecordStart;
 import io.puffinwal.protocol.message.TrafficClass;
 import io.puffinwal.runtime.EventLoop;
 import io.puffinwal.runtime.Network;
+import io.puffinwal.runtime.RequestScope;
 import io.puffinwal.runtime.rpc.ChannelListener;
 import io.puffinwal.runtime.rpc.NodeChannel;
 import io.puffinwal.runtime.rpc.NodePool;
+import io.puffinwal.server.metadata.MetadataStore;
 import io.puffinwal.server.metadata.StoredClusterState;
 import java.time.Duration;
 import java.util.Comparator;
@@ -31,14 +33,19 @@ final class StartForwarder implements ChannelListener {
   /** Long, because a start that is written after the timeout must be repeated. */
   private static final Duration CONTROLLER_TIMEOUT = Duration.ofSeconds(10);
 
+  private static final Duration RECORDER_CHECK_INTERVAL = Duration.ofSeconds(1);
+
   private final EventLoop loop;
+  private final MetadataStore metadataStore;
+  private final RequestScope scope = new RequestScope();
   private final NodePool pool;
   private final long conflictVersion;
   private final Set<String> connectedNodeIds = new HashSet<>();
   private int remainingRequestCount;
 
   /** {@code state} is the base of the first conflicting write. */
-  StartForwarder(EventLoop loop, Network network, ClusterState state) {
+  StartForwarder(EventLoop loop, Network network, MetadataStore metadataStore, ClusterState state) {
+    this.metadataStore = metadataStore;
     this.loop = loop;
     pool = new NodePool(loop, network, state, this);
     conflictVersion = state.version();
@@ -72,9 +79,11 @@ final class StartForwarder implements ChannelListener {
     }
     long startNanos = loop.getNanoTime();
     NodeChannel channel = pool.getChannel(recorderId.get(), TrafficClass.CONTROL);
+    RequestScope request = scope.openChild(() -> {});
     channel.request(
         start,
         hasController ? CONTROLLER_TIMEOUT : NodePool.PEER_REQUEST_TIMEOUT,
+        request,
         response -> {
           boolean wasSlow =
               loop.getNanoTime() - startNanos >= NodePool.PEER_REQUEST_TIMEOUT.toNanos();
@@ -82,10 +91,42 @@ final class StartForwarder implements ChannelListener {
               wasSlow || channel.getLastFailure() != null ? 0 : remainingRequestCount - 1;
           callback.accept(findStartedState(start.nodeId(), base, response));
         });
+    EventLoop.Timer timer =
+        loop.schedulePeriodically(
+            RECORDER_CHECK_INTERVAL, () -> abandonIfRecorderIsDown(channel, request, callback));
+    request.openChild(timer::cancel);
     return true;
   }
 
+  /**
+   * Ends {@code request} like a timeout. Silence alone does not suffice, because a recorder is
+   * overloaded while a large cluster starts.
+   */
+  private void abandonIfRecorderIsDown(
+      NodeChannel channel, RequestScope request, Consumer<@Nullable StoredClusterState> callback) {
+    if (channel.isResponsive() && connectedNodeIds.contains(channel.getNodeId())) {
+      return;
+    }
+    metadataStore.read(
+        StoredClusterState.KEY,
+        value -> {
+          if (request.isClosed()
+              || value == null
+              || value.version() == MetadataStore.ABSENT_VERSION) {
+            return;
+          }
+          NodeInfo recorder =
+              StoredClusterState.decode(value).state().nodes().get(channel.getNodeId());
+          if (recorder == null || recorder.condition() == NodeInfo.Condition.DOWN) {
+            request.close();
+            remainingRequestCount = 0;
+            callback.accept(null);
+          }
+        });
+  }
+
   void close() {
+    scope.close();
     pool.close();
   }
 
