@@ -25,6 +25,8 @@ Earlier ones are in [simulator-bugs](simulator-bugs.md). A seed reproduces its r
 | 43084484 on 46516b6a | `PROGRESS` | An archive's segments were released only together, when the cursor reached its end. The archive's later records had been released before the consumer registered, so its cursor could advance only with a new record, which the full nodes refused | The voter that answers for the cursors reads the archive once, and keeps only the segment at the cursor. Committing the skip instead would have needed a running consumer, and reading the archive in every round 2,560 reads a second. The seed passes on its commit with this fix. `ArchiveScenarioTest` |
 | 46609603 on 94968874 | `PROGRESS` | One voter accepted an opener's first entry late, after the other two had recovered the previous entry at a reserved end of the same epoch. The opener repeated its entry at a later end, and appended. A delayed summary then showed the first copy, and the records seemed to prove *that* position committed. The recovered entry therefore looked like a fork, and the partition stopped. Nothing was lost | Records prove nothing against an older epoch's entry that stands within their own epoch. Dropping the evidence for every reserved end was simpler, but would miss a rival opener there. `ConflictRulesTest` |
 | 49023503 on 0e112fa0 | `STORE_RECOVERY` | After a rollback of the disk, a lost write restored one manifest copy of the discarded history. It had the same start count and a higher checkpoint offset, so it was selected. The replay started after the real snapshots, and the store opened without its two replicas and reported no loss. They held no records, but replicas with records would have been lost likewise | A start reports lost state unless the journal has the completion entry of the manifest's checkpoint. Ordering the copies by incarnation would not cover two stale copies. Checkpoints of format 1 have no such entry, and a gap in the checkpoint is already reported, so both are exempt. `StaleBatchTest` |
+| 48034293 on 5afd25e0, with `OUTAGE_SEQUENCE` | `PROGRESS` | A voter acknowledged a frame and was then removed. Of the two remaining voters, one accepted the frame and the other refused its expired tombstone generation. The writer counted the old acknowledgement toward a possible quorum, so it never retried the record, although that acknowledgement could not commit it | Only votes count, as for a commit. `SendPolicyScenarioTest` |
+| 48046918 on 5afd25e0, with `OUTAGE_SEQUENCE` | `PROGRESS` | A node's start conflicted, and the node that it asked to write the start had just paused. It waited for the 3 s timeout, although that recorder was marked down after 0.5 s. It was its zone's only running node, and had not rejoined when another zone failed | While the recorder is silent, the node reads the state once per second, and treats a `DOWN` mark like the timeout. A shorter timeout would repeat starts under [overload](batched-transitions.md). The cost of these reads in a large real cluster is not measured. `ForwardedStartScenarioTest` |
 
 Seed 44009865 on 6a286ea0 failed `STORE_RECOVERY`, and the store was wrong. A record spanned four files, of which one was deleted. A start had a transient read error in another
 of them, so it kept the record as unreadable, and its checkpoint no longer listed the deleted file. The next start counted the record as stored. No read could have returned it, because
