@@ -60,3 +60,9 @@ All jqwik properties and fault schedules have fixed seeds. `TimeoutLocationExten
 
 - Ten-second limits: the default operation timeout (scripted writer, recorders and final read, ledger, warm-up, `bin/test-release`), two `--timeout`
   values in `OperationsIT`, and the expiring certificate of `MutualTlsTest`.
+
+### A stop that is not simultaneous
+
+`DisasterRecoveryIT` once waited in vain for the advice to trust two empty disks. Health asked for the third node instead, as it rightly does if one of the two has left the commit set.
+The logs were gone, so this cause is inferred. Stopping one node 0.6 s before the others did pass the barrier, and that cluster then healed from the third node alone. Three tests now repeat their
+first start and stop until the commit set has all nodes. Killing the nodes instead would have left the third one a continuous voter, which is another case.

@@ -81,7 +81,7 @@ class DisasterRecoveryIT extends CommandClusterFixture {
   @Test
   void bringsBackIntactDisksAfterStartOnEmptyOnes() throws Exception {
     startClusterWithRecord("");
-    runner.stopCluster();
+    stopClusterWithoutBarrier();
     movePath("cluster/data/a1", "intact-a1");
     movePath("cluster/data/b1", "intact-b1");
     runner.startCluster("");
@@ -104,7 +104,7 @@ class DisasterRecoveryIT extends CommandClusterFixture {
   void refusesEmptyDisksWhileTheLastCopyIsDown() throws Exception {
     startClusterWithRecord("");
     runner.runSuccessfully("cluster health --wait 2m");
-    runner.stopCluster();
+    stopClusterWithoutBarrier();
     for (String nodeId : List.of("a1", "b1")) {
       movePath("cluster/data/" + nodeId, "destroyed-" + nodeId);
     }
@@ -125,7 +125,7 @@ class DisasterRecoveryIT extends CommandClusterFixture {
   @Test
   void keepsDiskThatAFalseStatementHasGivenUp() throws Exception {
     startClusterWithRecord("");
-    runner.stopCluster();
+    stopClusterWithoutBarrier();
     copyDirectory("cluster/data/a1", "old-a1");
     copyDirectory("cluster/data/b1", "old-b1");
     copyDirectory("cluster/zookeeper", "backup");
@@ -231,6 +231,28 @@ class DisasterRecoveryIT extends CommandClusterFixture {
       clone.destroy();
     }
     assertClusterRecovers();
+  }
+
+  /** If one node stops 700 ms before the others, they exclude it, and its disk no longer counts. */
+  private void stopClusterWithoutBarrier() throws Exception {
+    runner.stopCluster();
+    while (!areAllNodesInCommitSets()) {
+      runner.startCluster("");
+      runner.runSuccessfully("cluster health --wait 2m");
+      runner.stopCluster();
+    }
+  }
+
+  private boolean areAllNodesInCommitSets() throws Exception {
+    startZooKeepers();
+    try (var bootstrap =
+        ClusterBootstrap.open(
+            openCluster().getLayout().getZooKeeperSettings(), Duration.ofMinutes(2))) {
+      return bootstrap.findClusterState().orElseThrow().partitions().stream()
+          .allMatch(membership -> membership.commitSet().listNodeIds().size() == 3);
+    } finally {
+      runner.stopCluster();
+    }
   }
 
   private void startZooKeepers() throws IOException {
