@@ -202,7 +202,7 @@ a zone with a mass takeover, a writer that wakes after a 20 s pause, and one slo
 | [baseline](baseline.md) | 2027-01-06 | The first version did not sustain 200,000 records/s | Holds |
 | [release-figures](release-figures.md) | 2027-01-08 | The figures of 0.1 on one machine | Superseded by [figures-0.2](figures-0.2.md) |
 | [figures-0.2](figures-0.2.md) | 2027-01-08 | The figures of 0.2 on one machine, with those of replay, repair and one store | Figures superseded by [the manual](../docs/performance.md) |
-| [figures-0.3](figures-0.3.md) | 2027-01-08 | 0.3 alternating with 0.2.0 on one machine: it leaves a slow path, but has a higher p99 at 400,000 records/s and stalls longer on a slow disk | Partly superseded by [prefix-release](prefix-release.md) |
+| [figures-0.3](figures-0.3.md) | 2027-01-08 | 0.3 alternating with 0.2.0, the first version and BookKeeper on one machine. Against 0.2.0 it leaves a slow path, but has a higher p99 at 400,000 records/s and at the start of a zone loss, and is usually overloaded at 550,000 | The last section holds |
 | [healing-figures](healing-figures.md) | 2027-01-08 | The healing times of builds before append frames | Figures superseded by [the manual](../docs/membership.md) |
 | [fault-latency](fault-latency.md) | 2027-01-08 | Heap growth, deoptimization and cluster states set the latency during faults. A zone loss still missed 10 ms | Holds |
 | [cluster-scale](cluster-scale.md) | 2027-01-06 | 36 nodes carried 1.2M records/s, but the network's own floor was above the latency target | Partly superseded by [cluster-tail-latency](cluster-tail-latency.md) |

@@ -1,4 +1,4 @@
-Superseded in part by [prefix-release](prefix-release.md): `peak` and `cpu` were measured again.
+The first sections are superseded in part by [prefix-release](prefix-release.md) and by [the runs of the finished code](#the-finished-code).
 
 # Figures of 0.3 on one machine
 
@@ -91,3 +91,92 @@ That was not isolated, and the footprint was not recorded. `many-logs` writes fa
 
 These scenarios were not run, so their [figures of 0.2](figures-0.2.md) left the manual: `peak-tls`, `many-writers`, `idle-takeover`, `single-append`, `hot-log`, `large-records`,
 `tailing`, `zone-kill`, `zone-pause`, `rolling-restart`, `slow-disk`, `rolling-deploy`, `mixed-sizes` and `bulk-writer`. Neither was BookKeeper.
+
+## The finished code
+
+2027-01-08, 21:28 to 22:08, on two more fresh VMs. The commits alternated, the older one first, and every run is listed. Each run exited with 0 and had no violation,
+unverified log or failed operation. Later commits changed recovery, a node's start and one line of `AppendStream`, and were not measured.
+
+- **Worse than 0.2.0:** 550,000 records/s, the p99 at 400,000 in each pair, the first second of a zone loss, and the time until its logs are writable.
+- **Better than 0.2.0:** a slow path after its first 1 to 2 s, and the nodes' CPU time at 400,000 records/s, by 27 to 34%.
+- **The earlier headline did not repeat.** The p99 at 400,000 records/s was [4.6 to 5.8 ms](prefix-release.md#result) in 14 s runs, and is 7.7 to 14 ms in these 20 s runs on a busier host.
+- **Without truncation, the p99 at 100,000 records/s equals BookKeeper's**, with 19 to 35% less node CPU time.
+
+### Against 0.2.0
+
+Each run was the manual's fault scenario, then `peak --rate 400000`, then `peak --rate 550000 --duration 14s`. Both commits ran under the new `bench/run-scenario`, with `--home`.
+The host was busy. The first fault run of 9ff66016 had a backlog of 5 s before any fault, so it does not show the effect of the zone loss.
+
+| Measure | 9ff66016 | 79a94b30 |
+|---|---|---|
+| Wait, all three scenarios | 390, 29, 67 | 72, 31, 65 |
+| Faults: failed appends | 0, 0, 0 | 0, 0, 0 |
+| p99 of all appends | 4,227; 21.1; 22.4 | 30.1, 28.7, 19.6 |
+| p99 of the zone loss's first second | 4,981; 28.3; 29.7 | **81.9, 57.1, 54.5** |
+| Highest p99 of the 3 s after the faults | 31.6, 14.7, 28.9 | 24.7, **63.7**, 23.0 |
+| All logs writable | 938, 138, 115 | 436, **169, 255** |
+| Node CPU; library CPU | 69.2, 67.2, 71.0; 37.2, 38.2, 41.9 | 66.5, 62.3, 67.4; 42.9, 39.5, 45.0 |
+| 400,000/s: failed appends | 0, 0, 0 | 0, 0, 0 |
+| p50 | 2.83, 2.51, 3.02 | 3.04, 2.75, 2.90 |
+| p99 | 5.98, 4.45, 7.46 | **8.83, 7.65, 14.0** |
+| Worst 10 s p99 | 6.59, 4.80, 8.45 | **21.8, 9.21, 34.6** |
+| Worst 1 s p99 | 13.3, 8.96, 12.9 | **50.2, 18.6, 141** |
+| Node CPU; library CPU | 10.5, 9.39, 11.0; 6.23, 5.24, 6.55 | 7.16, 6.81, 7.26; 5.21, 4.95, 5.08 |
+| 550,000/s: acknowledged/s | 549,985; 549,965; 550,001 | **461,086**; 549,977; **355,134** |
+| Failed appends | 0, 0, 0 | **1,346,143**; 0; **3,381,867** |
+| p50 | 3.26, 3.41, 3.58 | 8.64, 3.58, 692 |
+| p99 | 14.7, 9.21, 8.32 | **inf, 20.2, inf** |
+| Highest mean write time of a second | 0.4, 0.3, 0.4 | 44.4, 0.4, 8.2 |
+| Node CPU; library CPU | 8.56, 8.86, 9.17; 5.48, 5.52, 5.57 | 7.04, 6.21, 9.19; 5.41, 4.48, 6.77 |
+
+In both overloaded runs the disk slowed down, which it never did under 0.2.0. Whether that is the cause, or an effect of a
+[saturated loop](prefix-release.md#what-remains-550000-recordss) whose late checkpoints keep more files, was not isolated. At 400,000 records/s the write time stayed at or below 0.3 ms,
+so the disk does not explain those slow seconds. They were not traced.
+
+This is the p99 of each second of the fault scenario. The zone is lost at second 3, the path slows at 9, and both faults end at 20.
+
+```text
+9ff66016  5734 5734 5341 4981 4817 4047 3277 2589 1802 1040 266 26.2 24.3 25.3 25.3 25.9 24.7 25.6 23.8 25.1 31.6 25.1 20.9
+9ff66016  7.84 9.28 8.26 28.3 20.1 7.84 7.55 7.29 9.28 23.2 21.2 21.9 21.8 21.8 21.4 21.9 21.2 21.6 21 21.2 14.7 9.34 6.66
+9ff66016  9.6 9.79 6.85 29.7 40.4 8.64 20.6 9.47 9.47 22.5 22 22.7 22.8 22.9 21.8 22.9 21.6 22.5 22.7 22.4 28.9 11.2 12.6
+79a94b30  12.3 12.3 8.13 81.9 49.2 8.83 8.38 8 8.77 35.1 6.97 15.7 11.1 8.77 7.17 7.39 8.96 9.21 8.83 9.09 24.7 16.3 13.6
+79a94b30  7.65 6.27 5.18 57.1 20.7 7.04 6.01 6.82 7.81 18.9 6.91 6.88 5.76 12.9 7.58 6.27 7.84 6.66 7.17 6.17 32.4 28 63.7
+79a94b30  13.7 8.96 9.09 54.5 23 7.49 7.07 7.52 7.71 24.2 20.5 7.26 6.66 8 8.26 7.04 6.05 6.94 6.53 7.62 23 11.1 6.53
+```
+
+### Against the first version
+
+Each commit ran its own `bench/run-local --logs 40000 --rate 200000 --warm-up 8s --duration 10s --set finalCheck.logFraction=0.02`. Both truncate every 10 s and retain 3 s.
+
+| Measure | 6ecc572 | 25c2bcf5 |
+|---|---|---|
+| Wait; for 25c2bcf5, with the next table's runs | 0.5, 0.2, 0.1 | 9.9, 4.4, 6.7 |
+| Acknowledged/s | 141,035; 194,793; 192,420 | 200,075; 200,045; 200,065 |
+| Failed appends | 295,110; 16,846; 31,283 | 0, 0, 0 |
+| p50 | 2,277; 67; 86 | 2.38, 2.18, 2.59 |
+| p99 | inf; 8,454; 8,913 | 4.61, 4.05, 6.34 |
+| p99.9 | inf; 9,896; 9,961 | 19.2, 17.0, 20.1 |
+| Node CPU | 32.8, 22.9, 19.8 | 11.5, 10.9, 11.9 |
+| Client CPU with the generator | 13.4, 8.32, 8.27 | 8.79, 8.29, 9.48 |
+
+### Against BookKeeper
+
+These three loads followed each run of 25c2bcf5 above, with the manual's command. BookKeeper's driver does not truncate, so Puffin WAL ran with
+`--set truncation.logFraction=0`, which the BookKeeper runs did not pass. No append failed.
+
+| Measure | 25c2bcf5, 100,000/s | BookKeeper, 100,000/s | BookKeeper, 150,000/s |
+|---|---|---|---|
+| Acknowledged/s | 99,878; 99,889; 99,895 | 99,916; 99,901; 99,902 | 150,113; 132,006; 139,604 |
+| p50 | 2.59, 2.48, 2.59 | 2.56, 2.38, 2.30 | 2.88, 3.69, 4.93 |
+| p99 | 6.75, 6.91, 6.91 | 6.91, 6.72, 6.82 | 11.1; 3,686; 4,260 |
+| p99.9 | 13.2, 17.7, 11.7 | 11.3, 11.5, 7.93 | 15.7; 4,817; 5,276 |
+| Highest mean write time of a second | 0.4, 0.4, 0.4 | 0.2, 0.2, 0.2 | 0.4, 24.0, 35.8 |
+| Node CPU | 48.3, 37.1, 38.2 | 59.6, 57.1, 56.6 | 47.4, 46.3, 44.0 |
+| Library CPU | 31.1, 30.8, 31.5 | 44.3, 44.2, 43.8 | 34.9, 39.5, 39.2 |
+| Disk bytes per payload byte, all nodes | 7.71, 7.91, 7.89 | 6.39, 6.36, 6.32 | 6.31, 6.27, 5.78 |
+
+BookKeeper's two stalls began when the disk slowed down; before that, each second had a p99 below 12 ms. So 150,000 records/s is the limit of this disk without truncation,
+and not necessarily BookKeeper's. Puffin WAL's higher rates rely on truncation and one writer process, so **they give no ratio against BookKeeper**.
+Without truncation it writes more bytes than BookKeeper, and it was not run that way at 150,000 records/s.
+
+`zone-kill`, `zone-pause`, `cpu` and `many-logs` were not run on these commits.
