@@ -250,3 +250,43 @@ The review covered every modified or deleted test and the simulator from e5e59fb
 The deleted cases near capacity were ported for a trial: each of 36 nodes is paused for 60 ms of every 100 while it has more partitions than its capacity.
 The controller then marked nodes as slow 29 times in five minutes, against the old test's limit of 1. It replaced a stalled node within 2 s, but not a disk with a latency of 50 ms.
 e5e59fbb fails in the same two ways under that load, also with 29, so this is an **open weakness and no regression**. The old test had only reported lag, without causing any.
+
+## Third check: the final code
+
+2027-01-08. Four fixes followed run 5. A model that wrote none of them repeated its [schedule](#schedule) on b7e5048d, with the same machines and probes and new data directories.
+
+| | Run 6 |
+|---|---|
+| Violations; in the probes; nodes that exited by themselves | 0; 0; 0 |
+| P1-P3: committed / rejected / unknown | 3,134,979 / 315,253 / 53,300 |
+| EPOCH: takeovers; fenced writers | 16,813; 6,989 |
+| P4: resolved as committed; as absent. P5: intervals without a majority | 8,543; 26,524. 5 |
+| TAIL, TRUNCATION: queries; truncations; deletions | 53,036; 1,824; 698 |
+| CONSUMER: deliveries; of truncated records | 4,800,035; 438,555 |
+| TIMESTAMP: timestamps read; searches | 178,075; 8,358 |
+| The first probe's commits; late registrations; drops with a backlog | 653,901; 273; 80 |
+| The recorders' opens and the probe's handovers that the audit logs of a majority of zones contain | 17,082 of 17,082; 4,173 of 4,173 |
+| Stores that reported lost state after a kill or a power loss | 0 |
+| Longest stop of all commits with a zone down and a further power loss | 0.8 s |
+| From the start of all servers to the first commit | 6.5 and 5.6 s |
+| From the request to end a partition without a majority to the first commit | Up to 0.9 s |
+
+Worse observations:
+
+1. The 0.8 s exceed run 5's 0.6 s, and only two logs committed in that second. The controller marked a2 as down after 700 ms of silence.
+2. After the last start, the first commits were followed by another stop of 0.7 s, which was not traced.
+3. Two wrong clocks again shifted timestamps by 301 s, and commits fell to about a third during the split.
+4. One ZooKeeper follower logged a "Severe unrecoverable error" when its connection to the leader closed, as in run 5. It led the ensemble 1.3 s later.
+
+Since store recovery had changed, the upgrades with two kills were repeated, first on 776f451e and then on b7e5048d. On b7e5048d, format 1 had 127,293 records and 5,210 outcomes,
+and format 2 had 130,020 and 5,212. Nothing differed, and no node reported lost state. The upgrades after a clean stop were not repeated.
+
+The run shows that the fixes broke nothing that it exercises. It does not show that it reached their cases; their own tests do that.
+
+| Change | Judgement |
+|---|---|
+| A checkpoint without its completion entry is lost state | Safe: it only adds reports. Format 2 always made that entry durable before the manifest, and a checkpoint of format 1 always has a batch of format 1. A directory lacks this protection until its first checkpoint after an upgrade from format 1 |
+| A forwarded start is abandoned when its recorder is down | Safe: it takes the timeout's path, and the request's scope allows only one callback |
+| A refused record is retried despite a removed voter's acknowledgement | Safe: the condition for a commit is unchanged |
+| ZooKeeper's election restarts when its receiver of votes dies | No risk to stored data was found. It depends on ZooKeeper's name for that thread, which its test checks |
+| `DisasterRecoveryIT` repeats its set-up until the commit set is complete | As strict: no assertion changed. Stopping a1 2 s early reproduced the `SOURCE_MISSING` of the failure, and starting c1 then restored health and the record |
