@@ -34,7 +34,15 @@ of its checksum, but repair and health counted a copy that did not exist. Under 
 unreadable ranges, and a start verifies them whole. That replaces the omitted stamps of files with read errors, which covered only the file of the error. Keeping the suspect files
 listed instead would verify every file that an unreadable node spans. `ReadErrorTest`.
 
-Seeds 45000000 to 45099999 pass on 6a286ea0. The five runs before it each found a new failure, about one in 60,000 seeds, so one clean run proves little.
+| Commit | Default seeds; failures | With `OUTAGE_SEQUENCE`; failures |
+|---|---|---|
+| 6a286ea0 | 100,000; 0. Each of the five runs before it had found a new failure | |
+| 0bea28a0 | 100,800; 0 | |
+| 5afd25e0 | | 27,000; 2 |
+| 0e112fa0 | 100,800; 1 | |
+| **b7e5048d**, the final code | 100,800 from 50000000; 0 | 27,000 from 59000000; 0 |
+
+A clean run was twice followed by one that found an old fault, so the last one does not prove that none is left.
 
 ## In the simulator
 
