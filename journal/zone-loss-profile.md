@@ -22,7 +22,11 @@ TMPDIR=/dev/shm bench/run-scenario custom --nodes-per-zone 2 --processes 3 --rat
 |---|---|---|---|---|---|
 | 6c91108e | 2.3 | 46, 18 | 18 | 17 | 987 |
 | The same under async-profiler at 1 ms | 6.1 | 270, 66 | 33 | 77 | 1,376 |
+| 6c91108e with chunks that are not zeroed (see below) | 4.4 | 85, 32 | 26 | 30 | 918 |
+| 6c91108e with 64 instead of 1,024 concurrent opens per loop | 11.5 | 117, 43 | 44 | 46 | 2,023 |
+| 9ff66016 (0.2.0) | 4.2 | 34, 15 | 9.1; 11 in the second before | 18 | 565 |
 
+Neither option showed a gain, and neither was kept. Their runs had no class archive and were slower before the fault too, so they do not rule the options out.
 The profiled run was much slower, so the durations below overstate those of an ordinary run.
 
 ## Where the event loops stall
