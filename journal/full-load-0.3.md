@@ -1,3 +1,5 @@
+Superseded in part by [cold-start](cold-start.md): 288 nodes now start in 15 s, and have run a load.
+
 # The full load on 0.3, and a start of 288 nodes
 
 2027-01-08. The final code of 0.2 never ran the customer's load, and 0.3 had run it only on nine nodes. Both runs here used 0e112fa0, once each, on 36 machines
