@@ -81,6 +81,9 @@ a zone with a mass takeover, a writer that wakes after a 20 s pause, and one slo
 | [receive-threads](receive-threads.md) | 2027-01-08 | Receive threads raised the saturation rate by a quarter, and cost CPU time below it | Superseded by [node-deletions](node-deletions.md) |
 | [node-deletions](node-deletions.md) | 2027-01-08 | Receive threads, prefetchers and early file release gain nothing at the designed load. Deleting them costs peak rate and 1.2 GB of disk | Partly superseded by [prefix-release](prefix-release.md) |
 | [prefix-release](prefix-release.md) | 2027-01-08 | Exact low offsets restore the footprint of 0.2.0, and trims in time slices most of its p99 at 400,000 records/s. At 550,000 the loop is overloaded. Where a node's CPU time goes, and why reads keep four stages | Holds |
+| [row-prefetch](row-prefetch.md) | 2027-01-09 | Loading the rows of a frame together saves 7% of the loop | [Withdrawn](withdrawn-changes.md) |
+| [zone-loss-profile](zone-loss-profile.md) | 2027-01-09 | The first second of a zone loss stalls on page faults in writers, young collections and planning in the controller | Holds |
+| [withdrawn-changes](withdrawn-changes.md) | 2027-01-09 | Four changes lack their verification. Each state change stalls a writer for 7 ms or more | Holds |
 | [fixed-costs](fixed-costs.md) | 2027-01-08 | At a low rate, system calls set the cost of a record. Only a delay would lower it, and none was added | Holds |
 | [many-logs](many-logs.md) | 2027-01-08 | Several pauses with 400,000 logs were removed, but 400,000 records/s were missed | Partly superseded by [event-driven-calls](event-driven-calls.md), [truncation-in-segment](truncation-in-segment.md) and [lease-renewal](lease-renewal.md) |
 | [many-logs-profile](many-logs-profile.md) | 2027-01-08 | With 400,000 logs, truncations and checkpoints saturate a node's loop, and the target is missed. A truncation costs a node 7.3 us instead of 9.5 | Holds |

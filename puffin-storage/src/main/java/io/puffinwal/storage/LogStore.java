@@ -153,7 +153,9 @@ public interface LogStore {
   void verifyDisk(Runnable onVerified);
 
   /** Returns true while changed files are being verified, for which {@link #verifyDisk} waits. */
-  boolean isVerifyingFiles();
+  default boolean isVerifyingFiles() {
+    return false;
+  }
 
   StoreStatistics getStatistics();
 }

@@ -178,11 +178,6 @@ final class ObservedStore implements LogStore {
   }
 
   @Override
-  public boolean isVerifyingFiles() {
-    return store.isVerifyingFiles();
-  }
-
-  @Override
   public StoreStatistics getStatistics() {
     return store.getStatistics();
   }

@@ -125,14 +125,9 @@ public final class CallScheduler implements Watcher {
     return calls;
   }
 
-  /** Must precede any other use of a route in a new state, which would consume its change. */
-  void updateRoutes() {
-    for (Map.Entry<Route, Set<Call>> entry : callsByRoute.entrySet()) {
-      if (entry.getKey().update()) {
-        reroutedCalls.addAll(entry.getValue());
-        scheduleTask();
-      }
-    }
+  void handleRouteChange(Route route) {
+    reroutedCalls.addAll(callsByRoute.getOrDefault(route, Set.of()));
+    scheduleTask();
   }
 
   @Override

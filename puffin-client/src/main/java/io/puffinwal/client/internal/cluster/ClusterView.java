@@ -87,10 +87,6 @@ public final class ClusterView implements ChannelListener {
   private EventLoop.@Nullable Timer ticker;
   private @Nullable EndpointProbe endpointProbe;
   private volatile @Nullable ClusterState state;
-
-  /** Lags {@link #state} while the pool closes the channels that the routes still name. */
-  private @Nullable ClusterState routedState;
-
   private @Nullable NodePool pool;
   private volatile DeltaApplier deltaApplier = new DeltaApplier();
 
@@ -334,9 +330,7 @@ public final class ClusterView implements ChannelListener {
   private Route getRoute(IntObjectMap<Route> routes, int partition, TrafficClass trafficClass) {
     Route route = routes.get(partition);
     if (route == null) {
-      route =
-          new Route(
-              partition, trafficClass, () -> requireNonNull(routedState), requireNonNull(pool));
+      route = new Route(partition, trafficClass, getState(), requireNonNull(pool));
       routes.put(partition, route);
     }
     return route;
@@ -446,8 +440,13 @@ public final class ClusterView implements ChannelListener {
     pool = currentPool;
     currentPool.raiseQueueBudget(settings.maxPendingBytes() / 8);
     currentPool.updateState(newState);
-    routedState = newState;
-    calls.updateRoutes();
+    for (Route route : controlRoutes.values()) {
+      if (route.update(newState, currentPool)) {
+        calls.handleRouteChange(route);
+      }
+    }
+    appendRoutes.values().forEach(route -> route.update(newState, currentPool));
+    bulkAppendRoutes.values().forEach(route -> route.update(newState, currentPool));
     notifyWatchers(Watcher::handleStateChange);
     List<Runnable> tasks = List.copyOf(waitingTasks);
     waitingTasks.clear();
