@@ -210,6 +210,7 @@ a zone with a mass takeover, a writer that wakes after a 20 s pause, and one slo
 | [fault-latency](fault-latency.md) | 2027-01-08 | Heap growth, deoptimization and cluster states set the latency during faults. A zone loss still missed 10 ms | Holds |
 | [cluster-scale](cluster-scale.md) | 2027-01-06 | 36 nodes carried 1.2M records/s, but the network's own floor was above the latency target | Partly superseded by [cluster-tail-latency](cluster-tail-latency.md) |
 | [batched-transitions](batched-transitions.md) | 2027-01-08 | Another node writes starts, joins and barriers in batches. 288 real nodes still missed the target for their start | Holds |
+| [cold-start](cold-start.md) | 2027-01-09 | Timeouts multiplied the work of cold JVMs. With a fix, 288 nodes voted after 14.6 s, but 200,000 records/s overloaded them | [Withdrawn](withdrawn-changes.md) |
 | [cluster-size](cluster-size.md) | 2027-01-08 | Fewer pings, probes and polls. CPU time per record is within 5% from 9 to 36 nodes, but 144 overloaded their writers | Holds |
 | [full-load-0.3](full-load-0.3.md) | 2027-01-08 | 36 nodes carried 1.2M records/s through a zone loss, with a worst p99 of 145 ms beside a probe of 63. 288 nodes needed 72 s to start | Holds |
 | [cluster-tail-latency](cluster-tail-latency.md) | 2027-01-06 | Runs on separate machines, with each writer's latency set beside its hosts' stolen CPU time and retransmissions | Figures superseded by [the manual](../docs/performance-cluster.md) |
