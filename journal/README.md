@@ -109,6 +109,7 @@ a zone with a mass takeover, a writer that wakes after a 20 s pause, and one slo
 | [hedging](hedging.md) | 2027-01-08 | Long stalls belong to single network paths, so frames were repeated on a second connection | Partly superseded by [one-replication-path](one-replication-path.md), [read-window](read-window.md) and [slow-paths](slow-paths.md) |
 | [slow-paths](slow-paths.md) | 2027-01-08 | Writers leave a slow node or path by the measured wait of their commits. The hedging of frames is deleted | Partly superseded by [delay-estimator](delay-estimator.md) |
 | [delay-estimator](delay-estimator.md) | 2027-01-08 | One estimator feeds flushes, the read window and moves. Short episodes on single network paths set the p99 of a zone loss, which still misses its target | Holds |
+| [slow-path-traces](slow-path-traces.md) | 2027-01-09 | The load limit keeps the busiest thread on a slow path. One run at 200,000 records/s did not recover from a dead node | Holds |
 | [connection-liveness](connection-liveness.md) | 2027-01-06 | A connection that loses all packets is replaced, which cuts the stall after a partition to 0.2 s | Holds |
 | [fairness](fairness.md) | 2027-01-06 | Hot logs must leave memory free for cold ones, which raised Jain's index under overload from 0.41 to 0.98 | Holds |
 | [client-isolation](client-isolation.md) | 2027-01-08 | An application's failing callback cannot change the outcome of an append | Partly superseded by [event-driven-calls](event-driven-calls.md) |
