@@ -22,6 +22,12 @@ public interface LiveLogs {
 
   @Nullable StoredLog findLog(long handle);
 
+  /**
+   * Loads the logs' state into the processor's cache, so that their cache misses overlap. See
+   * journal/row-prefetch.md.
+   */
+  void prefetchLogs(long[] handles);
+
   /** Returns the stable hash of the log's id, or any value if there is no log. */
   long getStableIdHash(long handle);
 

@@ -153,9 +153,7 @@ public interface LogStore {
   void verifyDisk(Runnable onVerified);
 
   /** Returns true while changed files are being verified, for which {@link #verifyDisk} waits. */
-  default boolean isVerifyingFiles() {
-    return false;
-  }
+  boolean isVerifyingFiles();
 
   StoreStatistics getStatistics();
 }

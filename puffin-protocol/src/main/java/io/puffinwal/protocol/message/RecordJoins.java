@@ -4,7 +4,8 @@ import java.util.List;
 
 /**
  * R18, R21: asks the controller to write the sender's finished joins and parts of barriers to the
- * cluster state, together with other changes. Answered by a {@link StateNotice} after that write.
+ * cluster state, together with other changes. Answered by a {@link StateNotice} once they are
+ * queued.
  *
  * @param baseVersion with {@code baseWriterId}, a state of the sender that has all the generations
  */

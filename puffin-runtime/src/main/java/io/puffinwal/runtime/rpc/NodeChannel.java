@@ -73,7 +73,7 @@ public final class NodeChannel {
   private final ChannelListener listener;
   private final Backoff reconnectBackoff = new Backoff(TICK, TICK.multipliedBy(5));
 
-  /** A refusal, such as a starting node's, has cost both ends a TLS handshake. */
+  /** A refusal that closes the connection has cost both ends a TLS handshake. */
   private final Backoff refusalBackoff = new Backoff(TICK, Duration.ofSeconds(2));
 
   private LongObjectMap<PendingRequest> pendingRequests = new LongObjectHashMap<>();
@@ -85,6 +85,10 @@ public final class NodeChannel {
   private long lastAnswerTick;
 
   private @Nullable Session session;
+
+  /** Refused by a starting node. The next attempt repeats the hello on the same connection. */
+  private @Nullable Session refusedSession;
+
   private @Nullable Failure lastFailure;
   private long queueLimitBytes = MAX_QUEUED_BYTES;
   private long nextRequestId = 2;
@@ -131,6 +135,11 @@ public final class NodeChannel {
   /** Returns false after a disconnect until the next handshake, and while a ping is overdue. */
   public boolean isResponsive() {
     return lastFailure == null && (session == null || session.pingAgeTicks < UNRESPONSIVE_TICKS);
+  }
+
+  /** Returns true from a successful handshake until the next disconnect. */
+  public boolean isConnected() {
+    return session != null && session.isVerified;
   }
 
   /** Returns the cause of the last disconnect, or null if a handshake has succeeded since. */
@@ -255,7 +264,9 @@ public final class NodeChannel {
   /** Connects unless the channel is connected, closed or in backoff. */
   public void connect() {
     if (session == null && !isClosed && tick >= reconnectTick) {
-      session = new Session();
+      session = refusedSession == null ? new Session() : refusedSession;
+      refusedSession = null;
+      session.sendHello();
     }
   }
 
@@ -318,6 +329,9 @@ public final class NodeChannel {
   /** Closes the channel permanently and fails its pending requests. */
   public void close() {
     isClosed = true;
+    if (refusedSession != null) {
+      refusedSession.connection.close();
+    }
     disconnect(createFailure("channel is closed"));
   }
 
@@ -336,7 +350,9 @@ public final class NodeChannel {
     if (session == null) {
       return;
     }
-    session.connection.close();
+    if (session != refusedSession) {
+      session.connection.close();
+    }
     session = null;
     reconnectTick =
         tick + 1 + reconnectBackoff.computeNextDelayNanos(loop.getRandom()) / TICK.toNanos();
@@ -367,8 +383,13 @@ public final class NodeChannel {
     private int pingAgeTicks;
 
     Session() {
-      // Requests follow the hello at once: a node executes none after it refuses the hello.
       connection = network.connect(address, hello.trafficClass(), this);
+    }
+
+    /** Requests follow the hello at once: a node executes none after it refuses the hello. */
+    void sendHello() {
+      pingAgeTicks = 0;
+      hasSubscribed = false;
       connection.send(0, hello);
     }
 
@@ -401,6 +422,8 @@ public final class NodeChannel {
         boolean isEvicted = isVerified && failure.code() == Failure.Code.UNAVAILABLE;
         boolean isUnused =
             !hasSubscribed && pendingRequests.isEmpty() && tick - lastSendTick >= UNUSED_TICKS;
+        boolean isStarting = !isVerified && failure.code() == Failure.Code.UNAVAILABLE;
+        refusedSession = isStarting ? this : null;
         disconnect(new Failure(failure.code(), describeFailure(failure.description())));
         if (isEvicted && isUnused) {
           // Reconnecting would evict another connection, so the channel waits for its next use.
@@ -450,6 +473,8 @@ public final class NodeChannel {
     public void handleClose(String cause) {
       if (session == this) {
         disconnect(createFailure(cause));
+      } else if (refusedSession == this) {
+        refusedSession = null;
       }
     }
   }

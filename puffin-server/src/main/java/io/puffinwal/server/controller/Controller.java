@@ -42,6 +42,12 @@ final class Controller {
   /** This many nodes of each zone are always ready to claim the role. */
   private static final int CANDIDATE_COUNT = 3;
 
+  /** The number of nodes whose TLS handshakes a cold JVM is assumed to complete in one tick. */
+  private static final int CONNECTED_NODES_PER_TICK = 5;
+
+  /** The heartbeats after an election or a batch of starts that have an extended timeout. */
+  private static final int SETTLING_HEARTBEAT_COUNT = 20;
+
   /** All that decides whether a partition moves. */
   private record PlacementInput(ClusterState state, List<NodeAssessment> assessments) {}
 
@@ -64,6 +70,7 @@ final class Controller {
   private long tick;
   private long heartbeatTick;
   private long heartbeatCount;
+  private long steadyHeartbeatCount = SETTLING_HEARTBEAT_COUNT;
   private long tombstoneGenerationStartTick;
   private long balanceTick;
   private long writeStartTick;
@@ -121,6 +128,7 @@ final class Controller {
     if (!state.controllerNodeId().equals(lastState.controllerNodeId())) {
       heartbeatTick = tick;
       heartbeatCount = 0;
+      steadyHeartbeatCount = SETTLING_HEARTBEAT_COUNT;
       detector = null;
       LOGGER.info(
           "Controller changed: previous={} current={}",
@@ -128,6 +136,12 @@ final class Controller {
           state.controllerNodeId());
     }
 
+    if (state.nodes().values().stream()
+            .filter(node -> node.incarnation() > lastState.version())
+            .count()
+        > 1) {
+      steadyHeartbeatCount = heartbeatCount + SETTLING_HEARTBEAT_COUNT;
+    }
     if (detector != null) {
       logChanges(lastState, state, detector);
     }
@@ -178,6 +192,11 @@ final class Controller {
     }
     // Shorter than the stall timeout, so that a stalled controller is replaced as fast as any node.
     long timeoutTicks = Math.max(PeerMonitor.SUSPECT_TICKS + 2, settings.getStallTicks() - 1);
+    // A new controller connects to all nodes, and starting nodes connect to it. That delays its
+    // heartbeats, and a successor would have to repeat all of those handshakes.
+    if (heartbeatCount < steadyHeartbeatCount) {
+      timeoutTicks += state.nodes().size() / CONNECTED_NODES_PER_TICK;
+    }
     return !isController(state)
         && Math.min(tick - heartbeatTick, monitor.getContactTicks()) >= timeoutTicks;
   }
@@ -186,7 +205,7 @@ final class Controller {
     if (detector == null) {
       detector = new FailureDetector(settings, monitor, backoff);
     }
-    state.nodes().values().forEach(monitor::probeNode);
+    monitor.probeAllNodes(state);
     detector.advanceTick(state);
     if (isWriting) {
       return;

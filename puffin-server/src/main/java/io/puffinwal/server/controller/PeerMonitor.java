@@ -6,14 +6,17 @@ import io.puffinwal.protocol.message.NodeReport;
 import io.puffinwal.protocol.message.ProbeNode;
 import io.puffinwal.protocol.message.TrafficClass;
 import io.puffinwal.runtime.EventLoop;
+import io.puffinwal.runtime.rpc.NodeChannel;
 import io.puffinwal.runtime.rpc.NodePool;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +35,9 @@ final class PeerMonitor {
   /** A node that has been silent for this long is probed indirectly only once in so many ticks. */
   private static final int SLOW_PROBE_TICKS = 20;
 
+  /** This many nodes of each other zone can be the controller's indirect prober for one node. */
+  private static final int PROBER_CANDIDATE_COUNT = 3;
+
   private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(1);
 
   /** A process that has been observed in every tick since {@code firstTick}. */
@@ -44,6 +50,9 @@ final class PeerMonitor {
     long directlyHeardTick = -1;
     long reportProbeTick = -1;
     @Nullable NodeReport report;
+
+    /** The indirect probers that have yet to answer a probe of this node. */
+    final Set<String> pendingProberIds = new HashSet<>();
 
     Peer(long firstTick) {
       this.firstTick = firstTick;
@@ -113,7 +122,42 @@ final class PeerMonitor {
     getPeer(nodeId).observedTick = tick;
   }
 
+  /**
+   * Probes every node. Its indirect probers are the nodes at and just before its index in the other
+   * zones, which connect to it anyway to confirm states. A single prober per zone would stall in
+   * hundreds of TLS handshakes, and so would each of its replacements.
+   */
+  void probeAllNodes(ClusterState state) {
+    Map<String, List<String>> nodeIdsByZone = new TreeMap<>();
+    state.zones().forEach(zone -> nodeIdsByZone.put(zone, listNodeIds(state, zone)));
+    for (List<String> nodeIds : nodeIdsByZone.values()) {
+      for (int index = 0; index < nodeIds.size(); index++) {
+        int nodeIndex = index;
+        probeNode(
+            state.getNode(nodeIds.get(index)),
+            zone ->
+                findResponsiveProber(Objects.requireNonNull(nodeIdsByZone.get(zone)), nodeIndex));
+      }
+    }
+  }
+
+  private @Nullable String findResponsiveProber(List<String> nodeIds, int nodeIndex) {
+    for (int offset = 0; offset < PROBER_CANDIDATE_COUNT; offset++) {
+      String nodeId = nodeIds.get(Math.floorMod(nodeIndex - offset, nodeIds.size()));
+      if (!nodeId.equals(localNodeId)
+          && isDirectlyResponsive(getPeer(nodeId), INDIRECT_PROBE_TICKS)) {
+        return nodeId;
+      }
+    }
+    return null;
+  }
+
+  /** Probes one node, if necessary through the probers of {@link #probeZones}. */
   void probeNode(NodeInfo node) {
+    probeNode(node, indirectProberIdByZone::get);
+  }
+
+  private void probeNode(NodeInfo node, Function<String, @Nullable String> proberIdByZone) {
     Peer peer = probeDirectly(node.id());
     if (peer.incarnation >= 0 && peer.incarnation != node.incarnation()) {
       // The silence was that of an earlier process, and the connection may still lead to that one.
@@ -123,12 +167,12 @@ final class PeerMonitor {
     boolean isDue = getSilentTicks(node.id()) < SLOW_PROBE_TICKS || tick % SLOW_PROBE_TICKS == 0;
     if (isDue && tick - Math.max(peer.firstTick, peer.directlyHeardTick) >= INDIRECT_PROBE_TICKS) {
       // A node that only its own zone reaches is of no use to a quorum.
-      indirectProberIdByZone.forEach(
-          (zone, indirectProberId) -> {
-            if (!zone.equals(node.zone()) && !indirectProberId.equals(localNodeId)) {
-              sendProbe(indirectProberId, node.id(), peer);
-            }
-          });
+      for (String zone : indirectProberIdByZone.keySet()) {
+        String proberId = zone.equals(node.zone()) ? null : proberIdByZone.apply(zone);
+        if (proberId != null && !proberId.equals(localNodeId)) {
+          sendProbe(proberId, node.id(), peer);
+        }
+      }
     }
   }
 
@@ -174,16 +218,33 @@ final class PeerMonitor {
     return getPeer(nodeId).reportProbeTick;
   }
 
-  /** Keeps an indirect prober while it answers; otherwise tries another node of the zone. */
+  /**
+   * Keeps an indirect prober while it answers; otherwise tries another node of the zone. Connected
+   * nodes come first, because a handshake can take longer than a prober is given to answer.
+   */
   private void chooseIndirectProber(ClusterState state, String zone) {
     String indirectProberId = indirectProberIdByZone.get(zone);
     if (indirectProberId == null || !isUsableIndirectProber(state, indirectProberId)) {
-      List<NodeInfo> nodes =
-          state.nodes().values().stream().filter(node -> node.zone().equals(zone)).toList();
-      indirectProberId = nodes.get(loop.getRandom().nextInt(nodes.size())).id();
+      List<String> nodeIds = listNodeIds(state, zone);
+      List<String> connectedIds =
+          pool.listChannels().stream()
+              .filter(channel -> channel.getTrafficClass() == TrafficClass.CONTROL)
+              .filter(channel -> channel.isConnected() && channel.isResponsive())
+              .map(NodeChannel::getNodeId)
+              .filter(nodeIds::contains)
+              .toList();
+      List<String> candidateIds = connectedIds.isEmpty() ? nodeIds : connectedIds;
+      indirectProberId = candidateIds.get(loop.getRandom().nextInt(candidateIds.size()));
       indirectProberIdByZone.put(zone, indirectProberId);
     }
     probeDirectly(indirectProberId);
+  }
+
+  private static List<String> listNodeIds(ClusterState state, String zone) {
+    return state.nodes().values().stream()
+        .filter(node -> node.zone().equals(zone))
+        .map(NodeInfo::id)
+        .toList();
   }
 
   private boolean isUsableIndirectProber(ClusterState state, String nodeId) {
@@ -212,13 +273,20 @@ final class PeerMonitor {
     return peer;
   }
 
+  /**
+   * Indirect probes are not repeated while pending, which would triple a late controller's load.
+   */
   private void sendProbe(String recipientId, String nodeId, Peer peer) {
+    if (!recipientId.equals(nodeId) && !peer.pendingProberIds.add(recipientId)) {
+      return;
+    }
     long probeTick = tick;
     pool.getChannel(recipientId, TrafficClass.CONTROL)
         .request(
             new ProbeNode(nodeId, activeControllerId),
             PROBE_TIMEOUT,
             response -> {
+              peer.pendingProberIds.remove(recipientId);
               if (response instanceof NodeReport report) {
                 recordReport(nodeId, peer, report, probeTick, recipientId.equals(nodeId));
               }

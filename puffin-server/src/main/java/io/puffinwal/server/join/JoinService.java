@@ -4,13 +4,13 @@ import io.puffinwal.protocol.cluster.ClusterState;
 import io.puffinwal.protocol.cluster.Member;
 import io.puffinwal.protocol.cluster.Membership;
 import io.puffinwal.protocol.message.Failure;
+import io.puffinwal.protocol.message.Message;
 import io.puffinwal.protocol.message.RecordJoins;
 import io.puffinwal.protocol.message.TrafficClass;
 import io.puffinwal.runtime.AsyncSemaphore;
 import io.puffinwal.runtime.SchedulingGroup;
 import io.puffinwal.runtime.rpc.NodeChannel;
 import io.puffinwal.server.lifecycle.NodeTransitions;
-import io.puffinwal.server.metadata.ClusterStateStore;
 import io.puffinwal.server.metadata.Lineage;
 import io.puffinwal.server.replica.NodeContext;
 import io.puffinwal.server.replica.Partition;
@@ -23,6 +23,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
@@ -54,6 +55,9 @@ public final class JoinService {
     }
   }
 
+  private record ControllerRequest(
+      String controllerId, long retryNanos, CompletableFuture<Message> response) {}
+
   private static final Duration RETRY_DELAY = Duration.ofMillis(50);
 
   /** Finished copies wait this long for others, because each new state is sent to every client. */
@@ -62,11 +66,8 @@ public final class JoinService {
   /** So few nodes rarely conflict, and their own writes do not depend on the controller. */
   private static final int MAX_DIRECT_WRITER_COUNT = 3;
 
-  /** A node's own write conflicts with the controller's, and so prolongs an overload. */
-  private static final int MAX_CONTROLLER_ATTEMPTS = 4;
-
-  /** A silent controller has been replaced by then. */
-  private static final Duration CONTROLLER_TIMEOUT = Duration.ofSeconds(1);
+  /** Long, because a node's own write conflicts with the controller's, and prolongs an overload. */
+  private static final Duration CONTROLLER_TIMEOUT = Duration.ofSeconds(4);
 
   /** Bounds a shutdown's wait for a barrier, which cannot finish without the metadata store. */
   private static final Duration SHUTDOWN_BARRIER_TIMEOUT = Duration.ofSeconds(5);
@@ -286,46 +287,72 @@ public final class JoinService {
     hasUrgentResult = false;
     List<PartitionJoin> batch = finishedJoins;
     finishedJoins = new ArrayList<>();
-    recordJoins(batch, 0);
+    recordJoins(batch);
   }
 
   /**
    * The controller batches the results of all nodes. Whatever it answers, a result is kept until
    * this node's state shows it or its own write has ended, so that no request stays valid.
    */
-  private void recordJoins(List<PartitionJoin> batch, int attemptCount) {
-    if (batch.stream().noneMatch(PartitionJoin::isUnrecorded)) {
-      batch.forEach(this::abandon);
+  private void recordJoins(List<PartitionJoin> batch) {
+    if (tryFinishRecording(batch)) {
       return;
     }
-    ClusterStateStore cluster = context.cluster();
+    ClusterState state = context.cluster().getState();
     String nodeId = context.table().getNodeId();
-    String controllerId = cluster.getState().controllerNodeId();
+    String controllerId = state.controllerNodeId();
     NodeChannel channel = context.peers().getChannel(controllerId, TrafficClass.CONTROL);
-    if (attemptCount == MAX_CONTROLLER_ATTEMPTS
-        || countWritingNodes(cluster.getState()) <= MAX_DIRECT_WRITER_COUNT
-        || controllerId.equals(nodeId)
-        || channel.getLastFailure() != null) {
-      cluster.update(
-          state -> NodeTransitions.applyJoins(state, nodeId, listResults(state, batch)),
-          () -> batch.forEach(this::abandon));
+    if (controllerId.equals(nodeId)
+        || channel.getLastFailure() != null
+        || countWritingNodes(state) <= MAX_DIRECT_WRITER_COUNT) {
+      writeJoins(batch);
       return;
     }
-    Lineage.Write base = cluster.getLastWrite();
-    long deadlineNanos = context.loop().getNanoTime() + CONTROLLER_TIMEOUT.toNanos();
+    Lineage.Write base = context.cluster().getLastWrite();
+    long retryNanos = context.loop().getNanoTime() + CONTROLLER_TIMEOUT.toNanos();
+    var request = new ControllerRequest(controllerId, retryNanos, new CompletableFuture<>());
     channel.request(
-        new RecordJoins(
-            nodeId, base.version(), base.writerId(), listResults(cluster.getState(), batch)),
+        new RecordJoins(nodeId, base.version(), base.writerId(), listResults(state, batch)),
         CONTROLLER_TIMEOUT,
-        response -> {
-          boolean isRefused =
-              response instanceof Failure && context.loop().getNanoTime() - deadlineNanos < 0;
-          context
-              .loop()
-              .schedule(
-                  isRefused ? 0 : COMPLETION_BATCH_DELAY.toNanos(),
-                  () -> recordJoins(batch, isRefused ? MAX_CONTROLLER_ATTEMPTS : attemptCount + 1));
-        });
+        request.response::complete);
+    waitForController(batch, request);
+  }
+
+  /**
+   * A controller that has accepted the request is asked again, however slow it is. Its writes lose
+   * against those of single nodes, so each node that gave up on it would make others give up too.
+   */
+  private void waitForController(List<PartitionJoin> batch, ControllerRequest request) {
+    if (tryFinishRecording(batch)) {
+      return;
+    }
+    if (!context.cluster().getState().controllerNodeId().equals(request.controllerId)) {
+      recordJoins(batch);
+    } else if (request.response.getNow(null) instanceof Failure) {
+      writeJoins(batch);
+    } else if (request.response.isDone()
+        && context.loop().getNanoTime() - request.retryNanos >= 0) {
+      recordJoins(batch);
+    } else {
+      context.loop().schedule(RETRY_DELAY.toNanos(), () -> waitForController(batch, request));
+    }
+  }
+
+  private boolean tryFinishRecording(List<PartitionJoin> batch) {
+    if (batch.stream().anyMatch(PartitionJoin::isUnrecorded)) {
+      return false;
+    }
+    batch.forEach(this::abandon);
+    return true;
+  }
+
+  private void writeJoins(List<PartitionJoin> batch) {
+    String nodeId = context.table().getNodeId();
+    context
+        .cluster()
+        .update(
+            state -> NodeTransitions.applyJoins(state, nodeId, listResults(state, batch)),
+            () -> batch.forEach(this::abandon));
   }
 
   /** Returns the number of nodes that have yet to record a join or their part of a barrier. */

@@ -150,7 +150,8 @@ public final class NodeStartup {
     loop.schedulePeriodically(PeerStatePoller.INTERVAL, poller::pollNextPeer);
     loop.schedulePeriodically(PeerStatePoller.INTERVAL, this::handleRefusal);
     new StateConfirmer(loop, nodeId, stateStore, peers, poller).start(dispatcher);
-    new TransitionRecorder(stateStore, this::createNodeMetadata).registerHandlers(dispatcher);
+    new TransitionRecorder(nodeId, stateStore, this::createNodeMetadata)
+        .registerHandlers(dispatcher);
   }
 
   private void handleRefusal() {

@@ -2,7 +2,6 @@ package io.puffinwal.server.lifecycle;
 
 import io.puffinwal.protocol.cluster.ClusterState;
 import io.puffinwal.protocol.cluster.NodeInfo;
-import io.puffinwal.protocol.message.Failure;
 import io.puffinwal.protocol.message.Message;
 import io.puffinwal.protocol.message.NodeMetadata;
 import io.puffinwal.protocol.message.RecordStart;
@@ -17,9 +16,7 @@ import io.puffinwal.server.metadata.MetadataStore;
 import io.puffinwal.server.metadata.StoredClusterState;
 import java.time.Duration;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -27,11 +24,11 @@ import org.jspecify.annotations.Nullable;
  * Asks a running node's {@link TransitionRecorder} to write this node's start, after the node's own
  * write has conflicted. Not thread-safe.
  */
-final class StartForwarder implements ChannelListener {
+final class StartForwarder {
   private static final int REQUESTS_PER_CONFLICT = 3;
 
   /** Long, because a start that is written after the timeout must be repeated. */
-  private static final Duration CONTROLLER_TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(10);
 
   private static final Duration RECORDER_CHECK_INTERVAL = Duration.ofSeconds(1);
 
@@ -40,14 +37,13 @@ final class StartForwarder implements ChannelListener {
   private final RequestScope scope = new RequestScope();
   private final NodePool pool;
   private final long conflictVersion;
-  private final Set<String> connectedNodeIds = new HashSet<>();
   private int remainingRequestCount;
 
   /** {@code state} is the base of the first conflicting write. */
   StartForwarder(EventLoop loop, Network network, MetadataStore metadataStore, ClusterState state) {
     this.metadataStore = metadataStore;
     this.loop = loop;
-    pool = new NodePool(loop, network, state, this);
+    pool = new NodePool(loop, network, state, new ChannelListener() {});
     conflictVersion = state.version();
   }
 
@@ -63,10 +59,9 @@ final class StartForwarder implements ChannelListener {
   boolean tryForward(
       RecordStart start, StoredClusterState base, Consumer<@Nullable StoredClusterState> callback) {
     ClusterState state = base.state();
-    connectToController(state);
     // No other writer can outpace the controller, but it may be dead if the whole cluster starts.
     // The earliest node since the first conflict has run a moment ago.
-    boolean hasController = connectedNodeIds.contains(state.controllerNodeId());
+    boolean hasController = connectToController(state).isConnected();
     Optional<String> recorderId =
         hasController
             ? Optional.of(state.controllerNodeId())
@@ -82,7 +77,7 @@ final class StartForwarder implements ChannelListener {
     RequestScope request = scope.openChild(() -> {});
     channel.request(
         start,
-        hasController ? CONTROLLER_TIMEOUT : NodePool.PEER_REQUEST_TIMEOUT,
+        REQUEST_TIMEOUT,
         request,
         response -> {
           boolean wasSlow =
@@ -104,7 +99,7 @@ final class StartForwarder implements ChannelListener {
    */
   private void abandonIfRecorderIsDown(
       NodeChannel channel, RequestScope request, Consumer<@Nullable StoredClusterState> callback) {
-    if (channel.isResponsive() && connectedNodeIds.contains(channel.getNodeId())) {
+    if (channel.isResponsive() && channel.isConnected()) {
       return;
     }
     metadataStore.read(
@@ -130,19 +125,11 @@ final class StartForwarder implements ChannelListener {
     pool.close();
   }
 
-  @Override
-  public void handleConnect(NodeChannel channel) {
-    connectedNodeIds.add(channel.getNodeId());
-  }
-
-  @Override
-  public void handleDisconnect(NodeChannel channel, Failure cause) {
-    connectedNodeIds.remove(channel.getNodeId());
-  }
-
-  private void connectToController(ClusterState state) {
+  private NodeChannel connectToController(ClusterState state) {
     pool.updateState(state);
-    pool.getChannel(state.controllerNodeId(), TrafficClass.CONTROL).connect();
+    NodeChannel channel = pool.getChannel(state.controllerNodeId(), TrafficClass.CONTROL);
+    channel.connect();
+    return channel;
   }
 
   /** What the node has concluded from {@code base} must hold for the returned state too. */

@@ -22,7 +22,13 @@ import java.util.function.Supplier;
  * of the sender's state in which the node has not started again. See
  * journal/batched-transitions.md.
  */
-record TransitionRecorder(BatchingClusterStateStore store, Supplier<NodeMetadata> ownMetadata) {
+record TransitionRecorder(
+    String localNodeId, BatchingClusterStateStore store, Supplier<NodeMetadata> ownMetadata) {
+  /**
+   * Another node loses every write against a busy controller, so it lets the sender ask that one.
+   */
+  private static final int MAX_ATTEMPTS_BESIDE_CONTROLLER = 4;
+
   void registerHandlers(Dispatcher dispatcher) {
     dispatcher.register(MessageType.RECORD_START, RecordStart.class, this::recordStart);
     dispatcher.register(MessageType.RECORD_JOINS, RecordJoins.class, this::recordJoins);
@@ -35,9 +41,15 @@ record TransitionRecorder(BatchingClusterStateStore store, Supplier<NodeMetadata
     var base = new Lineage.Write(start.baseWriterId(), start.baseVersion());
     // Only the last run of a change is part of an acknowledged write.
     var incarnation = new AtomicLong();
+    var attemptCount = new AtomicLong();
     store.update(
         state -> {
-          boolean isValid = isUnchangedSince(state, start.nodeId(), base);
+          String controllerId = state.controllerNodeId();
+          boolean mayWrite =
+              controllerId.isEmpty()
+                  || controllerId.equals(localNodeId)
+                  || attemptCount.incrementAndGet() <= MAX_ATTEMPTS_BESIDE_CONTROLLER;
+          boolean isValid = mayWrite && isUnchangedSince(state, start.nodeId(), base);
           incarnation.set(isValid ? state.version() + 1 : -1);
           return isValid ? NodeTransitions.applyStart(state, start) : state;
         },
@@ -66,7 +78,8 @@ record TransitionRecorder(BatchingClusterStateStore store, Supplier<NodeMetadata
             isUnchangedSince(state, request.nodeId(), base) && !isGivenUp(state, request.nodeId())
                 ? NodeTransitions.applyJoins(state, request.nodeId(), request.joins())
                 : state,
-        () -> session.respond(requestId, new StateNotice(store.getConfirmedState().getVersion())));
+        () -> {});
+    session.respond(requestId, new StateNotice(store.getConfirmedState().getVersion()));
   }
 
   /** An incarnation is the version of the state that introduced it. */

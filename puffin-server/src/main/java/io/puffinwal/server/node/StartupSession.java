@@ -2,6 +2,7 @@ package io.puffinwal.server.node;
 
 import io.puffinwal.protocol.message.Failure;
 import io.puffinwal.protocol.message.GetNodeMetadata;
+import io.puffinwal.protocol.message.Hello;
 import io.puffinwal.protocol.message.Message;
 import io.puffinwal.runtime.Connection;
 import io.puffinwal.runtime.ConnectionListener;
@@ -11,40 +12,68 @@ import io.puffinwal.server.lifecycle.NodeStartup;
 import io.puffinwal.server.session.SessionAudit;
 import java.time.Duration;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
- * A connection to a node that does not serve yet. It answers one message, and supplies nothing but
- * the node's copy of the cluster state, from which the metadata store can be rebuilt.
+ * A connection to a node that does not serve yet. It supplies nothing but the node's copy of the
+ * cluster state, from which the metadata store can be rebuilt.
+ *
+ * <p>A hello is refused, and the requests after it are discarded. The connection stays open, so
+ * that the next hello needs no TLS handshake. Once the node serves, a hello begins a regular
+ * session.
  */
 final class StartupSession implements ConnectionListener {
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(10);
+  private static final int MAX_QUEUED_BYTES = 4096;
 
   private final Connection connection;
   private final Supplier<AccessPolicy> accessPolicy;
   private final NodeStartup startup;
   private final SessionAudit audit;
   private final EventLoop.Timer closeTimer;
+  private final Supplier<@Nullable ConnectionListener> sessionFactory;
+  private @Nullable ConnectionListener regularSession;
   private boolean hasAnswered;
 
+  /** {@code sessionFactory} returns null while the node does not serve. */
   StartupSession(
       EventLoop loop,
       Supplier<AccessPolicy> accessPolicy,
       NodeStartup startup,
       Connection connection,
-      SessionAudit audit) {
+      SessionAudit audit,
+      Supplier<@Nullable ConnectionListener> sessionFactory) {
+    this.sessionFactory = sessionFactory;
     this.audit = audit;
     this.connection = connection;
     this.startup = startup;
     this.accessPolicy = accessPolicy;
-    closeTimer = loop.schedule(REQUEST_TIMEOUT.toNanos(), connection::close);
+    closeTimer = loop.schedule(REQUEST_TIMEOUT.toNanos(), this::closeUnlessServed);
   }
 
   @Override
   public void handleMessage(long requestId, Message message) {
-    if (hasAnswered) {
-      return;
+    if (regularSession == null && message instanceof Hello) {
+      regularSession = sessionFactory.get();
+    }
+    if (regularSession != null) {
+      regularSession.handleMessage(requestId, message);
+    } else if (message instanceof Hello) {
+      refuseHello();
+    } else if (!hasAnswered) {
+      answerFirstRequest(requestId, message);
     }
     hasAnswered = true;
+  }
+
+  private void refuseHello() {
+    sendRefusal(Failure.ofUnavailable(startup.describeWait()));
+    if (connection.getQueuedBytes() > MAX_QUEUED_BYTES) {
+      connection.close();
+    }
+  }
+
+  private void answerFirstRequest(long requestId, Message message) {
     if (!(message instanceof GetNodeMetadata)) {
       refuseConnection(Failure.ofUnavailable(startup.describeWait()));
     } else if (accessPolicy
@@ -62,13 +91,33 @@ final class StartupSession implements ConnectionListener {
   }
 
   @Override
+  public void handlePartialFrame(int receivedBytes, int bufferBytes) {
+    if (regularSession != null) {
+      regularSession.handlePartialFrame(receivedBytes, bufferBytes);
+    }
+  }
+
+  @Override
   public void handleClose(String cause) {
     closeTimer.cancel();
+    if (regularSession != null) {
+      regularSession.handleClose(cause);
+    }
+  }
+
+  private void closeUnlessServed() {
+    if (regularSession == null) {
+      connection.close();
+    }
   }
 
   private void refuseConnection(Failure failure) {
+    sendRefusal(failure);
+    connection.close();
+  }
+
+  private void sendRefusal(Failure failure) {
     audit.recordResponse(0, failure);
     connection.send(0, failure);
-    connection.close();
   }
 }

@@ -169,7 +169,13 @@ public final class StorageNode {
       return services.sessions.acceptConnection(connection, audit);
     }
 
-    return new StartupSession(environment.loop(), () -> accessPolicy, startup, connection, audit);
+    return new StartupSession(
+        environment.loop(),
+        () -> accessPolicy,
+        startup,
+        connection,
+        audit,
+        () -> services == null ? null : services.sessions.acceptConnection(connection, audit));
   }
 
   /** Returns true once the node serves and has joined every partition that is assigned to it. */

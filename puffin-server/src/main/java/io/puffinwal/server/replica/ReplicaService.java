@@ -222,7 +222,7 @@ public final class ReplicaService {
   private static RecordBatch selectNewRecords(
       @Nullable Replica replica, Append append, ReplicaState previous, ReplicaState state) {
     RecordBatch records = append.records();
-    if (append.id().isMetadataLog()) {
+    if (records.count() == 0 || append.id().isMetadataLog()) {
       return NO_RECORDS;
     }
     long start = Math.max(records.firstIndex(), state.trimIndex());

@@ -48,6 +48,9 @@ final class ResolvedFrame {
     endIndexes = new long[frame.getEntryCount()];
     for (int entry = 0; entry < endIndexes.length; entry++) {
       handles[entry] = stream.findHandle(frame.getSlot(entry));
+    }
+    logs.prefetchLogs(handles);
+    for (int entry = 0; entry < endIndexes.length; entry++) {
       endIndexes[entry] = frame.getEndIndex(entry);
       hasSubscribers |= logs.isObserved(handles[entry]);
       stableIdHashes[entry] = logs.getStableIdHash(handles[entry]);
@@ -126,6 +129,7 @@ final class ResolvedFrame {
 
   /** Applies the writer's statement that all entries are committed. Returns the observed ones. */
   IntList commitEntries() {
+    logs.prefetchLogs(handles);
     IntList observedEntries = new IntArrayList();
     for (int entry = 0; entry < endIndexes.length; entry++) {
       long handle = handles[entry];

@@ -56,6 +56,11 @@ record ObservedLiveLogs(DiskHistory history, LogStore store) implements LiveLogs
   }
 
   @Override
+  public void prefetchLogs(long[] handles) {
+    store.getLiveLogs().prefetchLogs(handles);
+  }
+
+  @Override
   public long getStableIdHash(long handle) {
     return store.getLiveLogs().getStableIdHash(handle);
   }

@@ -178,6 +178,11 @@ final class ObservedStore implements LogStore {
   }
 
   @Override
+  public boolean isVerifyingFiles() {
+    return store.isVerifyingFiles();
+  }
+
+  @Override
   public StoreStatistics getStatistics() {
     return store.getStatistics();
   }

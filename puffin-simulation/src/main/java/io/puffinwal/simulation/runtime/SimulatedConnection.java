@@ -74,6 +74,7 @@ public final class SimulatedConnection implements Connection {
     server.isClosed = !target.process().isAlive();
     if (!server.isClosed) {
       network.registerOpen(server);
+      process.chargeHandshake();
     }
     return client;
   }
@@ -312,6 +313,7 @@ public final class SimulatedConnection implements Connection {
     hasHandshake = true;
     process.chargeMessage(bytes.length);
     if (listener == null) {
+      process.chargeHandshake();
       listener = Objects.requireNonNull(acceptor).apply(this);
     }
     ConnectionListener receiver = listener;

@@ -27,6 +27,7 @@ public final class SimulatedProcess implements EventLoop {
   private long clockStepNanos;
   private long cpuNanos;
   private CpuCost cpuCost = CpuCost.NONE;
+  private long handshakeNanos;
   private Release release = Release.CURRENT;
 
   /** The simulated time at which the work so far is finished. */
@@ -102,6 +103,15 @@ public final class SimulatedProcess implements EventLoop {
 
   void chargeMessage(int sizeBytes) {
     chargeCpu(cpuCost.messageNanos() + cpuCost.kibibyteNanos() * sizeBytes / 1024);
+  }
+
+  /** Sets the CPU time of each connection that this process opens or accepts, as with TLS. */
+  public void setHandshakeCost(Duration cost) {
+    handshakeNanos = cost.toNanos();
+  }
+
+  void chargeHandshake() {
+    chargeCpu(handshakeNanos);
   }
 
   void chargeTask() {

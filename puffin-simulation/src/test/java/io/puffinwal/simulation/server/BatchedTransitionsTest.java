@@ -12,6 +12,7 @@ import io.puffinwal.protocol.message.Message;
 import io.puffinwal.protocol.message.NodeMetadata;
 import io.puffinwal.protocol.message.RecordJoins;
 import io.puffinwal.protocol.message.RecordStart;
+import io.puffinwal.protocol.message.StateNotice;
 import io.puffinwal.server.metadata.Lineage;
 import io.puffinwal.server.metadata.StoredClusterState;
 import java.time.Duration;
@@ -64,6 +65,37 @@ class BatchedTransitionsTest {
     cluster.runFor(Duration.ofSeconds(30));
     assertThat(cluster.hasAllVoters()).isTrue();
     assertThat(cluster.getState().nodes().values()).allMatch(node -> node.incarnation() > 9);
+  }
+
+  @Test
+  void acceptsJoinsBeforeTheyAreWritten() {
+    Lineage.Write base = getLastWrite();
+    cluster.metadata.dropRequests(cluster.getNode(cluster.getControllerId()).getProcess());
+
+    RawClient joiner =
+        send(new RecordJoins(findFollowerId(), base.version(), base.writerId(), List.of()));
+    cluster.runFor(Duration.ofMillis(50));
+
+    assertThat(joiner.getLastResponse()).isInstanceOf(StateNotice.class);
+  }
+
+  @Test
+  void followerRefusesStartWhoseWritesKeepConflicting() {
+    String recorderId = cluster.getControllerId().equals("a1") ? "a2" : "a1";
+    long expectedIncarnation = cluster.getState().getNode(findFollowerId()).incarnation();
+    var starter = new RawClient(cluster.getNode(recorderId), "peer");
+
+    starter.sendRequest(2, createStart(getLastWrite(), "first:1"));
+    for (int count = 0; count < 2000; count++) {
+      var stored = StoredClusterState.decode(cluster.metadata.getValue(StoredClusterState.KEY));
+      cluster.metadata.putState(stored.createSuccessor(stored.state(), /* writerId= */ 1));
+      cluster.runFor(Duration.ofNanos(150_000));
+    }
+
+    assertThat(starter.getLastResponse()).isInstanceOf(Failure.class);
+    cluster.runFor(Duration.ofSeconds(1));
+    assertThat(cluster.getState().getNode(findFollowerId()).incarnation())
+        .isEqualTo(expectedIncarnation);
   }
 
   @Test

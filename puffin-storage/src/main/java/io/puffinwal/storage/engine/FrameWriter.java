@@ -37,6 +37,9 @@ final class FrameWriter implements LiveLogs {
   /** The value of the open batch's last timestamp entry, or 0. */
   private long batchTimestampMillis;
 
+  @SuppressWarnings("UnusedVariable") // The compiler would otherwise remove the prefetching loads.
+  private long prefetchedSum;
+
   FrameWriter(LogTable table, DataStream stream, JournalWriter journal, LogUpdater updater) {
     rows = table.liveRows;
     this.table = table;
@@ -53,6 +56,14 @@ final class FrameWriter implements LiveLogs {
   @Override
   public @Nullable StoredLog findLog(long handle) {
     return rows.findLog(handle);
+  }
+
+  @Override
+  public void prefetchLogs(long[] handles) {
+    for (long handle : handles) {
+      prefetchedSum +=
+          getWord(handle, LiveRow.STABLE_ID_HASH) + getWord(handle, LiveRow.MAX_TIMESTAMP);
+    }
   }
 
   @Override

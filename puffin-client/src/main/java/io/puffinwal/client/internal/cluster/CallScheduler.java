@@ -125,9 +125,14 @@ public final class CallScheduler implements Watcher {
     return calls;
   }
 
-  void handleRouteChange(Route route) {
-    reroutedCalls.addAll(callsByRoute.getOrDefault(route, Set.of()));
-    scheduleTask();
+  /** Must precede any other use of a route in a new state, which would consume its change. */
+  void updateRoutes() {
+    for (Map.Entry<Route, Set<Call>> entry : callsByRoute.entrySet()) {
+      if (entry.getKey().update()) {
+        reroutedCalls.addAll(entry.getValue());
+        scheduleTask();
+      }
+    }
   }
 
   @Override

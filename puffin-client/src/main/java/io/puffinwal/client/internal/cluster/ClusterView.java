@@ -87,6 +87,10 @@ public final class ClusterView implements ChannelListener {
   private EventLoop.@Nullable Timer ticker;
   private @Nullable EndpointProbe endpointProbe;
   private volatile @Nullable ClusterState state;
+
+  /** Lags {@link #state} while the pool closes the channels that the routes still name. */
+  private @Nullable ClusterState routedState;
+
   private @Nullable NodePool pool;
   private volatile DeltaApplier deltaApplier = new DeltaApplier();
 
@@ -330,7 +334,9 @@ public final class ClusterView implements ChannelListener {
   private Route getRoute(IntObjectMap<Route> routes, int partition, TrafficClass trafficClass) {
     Route route = routes.get(partition);
     if (route == null) {
-      route = new Route(partition, trafficClass, getState(), requireNonNull(pool));
+      route =
+          new Route(
+              partition, trafficClass, () -> requireNonNull(routedState), requireNonNull(pool));
       routes.put(partition, route);
     }
     return route;
@@ -440,13 +446,8 @@ public final class ClusterView implements ChannelListener {
     pool = currentPool;
     currentPool.raiseQueueBudget(settings.maxPendingBytes() / 8);
     currentPool.updateState(newState);
-    for (Route route : controlRoutes.values()) {
-      if (route.update(newState, currentPool)) {
-        calls.handleRouteChange(route);
-      }
-    }
-    appendRoutes.values().forEach(route -> route.update(newState, currentPool));
-    bulkAppendRoutes.values().forEach(route -> route.update(newState, currentPool));
+    routedState = newState;
+    calls.updateRoutes();
     notifyWatchers(Watcher::handleStateChange);
     List<Runnable> tasks = List.copyOf(waitingTasks);
     waitingTasks.clear();

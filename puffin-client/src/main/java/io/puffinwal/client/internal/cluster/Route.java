@@ -8,28 +8,44 @@ import io.puffinwal.protocol.message.TrafficClass;
 import io.puffinwal.runtime.rpc.NodeChannel;
 import io.puffinwal.runtime.rpc.NodePool;
 import java.util.Objects;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The latest known membership of one partition and the channels to its voters, for one traffic
- * class. {@link ClusterView} keeps it current, so callers may retain it. Not thread-safe.
+ * class. Callers may retain it. Not thread-safe.
+ *
+ * <p>A route adopts a new state at its next use, so a state change does not visit the unused routes
+ * of all partitions. See journal/lazy-routes.md.
  */
 public final class Route {
   private final int partition;
   private final TrafficClass trafficClass;
   private final @Nullable NodeChannel[] channels;
+  private final Supplier<ClusterState> latestState;
+  private final NodePool pool;
+  private long stateVersion = -1;
   private Membership membership;
 
-  Route(int partition, TrafficClass trafficClass, ClusterState state, NodePool pool) {
+  Route(
+      int partition, TrafficClass trafficClass, Supplier<ClusterState> latestState, NodePool pool) {
     this.partition = partition;
     this.trafficClass = trafficClass;
-    channels = new NodeChannel[state.zones().size()];
-    membership = state.getMembership(partition);
-    update(state, pool);
+    this.latestState = latestState;
+    this.pool = pool;
+    membership = latestState.get().getMembership(partition);
+    channels = new NodeChannel[membership.members().size()];
+    update();
   }
 
   /** Returns true if the membership or a channel has changed. */
-  boolean update(ClusterState state, NodePool pool) {
+  boolean update() {
+    ClusterState state = latestState.get();
+    return state.version() != stateVersion && applyState(state);
+  }
+
+  private boolean applyState(ClusterState state) {
+    stateVersion = state.version();
     boolean isChanged = !membership.equals(state.getMembership(partition));
     membership = state.getMembership(partition);
     for (int zoneIndex = 0; zoneIndex < channels.length; zoneIndex++) {
@@ -51,6 +67,7 @@ public final class Route {
   }
 
   public Membership getMembership() {
+    update();
     return membership;
   }
 
@@ -64,11 +81,13 @@ public final class Route {
 
   /** Returns the channel to the zone's voter, or null if the zone is vacant. */
   public @Nullable NodeChannel getChannel(int zoneIndex) {
+    update();
     return channels[zoneIndex];
   }
 
   /** Returns the index of the zone whose voter {@code channel} leads to, or -1. */
   public int findZoneIndex(NodeChannel channel) {
+    update();
     for (int zoneIndex = 0; zoneIndex < channels.length; zoneIndex++) {
       if (channels[zoneIndex] == channel) {
         return zoneIndex;
@@ -79,6 +98,7 @@ public final class Route {
 
   /** Returns a mask with one bit for each zone that has a responsive voter. */
   public int getResponsiveZones() {
+    update();
     int zoneMask = 0;
     for (int zoneIndex = 0; zoneIndex < channels.length; zoneIndex++) {
       NodeChannel channel = channels[zoneIndex];
@@ -105,6 +125,7 @@ public final class Route {
   }
 
   private int selectConnectedZones(boolean requiresSpace) {
+    update();
     int zoneMask = 0;
     for (int zoneIndex = 0; zoneIndex < channels.length; zoneIndex++) {
       NodeChannel channel = channels[zoneIndex];
@@ -132,6 +153,7 @@ public final class Route {
 
   /** Sends a message that has no response to every responsive voter. */
   public void broadcast(Message message) {
+    update();
     for (NodeChannel channel : channels) {
       if (channel != null && channel.isResponsive()) {
         channel.send(0, message);
