@@ -8,16 +8,16 @@ import java.util.function.LongSupplier;
 
 /**
  * Divides a loop's CPU time among scheduling groups, in production and in simulation. At most one
- * time slice is in the loop's queue, so an ungrouped task waits for at most one. Not thread-safe.
+ * time slice is in the loop's queue. Not thread-safe.
  */
 public final class TaskScheduler {
-  /** The time for which work other than live appends may run before the loop polls again. */
+  /** The unit of time in which work other than live appends runs. */
   public static final long SLICE_NANOS = 200_000;
 
   private static final long SIMULATED_STEP_NANOS = SLICE_NANOS / 16;
 
   /** A longer slice is usually a pause of the process, which must not suspend one group. */
-  private static final long MAX_CHARGE_NANOS = 8 * SLICE_NANOS;
+  public static final long MAX_CHARGE_NANOS = 8 * SLICE_NANOS;
 
   private final Executor loop;
   private final LongSupplier clock;
@@ -57,14 +57,18 @@ public final class TaskScheduler {
   }
 
   /**
-   * Charges {@code nanos} of ungrouped work, of which more is waiting, to {@link
-   * SchedulingGroup#APPEND}. Returns true if the rest precedes the next slice.
+   * Charges {@code nanos} of ungrouped work to {@link SchedulingGroup#APPEND}. Returns true if a
+   * backlog of such work precedes the next slice.
    */
   public boolean chargeBacklog(long nanos) {
-    selector.chargeGroup(SchedulingGroup.APPEND, Math.min(nanos, MAX_CHARGE_NANOS));
-    return !hasTasks(SchedulingGroup.APPEND)
-        && selector.selectGroup(group -> group == SchedulingGroup.APPEND || hasTasks(group))
-            == SchedulingGroup.APPEND;
+    selector.chargeGroup(SchedulingGroup.APPEND, nanos);
+    return !hasTasks(SchedulingGroup.APPEND) && !isSliceDue();
+  }
+
+  /** Returns true if a group with tasks has had less than its share beside the appends. */
+  public boolean isSliceDue() {
+    return selector.selectGroup(group -> group == SchedulingGroup.APPEND || hasTasks(group))
+        != SchedulingGroup.APPEND;
   }
 
   private boolean hasTasks(SchedulingGroup group) {

@@ -51,6 +51,7 @@ class IoLoop implements EventLoop {
   private volatile boolean isStopped;
   private volatile boolean isParked;
   private long readDeadlineNanos = System.nanoTime();
+  private long previousIterationNanos;
   private boolean hasFailed;
   private @Nullable Runnable pendingSlice;
 
@@ -191,14 +192,15 @@ class IoLoop implements EventLoop {
         isWakeupRequired.lazySet(false);
         runTasks();
         // Only an iteration that has polled was busy for its whole duration.
-        boolean hasBacklog = mayHaveWork && (!tasks.isEmpty() || flushScheduler.hasReadBacklog());
+        boolean hasPolled = mayHaveWork;
+        boolean hasBacklog = hasPolled && (!tasks.isEmpty() || flushScheduler.hasReadBacklog());
         mayHaveWork = !isStopped && flushScheduler.flushConnections();
-        Runnable slice = pendingSlice;
-        if (slice != null) {
+        long busyNanos = excludePause(hasPolled ? System.nanoTime() - startNanos : 0);
+        mayHaveWork |= flushScheduler.resumeControlReads(busyNanos);
+        if (pendingSlice != null) {
           mayHaveWork = true;
-          if (!hasBacklog || !taskScheduler.chargeBacklog(System.nanoTime() - startNanos)) {
-            pendingSlice = null;
-            runGuarded(slice);
+          if (!taskScheduler.chargeBacklog(busyNanos) || !hasBacklog) {
+            runSlices();
           }
         }
       }
@@ -209,6 +211,23 @@ class IoLoop implements EventLoop {
       reportFatalError(cause);
     } finally {
       closeNettyLoop();
+    }
+  }
+
+  /** A long iteration that follows a short one is usually a pause of the process, not load. */
+  private long excludePause(long iterationNanos) {
+    long maxNanos = Math.max(previousIterationNanos, TaskScheduler.MAX_CHARGE_NANOS);
+    previousIterationNanos = iterationNanos;
+    return Math.min(iterationNanos, maxNanos);
+  }
+
+  private void runSlices() {
+    for (Runnable slice = pendingSlice; slice != null; slice = pendingSlice) {
+      pendingSlice = null;
+      runGuarded(slice);
+      if (!taskScheduler.isSliceDue()) {
+        return;
+      }
     }
   }
 
