@@ -8,6 +8,7 @@ import io.puffinwal.protocol.message.Message;
 import io.puffinwal.protocol.message.RecordJoins;
 import io.puffinwal.protocol.message.TrafficClass;
 import io.puffinwal.runtime.AsyncSemaphore;
+import io.puffinwal.runtime.EventLoop;
 import io.puffinwal.runtime.SchedulingGroup;
 import io.puffinwal.runtime.rpc.NodeChannel;
 import io.puffinwal.server.lifecycle.NodeTransitions;
@@ -89,6 +90,7 @@ public final class JoinService {
   private final Map<PartitionJoin, AsyncSemaphore.Permit> copyingJoins = new LinkedHashMap<>();
 
   private List<PartitionJoin> finishedJoins = new ArrayList<>();
+  private EventLoop.Timer recordingTimer = () -> {};
   private boolean hasUrgentResult;
   private boolean isRetryScheduled;
 
@@ -274,10 +276,16 @@ public final class JoinService {
         && (isUrgent(join.getPartition())
             || loadedPartitions.get().contains(join.getPartition().getIndex()))) {
       hasUrgentResult = true;
-      context.loop().schedule(COMPLETION_BATCH_DELAY.toNanos(), this::recordFinishedJoins);
+      startRecordingTimer(COMPLETION_BATCH_DELAY);
     } else if (finishedJoins.isEmpty()) {
-      context.loop().schedule(sourceTimeout.toNanos(), this::recordFinishedJoins);
+      startRecordingTimer(sourceTimeout);
     }
+  }
+
+  /** The timer of an earlier batch would end this one early, and so would each following one. */
+  private void startRecordingTimer(Duration delay) {
+    recordingTimer.cancel();
+    recordingTimer = context.loop().schedule(delay.toNanos(), this::recordFinishedJoins);
   }
 
   private void recordFinishedJoins() {
