@@ -26,4 +26,22 @@ class BacklogSchedulingTest {
 
     assertThat(elapsedNanos / STEP_NANOS).isBetween(expectedSliceCount - 1, expectedSliceCount + 1);
   }
+
+  @ParameterizedTest
+  @CsvSource({"RECOVERY,800", "TAIL,400", "MAINTENANCE,100"})
+  void groupGetsItsShareOfLongIterations(SchedulingGroup group, long expectedSliceCount) {
+    TaskScheduler scheduler = new TaskScheduler(slices::add, () -> elapsedNanos);
+    for (int index = 0; index < 1600; index++) {
+      scheduler.submitTask(group, () -> elapsedNanos += STEP_NANOS);
+    }
+
+    for (int iteration = 0; iteration < 25; iteration++) {
+      scheduler.chargeBacklog(64 * STEP_NANOS);
+      while (scheduler.isSliceDue()) {
+        slices.remove().run();
+      }
+    }
+
+    assertThat(elapsedNanos / STEP_NANOS).isBetween(expectedSliceCount - 1, expectedSliceCount + 1);
+  }
 }

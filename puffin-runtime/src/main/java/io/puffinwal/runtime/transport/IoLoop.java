@@ -20,9 +20,10 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The thread that runs a state machine and its sockets. Each iteration reads every ready socket
- * once, runs the due timers and the queued tasks for a bounded time, and flushes. Then it runs one
- * slice of the scheduling groups, so a message waits for at most one. While messages or tasks are
- * left over, they compete with the slices as {@link SchedulingGroup#APPEND}.
+ * once, runs the due timers and the queued tasks for a bounded time, and flushes. That time is
+ * charged to {@link SchedulingGroup#APPEND}, and the other groups then run their share of it, so a
+ * long iteration does not starve them (journal/iteration-shares.md). If no message or task is left
+ * over, one slice runs in any case.
  */
 class IoLoop implements EventLoop {
   static final long TASK_SLICE_NANOS = 500_000;

@@ -10,6 +10,7 @@ import io.puffinwal.protocol.cluster.NodeInfo;
 import io.puffinwal.protocol.cluster.Release;
 import io.puffinwal.protocol.message.Cancel;
 import io.puffinwal.protocol.message.Failure;
+import io.puffinwal.protocol.message.Hello;
 import io.puffinwal.protocol.message.Message;
 import io.puffinwal.protocol.message.Ping;
 import io.puffinwal.protocol.message.Read;
@@ -196,23 +197,32 @@ final class ChannelLivenessTest {
   @Test
   void rarelyReconnectsToStartingNodeUntilItsStartIsRecorded() {
     List<String> addresses = new ArrayList<>();
+    List<Message> hellos = new ArrayList<>();
     Network startingNode =
         (address, _, listener) -> {
           addresses.add(address);
-          loop.execute(() -> listener.handleMessage(0, Failure.ofUnavailable("starting")));
-          return new SilentConnection(listener);
+          return new StubConnection() {
+            @Override
+            public void send(long requestId, Message message) {
+              if (message instanceof Hello) {
+                hellos.add(message);
+                loop.execute(() -> listener.handleMessage(0, Failure.ofUnavailable("starting")));
+              }
+            }
+          };
         };
     ClusterState state = createState(1, NodeInfo.Condition.HEALTHY, true);
     NodePool pool = new NodePool(loop, startingNode, state, new ChannelListener() {});
     pool.getChannel("a1", TrafficClass.CONTROL).connect();
     loop.runFor(Duration.ofSeconds(20));
-    assertThat(addresses).hasSizeBetween(10, 35);
-    addresses.clear();
+    assertThat(hellos).hasSizeBetween(10, 35);
+    hellos.clear();
 
     pool.updateState(createState(2, NodeInfo.Condition.HEALTHY, true));
     loop.runFor(Duration.ofMillis(250));
 
-    assertThat(addresses).hasSizeGreaterThan(1);
+    assertThat(hellos).hasSizeGreaterThan(1);
+    assertThat(addresses).hasSize(1);
   }
 
   @Test
