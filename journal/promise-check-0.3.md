@@ -290,3 +290,51 @@ The run shows that the fixes broke nothing that it exercises. It does not show t
 | A refused record is retried despite a removed voter's acknowledgement | Safe: the condition for a commit is unchanged |
 | ZooKeeper's election restarts when its receiver of votes dies | No risk to stored data was found. It depends on ZooKeeper's name for that thread, which its test checks |
 | `DisasterRecoveryIT` repeats its set-up until the commit set is complete | As strict: no assertion changed. Stopping a1 2 s early reproduced the `SOURCE_MISSING` of the failure, and starting c1 then restored health and the record |
+
+## Fourth check: reused connections and iteration shares
+
+2027-01-09. A model that wrote none of the changes from e0d405ca to 98d644d5 checked 98d644d5 in one run of 470 s, on 15 virtual machines with mutual TLS. Each zone had three 2-core nodes,
+a 1-core ZooKeeper server and a 3-core client. Each client ran `verify record --rate 3000` and a new probe of `handOverLogs`, whose history is compared with a final read. Both final reads ran with zone a down.
+
+**No history showed a violation, and no server exited by itself. ZooKeeper once had no leader for 17 s although two of its servers were connected.**
+
+| Time, s | Fault | Stop of all commits, if over 0.5 s |
+|---|---|---|
+| 40-78 | Zone b's nodes are killed, copied and restarted. A client is paused for 21 s, while c2's disk has 30 operations/s | |
+| 90-135 | Zone c is isolated and loses power. b1 and then a1 lose power | |
+| 158 | All servers lose power | Until 7.6 s after their start |
+| 195 | All zones are isolated for 12 s | Until 0.1 s after the partition |
+| 215-231 | Packets are lost, duplicated and reordered, while a2 is stopped and c3 is killed. Both restart | |
+| 250-270 | ZooKeeper is down. Zone b's nodes restart, and cannot serve until it returns | |
+| 310-334 | Zone a is isolated. Zone c then returns empty, while zone b is isolated | Until **2.9 s** after the partition |
+| 380-402 | Zone c is isolated. Zone b then returns on the copies, while zone a is isolated | Until 0.1 s after the partition |
+| 430 | All 15 machines lose power | Until 7.3 s after their start |
+
+| | Run 7 |
+|---|---|
+| P1-P3: committed / rejected / unknown | 2,715,169 / 307,732 / 56,824 |
+| EPOCH: takeovers; fenced writers | 17,317; 7,032 |
+| P4: resolved as committed; as absent. P5: intervals without a majority | 9,567; 31,333. 4 |
+| TAIL, TRUNCATION: queries; truncations; deletions | 61,986; 1,485; 699 |
+| CONSUMER: deliveries; of truncated records | 4,238,684; 412,803 |
+| TIMESTAMP: timestamps read; searches. PROGRESS: the `--stable` interval | 214,077; 10,543. 39 s |
+| The probe's handovers; commits; resolutions. `verifyOwnership` failed for every previous owner | 6,006; 308,428; 1,988 |
+
+Worse observations:
+
+1. **The 2.9 s exceed the 1 s of earlier runs, because of ZooKeeper's election.** Its leader in zone c lost one follower just as the other became reachable. That one tried to follow it, was refused five times in 0.4 s, and
+   returned to the election. The leader was elected again 0.8 s later, and waited for a follower for the whole `initLimit` of 15 s. Zone a's nodes had been marked as down, and commits resumed 0.8 s after
+   ZooKeeper served. The reviewed changes do not touch ZooKeeper's server or its settings. This is an **open weakness**.
+2. The starts after a power loss took longer than run 6's 6.5 and 5.6 s. The nodes had half the cores, so the runs are not comparable.
+
+**Upgrade.** A local six-node TLS cluster of 9ff66016 and its two recorders were killed under load, and the nodes restarted on 98d644d5. The history of 108,809 commits, 1,217 takeovers and three consumers had no violation
+after the new version's final read. Another 13,737 records were identical in both versions. ZooKeeper kept running, and the migration was not interrupted.
+
+| Change | Judgement, from reading the code |
+|---|---|
+| A refused connection is reused | Safe. One hello is outstanding at a time, and the connection is ordered, so every request that failed with a refusal precedes the next hello and is discarded. A discarded request has no response, and request ids never repeat |
+| Acknowledged join requests, the join timer, lazy routes, the prefetch and the shares of an iteration | No fault was found |
+| `ChannelLivenessTest` counts hellos instead of connections | As strict: the bounds are the same, and it also requires a single connection. Its mock never closes, so it no longer covers the backoff after a refusal that closes the connection. Both cases share that code |
+
+Not exercised: stepped clocks, the loss of ZooKeeper's data, late registrations, drops and caps of consumers, the audit log, latency between zones, F1, the customer's rate and the latency target.
+The load was moderate, so the run does not show that it reached long iterations.
