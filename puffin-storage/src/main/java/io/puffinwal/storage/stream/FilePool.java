@@ -21,7 +21,6 @@ public final class FilePool {
   public static final String FREE_PREFIX = "free-";
 
   private static final Logger LOGGER = LoggerFactory.getLogger(FilePool.class);
-  private static final String RESERVE_PREFIX = FREE_PREFIX + "reserve-";
 
   private record Request(String fileName, boolean isPreallocationAllowed, Runnable onReady) {}
 
@@ -40,7 +39,7 @@ public final class FilePool {
 
   private long maxFileCount = Long.MAX_VALUE;
   private long reserveCount;
-  private long nextReserveNumber;
+  private long nextFreeNumber;
   private boolean isCreationSuspended;
   private boolean isCreatingReserve;
   private int pendingReleaseCount;
@@ -55,9 +54,9 @@ public final class FilePool {
     fileSizes.forEach(
         (fileName, sizeBytes) -> {
           fileCount += isDataFile(fileName) ? 1 : 0;
-          if (fileName.matches(RESERVE_PREFIX + "[0-9]{1,18}")) {
-            long number = Long.parseLong(fileName.substring(RESERVE_PREFIX.length()));
-            nextReserveNumber = Math.max(nextReserveNumber, number + 1);
+          if (fileName.matches(FREE_PREFIX + "[0-9]{1,18}")) {
+            long number = Long.parseLong(fileName.substring(FREE_PREFIX.length()));
+            nextFreeNumber = Math.max(nextFreeNumber, number + 1);
           }
           if (fileName.startsWith(FREE_PREFIX)) {
             (sizeBytes == fileBytes ? freeFiles : defectiveFreeFiles).add(fileName);
@@ -143,18 +142,22 @@ public final class FilePool {
       return;
     }
     pendingReleaseCount++;
-    String freeName = FREE_PREFIX + fileName;
-    defectiveFreeFiles.remove(freeName);
+    String freeName = createFreeName();
     renameOrDeleteFile(
         fileName,
         freeName,
         isRenamed -> {
           pendingReleaseCount--;
-          if (isRenamed && !freeFiles.contains(freeName)) {
+          if (isRenamed) {
             freeFiles.add(freeName);
           }
           serveRequests();
         });
+  }
+
+  /** A stream can release one name twice, so a name derived from it could still be in use. */
+  private String createFreeName() {
+    return FREE_PREFIX + nextFreeNumber++;
   }
 
   /**
@@ -243,7 +246,7 @@ public final class FilePool {
       return;
     }
     isCreatingReserve = true;
-    String fileName = RESERVE_PREFIX + nextReserveNumber++;
+    String fileName = createFreeName();
     createFile(
         fileName,
         false,
