@@ -91,7 +91,8 @@ final class RebuildMetadataCommand implements Runnable {
         rebuild.getPlan().requireSingleCommitHistory();
       }
       RebuildPlan plan =
-          applyRebuild(confirmRebuild(rebuild, connection), connection, metadataStore);
+          applyRebuild(
+              confirmRebuild(rebuild, connection, metadataStore), connection, metadataStore);
       clientOptions.printResult(
           new Result(
               plan.isNeeded(),
@@ -109,10 +110,14 @@ final class RebuildMetadataCommand implements Runnable {
     }
   }
 
-  /** Returns a rebuild whose queries follow any wait for the user's confirmation. */
-  private MetadataRebuild confirmRebuild(MetadataRebuild rebuild, AdminConnection connection) {
-    if (!rebuild.getPlan().isNeeded() || !confirmationOptions.isInteractive()) {
+  /** Returns a rebuild whose queries follow the store's loss and any wait for a confirmation. */
+  private MetadataRebuild confirmRebuild(
+      MetadataRebuild rebuild, AdminConnection connection, MetadataStore metadataStore) {
+    if (!rebuild.getPlan().isNeeded()) {
       return rebuild;
+    }
+    if (!confirmationOptions.isInteractive()) {
+      return prepareRebuild(connection, metadataStore);
     }
     confirmationOptions.confirmChange(() -> formatPreview(rebuild.getPlan()));
     return runOnLoop(connection.getRuntime(), rebuild::refreshPlan);

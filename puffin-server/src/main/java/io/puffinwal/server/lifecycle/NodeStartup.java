@@ -145,7 +145,10 @@ public final class NodeStartup {
   public void startStateExchange(Dispatcher dispatcher, NodePool peers) {
     dispatcher.register(
         MessageType.GET_NODE_METADATA,
-        (session, requestId, _) -> session.respond(requestId, createNodeMetadata()));
+        (session, requestId, _) -> {
+          Objects.requireNonNull(stateStore).recordReport();
+          session.respond(requestId, createNodeMetadata());
+        });
     var poller = new PeerStatePoller(nodeId, Objects.requireNonNull(stateStore), peers);
     loop.schedulePeriodically(PeerStatePoller.INTERVAL, poller::pollNextPeer);
     loop.schedulePeriodically(PeerStatePoller.INTERVAL, this::handleRefusal);

@@ -24,6 +24,8 @@ import org.slf4j.LoggerFactory;
  * <ul>
  *   <li>Every accepted state descends from the previous one. A metadata store that holds any other
  *       value is treated as unreachable, and the node stops if the history has forked.
+ *   <li>After {@link #recordReport}, only a request that starts later may yield a later state. An
+ *       earlier one may yield a state that the store has lost and that a rebuild therefore omits.
  *   <li>A change completes only after it has run on a state that was current at some time after its
  *       submission, so "nothing to do" is never concluded from a stale cache.
  *   <li>A change completes only when no write that includes it can still be applied. After an
@@ -57,6 +59,11 @@ public final class BatchingClusterStateStore implements ClusterStateStore {
 
   /** The version of the base state of the last write with an unknown outcome. */
   private long unresolvedVersion = -1;
+
+  private long reportCount;
+
+  /** The value of {@link #reportCount} when the last accepted read started. */
+  private long verifiedReportCount;
 
   private long writerId;
   private @Nullable MetadataRefusal refusal;
@@ -111,6 +118,11 @@ public final class BatchingClusterStateStore implements ClusterStateStore {
   /** Returns the latest accepted state, which {@link #getState} returns once it is durable. */
   public StoredClusterState getLatest() {
     return publisher.getLatest();
+  }
+
+  /** Records that a rebuild of the metadata store may rely on the present {@link #getLatest}. */
+  public void recordReport() {
+    reportCount++;
   }
 
   @Override
@@ -235,12 +247,15 @@ public final class BatchingClusterStateStore implements ClusterStateStore {
       return;
     }
     StoredClusterState successor = base.createSuccessor(changedState, writerId);
+    long initialReportCount = reportCount;
     successor.write(
         metadataStore,
         new MetadataStore.VersionedValue(base.encodeValue(), base.keyVersion()),
         result -> {
           if (result == MetadataStore.WriteResult.SUCCESS) {
-            acceptState(successor);
+            if (initialReportCount == reportCount) {
+              acceptState(successor);
+            }
             if (getLatest().includesState(successor)) {
               writeBackoff.resetDelay();
               completeUpdates(updateCount);
@@ -295,6 +310,7 @@ public final class BatchingClusterStateStore implements ClusterStateStore {
     }
     int callbackCount = readCallbacks.size();
     StoredClusterState known = getLatest();
+    long initialReportCount = reportCount;
     metadataStore.read(
         StoredClusterState.KEY,
         value -> {
@@ -302,7 +318,7 @@ public final class BatchingClusterStateStore implements ClusterStateStore {
             return;
           }
           hasReadFailed = value == null;
-          if (value == null || !verifyValue(value, known)) {
+          if (value == null || !verifyValue(value, known, initialReportCount)) {
             readBackoff.scheduleRetry(loop, this::readState);
             return;
           }
@@ -316,7 +332,8 @@ public final class BatchingClusterStateStore implements ClusterStateStore {
   }
 
   /** Accepts or refuses the result of a read that started when {@code known} was the latest. */
-  private boolean verifyValue(MetadataStore.VersionedValue value, StoredClusterState known) {
+  private boolean verifyValue(
+      MetadataStore.VersionedValue value, StoredClusterState known, long initialReportCount) {
     if (value.version() == MetadataStore.ABSENT_VERSION) {
       setRefusal(MetadataRefusal.ABSENT);
       return false;
@@ -339,7 +356,10 @@ public final class BatchingClusterStateStore implements ClusterStateStore {
     if (refusal != null) {
       return false;
     }
-    acceptState(stored);
+    if (initialReportCount == reportCount) {
+      verifiedReportCount = reportCount;
+      acceptState(stored);
+    }
     return getLatest().includesState(stored);
   }
 
@@ -355,7 +375,8 @@ public final class BatchingClusterStateStore implements ClusterStateStore {
     if (delta.getKeyVersion() == getLatest().keyVersion()) {
       return;
     }
-    StoredClusterState stored = delta.applyTo(getLatest());
+    StoredClusterState stored =
+        verifiedReportCount == reportCount ? delta.applyTo(getLatest()) : null;
     if (stored != null) {
       acceptState(stored);
     } else if (!isReadingAfterDelta) {

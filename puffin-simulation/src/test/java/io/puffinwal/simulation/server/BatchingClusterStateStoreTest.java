@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 
 class BatchingClusterStateStoreTest extends MetadataFixture {
@@ -198,10 +199,7 @@ class BatchingClusterStateStoreTest extends MetadataFixture {
     changeState(state -> state.withController("b0"));
     long sentBytes = metadata.getSentBytes();
     store.refresh(() -> completedCount++);
-    // Each step is shorter than the least latency, so the response is still in flight afterwards.
-    while (metadata.getSentBytes() == sentBytes) {
-      scheduler.runFor(Duration.ofNanos(50_000));
-    }
+    runUntilResponseIsInFlight(() -> metadata.getSentBytes() > sentBytes);
 
     var rebuilt =
         StoredClusterState.createRebuilt(
@@ -249,6 +247,65 @@ class BatchingClusterStateStoreTest extends MetadataFixture {
     assertThat(store.findRefusal()).isEmpty();
     assertThat(completedCount).isEqualTo(1);
     assertThat(fatalErrors).isEmpty();
+  }
+
+  @Test
+  void ignoresAcknowledgementOfLostWriteAfterReport() {
+    metadata.dropNotifications(loop);
+    runUntilIdle();
+    store.update(state -> state.withController("a0"), () -> completedCount++);
+    runUntilResponseIsInFlight(() -> getState().version() == 1);
+
+    eraseStoreAndAssertStateStaysAsReported();
+  }
+
+  @Test
+  void ignoresNotificationOfLostWriteAfterReport() {
+    changeState(state -> state.withController("a0"));
+    runUntilIdle();
+    changeState(state -> state.withController("b0"));
+
+    eraseStoreAndAssertStateStaysAsReported();
+  }
+
+  @Test
+  void ignoresReadOfLostWriteAfterReport() {
+    metadata.dropNotifications(loop);
+    changeState(state -> state.withController("b0"));
+    long sentBytes = metadata.getSentBytes();
+    store.refresh(() -> completedCount++);
+    runUntilResponseIsInFlight(() -> metadata.getSentBytes() > sentBytes);
+
+    eraseStoreAndAssertStateStaysAsReported();
+  }
+
+  @Test
+  void completesWriteThatOverlapsReportWithOneVersion() {
+    store.update(state -> state.withController("a0"), () -> completedCount++);
+    runUntilResponseIsInFlight(() -> getState().version() == 1);
+    store.recordReport();
+    runUntilIdle();
+
+    assertThat(completedCount).isEqualTo(1);
+    assertThat(store.getState().version()).isEqualTo(1);
+  }
+
+  private void eraseStoreAndAssertStateStaysAsReported() {
+    long reportedVersion = store.getLatest().state().version();
+    assertThat(getState().version()).isGreaterThan(reportedVersion);
+    metadata.restoreValues(Map.of());
+    store.recordReport();
+    runUntilIdle();
+
+    assertThat(store.getLatest().state().version()).isEqualTo(reportedVersion);
+    assertThat(completedCount).isZero();
+  }
+
+  /** Each step is shorter than the least latency, so the response has not arrived afterwards. */
+  private void runUntilResponseIsInFlight(BooleanSupplier isSent) {
+    while (!isSent.getAsBoolean()) {
+      scheduler.runFor(Duration.ofNanos(50_000));
+    }
   }
 
   private void writeState(byte[] value, Runnable onDurable) {
