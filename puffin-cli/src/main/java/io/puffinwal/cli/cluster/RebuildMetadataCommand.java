@@ -91,8 +91,7 @@ final class RebuildMetadataCommand implements Runnable {
         rebuild.getPlan().requireSingleCommitHistory();
       }
       RebuildPlan plan =
-          applyRebuild(
-              confirmRebuild(rebuild, connection, metadataStore), connection, metadataStore);
+          applyRebuild(confirmRebuild(rebuild, connection), connection, metadataStore);
       clientOptions.printResult(
           new Result(
               plan.isNeeded(),
@@ -110,14 +109,10 @@ final class RebuildMetadataCommand implements Runnable {
     }
   }
 
-  /** Returns a rebuild whose queries follow the store's loss and any wait for a confirmation. */
-  private MetadataRebuild confirmRebuild(
-      MetadataRebuild rebuild, AdminConnection connection, MetadataStore metadataStore) {
-    if (!rebuild.getPlan().isNeeded()) {
+  /** Returns a rebuild whose queries follow any wait for the user's confirmation. */
+  private MetadataRebuild confirmRebuild(MetadataRebuild rebuild, AdminConnection connection) {
+    if (!rebuild.getPlan().isNeeded() || !confirmationOptions.isInteractive()) {
       return rebuild;
-    }
-    if (!confirmationOptions.isInteractive()) {
-      return prepareRebuild(connection, metadataStore);
     }
     confirmationOptions.confirmChange(() -> formatPreview(rebuild.getPlan()));
     return runOnLoop(connection.getRuntime(), rebuild::refreshPlan);
@@ -126,10 +121,10 @@ final class RebuildMetadataCommand implements Runnable {
   /** Returns the applied plan, or a plan that is not needed if the store is current. */
   private RebuildPlan applyRebuild(
       MetadataRebuild rebuild, AdminConnection connection, MetadataStore metadataStore) {
-    RebuildPlan plan = rebuild.getPlan();
     try {
       return runOnLoop(
-          connection.getRuntime(), () -> rebuild.apply(acceptsFork).thenApply(_ -> plan));
+          connection.getRuntime(),
+          () -> rebuild.apply(acceptsFork).thenApply(_ -> rebuild.getPlan()));
     } catch (CompletionException e) {
       if (e.getCause() instanceof ClusterOperationException cause && !cause.isOutcomeUnknown()) {
         // The nodes may have rebuilt the store since the preview.

@@ -81,6 +81,7 @@ public enum MessageType {
 
   /** Versions 0.1 and 0.2 refuse this code, which is how a migrating node detects them. */
   GET_NODE_METADATA(53, Right.CONNECT),
+  PREPARE_REBUILD(55, Right.ADMIN),
   NODE_METADATA(51, Right.NONE),
 
   /** The response omits the logs that the sender may not read. */

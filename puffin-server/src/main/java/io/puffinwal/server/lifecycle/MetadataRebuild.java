@@ -2,8 +2,10 @@ package io.puffinwal.server.lifecycle;
 
 import io.puffinwal.protocol.cluster.NodeInfo;
 import io.puffinwal.protocol.message.Failure;
+import io.puffinwal.protocol.message.GetNodeMetadata;
 import io.puffinwal.protocol.message.Message;
 import io.puffinwal.protocol.message.NodeMetadata;
+import io.puffinwal.protocol.message.PrepareRebuild;
 import io.puffinwal.runtime.Backoff;
 import io.puffinwal.runtime.EventLoop;
 import io.puffinwal.runtime.Network;
@@ -36,6 +38,7 @@ public final class MetadataRebuild {
   private final MetadataStore metadataStore;
   private final List<String> endpoints;
   private final boolean acceptsUnreachable;
+  private final Message query;
   private final Set<String> queriedAddresses = new HashSet<>();
   private final SortedMap<String, RebuildPlanner.NodeCopy> copyByNodeId = new TreeMap<>();
   private final SortedMap<String, String> failureByAddress = new TreeMap<>();
@@ -48,7 +51,9 @@ public final class MetadataRebuild {
       Network network,
       MetadataStore metadataStore,
       List<String> endpoints,
-      boolean acceptsUnreachable) {
+      boolean acceptsUnreachable,
+      Message query) {
+    this.query = query;
     this.loop = loop;
     this.network = network;
     this.metadataStore = metadataStore;
@@ -69,14 +74,18 @@ public final class MetadataRebuild {
       MetadataStore metadataStore,
       List<String> endpoints,
       boolean acceptsUnreachable) {
-    var rebuild = new MetadataRebuild(loop, network, metadataStore, endpoints, acceptsUnreachable);
+    return new MetadataRebuild(
+            loop, network, metadataStore, endpoints, acceptsUnreachable, new GetNodeMetadata())
+        .collectCopies();
+  }
+
+  private CompletableFuture<MetadataRebuild> collectCopies() {
     // The store is read last, so that a current store includes every state that a node reported.
-    return rebuild
-        .queryNodes(endpoints)
-        .thenCompose(_ -> rebuild.readKey(CopyAnnouncer.KEY))
-        .thenCompose(rebuild::queryAnnouncedNode)
-        .thenCompose(_ -> rebuild.readKey(StoredClusterState.KEY))
-        .thenApply(rebuild::computePlan);
+    return queryNodes(endpoints)
+        .thenCompose(_ -> readKey(CopyAnnouncer.KEY))
+        .thenCompose(this::queryAnnouncedNode)
+        .thenCompose(_ -> readKey(StoredClusterState.KEY))
+        .thenApply(this::computePlan);
   }
 
   public RebuildPlan getPlan() {
@@ -84,12 +93,14 @@ public final class MetadataRebuild {
   }
 
   /**
-   * Repeats {@link #prepare}, and fails if a rebuild is still needed but its preview differs. Must
-   * follow any wait for a confirmation: {@link #apply} cannot detect that the store was rebuilt and
-   * then erased or restored again, because its value is the same.
+   * Repeats {@link #prepare} with {@link PrepareRebuild}, and fails if a rebuild is still needed
+   * but its preview differs. Must follow any wait for a confirmation: {@link #apply} cannot detect
+   * that the store was rebuilt and then erased or restored again, because its value is the same.
    */
   public CompletableFuture<MetadataRebuild> refreshPlan() {
-    return prepare(loop, network, metadataStore, endpoints, acceptsUnreachable)
+    return new MetadataRebuild(
+            loop, network, metadataStore, endpoints, acceptsUnreachable, new PrepareRebuild())
+        .collectCopies()
         .thenApply(
             current -> {
               if (current.getPlan().isNeeded() && !current.getPlan().hasSamePreview(getPlan())) {
@@ -121,7 +132,9 @@ public final class MetadataRebuild {
   }
 
   /**
-   * Writes the planned state, if it is needed and the metadata store has not changed since.
+   * Writes the planned state, if it is needed and the metadata store has not changed since. Unless
+   * all nodes refuse the store, a node could still accept a state that the plan omits, so {@link
+   * #refreshPlan} precedes the write.
    *
    * @param acceptsFork false to throw unless {@link RebuildPlan#requireSingleCommitHistory} passes
    */
@@ -133,6 +146,14 @@ public final class MetadataRebuild {
     if (!getPlan().isNeeded()) {
       completion.complete(null);
       return completion;
+    }
+    if (!(query instanceof PrepareRebuild) && !isStoreRefusedByAllNodes()) {
+      return refreshPlan()
+          .thenCompose(
+              current -> {
+                plan = current.plan;
+                return current.apply(acceptsFork);
+              });
     }
     StoredClusterState.createRebuilt(
             getPlan().state(), getPlan().gaps(), loop.getRandom().nextLong(), storeValue.version())
@@ -162,7 +183,7 @@ public final class MetadataRebuild {
             .filter(queriedAddresses::add)
             .map(
                 address ->
-                    NodeMetadataQuery.queryNode(loop, network, address)
+                    NodeMetadataQuery.queryNode(loop, network, address, query)
                         .thenCompose(response -> queryNodes(recordResponse(address, response))))
             .toArray(CompletableFuture<?>[]::new));
   }

@@ -2,6 +2,7 @@ package io.puffinwal.server.lifecycle;
 
 import io.puffinwal.protocol.cluster.ClusterState;
 import io.puffinwal.protocol.message.Failure;
+import io.puffinwal.protocol.message.GetNodeMetadata;
 import io.puffinwal.protocol.message.Message;
 import io.puffinwal.runtime.EventLoop;
 import io.puffinwal.runtime.Network;
@@ -26,7 +27,8 @@ final class MigrationCheck {
         state.nodes().values().stream()
             .map(
                 node ->
-                    NodeMetadataQuery.queryNode(loop, network, node.address())
+                    NodeMetadataQuery.queryNode(
+                            loop, network, node.address(), new GetNodeMetadata())
                         .thenApply(
                             response -> isUnknownRequest(response) && olderNodeIds.add(node.id())))
             .toArray(CompletableFuture<?>[]::new);

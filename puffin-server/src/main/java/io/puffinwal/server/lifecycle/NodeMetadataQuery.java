@@ -2,7 +2,6 @@ package io.puffinwal.server.lifecycle;
 
 import io.puffinwal.protocol.MalformedDataException;
 import io.puffinwal.protocol.message.Failure;
-import io.puffinwal.protocol.message.GetNodeMetadata;
 import io.puffinwal.protocol.message.Message;
 import io.puffinwal.protocol.message.NodeMetadata;
 import io.puffinwal.protocol.message.TrafficClass;
@@ -34,7 +33,8 @@ final class NodeMetadataQuery {
   }
 
   /** Returns a future with the response or a {@link Failure}, completed on {@code loop}. */
-  static CompletableFuture<Message> queryNode(EventLoop loop, Network network, String address) {
+  static CompletableFuture<Message> queryNode(
+      EventLoop loop, Network network, String address, Message request) {
     CompletableFuture<Message> response = new CompletableFuture<>();
     Connection connection =
         network.connect(
@@ -51,7 +51,7 @@ final class NodeMetadataQuery {
                 response.complete(Failure.ofUnavailable(cause));
               }
             });
-    connection.send(REQUEST_ID, new GetNodeMetadata());
+    connection.send(REQUEST_ID, request);
     EventLoop.Timer timer =
         loop.schedule(
             TIMEOUT.toNanos(),

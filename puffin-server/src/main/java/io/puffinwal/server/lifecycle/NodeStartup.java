@@ -5,6 +5,7 @@ import io.puffinwal.protocol.cluster.ClusterStateCodec;
 import io.puffinwal.protocol.cluster.NodeInfo;
 import io.puffinwal.protocol.message.MessageType;
 import io.puffinwal.protocol.message.NodeMetadata;
+import io.puffinwal.protocol.message.PrepareRebuild;
 import io.puffinwal.protocol.message.RecordStart;
 import io.puffinwal.runtime.Backoff;
 import io.puffinwal.runtime.EventLoop;
@@ -46,7 +47,7 @@ import org.slf4j.LoggerFactory;
  * <p>Steps 1 to 3 start over unless both writes are acknowledged: a process that finds its intended
  * incarnation after an unknown outcome cannot tell its own write from a competing process's. The
  * incarnation is the version of the state that introduces it, so it is never reused, not even by a
- * node that is removed and registered again.
+ * node that is removed and registered again. They also start over after a {@link PrepareRebuild}.
  */
 public final class NodeStartup {
   private static final Logger LOGGER = LoggerFactory.getLogger(NodeStartup.class);
@@ -73,6 +74,8 @@ public final class NodeStartup {
   private @Nullable MarkRecorder markRecorder;
   private @Nullable BatchingClusterStateStore stateStore;
   private EventLoop.@Nullable Timer markTimer;
+  private @Nullable StoredClusterState startedState;
+  private boolean hasRebuildPromise;
   private boolean hasLoggedOutage;
   private boolean isStopped;
 
@@ -145,10 +148,10 @@ public final class NodeStartup {
   public void startStateExchange(Dispatcher dispatcher, NodePool peers) {
     dispatcher.register(
         MessageType.GET_NODE_METADATA,
-        (session, requestId, _) -> {
-          Objects.requireNonNull(stateStore).recordReport();
-          session.respond(requestId, createNodeMetadata());
-        });
+        (session, requestId, _) -> session.respond(requestId, createNodeMetadata()));
+    dispatcher.register(
+        MessageType.PREPARE_REBUILD,
+        (session, requestId, _) -> session.respond(requestId, promiseRebuild()));
     var poller = new PeerStatePoller(nodeId, Objects.requireNonNull(stateStore), peers);
     loop.schedulePeriodically(PeerStatePoller.INTERVAL, poller::pollNextPeer);
     loop.schedulePeriodically(PeerStatePoller.INTERVAL, this::handleRefusal);
@@ -178,6 +181,15 @@ public final class NodeStartup {
         : refusal.formatMessage();
   }
 
+  /** Answers a {@link PrepareRebuild}. */
+  public NodeMetadata promiseRebuild() {
+    hasRebuildPromise = true;
+    if (stateStore != null) {
+      stateStore.promiseRebuild();
+    }
+    return createNodeMetadata();
+  }
+
   /** Returns this node's copy of the cluster state. */
   public NodeMetadata createNodeMetadata() {
     if (stateStore != null) {
@@ -197,7 +209,7 @@ public final class NodeStartup {
             : NodeMetadata.Status.STARTING,
         refusal != null,
         store.getDurableMark().incarnation(),
-        store.getNodeMetadata());
+        startedState == null ? store.getNodeMetadata() : startedState.encodeValue());
   }
 
   private boolean isDiskEmpty() {
@@ -205,6 +217,7 @@ public final class NodeStartup {
   }
 
   private void readMetadata() {
+    hasRebuildPromise = false;
     readKey(
         RecordedMark.getKey(nodeId),
         markValue ->
@@ -334,7 +347,7 @@ public final class NodeStartup {
     if (isStopped) {
       return;
     }
-    if (isAcknowledged) {
+    if (isAcknowledged && !hasRebuildPromise) {
       nextStep.run();
     } else {
       backoff.scheduleRetry(loop, this::readMetadata);
@@ -440,6 +453,7 @@ public final class NodeStartup {
   private void beginIncarnation(StoredClusterState stored, RecordedMark claim, int markKeyVersion) {
     MarkRecorder recorder =
         new MarkRecorder(store, metadataStore, claim, markKeyVersion, this::handleMarkFailure);
+    startedState = stored;
     closeForwarder();
     backoff.resetDelay();
     store.writeNodeMetadata(
@@ -467,6 +481,9 @@ public final class NodeStartup {
           stateStore =
               BatchingClusterStateStore.start(
                   loop, metadataStore, nodeId, stored, store::writeNodeMetadata, this::fail);
+          if (hasRebuildPromise) {
+            stateStore.promiseRebuild();
+          }
           LOGGER.info(
               "Node {} serves: incarnation={} version={} featureLevel={}",
               nodeId,

@@ -84,6 +84,11 @@ final class RebuildPlanner {
           "These addresses did not answer, and may belong to nodes that were added after the latest state found; nothing was changed: %s. Start those nodes, or correct the endpoints. If they are destroyed, pass --accept-unreachable."
               .formatted(failureByUnknownAddress));
     }
+    if (isNeeded
+        && !acceptsUnreachable
+        && !latest.nodes().keySet().stream().allMatch(this::isReached)) {
+      copyByNodeId.forEach(this::requireRefusal);
+    }
     // An incarnation is a version that its node has used, even if no copy holds it any longer.
     long maxVersion =
         copyByNodeId.values().stream()
@@ -119,6 +124,18 @@ final class RebuildPlanner {
     return stored.rollback() == StoredClusterState.Rollback.NONE
         && copyByNodeId.entrySet().stream()
             .allMatch(entry -> entry.getValue().isIncludedIn(stored, entry.getKey()));
+  }
+
+  /** A read that a node accepts ends its promise, so it could adopt an unreachable node's state. */
+  private void requireRefusal(String nodeId, NodeCopy copy) {
+    if (copy.status == Status.SERVING
+        && !copy.refusesStore
+        && storeState != null
+        && copy.isIncludedIn(storeState, nodeId)) {
+      throw new ClusterOperationException(
+          "Node %s has not detected that ZooKeeper's state is outdated; nothing was changed. Check that it reaches ZooKeeper, and run the command again."
+              .formatted(nodeId));
+    }
   }
 
   private SortedMap<String, String> selectUnknownFailures() {

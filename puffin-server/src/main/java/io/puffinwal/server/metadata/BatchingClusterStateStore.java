@@ -7,7 +7,6 @@ import io.puffinwal.runtime.EventLoop;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
@@ -24,8 +23,9 @@ import org.slf4j.LoggerFactory;
  * <ul>
  *   <li>Every accepted state descends from the previous one. A metadata store that holds any other
  *       value is treated as unreachable, and the node stops if the history has forked.
- *   <li>After {@link #recordReport}, only a request that starts later may yield a later state. An
- *       earlier one may yield a state that the store has lost and that a rebuild therefore omits.
+ *   <li>A rebuild omits a state that the store has lost and that no node has reported. So the late
+ *       acknowledgements and notifications of a refused store are ignored, and after {@link
+ *       #promiseRebuild} only a read that starts later can yield a later state.
  *   <li>A change completes only after it has run on a state that was current at some time after its
  *       submission, so "nothing to do" is never concluded from a stale cache.
  *   <li>A change completes only when no write that includes it can still be applied. After an
@@ -60,10 +60,10 @@ public final class BatchingClusterStateStore implements ClusterStateStore {
   /** The version of the base state of the last write with an unknown outcome. */
   private long unresolvedVersion = -1;
 
-  private long reportCount;
+  private long promiseCount;
 
-  /** The value of {@link #reportCount} when the last accepted read started. */
-  private long verifiedReportCount;
+  /** The value of {@link #promiseCount} when the last accepted read started. */
+  private long endedPromiseCount;
 
   private long writerId;
   private @Nullable MetadataRefusal refusal;
@@ -120,9 +120,10 @@ public final class BatchingClusterStateStore implements ClusterStateStore {
     return publisher.getLatest();
   }
 
-  /** Records that a rebuild of the metadata store may rely on the present {@link #getLatest}. */
-  public void recordReport() {
-    reportCount++;
+  /** Lets a rebuild of the metadata store rely on the present {@link #getLatest}. */
+  public void promiseRebuild() {
+    promiseCount++;
+    watchedDelta = null;
   }
 
   @Override
@@ -247,13 +248,12 @@ public final class BatchingClusterStateStore implements ClusterStateStore {
       return;
     }
     StoredClusterState successor = base.createSuccessor(changedState, writerId);
-    long initialReportCount = reportCount;
     successor.write(
         metadataStore,
         new MetadataStore.VersionedValue(base.encodeValue(), base.keyVersion()),
         result -> {
           if (result == MetadataStore.WriteResult.SUCCESS) {
-            if (initialReportCount == reportCount) {
+            if (refusal == null) {
               acceptState(successor);
             }
             if (getLatest().includesState(successor)) {
@@ -310,7 +310,7 @@ public final class BatchingClusterStateStore implements ClusterStateStore {
     }
     int callbackCount = readCallbacks.size();
     StoredClusterState known = getLatest();
-    long initialReportCount = reportCount;
+    long initialPromiseCount = promiseCount;
     metadataStore.read(
         StoredClusterState.KEY,
         value -> {
@@ -318,7 +318,7 @@ public final class BatchingClusterStateStore implements ClusterStateStore {
             return;
           }
           hasReadFailed = value == null;
-          if (value == null || !verifyValue(value, known, initialReportCount)) {
+          if (value == null || !verifyValue(value, known, initialPromiseCount)) {
             readBackoff.scheduleRetry(loop, this::readState);
             return;
           }
@@ -333,7 +333,7 @@ public final class BatchingClusterStateStore implements ClusterStateStore {
 
   /** Accepts or refuses the result of a read that started when {@code known} was the latest. */
   private boolean verifyValue(
-      MetadataStore.VersionedValue value, StoredClusterState known, long initialReportCount) {
+      MetadataStore.VersionedValue value, StoredClusterState known, long initialPromiseCount) {
     if (value.version() == MetadataStore.ABSENT_VERSION) {
       setRefusal(MetadataRefusal.ABSENT);
       return false;
@@ -356,10 +356,10 @@ public final class BatchingClusterStateStore implements ClusterStateStore {
     if (refusal != null) {
       return false;
     }
-    if (initialReportCount == reportCount) {
-      verifiedReportCount = reportCount;
-      acceptState(stored);
+    if (initialPromiseCount == promiseCount) {
+      endedPromiseCount = promiseCount;
     }
+    acceptState(stored);
     return getLatest().includesState(stored);
   }
 
@@ -375,8 +375,7 @@ public final class BatchingClusterStateStore implements ClusterStateStore {
     if (delta.getKeyVersion() == getLatest().keyVersion()) {
       return;
     }
-    StoredClusterState stored =
-        verifiedReportCount == reportCount ? delta.applyTo(getLatest()) : null;
+    StoredClusterState stored = refusal == null ? delta.applyTo(getLatest()) : null;
     if (stored != null) {
       acceptState(stored);
     } else if (!isReadingAfterDelta) {
@@ -384,8 +383,10 @@ public final class BatchingClusterStateStore implements ClusterStateStore {
       requestRead(
           () -> {
             isReadingAfterDelta = false;
-            StoredStateDelta laterDelta = Objects.requireNonNull(watchedDelta);
-            if (laterDelta != delta && laterDelta.getKeyVersion() > getLatest().keyVersion()) {
+            StoredStateDelta laterDelta = watchedDelta;
+            if (laterDelta != null
+                && laterDelta != delta
+                && laterDelta.getKeyVersion() > getLatest().keyVersion()) {
               applyDelta(laterDelta);
             }
           });
@@ -394,7 +395,7 @@ public final class BatchingClusterStateStore implements ClusterStateStore {
 
   /** Makes {@code stored} the latest state, if it includes the present one. */
   private void acceptState(StoredClusterState stored) {
-    if (isStopped || !stored.includesState(getLatest())) {
+    if (isStopped || endedPromiseCount < promiseCount || !stored.includesState(getLatest())) {
       return;
     }
     NodeInfo node = stored.state().nodes().get(nodeId);

@@ -4,6 +4,7 @@ import io.puffinwal.protocol.message.Failure;
 import io.puffinwal.protocol.message.GetNodeMetadata;
 import io.puffinwal.protocol.message.Hello;
 import io.puffinwal.protocol.message.Message;
+import io.puffinwal.protocol.message.PrepareRebuild;
 import io.puffinwal.runtime.Connection;
 import io.puffinwal.runtime.ConnectionListener;
 import io.puffinwal.runtime.EventLoop;
@@ -74,14 +75,18 @@ final class StartupSession implements ConnectionListener {
   }
 
   private void answerFirstRequest(long requestId, Message message) {
-    if (!(message instanceof GetNodeMetadata)) {
+    if (!(message instanceof GetNodeMetadata || message instanceof PrepareRebuild)) {
       refuseConnection(Failure.ofUnavailable(startup.describeWait()));
     } else if (accessPolicy
         .get()
         .getRights(connection.getPrincipal())
         .isAllowed(message.getType().getRequiredRight(), null)) {
       // The requester closes the connection, so that a large response is not cut off.
-      connection.send(requestId, startup.createNodeMetadata());
+      connection.send(
+          requestId,
+          message instanceof PrepareRebuild
+              ? startup.promiseRebuild()
+              : startup.createNodeMetadata());
     } else {
       refuseConnection(
           new Failure(

@@ -266,7 +266,8 @@ public final class SessionManager {
       rights = accessPolicy.getRights(connection.getPrincipal());
       UUID clusterId = cluster.getState().clusterId();
       int featureLevel = cluster.getState().featureLevel();
-      if (message.getType() == MessageType.GET_NODE_METADATA) {
+      if (message.getType() == MessageType.GET_NODE_METADATA
+          || message.getType() == MessageType.PREPARE_REBUILD) {
         dispatcher.dispatch(this, requestId, message);
       } else if (!(message instanceof Hello hello)) {
         refuse(Failure.Code.INVALID_REQUEST, "Expected HELLO, received " + message.getType());

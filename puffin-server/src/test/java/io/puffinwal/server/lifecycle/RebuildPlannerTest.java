@@ -1,5 +1,6 @@
 package io.puffinwal.server.lifecycle;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.puffinwal.protocol.cluster.ClusterState;
@@ -17,6 +18,26 @@ import org.junit.jupiter.api.Test;
 
 class RebuildPlannerTest {
   /** The standby a2 may have committed with b1, whose process started on a rolled-back disk. */
+  @Test
+  void waitsForNodeThatAcceptsOutdatedStoreWhileAnotherIsUnreachable() {
+    ClusterState state =
+        ClusterStates.completeJoins(ClusterStates.createInitial(3, 1, 1), _ -> true);
+    StoredClusterState restored = StoredClusterState.createFirst(state);
+    StoredClusterState lost = restored.createSuccessor(state.withTombstoneGeneration(1), 1);
+    SortedMap<String, NodeCopy> copies = new TreeMap<>();
+    copies.put("a1", new NodeCopy(Status.SERVING, /* refusesStore= */ true, 0, lost));
+    copies.put("b1", new NodeCopy(Status.SERVING, /* refusesStore= */ false, 0, restored));
+
+    assertThatThrownBy(
+            () -> new RebuildPlanner(copies, Map.of(), restored).createPlan(false, Instant.EPOCH))
+        .hasMessageContaining("Node b1 has not detected");
+
+    copies.put("b1", new NodeCopy(Status.SERVING, /* refusesStore= */ true, 0, restored));
+    RebuildPlan plan =
+        new RebuildPlanner(copies, Map.of(), restored).createPlan(false, Instant.EPOCH);
+    assertThat(plan.state().tombstoneGeneration()).isPositive();
+  }
+
   @Test
   void refusesAForkWithoutAStandbyAlthoughAllOtherNodesServe() {
     ClusterState state =

@@ -250,7 +250,7 @@ class BatchingClusterStateStoreTest extends MetadataFixture {
   }
 
   @Test
-  void ignoresAcknowledgementOfLostWriteAfterReport() {
+  void ignoresAcknowledgementOfLostWriteAfterPromise() {
     metadata.dropNotifications(loop);
     runUntilIdle();
     store.update(state -> state.withController("a0"), () -> completedCount++);
@@ -260,7 +260,7 @@ class BatchingClusterStateStoreTest extends MetadataFixture {
   }
 
   @Test
-  void ignoresNotificationOfLostWriteAfterReport() {
+  void ignoresNotificationOfLostWriteAfterPromise() {
     changeState(state -> state.withController("a0"));
     runUntilIdle();
     changeState(state -> state.withController("b0"));
@@ -269,7 +269,7 @@ class BatchingClusterStateStoreTest extends MetadataFixture {
   }
 
   @Test
-  void ignoresReadOfLostWriteAfterReport() {
+  void ignoresReadOfLostWriteAfterPromise() {
     metadata.dropNotifications(loop);
     changeState(state -> state.withController("b0"));
     long sentBytes = metadata.getSentBytes();
@@ -280,10 +280,10 @@ class BatchingClusterStateStoreTest extends MetadataFixture {
   }
 
   @Test
-  void completesWriteThatOverlapsReportWithOneVersion() {
+  void completesWriteThatOverlapsPromiseWithOneVersion() {
     store.update(state -> state.withController("a0"), () -> completedCount++);
     runUntilResponseIsInFlight(() -> getState().version() == 1);
-    store.recordReport();
+    store.promiseRebuild();
     runUntilIdle();
 
     assertThat(completedCount).isEqualTo(1);
@@ -294,7 +294,7 @@ class BatchingClusterStateStoreTest extends MetadataFixture {
     long reportedVersion = store.getLatest().state().version();
     assertThat(getState().version()).isGreaterThan(reportedVersion);
     metadata.restoreValues(Map.of());
-    store.recordReport();
+    store.promiseRebuild();
     runUntilIdle();
 
     assertThat(store.getLatest().state().version()).isEqualTo(reportedVersion);

@@ -2,6 +2,7 @@ package io.puffinwal.storage.stream;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.puffinwal.storage.disk.Disk;
 import io.puffinwal.storage.disk.MemoryDisk;
 import io.puffinwal.testing.ManualLoop;
 import java.time.Duration;
@@ -9,7 +10,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class FilePoolTest {
   private static final int FILE_BYTES = 1024;
@@ -44,6 +48,32 @@ class FilePoolTest {
     assertThat(failures).isEmpty();
     assertThat(disk.listFiles()).containsExactly("journal-3");
     assertThat(pool.getAllocatedBytes()).isEqualTo(FILE_BYTES);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"free-journal-000000000054", "free-reserve-0", "free-0"})
+  void reusesExistingFreeFileDuringRelease(String freeName) {
+    Disk handle = disk.open(loop);
+    Map<String, Long> fileSizes = new TreeMap<>();
+    for (String fileName : List.of(freeName, "journal-000000000054")) {
+      handle.createFile(fileName, FILE_BYTES, false, _ -> {});
+      fileSizes.put(fileName, (long) FILE_BYTES);
+    }
+    runUntilIdle();
+    var restartedPool =
+        new FilePool(handle, new FailureLatch(failures::add), FILE_BYTES, fileSizes);
+
+    disk.setLatency(Duration.ofMillis(1), Duration.ofMillis(2));
+    restartedPool.releaseFile("journal-000000000054");
+    disk.setLatency(Duration.ofMillis(100), Duration.ofMillis(101));
+    restartedPool.acquireFile("journal-000000000106", false, () -> {});
+    runUntilIdle();
+    restartedPool.acquireFile("archive-000000000014", false, () -> {});
+    runUntilIdle();
+
+    assertThat(failures).isEmpty();
+    assertThat(disk.listFiles())
+        .containsExactlyInAnyOrder("journal-000000000106", "archive-000000000014");
   }
 
   private void runUntilIdle() {
