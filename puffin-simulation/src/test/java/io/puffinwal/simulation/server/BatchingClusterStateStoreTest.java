@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.puffinwal.protocol.cluster.NodeInfo;
 import io.puffinwal.server.metadata.BatchingClusterStateStore;
 import io.puffinwal.server.metadata.MetadataRefusal;
+import io.puffinwal.server.metadata.MetadataStore.VersionedValue;
 import io.puffinwal.server.metadata.NodeSupersededException;
 import io.puffinwal.server.metadata.StoredClusterState;
+import io.puffinwal.simulation.runtime.SimulatedMetadataService.Faults;
 import io.puffinwal.simulation.runtime.SimulatedProcess;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -288,6 +290,67 @@ class BatchingClusterStateStoreTest extends MetadataFixture {
 
     assertThat(completedCount).isEqualTo(1);
     assertThat(store.getState().version()).isEqualTo(1);
+  }
+
+  @Test
+  void ignoresAcknowledgementOfLostWriteAfterRefusal() {
+    Duration maxDelay = Duration.ofMinutes(1);
+    metadata.dropNotifications(loop);
+    store.update(state -> state.withController("a0"), () -> completedCount++);
+    runUntilResponseIsInFlight(() -> metadata.getWriteAttemptCount(StoredClusterState.KEY) == 1);
+    metadata.setFaults(new Faults(0, 1, maxDelay.toNanos()));
+    runUntilResponseIsInFlight(() -> getState().version() == 1);
+    metadata.setFaults(Faults.NONE);
+
+    metadata.restoreValues(Map.of());
+    store.requestVerification();
+    scheduler.runFor(maxDelay);
+
+    assertThat(store.getLatest().state().version()).isZero();
+    assertThat(completedCount).isZero();
+  }
+
+  @Test
+  void ignoresNotificationOfLostWriteAfterRefusal() {
+    changeState(state -> state.withController("a0"));
+    runUntilIdle();
+    var backup = eraseStore();
+
+    metadata.restoreValues(backup);
+    changeState(state -> state.withController("b0"));
+    eraseStore();
+
+    assertThat(store.getLatest().state().controllerNodeId()).isEqualTo("a0");
+  }
+
+  @Test
+  void discardsDeltaReceivedBeforePromise() {
+    changeState(state -> state.withController("a0"));
+    runUntilIdle();
+    var backup = eraseStore();
+    var latestValues = backup;
+    for (String controllerId : List.of("b0", "c0")) {
+      metadata.restoreValues(latestValues);
+      changeState(state -> state.withController(controllerId));
+      latestValues = eraseStore();
+    }
+
+    metadata.dropNotifications(loop);
+    metadata.restoreValues(backup);
+    store.promiseRebuild();
+    runUntilIdle();
+
+    assertThat(store.findRefusal()).isEmpty();
+    assertThat(store.getLatest().state().controllerNodeId()).isEqualTo("a0");
+  }
+
+  /** Returns the erased values once the node refuses the empty store. */
+  private Map<String, VersionedValue> eraseStore() {
+    var values = metadata.copyValues();
+    metadata.restoreValues(Map.of());
+    runUntilIdle();
+    assertThat(store.findRefusal()).contains(MetadataRefusal.ABSENT);
+    return values;
   }
 
   private void eraseStoreAndAssertStateStaysAsReported() {

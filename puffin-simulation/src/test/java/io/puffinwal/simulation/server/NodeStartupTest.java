@@ -398,6 +398,51 @@ class NodeStartupTest extends MetadataFixture {
         .isFalse();
   }
 
+  @Test
+  void repeatsStartAfterRebuildPromise() {
+    NodeProcess process = new NodeProcess(cloneFirstDisk());
+    long reportedVersion = getState().version();
+    process.start();
+    assertThat(scheduler.runUntil(() -> getState().version() > reportedVersion, TIMEOUT)).isTrue();
+
+    process.startup.promiseRebuild();
+    runUntilIdle();
+
+    assertThat(process.store.getDurableMark().incarnation()).isEqualTo(reportedVersion + 2);
+  }
+
+  @Test
+  void reportsStartedStateBeforeItIsDurable() {
+    NodeProcess process = startUntilStateWriteIsPending();
+
+    var reported = StoredClusterState.decodeCopy(process.startup.promiseRebuild().storedState());
+
+    assertThat(reported.state()).isEqualTo(getState());
+  }
+
+  @Test
+  void keepsRebuildPromiseAfterStart() {
+    NodeProcess process = startUntilStateWriteIsPending();
+    long startedVersion = getState().version();
+    process.startup.promiseRebuild();
+    changeState(state -> state.withController("b0"));
+    assertThat(scheduler.runUntil(() -> process.stateStore != null, TIMEOUT)).isTrue();
+
+    metadata.restoreValues(Map.of());
+    runUntilIdle();
+
+    assertThat(process.stateStore.getState().version()).isEqualTo(startedVersion);
+  }
+
+  /** Returns a process that has claimed its mark, and is writing the state to its disk. */
+  private NodeProcess startUntilStateWriteIsPending() {
+    NodeProcess process = new NodeProcess(cloneFirstDisk());
+    process.disk.setLatency(Duration.ofMillis(200), Duration.ofMillis(200));
+    process.start();
+    scheduler.runFor(Duration.ofMillis(100));
+    return process;
+  }
+
   /** Keeps only the first partition. */
   private static byte[] encodeInFormat1(ClusterState state) {
     List<String> nodeIds = List.copyOf(state.nodes().keySet());
