@@ -22,6 +22,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -98,12 +99,16 @@ public final class MetadataRebuild {
    * that the store was rebuilt and then erased or restored again, because its value is the same.
    */
   public CompletableFuture<MetadataRebuild> refreshPlan() {
+    return refreshPlan(getPlan()::hasSamePreview);
+  }
+
+  private CompletableFuture<MetadataRebuild> refreshPlan(Predicate<RebuildPlan> isApproved) {
     return new MetadataRebuild(
             loop, network, metadataStore, endpoints, acceptsUnreachable, new PrepareRebuild())
         .collectCopies()
         .thenApply(
             current -> {
-              if (current.getPlan().isNeeded() && !current.getPlan().hasSamePreview(getPlan())) {
+              if (current.getPlan().isNeeded() && !isApproved.test(current.getPlan())) {
                 throw new ClusterOperationException(
                     "Nothing was written, because the nodes' responses or ZooKeeper's content have changed since the preview: latestVersion=%d reachedNodes=%s. Run the command again."
                         .formatted(
@@ -148,7 +153,11 @@ public final class MetadataRebuild {
       return completion;
     }
     if (!(query instanceof PrepareRebuild) && !isStoreRefusedByAllNodes()) {
-      return refreshPlan()
+      // A plan that accepts no loss needs no approval, so more nodes may answer than before.
+      return refreshPlan(
+              acceptsFork || acceptsUnreachable
+                  ? getPlan()::hasSamePreview
+                  : current -> current.state().clusterId().equals(clusterId))
           .thenCompose(
               current -> {
                 plan = current.plan;

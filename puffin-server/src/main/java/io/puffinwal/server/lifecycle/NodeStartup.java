@@ -74,7 +74,6 @@ public final class NodeStartup {
   private @Nullable MarkRecorder markRecorder;
   private @Nullable BatchingClusterStateStore stateStore;
   private EventLoop.@Nullable Timer markTimer;
-  private @Nullable StoredClusterState startedState;
   private boolean hasRebuildPromise;
   private boolean hasLoggedOutage;
   private boolean isStopped;
@@ -209,7 +208,7 @@ public final class NodeStartup {
             : NodeMetadata.Status.STARTING,
         refusal != null,
         store.getDurableMark().incarnation(),
-        startedState == null ? store.getNodeMetadata() : startedState.encodeValue());
+        store.getNodeMetadata());
   }
 
   private boolean isDiskEmpty() {
@@ -453,7 +452,6 @@ public final class NodeStartup {
   private void beginIncarnation(StoredClusterState stored, RecordedMark claim, int markKeyVersion) {
     MarkRecorder recorder =
         new MarkRecorder(store, metadataStore, claim, markKeyVersion, this::handleMarkFailure);
-    startedState = stored;
     closeForwarder();
     backoff.resetDelay();
     store.writeNodeMetadata(

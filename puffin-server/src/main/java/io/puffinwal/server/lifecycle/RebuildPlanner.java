@@ -129,8 +129,9 @@ final class RebuildPlanner {
   /** A read that a node accepts ends its promise, so it could adopt an unreachable node's state. */
   private void requireRefusal(String nodeId, NodeCopy copy) {
     if (copy.status == Status.SERVING
-        && !copy.refusesStore
         && storeState != null
+        // A refusal of an unflagged state that includes the node's copy concerns an earlier value.
+        && (!copy.refusesStore || storeState.rollback() == StoredClusterState.Rollback.NONE)
         && copy.isIncludedIn(storeState, nodeId)) {
       throw new ClusterOperationException(
           "Node %s has not detected that ZooKeeper's state is outdated; nothing was changed. Check that it reaches ZooKeeper, and run the command again."

@@ -424,6 +424,9 @@ public final class BatchingClusterStateStore implements ClusterStateStore {
       LOGGER.error("Node {} keeps its last membership. {}", nodeId, newRefusal.formatMessage());
     } else if (newRefusal == null && refusal != null) {
       LOGGER.info("Node {} accepts the metadata store again", nodeId);
+      // A rebuild relies on a reported refusal, and this read may have started before that report.
+      promiseRebuild();
+      readBackoff.resetDelay();
     }
     refusal = newRefusal;
   }

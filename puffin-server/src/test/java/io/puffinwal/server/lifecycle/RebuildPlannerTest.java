@@ -17,7 +17,6 @@ import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 
 class RebuildPlannerTest {
-  /** The standby a2 may have committed with b1, whose process started on a rolled-back disk. */
   @Test
   void waitsForNodeThatAcceptsOutdatedStoreWhileAnotherIsUnreachable() {
     ClusterState state =
@@ -33,11 +32,19 @@ class RebuildPlannerTest {
         .hasMessageContaining("Node b1 has not detected");
 
     copies.put("b1", new NodeCopy(Status.SERVING, /* refusesStore= */ true, 0, restored));
+    assertThatThrownBy(
+            () -> new RebuildPlanner(copies, Map.of(), restored).createPlan(false, Instant.EPOCH))
+        .hasMessageContaining("Node b1 has not detected");
+
+    var flagged =
+        new StoredClusterState(
+            state, restored.ages(), restored.lineage(), StoredClusterState.Rollback.OUTDATED, 1);
     RebuildPlan plan =
-        new RebuildPlanner(copies, Map.of(), restored).createPlan(false, Instant.EPOCH);
+        new RebuildPlanner(copies, Map.of(), flagged).createPlan(false, Instant.EPOCH);
     assertThat(plan.state().tombstoneGeneration()).isPositive();
   }
 
+  /** The standby a2 may have committed with b1, whose process started on a rolled-back disk. */
   @Test
   void refusesAForkWithoutAStandbyAlthoughAllOtherNodesServe() {
     ClusterState state =

@@ -75,6 +75,46 @@ class RebuildRaceTest {
     assertRebuildKeepsConfirmedState(rebuild, endOutage);
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10})
+  void keepsConfirmedStateFromLateReadOfRefusingNode(long seed) {
+    startCluster(seed);
+    cluster.listNodes().forEach(node -> cluster.metadata.dropNotifications(node.getProcess()));
+    drainNode();
+    var latestValues = cluster.metadata.copyValues();
+    cluster.machines.replaceMetadata(Map.of());
+    cluster.runFor(Duration.ofSeconds(3));
+    cluster.machines.replaceMetadata(latestValues);
+    cluster.metadata.setFaults(new Faults(0, 1, 1_000_000_000));
+    int stateBytes = latestValues.get("cluster").value().length;
+    long sentBytes;
+    do {
+      sentBytes = cluster.metadata.getSentBytes();
+      cluster.runFor(Duration.ofNanos(50_000));
+    } while (cluster.metadata.getSentBytes() - sentBytes < stateBytes);
+    cluster.metadata.setFaults(Faults.NONE);
+    cluster.machines.replaceMetadata(Map.of());
+
+    var rebuild = prepareRebuild();
+    cluster.runFor(Duration.ofSeconds(2));
+
+    assertRebuildKeepsConfirmedState(rebuild);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void appliesRebuildWhileNodeStarts(long seed) {
+    startCluster(seed);
+    cluster.killNode("b0");
+    cluster.machines.replaceMetadata(Map.of());
+    cluster.runFor(Duration.ofSeconds(3));
+    var rebuild = waitForResult(prepareRebuild());
+    cluster.startNode("b0");
+    cluster.runFor(Duration.ofMillis(500));
+
+    waitForResult(rebuild.apply(false));
+  }
+
   private void assertRebuildKeepsConfirmedState(
       CompletableFuture<MetadataRebuild> pending, Runnable... afterApply) {
     ClusterState confirmed = getConfirmedState();
