@@ -16,15 +16,12 @@ final class FlushScheduler {
   /** The bytes that a bulk write is charged for its fixed cost. */
   private static final int WRITE_OVERHEAD_BYTES = 8 << 10;
 
-  private record ControlRead(NettyConnection connection, long durationNanos) {}
-
   private final ArrayDeque<NettyConnection> connections = new ArrayDeque<>();
   private final ArrayDeque<NettyConnection> bulkConnections = new ArrayDeque<>();
 
-  /** They resume in turn, so an append does not wait for a read of every busy connection. */
-  private final ArrayDeque<ControlRead> yieldedReads = new ArrayDeque<>();
+  /** One resumes per iteration, so an append does not wait for a read of every busy connection. */
+  private final ArrayDeque<NettyConnection> yieldedConnections = new ArrayDeque<>();
 
-  private long controlBudgetNanos = TaskScheduler.SLICE_NANOS;
   private long controlReadNanos;
   private int bulkReadBudgetBytes = BULK_BYTES_PER_ITERATION;
 
@@ -58,39 +55,21 @@ final class FlushScheduler {
 
   /**
    * Counts the time that the messages of one control read took. Returns true if the control reads
-   * of this iteration have exceeded their budget; {@code connection} must then stop reading until
+   * of this iteration have exceeded a time slice; {@code connection} must then stop reading until
    * it is resumed.
    */
   boolean recordControlRead(NettyConnection connection, long durationNanos) {
     controlReadNanos += durationNanos;
-    return controlReadNanos > controlBudgetNanos
-        && yieldedReads.add(new ControlRead(connection, durationNanos));
-  }
-
-  /** Returns the number of time slices in this iteration's budget for control reads. */
-  int getControlSliceCount() {
-    return (int) (controlBudgetNanos / TaskScheduler.SLICE_NANOS);
-  }
-
-  /**
-   * Gives the next iteration's control reads half of the time that the other work of this one's
-   * {@code busyNanos} took, and at least a slice. Resumes the connections whose last reads fit into
-   * that, and returns true if there were any.
-   */
-  boolean resumeControlReads(long busyNanos) {
-    controlBudgetNanos = Math.max(TaskScheduler.SLICE_NANOS, (busyNanos - controlReadNanos) / 2);
-    controlReadNanos = 0;
-    boolean hasYieldedReads = !yieldedReads.isEmpty();
-    for (long resumedNanos = 0; resumedNanos < controlBudgetNanos && !yieldedReads.isEmpty(); ) {
-      ControlRead read = yieldedReads.remove();
-      resumedNanos += read.durationNanos;
-      read.connection.resumeReading();
-    }
-    return hasYieldedReads;
+    return controlReadNanos > TaskScheduler.SLICE_NANOS && yieldedConnections.add(connection);
   }
 
   /** Ends an iteration. Returns true if a connection may have bytes left to read or write. */
   boolean flushConnections() {
+    controlReadNanos = 0;
+    if (!yieldedConnections.isEmpty()) {
+      yieldedConnections.remove().resumeReading();
+      hasUnreadBytes = true;
+    }
     bulkReadBudgetBytes = BULK_BYTES_PER_ITERATION;
     for (int count = connections.size(); count > 0; count--) {
       connections.remove().flush(MAX_WRITE_BYTES);

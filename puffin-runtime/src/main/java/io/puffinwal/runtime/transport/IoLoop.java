@@ -197,7 +197,6 @@ class IoLoop implements EventLoop {
         boolean hasBacklog = hasPolled && (!tasks.isEmpty() || flushScheduler.hasReadBacklog());
         mayHaveWork = !isStopped && flushScheduler.flushConnections();
         long busyNanos = excludePause(hasPolled ? System.nanoTime() - startNanos : 0);
-        mayHaveWork |= flushScheduler.resumeControlReads(busyNanos);
         if (pendingSlice != null) {
           mayHaveWork = true;
           if (!taskScheduler.chargeBacklog(busyNanos) || !hasBacklog) {

@@ -11,6 +11,7 @@ import io.netty.channel.epoll.EpollSocketChannel;
 import io.puffinwal.protocol.MalformedDataException;
 import io.puffinwal.protocol.message.Failure;
 import io.puffinwal.protocol.message.Hello;
+import io.puffinwal.protocol.message.IdentifyPeer;
 import io.puffinwal.protocol.message.Message;
 import io.puffinwal.protocol.message.TrafficClass;
 import io.puffinwal.runtime.Connection;
@@ -55,6 +56,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   private boolean isEstablished;
   private boolean isReadEnabled = true;
   private boolean hasYielded;
+  private boolean isBetweenNodes;
   private boolean isFlushScheduled;
   private boolean isClosed;
   private boolean isReading;
@@ -94,8 +96,9 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     this.trafficClass = trafficClass;
   }
 
-  boolean isControl() {
-    return trafficClass == TrafficClass.CONTROL;
+  /** Connections between nodes have none, because appends may be waiting for a join's reads. */
+  boolean hasControlBudget() {
+    return trafficClass == TrafficClass.CONTROL && !isBetweenNodes;
   }
 
   /** Estimates the bytes of an incomplete frame and of {@code frameCount} further ones. */
@@ -133,6 +136,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   @Override
   public void send(long requestId, Message message) {
     if (!isClosed) {
+      isBetweenNodes |= message instanceof IdentifyPeer;
       long previousBytes = sendQueue.getSizeBytes();
       sendQueue.addMessage(requestId, message);
       handleQueued(sendQueue.getSizeBytes() - previousBytes);
@@ -357,7 +361,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     receivedFrameCount = 0;
     long startNanos = loop.getNanoTime();
     frameReader.readFrames(in);
-    if (isControl()
+    if (hasControlBudget()
         && !hasYielded
         && flushScheduler.recordControlRead(this, loop.getNanoTime() - startNanos)) {
       hasYielded = true;
@@ -376,6 +380,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     if (isClosed || listener == null || loop.isStopped()) {
       return;
     }
+    isBetweenNodes |= message instanceof IdentifyPeer;
     if (isIncoming && message instanceof Hello hello) {
       setTrafficClass(hello.trafficClass());
     }

@@ -12,7 +12,7 @@ import io.netty.channel.RecvByteBufAllocator;
 final class ReadSizer extends DefaultMaxMessagesRecvByteBufAllocator {
   private static final int MIN_READ_BYTES = 16 << 10;
   private static final int MAX_READ_BYTES = 512 << 10;
-  private static final int CONTROL_FRAMES_PER_SLICE = 32;
+  private static final int CONTROL_FRAMES_PER_READ = 32;
   private static final int MIN_CONTROL_READ_BYTES = 1536;
 
   private NettyConnection connection;
@@ -44,9 +44,8 @@ final class ReadSizer extends DefaultMaxMessagesRecvByteBufAllocator {
     return new MaxMessageHandle() {
       @Override
       public int guess() {
-        if (connection.isControl()) {
-          int frameCount = CONTROL_FRAMES_PER_SLICE * flushScheduler.getControlSliceCount();
-          long byteCount = connection.estimateFrameBytes(frameCount);
+        if (connection.hasControlBudget()) {
+          long byteCount = connection.estimateFrameBytes(CONTROL_FRAMES_PER_READ);
           return (int) Math.min(MAX_READ_BYTES, Math.max(MIN_CONTROL_READ_BYTES, byteCount));
         }
         return connection.isBulk()

@@ -3,46 +3,35 @@ package io.puffinwal.runtime.transport;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBufAllocator;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
+import io.netty.buffer.UnpooledByteBufAllocator;
+import io.puffinwal.protocol.message.IdentifyPeer;
+import io.puffinwal.protocol.message.Ping;
+import io.puffinwal.protocol.message.TrafficClass;
+import org.junit.jupiter.api.Test;
 
 class ControlBudgetTest {
-  private static final long READ_NANOS = 50_000;
+  private static final ByteBufAllocator ALLOCATOR = UnpooledByteBufAllocator.DEFAULT;
 
-  @ParameterizedTest
-  @CsvSource({"0,4", "400000,4", "2000000,20", "20000000,200"})
-  void controlReadsGetHalfOfAnIterationsOtherWork(long busyNanos, int expectedReadCount) {
-    FlushScheduler scheduler = new FlushScheduler();
-    scheduler.resumeControlReads(busyNanos);
-
-    int readCount = 0;
-    while (!scheduler.recordControlRead(createConnection(scheduler), READ_NANOS)) {
-      readCount++;
-    }
-
-    assertThat(readCount).isEqualTo(expectedReadCount);
-  }
-
-  @ParameterizedTest
-  @CsvSource({"1000,1", "50000,10", "200000,40"})
-  void resumesAsManyConnectionsAsFitIntoTheBudget(long readNanos, int expectedIterationCount) {
-    FlushScheduler scheduler = new FlushScheduler();
-    scheduler.recordControlRead(createConnection(scheduler), 4 * READ_NANOS);
-    for (int index = 0; index < 40; index++) {
-      scheduler.recordControlRead(createConnection(scheduler), readNanos);
-    }
-
-    int iterationCount = 0;
-    while (scheduler.resumeControlReads(0)) {
-      iterationCount++;
-    }
-
-    assertThat(iterationCount).isEqualTo(expectedIterationCount);
-  }
+  private final FlushScheduler scheduler = new FlushScheduler();
 
   /** The connection has no channel, so it never uses its loop. */
-  private static NettyConnection createConnection(FlushScheduler scheduler) {
-    return new NettyConnection(
-        null, scheduler, new TransportStatistics(), ByteBufAllocator.DEFAULT, true);
+  private final NettyConnection connection =
+      new NettyConnection(null, scheduler, new TransportStatistics(), ALLOCATOR, false);
+
+  @Test
+  void controlReadsYieldAfterOneSlice() {
+    assertThat(scheduler.recordControlRead(connection, 150_000)).isFalse();
+    assertThat(scheduler.recordControlRead(connection, 150_000)).isTrue();
+  }
+
+  @Test
+  void connectionToPeerHasNoControlBudget() {
+    connection.setTrafficClass(TrafficClass.CONTROL);
+    connection.send(0, new Ping());
+    assertThat(connection.hasControlBudget()).isTrue();
+
+    connection.send(0, new IdentifyPeer());
+    assertThat(connection.hasControlBudget()).isFalse();
+    connection.handlerRemoved(null);
   }
 }
