@@ -67,6 +67,7 @@ a zone with a mass takeover, a writer that wakes after a 20 s pause, and one slo
 | [zookeeper-snapshots](zookeeper-snapshots.md) | 2027-01-06 | ZooKeeper's snapshots must be synced, or its servers do not start after a power loss | Holds |
 | [zookeeper-operation](zookeeper-operation.md) | 2027-01-08 | ZooKeeper servers survive a zero-filled log, and have access control and monitoring | Partly superseded by [znode-acls](znode-acls.md) |
 | [znode-acls](znode-acls.md) | 2027-01-08 | ACLs are restored after a backup, and work with any digest algorithm | Holds |
+| [rebuild-promise](rebuild-promise.md) | 2027-01-09 | A rebuild could undo a state that a node accepted after its answer. Nodes now promise to accept none | Holds |
 
 ## The append path
 
@@ -81,9 +82,11 @@ a zone with a mass takeover, a writer that wakes after a 20 s pause, and one slo
 | [receive-threads](receive-threads.md) | 2027-01-08 | Receive threads raised the saturation rate by a quarter, and cost CPU time below it | Superseded by [node-deletions](node-deletions.md) |
 | [node-deletions](node-deletions.md) | 2027-01-08 | Receive threads, prefetchers and early file release gain nothing at the designed load. Deleting them costs peak rate and 1.2 GB of disk | Partly superseded by [prefix-release](prefix-release.md) |
 | [prefix-release](prefix-release.md) | 2027-01-08 | Exact low offsets restore the footprint of 0.2.0, and trims in time slices most of its p99 at 400,000 records/s. At 550,000 the loop is overloaded. Where a node's CPU time goes, and why reads keep four stages | Holds |
-| [row-prefetch](row-prefetch.md) | 2027-01-09 | Loading the rows of a frame together saves 7% of the loop | [Withdrawn](withdrawn-changes.md) |
+| [row-prefetch](row-prefetch.md) | 2027-01-09 | Loading the rows of a frame together saves 7% of the loop | Holds |
 | [zone-loss-profile](zone-loss-profile.md) | 2027-01-09 | The first second of a zone loss stalls on page faults in writers, young collections and planning in the controller | Holds |
-| [withdrawn-changes](withdrawn-changes.md) | 2027-01-09 | Four changes lack their verification. Each state change stalls a writer for 7 ms or more | Holds |
+| [withdrawn-changes](withdrawn-changes.md) | 2027-01-09 | Four changes lack their verification. Each state change stalls a writer for 7 ms or more | Superseded: they are applied again |
+| [lazy-routes](lazy-routes.md) | 2027-01-09 | A state change no longer visits the routes of all partitions. Its latency spike remains | Holds |
+| [iteration-shares](iteration-shares.md) | 2027-01-09 | Joins starved in long iterations, so a dead node in a zone loss failed appends. Four designs trade the p99 against the speed of takeovers | Holds |
 | [fixed-costs](fixed-costs.md) | 2027-01-08 | At a low rate, system calls set the cost of a record. Only a delay would lower it, and none was added | Holds |
 | [many-logs](many-logs.md) | 2027-01-08 | Several pauses with 400,000 logs were removed, but 400,000 records/s were missed | Partly superseded by [event-driven-calls](event-driven-calls.md), [truncation-in-segment](truncation-in-segment.md) and [lease-renewal](lease-renewal.md) |
 | [many-logs-profile](many-logs-profile.md) | 2027-01-08 | With 400,000 logs, truncations and checkpoints saturate a node's loop, and the target is missed. A truncation costs a node 7.3 us instead of 9.5 | Holds |
@@ -109,7 +112,7 @@ a zone with a mass takeover, a writer that wakes after a 20 s pause, and one slo
 | [hedging](hedging.md) | 2027-01-08 | Long stalls belong to single network paths, so frames were repeated on a second connection | Partly superseded by [one-replication-path](one-replication-path.md), [read-window](read-window.md) and [slow-paths](slow-paths.md) |
 | [slow-paths](slow-paths.md) | 2027-01-08 | Writers leave a slow node or path by the measured wait of their commits. The hedging of frames is deleted | Partly superseded by [delay-estimator](delay-estimator.md) |
 | [delay-estimator](delay-estimator.md) | 2027-01-08 | One estimator feeds flushes, the read window and moves. Short episodes on single network paths set the p99 of a zone loss, which still misses its target | Holds |
-| [slow-path-traces](slow-path-traces.md) | 2027-01-09 | The load limit keeps the busiest thread on a slow path. One run at 200,000 records/s did not recover from a dead node | Holds |
+| [slow-path-traces](slow-path-traces.md) | 2027-01-09 | The load limit keeps the busiest thread on a slow path. One run at 200,000 records/s did not recover from a dead node | Partly superseded by [iteration-shares](iteration-shares.md) |
 | [connection-liveness](connection-liveness.md) | 2027-01-06 | A connection that loses all packets is replaced, which cuts the stall after a partition to 0.2 s | Holds |
 | [fairness](fairness.md) | 2027-01-06 | Hot logs must leave memory free for cold ones, which raised Jain's index under overload from 0.41 to 0.98 | Holds |
 | [client-isolation](client-isolation.md) | 2027-01-08 | An application's failing callback cannot change the outcome of an append | Partly superseded by [event-driven-calls](event-driven-calls.md) |
@@ -206,12 +209,12 @@ a zone with a mass takeover, a writer that wakes after a 20 s pause, and one slo
 | [baseline](baseline.md) | 2027-01-06 | The first version did not sustain 200,000 records/s | Holds |
 | [release-figures](release-figures.md) | 2027-01-08 | The figures of 0.1 on one machine | Superseded by [figures-0.2](figures-0.2.md) |
 | [figures-0.2](figures-0.2.md) | 2027-01-08 | The figures of 0.2 on one machine, with those of replay, repair and one store | Figures superseded by [the manual](../docs/performance.md) |
-| [figures-0.3](figures-0.3.md) | 2027-01-08 | 0.3 alternating with 0.2.0, the first version and BookKeeper on one machine. Against 0.2.0 it leaves a slow path, but has a higher p99 at 400,000 records/s and at the start of a zone loss, and is usually overloaded at 550,000 | The last section holds |
+| [figures-0.3](figures-0.3.md) | 2027-01-08 | 0.3 alternating with 0.2.0, the first version and BookKeeper on one machine. Against 0.2.0 it leaves a slow path, but has a higher p99 at 400,000 records/s and at the start of a zone loss, and is usually overloaded at 550,000 | The last two sections hold |
 | [healing-figures](healing-figures.md) | 2027-01-08 | The healing times of builds before append frames | Figures superseded by [the manual](../docs/membership.md) |
 | [fault-latency](fault-latency.md) | 2027-01-08 | Heap growth, deoptimization and cluster states set the latency during faults. A zone loss still missed 10 ms | Holds |
 | [cluster-scale](cluster-scale.md) | 2027-01-06 | 36 nodes carried 1.2M records/s, but the network's own floor was above the latency target | Partly superseded by [cluster-tail-latency](cluster-tail-latency.md) |
-| [batched-transitions](batched-transitions.md) | 2027-01-08 | Another node writes starts, joins and barriers in batches. 288 real nodes still missed the target for their start | Holds |
-| [cold-start](cold-start.md) | 2027-01-09 | Timeouts multiplied the work of cold JVMs. With a fix, 288 nodes voted after 14.6 s, but 200,000 records/s overloaded them | [Withdrawn](withdrawn-changes.md) |
+| [batched-transitions](batched-transitions.md) | 2027-01-08 | Another node writes starts, joins and barriers in batches. 288 real nodes still missed the target for their start | Partly superseded by [cold-start](cold-start.md) |
+| [cold-start](cold-start.md) | 2027-01-09 | Timeouts multiplied the work of cold JVMs. With a fix, 288 nodes voted after 14.6 s, but 200,000 records/s overloaded them | Holds |
 | [cluster-size](cluster-size.md) | 2027-01-08 | Fewer pings, probes and polls. CPU time per record is within 5% from 9 to 36 nodes, but 144 overloaded their writers | Holds |
-| [full-load-0.3](full-load-0.3.md) | 2027-01-08 | 36 nodes carried 1.2M records/s through a zone loss, with a worst p99 of 145 ms beside a probe of 63. 288 nodes needed 72 s to start | Holds |
+| [full-load-0.3](full-load-0.3.md) | 2027-01-08 | 36 nodes carried 1.2M records/s through a zone loss, with a worst p99 of 145 ms beside a probe of 63. 288 nodes needed 72 s to start | Partly superseded by [cold-start](cold-start.md) |
 | [cluster-tail-latency](cluster-tail-latency.md) | 2027-01-06 | Runs on separate machines, with each writer's latency set beside its hosts' stolen CPU time and retransmissions | Figures superseded by [the manual](../docs/performance-cluster.md) |

@@ -1,5 +1,3 @@
-Not in the product: see [withdrawn-changes](withdrawn-changes.md).
-
 # Why 288 nodes needed 72 s to start
 
 2027-01-09

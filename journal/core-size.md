@@ -68,8 +68,9 @@ a format. Literals inside methods and the defaults in settings records are not c
 | 9ff66016 | 60,818 | 525 | 425 | 18 | 9 | 17 |
 | e5e59fbb | 65,588 | 536 | 423 | 18 | 14 | 18 |
 | b7e5048d | 67,815 | 554 | 437 | 17 | 16 | 18 |
+| 3efdaa5a | 68,204 | 558 | 441 | 17 | 16 | 18 |
 
-The last row includes timestamps, the audit log and the other work of that day. **Neither goal was reached.**
+The last two rows include timestamps, the audit log and the other work of that day. **Neither goal was reached.**
 
 Save this script and run `python3 core_size.py 9ff66016 HEAD` in the repository.
 

@@ -180,3 +180,26 @@ and not necessarily BookKeeper's. Puffin WAL's higher rates rely on truncation a
 Without truncation it writes more bytes than BookKeeper, and it was not run that way at 150,000 records/s.
 
 `zone-kill`, `zone-pause`, `cpu` and `many-logs` were not run on these commits.
+
+## After the iteration shares
+
+9ff66016 and 3efdaa5a ran alternately on a dedicated 32-core VM. `peak` ran for 20 s on its disk, and `zone-pause` with TLS on tmpfs. No verification found a violation.
+
+| Measure | 9ff66016 | 3efdaa5a |
+|---|---|---|
+| vCPU wait, s | 234, 13, 21 | 13, 8, 17 |
+| `peak --rate 400000`: p99 | 5.31, 4.54, 4.61 | 7.81, 7.10, 17.8 |
+| The same: worst second | 14.1, 11.6, 9.79 | 21.5, 14.7, 48.1 |
+| The same: node CPU | 10.8, 10.2, 9.33 | 7.43, 6.60, 7.21 |
+| `peak --rate 550000`: p99 | 11.5, 5.70, 5.15 | inf, 14.5, inf |
+| The same: failed appends | 0, 0, 0 | 916,986; 0; 908,354 |
+| The same: node CPU | 8.89, 7.89, 8.13 | 7.33, 5.79, 7.47 |
+| `zone-pause`: worst 10 s p99 during the fault | 64.3, 9.54, 10.2 | 41.0, 14.1, 37.9 |
+| The same: worst second | 96.8, 14.2, 17.4 | 69.1, 32.5, 142 |
+| The same: moved logs writable | 1,491; 655; 1,139 | 2,048; 971; 1,360 |
+| The same: replay p99 | 2,966; 2,097; 3,129 | 2,474; 1,442; 1,860 |
+
+**On one machine, 0.2.0 has the higher peak rate and the lower p99, also in a zone loss.** Version 0.3 needs about 30% less node CPU at 400,000 records/s, replays sooner, and survives a further dead node.
+
+An earlier pair of runs of 98d644d5 had a p99 of 4.61 and 4.74 at 400,000 records/s, against 8.77 and 3.42. It carried 550,000 at 37.1 and 6.94, against 15.6 and 10.8. A third pair collapsed on both commits, with over 1,200 s of vCPU wait.
+The two commits of 0.3 were not alternated in `peak`, so these runs do not show whether the host or the code explains their difference.

@@ -1,5 +1,3 @@
-Not in the product: see [withdrawn-changes](withdrawn-changes.md).
-
 # Prefetching the live rows again
 
 2027-01-09

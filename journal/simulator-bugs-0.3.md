@@ -34,15 +34,22 @@ of its checksum, but repair and health counted a copy that did not exist. Under 
 unreadable ranges, and a start verifies them whole. That replaces the omitted stamps of files with read errors, which covered only the file of the error. Keeping the suspect files
 listed instead would verify every file that an unreadable node spans. `ReadErrorTest`.
 
+Seed 72066313 on 98d644d5 stopped a node with a missing file. After lost writes, its directory held both `journal-54` and `free-journal-54`. The release of the first overwrote the second
+while its reuse was pending, and then listed that name as free again. Every free file now has a number of its own, which also removed two special cases. `FilePoolTest`.
+
+Seed 72067054 on that commit lost an acknowledged drop of a consumer in a [rebuild](rebuild-promise.md).
+
 | Commit | Default seeds; failures | With `OUTAGE_SEQUENCE`; failures |
 |---|---|---|
 | 6a286ea0 | 100,000; 0. Each of the five runs before it had found a new failure | |
 | 0bea28a0 | 100,800; 0 | |
 | 5afd25e0 | | 27,000; 2 |
 | 0e112fa0 | 100,800; 1 | |
-| **b7e5048d**, the final code | 100,800 from 50000000; 0 | 27,000 from 59000000; 0 |
+| b7e5048d | 100,800 from 50000000; 0 | 27,000 from 59000000; 0 |
+| 98d644d5 | 100,000 from 72000000; 2 | |
+| **3efdaa5a**, the final code | 100,000 from 73000000; 0 | |
 
-A clean run was twice followed by one that found an old fault, so the last one does not prove that none is left.
+A clean run was three times followed by one that found an old fault, so the last one does not prove that none is left.
 
 ## In the simulator
 

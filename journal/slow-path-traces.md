@@ -39,3 +39,8 @@ Nothing was changed, and **the target is missed**. `narrow-path`, the full timel
 
 The next measurement is the rate that one node really sustains with these writers. `CapacityEstimator` extrapolates CPU time linearly, which is too low if batches grow with the load.
 That figure decides between correcting the estimate and sizing the scenarios with three nodes per zone.
+
+## Later attempts
+
+- The dead node's cause was [starved joins](iteration-shares.md), and is fixed.
+- 28219d5c lets a writer move if the destination stays below its source's load. In three runs each of `slow-path`, the p99 stayed at 19 to 22 ms for the whole fault with and without it, and the writer did not leave. It was not kept, and the reason is unknown.

@@ -1,3 +1,5 @@
+Superseded: all four changes are in the product again, and passed [the later checks](promise-check-0.3.md#fourth-check-reused-connections-and-iteration-shares).
+
 # Four changes withdrawn before their verification
 
 2027-01-09
