@@ -1,3 +1,5 @@
+Superseded in part by [cold-start](cold-start.md): 288 nodes now start in 15 s.
+
 Superseded in part by [cold-start](cold-start.md): the controller acknowledges a join when it is queued, and a starting node keeps the connections that it refuses.
 
 # Starts, joins and barriers in few metadata writes

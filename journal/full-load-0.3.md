@@ -1,3 +1,5 @@
+Superseded in part by [cold-start](cold-start.md): 288 nodes now start in 15 s.
+
 Superseded in part by [cold-start](cold-start.md): 288 nodes now start in 15 s, and have run a load.
 
 # The full load on 0.3, and a start of 288 nodes

@@ -1,3 +1,5 @@
+Superseded in part by [iteration-shares](iteration-shares.md): the cause in the run with a dead node is known and fixed.
+
 # Why writers stay on a slow path
 
 2027-01-09
