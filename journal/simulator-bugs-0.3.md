@@ -47,7 +47,7 @@ Seed 72067054 on that commit lost an acknowledged drop of a consumer in a [rebui
 | 0e112fa0 | 100,800; 1 | |
 | b7e5048d | 100,800 from 50000000; 0 | 27,000 from 59000000; 0 |
 | 98d644d5 | 100,000 from 72000000; 2 | |
-| **3efdaa5a**, the final code | 100,000 from 73000000; 0 | |
+| **3efdaa5a**, the final code | 100,000 from 73000000; 0 | 20,000 from 74000000; 0 |
 
 A clean run was three times followed by one that found an old fault, so the last one does not prove that none is left.
 

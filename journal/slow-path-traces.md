@@ -45,4 +45,20 @@ That figure decides between correcting the estimate and sizing the scenarios wit
 ## Later attempts
 
 - The dead node's cause was [starved joins](iteration-shares.md), and is fixed.
-- 28219d5c lets a writer move if the destination stays below its source's load. In three runs each of `slow-path`, the p99 stayed at 19 to 22 ms for the whole fault with and without it, and the writer did not leave. It was not kept, and the reason is unknown.
+- 28219d5c lets a writer move if the destination stays below its source's load. In three runs each of `slow-path`, the p99 stayed at 19 to 22 ms for the whole fault with and without it, and the writer did not leave. It was not kept.
+
+Traces of three more runs on a dedicated VM explain that. The writer detects the path (15 ms, against a round trip of 1 ms to the other node), and the load limit refuses every move.
+Both nodes carry 107 to 122 MB/s, and each estimates its saturation within 7 MB/s of its present load. A loop that never idles makes its batches larger as the load grows, so its CPU time does not
+show its reserve: at 147 MB/s, a node estimated its saturation at 147, and still answered polls in 1 to 4 ms.
+
+| Limit of the destination | `slow-path`: worst 10 s p99, ms | `slow-node`: the same |
+|---|---|---|
+| **The estimated saturation** (kept) | 21.1, 20.9, 21.9 | 20.9, 21.2, 22.1 |
+| The zone's mean plus two writers (3e0e1887) | 18 to 22 in every second. In two runs the busiest thread moved, and the light ones stayed | Not run |
+| The zone's mean plus half (fddd4e43) | 17.7, 9.47, 10.7 | 21.0, 109, 25.2; worst second 506 |
+
+The first and last rows alternated. The last one leaves a slow path within a second, and meets the target in two of three runs. **It was not kept**, because the writers of a slow node then overloaded its neighbor in one run,
+and it fails `writersThatLeaveALaggingNodeTogetherStayWithinItsNeighborsLimits`. Two of the six runs of the kept code had three failed appends each, whose cause was not recorded; no run had a violation.
+With these nine writer processes, the worst second of the zone loss itself was 72 to 1,393 ms in both designs.
+
+What remains to be built is an estimate that separates an iteration's fixed cost from its cost per record.
