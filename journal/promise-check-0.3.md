@@ -338,3 +338,51 @@ after the new version's final read. Another 13,737 records were identical in bot
 
 Not exercised: stepped clocks, the loss of ZooKeeper's data, late registrations, drops and caps of consumers, the audit log, latency between zones, F1, the customer's rate and the latency target.
 The load was moderate, so the run does not show that it reached long iterations.
+
+## Fifth check: metadata rebuilds
+
+2027-01-09. A model that wrote none of the changes from 98d644d5 to 3efdaa5a checked 3efdaa5a under load, with mutual TLS. Each final read of runs 8-11 ran with one zone down.
+
+**No history showed a violation, and no node was seen to exit by itself. With all nodes running, `cluster rebuild-metadata` succeeded without the admin right.**
+
+- **Run 8**, on one 32-core machine: `verify faults --tls --seed 50001 --duration 8m --rate 6000 --logs 128`, limited to 16 kinds of faults. Its 63 faults were kills, stops, pauses, network faults, and 5 restores and 7 erasures of ZooKeeper.
+- **Runs 9 and 10**, with six nodes on that machine for 225 s: a client is paused for 21 s; a node is paused and another killed; zone c and then b1 are killed; two zones are paused; all servers are killed; the first four rebuilds below follow.
+  Run 9's handover probe had not created its logs, and moved none. Run 10 corrects that, and adds an attempt without the admin right while c1 is down.
+- **Run 11**, on three 3-core servers and two 2-core clients for 215 s: zone c and then all zones are isolated, and all servers lose power three times. The second power loss precedes the last rebuild below.
+
+| | Run 8 | Run 9 | Run 10 | Run 11 |
+|---|---|---|---|---|
+| P1-P3, APPEND_ORDER: committed | 2,064,674 | 991,866 | 1,004,118 | 743,513 |
+| Rejected; unknown | 459,002; 67,192 | 232,413; 19,931 | 242,392; 17,882 | 107,087; 15,851 |
+| EPOCH: takeovers | 21,957 | 10,033 | 10,377 | 5,079 |
+| P4: resolved as committed; as absent | 9,902; 41,500 | 5,027; 20,565 | 4,964; 20,735 | 2,459; 7,971 |
+| P5: intervals without a majority | 6 | 2 | 2 | 4 |
+| TAIL, TRUNCATION, TIMESTAMP: queries; truncations; searches | 76,613; 1,136; 12,656 | 39,819; 526; 7,066 | 39,813; 513; 6,989 | 16,113; 357; 2,567 |
+| CONSUMER: deliveries | 2,017,324 | 932,977 | 947,093 | 640,667 |
+| PROGRESS: the stable interval | 45 s | 32 s | 31 s | 25 s |
+| Logs moved by `handOverLogs`; the probe's commits | | 0; 0 | 3,872; 204,682 | 2,545; 133,739 |
+
+The standby of each moved log received exactly the records up to its settled end, and `verifyOwnership` failed for every previous owner. In run 11, another 79 handovers failed with `UnavailableException`.
+
+A consumer with held records was dropped before each loss below. **All nine stayed dropped.** Nine others kept their cursors, and received their 50 held records each.
+
+| ZooKeeper's data | Rebuild |
+|---|---|
+| Restored from a copy that precedes the drop | Automatic, 3.9 and 4.0 s after ZooKeeper's start. Commits never stopped for over 0.5 s |
+| Erased, with all nodes running | By command, and a repetition changed nothing. Commits never stopped for over 0.5 s |
+| Erased, with c1 down since before the drop | By command, from five nodes. Commits never stopped for over 0.5 s |
+| Restored from before those three rebuilds, after a kill of all servers | Automatic. Commits resumed 5.6 and 4.3 s after the start |
+| Erased after a power loss of all servers | By command. Commits resumed 1.5 s after it returned |
+
+**Upgrade.** A six-node cluster of 9ff66016 and its ZooKeeper were killed under load after 429,288 commits, with 48 `free-reserve-N` and 24 `free-journal-N` files. 3efdaa5a opened it, committed another 383,562 appends,
+and was killed while four directories had both old and new free file names. Neither history had a violation, also with zone b down.
+
+Worse observations:
+
+1. **The admin right is not always required.** With all nodes running and refusing ZooKeeper's state, the command sends no `PrepareRebuild`. A certificate with only `write` on one prefix, together with ZooKeeper's key store, then rebuilt
+   the metadata in runs 9 and 10. That key store already permits any change of the metadata. With c1 down, the same certificate was refused; the error names the missing right, but also advises to start the nodes.
+2. With zone c down, the kill of b1 stopped all commits for 1.0 and 0.9 s. Run 7 stayed below 0.5 s with three nodes per zone, and runs 4-6 reached 1.2 s. These stops were not traced.
+3. Run 8's longest stop was 30.7 s: all nodes were down for 22 s while ZooKeeper was erased, and commits resumed 8.7 s after their start. Except for observation 2, every stop of over 0.5 s began with an injected loss of the majority.
+
+Not exercised: `--accept-fork`, `--accept-unreachable`, `trust-disks`, kept copies, clones, exports and imports, slow or damaged node disks, stepped clocks, late registrations and caps of consumers, F1, the customer's rate and the latency target.
+No run forced a state change during a rebuild or a repeated release of one file name, so only the fixes' own tests are known to reach those cases. In runs 9 and 10, no check confirmed that c1 served again before the next kill.
