@@ -184,7 +184,7 @@ a zone with a mass takeover, a writer that wakes after a 20 s pause, and one slo
 | [history-checker](history-checker.md) | 2027-01-06 | Opens sorted by epoch determine a log, so real histories are checked without a search | Holds |
 | [old-state-faults](old-state-faults.md) | 2027-01-08 | The fault runner injects rollbacks, read errors and missing files, which exposed the losses of 0.1.0 | Holds |
 | [multi-machine-faults](multi-machine-faults.md) | 2027-01-06 | Twelve fault runs on separate machines with real power loss, and the faults that they found | Holds |
-| [promise-check-0.3](promise-check-0.3.md) | 2027-01-08 | Six fault runs on separate machines and eighteen upgrades showed no violation. The checks found a lease that let a fenced writer commit, and an audit log without fsync | Holds |
+| [promise-check-0.3](promise-check-0.3.md) | 2027-01-08 | Five independent checks, with fault runs on separate machines and upgrades, showed no violation in a history. The checks found a lease that let a fenced writer commit, and an audit log without fsync | Holds |
 | [simulator-bugs](simulator-bugs.md) | 2027-01-06 | The bugs that the simulator found before version 0.3 | Holds |
 | [simulator-bugs-0.3](simulator-bugs-0.3.md) | 2027-01-08 | The bugs that it found in version 0.3 | Holds |
 | [simulator-fault-coverage](simulator-fault-coverage.md) | 2027-01-08 | 250,000 seeds had missed real losses because of missing faults and exemptions. It lists what is simulated | Partly superseded by [outage-sequences](outage-sequences.md) |
