@@ -1,0 +1,267 @@
+package io.puffinwal.simulation.server;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.puffinwal.client.LogWriter;
+import io.puffinwal.client.PuffinClient;
+import io.puffinwal.protocol.QuorumLogId;
+import io.puffinwal.protocol.cluster.NodeInfo;
+import io.puffinwal.protocol.message.Read;
+import io.puffinwal.protocol.message.Records;
+import io.puffinwal.protocol.message.TrafficClass;
+import io.puffinwal.protocol.message.TrustDisks;
+import io.puffinwal.runtime.rpc.ChannelListener;
+import io.puffinwal.runtime.rpc.NodePool;
+import io.puffinwal.server.access.AccessPolicy;
+import io.puffinwal.server.lifecycle.MetadataRebuild;
+import io.puffinwal.server.lifecycle.RebuildPlan;
+import io.puffinwal.server.metadata.MetadataStore;
+import io.puffinwal.server.metadata.NodeRestartException;
+import io.puffinwal.server.replica.NodeMetrics;
+import io.puffinwal.simulation.runtime.SimulatedProcess;
+import io.puffinwal.storage.disk.MemoryDisk;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Function;
+import java.util.stream.LongStream;
+
+/** A scripted cluster with a few logs, and an operator who rebuilds its metadata. */
+abstract class RebuildFixture {
+  static final List<String> FIRST_NODES = List.of("a0", "b0", "c0");
+  static final List<String> LOG_NAMES = List.of("log-0", "log-1", "log-2", "log-3");
+  static final Duration TIMEOUT = Duration.ofMinutes(2);
+  static final Duration SETTLING_DURATION = Duration.ofSeconds(5);
+
+  final List<String> expectedRecords = new ArrayList<>();
+  final List<String> stoppedNodeIds = new ArrayList<>();
+  boolean acceptsFork;
+  ScriptedCluster cluster;
+  List<String> nodeIds;
+  List<String> operatorEndpoints;
+
+  static LongStream generateSeeds() {
+    return LongStream.range(0, Long.getLong("seedCount", 10));
+  }
+
+  void startCluster(long seed, int nodesPerZone) {
+    cluster =
+        ScriptedCluster.startWithoutOracle(
+            seed, AccessPolicy.ALLOW_ALL, NodeMetrics.NONE, nodesPerZone);
+    cluster.setFatalErrorHandler(
+        (nodeId, cause) -> {
+          assertThat(cause).isInstanceOf(NodeRestartException.class);
+          stoppedNodeIds.add(nodeId);
+        });
+    nodeIds = List.copyOf(cluster.getState().nodes().keySet());
+    operatorEndpoints = new ArrayList<>(cluster.listEndpoints());
+    appendToAllLogs();
+    cluster.runFor(SETTLING_DURATION);
+  }
+
+  /**
+   * Leaves b1 as the only holder of a record and of its own registration. Returns an earlier
+   * backup.
+   */
+  Map<String, MetadataStore.VersionedValue> rollBackAllButAddedNode() {
+    startCluster(1, 1);
+    killNodes(List.of("c0"));
+    cluster.runFor(SETTLING_DURATION);
+    killNodes(List.of("b0"));
+    MemoryDisk.Snapshot diskSnapshot = cluster.getNode("a0").getDisk().createSnapshot();
+    var backup = cluster.metadata.copyValues();
+    var addedNode = cluster.machines.addNode(1);
+    cluster.runFor(SETTLING_DURATION);
+    for (int partition = 0; partition < ScriptedCluster.PARTITION_COUNT; partition++) {
+      cluster.machines.moveVoter(partition, addedNode);
+    }
+    nodeIds = List.of("a0", "b0", "b1", "c0");
+    declareGone("b0", "a0");
+    cluster.waitUntil(
+        () ->
+            cluster.getState().partitions().stream()
+                .map(membership -> membership.members().get(1))
+                .allMatch(member -> member.nodeId().equals("b1")),
+        TIMEOUT);
+    appendToAllLogs();
+    cluster.runFor(SETTLING_DURATION);
+    killNodes(nodeIds);
+    cluster.getNode("a0").getDisk().restoreSnapshot(diskSnapshot);
+    return backup;
+  }
+
+  /** Leaves c0 in one history, and a0 and b0 in another, whose records are expected. */
+  void commitInTwoHistories(Runnable finishFirstHistory) {
+    startCluster(1, 1);
+    killNodes(List.of("c0"));
+    cluster.runFor(SETTLING_DURATION);
+    killNodes(nodeIds);
+    var backup = cluster.metadata.copyValues();
+    MemoryDisk.Snapshot snapshotOfA = cluster.getNode("a0").getDisk().createSnapshot();
+    MemoryDisk.Snapshot snapshotOfB = cluster.getNode("b0").getDisk().createSnapshot();
+    startNodes(nodeIds);
+    appendToAllLogs("first-history");
+    cluster.runFor(SETTLING_DURATION);
+    finishFirstHistory.run();
+    killNodes(nodeIds);
+    cluster.getNode("a0").getDisk().restoreSnapshot(snapshotOfA);
+    cluster.getNode("b0").getDisk().restoreSnapshot(snapshotOfB);
+    cluster.machines.replaceMetadata(backup);
+    startNodes(List.of("a0", "b0"));
+    expectedRecords.removeLast();
+    appendToAllLogs();
+    startNodes(nodeIds);
+    startNodes(nodeIds);
+  }
+
+  List<String> readPayloads(String nodeId, QuorumLogId id) {
+    SimulatedProcess process = cluster.createProcess("operator");
+    var nodes =
+        new NodePool(
+            process, cluster.createNetwork(process), cluster.getState(), new ChannelListener() {});
+    var payloads = new CompletableFuture<List<byte[]>>();
+    nodes
+        .getChannel(nodeId, TrafficClass.BULK)
+        .request(
+            new Read(id, 0, 1, 1 << 10),
+            TIMEOUT,
+            response -> payloads.complete(((Records) response).records().copyPayloads()));
+    return waitForResult(payloads).stream()
+        .map(payload -> new String(payload, 0, payload.length - id.getTimestampBytes(), UTF_8))
+        .toList();
+  }
+
+  MetadataRebuild previewRebuildOfErasedStore() {
+    startCluster(1, 2);
+    cluster.machines.replaceMetadata(Map.of());
+    return prepareRebuild(false, Duration.ZERO);
+  }
+
+  /** R21: no node joins without the knowledge of a whole zone of the commit set, except so. */
+  void declareGone(String missingId, String trustedId) {
+    trustDisks(new TrustDisks(List.of(trustedId), List.of(missingId), List.of(), false));
+  }
+
+  void trustDisks(TrustDisks request) {
+    cluster.machines.getOperator().createAdminClient().trustDisks(request, _ -> {}, _ -> {});
+    cluster.runFor(SETTLING_DURATION);
+  }
+
+  void killNodes(List<String> killedIds) {
+    killedIds.forEach(cluster::killNode);
+  }
+
+  void startNodes(List<String> startedIds) {
+    for (String nodeId : startedIds) {
+      if (!cluster.getNode(nodeId).isUp()) {
+        cluster.startNode(nodeId);
+      }
+    }
+    cluster.runFor(SETTLING_DURATION);
+  }
+
+  void setMode(List<String> changedIds, NodeInfo.Mode mode) {
+    for (String nodeId : changedIds) {
+      cluster.changeState(state -> state.withNode(state.getNode(nodeId).withMode(mode)));
+    }
+  }
+
+  void drainNodes(List<String> drainedIds) {
+    setMode(drainedIds, NodeInfo.Mode.DRAINING);
+    cluster.waitUntil(
+        () ->
+            ScriptedCluster.streamMembers(cluster.getState())
+                .allMatch(member -> member.isVoter() && !drainedIds.contains(member.nodeId())),
+        TIMEOUT);
+    cluster.runFor(SETTLING_DURATION);
+  }
+
+  /** Throws {@link CompletionException} if the rebuild is refused. */
+  RebuildPlan rebuildMetadata(boolean acceptsUnreachable) {
+    return rebuildMetadata(acceptsUnreachable, Duration.ZERO);
+  }
+
+  RebuildPlan rebuildMetadata(boolean acceptsUnreachable, Duration clockOffset) {
+    return applyRebuild(prepareRebuild(acceptsUnreachable, clockOffset));
+  }
+
+  MetadataRebuild prepareRebuild(boolean acceptsUnreachable, Duration clockOffset) {
+    SimulatedProcess loop = cluster.createProcess("operator");
+    loop.stepClock(clockOffset.toNanos());
+    return waitForResult(
+        MetadataRebuild.prepare(
+            loop,
+            cluster.createNetwork(loop),
+            cluster.metadata.createClient(loop),
+            operatorEndpoints,
+            acceptsUnreachable));
+  }
+
+  RebuildPlan confirmPreview(MetadataRebuild preview) {
+    return applyRebuild(waitForResult(preview.refreshPlan()));
+  }
+
+  RebuildPlan applyRebuild(MetadataRebuild rebuild) {
+    waitForResult(rebuild.apply(acceptsFork));
+    return rebuild.getPlan();
+  }
+
+  void assertWaitsForRebuild(String nodeId) {
+    assertThat(new RawClient(cluster.getNode(nodeId), "client").getLastResponse())
+        .asString()
+        .contains("metadata store is older", "puffin cluster rebuild-metadata");
+  }
+
+  void appendToAllLogs() {
+    appendToAllLogs("record-" + expectedRecords.size());
+  }
+
+  void appendToAllLogs(String payload) {
+    for (String name : LOG_NAMES) {
+      Function<LogWriter, CompletableFuture<Long>> append =
+          writer -> writer.appendRecord(payload.getBytes(UTF_8));
+      long sequence = runClient(client -> client.openWriter(name).thenCompose(append));
+      assertThat(sequence).as(name).isEqualTo(expectedRecords.size());
+    }
+    expectedRecords.add(payload);
+  }
+
+  void assertAllRecordsSurvive() {
+    cluster.waitUntilReady();
+    appendToAllLogs();
+    for (String name : LOG_NAMES) {
+      List<String> payloads = new ArrayList<>();
+      while (payloads.size() < expectedRecords.size()) {
+        var records =
+            runClient(
+                client ->
+                    client
+                        .openReader(name)
+                        .readRecords(payloads.size(), expectedRecords.size(), 1 << 20));
+        assertThat(records).as(name).isNotEmpty();
+        records.forEach(record -> payloads.add(new String(record.payload(), UTF_8)));
+      }
+      assertThat(payloads).as(name).isEqualTo(expectedRecords);
+    }
+  }
+
+  <T> T runClient(Function<PuffinClient, CompletableFuture<T>> operation) {
+    SimulatedProcess loop = cluster.createProcess("operator");
+    T result =
+        waitForResult(
+            operation.apply(
+                PuffinClient.createBuilder(String.join(",", cluster.listEndpoints()))
+                    .build(loop, cluster.createNetwork(loop))));
+    loop.pause();
+    return result;
+  }
+
+  <T> T waitForResult(CompletableFuture<T> future) {
+    cluster.waitUntil(future::isDone, TIMEOUT);
+    return future.join();
+  }
+}
