@@ -63,7 +63,7 @@ class RollingUpgradeIT extends CommandClusterFixture {
     isAppending.set(false);
     long oldRecordCount = appendCount.get();
     Process newRecorder = startRecorder("1h");
-    runner.waitForOutput("cluster raise-level --yes", "The feature level is 4");
+    runner.waitForOutput("cluster raise-level --yes", "The feature level is 5");
     assertThat(startRecorder("5s").waitFor()).isZero();
     newRecorder.destroyForcibly().waitFor();
 
@@ -104,7 +104,7 @@ class RollingUpgradeIT extends CommandClusterFixture {
     openCluster().getNodes().getFirst().process().kill();
     runner.setPreferredClasses(oldRelease);
     assertThat(runner.runCommand("node start --config cluster/a1.yaml").assertExitCode(1).stderr())
-        .contains("Data directory", "is at feature level 4");
+        .contains("Data directory", "is at feature level 5");
     assertThat(runner.runCommand("log list --timeout 3s").assertExitCode(1).stderr())
         .contains("clientVersions=3-3 nodeVersion=4");
     runner.setPreferredClasses(newRelease);

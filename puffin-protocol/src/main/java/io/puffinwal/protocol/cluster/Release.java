@@ -17,7 +17,10 @@ public record Release(String version, int maxFeatureLevel) {
   /** From this level on, records have timestamps, and epochs have an opening time and principal. */
   public static final int TIMESTAMP_FEATURE_LEVEL = 4;
 
-  public static final Release CURRENT = new Release("0.3.0", TIMESTAMP_FEATURE_LEVEL);
+  /** From this level on, nodes and clients use the formats that release 0.3.0 cannot read. */
+  public static final int RELEASE_031_FEATURE_LEVEL = 5;
+
+  public static final Release CURRENT = new Release("0.3.1", RELEASE_031_FEATURE_LEVEL);
 
   /** The release of a node that has not started since it was registered or migrated. */
   public static final Release UNKNOWN = new Release("unknown", 0);
