@@ -10,6 +10,7 @@ package io.puffinwal.storage;
  * @param syncNanos their total duration at the device, without event loop delays
  * @param pendingSyncNanos the age of the group commit that the device is working on, or 0
  * @param damagedRecordCount records found damaged or unreadable since the start
+ * @param isWritingNodeMetadata true while a value of the node metadata is not durable
  */
 public record StoreStatistics(
     long capacityBytes,
@@ -19,4 +20,5 @@ public record StoreStatistics(
     long syncCount,
     long syncNanos,
     long pendingSyncNanos,
-    long damagedRecordCount) {}
+    long damagedRecordCount,
+    boolean isWritingNodeMetadata) {}

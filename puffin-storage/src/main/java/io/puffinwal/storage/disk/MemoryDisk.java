@@ -70,6 +70,7 @@ public final class MemoryDisk {
   private long minLatencyNanos = 50_000;
   private long maxLatencyNanos = 500_000;
   private long volumeBytes = 1L << 50;
+  private @Nullable List<Runnable> stalledCompletions;
   private boolean isNextWriteFailing;
   private int failingReadCount;
   private int failingRenameCount;
@@ -93,6 +94,21 @@ public final class MemoryDisk {
   public void setLatency(Duration minimum, Duration maximum) {
     minLatencyNanos = minimum.toNanos();
     maxLatencyNanos = maximum.toNanos();
+  }
+
+  /** Completes no asynchronous operation until {@link #resumeOperations}. */
+  public void stallOperations() {
+    if (stalledCompletions == null) {
+      stalledCompletions = new ArrayList<>();
+    }
+  }
+
+  public void resumeOperations() {
+    List<Runnable> completions = stalledCompletions;
+    stalledCompletions = null;
+    if (completions != null) {
+      completions.forEach(Runnable::run);
+    }
   }
 
   /** Limits the files' total size, as other programs' files do. Existing files are unaffected. */
@@ -564,6 +580,10 @@ public final class MemoryDisk {
     }
 
     private void finishOperation(Operation operation, Completion completion) {
+      if (stalledCompletions != null) {
+        stalledCompletions.add(() -> loop.execute(() -> finishOperation(operation, completion)));
+        return;
+      }
       if (!pendingOperations.remove(operation)) {
         return;
       }

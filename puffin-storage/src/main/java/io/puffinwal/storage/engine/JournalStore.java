@@ -357,7 +357,8 @@ public final class JournalStore implements LogStore, AutoCloseable {
         timings.writeCount(),
         timings.totalNanos(),
         timings.pendingNanos(),
-        damage.getDamagedRecordCount());
+        damage.getDamagedRecordCount(),
+        recovery.nodeMetadata().isWriting());
   }
 
   /**

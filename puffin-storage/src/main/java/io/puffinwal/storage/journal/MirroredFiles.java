@@ -109,6 +109,10 @@ final class MirroredFiles<T> {
     startPendingWrite(latch);
   }
 
+  boolean isWriting() {
+    return isWriting;
+  }
+
   private void startPendingWrite(FailureLatch latch) {
     if (isWriting || pendingCallbacks.isEmpty() || latch.isStopped()) {
       return;

@@ -91,6 +91,10 @@ public final class NodeMetadataFiles {
     value = newValue.clone();
   }
 
+  public boolean isWriting() {
+    return files.isWriting();
+  }
+
   /** Returns the size of each copy in a directory whose data files have {@code fileBytes}. */
   public static int getReservedBytes(int fileBytes) {
     return Math.min(fileBytes, MAX_RESERVED_BYTES);
