@@ -1,10 +1,7 @@
 package io.puffinwal.server.join;
 
-import io.puffinwal.protocol.Limits;
 import io.puffinwal.protocol.LogName;
 import io.puffinwal.protocol.QuorumLogId;
-import io.puffinwal.protocol.RangeCollector;
-import io.puffinwal.protocol.RecordBatch;
 import io.puffinwal.protocol.ReplicaState;
 import io.puffinwal.protocol.cluster.CommitSet;
 import io.puffinwal.protocol.cluster.CommitTracker;
@@ -12,8 +9,6 @@ import io.puffinwal.protocol.cluster.Member;
 import io.puffinwal.protocol.cluster.Membership;
 import io.puffinwal.protocol.message.JoinRead;
 import io.puffinwal.protocol.message.Message;
-import io.puffinwal.protocol.message.Read;
-import io.puffinwal.protocol.message.Records;
 import io.puffinwal.protocol.message.ReplicaPage;
 import io.puffinwal.protocol.message.Result;
 import io.puffinwal.protocol.message.TrafficClass;
@@ -24,13 +19,11 @@ import io.puffinwal.server.replica.NodeContext;
 import io.puffinwal.server.replica.Partition;
 import io.puffinwal.server.replica.ReplicaRules;
 import io.puffinwal.server.replica.ReplicaTable;
-import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -169,66 +162,6 @@ final class JoinSource {
     this.lastName = lastName;
     requestPage(
         afterName == null ? List.of() : List.of(new QuorumLogId(afterName, partitionIndex, 0, 0)));
-  }
-
-  /**
-   * Collects the uncommitted records [startIndex, endIndex) of {@code id}, each from any of {@code
-   * sources}. An index of a segment never has two different records, whatever a source's position.
-   */
-  static void readTail(
-      List<JoinSource> sources,
-      QuorumLogId id,
-      long startIndex,
-      long endIndex,
-      Consumer<RangeCollector.Outcome> callback) {
-    ArrayDeque<JoinSource> rotation = new ArrayDeque<>(sources);
-    RangeCollector.collectRange(
-        (start, end, onRecords) ->
-            readFromAny(
-                rotation,
-                rotation.size(),
-                new Read(id, start, end, Limits.MAX_TAIL_BYTES),
-                onRecords),
-        startIndex,
-        endIndex,
-        callback);
-  }
-
-  /** A source that fails moves to the end of {@code rotation}, so that later reads ask it last. */
-  private static void readFromAny(
-      ArrayDeque<JoinSource> rotation,
-      int remainingCount,
-      Read read,
-      Consumer<RecordBatch> callback) {
-    if (remainingCount == 0) {
-      callback.accept(RecordBatch.createEmpty(read.startIndexInclusive()));
-      return;
-    }
-    rotation
-        .getFirst()
-        .readRecords(
-            read,
-            records -> {
-              if (records.count() > 0 && records.firstIndex() == read.startIndexInclusive()) {
-                callback.accept(records);
-              } else {
-                rotation.add(rotation.removeFirst());
-                readFromAny(rotation, remainingCount - 1, read, callback);
-              }
-            });
-  }
-
-  /** Reads a prefix of a range; an empty batch if the source cannot supply it. */
-  private void readRecords(Read read, Consumer<RecordBatch> callback) {
-    getChannel()
-        .request(
-            read,
-            NodePool.PEER_REQUEST_TIMEOUT,
-            response ->
-                callback.accept(
-                    response instanceof Records records && records.records().isIntact(read.id())
-                        ? records.records()
-                        : RecordBatch.createEmpty(read.startIndexInclusive())));
   }
 
   private void requestPage(List<QuorumLogId> after) {

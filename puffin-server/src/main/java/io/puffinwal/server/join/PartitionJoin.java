@@ -9,6 +9,7 @@ import io.puffinwal.protocol.cluster.CommitSet;
 import io.puffinwal.protocol.cluster.Member;
 import io.puffinwal.protocol.cluster.Membership;
 import io.puffinwal.protocol.message.RecordJoins;
+import io.puffinwal.protocol.message.TrafficClass;
 import io.puffinwal.runtime.RequestScope;
 import io.puffinwal.runtime.SchedulingGroup;
 import io.puffinwal.server.replica.DeletedLogTable;
@@ -16,6 +17,7 @@ import io.puffinwal.server.replica.NodeContext;
 import io.puffinwal.server.replica.Partition;
 import io.puffinwal.server.replica.Replica;
 import io.puffinwal.server.replica.ReplicaTable;
+import io.puffinwal.server.replica.TailReader;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;
@@ -182,6 +184,7 @@ final class PartitionJoin {
   private final class Merge {
     private final List<JoinSource> completeSources;
     private final ListIterator<JoinSource> remainingSources;
+    private final RequestScope tailScope = scope.openChild(() -> {});
     private Iterator<QuorumLogId> remainingIds = Collections.emptyIterator();
     private List<DeletedLogTable.Page> untrustedPages = List.of();
     private int fetchCount;
@@ -354,29 +357,35 @@ final class PartitionJoin {
                   !donors.contains(source)
                       && getSourceState(source, id).position().end() > startIndex)
           .forEach(holders::add);
-      JoinSource.readTail(
-          holders,
-          id,
-          startIndex,
-          position.end(),
-          outcome -> {
-            if (merge != this) {
-              return;
-            }
-            if (outcome == RangeCollector.Incomplete.UNAVAILABLE) {
-              handleUnavailableTail(id, donors);
-              return;
-            }
-            fetchCount--;
-            if (outcome instanceof RangeCollector.Complete complete) {
-              mergeLog(id, complete.records());
-            } else {
-              // Only a writer that violates the protocol leaves a tail too large to collect.
-              // Backfill copies it, so that it blocks no other log's join.
-              storeState(id, computeMergedState(id), NO_RECORDS);
-            }
-            scheduleMerges();
-          });
+      context
+          .tails()
+          .readTail(
+              new TailReader.Request(
+                  id,
+                  () -> startIndex,
+                  position.end(),
+                  holders.stream().map(holder -> holder.getEntry().nodeId()).toList(),
+                  TrafficClass.CONTROL,
+                  /* skipsUnresponsiveSources= */ false),
+              tailScope,
+              outcome -> {
+                if (merge != this) {
+                  return;
+                }
+                if (outcome == RangeCollector.Incomplete.UNAVAILABLE) {
+                  handleUnavailableTail(id, donors);
+                  return;
+                }
+                fetchCount--;
+                if (outcome instanceof RangeCollector.Complete complete) {
+                  mergeLog(id, complete.records());
+                } else {
+                  // Only a writer that violates the protocol leaves a tail too large to collect.
+                  // Backfill copies it, so that it blocks no other log's join.
+                  storeState(id, computeMergedState(id), NO_RECORDS);
+                }
+                scheduleMerges();
+              });
     }
 
     /**
@@ -402,6 +411,7 @@ final class PartitionJoin {
       } else {
         // Sources that answer after this merge has started may make the next one sufficient.
         merge = null;
+        tailScope.close();
         evaluateSources();
       }
     }

@@ -31,6 +31,7 @@ import io.puffinwal.server.replica.LoadService;
 import io.puffinwal.server.replica.NodeContext;
 import io.puffinwal.server.replica.ReplicaService;
 import io.puffinwal.server.replica.ReplicaTable;
+import io.puffinwal.server.replica.TailReader;
 import io.puffinwal.server.report.NodeCheckHandler;
 import io.puffinwal.server.session.Dispatcher;
 import io.puffinwal.server.session.SessionAudit;
@@ -231,7 +232,15 @@ public final class StorageNode {
           peers.updateState(state);
         });
     NodeContext context =
-        new NodeContext(loop, store, table, durability, cluster, peers, environment.metrics());
+        new NodeContext(
+            loop,
+            store,
+            table,
+            durability,
+            cluster,
+            peers,
+            new TailReader(loop, peers, durability, sessionLimits.bufferBytes()),
+            environment.metrics());
     Dispatcher dispatcher = new Dispatcher(environment.metrics()::recordFailure);
     SessionBudget budget = new SessionBudget(loop, sessionLimits);
     SessionManager sessions =

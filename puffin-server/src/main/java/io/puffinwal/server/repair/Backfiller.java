@@ -43,6 +43,7 @@ final class Backfiller {
   private final RepairSettings settings;
   private final List<PartitionSynchronizer> synchronizers;
   private final RepairWriter writer;
+  private final AsyncSemaphore memory;
   private final AsyncSemaphore.Requester window;
   private final RequestScope scope = new RequestScope();
 
@@ -71,8 +72,10 @@ final class Backfiller {
     writer =
         new RepairWriter(
             context.loop(), settings.bytesPerSecond(), context.durability()::runWhenDurable);
-    // One scheduling group gets half of a semaphore's capacity.
-    window = new AsyncSemaphore(context.loop(), 2L * Read.WINDOW_BYTES).createRequester();
+    // One scheduling group gets half of a semaphore's capacity. The other half is for responses
+    // that exceed their estimates.
+    memory = new AsyncSemaphore(context.loop(), 2L * Read.WINDOW_BYTES);
+    window = memory.createRequester();
   }
 
   long getRepairedBytes() {
@@ -189,6 +192,9 @@ final class Backfiller {
     /** The records that the last read added, or 0. */
     private long copiedCount;
 
+    /** The size of the last response if it was dropped for lack of memory, or 0. */
+    private long droppedBytes;
+
     ReplicaCopy(Replica replica, long startIndex, long limitIndex) {
       this.replica = replica;
       this.startIndex = startIndex;
@@ -200,7 +206,8 @@ final class Backfiller {
       long recordCount =
           Math.min(
               replica.getMissingRecordCount(), RepairWriter.MIN_WINDOW_BYTES / meanRecordBytes);
-      return Read.OVERHEAD_BYTES + Math.max(1, recordCount) * meanRecordBytes;
+      return Read.OVERHEAD_BYTES
+          + Math.max(droppedBytes, Math.max(1, recordCount) * meanRecordBytes);
     }
 
     void readNextRange(Permit permit) {
@@ -257,6 +264,16 @@ final class Backfiller {
         return;
       }
       meanRecordBytes += (records.getSizeBytes() / records.count() - meanRecordBytes) / 8;
+      permit.release();
+      int weight = Read.OVERHEAD_BYTES + records.getSizeBytes();
+      if (memory.getUsedWeight() + weight > memory.getCapacity()) {
+        droppedBytes = records.getSizeBytes();
+        waitingCopies.add(this);
+        startReads();
+        return;
+      }
+      droppedBytes = 0;
+      Permit retained = memory.forcePermit(SchedulingGroup.MAINTENANCE, weight);
       records.data().retain();
       context
           .loop()
@@ -266,7 +283,7 @@ final class Backfiller {
                   writer.submitWrite(
                       records.getSizeBytes(),
                       () -> {
-                        finishRead(permit, isIntact ? () -> storeRecords(records) : () -> {});
+                        finishRead(retained, isIntact ? () -> storeRecords(records) : () -> {});
                         records.data().release();
                       }));
     }

@@ -16,6 +16,7 @@ public record NodeContext(
     DurabilityQueue durability,
     ClusterStateStore cluster,
     NodePool peers,
+    TailReader tails,
     NodeMetrics metrics) {
 
   /** Asks a peer about its protocol state. {@code callback} receives the response or a failure. */
