@@ -8,6 +8,7 @@ import io.puffinwal.runtime.SchedulingGroup;
 import java.util.List;
 import java.util.UUID;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 
 /**
  * The durable state and records of one node. Used only on the node's event loop, where all
@@ -120,6 +121,20 @@ public interface LogStore {
   /** Returns the cost of {@link #readRecords} with these arguments. Reads no disk. */
   ReadCost estimateRead(
       StoredLog log, long startIndexInclusive, long endIndexExclusive, int maxBytes);
+
+  /**
+   * Measures the encoded size, with record headers, of the stored records in [startIndexInclusive,
+   * endIndexExclusive). Records that are missing, that the measurement finds damaged or unreadable,
+   * or that are discarded meanwhile may be left out. Callers bound the outstanding measurements.
+   *
+   * @param callback runs exactly once, never during this call, unless the store stops first
+   */
+  void measureRecords(
+      StoredLog log,
+      long startIndexInclusive,
+      long endIndexExclusive,
+      MeasurementPrecision precision,
+      LongConsumer callback);
 
   /** Returns the journal offset after the last write. It grows by about the bytes written. */
   long getWriteOffset();

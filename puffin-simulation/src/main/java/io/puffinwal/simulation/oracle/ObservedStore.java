@@ -10,6 +10,7 @@ import io.puffinwal.server.replica.DeletedLogPage;
 import io.puffinwal.storage.DiskMark;
 import io.puffinwal.storage.LiveLogs;
 import io.puffinwal.storage.LogStore;
+import io.puffinwal.storage.MeasurementPrecision;
 import io.puffinwal.storage.ReadCost;
 import io.puffinwal.storage.StoreStatistics;
 import io.puffinwal.storage.StoredLog;
@@ -17,6 +18,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 
 /** Forwards every call to the production store, and reports its changes to a history. */
 final class ObservedStore implements LogStore {
@@ -139,6 +141,16 @@ final class ObservedStore implements LogStore {
     history.countRead();
     store.readRecords(
         log, startIndexInclusive, endIndexExclusive, maxBytes, group, scope, callback);
+  }
+
+  @Override
+  public void measureRecords(
+      StoredLog log,
+      long startIndexInclusive,
+      long endIndexExclusive,
+      MeasurementPrecision precision,
+      LongConsumer callback) {
+    store.measureRecords(log, startIndexInclusive, endIndexExclusive, precision, callback);
   }
 
   @Override

@@ -9,6 +9,7 @@ import io.puffinwal.runtime.SchedulingGroup;
 import io.puffinwal.storage.DiskMark;
 import io.puffinwal.storage.LiveLogs;
 import io.puffinwal.storage.LogStore;
+import io.puffinwal.storage.MeasurementPrecision;
 import io.puffinwal.storage.ReadCost;
 import io.puffinwal.storage.StoreSettings;
 import io.puffinwal.storage.StoreStatistics;
@@ -31,6 +32,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -58,6 +60,7 @@ public final class JournalStore implements LogStore, AutoCloseable {
   private final ReadBatcher uncachedReads;
   private final DamageTracker damage;
   private final ReadRetrier retrier;
+  private final RangeMeasurer measurer;
   private final FileMonitor fileMonitor;
   private @Nullable Listener listener;
   private boolean isWritable;
@@ -93,6 +96,7 @@ public final class JournalStore implements LogStore, AutoCloseable {
     uncachedReads =
         new ReadBatcher(context, context.reader().withoutCache(), SchedulingGroup.MAINTENANCE);
     retrier = new ReadRetrier(context, uncachedReads);
+    measurer = new RangeMeasurer(context);
     fileMonitor = new FileMonitor(context, disk, uncachedReads, recovery, this::rewriteState);
     maintenance = new Maintenance(context, recovery.manifestFiles(), policy, fileMonitor);
   }
@@ -290,6 +294,17 @@ public final class JournalStore implements LogStore, AutoCloseable {
                 maxBytes,
                 scope,
                 (records, _) -> callback.accept(records)));
+  }
+
+  @Override
+  public void measureRecords(
+      StoredLog log,
+      long startIndexInclusive,
+      long endIndexExclusive,
+      MeasurementPrecision precision,
+      LongConsumer callback) {
+    measurer.measureRecords(
+        (IndexedLog) log, startIndexInclusive, endIndexExclusive, precision, callback);
   }
 
   @Override

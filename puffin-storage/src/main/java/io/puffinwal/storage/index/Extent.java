@@ -42,6 +42,12 @@ public record Extent(
     return level > 0;
   }
 
+  /** Returns true if this is a chunk whose length is its records' size, up to rounding. */
+  public boolean isWholeChunk() {
+    return (level | detail) == 0
+        && Long.compareUnsigned(getRecordBytes() - length, getRecordCount()) < 0;
+  }
+
   public long getRecordCount() {
     return endIndex - firstIndex;
   }
