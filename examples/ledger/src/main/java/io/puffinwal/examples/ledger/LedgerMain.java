@@ -108,13 +108,13 @@ public final class LedgerMain {
     String shard = words.size() > 1 ? words.get(1) : "";
     return switch (verb) {
       case "pay" ->
-          getOwner(shard)
-              .submitPayment(
-                  new Payment(
-                      Integer.parseInt(words.get(2)),
-                      Long.parseLong(words.get(3)),
-                      Integer.parseInt(words.get(4)),
-                      Long.parseLong(words.get(5))));
+          submitPayment(
+              shard,
+              new Payment(
+                  Integer.parseInt(words.get(2)),
+                  Long.parseLong(words.get(3)),
+                  Integer.parseInt(words.get(4)),
+                  Long.parseLong(words.get(5))));
       case "balance" -> getOwner(shard).readBalanceCents(Integer.parseInt(words.get(2)));
       case "own" -> queueAnswer(ownShard(shard));
       case "release" -> queueAnswer(releaseShard(shard));
@@ -129,6 +129,12 @@ public final class LedgerMain {
       }
       default -> throw new IllegalArgumentException("Expected: " + REQUEST_SYNTAX);
     };
+  }
+
+  /** After a release, the payment may be valid or committed at the successor. */
+  private CompletableFuture<?> submitPayment(String shard, Payment payment) {
+    ShardOwner owner = ownerByShard.get(shard);
+    return owner == null ? queueAnswer(PaymentOutcome.ABSENT) : owner.submitPayment(payment);
   }
 
   /** Completes after the callbacks that are already queued, which print earlier answers. */

@@ -7,5 +7,7 @@ enum PaymentOutcome {
   /** The payment is committed, and the payer's balance was insufficient. */
   DECLINED,
   /** This submission never takes effect. Submit the payment to the shard's current owner. */
-  ABSENT
+  ABSENT,
+  /** The payment may be committed. Submit it unchanged to the shard's current owner. */
+  UNKNOWN
 }

@@ -14,6 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -66,31 +67,58 @@ final class ShardOwner {
   }
 
   /**
-   * Submits a payment. The future stays pending until the outcome is final. It fails if the number
-   * belongs to a different payment, or to one whose receipt has expired.
-   *
-   * @throws IllegalArgumentException if an earlier payment of the payer is missing
+   * Submits a payment. The future stays pending until the outcome is final. It fails if an earlier
+   * payment of the payer is missing, or if the number belongs to a different payment or to one
+   * whose receipt has expired.
    */
   CompletableFuture<PaymentOutcome> submitPayment(Payment payment) {
     if (state.containsPayment(payment)) {
       return answerRetry(payment);
     }
-    PaymentOutcome outcome = state.applyPayment(payment);
+    PaymentOutcome outcome;
+    try {
+      outcome = state.applyPayment(payment);
+    } catch (IllegalArgumentException outOfOrder) {
+      return refusePayment(outOfOrder);
+    }
     lastAppendCommitted = resolveOutcome(appendRecord(ShardState.encodePayment(payment)));
     if (++paymentsSinceSnapshot >= PAYMENTS_PER_SNAPSHOT) {
       writeSnapshot();
     }
-    return lastAppendCommitted.thenApply(committed -> committed ? outcome : PaymentOutcome.ABSENT);
+    return answerAfterCommit(() -> outcome);
+  }
+
+  /**
+   * The missing payment may be at a successor, so only a verified owner may report {@code cause}.
+   */
+  private CompletableFuture<PaymentOutcome> refusePayment(IllegalArgumentException cause) {
+    return verifyState()
+        .handle(
+            (verified, failure) -> {
+              if (failure == null) {
+                throw cause;
+              }
+              return PaymentOutcome.ABSENT;
+            });
+  }
+
+  /** Uses {@code getOutcome} only if the last append, and therefore every earlier one, commits. */
+  private CompletableFuture<PaymentOutcome> answerAfterCommit(Supplier<PaymentOutcome> getOutcome) {
+    return lastAppendCommitted.handle(
+        (committed, failure) -> {
+          if (failure != null) {
+            LOG.warn("Cannot resolve an append: {}", unwrapFailure(failure).getMessage());
+            return PaymentOutcome.UNKNOWN;
+          }
+          return committed ? getOutcome.get() : PaymentOutcome.ABSENT;
+        });
   }
 
   /** Even an error waits for the commit, because the original payment may turn out absent. */
   private CompletableFuture<PaymentOutcome> answerRetry(Payment payment) {
     Optional<ShardState.Receipt> receipt = state.findReceipt(payment);
-    return lastAppendCommitted.thenApply(
-        committed -> {
-          if (!committed) {
-            return PaymentOutcome.ABSENT;
-          }
+    return answerAfterCommit(
+        () -> {
           if (receipt.isEmpty()) {
             throw new IllegalStateException(
                 "The payment's number is used, and its outcome has expired: " + payment);
@@ -109,21 +137,27 @@ final class ShardOwner {
    */
   CompletableFuture<Long> readBalanceCents(int accountId) {
     long balanceCents = state.getAccount(accountId).balanceCents();
-    return writer
-        .waitForCommit()
-        .thenCompose(committed -> writer.verifyOwnership())
-        .thenApply(verified -> balanceCents);
+    return verifyState().thenApply(verified -> balanceCents);
+  }
+
+  /** Fails unless the current state is committed, and no successor has changed it. */
+  private CompletableFuture<?> verifyState() {
+    return writer.waitForCommit().thenCompose(committed -> writer.verifyOwnership());
   }
 
   /**
    * Hands the shard over gracefully: waits for the outcome of every payment, appends a snapshot so
-   * that the successor replays one record, then closes.
+   * that the successor replays nothing else, then closes.
    */
   void releaseShard() {
     try (writer) {
       if (lastAppendCommitted.join() && paymentsSinceSnapshot > 0) {
-        long sequence = writer.appendRecordBlocking(state.encodeSnapshot(), RELEASE_TIMEOUT);
-        writer.truncateLog(sequence).join();
+        long startSequence = Long.MAX_VALUE;
+        for (byte[] record : state.encodeSnapshot()) {
+          startSequence =
+              Math.min(startSequence, writer.appendRecordBlocking(record, RELEASE_TIMEOUT));
+        }
+        writer.truncateLog(startSequence).join();
       }
     } catch (PuffinException | CompletionException e) {
       LOG.info("Released without a final snapshot: {}", unwrapFailure(e).getMessage());
@@ -133,8 +167,12 @@ final class ShardOwner {
   /** Appends a snapshot and, once it is committed, discards everything before it. */
   private void writeSnapshot() {
     paymentsSinceSnapshot = 0;
+    CompletableFuture<Long> startSequence = CompletableFuture.completedFuture(Long.MAX_VALUE);
+    for (byte[] record : state.encodeSnapshot()) {
+      startSequence = startSequence.thenCombine(appendRecord(record), Math::min);
+    }
     CompletableFuture<?> unused =
-        appendRecord(state.encodeSnapshot())
+        startSequence
             .thenCompose(writer::truncateLog)
             .whenComplete(
                 (result, failure) -> {

@@ -4,8 +4,11 @@ import io.puffinwal.client.LogReader;
 import io.puffinwal.client.LogRecord;
 import io.puffinwal.client.RecordIterator;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
@@ -18,11 +21,13 @@ import java.util.TreeMap;
  * payment record:  'P' payment
  * snapshot record: 'R' receiptCount:int (payment isApplied:byte)* account*
  * snapshot record without receipts: 'S' account*
+ * further accounts of the next snapshot record: 'A' account*
  * payment: payer:int number:long payee:int amountCents:long
  * account: accountId:int balanceCents:long paymentCount:long
  * </pre>
  *
- * <p>A snapshot is one record, which limits a shard to about 100,000 accounts.
+ * <p>Accounts are never removed, so a snapshot changes nothing in a state that has applied every
+ * earlier record. That also holds for one whose last records a takeover has rejected.
  */
 final class ShardState {
   /** The balance of an account before its first payment. */
@@ -31,7 +36,12 @@ final class ShardState {
   private static final byte PAYMENT_TYPE = 'P';
   private static final byte SNAPSHOT_TYPE = 'R';
   private static final byte ACCOUNT_SNAPSHOT_TYPE = 'S';
+  private static final byte SNAPSHOT_PART_TYPE = 'A';
   static final int MAX_RECEIPT_COUNT = 3_000;
+
+  /** With {@link #MAX_RECEIPT_COUNT} receipts, this many accounts fit in a record of 2 MiB. */
+  static final int MAX_ACCOUNTS_PER_RECORD = 100_000;
+
   private static final int PAYMENT_BYTES = 2 * Integer.BYTES + 2 * Long.BYTES;
   private static final int ACCOUNT_BYTES = Integer.BYTES + 2 * Long.BYTES;
 
@@ -77,23 +87,40 @@ final class ShardState {
     return new Payment(buffer.getInt(), buffer.getLong(), buffer.getInt(), buffer.getLong());
   }
 
-  byte[] encodeSnapshot() {
+  /** Returns the records of a snapshot. A replay can start at the first once all are committed. */
+  List<byte[]> encodeSnapshot() {
+    List<byte[]> records = new ArrayList<>();
+    Iterator<Map.Entry<Integer, Account>> entries = accounts.entrySet().iterator();
+    int remainingCount = accounts.size();
+    for (; remainingCount > MAX_ACCOUNTS_PER_RECORD; remainingCount -= MAX_ACCOUNTS_PER_RECORD) {
+      ByteBuffer part = ByteBuffer.allocate(1 + MAX_ACCOUNTS_PER_RECORD * ACCOUNT_BYTES);
+      fillWithAccounts(part.put(SNAPSHOT_PART_TYPE), entries);
+      records.add(part.array());
+    }
     ByteBuffer buffer =
         ByteBuffer.allocate(
                 1
                     + Integer.BYTES
                     + receipts.size() * (PAYMENT_BYTES + 1)
-                    + accounts.size() * ACCOUNT_BYTES)
+                    + remainingCount * ACCOUNT_BYTES)
             .put(SNAPSHOT_TYPE)
             .putInt(receipts.size());
     for (Receipt receipt : receipts.values()) {
       putPayment(buffer, receipt.payment())
           .put((byte) (receipt.outcome() == PaymentOutcome.APPLIED ? 1 : 0));
     }
-    accounts.forEach(
-        (id, account) ->
-            buffer.putInt(id).putLong(account.balanceCents()).putLong(account.paymentCount()));
-    return buffer.array();
+    fillWithAccounts(buffer, entries);
+    records.add(buffer.array());
+    return records;
+  }
+
+  private static void fillWithAccounts(
+      ByteBuffer buffer, Iterator<Map.Entry<Integer, Account>> entries) {
+    while (buffer.hasRemaining()) {
+      Map.Entry<Integer, Account> entry = entries.next();
+      Account account = entry.getValue();
+      buffer.putInt(entry.getKey()).putLong(account.balanceCents()).putLong(account.paymentCount());
+    }
   }
 
   SortedMap<Integer, Account> getAccounts() {
@@ -144,7 +171,10 @@ final class ShardState {
     for (int index = 0; index < receiptCount; index++) {
       addReceipt(readPayment(record), record.get() == 1);
     }
-    accounts.clear();
+    restoreAccounts(record);
+  }
+
+  private void restoreAccounts(ByteBuffer record) {
     while (record.hasRemaining()) {
       accounts.put(record.getInt(), new Account(record.getLong(), record.getLong()));
     }
@@ -161,6 +191,7 @@ final class ShardState {
       case PAYMENT_TYPE -> applyPayment(readPayment(record));
       case SNAPSHOT_TYPE -> restoreSnapshot(record, record.getInt());
       case ACCOUNT_SNAPSHOT_TYPE -> restoreSnapshot(record, 0);
+      case SNAPSHOT_PART_TYPE -> restoreAccounts(record);
       default -> throw new IllegalArgumentException("Not a ledger record: type=" + type);
     }
   }

@@ -1,5 +1,6 @@
 package io.puffinwal.examples.ledger;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
@@ -35,7 +36,7 @@ final class WarehouseFeed {
   private final FileChannel file;
   private final Map<String, Long> lastSequenceByShard = new HashMap<>();
 
-  private WarehouseFeed(FileChannel file) {
+  WarehouseFeed(FileChannel file) {
     this.file = file;
   }
 
@@ -61,14 +62,16 @@ final class WarehouseFeed {
   }
 
   /** Reads each shard's last sequence, and then removes a row that a crash left incomplete. */
-  private void recoverRows() throws IOException {
-    var reader = new BufferedReader(Channels.newReader(file, UTF_8));
+  void recoverRows() throws IOException {
+    // One character per byte, because an incomplete row can end inside a UTF-8 sequence.
+    var reader = new BufferedReader(Channels.newReader(file, ISO_8859_1));
     long fileBytes = file.size();
     long completeBytes = 0;
     for (String row = reader.readLine(); row != null; row = reader.readLine()) {
-      long rowEnd = completeBytes + row.getBytes(UTF_8).length + 1;
+      long rowEnd = completeBytes + row.length() + 1;
       if (rowEnd <= fileBytes) {
-        String[] fields = row.split("\t", -1);
+        String[] fields =
+            UTF_8.newDecoder().decode(ISO_8859_1.encode(row)).toString().split("\t", -1);
         if (fields.length != FIELD_COUNT) {
           throw new IOException("The file has a row of another format: offset=" + completeBytes);
         }
@@ -79,7 +82,7 @@ final class WarehouseFeed {
     file.truncate(completeBytes);
   }
 
-  private void writeRows(List<LogPage> pages) throws IOException {
+  void writeRows(List<LogPage> pages) throws IOException {
     var rows = new StringBuilder();
     for (LogPage page : pages) {
       for (LogRecord record : page.records()) {
