@@ -22,7 +22,9 @@ public interface LogStandby extends AutoCloseable {
 
   /**
    * Returns a future that completes when the handler has processed every record that was
-   * acknowledged before this call. Only the query for the log's end has a timeout.
+   * acknowledged before this call. Only the query for the log's end has a timeout, after which the
+   * standby continues. If the standby is closed or has failed, the future fails after the last call
+   * of the handler.
    */
   CompletableFuture<Void> waitForCatchUp();
 
@@ -42,8 +44,9 @@ public interface LogStandby extends AutoCloseable {
   CompletableFuture<LogWriter> takeOverLog(CompletionStage<?> release);
 
   /**
-   * Stops reading, and fails the pending futures with {@link ClosedException}. Does not wait for a
-   * running call of the handler, and does not affect a writer that has been returned.
+   * Stops reading, and fails the pending futures with {@link ClosedException}. A takeover that has
+   * not started to fence never does. Does not wait for a running call of the handler, and does not
+   * affect a writer that has been returned.
    */
   @Override
   void close();

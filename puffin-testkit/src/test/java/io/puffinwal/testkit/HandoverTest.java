@@ -11,6 +11,7 @@ import io.puffinwal.client.LogStandby;
 import io.puffinwal.client.LogWriter;
 import io.puffinwal.client.OutcomeUnknownException;
 import io.puffinwal.client.PuffinClient;
+import io.puffinwal.client.UnavailableException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -90,6 +91,54 @@ class HandoverTest {
 
     assertThat(takeover.join().getSettledEndSequence()).isEqualTo(2);
     assertThat(records).extracting(LogRecord::sequence).containsExactly(0L, 1L);
+  }
+
+  @Test
+  void failsAHandoverOnlyAfterARunningHandlerCall() {
+    var handlerStart = new CompletableFuture<Boolean>();
+    var handlerEnd = new CompletableFuture<Boolean>();
+    owner.appendRecord(PAYLOAD).join();
+    try (PuffinClient successor =
+        PuffinClient.createBuilder(cluster.getEndpoints())
+            .setOperationTimeout(Duration.ofSeconds(1))
+            .setCallbackExecutor(executor)
+            .build()) {
+      LogStandby standby =
+          successor.openStandby(
+              LOG_NAME,
+              0,
+              _ -> {
+                handlerStart.complete(true);
+                handlerEnd.join();
+              });
+      handlerStart.join();
+      cluster.loseMajority();
+
+      CompletableFuture<Long> nextSequenceAtFailure =
+          successor
+              .handOverLogs(List.of(standby), _ -> new CompletableFuture<>())
+              .getFirst()
+              .handle((_, _) -> standby.getNextSequence());
+      // The handover's query is older, so it has timed out before this one.
+      assertThatThrownBy(successor.openReader(LOG_NAME).getRange()::join)
+          .hasCauseInstanceOf(UnavailableException.class);
+      handlerEnd.complete(true);
+
+      assertThat(nextSequenceAtFailure.join()).isEqualTo(1);
+    }
+  }
+
+  @Test
+  void fencesNobodyAfterACloseDuringTheRelease() {
+    LogStandby standby = client.openStandby(LOG_NAME, 0, records::addAll);
+    var release = new CompletableFuture<Boolean>();
+    CompletableFuture<LogWriter> takeover = standby.takeOverLog(release);
+
+    standby.close();
+    release.complete(true);
+
+    assertThatThrownBy(takeover::join).hasCauseInstanceOf(ClosedException.class);
+    assertThat(owner.appendRecord(PAYLOAD).join()).isZero();
   }
 
   @Test

@@ -56,6 +56,10 @@ public final class SimulatedStandby {
     return trackTakeover(standby.takeOverLog());
   }
 
+  public Operation<SimulatedWriter> takeOverLog(CompletableFuture<?> release) {
+    return trackTakeover(standby.takeOverLog(release));
+  }
+
   private void checkPage(List<LogRecord> page) {
     if (hasResult) {
       client.scheduler.reportViolation(Invariant.SEQUENCE_ORDER, "A page follows the takeover");

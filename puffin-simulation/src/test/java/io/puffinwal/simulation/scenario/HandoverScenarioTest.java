@@ -163,6 +163,39 @@ class HandoverScenarioTest extends Scenario {
     assertThat(check.getFailure()).isInstanceOf(FencedException.class);
   }
 
+  @RepeatedTest(SEED_COUNT)
+  void startsAllTurnsAfterAFailedReleaseWhoseTakeoverCannotSucceed() {
+    List<Operation<SimulatedWriter>> handovers = startHandovers(openLogs());
+    runMillis(500);
+    assertThat(releaseByLog).hasSize(16);
+    Runnable resumeSeals = dropMessages(matchType(MessageType.SEAL));
+
+    releaseByLog.get("shard-0").completeExceptionally(new IllegalStateException("unreachable"));
+    runMillis(500);
+
+    assertThat(releaseByLog).hasSize(LOG_COUNT);
+    resumeSeals.run();
+    releaseByLog.values().forEach(release -> release.complete(true));
+    handovers.forEach(this::waitForValue);
+  }
+
+  @RepeatedTest(1)
+  void opensALogWhileMoreTakeoversThanPermitsWaitForTheirRelease() {
+    List<Operation<SimulatedWriter>> takeovers = new ArrayList<>();
+    for (int index = 0; index < 1_100; index++) {
+      takeovers.add(successor.openStandby(log, 0).takeOverLog(new CompletableFuture<>()));
+    }
+    runMillis(500);
+
+    Operation<SimulatedWriter> open = successor.openWriter(cluster.getOracle().getLog("other"), 0);
+    runMillis(1_000);
+
+    assertThat(open.isDone()).isTrue();
+    assertThat(takeovers).noneMatch(Operation::isDone);
+    commitRecords(owner, 1);
+    killClient(successor);
+  }
+
   private List<SimulatedWriter> openLogs() {
     return openAll(
         owner.getClient(),

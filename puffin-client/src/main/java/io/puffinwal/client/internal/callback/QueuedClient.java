@@ -13,6 +13,7 @@ import io.puffinwal.client.LogStandby;
 import io.puffinwal.client.LogWriter;
 import io.puffinwal.client.PuffinClient;
 import io.puffinwal.client.internal.cluster.ApplicationCalls;
+import io.puffinwal.client.internal.handover.HandoverScheduler;
 import io.puffinwal.client.internal.handover.Standby;
 import java.time.Duration;
 import java.util.List;
@@ -65,7 +66,8 @@ public final class QueuedClient implements PuffinClient {
   public List<CompletableFuture<LogWriter>> handOverLogs(
       List<? extends LogStandby> standbys,
       Function<String, ? extends CompletionStage<?>> releaseLog) {
-    return client.handOverLogs(standbys, releaseLog);
+    return new HandoverScheduler(releaseLog, createQueue()::addCallback)
+        .scheduleHandovers(standbys);
   }
 
   @Override

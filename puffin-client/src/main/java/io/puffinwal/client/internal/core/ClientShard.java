@@ -9,6 +9,7 @@ import io.puffinwal.client.internal.cluster.Counters;
 import io.puffinwal.client.internal.cluster.Scope;
 import io.puffinwal.client.internal.reader.ReadService;
 import io.puffinwal.client.internal.reader.SharedReadState;
+import io.puffinwal.client.internal.writer.PendingRelease;
 import io.puffinwal.client.internal.writer.WriteService;
 import io.puffinwal.protocol.LogName;
 import io.puffinwal.protocol.message.TrafficClass;
@@ -17,7 +18,6 @@ import io.puffinwal.runtime.Network;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
-import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
@@ -50,13 +50,12 @@ record ClientShard(
     pendingOpenCount.incrementAndGet();
     CompletableFuture<LogWriter> opened =
         dispatcher.submit(
-            future -> {
-              Executor barrier =
-                  release == null
-                      ? Runnable::run
-                      : new ReleaseBarrier(cluster, dispatcher, release);
-              writes.openWriter(name, epoch, barrier, future);
-            });
+            future ->
+                writes.openWriter(
+                    name,
+                    epoch,
+                    release == null ? null : PendingRelease.wrapStage(release),
+                    future));
     opened.whenComplete((writer, failure) -> pendingOpenCount.decrementAndGet()).isDone();
     return opened;
   }

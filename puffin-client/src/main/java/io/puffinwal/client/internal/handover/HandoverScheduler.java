@@ -4,10 +4,12 @@ import static java.util.Objects.requireNonNull;
 
 import io.puffinwal.client.LogStandby;
 import io.puffinwal.client.LogWriter;
+import io.puffinwal.client.internal.writer.PendingRelease;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
+import java.util.concurrent.Executor;
 import java.util.function.Function;
 
 /** Paces one call of {@code handOverLogs}. Thread-safe. */
@@ -16,11 +18,17 @@ public final class HandoverScheduler {
   static final int CONCURRENT_HANDOVER_COUNT = 16;
 
   private final Function<String, ? extends CompletionStage<?>> releaseLog;
+  private final Executor callbackExecutor;
 
   /** Completes when a release has failed or timed out, which starts all remaining turns. */
   private final CompletableFuture<Boolean> ownerLoss = new CompletableFuture<>();
 
-  public HandoverScheduler(Function<String, ? extends CompletionStage<?>> releaseLog) {
+  /**
+   * {@code callbackExecutor} starts the remaining turns after a release has failed or timed out.
+   */
+  public HandoverScheduler(
+      Function<String, ? extends CompletionStage<?>> releaseLog, Executor callbackExecutor) {
+    this.callbackExecutor = callbackExecutor;
     this.releaseLog = requireNonNull(releaseLog);
   }
 
@@ -35,25 +43,40 @@ public final class HandoverScheduler {
               : handovers.get(predecessorIndex).handle((writer, failure) -> true);
       handovers.add(
           turn.applyToEither(ownerLoss, started -> standby)
-              .thenCompose(LogStandby::waitForCatchUp)
+              .thenCompose(HandoverScheduler::catchUpOrClose)
               .thenCompose(caughtUp -> releaseAndTakeOver(standby))
               .whenComplete((writer, failure) -> standby.close()));
     }
     return handovers.stream().map(WriterFutures::forwardWriter).toList();
   }
 
-  private CompletableFuture<LogWriter> releaseAndTakeOver(LogStandby standby) {
-    // An exception from releaseLog fails this future.
-    CompletableFuture<?> release =
-        CompletableFuture.completedFuture(standby.getName())
-            .thenCompose(name -> releaseLog.apply(name).thenApply(released -> true));
+  /** Fails only after the last handler call, so that the standby's next sequence is final. */
+  private static CompletableFuture<Void> catchUpOrClose(LogStandby standby) {
     return standby
-        .takeOverLog(release)
-        .whenComplete(
-            (writer, failure) -> {
-              if (failure == null && (!release.isDone() || release.isCompletedExceptionally())) {
-                ownerLoss.complete(true);
+        .waitForCatchUp()
+        .exceptionallyCompose(
+            failure -> {
+              standby.close();
+              return standby
+                  .waitForCatchUp()
+                  .handle((caughtUp, closeCause) -> true)
+                  .thenCompose(stopped -> CompletableFuture.failedFuture(failure));
+            });
+  }
+
+  private CompletableFuture<LogWriter> releaseAndTakeOver(LogStandby standby) {
+    // An exception from releaseLog counts as a failed release.
+    PendingRelease release =
+        PendingRelease.wrapStage(
+            CompletableFuture.completedFuture(standby.getName())
+                .thenCompose(name -> releaseLog.apply(name).thenApply(released -> true)));
+    var unused =
+        release.thenAccept(
+            isReleased -> {
+              if (!isReleased) {
+                callbackExecutor.execute(() -> ownerLoss.complete(true));
               }
             });
+    return standby.takeOverLog(release);
   }
 }

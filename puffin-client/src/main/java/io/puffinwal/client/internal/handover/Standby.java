@@ -4,11 +4,13 @@ import static java.util.Objects.requireNonNull;
 
 import io.puffinwal.client.ClosedException;
 import io.puffinwal.client.FencedException;
+import io.puffinwal.client.LogRange;
 import io.puffinwal.client.LogRecord;
 import io.puffinwal.client.LogStandby;
 import io.puffinwal.client.LogWriter;
 import io.puffinwal.client.PuffinClient;
 import io.puffinwal.client.internal.cluster.ClientFuture;
+import io.puffinwal.client.internal.writer.PendingRelease;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
@@ -21,6 +23,9 @@ import org.jspecify.annotations.Nullable;
  * starts only after the tail's last handler call has returned. Thread-safe.
  */
 public final class Standby implements LogStandby {
+  /** A wait for it fails after the last handler call. */
+  private static final long UNREACHABLE_SEQUENCE = Long.MAX_VALUE;
+
   private final PuffinClient client;
   private final String name;
   private final long startSequence;
@@ -28,6 +33,12 @@ public final class Standby implements LogStandby {
   private final PageSubscriber tail = new PageSubscriber(this::deliverPage);
   private final PageSubscriber replay = new PageSubscriber(this::deliverPage);
   private final CompletableFuture<Void> tailEnd;
+
+  /** Completes when the tail has ended, or at once if the standby is closed. */
+  private final CompletableFuture<Boolean> abort = new CompletableFuture<>();
+
+  private final CompletableFuture<Long> abortSequence =
+      abort.thenApply(aborted -> UNREACHABLE_SEQUENCE);
   private final AtomicBoolean isTakingOver = new AtomicBoolean();
   private volatile long nextSequence;
 
@@ -44,9 +55,11 @@ public final class Standby implements LogStandby {
     tailEnd =
         tail.getEnd()
             .whenComplete(
-                (result, failure) ->
-                    nextDelivery.completeExceptionally(
-                        failure == null ? createClosedException() : failure));
+                (result, failure) -> {
+                  abort.complete(true);
+                  nextDelivery.completeExceptionally(
+                      failure == null ? createClosedException() : failure);
+                });
     client.openReader(name).tailRecords(startSequence).subscribe(tail);
   }
 
@@ -62,10 +75,15 @@ public final class Standby implements LogStandby {
 
   @Override
   public CompletableFuture<Void> waitForCatchUp() {
+    if (tail.isStopped()) {
+      return waitForSequence(UNREACHABLE_SEQUENCE);
+    }
     return client
         .openReader(name)
         .getRange()
-        .thenCompose(range -> waitForSequence(range.endSequenceExclusive()));
+        .thenApply(LogRange::endSequenceExclusive)
+        .applyToEither(abortSequence, endSequence -> endSequence)
+        .thenCompose(this::waitForSequence);
   }
 
   @Override
@@ -74,10 +92,12 @@ public final class Standby implements LogStandby {
     if (isTakingOver.getAndSet(true)) {
       throw new IllegalStateException("A standby takes over only once: log=" + name);
     }
+    PendingRelease pendingRelease = PendingRelease.wrapStage(release);
+    var unused = abort.thenRun(pendingRelease::abortOpen);
     CompletableFuture<LogWriter> open =
         tail.isStopped()
             ? CompletableFuture.failedFuture(createClosedException())
-            : client.openWriterAfter(name, release);
+            : client.openWriterAfter(name, pendingRelease);
     // The tail's failure takes precedence over that of the open.
     CompletableFuture<LogWriter> takeover =
         open.whenComplete((writer, failure) -> tail.stopDelivery(null))
@@ -93,6 +113,7 @@ public final class Standby implements LogStandby {
   public void close() {
     tail.stopDelivery(createClosedException());
     replay.stopDelivery(createClosedException());
+    abort.complete(true);
   }
 
   private CompletableFuture<LogWriter> replayRemainder(LogWriter writer) {

@@ -25,6 +25,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Opens and maintains the writers of one event loop. Not thread-safe, but its getters return
@@ -73,11 +74,21 @@ public final class WriteService implements Watcher {
     cluster.addWatcher(this);
   }
 
-  /** R9. An {@code epoch} of 0 means one above the log's current epoch. */
+  /**
+   * R9. An {@code epoch} of 0 means one above the log's current epoch. With a null {@code release},
+   * the open fences at once.
+   */
   public void openWriter(
-      LogName name, long epoch, Executor fenceBarrier, CompletableFuture<LogWriter> future) {
+      LogName name,
+      long epoch,
+      @Nullable PendingRelease release,
+      CompletableFuture<LogWriter> future) {
     Scope operation =
         cluster.getOperations().startOperation("openWriter", name, future::completeExceptionally);
+    Executor fenceBarrier =
+        release == null
+            ? Runnable::run
+            : new ReleaseBarrier(cluster, dispatcher, opens, operation, release);
     Consumer<OpenedLog> onOpened =
         opened -> {
           operation.end();
