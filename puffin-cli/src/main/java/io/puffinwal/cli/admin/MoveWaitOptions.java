@@ -5,6 +5,7 @@ import io.puffinwal.console.Polling;
 import io.puffinwal.protocol.text.Units;
 import io.puffinwal.server.admin.MoveProgress;
 import java.time.Duration;
+import java.util.List;
 import java.util.function.Supplier;
 import picocli.CommandLine.Option;
 
@@ -20,6 +21,7 @@ public final class MoveWaitOptions {
   private Duration waitTimeout = Polling.UNBOUNDED;
 
   private String lastProgressText = "";
+  private List<String> nodeIdsWithoutSpace = List.of();
 
   /** Returns when the moves are complete. Prints each change of progress to stderr. */
   public void waitForMoves(Supplier<MoveProgress> progress) {
@@ -30,7 +32,13 @@ public final class MoveWaitOptions {
     }
   }
 
+  /** Returns the last {@link MoveProgress#nodeIdsWithoutSpace}. */
+  public List<String> getNodeIdsWithoutSpace() {
+    return nodeIdsWithoutSpace;
+  }
+
   private boolean printProgress(MoveProgress progress) {
+    nodeIdsWithoutSpace = progress.nodeIdsWithoutSpace();
     String text =
         "Partitions: %d to move, %d joining, %d copying history (%d records left)"
             .formatted(

@@ -3,6 +3,7 @@ package io.puffinwal.cli.cluster;
 import io.puffinwal.cli.admin.AdminCommand;
 import io.puffinwal.cli.admin.MoveWaitOptions;
 import io.puffinwal.server.admin.ClusterAdmin;
+import java.util.List;
 import java.util.Map;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -21,6 +22,15 @@ final class RebalanceCommand extends AdminCommand {
   protected void runWithAdmin(ClusterAdmin admin) {
     admin.startRebalance();
     waitOptions.waitForMoves(admin::continueRebalance);
-    clientOptions.printResult(Map.of("balanced", true), () -> "The cluster is balanced.");
+    List<String> nodeIds = waitOptions.getNodeIdsWithoutSpace();
+    if (nodeIds.isEmpty()) {
+      clientOptions.printResult(Map.of("balanced", true), () -> "The cluster is balanced.");
+    } else {
+      clientOptions.printResult(
+          Map.of("balanced", false, "nodesWithoutSpace", nodeIds),
+          () ->
+              "No further partition can move. These nodes are at least three quarters full, and keep less than an even share: "
+                  + String.join(", ", nodeIds));
+    }
   }
 }

@@ -179,13 +179,13 @@ public record Membership(
 
   /**
    * R21: returns true if the voters are a quorum, and are to pass a barrier at this generation. Its
-   * pending set names them and no vacant zone.
+   * pending set names them and no node that is to join, so this generation permits no join.
    */
   public boolean needsBarrier() {
     return commitSet.hasPendingSet()
         && countVoters() >= getQuorumSize()
         && (commitSet.selectEntries(this::isVoter) & ~commitSet.getTargetMask()) == 0
-        && commitSet.countZones(commitSet.getTargetMask()) == countVoters();
+        && (commitSet.selectEntries(this::isJoiner) & commitSet.getTargetMask()) == 0;
   }
 
   /** R21: names the set that the next join or barrier installs. */
@@ -403,6 +403,11 @@ public record Membership(
 
   private boolean isVoter(CommitSet.Entry entry) {
     return isLastVoter(entry) && members.get(entry.zoneIndex()).isVoter();
+  }
+
+  private boolean isJoiner(CommitSet.Entry entry) {
+    Member member = members.get(entry.zoneIndex());
+    return !member.isVoter() && member.targetNodeId().equals(entry.nodeId());
   }
 
   private Membership withConflict(boolean newHasConflict) {

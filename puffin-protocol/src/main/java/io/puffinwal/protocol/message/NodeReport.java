@@ -12,6 +12,8 @@ package io.puffinwal.protocol.message;
  * @param unsynchronizedCount partitions whose state it has not yet delivered to every other voter
  * @param missingRecordCount retained records that its voters have yet to copy
  * @param metadataRefusal why the node refuses the metadata store's content, or empty
+ * @param isDiskStalled true if its disk has completed no write within the write timeout
+ * @param stateVersion the version of the cluster state on its disk, or 0 from release 0.3.0
  */
 public record NodeReport(
     @Field(1) long generationSum,
@@ -27,5 +29,7 @@ public record NodeReport(
     @Field(11) int unsynchronizedCount,
     @Field(12) long missingRecordCount,
     @Field(13) long repairedBytes,
-    @Field(14) String metadataRefusal)
+    @Field(14) String metadataRefusal,
+    @Field(15) boolean isDiskStalled,
+    @Field(16) long stateVersion)
     implements Message {}

@@ -240,7 +240,10 @@ final class MembershipModel {
           membership.members().get(node.zoneIndex).isVoter()
               ? isVoter(membership, node)
                   || (reachableNodes.contains(node) && drawPercent(standbyPercent))
-              : isJoin && membership.commitSet().containsNode(node.id) && drawPercent(80);
+              : isJoin
+                  ? membership.commitSet().containsNode(node.id) && drawPercent(80)
+                  : !membership.members().get(node.zoneIndex).targetNodeId().equals(node.id)
+                      && drawPercent(standbyPercent);
       if (isNamed) {
         target.put(node.id, node.zoneIndex);
       }

@@ -49,22 +49,25 @@ public final class ArchiveLoader {
       MetadataEntry entry,
       Predicate<Archive> isRequired,
       Consumer<@Nullable MetadataEntry> onDone) {
-    loadArchives(entry, isRequired, 0, onDone);
+    loadArchives(entry, isRequired, 0, 0, onDone);
   }
 
+  /** Continues with the node that answered, because a stalled one costs a timeout per archive. */
   private void loadArchives(
       MetadataEntry entry,
       Predicate<Archive> isRequired,
-      int nodeIndex,
+      int firstNodeIndex,
+      int failureCount,
       Consumer<@Nullable MetadataEntry> onDone) {
     Archive archive = entry.findArchive(isRequired);
-    if (archive == null || nodeIndex == nodeIds.size()) {
+    if (archive == null || failureCount == nodeIds.size()) {
       onDone.accept(archive == null ? entry : null);
       return;
     }
+    int nodeIndex = (firstNodeIndex + failureCount) % nodeIds.size();
     NodeChannel channel = channels.apply(nodeIds.get(nodeIndex));
     if (channel == null || !channel.isResponsive()) {
-      loadArchives(entry, isRequired, nodeIndex + 1, onDone);
+      loadArchives(entry, isRequired, firstNodeIndex, failureCount + 1, onDone);
       return;
     }
     Read read = new Read(archive.getId(metadataLogId), 0, 1, Limits.MAX_READ_BYTES);
@@ -74,9 +77,9 @@ public final class ArchiveLoader {
         response -> {
           Archive.Content content = decodeContent(archive, read, response);
           if (content == null) {
-            loadArchives(entry, isRequired, nodeIndex + 1, onDone);
+            loadArchives(entry, isRequired, firstNodeIndex, failureCount + 1, onDone);
           } else {
-            loadArchives(entry.loadArchive(archive, content), isRequired, 0, onDone);
+            loadArchives(entry.loadArchive(archive, content), isRequired, nodeIndex, 0, onDone);
           }
         });
   }

@@ -23,6 +23,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /**
  * The reports of all nodes, collected in two passes.
@@ -75,6 +76,11 @@ public record ClusterPoll(
    * undelivered.
    */
   Set<String> findSynchronizedNodeIds() {
+    return findSynchronizedNodeIds(Map.of());
+  }
+
+  /** {@code ignoredCountByNodeId} counts partitions that are known to be unsynchronized. */
+  private Set<String> findSynchronizedNodeIds(Map<String, Long> ignoredCountByNodeId) {
     long generationSum = NodeReporter.sumGenerations(state);
     Set<String> nodeIds = new TreeSet<>();
     firstReports.forEach(
@@ -83,7 +89,8 @@ public record ClusterPoll(
           if (report != null
               && firstReport.generationSum() == generationSum
               && report.generationSum() == generationSum
-              && firstReport.unsynchronizedCount() == 0) {
+              && firstReport.unsynchronizedCount()
+                  <= ignoredCountByNodeId.getOrDefault(nodeId, 0L)) {
             nodeIds.add(nodeId);
           }
         });
@@ -110,15 +117,33 @@ public record ClusterPoll(
             .filter(
                 membership ->
                     membership.namesNode(nodeId)
-                        && !membership.members().get(zoneIndex).targetNodeId().equals(nodeId))
+                        && !membership.members().get(zoneIndex).targetNodeId().equals(nodeId)
+                        && !isOnlyStandby(membership, nodeId))
             .count(),
         membership -> membership.formerNodeIds().contains(nodeId),
+        List.of(),
         List.of());
+  }
+
+  /** Returns true if the controller keeps the node as a standby even while it drains. */
+  boolean isOnlyStandby(Membership membership, String nodeId) {
+    Member member = membership.members().get(state.getZoneIndex(nodeId));
+    return membership.countVoters() < state.zones().size()
+        && reports.containsKey(nodeId)
+        && membership.commitSet().containsNode(nodeId)
+        && !member.nodeId().equals(nodeId)
+        && state.nodes().values().stream()
+            .noneMatch(
+                node ->
+                    node.zone().equals(state.getNode(nodeId).zone())
+                        && node.mode() == NodeInfo.Mode.ACTIVE
+                        && reports.containsKey(node.id())
+                        && !node.id().equals(member.targetNodeId()));
   }
 
   public MoveProgress computeRebalanceProgress() {
     return computeProgress(
-        PartitionPlanner.countPendingMoves(state),
+        PartitionPlanner.countPendingMoves(state, this::hasFreeSpace),
         state.partitions().stream()
             .filter(membership -> membership.countVoters() < state.zones().size())
             .count(),
@@ -129,15 +154,32 @@ public record ClusterPoll(
                     node.mode() == NodeInfo.Mode.ACTIVE
                         && node.condition() != NodeInfo.Condition.HEALTHY)
             .map(NodeInfo::id)
+            .toList(),
+        PartitionPlanner.listNodesBelowEvenShare(state).stream()
+            .filter(nodeId -> !hasFreeSpace(nodeId))
             .toList());
+  }
+
+  private boolean hasFreeSpace(String nodeId) {
+    NodeReport report = reports.get(nodeId);
+    return report == null || PartitionPlanner.hasFreeSpace(report);
+  }
+
+  /** A voter reports each of its partitions with a vacancy as unsynchronized. */
+  private Map<String, Long> countVotersBesideVacancies() {
+    return state.partitions().stream()
+        .filter(membership -> membership.countVoters() < state.zones().size())
+        .flatMap(membership -> membership.members().stream().filter(Member::isVoter))
+        .collect(Collectors.groupingBy(Member::nodeId, Collectors.counting()));
   }
 
   private MoveProgress computeProgress(
       int pendingMoveCount,
       long joiningCount,
       Predicate<Membership> isMoved,
-      List<String> unhealthyNodeIds) {
-    Set<String> synchronizedNodeIds = findSynchronizedNodeIds();
+      List<String> unhealthyNodeIds,
+      List<String> nodeIdsWithoutSpace) {
+    Set<String> synchronizedNodeIds = findSynchronizedNodeIds(countVotersBesideVacancies());
     Set<String> voterIds = new TreeSet<>();
     int incompleteCount = 0;
     for (Membership membership : state.partitions()) {
@@ -158,7 +200,8 @@ public record ClusterPoll(
         (int) joiningCount,
         incompleteCount,
         voterIds.stream().mapToLong(this::getMissingRecordCount).sum(),
-        unhealthyNodeIds);
+        unhealthyNodeIds,
+        nodeIdsWithoutSpace);
   }
 
   private long getMissingRecordCount(String nodeId) {

@@ -10,13 +10,15 @@ import java.util.List;
  * @param historyPartitionCount moved partitions not yet known to be complete on every voter
  * @param missingRecordCount records that the voters of the moved partitions have yet to copy
  * @param unhealthyNodeIds active nodes that get their share only once they are healthy
+ * @param nodeIdsWithoutSpace active nodes that stay below their share, for lack of free space
  */
 public record MoveProgress(
     int pendingMoveCount,
     int joiningCount,
     int historyPartitionCount,
     long missingRecordCount,
-    List<String> unhealthyNodeIds) {
+    List<String> unhealthyNodeIds,
+    List<String> nodeIdsWithoutSpace) {
   public boolean isComplete() {
     return pendingMoveCount == 0
         && joiningCount == 0

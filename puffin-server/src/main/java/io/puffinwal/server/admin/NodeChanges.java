@@ -76,6 +76,13 @@ final class NodeChanges {
               .formatted(nodeId, progress.historyPartitionCount()));
     }
 
+    if (poll.state().partitions().stream()
+        .anyMatch(membership -> poll.isOnlyStandby(membership, nodeId))) {
+      throw new ClusterOperationException(
+          "Node %s is the only standby of zone %s for partitions with a vacancy, which would not survive a further failure without it. Wait until the cluster is healthy, or stop the node and repeat the command."
+              .formatted(nodeId, state.getNode(nodeId).zone()));
+    }
+
     List<Membership> partitions = new ArrayList<>();
     for (int partition = 0; partition < state.partitions().size(); partition++) {
       Membership membership = state.getMembership(partition);

@@ -55,6 +55,7 @@ final class Controller {
   private final String nodeId;
   private final ClusterStateStore stateStore;
   private final ControllerSettings settings;
+  private final NodeReporter reporter;
   private final PeerMonitor monitor;
   private final RecoveryBackoff backoff;
 
@@ -87,6 +88,7 @@ final class Controller {
     this.nodeId = nodeId;
     this.stateStore = stateStore;
     this.settings = settings;
+    this.reporter = reporter;
     monitor = new PeerMonitor(loop, nodeId, peers, () -> reporter.createReport(false));
     backoff = new RecoveryBackoff(settings);
     lastState = stateStore.getState();
@@ -103,6 +105,7 @@ final class Controller {
   boolean isActive() {
     return isController(stateStore.getState())
         && monitor.hasMajorityContact()
+        && !reporter.isDiskStalled()
         && !(isWriting && tick - writeStartTick > BLOCKED_WRITE_TICKS);
   }
 
@@ -180,7 +183,7 @@ final class Controller {
         }
       }
     }
-    if (!isWriting && isControllerMissing(state)) {
+    if (!isWriting && !reporter.isDiskStalled() && isControllerMissing(state)) {
       writeChange(
           current -> isControllerMissing(current) ? current.withController(nodeId) : current);
     }
@@ -225,7 +228,10 @@ final class Controller {
       return state;
     }
     ClusterState newState =
-        movePartitions(detector.publishConditions(state), detector.getAssessments(), isBalanceDue);
+        movePartitions(
+            detector.publishConditions(state),
+            detector.getAssessments(state),
+            isBalanceDue && detector.hasStoredNodeChanges(state));
     boolean isTombstoneGenerationDue =
         tick - tombstoneGenerationStartTick
             >= ControllerSettings.toTicks(settings.tombstoneGenerationInterval());

@@ -53,6 +53,14 @@ public record ControllerSettings(
     return RECENT_SLOWNESS_RECOVERY_COUNT * toTicks(recoveryDelay);
   }
 
+  /**
+   * Returns how long a node may store no later cluster state. It exceeds the time in which a node
+   * leaves a silent ZooKeeper server.
+   */
+  long getStateLagTicks() {
+    return Math.max(toTicks(restartTimeout), getMildSlownessTicks());
+  }
+
   /** Returns the stall timeout, extended if necessary so that an indirect probe fits in it. */
   long getStallTicks() {
     return Math.max(PeerMonitor.SUSPECT_TICKS + 1, toTicks(stallTimeout));

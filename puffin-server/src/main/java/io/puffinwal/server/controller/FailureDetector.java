@@ -6,6 +6,7 @@ import io.puffinwal.protocol.cluster.Membership;
 import io.puffinwal.protocol.cluster.NodeInfo;
 import io.puffinwal.protocol.message.NodeReport;
 import io.puffinwal.server.placement.NodeAssessment;
+import io.puffinwal.server.placement.PartitionPlanner;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,12 +19,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * Turns the {@link PeerMonitor}'s observations into assessments and published conditions. One
  * instance lives for one term as controller. Not thread-safe.
+ *
+ * <p>A node is {@code DOWN} if it is silent, if its disk completes no write, or if it does not
+ * store the cluster state. Placement, barriers and joins do not distinguish these causes.
  */
 final class FailureDetector {
   /** At most one in this many nodes of a zone, but at least one, is replaced without delay. */
   private static final int EVICTION_LIMIT_DIVISOR = 3;
-
-  private static final double MAX_RECEIVER_SPACE_FRACTION = 0.75;
 
   /** What is remembered about a node between ticks. */
   private static final class Observation {
@@ -35,16 +37,33 @@ final class FailureDetector {
     /** Ticks since the node went down or, if later, since a node of its zone returned. */
     long downTicks;
 
+    /** True from a return until the node has been healthy for the restart timeout. */
+    boolean hasReturned;
+
     long incarnation = -1;
+    long stateVersion;
+
+    /** Ticks for which {@code stateVersion} has been both unchanged and outdated. */
+    long stateLagTicks;
+
+    /** True if the node answers, but cannot store a record or the cluster state. */
+    boolean isStalled;
+
+    final CrashLoopDetector crashLoop;
 
     /**
      * True if, during its current silence, the node has shut down cleanly or started, or a node of
      * its zone has returned. It stays set because a node can rejoin before its probes succeed.
      */
     boolean isExpectedBack;
+
+    Observation(long restartTicks) {
+      crashLoop = new CrashLoopDetector(restartTicks);
+    }
   }
 
   private final ControllerSettings settings;
+  private final long restartTicks;
   private final PeerMonitor monitor;
   private final RecoveryBackoff backoff;
   private final OutlierDetector outliers;
@@ -52,22 +71,51 @@ final class FailureDetector {
   private Map<String, NodeAssessment> assessments = new TreeMap<>();
   private List<Membership> lastPartitions = List.of();
   private Set<String> rejoiningNodeIds = Set.of();
+  private Map<String, NodeInfo> lastNodes = Map.of();
+
+  /** The first observed version of the cluster state that has {@code lastNodes}. */
+  private long nodeChangeVersion;
 
   FailureDetector(ControllerSettings settings, PeerMonitor monitor, RecoveryBackoff backoff) {
     this.settings = settings;
+    restartTicks = ControllerSettings.toTicks(settings.restartTimeout());
     this.monitor = monitor;
     this.backoff = backoff;
     outliers = new OutlierDetector(settings, backoff);
   }
 
-  /** Returns the assessments of the last tick. */
-  Map<String, NodeAssessment> getAssessments() {
-    return assessments;
+  /** Returns the assessments of the last tick, except of nodes that have started since. */
+  Map<String, NodeAssessment> getAssessments(ClusterState state) {
+    Map<String, NodeAssessment> current = new TreeMap<>(assessments);
+    state.nodes().values().stream()
+        .filter(node -> getObservation(node.id()).incarnation != node.incarnation())
+        .forEach(node -> current.remove(node.id()));
+    return current;
+  }
+
+  /**
+   * Returns true if every node that is not down has stored the last change of a node, such as a
+   * drain. That write shows a stall of an idle disk before partitions move to it.
+   */
+  boolean hasStoredNodeChanges(ClusterState state) {
+    return state.nodes().equals(lastNodes)
+        && observationByNodeId.values().stream()
+            .allMatch(
+                observation ->
+                    observation.condition == NodeInfo.Condition.DOWN
+                        || observation.stateVersion == 0
+                        || observation.stateVersion >= nodeChangeVersion);
   }
 
   /** Returns why the node has its observed condition. */
   String describeCondition(String nodeId) {
-    return switch (getObservation(nodeId).condition) {
+    Observation observation = getObservation(nodeId);
+    if (observation.isStalled) {
+      return observation.stateLagTicks >= settings.getStateLagTicks()
+          ? "it does not store the cluster state: stateVersion=" + observation.stateVersion
+          : "its disk completes no write";
+    }
+    return switch (observation.condition) {
       case HEALTHY -> "it responds normally";
       case FULL -> "it refuses new records";
       case DOWN ->
@@ -91,6 +139,15 @@ final class FailureDetector {
       lastPartitions = state.partitions();
       rejoiningNodeIds = findRejoiningNodeIds(state);
     }
+    if (!state.nodes().equals(lastNodes)) {
+      lastNodes = state.nodes();
+      nodeChangeVersion = state.version();
+    }
+    state
+        .nodes()
+        .keySet()
+        .forEach(
+            nodeId -> observeWrites(getObservation(nodeId), reports.get(nodeId), state.version()));
     assessments = new TreeMap<>();
     for (String zone : state.zones()) {
       List<NodeInfo> nodes =
@@ -110,6 +167,7 @@ final class FailureDetector {
               ? PeerMonitor.SUSPECT_TICKS
               : 2 * settings.getStallTicks();
       if (observation.condition != node.condition()
+          && observation.incarnation == node.incarnation()
           && (observation.condition != NodeInfo.Condition.HEALTHY
               || observation.healthyTicks >= requiredHealthyTicks)) {
         newState = newState.withNode(node.withCondition(observation.condition));
@@ -118,14 +176,32 @@ final class FailureDetector {
     return newState;
   }
 
+  private void observeWrites(
+      Observation observation, @Nullable NodeReport report, long stateVersion) {
+    long storedVersion = report == null ? 0 : report.stateVersion();
+    boolean isLagging =
+        storedVersion > 0
+            && storedVersion < stateVersion
+            && storedVersion == observation.stateVersion;
+    observation.stateLagTicks = isLagging ? observation.stateLagTicks + 1 : 0;
+    observation.stateVersion = storedVersion;
+    observation.isStalled =
+        report != null
+            && (report.isDiskStalled() || observation.stateLagTicks >= settings.getStateLagTicks());
+  }
+
   private void observeZone(List<NodeInfo> nodes, Map<String, NodeReport> reports) {
     boolean hasNodeReturned = false;
     for (NodeInfo node : nodes) {
       Observation observation = getObservation(node.id());
       boolean wasDown = observation.condition == NodeInfo.Condition.DOWN;
-      NodeReport report = reports.get(node.id());
-      observeNode(node, observation, report);
-      hasNodeReturned |= wasDown && report != null;
+      observeNode(node, observation, reports.get(node.id()));
+      // A node that keeps failing is no sign that its zone returns.
+      if (wasDown && observation.condition != NodeInfo.Condition.DOWN && !observation.hasReturned) {
+        hasNodeReturned = true;
+        observation.hasReturned = true;
+      }
+      observation.hasReturned &= observation.healthyTicks < restartTicks;
     }
     for (NodeInfo node : nodes) {
       Observation observation = getObservation(node.id());
@@ -134,6 +210,7 @@ final class FailureDetector {
       boolean hasRestarted =
           observation.incarnation >= 0 && observation.incarnation != node.incarnation();
       observation.incarnation = node.incarnation();
+      observation.crashLoop.advanceTick(hasRestarted, rejoiningNodeIds.contains(node.id()));
       observation.isExpectedBack =
           monitor.getSilentTicks(node.id()) >= PeerMonitor.SUSPECT_TICKS
               && (observation.isExpectedBack
@@ -149,7 +226,7 @@ final class FailureDetector {
     OutlierDetector.Verdict verdict = outliers.getVerdict(nodeId);
     observation.fullTicks = report != null && report.isFull() ? observation.fullTicks + 1 : 0;
     observation.isSuspect = report == null || silentTicks >= PeerMonitor.SUSPECT_TICKS;
-    if (silentTicks >= settings.getStallTicks()) {
+    if (silentTicks >= settings.getStallTicks() || observation.isStalled) {
       observation.condition = NodeInfo.Condition.DOWN;
     } else if (observation.fullTicks >= settings.getStallTicks()) {
       observation.condition = NodeInfo.Condition.FULL;
@@ -184,11 +261,10 @@ final class FailureDetector {
           new NodeAssessment(
               observation.condition,
               observation.isSuspect,
-              !monitor.hasRecentAnswer(node.id()),
+              !monitor.hasRecentAnswer(node.id()) || observation.isStalled,
               isEvictable(node.id(), observation, isWithinLimit),
-              backoff.isInBackoff(node.id()),
-              report != null
-                  && report.liveBytes() < MAX_RECEIVER_SPACE_FRACTION * report.capacityBytes(),
+              backoff.isInBackoff(node.id()) || observation.crashLoop.isCrashLooping(),
+              report != null && PartitionPlanner.hasFreeSpace(report),
               verdict.isLagging(),
               observation.condition == NodeInfo.Condition.SLOW ? verdict.severity() : 0,
               report == null ? 0 : report.writtenBytesPerSecond()));
@@ -196,11 +272,13 @@ final class FailureDetector {
   }
 
   private boolean isEvictable(String nodeId, Observation observation, boolean isWithinLimit) {
+    if (observation.crashLoop.isCrashLooping()) {
+      return true;
+    }
     if (observation.condition == NodeInfo.Condition.SLOW
         && !outliers.getVerdict(nodeId).isFaulty()) {
       return false;
     }
-    long restartTicks = ControllerSettings.toTicks(settings.restartTimeout());
     boolean isStarting =
         observation.isExpectedBack || monitor.isPossiblyStarting(nodeId, restartTicks);
     return observation.downTicks >= restartTicks
@@ -222,6 +300,6 @@ final class FailureDetector {
   }
 
   private Observation getObservation(String nodeId) {
-    return observationByNodeId.computeIfAbsent(nodeId, key -> new Observation());
+    return observationByNodeId.computeIfAbsent(nodeId, key -> new Observation(restartTicks));
   }
 }

@@ -52,6 +52,11 @@ final class OutlierDetector {
     long laggingEndTick;
     long faultEndTick;
 
+    /**
+     * Until this tick, its slowness with a fast disk suggests that load is the cause of others'.
+     */
+    long recentLagEndTick;
+
     /** The sustained latency includes a slow disk for some seconds after its recovery. */
     long slowDiskEndTick;
 
@@ -110,6 +115,9 @@ final class OutlierDetector {
       history.laggingEndTick = tick + sustainedTicks;
     }
     boolean isDiskSlow = diskSeverity > 1;
+    if (severity > 1 && !isDiskSlow && tick >= history.slowDiskEndTick) {
+      history.recentLagEndTick = tick + settings.getRecentSlownessTicks();
+    }
     boolean isSustained = history.slowTicks == sustainedTicks;
     boolean isOutlier = severity > 1 && severity >= computeRequiredSeverity(nodeId);
     if (isDiskSlow) {
@@ -119,7 +127,10 @@ final class OutlierDetector {
       if (isOutlier && (isSustained || Math.min(severity, diskSeverity) >= SEVERE_FACTOR)) {
         history.faultEndTick = tick + 1;
       }
-    } else if (isSustained && isOutlier && !isBusy(report)) {
+    } else if (isSustained
+        && isOutlier
+        && !isBusy(report)
+        && severity >= computeRequiredLagSeverity(history)) {
       // An idle disk is probed, but a lack of CPU time shows only under load.
       history.faultEndTick = tick + settings.getRecentSlownessTicks();
     }
@@ -144,6 +155,15 @@ final class OutlierDetector {
     long doublingCount =
         backoff.countOtherSlowNodes(nodeId) / Math.max(1, reports.size() / NODES_PER_DOUBLING);
     return 1 << Math.min(MAX_SEVERITY_DOUBLING_COUNT, doublingCount);
+  }
+
+  /** Near the cluster's capacity many nodes lag, and most too briefly to be published as slow. */
+  private int computeRequiredLagSeverity(History own) {
+    long otherCount =
+        historyByNodeId.values().stream()
+            .filter(history -> history != own && tick < history.recentLagEndTick)
+            .count();
+    return 1 << Math.min(MAX_SEVERITY_DOUBLING_COUNT, otherCount);
   }
 
   private boolean isBusy(NodeReport own) {

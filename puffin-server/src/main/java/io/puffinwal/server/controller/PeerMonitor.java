@@ -162,6 +162,8 @@ final class PeerMonitor {
     if (peer.incarnation >= 0 && peer.incarnation != node.incarnation()) {
       // The silence was that of an earlier process, and the connection may still lead to that one.
       peer.firstTick = tick;
+      peer.reportProbeTick = tick;
+      peer.report = null;
     }
     peer.incarnation = node.incarnation();
     boolean isDue = getSilentTicks(node.id()) < SLOW_PROBE_TICKS || tick % SLOW_PROBE_TICKS == 0;
@@ -208,7 +210,7 @@ final class PeerMonitor {
     return tick <= startupTicks && !seenNodeIds.contains(nodeId);
   }
 
-  /** Returns the node's latest report, however old, or null if none has arrived. */
+  /** Returns the latest report of the node's process, however old, or null if none has arrived. */
   @Nullable NodeReport getReport(String nodeId) {
     return getPeer(nodeId).report;
   }

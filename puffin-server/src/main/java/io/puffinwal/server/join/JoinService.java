@@ -70,6 +70,9 @@ public final class JoinService {
   /** Long, because a node's own write conflicts with the controller's, and prolongs an overload. */
   private static final Duration CONTROLLER_TIMEOUT = Duration.ofSeconds(4);
 
+  /** After this time, a node asks a peer to record what its own pending write includes. */
+  private static final Duration DIRECT_WRITE_TIMEOUT = Duration.ofMillis(250);
+
   /** Bounds a shutdown's wait for a barrier, which cannot finish without the metadata store. */
   private static final Duration SHUTDOWN_BARRIER_TIMEOUT = Duration.ofSeconds(5);
 
@@ -96,7 +99,7 @@ public final class JoinService {
 
   /**
    * Creates a service that waits {@code sourceTimeout} for a last voter that it could do without,
-   * and starts only urgent joins while {@code isWarmingUp}.
+   * and while {@code isWarmingUp} starts only urgent joins and those of a returning zone.
    */
   public JoinService(
       NodeContext context,
@@ -138,7 +141,7 @@ public final class JoinService {
     Membership membership = partition.getMembership();
     return partition.isVoter()
         && availability.hasResponsiveQuorum(membership)
-        && !availability.hasResponsiveSources(
+        && !availability.hasWorkingSources(
             membership.markRestarted(context.table().getZoneIndex()));
   }
 
@@ -215,10 +218,18 @@ public final class JoinService {
 
   private void startWaitingJoins() {
     startJoins(urgentPartitions, Priority.URGENT);
-    if (!isWarmingUp.getAsBoolean()) {
-      startJoins(waitingPartitions, Priority.NORMAL);
+    if (isWarmingUp.getAsBoolean()) {
+      waitingPartitions.removeIf(partition -> !isZoneReturning(partition));
     }
+    startJoins(waitingPartitions, Priority.NORMAL);
     startJoins(barrierPartitions, Priority.BARRIER);
+  }
+
+  /** Until such a join is recorded, the loss of another zone makes it wait for that zone (R21). */
+  private static boolean isZoneReturning(Partition partition) {
+    Membership membership = partition.getMembership();
+    return partition.getZoneMember().memberId() > 0
+        && membership.commitSet().countInstalledZones() < membership.members().size();
   }
 
   private void startJoins(ArrayDeque<Partition> partitions, Priority priority) {
@@ -316,14 +327,19 @@ public final class JoinService {
       writeJoins(batch);
       return;
     }
-    Lineage.Write base = context.cluster().getLastWrite();
     long retryNanos = context.loop().getNanoTime() + CONTROLLER_TIMEOUT.toNanos();
     var request = new ControllerRequest(controllerId, retryNanos, new CompletableFuture<>());
-    channel.request(
-        new RecordJoins(nodeId, base.version(), base.writerId(), listResults(state, batch)),
-        CONTROLLER_TIMEOUT,
-        request.response::complete);
+    channel.request(createRequest(batch), CONTROLLER_TIMEOUT, request.response::complete);
     waitForController(batch, request);
+  }
+
+  private RecordJoins createRequest(List<PartitionJoin> batch) {
+    Lineage.Write base = context.cluster().getLastWrite();
+    return new RecordJoins(
+        context.table().getNodeId(),
+        base.version(),
+        base.writerId(),
+        listResults(context.cluster().getState(), batch));
   }
 
   /**
@@ -350,8 +366,14 @@ public final class JoinService {
     if (batch.stream().anyMatch(PartitionJoin::isUnrecorded)) {
       return false;
     }
-    batch.forEach(this::abandon);
+    finishRecording(batch);
     return true;
+  }
+
+  /** Empties {@code batch}, which a write that waits for the metadata store still references. */
+  private void finishRecording(List<PartitionJoin> batch) {
+    batch.forEach(this::abandon);
+    batch.clear();
   }
 
   private void writeJoins(List<PartitionJoin> batch) {
@@ -360,7 +382,51 @@ public final class JoinService {
         .cluster()
         .update(
             state -> NodeTransitions.applyJoins(state, nodeId, listResults(state, batch)),
-            () -> batch.forEach(this::abandon));
+            () -> finishRecording(batch));
+    scheduleForwarding(batch, /* hasControllerFailed= */ false);
+  }
+
+  private void scheduleForwarding(List<PartitionJoin> batch, boolean hasControllerFailed) {
+    context
+        .loop()
+        .schedule(DIRECT_WRITE_TIMEOUT.toNanos(), () -> forwardJoins(batch, hasControllerFailed));
+  }
+
+  /**
+   * This node may be the only one that cannot reach the metadata store. If it cannot reach the
+   * controller either, it asks any node.
+   */
+  private void forwardJoins(List<PartitionJoin> batch, boolean hasControllerFailed) {
+    if (tryFinishRecording(batch)) {
+      return;
+    }
+    ClusterState state = context.cluster().getState();
+    List<String> nodeIds = List.copyOf(state.nodes().keySet());
+    String recorderId =
+        hasControllerFailed
+            ? nodeIds.get(context.loop().getRandom().nextInt(nodeIds.size()))
+            : state.controllerNodeId();
+    if (recorderId.equals(context.table().getNodeId())) {
+      scheduleForwarding(batch, /* hasControllerFailed= */ false);
+      return;
+    }
+    context
+        .peers()
+        .getChannel(recorderId, TrafficClass.CONTROL)
+        .request(
+            createRequest(batch),
+            CONTROLLER_TIMEOUT,
+            response -> {
+              if (response instanceof Failure) {
+                scheduleForwarding(batch, !hasControllerFailed);
+              } else {
+                context
+                    .loop()
+                    .schedule(
+                        CONTROLLER_TIMEOUT.toNanos(),
+                        () -> forwardJoins(batch, /* hasControllerFailed= */ false));
+              }
+            });
   }
 
   /** Returns the number of nodes that have yet to record a join or their part of a barrier. */

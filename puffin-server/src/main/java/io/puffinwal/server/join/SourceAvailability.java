@@ -38,9 +38,7 @@ final class SourceAvailability {
 
   boolean isUnreachable(String nodeId) {
     Long sinceNanos = silentSinceNanos.get(nodeId);
-    NodeInfo node = context.cluster().getState().nodes().get(nodeId);
-    return node == null
-        || node.condition() == NodeInfo.Condition.DOWN
+    return isDown(nodeId)
         || (sinceNanos != null && context.loop().getNanoTime() - sinceNanos >= timeoutNanos);
   }
 
@@ -49,11 +47,25 @@ final class SourceAvailability {
     return membership.hasSufficientSources(this::isResponsive);
   }
 
+  /** Like {@link #hasResponsiveSources}, without nodes that answer pings although they are down. */
+  boolean hasWorkingSources(Membership membership) {
+    return membership.hasSufficientSources(this::isWorking);
+  }
+
   /** Returns true if enough voters respond for the partition to commit. */
   boolean hasResponsiveQuorum(Membership membership) {
     return Integer.bitCount(
-            membership.selectZones(member -> member.isVoter() && isResponsive(member.nodeId())))
+            membership.selectZones(member -> member.isVoter() && isWorking(member.nodeId())))
         >= membership.getQuorumSize();
+  }
+
+  private boolean isDown(String nodeId) {
+    NodeInfo node = context.cluster().getState().nodes().get(nodeId);
+    return node == null || node.condition() == NodeInfo.Condition.DOWN;
+  }
+
+  private boolean isWorking(String nodeId) {
+    return isResponsive(nodeId) && !isDown(nodeId);
   }
 
   private boolean isResponsive(String nodeId) {

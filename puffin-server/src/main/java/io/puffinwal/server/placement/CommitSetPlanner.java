@@ -5,11 +5,14 @@ import io.puffinwal.protocol.cluster.CommitSet;
 import io.puffinwal.protocol.cluster.Member;
 import io.puffinwal.protocol.cluster.Membership;
 import io.puffinwal.protocol.cluster.NodeInfo;
+import io.puffinwal.protocol.cluster.Release;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /**
@@ -32,7 +35,7 @@ public final class CommitSetPlanner {
             .map(
                 zone ->
                     state.nodes().values().stream()
-                        .filter(node -> node.zone().equals(zone) && isActive(node.id()))
+                        .filter(node -> node.zone().equals(zone))
                         .map(NodeInfo::id)
                         .filter(this::isAnswering)
                         .toList())
@@ -128,6 +131,9 @@ public final class CommitSetPlanner {
         if (voterCount == membership.getQuorumSize()) {
           addStandby(partition, membership, zoneIndex, target);
         }
+      } else if (supportsStandbyInVacantZone(membership)) {
+        // Without a witness in this zone, no substitute could join after the loss of another zone.
+        addStandby(partition, membership, zoneIndex, target);
       }
     }
     CommitSet commitSet = membership.commitSet();
@@ -144,30 +150,46 @@ public final class CommitSetPlanner {
         : membership.proposeSet(target);
   }
 
-  /** Keeps a standby until it stops or drains. New ones are spread over the zone's nodes. */
+  /** A voter of release 0.3.0 passes no barrier whose set names a vacant zone. */
+  private boolean supportsStandbyInVacantZone(Membership membership) {
+    return membership.members().stream()
+        .filter(Member::isVoter)
+        .allMatch(
+            member ->
+                state.getNode(member.nodeId()).release().maxFeatureLevel()
+                    >= Release.RELEASE_031_FEATURE_LEVEL);
+  }
+
+  /** A draining node is a standby only if its zone has no other. */
   private void addStandby(
       int partition, Membership membership, int zoneIndex, Map<String, Integer> target) {
+    Predicate<String> isUnnamed = nodeId -> !target.containsKey(nodeId);
+    findStandby(partition, membership, zoneIndex, isUnnamed.and(this::isActive))
+        .or(() -> findStandby(partition, membership, zoneIndex, isUnnamed))
+        .ifPresent(nodeId -> target.put(nodeId, zoneIndex));
+  }
+
+  /** Keeps a standby until it stops. New ones are spread over the zone's nodes. */
+  private Optional<String> findStandby(
+      int partition, Membership membership, int zoneIndex, Predicate<String> filter) {
     CommitSet commitSet = membership.commitSet();
     List<CommitSet.Entry> entries = new ArrayList<>(commitSet.listTargetEntries());
     entries.addAll(commitSet.entries());
     for (CommitSet.Entry entry : entries) {
       String nodeId = entry.nodeId();
       if (entry.zoneIndex() == zoneIndex
-          && !target.containsKey(nodeId)
-          && isActive(nodeId)
+          && filter.test(nodeId)
           && (isAnswering(nodeId) || (entry.isContinuous() && !isDown(nodeId)))) {
-        target.put(nodeId, zoneIndex);
-        return;
+        return Optional.of(nodeId);
       }
     }
     List<String> nodeIds =
         candidateIds.get(zoneIndex).stream()
-            .filter(
-                nodeId -> !target.containsKey(nodeId) && commitSet.canNameNode(zoneIndex, nodeId))
+            .filter(nodeId -> filter.test(nodeId) && commitSet.canNameNode(zoneIndex, nodeId))
             .toList();
-    if (!nodeIds.isEmpty()) {
-      target.put(nodeIds.get(partition % nodeIds.size()), zoneIndex);
-    }
+    return nodeIds.isEmpty()
+        ? Optional.empty()
+        : Optional.of(nodeIds.get(partition % nodeIds.size()));
   }
 
   private boolean isActive(String nodeId) {

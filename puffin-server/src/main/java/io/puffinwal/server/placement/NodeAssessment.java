@@ -9,7 +9,7 @@ import io.soabase.recordbuilder.core.RecordBuilder;
  * @param condition the observed condition
  * @param isSuspect true if the node may be worse than its condition and severity, or is not known
  *     yet
- * @param isSilent true if the node has not answered recently
+ * @param isSilent true if the node has not answered recently, or cannot store what it receives
  * @param isEvictable true if the node is unhealthy and its partitions may be given to substitutes
  * @param isInBackoff true if the node has recovered too recently to receive partitions back
  * @param hasFreeSpace true if the node has room for other nodes' records
@@ -46,6 +46,15 @@ public record NodeAssessment(
   /** Returns true if the node can be expected to answer, even if slowly. */
   boolean isResponsive() {
     return condition != NodeInfo.Condition.DOWN && !isSuspect;
+  }
+
+  boolean isFull() {
+    return condition == NodeInfo.Condition.FULL;
+  }
+
+  /** Returns true if the node can be expected to acknowledge a new record. */
+  boolean acceptsRecords() {
+    return !isSilent && !isFull();
   }
 
   boolean isDown() {

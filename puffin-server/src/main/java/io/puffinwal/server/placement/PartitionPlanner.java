@@ -3,8 +3,8 @@ package io.puffinwal.server.placement;
 import io.puffinwal.protocol.cluster.ClusterState;
 import io.puffinwal.protocol.cluster.Membership;
 import io.puffinwal.protocol.cluster.NodeInfo;
+import io.puffinwal.protocol.message.NodeReport;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -16,26 +16,28 @@ import java.util.function.Predicate;
  * Chooses the partitions that move to another node of their zone. Pure functions, which return
  * their argument if nothing moves. A move only vacates a zone and names the node that is to join.
  *
- * <p>A voter that still answers is removed only while every other zone of the partition has a voter
- * that is healthy or no slower. One that is down is removed only if a substitute can join, or the
- * other zones have a quorum.
+ * <p>A voter that still accepts records is removed only while every other zone of the partition has
+ * a voter that is healthy or no slower. One that is down is removed only if a substitute can join,
+ * or the other zones have a quorum.
  */
 public final class PartitionPlanner {
   /** The most partitions that one call of {@link #balancePartitions} moves in one zone. */
   static final int MAX_PACED_MOVES = 32;
 
+  private static final double MAX_RECEIVER_SPACE_FRACTION = 0.75;
+
   private PartitionPlanner() {}
 
   /**
    * Gives all partitions of evictable nodes to substitutes at once, and those of any node that is
-   * down if they have no quorum without it.
+   * down or full if they have no quorum without it.
    */
   public static ClusterState replaceUnhealthyNodes(
       ClusterState state, Map<String, NodeAssessment> assessments) {
     return planZones(
         state,
         assessments,
-        assessment -> assessment.isEvictable() || assessment.isDown(),
+        assessment -> assessment.isEvictable() || assessment.isDown() || assessment.isFull(),
         plan -> {
           for (ZonePlan.Node node : plan.listNodes()) {
             restoreQuorums(plan, node);
@@ -83,22 +85,31 @@ public final class PartitionPlanner {
         });
   }
 
-  /** Returns the number of moves until drained nodes are empty and the healthy ones are even. */
-  public static int countPendingMoves(ClusterState state) {
+  /**
+   * Returns the number of moves until drained nodes are empty and the healthy ones are even, except
+   * that balancing gives no partition to a node that fails {@code hasFreeSpace}.
+   */
+  public static int countPendingMoves(ClusterState state, Predicate<String> hasFreeSpace) {
     int moveCount = 0;
     for (int zoneIndex = 0; zoneIndex < state.zones().size(); zoneIndex++) {
       ZonePlan plan = new ZonePlan(state, zoneIndex, state.partitions(), Map.of());
-      int[] counts =
+      List<ZonePlan.Node> healthyNodes =
           plan.listNodes().stream()
               .filter(
                   node -> !node.isDraining() && node.info.condition() == NodeInfo.Condition.HEALTHY)
+              .toList();
+      int[] counts =
+          healthyNodes.stream()
+              .filter(node -> hasFreeSpace.test(node.info.id()))
               .mapToInt(node -> node.partitions.cardinality())
               .sorted()
               .toArray();
       int partitionCount = state.partitions().size();
       boolean isZoneComplete =
           counts.length == plan.listNodes().stream().filter(node -> !node.isDraining()).count();
-      moveCount += partitionCount - Arrays.stream(counts).sum();
+      int evictedCount =
+          partitionCount
+              - healthyNodes.stream().mapToInt(node -> node.partitions.cardinality()).sum();
       int deficit = 0;
       for (int index = 0; index < counts.length; index++) {
         // The nodes with the greatest counts keep the remainder of the division.
@@ -106,9 +117,28 @@ public final class PartitionPlanner {
             isZoneComplete ? (partitionCount + index) / counts.length : (int) plan.getEvenShare();
         deficit += Math.max(0, expectedCount - counts[index]);
       }
-      moveCount += Math.max(0, deficit - (partitionCount - Arrays.stream(counts).sum()));
+      moveCount += Math.max(evictedCount, deficit);
     }
     return moveCount;
+  }
+
+  /** Returns the active nodes that have less than an even share of their zone's partitions. */
+  public static List<String> listNodesBelowEvenShare(ClusterState state) {
+    List<String> nodeIds = new ArrayList<>();
+    for (int zoneIndex = 0; zoneIndex < state.zones().size(); zoneIndex++) {
+      ZonePlan plan = new ZonePlan(state, zoneIndex, state.partitions(), Map.of());
+      plan.listNodes().stream()
+          .filter(
+              node ->
+                  !node.isDraining() && node.partitions.cardinality() < (int) plan.getEvenShare())
+          .forEach(node -> nodeIds.add(node.info.id()));
+    }
+    return nodeIds;
+  }
+
+  /** Returns true if the node has room for the records of partitions that move to it. */
+  public static boolean hasFreeSpace(NodeReport report) {
+    return report.liveBytes() < MAX_RECEIVER_SPACE_FRACTION * report.capacityBytes();
   }
 
   /** Runs {@code planner} for each zone that has a node whose assessment passes {@code filter}. */
@@ -134,12 +164,18 @@ public final class PartitionPlanner {
 
   /** No limit on substitution applies, because these partitions commit nothing until they move. */
   private static void restoreQuorums(ZonePlan plan, ZonePlan.Node node) {
-    if (!node.assessment.isDown() || plan.listNodes().stream().noneMatch(ZonePlan.Node::canVote)) {
+    // A full node serves reads and truncations, so it is an improvement over one that is down.
+    Predicate<ZonePlan.Node> isImprovement =
+        target ->
+            node.assessment.isDown()
+                ? target.canVote()
+                : node.assessment.isFull() && target.assessment.acceptsRecords();
+    if (plan.listNodes().stream().noneMatch(isImprovement)) {
       return;
     }
     for (int partition : node.listPartitions()) {
       if (plan.needsSubstituteForQuorum(partition)) {
-        plan.findCheapestNode(partition, ZonePlan.Node::canVote)
+        plan.findCheapestNode(partition, isImprovement)
             .ifPresent(target -> plan.movePartition(partition, target));
       }
     }
@@ -152,13 +188,12 @@ public final class PartitionPlanner {
       return;
     }
     boolean isDown = assessment.isDown();
-    boolean isFull = assessment.condition() == NodeInfo.Condition.FULL;
     // A node on backoff may still be slow, so it is an improvement only over one that is down.
     Predicate<ZonePlan.Node> isImprovement =
         target ->
             isDown
                 || (!target.assessment.isInBackoff()
-                    && (!isFull || target.assessment.hasFreeSpace()));
+                    && (!assessment.isFull() || target.assessment.hasFreeSpace()));
     for (int partition : node.listPartitions()) {
       if (!plan.getMember(partition).isVoter()
           || (isDown ? plan.canOtherZonesServeJoin(partition) : plan.canSpareVoter(partition))) {

@@ -56,7 +56,7 @@ final class ZonePlan {
 
     /** Returns true if the node may be given a partition that has no quorum otherwise. */
     boolean canVote() {
-      return !isDraining() && !assessment.isSilent();
+      return !assessment.isSilent();
     }
 
     /** Returns true if the node may be given a partition. */
@@ -142,12 +142,13 @@ final class ZonePlan {
   }
 
   /**
-   * Returns true if the other zones' nodes that answer, voting or about to join, are no quorum, and
-   * a join has sufficient sources (R21).
+   * Returns true if the other zones' nodes that accept records, voting or about to join, are no
+   * quorum, and a join has sufficient sources (R21).
    */
   boolean needsSubstituteForQuorum(int partition) {
     Membership membership = partitions.get(partition);
-    return countOtherZones(partition, member -> !getAssessment(member.targetNodeId()).isSilent())
+    return countOtherZones(
+                partition, member -> getAssessment(member.targetNodeId()).acceptsRecords())
             < membership.getQuorumSize()
         && membership.isInitialized()
         && membership.hasSufficientSources(nodeId -> !getAssessment(nodeId).isSilent());
@@ -189,6 +190,8 @@ final class ZonePlan {
             node -> partitions.get(partition).commitSet().canNameNode(zoneIndex, node.info.id()))
         .min(
             Comparator.comparing((Node node) -> !node.isAvailable())
+                .thenComparing(node -> node.assessment.isFull())
+                .thenComparing(Node::isDraining)
                 .thenComparing(node -> node.assessment.isInBackoff())
                 .thenComparing(node -> !node.assessment.hasFreeSpace())
                 .thenComparing(node -> !holdsHistory(node, partition))

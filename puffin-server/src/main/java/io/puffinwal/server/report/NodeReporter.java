@@ -25,15 +25,26 @@ public final class NodeReporter {
   /** The weight of one sample in the write rate's moving average, which spans about a second. */
   private static final double RATE_WEIGHT = 0.1;
 
+  /**
+   * The write timeout as a multiple of the stall timeout. A disk that is only slow keeps its voters
+   * if it has no substitute, so that it can still complete a quorum.
+   */
+  private static final int WRITE_TIMEOUT_FACTOR = 3;
+
   private final EventLoop loop;
   private final LogStore store;
   private final ClusterStateStore stateStore;
   private final Supplier<RepairStatus> repairStatus;
   private final HealthSignal signal;
+  private final WriteStallDetector writeStalls;
   private ClusterState state;
   private long generationSum;
   private StoreStatistics lastStatistics;
   private long lastSampleNanos;
+
+  /** The stored version at the last sample, or -1 if no later state was being written. */
+  private long lastWritingBaseVersion = -1;
+
   private double writtenBytesPerSecond;
 
   private NodeReporter(
@@ -48,7 +59,9 @@ public final class NodeReporter {
     state = stateStore.getState();
     this.repairStatus = repairStatus;
     generationSum = sumGenerations(state);
-    signal = new HealthSignal((int) Math.max(1, stallTimeout.dividedBy(SAMPLE_INTERVAL)));
+    int stallSampleCount = (int) Math.max(1, stallTimeout.dividedBy(SAMPLE_INTERVAL));
+    signal = new HealthSignal(stallSampleCount);
+    writeStalls = new WriteStallDetector((long) WRITE_TIMEOUT_FACTOR * stallSampleCount);
     lastStatistics = store.getStatistics();
     lastSampleNanos = loop.getNanoTime();
   }
@@ -90,7 +103,14 @@ public final class NodeReporter {
         repair.unsynchronizedCount(),
         repair.missingRecordCount(),
         repair.repairedBytes(),
-        stateStore.findRefusal().map(MetadataRefusal::formatMessage).orElse(""));
+        stateStore.findRefusal().map(MetadataRefusal::formatMessage).orElse(""),
+        isDiskStalled(),
+        state.version());
+  }
+
+  /** See {@link NodeReport#isDiskStalled}. */
+  public boolean isDiskStalled() {
+    return writeStalls.isStalled();
   }
 
   private void updateState(ClusterState newState) {
@@ -122,10 +142,24 @@ public final class NodeReporter {
     double elapsedSeconds = Math.max(SAMPLE_INTERVAL.toNanos(), nowNanos - lastSampleNanos) / 1e9;
     double rate = (statistics.writtenBytes() - lastStatistics.writtenBytes()) / elapsedSeconds;
     writtenBytesPerSecond += RATE_WEIGHT * (rate - writtenBytesPerSecond);
-    // A replaced node has no load, and would look recovered without measurements.
+    long writingBaseVersion = statistics.isWritingNodeMetadata() ? state.version() : -1;
+    boolean isStateWriteLate =
+        writingBaseVersion >= 0 && writingBaseVersion == lastWritingBaseVersion;
+    lastWritingBaseVersion = writingBaseVersion;
+    boolean hasPendingWrite =
+        isStateWriteLate
+            || store.getWriteOffset() > store.getDurableOffset()
+            || statistics.pendingSyncNanos() > 0;
+    writeStalls.addSample(hasPendingWrite, statistics.syncCount());
+    if (store.isFull() && !hasPendingWrite) {
+      writeStalls.clearStall();
+    }
+    // A spare or replaced node has no load, and would look healthy without measurements.
     if (statistics.syncCount() == lastStatistics.syncCount()
         && !store.isFull()
-        && state.getNode(store.getNodeId()).condition() == NodeInfo.Condition.SLOW) {
+        && (isStateWriteLate
+            || isDiskStalled()
+            || state.getNode(store.getNodeId()).condition() == NodeInfo.Condition.SLOW)) {
       store.probeDisk();
     }
     lastStatistics = statistics;

@@ -120,16 +120,44 @@ class PartitionPlannerTest {
     for (int index = 1; index <= addedCount; index++) {
       startNode("a" + (nodesPerZone + index));
     }
-    int expectedMoveCount = PartitionPlanner.countPendingMoves(state);
+    int expectedMoveCount = PartitionPlanner.countPendingMoves(state, _ -> true);
 
     assertThat(balanceUntilStable()).isEqualTo(expectedMoveCount);
-    assertThat(PartitionPlanner.countPendingMoves(state)).isZero();
+    assertThat(PartitionPlanner.countPendingMoves(state, _ -> true)).isZero();
     IntSummaryStatistics counts =
         state.nodes().keySet().stream()
             .filter(nodeId -> nodeId.startsWith("a"))
             .mapToInt(this::countPartitions)
             .summaryStatistics();
     assertThat(counts.getMax() - counts.getMin()).isLessThanOrEqualTo(1);
+  }
+
+  @Test
+  void countsOnlyMovesToNodesWithFreeSpace() {
+    createCluster(3, 1, 90);
+    List.of("a2", "a3").forEach(this::startNode);
+    assessments.computeIfPresent("a2", (_, assessment) -> assessment.withHasFreeSpace(false));
+
+    assertThat(PartitionPlanner.countPendingMoves(state, nodeId -> !nodeId.equals("a2")))
+        .isEqualTo(30);
+    assertThat(balanceUntilStable()).isEqualTo(30);
+    assertThat(PartitionPlanner.countPendingMoves(state, nodeId -> !nodeId.equals("a2"))).isZero();
+    assertThat(PartitionPlanner.listNodesBelowEvenShare(state)).containsExactly("a2");
+  }
+
+  @Test
+  void replacesOneOfTwoFullVotersOfPartition() {
+    createCluster(3, 2, 16);
+    setEvictable("a1", Condition.FULL);
+    setEvictable("b1", Condition.FULL);
+    List<Integer> sharedPartitions = new ArrayList<>(listPartitions(state, "a1"));
+    sharedPartitions.retainAll(listPartitions(state, "b1"));
+
+    replaceNodes();
+
+    assertThat(sharedPartitions).isNotEmpty();
+    assertThat(listPartitions(state, "a2")).containsAll(sharedPartitions);
+    assertThat(state.partitions()).allMatch(membership -> membership.countVoters() >= 2);
   }
 
   @Test

@@ -236,6 +236,7 @@ public final class SimulatedNode {
 
   public void restoreDiskLatency() {
     disk.setLatency(MIN_DISK_LATENCY, MAX_DISK_LATENCY);
+    disk.resumeOperations();
   }
 
   public void failNextWrite() {

@@ -6,6 +6,7 @@ import io.puffinwal.client.AppendOutcome;
 import io.puffinwal.client.LogPage;
 import io.puffinwal.client.OutcomeExpiredException;
 import io.puffinwal.protocol.message.Append;
+import io.puffinwal.protocol.message.MessageType;
 import io.puffinwal.simulation.oracle.AppendHistory;
 import io.puffinwal.simulation.oracle.RarePath;
 import io.puffinwal.simulation.workload.SimulatedClient;
@@ -16,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.RepeatedTest;
+import org.junit.jupiter.api.RepetitionInfo;
 import org.junit.jupiter.api.Tag;
 
 /** R27: a long history costs a takeover nothing, and stays usable. */
@@ -60,6 +62,21 @@ class ArchiveScenarioTest extends ConsumerScenario {
       assertThat(waitForValue(client.readRecords(log, sequence, sequence + 1, 1000))).hasSize(1);
     }
     assertThat(countPath(RarePath.METADATA_ARCHIVE_READ)).isPositive();
+  }
+
+  /** The repetition selects the zone, so one of them is the first to be asked. */
+  @RepeatedTest(3)
+  void describeAsksANodeWithStalledReadsOnlyOnce(RepetitionInfo repetition) {
+    startWithSmallEntries();
+    writeEpochs(100);
+    HeldMessages reads =
+        holdMessages(
+            matchSender(client)
+                .and(matchType(MessageType.READ))
+                .and(matchReceiverZones(repetition.getCurrentRepetition() - 1)));
+
+    assertThat(waitForValue(client.describeLog(log)).segments()).hasSize(100);
+    assertThat(reads.getCount()).isLessThanOrEqualTo(1);
   }
 
   @RepeatedTest(SEED_COUNT)

@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.puffinwal.protocol.cluster.ClusterState;
 import io.puffinwal.protocol.cluster.Membership;
+import io.puffinwal.protocol.cluster.NodeInfo;
 import io.puffinwal.protocol.message.ChangeNode;
 import io.puffinwal.protocol.message.ChangeNode.Operation;
 import io.puffinwal.protocol.message.Failure;
+import io.puffinwal.protocol.message.JoinRead;
 import io.puffinwal.protocol.message.NodeCheck;
 import io.puffinwal.protocol.message.NodeReport;
 import io.puffinwal.protocol.message.SecurityFindings;
@@ -26,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -221,6 +224,71 @@ class AdminClientTest {
   }
 
   @Test
+  void removesDestroyedNodeDespiteVacancyInAnotherPartition() {
+    cluster.pauseNode("b1");
+    changeNode(ChangeNode.of(Operation.DRAIN, "b1"));
+    cluster.runFor(Duration.ofSeconds(3));
+    int partition =
+        IntStream.range(0, 64)
+            .filter(index -> !cluster.getState().getMembership(index).involvesNode("b1"))
+            .findFirst()
+            .orElseThrow();
+    cluster.machines.getNetwork().addDropFilter(delivery -> delivery.message() instanceof JoinRead);
+    cluster.changeState(
+        state -> {
+          List<Membership> partitions = new ArrayList<>(state.partitions());
+          Membership membership = partitions.get(partition);
+          partitions.set(
+              partition, membership.removeVoter(2, membership.members().get(2).nodeId()));
+          return state.withPartitions(partitions);
+        });
+    cluster.runFor(Duration.ofSeconds(5));
+
+    changeNode(ChangeNode.of(Operation.REMOVE, "b1"));
+
+    assertThat(cluster.getState().nodes()).doesNotContainKey("b1");
+    assertThat(cluster.hasAllVoters()).isFalse();
+  }
+
+  @Test
+  void removesOnlyStandbyOfZoneOnlyAfterItHasStopped() {
+    changeNode(ChangeNode.of(Operation.DRAIN, "b1"));
+    cluster.waitUntil(
+        () ->
+            cluster.getState().partitions().stream()
+                .noneMatch(membership -> membership.involvesNode("b1")),
+        TIMEOUT);
+    List.of("c0", "c1").forEach(cluster::killNode);
+    cluster.runFor(Duration.ofSeconds(3));
+
+    assertThat(waitForResult(client::pollCluster).computeDrainProgress("b1").isComplete()).isTrue();
+    assertThat(expectRefusal(ChangeNode.of(Operation.REMOVE, "b1")))
+        .contains("only standby of zone b");
+
+    cluster.killNode("b1");
+    cluster.runFor(Duration.ofSeconds(3));
+    changeNode(ChangeNode.of(Operation.REMOVE, "b1"));
+  }
+
+  @Test
+  void finishesRebalanceAndNamesNodeWithoutFreeSpace() {
+    cluster.fillDisk("b1");
+    cluster.waitUntil(() -> cluster.countPartitions("b1") == 0 && cluster.hasAllVoters(), TIMEOUT);
+    ClusterPoll full = waitForResult(client::pollCluster);
+    ClusterState state = full.state();
+    var nearlyFull =
+        new ClusterPoll(
+            state.withNode(state.getNode("b1").withCondition(NodeInfo.Condition.HEALTHY)),
+            full.firstReports(),
+            full.reports(),
+            full.failures(),
+            full.checks());
+
+    assertThat(nearlyFull.computeRebalanceProgress().pendingMoveCount()).isZero();
+    assertThat(nearlyFull.computeRebalanceProgress().nodeIdsWithoutSpace()).containsExactly("b1");
+  }
+
+  @Test
   void refusesRemovalThatIsExecutedAfterAnUndrain() {
     cluster.getNode("b1").getProcess().pause();
     changeNode(ChangeNode.of(Operation.DRAIN, "b1"));
@@ -342,7 +410,9 @@ class AdminClientTest {
         unsynchronizedCount,
         missingCount,
         report.repairedBytes(),
-        report.metadataRefusal());
+        report.metadataRefusal(),
+        report.isDiskStalled(),
+        report.stateVersion());
   }
 
   private HealthReport checkHealth() {

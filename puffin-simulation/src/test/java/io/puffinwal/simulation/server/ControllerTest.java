@@ -342,6 +342,34 @@ class ControllerTest {
     assertThat(cluster.getState()).isEqualTo(expectedState);
   }
 
+  /** The controller's pending write is computed again from a state that has the node's start. */
+  @Test
+  void appliesNoAssessmentOfEarlierProcessToRestartedNode() {
+    cluster = ScriptedCluster.startWithBusyDisks(1, 1, 8);
+    String controllerId = cluster.getControllerId();
+    String nodeId = controllerId.equals("b0") ? "c0" : "b0";
+    SimulatedNode controller = cluster.getNode(controllerId);
+    controller.getDisk().stallOperations();
+    Runnable endOutage = cluster.metadata.addOutage(controller.getHost()::equals);
+    cluster.killNode(nodeId);
+    cluster.runFor(Duration.ofMillis(900));
+    cluster
+        .machines
+        .getNetwork()
+        .addDropFilter(
+            delivery ->
+                delivery.message() instanceof NodeReport
+                    && delivery.sender().getHost().name().equals(nodeId));
+    cluster.startNode(nodeId);
+    long version = cluster.getState().version();
+    cluster.waitUntil(() -> cluster.getState().version() > version, REPLACEMENT_TIMEOUT);
+
+    endOutage.run();
+    cluster.runFor(Duration.ofMillis(400));
+
+    assertThat(getCondition(nodeId)).isEqualTo(NodeInfo.Condition.HEALTHY);
+  }
+
   @Test
   void probesFromOnlyThreeNodesPerZoneWhileControllerIsActive() {
     cluster = ScriptedCluster.startWithBusyDisks(1, 10, 90);
